@@ -1,0 +1,182 @@
+//! When did a datagram arrive, on the monotonic clock?
+//!
+//! The kernel stamps datagrams with wall time, which can be stepped while they wait. A datagram that
+//! looks older than it is may become a reported loss; one that looks younger may be delivered
+//! silently late. So a stamp is believed only if the wall clock has stood still against the
+//! monotonic one for as long as the datagram can have been waiting. Otherwise the datagram is taken
+//! to have come when the socket was last seen empty.
+
+/// Both clocks, read together.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Reading {
+    /// Monotonic time at the end of the reading.
+    pub now: u64,
+    /// Wall time less monotonic time is at least this,
+    pub least_offset: i64,
+    /// and at most this.
+    pub most_offset: i64,
+    /// Changes whenever the kernel says that the wall clock was set.
+    pub steps: u64,
+}
+
+/// Dates the datagrams of one socket, batch by batch.
+#[derive(Debug)]
+pub(crate) struct Arrivals {
+    last: Reading,
+    /// Everything in the socket came after this.
+    empty_at: u64,
+    /// The most that the offset has been since then, unless it was stepped.
+    most_offset: Option<i64>,
+}
+
+/// Dates the datagrams of one batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Dating {
+    earliest: u64,
+    latest: u64,
+    most_offset: Option<i64>,
+}
+
+impl Arrivals {
+    /// `reading` must be taken before the socket is bound.
+    pub(crate) fn new(reading: Reading) -> Self {
+        Self { last: reading, empty_at: reading.now, most_offset: Some(reading.most_offset) }
+    }
+
+    /// Takes note of a batch. The read `began` at that time, `emptied` the socket or not, and was
+    /// followed by the reading `after`.
+    pub(crate) fn batch(&mut self, began: u64, emptied: bool, after: Reading) -> Dating {
+        let stepped = after.steps != self.last.steps
+            || after.least_offset > self.last.most_offset
+            || after.most_offset < self.last.least_offset;
+        // A step too small to see is still covered, by taking the greatest offset.
+        self.most_offset =
+            self.most_offset.filter(|_| !stepped).map(|most| most.max(after.most_offset));
+        let dating =
+            Dating { earliest: self.empty_at, latest: after.now, most_offset: self.most_offset };
+        if emptied {
+            self.empty_at = began;
+            // A step may have come after the read, with a datagram in between. Only a later read
+            // that empties the socket is sure to have flushed that one out.
+            self.most_offset = (!stepped).then(|| after.most_offset.max(self.last.most_offset));
+        }
+        self.last = after;
+        dating
+    }
+
+    /// Whether the next batch's stamps can be believed, if no further step comes.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.most_offset.is_some()
+    }
+}
+
+impl Dating {
+    /// A monotonic time no later than the arrival of a datagram with this stamp.
+    pub(crate) fn arrived(&self, stamp: Option<i64>) -> u64 {
+        let by_stamp = || u64::try_from(stamp?.checked_sub(self.most_offset?)?).ok();
+        by_stamp().filter(|&time| time <= self.latest).unwrap_or(self.earliest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const MS: u64 = 1_000_000;
+
+    /// A socket and two clocks. Reading the clocks takes 100 ns.
+    struct Host {
+        now: u64,
+        offset: i64,
+        steps: u64,
+        /// Each waiting datagram's true arrival and its stamp.
+        queue: VecDeque<(u64, i64)>,
+    }
+
+    impl Host {
+        fn new() -> (Self, Arrivals) {
+            let mut host = Self { now: 5_000 * MS, offset: 1 << 60, steps: 0, queue: [].into() };
+            let arrivals = Arrivals::new(host.reading());
+            (host, arrivals)
+        }
+
+        fn reading(&mut self) -> Reading {
+            self.now += 100;
+            let (least_offset, most_offset) = (self.offset - 50, self.offset + 50);
+            Reading { now: self.now, least_offset, most_offset, steps: self.steps }
+        }
+
+        fn arrive(&mut self) {
+            self.queue.push_back((self.now, self.now as i64 + self.offset));
+        }
+
+        /// Reads up to four datagrams, and returns by how much each looks older than it is.
+        fn read(&mut self, arrivals: &mut Arrivals, meanwhile: impl FnOnce(&mut Self)) -> Vec<i64> {
+            let began = self.now;
+            let batch: Vec<_> = self.queue.drain(..self.queue.len().min(4)).collect();
+            meanwhile(self);
+            let dating = arrivals.batch(began, batch.len() < 4, self.reading());
+            let excess = |&(truth, stamp)| truth as i64 - dating.arrived(Some(stamp)) as i64;
+            batch.iter().map(excess).collect()
+        }
+    }
+
+    #[test]
+    fn a_pause_shows_in_the_arrival_time() {
+        let (mut host, mut arrivals) = Host::new();
+        host.now += 30 * MS;
+        host.arrive();
+        host.now += 500 * MS;
+        assert_eq!(host.read(&mut arrivals, |_| {}), [50]);
+    }
+
+    #[test]
+    fn stamps_are_believed_again_once_a_step_is_flushed_out() {
+        let (mut host, mut arrivals) = Host::new();
+        host.offset -= 3_600_000 * MS as i64;
+        let mut excesses = Vec::new();
+        for _ in 0..3 {
+            host.now += MS;
+            host.arrive();
+            excesses.extend(host.read(&mut arrivals, |_| {}));
+        }
+        assert_eq!(excesses, [MS as i64, MS as i64 + 100, 50]);
+    }
+
+    #[test]
+    fn a_datagram_with_no_stamp_is_as_old_as_it_can_be() {
+        let (mut host, mut arrivals) = Host::new();
+        let bound_at = host.now;
+        host.now += 9 * MS;
+        assert_eq!(arrivals.batch(host.now, true, host.reading()).arrived(None), bound_at);
+    }
+
+    #[test]
+    fn no_steps_of_the_wall_clock_make_a_datagram_look_younger() {
+        for seed in 0..300 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (mut host, mut arrivals) = Host::new();
+            let stir = |host: &mut Host, rng: &mut fastrand::Rng| {
+                for _ in 0..rng.u8(..8) {
+                    host.now += rng.u64(..20 * MS);
+                    match rng.u8(..12) {
+                        0 => {
+                            // Steps of one size, so that they often cancel out.
+                            host.offset += [-5, 5][rng.usize(..2)] * MS as i64;
+                            host.steps += 1;
+                        }
+                        1..7 => host.arrive(),
+                        _ => {}
+                    }
+                }
+            };
+            for _ in 0..200 {
+                stir(&mut host, &mut rng);
+                let excesses = host.read(&mut arrivals, |host| stir(host, &mut rng));
+                assert!(excesses.iter().all(|&excess| excess >= 0), "seed {seed}: {excesses:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! Batched UDP, kernel timestamps and fine timers on Linux. It knows nothing of the protocol.
+//!
+//! A thread owns a [`Poller`], an [`Inbox`] and any number of [`Socket`]s. Only [`Poller::wait`] and
+//! [`Waker::wait`] block, and nothing allocates after set-up. Every time is in nanoseconds on
+//! `CLOCK_MONOTONIC`, as [`now`] gives it.
+//!
+//! ```
+//! use hawser_io::{Inbox, Options, Poller, Socket, now};
+//!
+//! let mut socket = Socket::bind("127.0.0.1:0".parse().unwrap(), &Options::default())?;
+//! let (mut poller, mut inbox) = (Poller::new()?, Inbox::new()?);
+//! poller.add(&socket, 7)?;
+//!
+//! let to = socket.local_addr();
+//! let dropped = socket.send([(to, &b"one"[..]), (to, &b"two"[..])]);
+//! assert_eq!(dropped, 0);
+//!
+//! assert_eq!(poller.wait(Some(now() + 5_000_000_000))?, [7]);
+//! socket.recv(&mut inbox)?;
+//! assert_eq!(inbox.iter().next().unwrap().bytes, b"one");
+//! # Ok::<(), std::io::Error>(())
+//! ```
+
+#![allow(unsafe_code, reason = "this crate is the fence around the system calls")]
+
+#[cfg(not(target_os = "linux"))]
+compile_error!("hawser-io needs Linux");
+
+mod arrivals;
+mod clock;
+mod poller;
+mod recv;
+mod send;
+mod socket;
+mod sys;
+
+pub use clock::{now, wall_offset};
+pub use poller::{Poller, Waker};
+pub use recv::{Datagram, Inbox};
+pub use socket::{Options, Socket};
+pub use sys::raise_file_limit;

@@ -1,0 +1,167 @@
+//! Sleeping until a descriptor is readable or a time has come, to well under a millisecond.
+
+use std::cell::Cell;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::ptr;
+
+use crate::{clock, sys};
+
+/// The most descriptors that one wait reports. The kernel takes turns if more are ready.
+const BATCH: usize = 256;
+/// How late the kernel may wake a thread, in nanoseconds. The default is 50,000.
+const TIMER_SLACK: libc::c_ulong = 1_000;
+
+/// Waits for any of a set of descriptors. One stays ready for as long as it has something to read,
+/// and leaves the set when it is closed.
+pub struct Poller {
+    epoll: OwnedFd,
+    events: Vec<libc::epoll_event>,
+    tokens: Vec<u64>,
+    /// Whether `epoll_pwait2`, of Linux 5.11, is to be had.
+    fine: bool,
+}
+
+impl Poller {
+    /// An empty set.
+    pub fn new() -> io::Result<Self> {
+        // SAFETY: the call returns a new descriptor or an error.
+        let epoll = unsafe { sys::own(libc::epoll_create1(libc::EPOLL_CLOEXEC)) }?;
+        let events = vec![libc::epoll_event { events: 0, u64: 0 }; BATCH];
+        Ok(Self { epoll, events, tokens: Vec::with_capacity(BATCH), fine: true })
+    }
+
+    /// Adds `source`, to be reported as `token`.
+    pub fn add(&self, source: &impl AsFd, token: u64) -> io::Result<()> {
+        let mut event = libc::epoll_event { events: libc::EPOLLIN as u32, u64: token };
+        let (epoll, fd) = (self.epoll.as_raw_fd(), source.as_fd().as_raw_fd());
+        // SAFETY: `event` is valid for reading.
+        sys::check(unsafe { libc::epoll_ctl(epoll, libc::EPOLL_CTL_ADD, fd, &mut event) }).map(drop)
+    }
+
+    /// Sleeps until something is readable, a signal comes or the clock reaches `until`, and returns
+    /// the tokens of what is readable. It tightens the calling thread's timer slack.
+    pub fn wait(&mut self, until: Option<u64>) -> io::Result<&[u64]> {
+        tighten_timer_slack();
+        let count = match self.fetch(until) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => 0,
+            result => result?,
+        };
+        self.tokens.clear();
+        self.tokens.extend(self.events[..count].iter().map(|event| event.u64));
+        Ok(&self.tokens)
+    }
+
+    fn fetch(&mut self, until: Option<u64>) -> io::Result<usize> {
+        let (epoll, events) = (self.epoll.as_raw_fd(), self.events.as_mut_ptr());
+        if self.fine {
+            let (timeout, no_mask) = (timeout(until), ptr::null::<libc::sigset_t>());
+            let timeout = timeout.as_ref().map_or(ptr::null(), ptr::from_ref);
+            // SAFETY: `events` has room for `BATCH`, and the timeout and mask are valid or null.
+            let result = unsafe {
+                libc::syscall(
+                    libc::SYS_epoll_pwait2,
+                    epoll,
+                    events,
+                    BATCH,
+                    timeout,
+                    no_mask,
+                    0usize,
+                )
+            };
+            match sys::check(result as _) {
+                Err(error) if matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM)) => {
+                    self.fine = false;
+                }
+                result => return result,
+            }
+        }
+        // `epoll_wait` counts in whole milliseconds, so do the sleeping elsewhere.
+        wait_readable(self.epoll.as_fd(), until)?;
+        // SAFETY: `events` has room for `BATCH`.
+        sys::check(unsafe { libc::epoll_wait(epoll, events, BATCH as _, 0) })
+    }
+}
+
+/// A descriptor that any thread can make readable, to end another's wait.
+#[derive(Debug)]
+pub struct Waker(File);
+
+impl Waker {
+    /// One that is not readable yet.
+    pub fn new() -> io::Result<Self> {
+        // SAFETY: the call returns a new descriptor or an error.
+        let fd = unsafe { sys::own(libc::eventfd(0, libc::EFD_NONBLOCK | libc::EFD_CLOEXEC)) }?;
+        Ok(Self(fd.into()))
+    }
+
+    /// Makes it readable until [`clear`](Self::clear).
+    pub fn wake(&self) {
+        // This fails only if the count is at its top, and then it is readable already.
+        (&self.0).write_all(&1u64.to_ne_bytes()).ok();
+    }
+
+    /// Makes it unreadable.
+    pub fn clear(&self) {
+        // This fails only if it is unreadable already.
+        (&self.0).read_exact(&mut [0; 8]).ok();
+    }
+
+    /// Sleeps until it is readable, a signal comes or the clock reaches `until`. Returns whether it
+    /// is readable.
+    pub fn wait(&self, until: Option<u64>) -> bool {
+        wait_readable(self.as_fd(), until).unwrap_or(false)
+    }
+}
+
+impl AsFd for Waker {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+fn wait_readable(fd: BorrowedFd<'_>, until: Option<u64>) -> io::Result<bool> {
+    let mut entry = libc::pollfd { fd: fd.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    let timeout = timeout(until);
+    let timeout = timeout.as_ref().map_or(ptr::null(), ptr::from_ref);
+    // SAFETY: there is one entry, and the timeout and mask are valid or null.
+    sys::check(unsafe { libc::ppoll(&mut entry, 1, timeout, ptr::null()) }).map(|ready| ready > 0)
+}
+
+fn timeout(until: Option<u64>) -> Option<libc::timespec> {
+    until.map(|until| sys::timespec(until.saturating_sub(clock::now())))
+}
+
+fn tighten_timer_slack() {
+    thread_local!(static DONE: Cell<bool> = const { Cell::new(false) });
+    if !DONE.replace(true) {
+        // SAFETY: this option takes one integer. If it fails, timers are only a little coarser.
+        unsafe { libc::prctl(libc::PR_SET_TIMERSLACK, TIMER_SLACK) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_ends_at_its_time_or_when_woken_on_old_kernels_and_new() {
+        for fine in [true, false] {
+            let (mut poller, waker) = (Poller::new().unwrap(), Waker::new().unwrap());
+            poller.fine = fine;
+            poller.add(&waker, 9).unwrap();
+            let until = clock::now() + 300_000;
+            assert_eq!(poller.wait(Some(until)).unwrap(), []);
+            assert!(clock::now() >= until);
+
+            std::thread::scope(|scope| {
+                scope.spawn(|| waker.wake());
+                assert_eq!(poller.wait(None).unwrap(), [9]);
+            });
+            assert!(waker.wait(Some(0)));
+            waker.clear();
+            assert!(!waker.wait(Some(0)));
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! Receiving a batch in one system call, with each datagram's age and the drops before it.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::{mem, ptr};
+
+use libc::{SOL_SOCKET, SOL_UDP, c_int};
+
+use crate::clock::{self, WallWatch};
+use crate::socket::Socket;
+use crate::sys::{self, RawAddress};
+
+/// The most runs that one call reads.
+const BATCH: usize = 32;
+/// Room for any run. The odd part keeps the slots' first bytes out of one another's cache sets.
+const SLOT: usize = (64 << 10) + 25 * 64;
+
+/// Room for a stamp (64 bytes), a drop count (24) and a segment size (24).
+type Control = [u64; 16];
+
+/// The last batch that a thread read. One serves all of the thread's sockets.
+pub struct Inbox {
+    bytes: Vec<u8>,
+    slots: Box<Slots>,
+    runs: Vec<Run>,
+    wall: WallWatch,
+    read_at: u64,
+    dropped_after: u32,
+    drained: bool,
+}
+
+/// One datagram in an [`Inbox`].
+#[derive(Clone, Copy, Debug)]
+pub struct Datagram<'a> {
+    /// Its payload.
+    pub bytes: &'a [u8],
+    /// Who sent it.
+    pub from: SocketAddr,
+    /// When the kernel got it. If the wall clock was stepped this is too early, never too late.
+    pub arrived: u64,
+    /// How many the kernel dropped between the one before and this one.
+    pub dropped_before: u32,
+}
+
+/// Datagrams that the kernel handed over in one piece: all of `segment` bytes but the last.
+struct Run {
+    len: usize,
+    segment: usize,
+    from: SocketAddr,
+    arrived: u64,
+    dropped_before: u32,
+}
+
+/// What `recvmmsg` reads and writes, apart from the payloads.
+struct Slots {
+    headers: [libc::mmsghdr; BATCH],
+    buffers: [libc::iovec; BATCH],
+    addresses: [RawAddress; BATCH],
+    controls: [Control; BATCH],
+}
+
+// SAFETY: the pointers lead only into the same inbox, and are set afresh before each use.
+unsafe impl Send for Slots {}
+
+/// How much of the kernel's drop counter for a socket has been passed on.
+#[derive(Debug, Default)]
+pub(crate) struct Drops {
+    reported: u32,
+    /// The counter as it stood before a read. Once the socket has been emptied, every datagram that
+    /// came before those drops has been read.
+    sampled: Option<u32>,
+    /// The last read left datagrams waiting, so the socket may have been full.
+    backlog: bool,
+}
+
+impl Drops {
+    fn unreported(&self, counter: u32) -> u32 {
+        // The counter wraps, and a datagram may carry an older value than a sample did.
+        counter.wrapping_sub(self.reported).cast_signed().max(0).cast_unsigned()
+    }
+
+    fn report(&mut self, counter: u32) -> u32 {
+        let new = self.unreported(counter);
+        self.reported = self.reported.wrapping_add(new);
+        new
+    }
+}
+
+impl Inbox {
+    /// An empty inbox. It reserves 2 MiB, of which it touches only what datagrams fill.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            bytes: vec![0; BATCH * SLOT],
+            // SAFETY: it is all integers and raw pointers.
+            slots: Box::new(unsafe { mem::zeroed() }),
+            runs: Vec::with_capacity(BATCH),
+            wall: WallWatch::new()?,
+            read_at: 0,
+            dropped_after: 0,
+            drained: true,
+        })
+    }
+
+    /// The datagrams, in the order in which they came.
+    pub fn iter(&self) -> impl Iterator<Item = Datagram<'_>> {
+        self.runs.iter().zip(self.bytes.chunks(SLOT)).flat_map(|(run, slot)| {
+            // An empty datagram is still a datagram.
+            (0..run.len.max(1)).step_by(run.segment).map(move |start| Datagram {
+                bytes: &slot[start..run.len.min(start + run.segment)],
+                from: run.from,
+                arrived: run.arrived,
+                dropped_before: if start == 0 { run.dropped_before } else { 0 },
+            })
+        })
+    }
+
+    /// A reading of the clock taken after the batch was read.
+    pub fn read_at(&self) -> u64 {
+        self.read_at
+    }
+
+    /// How many the kernel is known to have dropped after the last datagram.
+    pub fn dropped_after(&self) -> u32 {
+        self.dropped_after
+    }
+
+    /// All the drops that this batch tells of, before, among and after its datagrams.
+    pub fn dropped(&self) -> u64 {
+        let before = self.runs.iter().map(|run| u64::from(run.dropped_before));
+        before.sum::<u64>() + u64::from(self.dropped_after)
+    }
+
+    /// Whether the socket has nothing more to tell. If not, read it again soon.
+    pub fn is_drained(&self) -> bool {
+        self.drained
+    }
+
+    /// Reads what is waiting, and returns the number of runs.
+    fn fill(&mut self, socket: &socket2::Socket) -> io::Result<usize> {
+        let Slots { headers, buffers, addresses, controls } = &mut *self.slots;
+        let parts = buffers.iter_mut().zip(addresses).zip(controls);
+        for ((header, slot), ((buffer, address), control)) in
+            headers.iter_mut().zip(self.bytes.chunks_mut(SLOT)).zip(parts)
+        {
+            *buffer = libc::iovec { iov_base: slot.as_mut_ptr().cast(), iov_len: slot.len() };
+            let header = &mut header.msg_hdr;
+            (header.msg_iov, header.msg_iovlen) = (buffer, 1);
+            (header.msg_name, header.msg_namelen) =
+                (ptr::from_mut(address).cast(), RawAddress::LEN);
+            header.msg_control = control.as_mut_ptr().cast();
+            header.msg_controllen = size_of::<Control>() as _;
+        }
+        let (fd, headers) = (socket.as_raw_fd(), headers.as_mut_ptr());
+        // SAFETY: each of the headers points to buffers of the lengths that it states.
+        match sys::check(unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) }) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            result => result,
+        }
+    }
+}
+
+impl Socket {
+    /// Replaces what is in `inbox` with a batch of what is waiting, which may be nothing.
+    pub fn recv(&mut self, inbox: &mut Inbox) -> io::Result<()> {
+        inbox.runs.clear();
+        (inbox.dropped_after, inbox.drained) = (0, true);
+        if self.drops.backlog {
+            self.audit_drops()?;
+        }
+        let began = clock::now();
+        let count = inbox.fill(&self.inner)?;
+        let (emptied, reading) = (count < BATCH, inbox.wall.read());
+        let dating = self.arrivals.batch(began, emptied, reading);
+
+        for (header, address) in inbox.slots.headers[..count].iter().zip(&inbox.slots.addresses) {
+            // SAFETY: `recvmmsg` has just filled this header in.
+            let notes = unsafe { Notes::parse(&header.msg_hdr) };
+            inbox.runs.push(Run {
+                len: header.msg_len as usize,
+                segment: notes.segment.filter(|&size| size > 0).unwrap_or(SLOT),
+                from: address.parse(),
+                arrived: dating.arrived(notes.stamp),
+                dropped_before: notes.drops.map_or(0, |counter| self.drops.report(counter)),
+            });
+        }
+        if let Some(counter) = self.drops.sampled.take_if(|_| emptied) {
+            inbox.dropped_after = self.drops.report(counter);
+        }
+        self.drops.backlog = !emptied;
+        inbox.read_at = reading.now;
+        inbox.drained = emptied && self.arrivals.is_settled();
+        Ok(())
+    }
+
+    /// Asks the kernel for drops that no datagram has told of, because none came after them. If
+    /// there are any, the next [`recv`](Self::recv) that empties the socket reports them.
+    ///
+    /// `recv` does this by itself after a backlog. That misses a buffer that fills with less than a
+    /// batch, so a caller that must count every drop also calls this from time to time.
+    pub fn audit_drops(&mut self) -> io::Result<bool> {
+        let mut info = [0u32; libc::SK_MEMINFO_DROPS as usize + 1];
+        let mut len = size_of_val(&info) as libc::socklen_t;
+        let (fd, pointer) = (self.inner.as_raw_fd(), info.as_mut_ptr().cast());
+        // SAFETY: the kernel writes at most `len` bytes, which is all of `info`.
+        sys::check(unsafe {
+            libc::getsockopt(fd, SOL_SOCKET, libc::SO_MEMINFO, pointer, &mut len)
+        })?;
+        let counter = info[libc::SK_MEMINFO_DROPS as usize];
+        self.drops.sampled = Some(counter);
+        Ok(self.drops.unreported(counter) > 0)
+    }
+}
+
+/// What the kernel says about a run.
+#[derive(Default)]
+struct Notes {
+    stamp: Option<i64>,
+    drops: Option<u32>,
+    segment: Option<usize>,
+}
+
+impl Notes {
+    /// # Safety
+    /// The kernel must have filled in `header`, and its control buffer must be unchanged since.
+    unsafe fn parse(header: &libc::msghdr) -> Self {
+        let mut notes = Self::default();
+        // SAFETY: the macros stay within the control buffer. It has room for all three kinds of
+        // message, so none is cut short, and each holds the type that is read from it.
+        unsafe {
+            let mut next = libc::CMSG_FIRSTHDR(header);
+            while !next.is_null() {
+                let data = libc::CMSG_DATA(next);
+                match ((*next).cmsg_level, (*next).cmsg_type) {
+                    (SOL_SOCKET, libc::SCM_TIMESTAMPING) => {
+                        let software = sys::nanos(data.cast::<libc::timespec>().read_unaligned());
+                        notes.stamp = (software != 0).then_some(software);
+                    }
+                    (SOL_SOCKET, libc::SO_RXQ_OVFL) => {
+                        notes.drops = Some(data.cast::<u32>().read_unaligned());
+                    }
+                    (SOL_UDP, libc::UDP_GRO) => {
+                        notes.segment = data.cast::<c_int>().read_unaligned().try_into().ok();
+                    }
+                    _ => {}
+                }
+                next = libc::CMSG_NXTHDR(header, next);
+            }
+        }
+        notes
+    }
+}

@@ -1,0 +1,185 @@
+//! Sending a batch in one system call, with each run to one address as one piece (GSO).
+//!
+//! The network stack charges by the piece far more than by the byte: a run of sixteen costs about
+//! a sixth as much for each datagram as sending them singly.
+
+use std::io;
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{mem, ptr};
+
+use arrayvec::ArrayVec;
+
+use crate::socket::Socket;
+use crate::sys::{self, RawAddress};
+
+/// The most runs and datagrams in one call.
+const BATCH_RUNS: usize = 64;
+const BATCH_DATAGRAMS: usize = 512;
+/// The most datagrams and bytes that every kernel takes in one run.
+const RUN_DATAGRAMS: usize = 64;
+const RUN_BYTES: usize = 65_000;
+
+impl Socket {
+    /// Sends the datagrams in order, and returns how many were dropped because the kernel had no
+    /// room or no route for them.
+    ///
+    /// Neighbours with the same address and length travel as one run, which may end with a shorter
+    /// one. They need not be neighbours in memory.
+    pub fn send<'a>(&self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> usize {
+        let mut dropped = 0;
+        self.send_noting_drops(datagrams, |places| dropped += places.len());
+        dropped
+    }
+
+    /// Like [`send`](Self::send), but tells `dropped` which ones, by place, in ascending order.
+    pub fn send_noting_drops<'a>(
+        &self,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
+        mut dropped: impl FnMut(Range<usize>),
+    ) {
+        let mut batch = Batch::new(self);
+        for (to, bytes) in datagrams {
+            if batch.runs.is_full() || batch.datagrams.is_full() {
+                batch.flush(&mut dropped);
+            }
+            batch.push(to, bytes);
+        }
+        batch.flush(&mut dropped);
+    }
+}
+
+/// What goes into one call. It lives on the stack.
+struct Batch<'s, 'a> {
+    socket: &'s Socket,
+    datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
+    runs: ArrayVec<Run, BATCH_RUNS>,
+    /// How many datagrams went in earlier calls.
+    flushed: usize,
+    /// Keeps alive what `datagrams` points to.
+    bytes: PhantomData<&'a [u8]>,
+}
+
+struct Run {
+    to: SocketAddr,
+    address: RawAddress,
+    datagrams: Range<usize>,
+    len: usize,
+    segment: Segment,
+}
+
+/// The control message that gives the length of a run's datagrams.
+#[repr(C)]
+struct Segment {
+    header: libc::cmsghdr,
+    size: u16,
+}
+
+impl<'s, 'a> Batch<'s, 'a> {
+    fn new(socket: &'s Socket) -> Self {
+        let (datagrams, runs) = (ArrayVec::new(), ArrayVec::new());
+        Self { socket, datagrams, runs, flushed: 0, bytes: PhantomData }
+    }
+
+    fn push(&mut self, to: SocketAddr, bytes: &'a [u8]) {
+        let (place, len) = (self.datagrams.len(), bytes.len());
+        let iov_base = bytes.as_ptr().cast_mut().cast();
+        self.datagrams.push(libc::iovec { iov_base, iov_len: len });
+        match self.runs.last_mut() {
+            Some(run) if run.takes(to, len) && self.socket.segments.load(Relaxed) => {
+                run.datagrams.end += 1;
+                run.len += len;
+            }
+            _ => self.runs.push(Run {
+                to,
+                address: RawAddress::new(to),
+                datagrams: place..place + 1,
+                len,
+                segment: Segment::new(len as u16),
+            }),
+        }
+    }
+
+    fn flush(&mut self, dropped: &mut dyn FnMut(Range<usize>)) {
+        let mut headers: ArrayVec<_, BATCH_RUNS> =
+            self.runs.iter().map(|run| self.header(run, run.datagrams.clone())).collect();
+        let mut next = 0;
+        while next < headers.len() {
+            // A call that fails part way hides its error; the next one starts there and shows it.
+            match self.call(&mut headers[next..]) {
+                Ok(sent) => next += sent,
+                Err(error) => {
+                    self.salvage(&self.runs[next], &error, dropped);
+                    next += 1;
+                }
+            }
+        }
+        self.flushed += self.datagrams.len();
+        self.datagrams.clear();
+        self.runs.clear();
+    }
+
+    /// Sends a refused run's datagrams singly, if it may have been refused for being a run.
+    fn salvage(&self, run: &Run, error: &io::Error, dropped: &mut dyn FnMut(Range<usize>)) {
+        let code = error.raw_os_error();
+        // EIO: the device cannot do it. The others: this route's MTU needs fragments.
+        let as_a_run = matches!(code, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
+        if !as_a_run || run.datagrams.len() == 1 {
+            return dropped(self.flushed + run.datagrams.start..self.flushed + run.datagrams.end);
+        }
+        if code == Some(libc::EIO) {
+            self.socket.segments.store(false, Relaxed);
+        }
+        for place in run.datagrams.clone() {
+            if self.call(&mut [self.header(run, place..place + 1)]).is_err() {
+                dropped(self.flushed + place..self.flushed + place + 1);
+            }
+        }
+    }
+
+    fn header(&self, run: &Run, places: Range<usize>) -> libc::mmsghdr {
+        // SAFETY: it is all integers and raw pointers.
+        let mut header: libc::msghdr = unsafe { mem::zeroed() };
+        header.msg_name = ptr::from_ref(&run.address).cast_mut().cast();
+        header.msg_namelen = RawAddress::LEN;
+        header.msg_iovlen = places.len() as _;
+        if places.len() > 1 {
+            header.msg_control = ptr::from_ref(&run.segment).cast_mut().cast();
+            header.msg_controllen = size_of::<Segment>() as _;
+        }
+        header.msg_iov = self.datagrams[places].as_ptr().cast_mut();
+        libc::mmsghdr { msg_hdr: header, msg_len: 0 }
+    }
+
+    fn call(&self, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
+        let fd = self.socket.inner.as_raw_fd();
+        // SAFETY: the headers come from `header`, so they point into this batch and the bytes that
+        // it borrows, all of which the kernel only reads.
+        sys::check(unsafe { libc::sendmmsg(fd, headers.as_mut_ptr(), headers.len() as _, 0) })
+    }
+}
+
+impl Run {
+    fn takes(&self, to: SocketAddr, len: usize) -> bool {
+        let (size, count) = (usize::from(self.segment.size), self.datagrams.len());
+        let all_full = self.len == size * count;
+        all_full
+            && (1..=size).contains(&len)
+            && count < RUN_DATAGRAMS
+            && self.len + len <= RUN_BYTES
+            && self.to == to
+    }
+}
+
+impl Segment {
+    fn new(size: u16) -> Self {
+        // SAFETY: it is all integers.
+        let mut header: libc::cmsghdr = unsafe { mem::zeroed() };
+        header.cmsg_len = (mem::offset_of!(Self, size) + size_of::<u16>()) as _;
+        (header.cmsg_level, header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
+        Self { header, size }
+    }
+}

@@ -1,0 +1,140 @@
+//! Opening UDP sockets. Receiving is in `recv` and sending in `send`.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::atomic::AtomicBool;
+
+use libc::{SOL_SOCKET, c_int};
+use socket2::{Domain, Type};
+
+use crate::arrivals::Arrivals;
+use crate::clock;
+use crate::recv::Drops;
+use crate::sys::set_option;
+
+/// A UDP socket that never blocks. One bound to `[::]` serves IPv4 as well.
+#[derive(Debug)]
+pub struct Socket {
+    pub(crate) inner: socket2::Socket,
+    local: SocketAddr,
+    pub(crate) arrivals: Arrivals,
+    pub(crate) drops: Drops,
+    /// Whether the kernel will cut a run of datagrams up for us (GSO).
+    pub(crate) segments: AtomicBool,
+}
+
+/// How to open a [`Socket`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Options {
+    /// Use only this network interface.
+    pub interface: Option<String>,
+    /// Mark what is sent with this DSCP, which is below 64.
+    pub dscp: Option<u8>,
+    /// The bytes to ask for in each of the kernel's two buffers. Without `CAP_NET_ADMIN`, the
+    /// kernel grants at most `net.core.rmem_max` and `wmem_max`.
+    pub buffer: usize,
+    /// Let the kernel hand over a run of datagrams in one piece (GRO). It is much cheaper, but a
+    /// run that overflows the buffer is counted as one drop.
+    pub coalesce: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { interface: None, dscp: None, buffer: 4 << 20, coalesce: true }
+    }
+}
+
+impl Socket {
+    /// Opens a socket at `address`. Port 0 takes any free port.
+    pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
+        Self::open(address, options, false)
+    }
+
+    /// Opens `count` sockets at one address. A datagram goes to the socket whose place is the
+    /// big-endian `u32` at byte `key_offset` of its payload, modulo `count`; one too short for that
+    /// goes to the first. A coalesced run goes whole to wherever its first datagram does.
+    pub fn bind_group(
+        address: SocketAddr,
+        options: &Options,
+        count: usize,
+        key_offset: usize,
+    ) -> io::Result<Vec<Self>> {
+        // The first socket shares its port only once it has it. So a second process that is given
+        // the same address fails, where it would otherwise join the group and take its traffic.
+        let mut group = vec![Self::bind(address, options)?];
+        if count > 1 {
+            group[0].inner.set_reuse_port(true)?;
+            for _ in 1..count {
+                group.push(Self::open(group[0].local, options, true)?);
+            }
+            group[0].steer(count as u32, key_offset as u32)?;
+        }
+        Ok(group)
+    }
+
+    /// Where it is bound.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.local
+    }
+
+    fn open(address: SocketAddr, options: &Options, join_group: bool) -> io::Result<Self> {
+        let inner =
+            socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        if address.is_ipv6() {
+            inner.set_only_v6(false)?;
+        }
+        if join_group {
+            inner.set_reuse_port(true)?;
+        }
+        if let Some(interface) = &options.interface {
+            inner.bind_device(Some(interface.as_bytes()))?;
+        }
+        if let Some(dscp) = options.dscp {
+            let class = c_int::from(dscp) << 2;
+            set_option(&inner, libc::IPPROTO_IP, libc::IP_TOS, class)?;
+            if address.is_ipv6() {
+                set_option(&inner, libc::IPPROTO_IPV6, libc::IPV6_TCLASS, class)?;
+            }
+        }
+        let buffer = c_int::try_from(options.buffer).unwrap_or(c_int::MAX);
+        for (privileged, plain) in
+            [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)]
+        {
+            set_option(&inner, SOL_SOCKET, privileged, buffer)
+                .or_else(|_| set_option(&inner, SOL_SOCKET, plain, buffer))?;
+        }
+        // Not SO_TIMESTAMPNS: that gives a datagram which missed its stamp the time of the read.
+        let stamps = libc::SOF_TIMESTAMPING_RX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE;
+        set_option(&inner, SOL_SOCKET, libc::SO_TIMESTAMPING, stamps)?;
+        set_option(&inner, SOL_SOCKET, libc::SO_RXQ_OVFL, 1)?;
+        // A kernel without GRO or GSO is only slower.
+        if options.coalesce {
+            set_option(&inner, libc::SOL_UDP, libc::UDP_GRO, 1).ok();
+        }
+        let segments = set_option(&inner, libc::SOL_UDP, libc::UDP_SEGMENT, 0).is_ok().into();
+
+        let arrivals = Arrivals::new(clock::first_reading());
+        inner.bind(&address.into())?;
+        let local = inner.local_addr()?.as_socket().unwrap_or(address);
+        Ok(Self { inner, local, arrivals, drops: Drops::default(), segments })
+    }
+
+    /// Gives the group a classic BPF program, which needs no privilege.
+    fn steer(&self, count: u32, key_offset: u32) -> io::Result<()> {
+        let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, key_offset),
+            step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
+            step(libc::BPF_RET | libc::BPF_A, 0),
+        ];
+        let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        set_option(&self.inner, SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.inner.as_fd()
+    }
+}

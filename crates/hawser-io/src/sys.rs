@@ -1,0 +1,107 @@
+//! The small pieces that every system call needs.
+
+use std::io;
+use std::net::{SocketAddr, SocketAddrV6};
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+
+use libc::c_int;
+
+/// Lets the process open as many files as its hard limit allows. A gateway has a socket for each
+/// stream, and the usual soft limit is 1,024.
+pub fn raise_file_limit() -> io::Result<()> {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: `limit` is valid for writing.
+    check(unsafe { libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit) })?;
+    limit.rlim_cur = limit.rlim_max;
+    // SAFETY: `limit` is valid for reading.
+    check(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }).map(drop)
+}
+
+/// Turns a system call's result into a count or the error.
+pub(crate) fn check(result: c_int) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+/// Takes charge of the descriptor that a system call has just returned.
+///
+/// # Safety
+/// Unless it is negative, `result` must be an open descriptor that nothing else owns.
+pub(crate) unsafe fn own(result: c_int) -> io::Result<OwnedFd> {
+    check(result)?;
+    // SAFETY: the caller's promise.
+    Ok(unsafe { OwnedFd::from_raw_fd(result) })
+}
+
+pub(crate) fn set_option<T>(
+    socket: &impl AsRawFd,
+    level: c_int,
+    name: c_int,
+    value: T,
+) -> io::Result<()> {
+    let (pointer, len) = ((&raw const value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: the kernel reads `len` bytes, which is all of `value`.
+    check(unsafe { libc::setsockopt(socket.as_raw_fd(), level, name, pointer, len) }).map(drop)
+}
+
+pub(crate) fn timespec(nanos: u64) -> libc::timespec {
+    libc::timespec { tv_sec: (nanos / 1_000_000_000) as _, tv_nsec: (nanos % 1_000_000_000) as _ }
+}
+
+pub(crate) fn nanos(time: libc::timespec) -> i64 {
+    time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)
+}
+
+/// A socket address as the kernel has it, in a fifth of the room of a `sockaddr_storage`.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(crate) union RawAddress {
+    v4: libc::sockaddr_in,
+    v6: libc::sockaddr_in6,
+}
+
+impl RawAddress {
+    pub(crate) const LEN: libc::socklen_t = size_of::<Self>() as _;
+
+    // SAFETY: both members are plain integers. Every value starts from this one, so all of its
+    // bytes are always initialised.
+    pub(crate) const ZERO: Self = unsafe { std::mem::zeroed() };
+
+    pub(crate) fn new(address: SocketAddr) -> Self {
+        let mut raw = Self::ZERO;
+        match address {
+            SocketAddr::V4(v4) => {
+                raw.v4 = libc::sockaddr_in {
+                    sin_family: libc::AF_INET as _,
+                    sin_port: v4.port().to_be(),
+                    sin_addr: libc::in_addr { s_addr: v4.ip().to_bits().to_be() },
+                    sin_zero: [0; 8],
+                }
+            }
+            SocketAddr::V6(v6) => {
+                raw.v6 = libc::sockaddr_in6 {
+                    sin6_family: libc::AF_INET6 as _,
+                    sin6_port: v6.port().to_be(),
+                    sin6_flowinfo: 0,
+                    sin6_addr: libc::in6_addr { s6_addr: v6.ip().octets() },
+                    sin6_scope_id: v6.scope_id(),
+                }
+            }
+        }
+        raw
+    }
+
+    /// An IPv4 peer of a dual-stack socket comes out as IPv4, so that it equals its configured self.
+    pub(crate) fn parse(&self) -> SocketAddr {
+        // SAFETY: all bytes are initialised, and any bytes are a valid value of either member.
+        let (v4, v6) = unsafe { (self.v4, self.v6) };
+        let port = u16::from_be(v4.sin_port);
+        if c_int::from(v4.sin_family) == libc::AF_INET {
+            return (v4.sin_addr.s_addr.to_ne_bytes(), port).into();
+        }
+        let ip = std::net::Ipv6Addr::from(v6.sin6_addr.s6_addr);
+        match ip.to_ipv4_mapped() {
+            Some(ip) => (ip, port).into(),
+            None => SocketAddrV6::new(ip, port, 0, v6.sin6_scope_id).into(),
+        }
+    }
+}

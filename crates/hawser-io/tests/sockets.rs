@@ -1,0 +1,128 @@
+//! Real sockets on loopback.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hawser_io::{Inbox, Options, Socket, now};
+
+fn bind(address: &str, options: &Options) -> Socket {
+    Socket::bind(address.parse().unwrap(), options).unwrap()
+}
+
+/// Reads until `count` datagrams have come or been counted as dropped; a drop is `None`.
+fn read(socket: &mut Socket, count: usize) -> Vec<Option<Vec<u8>>> {
+    let (mut inbox, mut all) = (Inbox::new().unwrap(), Vec::new());
+    let give_up = now() + 10_000_000_000;
+    while all.len() < count {
+        assert!(now() < give_up, "only {} of {count} accounted for", all.len());
+        socket.audit_drops().unwrap();
+        socket.recv(&mut inbox).unwrap();
+        for datagram in inbox.iter() {
+            all.extend((0..datagram.dropped_before).map(|_| None));
+            all.push(Some(datagram.bytes.to_vec()));
+        }
+        all.extend((0..inbox.dropped_after()).map(|_| None));
+    }
+    all
+}
+
+#[test]
+fn datagrams_of_any_sizes_keep_their_bounds_and_order() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for (address, coalesce) in [("127.0.0.1:0", true), ("127.0.0.1:0", false), ("[::1]:0", true)] {
+        let options = Options { coalesce, dscp: Some(46), ..Options::default() };
+        let (sender, mut receiver) = (bind(address, &options), bind(address, &options));
+        for _ in 0..100 {
+            let mut sent = Vec::new();
+            for _ in 0..3 {
+                let (len, most) = [(0, 3), (1, 70), (96, 9), (1200, 9), (9000, 2)][rng.usize(..5)];
+                for _ in 0..rng.usize(1..=most) {
+                    sent.push(Some((0..len).map(|_| rng.u8(..)).collect::<Vec<_>>()));
+                }
+            }
+            let to = receiver.local_addr();
+            assert_eq!(sender.send(sent.iter().flatten().map(|bytes| (to, &bytes[..]))), 0);
+            assert_eq!(read(&mut receiver, sent.len()), sent);
+        }
+    }
+}
+
+#[test]
+fn overflow_is_counted_exactly_and_in_its_place() {
+    let options = Options { buffer: 64 << 10, coalesce: false, ..Options::default() };
+    let (sender, mut receiver) = (bind("127.0.0.1:0", &options), bind("127.0.0.1:0", &options));
+    let to = receiver.local_addr();
+    let sent: Vec<_> = (0..2_000u32).map(|number| number.to_be_bytes().repeat(50)).collect();
+    let send = |part: &[Vec<u8>]| sender.send(part.iter().map(|bytes| (to, &bytes[..])));
+
+    assert_eq!(send(&sent[..1_000]), 0);
+    let mut got = read(&mut receiver, 64);
+    assert_eq!(send(&sent[1_000..]), 0);
+    got.extend(read(&mut receiver, sent.len() - got.len()));
+
+    assert_eq!(got.len(), sent.len());
+    assert!(got[999].is_none() && got[1_000].is_some() && got[1_999].is_none());
+    assert!(got.iter().zip(&sent).all(|(got, sent)| got.as_ref().is_none_or(|got| got == sent)));
+}
+
+#[test]
+fn a_datagram_that_waited_looks_as_old_as_it_is() {
+    let mut socket = bind("127.0.0.1:0", &Options::default());
+    let mut inbox = Inbox::new().unwrap();
+    // The kernel takes a moment to start stamping, and until then datagrams look older.
+    let stamped = (0..100).any(|_| {
+        std::thread::sleep(Duration::from_millis(5));
+        let before = now();
+        socket.send([(socket.local_addr(), &b"tick"[..])]);
+        let after = now();
+        std::thread::sleep(Duration::from_millis(30));
+        socket.recv(&mut inbox).unwrap();
+        let arrived = inbox.iter().next().unwrap().arrived;
+        assert!(arrived <= after);
+        arrived + 1_000_000 > before
+    });
+    assert!(stamped);
+}
+
+#[test]
+fn what_cannot_be_sent_is_named_and_the_rest_goes() {
+    let mut socket = bind("127.0.0.1:0", &Options::default());
+    let (good, bad) = (socket.local_addr(), "[::1]:9".parse().unwrap());
+    let mut dropped = Vec::new();
+    let datagrams = [good, bad, bad, good].map(|to| (to, &b"same"[..]));
+    socket.send_noting_drops(datagrams, |places| dropped.extend(places));
+    assert_eq!(dropped, [1, 2]);
+    assert_eq!(read(&mut socket, 2).len(), 2);
+}
+
+#[test]
+fn a_dual_stack_socket_speaks_plain_ipv4() {
+    let (mut dual, mut v4) =
+        (bind("[::]:0", &Options::default()), bind("127.0.0.1:0", &Options::default()));
+    assert_eq!(dual.send([(v4.local_addr(), &b"out"[..]); 2]), 0);
+    assert_eq!(read(&mut v4, 2).len(), 2);
+
+    v4.send([(SocketAddr::from(([127, 0, 0, 1], dual.local_addr().port())), &b"back"[..])]);
+    let mut inbox = Inbox::new().unwrap();
+    while inbox.iter().next().is_none() {
+        dual.recv(&mut inbox).unwrap();
+    }
+    assert_eq!(inbox.iter().next().unwrap().from, v4.local_addr());
+}
+
+#[test]
+fn a_group_steers_by_key_and_admits_no_stranger() {
+    let (any, options) = ("127.0.0.1:0".parse().unwrap(), Options::default());
+    let mut group = Socket::bind_group(any, &options, 3, 1).unwrap();
+    let (to, sender) = (group[0].local_addr(), Socket::bind(any, &options).unwrap());
+    assert!(Socket::bind_group(to, &options, 3, 1).is_err());
+
+    let datagram = |key: u32| [&[0xff][..], &key.to_be_bytes()].concat();
+    for key in 0..30 {
+        sender.send([(to, &datagram(key)[..])]);
+    }
+    for (place, socket) in (0..).zip(&mut group) {
+        let expected: Vec<_> = (place..30).step_by(3).map(|key| Some(datagram(key))).collect();
+        assert_eq!(read(socket, 10), expected);
+    }
+}
