@@ -1,0 +1,134 @@
+//! One unsolved equation inside the decoder.
+
+use std::ops::Range;
+
+use super::Origins;
+use super::known::Known;
+use crate::slot::Slot;
+use crate::{Equation, field};
+
+/// A coefficient for each of a stretch of symbols, and zero for all others.
+pub(super) struct Coefficients {
+    first: u64,
+    pub bytes: Slot,
+}
+
+impl Coefficients {
+    /// Spreads out the coefficients of `equation` in an empty slot.
+    pub fn of(equation: &Equation<'_>, mut bytes: Slot) -> Self {
+        let span = equation.span();
+        bytes.pad_to((span.end - span.start) as usize);
+        equation.add_coefficients(&mut bytes);
+        Self { first: span.start, bytes }
+    }
+
+    /// A copy, in an empty slot.
+    pub fn copy_to(&self, mut bytes: Slot) -> Self {
+        bytes.append(&self.bytes);
+        Self { first: self.first, bytes }
+    }
+
+    pub fn span(&self) -> Range<u64> {
+        self.first..self.first + self.bytes.len() as u64
+    }
+
+    #[inline]
+    pub fn get(&self, number: u64) -> u8 {
+        let index = usize::try_from(number.wrapping_sub(self.first)).ok();
+        index.and_then(|index| self.bytes.get(index)).copied().unwrap_or(0)
+    }
+
+    /// The missing symbols before `end` whose coefficients are not zero, newest first.
+    pub fn unknowns_before(&self, end: u64, known: &Known) -> impl Iterator<Item = u64> {
+        known.missing(self.first..end.min(self.span().end)).filter(|&number| self.get(number) != 0)
+    }
+
+    /// The missing symbols whose coefficients are not zero, newest first.
+    pub fn unknowns(&self, known: &Known) -> impl Iterator<Item = u64> {
+        self.unknowns_before(u64::MAX, known)
+    }
+
+    /// The known symbols whose coefficients are not zero, each with its coefficient.
+    pub fn known_terms<'a>(&self, known: &'a Known) -> impl Iterator<Item = field::Term<'a>> {
+        let named = self.bytes.iter().zip(self.span()).filter(|&(&factor, _)| factor != 0);
+        named.filter_map(|(&factor, number)| Some((factor, known.get(number)?)))
+    }
+
+    pub fn add_multiple(&mut self, factor: u8, other: &Self) {
+        if other.first < self.first {
+            let (len, earlier) = (self.bytes.len(), (self.first - other.first) as usize);
+            self.bytes.pad_to(len + earlier);
+            self.bytes.copy_within(..len, earlier);
+            self.bytes[..earlier].fill(0);
+            self.first = other.first;
+        }
+        let from = (other.first - self.first) as usize;
+        self.bytes.pad_to(from + other.bytes.len());
+        field::add_multiple(&mut self.bytes[from..], factor, &other.bytes);
+    }
+
+    /// Zeroes the coefficients of known symbols, and drops the zeros that then come first.
+    fn keep_unknowns(&mut self, known: &Known) {
+        for (number, factor) in self.span().zip(self.bytes.iter_mut()) {
+            *factor = if known.get(number).is_some() { 0 } else { *factor };
+        }
+        let zeros = self.bytes.iter().take_while(|&&factor| factor == 0).count();
+        let rest = self.bytes.len() - zeros;
+        self.bytes.copy_within(zeros.., 0);
+        self.bytes.truncate(rest);
+        self.first += zeros as u64;
+    }
+}
+
+/// A true equation: the payload is the sum of the symbols, known or not, times their coefficients.
+pub(super) struct Row {
+    pub coefficients: Coefficients,
+    pub payload: Slot,
+    pub origins: Origins,
+    /// The missing symbol that this row will yield. No other row names it.
+    pub pivot: u64,
+    /// Another missing symbol that the row names. Until that one arrives the row need not be
+    /// looked at; if there is none, the pivot is determined.
+    pub awaited: Option<u64>,
+}
+
+impl Row {
+    /// The multiple of this row that cancels `number` in `other`. This row must name it.
+    #[inline]
+    pub fn factor_to_cancel(&self, number: u64, other: &Coefficients) -> Option<u8> {
+        let theirs = other.get(number);
+        (theirs != 0).then(|| field::mul(theirs, field::inverse(self.coefficients.get(number))))
+    }
+
+    /// Removes `number`, which this row names, from each of `others`.
+    pub fn eliminate(&self, number: u64, others: &mut [Self], known: &Known) {
+        for other in others {
+            if let Some(factor) = self.factor_to_cancel(number, &other.coefficients) {
+                other.coefficients.add_multiple(factor, &self.coefficients);
+                other.payload.pad_to(self.payload.len());
+                field::add_multiple(&mut other.payload, factor, &self.payload);
+                other.origins |= self.origins;
+                other.await_another(known);
+            }
+        }
+    }
+
+    /// Picks the newest unknown beside the pivot, as the one that is likely to arrive last.
+    pub fn await_another(&mut self, known: &Known) {
+        self.awaited = self.coefficients.unknowns(known).find(|&number| number != self.pivot);
+    }
+
+    /// Subtracts the known symbols, after which the row no longer names them.
+    pub fn settle(&mut self, known: &Known) {
+        field::add_terms(&mut self.payload, self.coefficients.known_terms(known));
+        self.coefficients.keep_unknowns(known);
+    }
+
+    /// Writes the pivot of a determined row to an empty slot.
+    pub fn solve_into(&self, symbol: &mut Slot, known: &Known) {
+        let scale = field::inverse(self.coefficients.get(self.pivot));
+        let terms = self.coefficients.known_terms(known).chain([(1, &self.payload[..])]);
+        symbol.pad_to(self.payload.len());
+        field::add_terms(symbol, terms.map(|(factor, bytes)| (field::mul(scale, factor), bytes)));
+    }
+}

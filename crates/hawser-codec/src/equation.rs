@@ -1,0 +1,139 @@
+//! A repair or a recoded packet: which symbols it mixes, by what coefficients, and their sum.
+
+use std::ops::Range;
+
+use crate::MAX_SPAN;
+use crate::names::{self, Names};
+
+/// The seed, with which every equation starts.
+pub(crate) const SEED_LEN: usize = 2;
+
+/// A whole, true equation, borrowed from the wire.
+///
+/// Its coefficients are the sum of two parts. The *seeded* part names symbols and leaves their
+/// coefficients to [`coefficient`]; it is all that a sender writes. The *listed* part spells
+/// coefficients out, which a relay must do for a mix of mixes.
+#[derive(Clone, Copy, Debug)]
+pub struct Equation<'a> {
+    seed: u16,
+    seeded: Names<'a>,
+    listed: Names<'a>,
+    /// Everything before the payload. It ends with the listed coefficients.
+    header: &'a [u8],
+    payload: &'a [u8],
+}
+
+/// Why some bytes are not an equation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    /// The bytes end before the first byte of payload.
+    #[error("the equation is cut short")]
+    Truncated,
+    /// A set of symbols is empty where it may not be, or its flags or bitmap break the rules.
+    #[error("the equation names its symbols in no valid form")]
+    Shape,
+    /// One part names more than [`MAX_NAMED`](crate::MAX_NAMED) symbols.
+    #[error("the equation names too many symbols")]
+    TooMany,
+    /// The symbols spread over more than [`MAX_SPAN`], or past the last number.
+    #[error("the equation's symbols are too far apart")]
+    TooWide,
+}
+
+impl<'a> Equation<'a> {
+    /// Checks `bytes`, all of which belong to the equation, and widens its symbol numbers to
+    /// those nearest `near`.
+    #[inline]
+    pub fn parse(bytes: &'a [u8], near: u64) -> Result<Self, Malformed> {
+        let mut rest = bytes;
+        let seed = u16::from_be_bytes(names::take(&mut rest)?);
+        let seeded = Names::parse(&mut rest, near)?;
+        let mut listed = Names::default();
+        if seeded.continued() {
+            listed = Names::parse(&mut rest, seeded.span().start)?;
+        }
+        // An empty seeded part has no place of its own, and must not be given a misleading one.
+        if seeded.count() == 0 && seeded.continued() && seeded.span().start != listed.span().start {
+            return Err(Malformed::Shape);
+        }
+        let last = if seeded.continued() { &listed } else { &seeded };
+        if last.count() == 0 || last.continued() {
+            return Err(Malformed::Shape);
+        }
+        if rest.len() <= listed.count() {
+            return Err(Malformed::Truncated);
+        }
+        let (header, payload) = bytes.split_at(bytes.len() - rest.len() + listed.count());
+        let equation = Self { seed, seeded, listed, header, payload };
+        let span = equation.span();
+        if span.end - span.start > MAX_SPAN { Err(Malformed::TooWide) } else { Ok(equation) }
+    }
+
+    /// From the oldest symbol named to one past the newest.
+    #[inline]
+    pub fn span(&self) -> Range<u64> {
+        hull(self.seeded.span(), self.listed.span())
+    }
+
+    /// The sum of the symbols, each times its coefficient.
+    pub fn payload(&self) -> &'a [u8] {
+        self.payload
+    }
+
+    /// Each symbol named, with its coefficient: the seeded part, then the listed part. A symbol
+    /// that is in both comes twice, and the two add.
+    pub fn terms(&self) -> impl Iterator<Item = (u64, u8)> + use<'a> {
+        let seed = self.seed;
+        let seeded = self.seeded.runs().flatten().map(move |n| (n, coefficient(seed, n)));
+        let coefficients = &self.header[self.header.len() - self.listed.count()..];
+        seeded.chain(self.listed.runs().flatten().zip(coefficients.iter().copied()))
+    }
+
+    /// The symbols named, in runs that may overlap.
+    #[inline]
+    pub(crate) fn runs(&self) -> impl Iterator<Item = Range<u64>> + use<'a> {
+        self.seeded.runs().chain(self.listed.runs())
+    }
+
+    pub(crate) fn header(&self) -> &'a [u8] {
+        self.header
+    }
+
+    /// Adds the coefficients to `dense`, which has a byte for each symbol of the span.
+    pub(crate) fn add_coefficients(&self, dense: &mut [u8]) {
+        let first = self.span().start;
+        self.terms().for_each(|(number, factor)| dense[(number - first) as usize] ^= factor);
+    }
+}
+
+/// The coefficient that `seed` gives to the symbol `number`. It is never zero.
+///
+/// It depends on nothing else, so a relay can name any symbols that it happens to hold, and only
+/// on the 32 bits of the number that travel, so it does not matter how a relay widened them.
+#[inline]
+pub fn coefficient(seed: u16, number: u64) -> u8 {
+    // The fractional parts of the golden ratio and of the square root of three.
+    const FIRST: u64 = 0x9E37_79B9_7F4A_7C15;
+    const SECOND: u64 = 0xBB67_AE85_84CA_A73B;
+    let x = (u64::from(seed) << 32 | number & 0xFFFF_FFFF).wrapping_mul(FIRST);
+    let x = (x ^ x >> 32).wrapping_mul(SECOND);
+    1 + (((x >> 32) * 255) >> 32) as u8
+}
+
+/// The most that comes before the payload in a repair over `runs` runs.
+///
+/// A further run takes only two of the four bytes allowed for it if it has at most 64 symbols and
+/// starts within 255 of the last one's end.
+pub const fn max_header_len(runs: usize) -> usize {
+    SEED_LEN + names::FIXED_LEN + runs.saturating_sub(1) * names::LONG_RUN_LEN
+}
+
+/// The smallest range that holds the members of both.
+#[inline]
+pub(crate) fn hull(a: Range<u64>, b: Range<u64>) -> Range<u64> {
+    match (a.is_empty(), b.is_empty()) {
+        (_, true) => a,
+        (true, _) => b,
+        _ => a.start.min(b.start)..a.end.max(b.end),
+    }
+}

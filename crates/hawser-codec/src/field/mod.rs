@@ -1,0 +1,198 @@
+//! Arithmetic in GF(256), on single bytes and on whole symbols.
+//!
+//! The polynomial is x⁸ + x⁴ + x³ + x + 1 (`0x11B`), because that is the one that x86 multiplies
+//! by in a single instruction. Addition and subtraction are both XOR.
+
+// Vector loads, and calls into code for a processor feature, cannot be written without it.
+#![allow(unsafe_code)]
+
+#[cfg(target_arch = "aarch64")]
+mod neon;
+#[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+mod vector;
+#[cfg(target_arch = "x86_64")]
+mod x86;
+
+use std::sync::LazyLock;
+
+/// A factor, and the bytes that it multiplies.
+pub type Term<'a> = (u8, &'a [u8]);
+
+/// Terms handed to a kernel at once. A kernel may pass over them more than once, so a batch of
+/// full-sized symbols should about fit the first-level cache.
+const BATCH: usize = 32;
+
+/// Adds the sum of `terms` to `sum`. Shorter terms count as padded with zeros; longer ones are cut.
+pub fn add_terms<'a>(sum: &mut [u8], terms: impl IntoIterator<Item = Term<'a>>) {
+    let kernel = Kernel::best();
+    let mut batch: [Term<'a>; BATCH] = [(0, &[]); BATCH];
+    let mut len = 0;
+    terms.into_iter().for_each(|term| {
+        batch[len] = term;
+        len += 1;
+        if len == BATCH {
+            kernel.add_terms(sum, &batch);
+            len = 0;
+        }
+    });
+    kernel.add_terms(sum, &batch[..len]);
+}
+
+/// Adds `factor` times `bytes` to `sum`, as far as the shorter of the two reaches.
+pub fn add_multiple(sum: &mut [u8], factor: u8, bytes: &[u8]) {
+    Kernel::best().add_terms(sum, &[(factor, bytes)]);
+}
+
+/// The product of two elements.
+#[inline]
+pub fn mul(a: u8, b: u8) -> u8 {
+    let [low, high] = &NIBBLE_PRODUCTS[usize::from(a)];
+    low[usize::from(b & 15)] ^ high[usize::from(b >> 4)]
+}
+
+/// The element whose product with `a` is one.
+///
+/// # Panics
+/// If `a` is zero.
+#[inline]
+pub fn inverse(a: u8) -> u8 {
+    assert_ne!(a, 0, "zero has no inverse");
+    INVERSES[usize::from(a)]
+}
+
+/// One implementation of the dot product. Only those that this processor can run are to be had.
+#[derive(Clone, Copy, Debug)]
+pub struct Kernel {
+    name: &'static str,
+    run: unsafe fn(&mut [u8], &[Term<'_>]),
+}
+
+impl Kernel {
+    /// The plain twin of the vector kernels, which runs anywhere.
+    pub const SCALAR: Self = Self { name: "scalar", run: scalar };
+
+    /// The kernels that this processor can run, quickest first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        let kernels = std::iter::empty();
+        #[cfg(target_arch = "x86_64")]
+        let kernels = kernels.chain(x86::kernels());
+        #[cfg(target_arch = "aarch64")]
+        let kernels = kernels.chain(neon::kernel());
+        kernels.chain([Self::SCALAR])
+    }
+
+    /// The kernel that the codec uses.
+    #[inline]
+    pub fn best() -> Self {
+        static BEST: LazyLock<Kernel> =
+            LazyLock::new(|| Kernel::available().next().unwrap_or(Kernel::SCALAR));
+        *BEST
+    }
+
+    /// A short name, such as `gfni-avx512`.
+    pub fn name(self) -> &'static str {
+        self.name
+    }
+
+    /// As [`add_terms`], with this kernel.
+    #[inline]
+    pub fn add_terms(self, sum: &mut [u8], terms: &[Term<'_>]) {
+        // SAFETY: `run` needs only its processor features, and a `Kernel` is handed out only
+        // after they have been detected.
+        unsafe { (self.run)(sum, terms) }
+    }
+}
+
+fn scalar(sum: &mut [u8], terms: &[Term<'_>]) {
+    for &(factor, bytes) in terms {
+        for (sum, &byte) in sum.iter_mut().zip(bytes) {
+            *sum ^= mul(factor, byte);
+        }
+    }
+}
+
+/// For each factor, its products with the sixteen low nibbles and the sixteen high ones.
+static NIBBLE_PRODUCTS: [[[u8; 16]; 2]; 256] = {
+    let mut table = [[[0; 16]; 2]; 256];
+    let mut entry = 0;
+    while entry < 256 * 16 {
+        let (factor, nibble) = (entry / 16, entry % 16);
+        table[factor][0][nibble] = long_multiply(factor as u8, nibble as u8);
+        table[factor][1][nibble] = long_multiply(factor as u8, (nibble as u8) << 4);
+        entry += 1;
+    }
+    table
+};
+
+/// 3 generates the field and `0xF6` is its inverse, so their powers pair every element off.
+static INVERSES: [u8; 256] = {
+    let mut table = [0; 256];
+    let (mut power, mut inverse) = (1, 1);
+    while table[power as usize] == 0 {
+        table[power as usize] = inverse;
+        (power, inverse) = (long_multiply(power, 3), long_multiply(inverse, 0xF6));
+    }
+    table
+};
+
+/// Multiplication as the field defines it.
+const fn long_multiply(mut a: u8, mut b: u8) -> u8 {
+    let mut product = 0;
+    while b != 0 {
+        product ^= a * (b & 1);
+        a = (a << 1) ^ (0x1B * (a >> 7));
+        b >>= 1;
+    }
+    product
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tables_agree_with_the_definition() {
+        for a in 0..=255 {
+            assert!((0..=255).all(|b| mul(a, b) == long_multiply(a, b)), "{a}");
+            assert!(a == 0 || mul(a, inverse(a)) == 1, "{a}");
+        }
+    }
+
+    #[test]
+    fn every_kernel_knows_every_product() {
+        let bytes: Vec<u8> = (0..=255).collect();
+        for kernel in Kernel::available() {
+            println!("testing {}", kernel.name());
+            for factor in 0..=255 {
+                let mut sum = [0; 256];
+                kernel.add_terms(&mut sum, &[(factor, &bytes)]);
+                let expected = std::array::from_fn(|byte| long_multiply(factor, byte as u8));
+                assert_eq!(sum, expected, "{} times {factor}", kernel.name());
+            }
+        }
+    }
+
+    #[test]
+    fn every_kernel_matches_its_scalar_twin_at_any_length_and_alignment() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let noise: Vec<u8> = (0..10_000).map(|_| rng.u8(..)).collect();
+        for len in (0..1700).chain([3071, 3072, 3073, 9000]) {
+            let terms: Vec<Term<'_>> = (0..[0, 1, 1, 2, 5, 40][rng.usize(..6)])
+                .map(|_| {
+                    let len = if rng.bool() { len } else { rng.usize(..len + 100) };
+                    (rng.u8(..), &noise[rng.usize(..500)..][..len])
+                })
+                .collect();
+            // The margins show a write outside the sum.
+            let start = rng.usize(64..128);
+            let before = &noise[..start + len + 64];
+            let mut expected = before.to_vec();
+            Kernel::SCALAR.add_terms(&mut expected[start..][..len], &terms);
+            for kernel in Kernel::available() {
+                let mut sum = before.to_vec();
+                kernel.add_terms(&mut sum[start..][..len], &terms);
+                assert!(sum == expected, "{} at length {len}", kernel.name());
+            }
+        }
+    }
+}

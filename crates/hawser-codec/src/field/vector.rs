@@ -1,0 +1,96 @@
+//! The dot product, written once for every width of vector.
+//!
+//! A stretch of the sum stays in registers while all the terms stream past, so each byte of a
+//! term is loaded once and nothing is stored until the end. Every load and store goes through a
+//! slice whose length is checked; the compiler removes nearly all of those checks.
+
+use super::{Term, scalar};
+
+/// The operations of one instruction set on vectors of `W` bytes.
+///
+/// # Safety
+/// Every method, and every function here that takes `V`, needs that instruction set.
+pub(super) trait Vector<const W: usize>: Copy {
+    /// An element of the field, made ready to multiply by.
+    type Factor: Copy;
+
+    unsafe fn factor(element: u8) -> Self::Factor;
+    unsafe fn load(bytes: &[u8; W]) -> Self;
+    unsafe fn store(self, bytes: &mut [u8; W]);
+    unsafe fn and(self, mask: Self) -> Self;
+    unsafe fn add(self, other: Self) -> Self;
+    unsafe fn mul(self, factor: Self::Factor) -> Self;
+}
+
+/// Adds `terms` to `sum`, keeping `N` vectors of it in registers at a time.
+#[inline(always)]
+pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
+    sum: &mut [u8],
+    terms: &[Term<'_>],
+) {
+    // SAFETY: the caller vouches for the instruction set.
+    unsafe {
+        let (vectors, _) = sum.as_chunks_mut::<W>();
+        if let &[(factor, bytes)] = terms {
+            let factor = V::factor(factor);
+            for (sum, bytes) in vectors.iter_mut().zip(bytes.as_chunks().0) {
+                V::load(sum).add(V::load(bytes).mul(factor)).store(sum);
+            }
+        } else {
+            for (index, stretch) in vectors.chunks_mut(N).enumerate() {
+                add_stretch::<V, W, N>(stretch, index * N, terms);
+            }
+        }
+        for &(factor, bytes) in terms {
+            let len = bytes.len().min(sum.len());
+            add_ragged_end::<V, W>(&mut sum[..len], factor, &bytes[..len]);
+        }
+    }
+}
+
+/// Adds the whole vectors of each term, from its `skip`th on, to at most `N` vectors of the sum.
+#[inline(always)]
+unsafe fn add_stretch<V: Vector<W>, const W: usize, const N: usize>(
+    sum: &mut [[u8; W]],
+    skip: usize,
+    terms: &[Term<'_>],
+) {
+    // SAFETY: the caller vouches for the instruction set.
+    unsafe {
+        // Both loops over `totals` run its full, constant length. That is what lets the compiler
+        // unroll them and give each total a register.
+        let mut totals = [V::load(&[0; W]); N];
+        for &(factor, bytes) in terms {
+            let factor = V::factor(factor);
+            let vectors = bytes.as_chunks::<W>().0.get(skip..).unwrap_or_default();
+            for (index, total) in totals.iter_mut().enumerate() {
+                if let Some(bytes) = vectors.get(index) {
+                    *total = total.add(V::load(bytes).mul(factor));
+                }
+            }
+        }
+        for (index, total) in totals.iter().enumerate() {
+            if let Some(sum) = sum.get_mut(index) {
+                V::load(sum).add(*total).store(sum);
+            }
+        }
+    }
+}
+
+/// Adds what follows a term's last whole vector, by loading its last `W` bytes and masking off
+/// those already added. `sum` and `bytes` are equally long.
+#[inline(always)]
+unsafe fn add_ragged_end<V: Vector<W>, const W: usize>(sum: &mut [u8], factor: u8, bytes: &[u8]) {
+    static MASKS: [[u8; 64]; 2] = [[0; 64], [0xFF; 64]];
+    let ragged = bytes.len() % W;
+    let mask = MASKS.as_flattened()[..64 + ragged].last_chunk();
+    match (sum.last_chunk_mut(), bytes.last_chunk(), mask) {
+        _ if ragged == 0 => {}
+        // SAFETY: the caller vouches for the instruction set.
+        (Some(sum), Some(bytes), Some(mask)) => unsafe {
+            let product = V::load(bytes).and(V::load(mask)).mul(V::factor(factor));
+            V::load(sum).add(product).store(sum);
+        },
+        _ => scalar(sum, &[(factor, bytes)]),
+    }
+}

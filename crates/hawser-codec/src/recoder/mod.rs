@@ -1,0 +1,224 @@
+//! What a relay holds of one stream, and fresh mixes of it.
+//!
+//! Nothing here eliminates. Sources are mixed under a new seed, so naming hundreds of them takes a
+//! few bytes. Equations are mixed by random weights, and the same weights are applied to their
+//! coefficients, which are then listed.
+
+mod selection;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use self::selection::Selection;
+use crate::equation::SEED_LEN;
+use crate::slot::{Slot, Spares};
+use crate::{Equation, MAX_NAMED, coefficient, field, max_header_len, names};
+
+/// The sources and equations that a relay forwarded lately, oldest first.
+///
+/// Each has a `stamp`, which is the caller's time of arrival and should not decrease. A recoded
+/// equation takes its sources from a span of at most [`MAX_NAMED`] symbols and its equations from
+/// another that overlaps or is near it; later arrivals are preferred.
+pub struct Recoder {
+    capacity: usize,
+    held: VecDeque<Held>,
+    spares: Spares,
+}
+
+struct Held {
+    stamp: u64,
+    /// The oldest symbol named.
+    first: u64,
+    /// A source; or an equation as it arrived, followed by a coefficient for each symbol of its span.
+    bytes: Slot,
+    /// Zero for a source.
+    header_len: u16,
+    /// The length of an equation's span.
+    width: u16,
+    /// Whether it is in the mix that is being written.
+    chosen: bool,
+}
+
+impl Recoder {
+    /// Holds up to `capacity` entries, after which the oldest goes. Allocates only as they come.
+    pub fn new(capacity: usize) -> Self {
+        Self { capacity, held: VecDeque::new(), spares: Spares::default() }
+    }
+
+    /// The entries held.
+    pub fn len(&self) -> usize {
+        self.held.len()
+    }
+
+    /// Whether nothing is held.
+    pub fn is_empty(&self) -> bool {
+        self.held.is_empty()
+    }
+
+    /// Keeps a copy of a source. They may come in any order, and more than once.
+    pub fn hold_source(&mut self, number: u64, symbol: &[u8], stamp: u64) {
+        // An equation can neither have an empty payload nor name the very last number.
+        if !symbol.is_empty() && number < u64::MAX && self.make_room() {
+            let bytes = self.spares.copy_of(symbol);
+            let (first, header_len, width) = (number, 0, 0);
+            self.held.push_back(Held { stamp, first, bytes, header_len, width, chosen: false });
+        }
+    }
+
+    /// Keeps a copy of an equation, unless its span is too wide ever to be recoded.
+    pub fn hold_equation(&mut self, equation: &Equation<'_>, stamp: u64) {
+        let span = equation.span();
+        let width = (span.end - span.start) as usize;
+        if width <= MAX_NAMED && self.make_room() {
+            let (header, payload) = (equation.header(), equation.payload());
+            let arrived = header.len() + payload.len();
+            let mut bytes = self.spares.zeros(arrived + width);
+            bytes[..header.len()].copy_from_slice(header);
+            bytes[header.len()..arrived].copy_from_slice(payload);
+            equation.add_coefficients(&mut bytes[arrived..]);
+            let (first, header_len, width) = (span.start, header.len() as u16, width as u16);
+            self.held.push_back(Held { stamp, first, bytes, header_len, width, chosen: false });
+        }
+    }
+
+    /// Drops the oldest entries, as long as their stamps are below `stamp`.
+    pub fn retire_stamped_before(&mut self, stamp: u64) {
+        while let Some(oldest) = self.held.pop_front_if(|oldest| oldest.stamp < stamp) {
+            self.spares.give(oldest.bytes);
+        }
+    }
+
+    /// Drops everything.
+    pub fn clear(&mut self) {
+        self.held.drain(..).for_each(|held| self.spares.give(held.bytes));
+    }
+
+    /// Appends to `out` a random combination of what is held, of at most `room` bytes with its
+    /// header. Sources have the first claim on the room, then equations from the newest back.
+    ///
+    /// Returns false, and writes nothing, if nothing is held or nothing fits.
+    pub fn write_recoded(&mut self, seed: u16, room: usize, out: &mut Vec<u8>) -> bool {
+        let (seeded, longest) = self.choose_sources(room);
+        let (listed, longest) = self.choose_equations(&seeded, longest, room);
+        if longest == 0 {
+            return false;
+        }
+        // An equation's weight comes from its place in the queue, by a seed that its sources do
+        // not use.
+        let chosen = || {
+            self.held.iter().zip(0..).filter(|(held, _)| held.chosen).map(|(held, place)| {
+                let (seed, key) =
+                    if held.is_source() { (seed, held.first) } else { (!seed, place) };
+                (coefficient(seed, key), held)
+            })
+        };
+
+        out.extend(seed.to_be_bytes());
+        let first = listed.span().start;
+        seeded.write(first, !listed.is_empty(), out);
+        if !listed.is_empty() {
+            let mut sum = [0; MAX_NAMED];
+            for (weight, held) in chosen().filter(|(_, held)| !held.is_source()) {
+                let from = (held.first - first) as usize;
+                field::add_multiple(&mut sum[from..], weight, held.coefficients());
+            }
+            listed.write(first, false, out);
+            out.extend(listed.numbers().map(|number| sum[(number - first) as usize]));
+        }
+        let terms = chosen().map(|(weight, held)| (weight, held.payload()));
+        field::add_terms(names::append_zeros(out, longest), terms);
+        true
+    }
+
+    /// Marks one copy of each source that fits. Returns their numbers and the longest's length.
+    fn choose_sources(&mut self, room: usize) -> (Selection, usize) {
+        let (mut seeded, mut longest) = (Selection::default(), 0);
+        for held in self.held.iter_mut().rev() {
+            held.chosen = held.is_source()
+                && max_header_len(1) + held.bytes.len() <= room
+                && seeded.reaches(held.span())
+                && !seeded.contains(held.first);
+            if held.chosen {
+                seeded.insert(held.first);
+                longest = longest.max(held.bytes.len());
+            }
+        }
+        if SEED_LEN + seeded.wire_len() + longest > room && !seeded.is_empty() {
+            // A single run always fits, so some remain.
+            seeded.shrink_to(room - SEED_LEN - longest);
+            longest = 0;
+            for held in self.held.iter_mut().filter(|held| held.chosen) {
+                held.chosen = seeded.contains(held.first);
+                longest = longest.max(if held.chosen { held.bytes.len() } else { 0 });
+            }
+        }
+        (seeded, longest)
+    }
+
+    /// Marks the equations that fit beside the sources. Returns the symbols that they name and the
+    /// length of the whole mix.
+    fn choose_equations(
+        &mut self,
+        seeded: &Selection,
+        mut longest: usize,
+        room: usize,
+    ) -> (Selection, usize) {
+        let room = room.saturating_sub(SEED_LEN + seeded.wire_len());
+        let mut listed = Selection::default();
+        for held in self.held.iter_mut().rev().filter(|held| !held.is_source()) {
+            let len = longest.max(held.payload().len());
+            let near = seeded.reaches(held.first..held.first + 1) && listed.reaches(held.span());
+            if !near || len + names::FIXED_LEN >= room {
+                continue;
+            }
+            // One that names only sources already in the mix would add nothing to it.
+            let equation = held.equation();
+            if equation.runs().all(|run| seeded.contains_all(run)) {
+                continue;
+            }
+            let mut wider = listed.clone();
+            equation.runs().for_each(|run| wider.insert_all(run));
+            let named = wider.count();
+            if len + named < room && len + named + wider.wire_len() <= room {
+                (listed, longest, held.chosen) = (wider, len, true);
+            }
+        }
+        (listed, longest)
+    }
+
+    /// Drops the oldest entry if the queue is full. False if there can be no room at all.
+    fn make_room(&mut self) -> bool {
+        if self.held.len() == self.capacity
+            && let Some(oldest) = self.held.pop_front()
+        {
+            self.spares.give(oldest.bytes);
+        }
+        self.capacity > 0
+    }
+}
+
+impl Held {
+    fn is_source(&self) -> bool {
+        self.header_len == 0
+    }
+
+    fn span(&self) -> Range<u64> {
+        self.first..self.first + u64::from(self.width.max(1))
+    }
+
+    fn as_arrived(&self) -> &[u8] {
+        &self.bytes[..self.bytes.len() - usize::from(self.width)]
+    }
+
+    fn payload(&self) -> &[u8] {
+        &self.as_arrived()[self.header_len.into()..]
+    }
+
+    fn coefficients(&self) -> &[u8] {
+        &self.bytes[self.as_arrived().len()..]
+    }
+
+    fn equation(&self) -> Equation<'_> {
+        Equation::parse(self.as_arrived(), self.first).expect("it was an equation when it arrived")
+    }
+}

@@ -1,0 +1,99 @@
+//! The symbols that one part of a recoded equation will name, and what naming them costs.
+
+use std::ops::Range;
+
+use crate::bits::Bits;
+use crate::equation::hull;
+use crate::{MAX_NAMED, names};
+
+/// A set of symbol numbers whose span is at most [`MAX_NAMED`], so it cannot name too many.
+#[derive(Clone, Default)]
+pub(super) struct Selection {
+    members: Bits<{ MAX_NAMED / 64 }>,
+    /// From the first member to the last.
+    span: Range<u64>,
+}
+
+impl Selection {
+    pub fn span(&self) -> Range<u64> {
+        self.span.clone()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.span.is_empty()
+    }
+
+    pub fn count(&self) -> usize {
+        self.members.count(self.span())
+    }
+
+    pub fn numbers(&self) -> impl Iterator<Item = u64> {
+        self.members.runs(self.span()).flatten()
+    }
+
+    pub fn contains(&self, number: u64) -> bool {
+        self.span.contains(&number) && self.members.contains(number)
+    }
+
+    pub fn contains_all(&self, run: Range<u64>) -> bool {
+        self.span.start <= run.start && run.end <= self.span.end && self.members.contains_all(run)
+    }
+
+    /// Whether the span would still be narrow enough with `other` added.
+    pub fn reaches(&self, other: Range<u64>) -> bool {
+        let span = hull(self.span(), other);
+        span.end - span.start <= MAX_NAMED as u64
+    }
+
+    /// Adds a number that the selection [reaches](Self::reaches).
+    pub fn insert(&mut self, number: u64) {
+        self.span = hull(self.span(), number..number + 1);
+        self.members.insert(number);
+    }
+
+    /// Adds a run that the selection [reaches](Self::reaches).
+    pub fn insert_all(&mut self, run: Range<u64>) {
+        self.span = hull(self.span(), run.clone());
+        self.members.insert_all(run);
+    }
+
+    /// Drops the oldest members, an eighth of the span at a time, until the rest can be written in
+    /// `room` bytes.
+    pub fn shrink_to(&mut self, room: usize) {
+        while !self.is_empty() && self.wire_len() > room {
+            let Range { start, end } = self.span;
+            let cut = start + (end - start).div_ceil(8);
+            self.members.remove_all(start..cut);
+            self.span.start = self.members.first_present(cut..end).unwrap_or(end);
+        }
+    }
+
+    /// The bytes that [`write`](Self::write) appends.
+    pub fn wire_len(&self) -> usize {
+        names::FIXED_LEN + self.further_runs_len().unwrap_or(self.bitmap_len())
+    }
+
+    /// Appends the set in its shorter form. If it is empty, it is placed at `fallback`.
+    pub fn write(&self, fallback: u64, continued: bool, out: &mut Vec<u8>) {
+        let first = if self.is_empty() { fallback } else { self.span.start };
+        match self.further_runs_len() {
+            Some(_) => names::write_runs(first, self.members.runs(self.span()), continued, out),
+            None => names::write_bitmap(self.span(), self.numbers(), continued, out),
+        }
+    }
+
+    fn bitmap_len(&self) -> usize {
+        (self.span.end - self.span.start).div_ceil(8) as usize
+    }
+
+    /// What the runs after the first take to write, unless a bitmap is shorter.
+    fn further_runs_len(&self) -> Option<usize> {
+        let mut runs = self.members.runs(self.span());
+        let mut at = runs.next().map_or(0, |opening| opening.end);
+        runs.try_fold(0, |len, run| {
+            let len = len + names::further_run_len(run.start - at, run.end - run.start);
+            at = run.end;
+            (len <= self.bitmap_len()).then_some(len)
+        })
+    }
+}
