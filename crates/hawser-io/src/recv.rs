@@ -1,7 +1,7 @@
 //! Receiving a batch in one system call, with each datagram's age and the drops before it.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::{mem, ptr};
 
@@ -16,8 +16,8 @@ const BATCH: usize = 32;
 /// Room for any run. The odd part keeps the slots' first bytes out of one another's cache sets.
 const SLOT: usize = (64 << 10) + 25 * 64;
 
-/// Room for a stamp (64 bytes), a drop count (24) and a segment size (24).
-type Control = [u64; 16];
+/// Room for a stamp (64 bytes), a drop count (24), a segment size (24) and a destination (32).
+type Control = [u64; 18];
 
 /// The last batch that a thread read. One serves all of the thread's sockets.
 pub struct Inbox {
@@ -37,6 +37,8 @@ pub struct Datagram<'a> {
     pub bytes: &'a [u8],
     /// Who sent it.
     pub from: SocketAddr,
+    /// The address that it was sent to, if the socket was opened with `destinations`.
+    pub to: Option<Ipv4Addr>,
     /// When the kernel got it. If the wall clock was stepped this is too early, never too late.
     pub arrived: u64,
     /// How many the kernel dropped between the one before and this one.
@@ -48,6 +50,7 @@ struct Run {
     len: usize,
     segment: usize,
     from: SocketAddr,
+    to: Option<Ipv4Addr>,
     arrived: u64,
     dropped_before: u32,
 }
@@ -109,6 +112,7 @@ impl Inbox {
             (0..run.len.max(1)).step_by(run.segment).map(move |start| Datagram {
                 bytes: &slot[start..run.len.min(start + run.segment)],
                 from: run.from,
+                to: run.to,
                 arrived: run.arrived,
                 dropped_before: if start == 0 { run.dropped_before } else { 0 },
             })
@@ -180,6 +184,7 @@ impl Socket {
                 len: header.msg_len as usize,
                 segment: notes.segment.filter(|&size| size > 0).unwrap_or(SLOT),
                 from: address.parse(),
+                to: notes.destination,
                 arrived: dating.arrived(notes.stamp),
                 dropped_before: notes.drops.map_or(0, |counter| self.drops.report(counter)),
             });
@@ -218,6 +223,7 @@ struct Notes {
     stamp: Option<i64>,
     drops: Option<u32>,
     segment: Option<usize>,
+    destination: Option<Ipv4Addr>,
 }
 
 impl Notes {
@@ -225,7 +231,7 @@ impl Notes {
     /// The kernel must have filled in `header`, and its control buffer must be unchanged since.
     unsafe fn parse(header: &libc::msghdr) -> Self {
         let mut notes = Self::default();
-        // SAFETY: the macros stay within the control buffer. It has room for all three kinds of
+        // SAFETY: the macros stay within the control buffer. It has room for all four kinds of
         // message, so none is cut short, and each holds the type that is read from it.
         unsafe {
             let mut next = libc::CMSG_FIRSTHDR(header);
@@ -241,6 +247,10 @@ impl Notes {
                     }
                     (SOL_UDP, libc::UDP_GRO) => {
                         notes.segment = data.cast::<c_int>().read_unaligned().try_into().ok();
+                    }
+                    (libc::IPPROTO_IP, libc::IP_PKTINFO) => {
+                        let info = data.cast::<libc::in_pktinfo>().read_unaligned();
+                        notes.destination = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
                     }
                     _ => {}
                 }

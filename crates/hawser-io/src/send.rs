@@ -5,7 +5,7 @@
 
 use std::io;
 use std::marker::PhantomData;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
@@ -41,20 +41,26 @@ impl Socket {
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
         mut dropped: impl FnMut(Range<usize>),
     ) {
-        let mut batch = Batch::new(self);
-        for (to, bytes) in datagrams {
-            if batch.runs.is_full() || batch.datagrams.is_full() {
-                batch.flush(&mut dropped);
-            }
-            batch.push(to, bytes);
-        }
-        batch.flush(&mut dropped);
+        Batch::new(self, None).send(datagrams, &mut dropped);
+    }
+
+    /// Like [`send`](Self::send), from this one of the host's addresses. It lets a socket that is
+    /// bound to `0.0.0.0` answer from the address at which it was reached.
+    pub fn send_from<'a>(
+        &self,
+        source: Ipv4Addr,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
+    ) -> usize {
+        let mut dropped = 0;
+        Batch::new(self, Some(source)).send(datagrams, &mut |places| dropped += places.len());
+        dropped
     }
 }
 
 /// What goes into one call. It lives on the stack.
 struct Batch<'s, 'a> {
     socket: &'s Socket,
+    source: Option<Ipv4Addr>,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
     /// How many datagrams went in earlier calls.
@@ -68,7 +74,21 @@ struct Run {
     address: RawAddress,
     datagrams: Range<usize>,
     len: usize,
+    control: Control,
+}
+
+/// A run's control messages. A send gives the kernel either, both or neither.
+#[repr(C)]
+struct Control {
+    source: Source,
     segment: Segment,
+}
+
+/// The control message that gives the address to send from.
+#[repr(C)]
+struct Source {
+    header: libc::cmsghdr,
+    info: libc::in_pktinfo,
 }
 
 /// The control message that gives the length of a run's datagrams.
@@ -79,9 +99,23 @@ struct Segment {
 }
 
 impl<'s, 'a> Batch<'s, 'a> {
-    fn new(socket: &'s Socket) -> Self {
+    fn new(socket: &'s Socket, source: Option<Ipv4Addr>) -> Self {
         let (datagrams, runs) = (ArrayVec::new(), ArrayVec::new());
-        Self { socket, datagrams, runs, flushed: 0, bytes: PhantomData }
+        Self { socket, source, datagrams, runs, flushed: 0, bytes: PhantomData }
+    }
+
+    fn send(
+        &mut self,
+        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
+        dropped: &mut dyn FnMut(Range<usize>),
+    ) {
+        for (to, bytes) in datagrams {
+            if self.runs.is_full() || self.datagrams.is_full() {
+                self.flush(dropped);
+            }
+            self.push(to, bytes);
+        }
+        self.flush(dropped);
     }
 
     fn push(&mut self, to: SocketAddr, bytes: &'a [u8]) {
@@ -98,7 +132,10 @@ impl<'s, 'a> Batch<'s, 'a> {
                 address: RawAddress::new(to),
                 datagrams: place..place + 1,
                 len,
-                segment: Segment::new(len as u16),
+                control: Control {
+                    source: Source::new(self.source.unwrap_or(Ipv4Addr::UNSPECIFIED)),
+                    segment: Segment::new(len as u16),
+                },
             }),
         }
     }
@@ -146,10 +183,10 @@ impl<'s, 'a> Batch<'s, 'a> {
         header.msg_name = ptr::from_ref(&run.address).cast_mut().cast();
         header.msg_namelen = RawAddress::LEN;
         header.msg_iovlen = places.len() as _;
-        if places.len() > 1 {
-            header.msg_control = ptr::from_ref(&run.segment).cast_mut().cast();
-            header.msg_controllen = size_of::<Segment>() as _;
-        }
+        let start = if self.source.is_some() { 0 } else { size_of::<Source>() };
+        let end = if places.len() > 1 { size_of::<Control>() } else { size_of::<Source>() };
+        header.msg_control = ptr::from_ref(&run.control).wrapping_byte_add(start).cast_mut().cast();
+        header.msg_controllen = (end - start) as _;
         header.msg_iov = self.datagrams[places].as_ptr().cast_mut();
         libc::mmsghdr { msg_hdr: header, msg_len: 0 }
     }
@@ -164,13 +201,24 @@ impl<'s, 'a> Batch<'s, 'a> {
 
 impl Run {
     fn takes(&self, to: SocketAddr, len: usize) -> bool {
-        let (size, count) = (usize::from(self.segment.size), self.datagrams.len());
+        let (size, count) = (usize::from(self.control.segment.size), self.datagrams.len());
         let all_full = self.len == size * count;
         all_full
             && (1..=size).contains(&len)
             && count < RUN_DATAGRAMS
             && self.len + len <= RUN_BYTES
             && self.to == to
+    }
+}
+
+impl Source {
+    fn new(address: Ipv4Addr) -> Self {
+        // SAFETY: it is all integers.
+        let mut source: Self = unsafe { mem::zeroed() };
+        source.header.cmsg_len = (mem::offset_of!(Self, info) + size_of::<libc::in_pktinfo>()) as _;
+        (source.header.cmsg_level, source.header.cmsg_type) = (libc::IPPROTO_IP, libc::IP_PKTINFO);
+        source.info.ipi_spec_dst.s_addr = address.to_bits().to_be();
+        source
     }
 }
 

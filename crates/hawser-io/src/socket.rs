@@ -37,11 +37,13 @@ pub struct Options {
     /// Let the kernel hand over a run of datagrams in one piece (GRO). It is much cheaper, but a
     /// run that overflows the buffer is counted as one drop.
     pub coalesce: bool,
+    /// Tell which of the host's IPv4 addresses each datagram was sent to.
+    pub destinations: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { interface: None, dscp: None, buffer: 4 << 20, coalesce: true }
+        Self { interface: None, dscp: None, buffer: 4 << 20, coalesce: true, destinations: false }
     }
 }
 
@@ -108,6 +110,9 @@ impl Socket {
         let stamps = libc::SOF_TIMESTAMPING_RX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE;
         set_option(&inner, SOL_SOCKET, libc::SO_TIMESTAMPING, stamps)?;
         set_option(&inner, SOL_SOCKET, libc::SO_RXQ_OVFL, 1)?;
+        if options.destinations {
+            set_option(&inner, libc::IPPROTO_IP, libc::IP_PKTINFO, 1)?;
+        }
         // A kernel without GRO or GSO is only slower.
         if options.coalesce {
             set_option(&inner, libc::SOL_UDP, libc::UDP_GRO, 1).ok();

@@ -126,3 +126,29 @@ fn a_group_steers_by_key_and_admits_no_stranger() {
         assert_eq!(read(socket, 10), expected);
     }
 }
+
+#[test]
+fn a_wildcard_socket_answers_from_the_address_at_which_it_was_reached() {
+    let mut server = bind("0.0.0.0:0", &Options { destinations: true, ..Options::default() });
+    let mut client = bind("127.0.0.1:0", &Options::default());
+    let mut inbox = Inbox::new().unwrap();
+    let mut next = |socket: &mut Socket| {
+        let give_up = now() + 10_000_000_000;
+        loop {
+            assert!(now() < give_up, "nothing came");
+            socket.recv(&mut inbox).unwrap();
+            if let Some(datagram) = inbox.iter().next() {
+                return (datagram.from, datagram.to);
+            }
+        }
+    };
+    for count in [1, 3] {
+        let alias = std::net::Ipv4Addr::new(127, 0, 1, count as u8);
+        let address = SocketAddr::from((alias, server.local_addr().port()));
+        client.send([(address, &b"ping"[..])]);
+        let (from, to) = next(&mut server);
+        assert_eq!(to, Some(alias));
+        assert_eq!(server.send_from(alias, vec![(from, &b"pong"[..]); count]), 0);
+        assert_eq!(next(&mut client), (address, None));
+    }
+}
