@@ -1,0 +1,354 @@
+//! Holds one stream to its promises, from what its applications sent and got and nothing else.
+//!
+//! A sending application need not learn its messages' numbers. Within an epoch the numbers run in
+//! step with the sends, so one delivery that carries its index ties them all; whatever comes out
+//! before that is held, and judged then.
+
+mod ledger;
+mod outage;
+mod verdict;
+mod weather;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use self::ledger::Ledger;
+pub use self::verdict::{Example, Offence, Slot, Verdict};
+use crate::payload::Payloads;
+use crate::scenario::{Change, End, Scenario};
+use crate::time::Nanos;
+
+/// How many past epochs, and past runs of undelivered numbers, are remembered. Forgetting changes
+/// at most the name of an offence.
+const MEMORY: usize = 64;
+/// The most events held for an epoch that is not tied yet; the rest count as unplaced losses.
+const MOST_HELD: usize = 1 << 16;
+
+/// Something that the receiving application was handed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are those of the transport's events")]
+pub enum Seen<'a> {
+    /// A message. `valid_until` is on the judge's clock.
+    Delivered { epoch: u64, seq: u64, payload: &'a [u8], valid_until: Nanos },
+    /// Numbered losses.
+    Lost { epoch: u64, seqs: Range<u64> },
+    /// A message that was delivered may have been late.
+    Late { epoch: u64, seq: u64 },
+    /// Numbering starts from zero.
+    NewEpoch { epoch: u64 },
+    /// Everything before `next` has been accounted for, and the rest will not be.
+    EpochEnded { epoch: u64, next: u64 },
+    /// The sender is not heard.
+    LinkDown,
+    /// It is heard again.
+    LinkUp,
+}
+
+/// The judge of one stream. Times count from the scenario's start, and are zero before it.
+///
+/// Its memory is that of the messages still unaccounted for and those of the last third of a second.
+#[derive(Debug)]
+pub struct Judge {
+    payloads: Payloads,
+    ledger: Ledger,
+    epoch: Option<Numbering>,
+    past_epochs: VecDeque<u64>,
+    /// The index of number zero in the latest epochs, where the sender said.
+    told: VecDeque<(u64, u64)>,
+    /// The receiver was killed in this epoch, so nobody is left to report its end.
+    orphaned: bool,
+    unreturned: usize,
+}
+
+/// The live epoch, as the receiving application has seen it.
+#[derive(Debug)]
+struct Numbering {
+    id: u64,
+    next: u64,
+    /// The index of number zero.
+    base: Option<u64>,
+    held: Vec<(Nanos, Held)>,
+    undelivered: VecDeque<Range<u64>>,
+}
+
+/// What came out before its epoch was tied.
+#[derive(Debug)]
+enum Held {
+    Delivered { seq: u64, payload: Vec<u8>, valid_until: Nanos },
+    Lost(Range<u64>),
+    Late(u64),
+}
+
+impl Judge {
+    /// The judge of `stream`.
+    pub fn new(scenario: &Scenario, stream: usize) -> Self {
+        Self {
+            payloads: Payloads::new(scenario, stream),
+            ledger: Ledger::new(scenario, stream),
+            epoch: None,
+            past_epochs: VecDeque::new(),
+            told: VecDeque::new(),
+            orphaned: false,
+            unreturned: 0,
+        }
+    }
+
+    /// The application is about to send `len` bytes. Returns the index to [fill](Payloads::fill)
+    /// them with.
+    pub fn sent(&mut self, at: Nanos, len: usize) -> u64 {
+        self.unreturned += 1;
+        self.ledger.sent(at, len)
+    }
+
+    /// The sends since the last such call have returned. Where sending takes time, this keeps a
+    /// stall of the application's own from being taken for a breach.
+    pub fn send_returned(&mut self, at: Nanos) {
+        self.ledger.returned(at, std::mem::take(&mut self.unreturned));
+    }
+
+    /// The sending application was told which number message `index` got. This is optional, unless
+    /// all messages are too short to carry their index.
+    pub fn numbered(&mut self, index: u64, epoch: u64, seq: u64) {
+        if self.told.back().is_none_or(|told| told.0 != epoch) {
+            remember(&mut self.told, (epoch, index.wrapping_sub(seq)));
+        }
+    }
+
+    /// The sending application was told at `at` that `count` of its sends had failed.
+    pub fn refused(&mut self, at: Nanos, count: u64) {
+        self.ledger.verdict.refused += count;
+        // Around a kill they are excused anyway, and must not excuse others as well.
+        if self.ledger.outages.kill_after(at).is_none() {
+            self.ledger.unplaced += count;
+        }
+    }
+
+    /// The driver is about to do something to the process that holds one of the stream's ends.
+    pub fn incident(&mut self, at: Nanos, end: End, change: Change) {
+        self.orphaned |= (end, change) == (End::Receiver, Change::Kill);
+        self.ledger.outages.note(at, end, change, self.epoch.as_ref().map(|epoch| epoch.id));
+    }
+
+    /// The receiving application was handed something.
+    pub fn got(&mut self, at: Nanos, seen: Seen<'_>) {
+        match seen {
+            Seen::NewEpoch { epoch } => self.new_epoch(at, epoch),
+            Seen::LinkDown => self.ledger.link_down_until = Some(Nanos::MAX),
+            Seen::LinkUp => self.link_up(at),
+            Seen::Delivered { epoch, .. }
+            | Seen::Lost { epoch, .. }
+            | Seen::Late { epoch, .. }
+            | Seen::EpochEnded { epoch, .. } => match self.epoch.take_if(|live| live.id == epoch) {
+                Some(live) => self.epoch = self.got_in_epoch(at, live, seen),
+                None => self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{epoch:016x}")),
+            },
+        }
+    }
+
+    /// Whether every message is accounted for, or excused. Once the scenario has ended, a driver
+    /// may stop as soon as this holds.
+    pub fn is_settled(&self) -> bool {
+        self.ledger.is_settled()
+    }
+
+    /// Closes the books: what has not been accounted for by `at` is missing.
+    pub fn finish(mut self, at: Nanos) -> Verdict {
+        if let Some(live) = self.epoch.take() {
+            self.close(&live);
+        }
+        self.ledger.finish(at)
+    }
+
+    fn new_epoch(&mut self, at: Nanos, id: u64) {
+        if let Some(old) = self.epoch.take() {
+            if !self.orphaned {
+                self.ledger.charge(at, Offence::FalseEpochEnd, 1, format!("{:016x}", old.id));
+            }
+            self.close(&old);
+        }
+        if self.past_epochs.contains(&id) {
+            self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{id:016x} began twice"));
+        }
+        self.orphaned = false;
+        self.link_up(at);
+        self.ledger.verdict.epochs += 1;
+        let (held, undelivered) = Default::default();
+        self.epoch = Some(Numbering { id, next: 0, base: None, held, undelivered });
+    }
+
+    fn link_up(&mut self, at: Nanos) {
+        self.ledger.link_down_until = self.ledger.link_down_until.map(|until| until.min(at));
+    }
+
+    fn close(&mut self, epoch: &Numbering) {
+        remember(&mut self.past_epochs, epoch.id);
+        if epoch.base.is_none() {
+            self.ledger.unplaced += epoch.next;
+        }
+    }
+
+    /// Returns the epoch, unless it has ended.
+    fn got_in_epoch(
+        &mut self,
+        at: Nanos,
+        mut live: Numbering,
+        seen: Seen<'_>,
+    ) -> Option<Numbering> {
+        if live.base.is_none() {
+            self.tie(&mut live, &seen);
+        }
+        match seen {
+            Seen::Delivered { seq, payload, valid_until, .. } => {
+                if self.advance(at, &mut live, seq..seq.saturating_add(1), true) {
+                    match live.base {
+                        Some(base) => self.delivered(at, live.id, base, seq, payload, valid_until),
+                        // It is long enough to carry an index, and yet tied nothing.
+                        None if self.payloads.index(payload).is_some() => {
+                            self.ledger.charge(at, Offence::WrongBytes, 1, format!("number {seq}"));
+                        }
+                        None => {
+                            let payload = payload.to_vec();
+                            self.hold(at, &mut live, Held::Delivered { seq, payload, valid_until });
+                        }
+                    }
+                }
+            }
+            Seen::Lost { seqs, .. } => {
+                if self.advance(at, &mut live, seqs.clone(), false) {
+                    let lost = &mut self.ledger.verdict.lost;
+                    *lost = lost.saturating_add(seqs.end - seqs.start);
+                    match live.base {
+                        Some(base) => self.lost(at, base, seqs),
+                        None => self.hold(at, &mut live, Held::Lost(seqs)),
+                    }
+                }
+            }
+            Seen::Late { seq, .. } => match live.base {
+                Some(base) => self.ledger.reported_late(base.wrapping_add(seq)),
+                None => self.hold(at, &mut live, Held::Late(seq)),
+            },
+            Seen::EpochEnded { next, .. } => {
+                if next != live.next {
+                    let detail = format!("it said {next}, and had got to {}", live.next);
+                    self.ledger.charge(at, Offence::FalseEpochEnd, 1, detail);
+                }
+                self.close(&live);
+                return None;
+            }
+            Seen::NewEpoch { .. } | Seen::LinkDown | Seen::LinkUp => {}
+        }
+        Some(live)
+    }
+
+    /// Checks that `seqs` come next, and returns whether they are news.
+    fn advance(&mut self, at: Nanos, live: &mut Numbering, seqs: Range<u64>, came: bool) -> bool {
+        let detail = || format!("numbers {seqs:?}, when {} was next", live.next);
+        if seqs.start < live.next || seqs.is_empty() {
+            let overtaken = came && live.undelivered.iter().any(|run| run.contains(&seqs.start));
+            let offence = if overtaken { Offence::OutOfOrder } else { Offence::Duplicate };
+            self.ledger.charge(at, offence, 1, detail());
+            return false;
+        }
+        let skipped = seqs.start - live.next;
+        if skipped > 0 {
+            self.ledger.charge(at, Offence::Missing, skipped, detail());
+            if let Some(base) = live.base {
+                let indices = base.saturating_add(live.next)..base.saturating_add(seqs.start);
+                for index in intersection(indices, self.ledger.unsettled()) {
+                    self.ledger.spoiled(at, index);
+                }
+            }
+        }
+        if skipped > 0 || !came {
+            remember(&mut live.undelivered, live.next..if came { seqs.start } else { seqs.end });
+        }
+        live.next = seqs.end;
+        true
+    }
+
+    /// Learns the index of the epoch's number zero if it can, and then judges what was held.
+    fn tie(&mut self, live: &mut Numbering, seen: &Seen<'_>) {
+        let told = self.told.iter().find(|told| told.0 == live.id).map(|told| told.1);
+        let shown = || match *seen {
+            Seen::Delivered { seq, payload, .. } => {
+                let index = self.payloads.index(payload)?;
+                index.checked_sub(seq).filter(|_| index < self.ledger.verdict.sent)
+            }
+            _ => None,
+        };
+        live.base = told.or_else(shown);
+        let Some(base) = live.base else { return };
+        for (at, held) in live.held.drain(..) {
+            match held {
+                Held::Delivered { seq, payload, valid_until } => {
+                    self.delivered(at, live.id, base, seq, &payload, valid_until);
+                }
+                Held::Lost(seqs) => self.lost(at, base, seqs),
+                Held::Late(seq) => self.ledger.reported_late(base.wrapping_add(seq)),
+            }
+        }
+    }
+
+    fn hold(&mut self, at: Nanos, live: &mut Numbering, held: Held) {
+        match held {
+            _ if live.held.len() < MOST_HELD => live.held.push((at, held)),
+            Held::Lost(seqs) => self.ledger.unplaced += seqs.end - seqs.start,
+            Held::Delivered { .. } => self.ledger.unplaced += 1,
+            Held::Late(_) => {}
+        }
+    }
+
+    fn delivered(
+        &mut self,
+        at: Nanos,
+        epoch: u64,
+        base: u64,
+        seq: u64,
+        bytes: &[u8],
+        until: Nanos,
+    ) {
+        let index = base.saturating_add(seq);
+        if !self.are_unsettled(at, index..index.saturating_add(1)) {
+            return;
+        }
+        if self.ledger.len(index) == Some(bytes.len()) && self.payloads.matches(index, bytes) {
+            return self.ledger.delivered(at, index, epoch, until);
+        }
+        // An intact message from before this epoch's first is another epoch's.
+        let stale = |&other: &u64| other < base && self.payloads.matches(other, bytes);
+        let stale = self.payloads.index(bytes).filter(stale).is_some();
+        let offence = if stale { Offence::MixedEpochs } else { Offence::WrongBytes };
+        self.ledger.charge(at, offence, 1, format!("number {seq}, message {index}"));
+        self.ledger.spoiled(at, index);
+    }
+
+    fn lost(&mut self, at: Nanos, base: u64, seqs: Range<u64>) {
+        let indices = base.saturating_add(seqs.start)..base.saturating_add(seqs.end);
+        self.are_unsettled(at, indices.clone());
+        intersection(indices, self.ledger.unsettled()).for_each(|i| self.ledger.lost(at, i));
+    }
+
+    /// Charges an offence unless all of `indices` were sent and have no fate yet.
+    fn are_unsettled(&mut self, at: Nanos, indices: Range<u64>) -> bool {
+        let unsettled = self.ledger.unsettled();
+        let offence = match () {
+            () if indices.start < unsettled.start => Offence::MixedEpochs,
+            () if indices.end > unsettled.end => Offence::Invented,
+            () => return true,
+        };
+        let detail = format!("messages {indices:?}, when {unsettled:?} were outstanding");
+        self.ledger.charge(at, offence, 1, detail);
+        false
+    }
+}
+
+fn remember<T>(memory: &mut VecDeque<T>, item: T) {
+    if memory.len() == MEMORY {
+        memory.pop_front();
+    }
+    memory.push_back(item);
+}
+
+fn intersection(a: Range<u64>, b: Range<u64>) -> Range<u64> {
+    a.start.max(b.start)..a.end.min(b.end)
+}

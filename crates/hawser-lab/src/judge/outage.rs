@@ -1,0 +1,101 @@
+//! The times when one of a stream's own ends was dead or paused, until delivery resumed.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::scenario::{Change, End};
+use crate::time::Nanos;
+
+/// One stream's outages, oldest first. Faults that strike before delivery has resumed make one.
+#[derive(Debug, Default)]
+pub(super) struct Outages {
+    recent: VecDeque<Outage>,
+    is_down: [bool; 2],
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    began: Nanos,
+    /// When the latest of its faults struck.
+    struck: Nanos,
+    kill: Option<Kill>,
+    /// Since when both ends have been running.
+    back: Option<Nanos>,
+    resumed: Option<Nanos>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Kill {
+    first: Nanos,
+    /// The epoch that the latest kill doomed.
+    epoch: Option<u64>,
+}
+
+/// What a delivery means for the outage that it comes in.
+pub(super) enum Resumption {
+    /// Delivery has resumed, this long after both ends were running again.
+    After(Nanos),
+    /// An epoch has outlived one of its ends.
+    InDeadEpoch,
+}
+
+impl Outages {
+    pub(super) fn note(&mut self, at: Nanos, end: End, change: Change, epoch: Option<u64>) {
+        let down = matches!(change, Change::Kill | Change::Pause);
+        self.is_down[end as usize] = down;
+        if down && self.open().is_none() {
+            let outage = Outage { began: at, struck: at, kill: None, back: None, resumed: None };
+            self.recent.push_back(outage);
+        }
+        let back = (self.is_down == [false; 2]).then_some(at);
+        let Some(outage) = self.open() else { return };
+        outage.back = back;
+        if down {
+            outage.struck = at;
+        }
+        if change == Change::Kill {
+            outage.kill = Some(Kill { first: outage.kill.map_or(at, |kill| kill.first), epoch });
+        }
+    }
+
+    /// A message that was already on its way when the fault struck resumes nothing.
+    pub(super) fn delivered(&mut self, at: Nanos, sent: Nanos, epoch: u64) -> Option<Resumption> {
+        let outage = self.open().filter(|outage| sent >= outage.struck)?;
+        let back = outage.back?;
+        if outage.kill.is_some_and(|kill| kill.epoch == Some(epoch)) {
+            return (sent >= back).then_some(Resumption::InDeadEpoch);
+        }
+        outage.resumed = Some(at);
+        Some(Resumption::After(at.saturating_sub(back)))
+    }
+
+    /// Since when both ends have been running with no delivery, if there is such a time.
+    pub(super) fn waiting_since(&self) -> Option<Nanos> {
+        self.recent.back().filter(|outage| outage.resumed.is_none())?.back
+    }
+
+    /// Whether any outage touches `times`.
+    pub(super) fn overlap(&self, times: Range<Nanos>) -> bool {
+        self.unresumed_at(times.start).any(|outage| outage.began <= times.end)
+    }
+
+    /// The kill, if there has been one, that may have ended the epoch of a message sent at `sent`.
+    pub(super) fn kill_after(&self, sent: Nanos) -> Option<Nanos> {
+        self.unresumed_at(sent).find_map(|outage| Some(outage.kill?.first))
+    }
+
+    /// Forgets the outages that were over by `time`.
+    pub(super) fn forget(&mut self, time: Nanos) {
+        while self.recent.pop_front_if(|first| first.resumed.is_some_and(|at| at < time)).is_some()
+        {
+        }
+    }
+
+    fn unresumed_at(&self, time: Nanos) -> impl Iterator<Item = &Outage> {
+        self.recent.iter().filter(move |outage| outage.resumed.is_none_or(|at| time <= at))
+    }
+
+    fn open(&mut self) -> Option<&mut Outage> {
+        self.recent.back_mut().filter(|outage| outage.resumed.is_none())
+    }
+}

@@ -1,0 +1,95 @@
+//! Whether some path was working at a given time, as far as the scenario lets one be sure.
+
+use std::ops::Range;
+
+use crate::scenario::{Action, BurstShape, Direction, Hop, HopKeys, Scenario, Spells};
+use crate::time::{self, MILLI, Nanos};
+
+/// How long a path is given to come back into use after a fault.
+pub(super) const SETTLING: Nanos = 500 * MILLI;
+/// Even a silent stream must send about this often, to number its last losses in time.
+const IDLE_DATAGRAMS_PER_SECOND: f64 = 40.0;
+/// A path's own losses can silence it for a while. The judge holds that the paths worked only when
+/// the chance of all of them being silent is below this.
+const DOUBT: f64 = 1e-6;
+
+/// What the scenario does to one stream's paths.
+#[derive(Debug)]
+pub(super) struct Weather {
+    paths: Vec<PathWeather>,
+    /// The messages a second that each path can count on, until the traffic stops.
+    pps: f64,
+    traffic_end: Nanos,
+}
+
+#[derive(Debug)]
+struct PathWeather {
+    faults: Vec<Spells>,
+    hops: [HopKeys; 2],
+    /// With full queues and the worst jitter.
+    longest_delay: Nanos,
+}
+
+impl Weather {
+    pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
+        let paths = scenario.paths.iter().map(|path| {
+            let harmful = scenario.faults.iter().filter(|fault| {
+                let harmless =
+                    matches!(fault.action, Action::Replay { .. } | Action::Garbage { .. });
+                !harmless && fault.action.path() == Some(&path.name)
+            });
+            let hops = Hop::BOTH.map(|hop| *path.hop(hop));
+            let longest = |hop: &HopKeys| {
+                hop.delay(Direction::Forward)
+                    + time::millis(hop.jitter_ms.unwrap_or(0.0) + path.queue_ms)
+            };
+            PathWeather {
+                faults: harmful.map(|fault| scenario.spells(fault)).collect(),
+                longest_delay: hops.iter().map(longest).sum(),
+                hops,
+            }
+        });
+        let group = scenario.group(stream);
+        let pps = if group.off_s.is_some() { 0.0 } else { group.pps };
+        Self {
+            paths: paths.collect(),
+            pps: pps / scenario.paths.len() as f64,
+            traffic_end: scenario.traffic_end(),
+        }
+    }
+
+    /// Whether something that the sender sent within `times` surely reached the receiver within them.
+    pub(super) fn some_path_worked(&self, times: Range<Nanos>) -> bool {
+        let pps = if times.end < self.traffic_end { self.pps } else { 0.0 };
+        let pps = pps.max(IDLE_DATAGRAMS_PER_SECOND);
+        let since = times.start.saturating_sub(SETTLING);
+        let whole = |path: &&PathWeather| !path.faults.iter().any(|f| f.overlaps(since..times.end));
+        let silences = self.paths.iter().filter(whole).map(|path| {
+            let window = (times.end - times.start).saturating_sub(path.longest_delay);
+            let silence = path.hops.iter().map(|hop| chance_of_silence(hop, window, pps));
+            let fades_with_others = path.hops.iter().any(|hop| hop.fade_group.is_some());
+            (if window == 0 { 1.0 } else { silence.sum::<f64>().min(1.0) }, fades_with_others)
+        });
+        let (alone, together) = silences.fold((1.0, 1.0), |(alone, together), (chance, shared)| {
+            if shared { (alone, chance.min(together)) } else { (alone * chance, together) }
+        });
+        alone * together < DOUBT
+    }
+}
+
+/// Roughly, and erring high, the chance that a hop spoils every datagram of `window`.
+fn chance_of_silence(hop: &HopKeys, window: Nanos, pps: f64) -> f64 {
+    let share = (hop.loss.unwrap_or(0.0) + hop.corrupt.unwrap_or(0.0)).min(1.0);
+    let datagrams = (time::as_seconds(window) * pps).floor();
+    let bursts = match (hop.burst_ms, hop.burst_packets) {
+        _ if share == 0.0 => return 0.0,
+        (Some(ms), _) => (time::as_millis(window) / ms).min(datagrams),
+        (_, Some(run)) => datagrams / run,
+        _ => return share.powf(datagrams),
+    };
+    let chained = share.powf(bursts.floor());
+    match hop.burst_shape.unwrap_or_default() {
+        BurstShape::Fixed => chained,
+        BurstShape::Random => chained.max((-bursts * (1.0 - share)).exp()),
+    }
+}

@@ -1,0 +1,276 @@
+//! One direction of one hop of one stream, free of I/O: datagrams and a time in, and out again
+//! later, or twice, or damaged, or never. A link plays its own faults by the clock.
+
+mod attack;
+mod loss;
+mod queue;
+mod wire;
+
+use fastrand::Rng;
+
+use self::attack::{Forger, Replayer};
+use self::loss::{Loss, LossModel};
+use self::queue::Queue;
+pub use self::wire::{Flow, HopTally, Wire};
+use crate::histogram::slot;
+use crate::scenario::{Action, Direction, Hop, HopKeys, Scenario, Spells};
+use crate::seed::Seed;
+use crate::time::{self, Nanos};
+
+/// Which link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LinkId {
+    /// Its stream.
+    pub stream: usize,
+    /// Its path's place in the scenario.
+    pub path: usize,
+    /// Its hop.
+    pub hop: Hop,
+    /// Its direction.
+    pub direction: Direction,
+}
+
+/// A link. Each datagram keeps a `Tag` of the driver's, such as the relay that it is for; replayed
+/// and forged ones take a real one's.
+///
+/// Times are on any clock of the driver's that does not go back. The link allocates only while the
+/// number of datagrams in flight is growing, and its rate and delay bound that.
+#[derive(Debug)]
+pub struct Link<Tag> {
+    id: LinkId,
+    plan: Plan,
+    /// The driver's time at the scenario's zero.
+    origin: Option<Nanos>,
+    conditions: Conditions,
+    next_change: Nanos,
+    rng: Rng,
+    loss: Loss,
+    /// When the rate limit will have let through all that is queued.
+    idle_at: Nanos,
+    last_due: Nanos,
+    in_flight: Queue<Tag>,
+    replayers: Vec<Replayer<Tag>>,
+    forgers: Vec<Forger<Tag>>,
+    tally: HopTally,
+}
+
+impl<Tag: Copy> Link<Tag> {
+    /// A link that carries datagrams from `now`, with no fault until it is [`start`](Self::start)ed.
+    pub fn new(scenario: &Scenario, id: LinkId, now: Nanos) -> Self {
+        let plan = Plan::new(scenario, id);
+        let (mut replayers, mut forgers) = (Vec::new(), Vec::new());
+        for (n, fault) in (0..).zip(scenario.hop_faults(id.path, id.hop)) {
+            let (spells, rng) = (scenario.spells(fault), plan.seed.named("forger").child(n).rng());
+            match fault.action {
+                Action::Replay { ago_s, .. } => replayers.push(Replayer::new(spells, ago_s)),
+                Action::Garbage { pps, .. } => {
+                    forgers.push(Forger::new(spells, pps, plan.mtu - plan.header_bytes, rng));
+                }
+                _ => {}
+            }
+        }
+        let conditions = plan.conditions(id.direction, None);
+        Self {
+            id,
+            origin: None,
+            next_change: Nanos::MAX,
+            rng: plan.seed.rng(),
+            loss: plan.loss(&conditions, now, Nanos::MAX),
+            idle_at: now,
+            last_due: now,
+            in_flight: Queue::default(),
+            replayers,
+            forgers,
+            tally: HopTally::default(),
+            conditions,
+            plan,
+        }
+    }
+
+    /// Says when the scenario's clock starts, which may be a little ahead. Faults and the counting
+    /// of the wire run from then.
+    pub fn start(&mut self, origin: Nanos) {
+        self.origin = Some(origin);
+        self.next_change = origin;
+        self.forgers.iter_mut().for_each(|forger| forger.start(origin));
+    }
+
+    /// Takes a datagram in.
+    pub fn offer(&mut self, now: Nanos, tag: Tag, datagram: &[u8]) {
+        while now >= self.next_change {
+            self.change_conditions();
+        }
+        let bytes = datagram.len() + self.plan.header_bytes;
+        let fate = self.admit(now, bytes);
+        let elapsed = self.origin.and_then(|origin| now.checked_sub(origin));
+        if let Some(elapsed) = elapsed.filter(|&elapsed| elapsed < self.plan.end) {
+            let flow = slot(&mut self.tally.slots, (elapsed / self.plan.slot) as usize);
+            flow.count(bytes, fate.err());
+        }
+        let Ok(departure) = fate else { return };
+
+        let Conditions { delay, jitter, reorder, duplicate, corrupt, .. } = self.conditions;
+        for _ in 0..1 + u8::from(self.chance(duplicate)) {
+            let mut due = departure + delay + self.rng.u64(..=jitter);
+            self.last_due = self.last_due.max(due);
+            if !reorder {
+                due = self.last_due;
+            }
+            let damaged = self.chance(corrupt) && !datagram.is_empty();
+            let copy = self.in_flight.push(due, tag, datagram);
+            if damaged {
+                attack::flip_a_bit(copy, &mut self.rng);
+            }
+        }
+    }
+
+    /// When [`poll`](Self::poll) next has work.
+    pub fn next_due(&self) -> Option<Nanos> {
+        let replayed = self.replayers.iter().filter_map(Replayer::next_due);
+        let forged = self.forgers.iter().filter_map(Forger::next_due);
+        replayed.chain(forged).chain(self.in_flight.next_due()).min()
+    }
+
+    /// Hands `deliver` each datagram that is due by `now`, with the time at which it was due.
+    pub fn poll(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
+        while let Some((due, tag, datagram)) = self.in_flight.pop(now) {
+            self.replayers.iter_mut().for_each(|r| r.overhear(self.origin, due, tag, datagram));
+            self.forgers.iter_mut().for_each(|forger| forger.overhear(tag, datagram));
+            deliver(due, tag, datagram);
+        }
+        self.replayers.iter_mut().for_each(|r| r.poll(self.origin, now, &mut deliver));
+        self.forgers.iter_mut().for_each(|forger| forger.poll(now, &mut deliver));
+    }
+
+    /// When a datagram of `bytes` leaves the rate limit, or why it goes no further.
+    fn admit(&mut self, now: Nanos, bytes: usize) -> Result<Nanos, Dropped> {
+        if bytes > self.plan.mtu {
+            return Err(Dropped::OverMtu);
+        }
+        if self.conditions.cut {
+            return Err(Dropped::Cut);
+        }
+        if self.idle_at > now + self.plan.queue {
+            return Err(Dropped::QueueFull);
+        }
+        let on_the_wire = (bytes as f64 * self.conditions.nanos_per_byte) as Nanos;
+        self.idle_at = self.idle_at.max(now) + on_the_wire;
+        if self.loss.takes(now) { Err(Dropped::Lost) } else { Ok(self.idle_at) }
+    }
+
+    fn change_conditions(&mut self) {
+        let origin = self.origin.expect("conditions change only after the start");
+        let elapsed = self.next_change - origin;
+        let conditions = self.plan.conditions(self.id.direction, Some(elapsed));
+        // Starting anew at zero makes outages fall at the same times however long the warm-up took.
+        if elapsed == 0 || conditions.loss != self.conditions.loss {
+            self.loss = self.plan.loss(&conditions, self.next_change, elapsed);
+        }
+        self.conditions = conditions;
+        self.next_change = self.plan.next_change(elapsed).map_or(Nanos::MAX, |at| origin + at);
+    }
+
+    fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.f64() < share
+    }
+}
+
+/// Why a link did not carry a datagram.
+#[derive(Clone, Copy, Debug)]
+enum Dropped {
+    OverMtu,
+    Cut,
+    QueueFull,
+    Lost,
+}
+
+/// What a link is like for the moment.
+#[derive(Clone, Copy, Debug)]
+struct Conditions {
+    cut: bool,
+    nanos_per_byte: f64,
+    delay: Nanos,
+    jitter: Nanos,
+    reorder: bool,
+    loss: LossModel,
+    duplicate: f64,
+    corrupt: f64,
+}
+
+/// What the scenario has in store for a link.
+#[derive(Debug)]
+struct Plan {
+    usual: HopKeys,
+    cuts: Vec<Spells>,
+    degrades: Vec<(Spells, HopKeys)>,
+    path_rate_mbit: f64,
+    rate_times: f64,
+    queue: Nanos,
+    mtu: usize,
+    header_bytes: usize,
+    end: Nanos,
+    slot: Nanos,
+    seed: Seed,
+    /// Shared by all the stream's links in this direction.
+    fade_seed: Seed,
+}
+
+impl Plan {
+    fn new(scenario: &Scenario, id: LinkId) -> Self {
+        let (mut cuts, mut degrades) = (Vec::new(), Vec::new());
+        for fault in scenario.hop_faults(id.path, id.hop) {
+            match fault.action {
+                Action::Cut { direction, .. } if direction.stops(id.direction) => {
+                    cuts.push(scenario.spells(fault));
+                }
+                Action::Degrade { set, .. } => degrades.push((scenario.spells(fault), set)),
+                _ => {}
+            }
+        }
+        let path = &scenario.paths[id.path];
+        let seed = scenario.seed_for("link", id.stream).child(id.direction as u64);
+        Self {
+            usual: *path.hop(id.hop),
+            cuts,
+            degrades,
+            path_rate_mbit: path.rate_mbit,
+            rate_times: scenario.group(id.stream).rate_times.unwrap_or(1.0),
+            queue: time::millis(path.queue_ms),
+            mtu: path.mtu.into(),
+            header_bytes: path.header_bytes(),
+            end: scenario.end(),
+            slot: scenario.slot(),
+            seed: seed.child(id.path as u64).child(id.hop as u64),
+            fade_seed: seed.named("fade"),
+        }
+    }
+
+    /// The conditions at `elapsed`, or before the start. Later degrades in the file prevail.
+    fn conditions(&self, direction: Direction, elapsed: Option<Nanos>) -> Conditions {
+        let in_force = |spells: &Spells| elapsed.is_some_and(|elapsed| spells.contains(elapsed));
+        let degrades = self.degrades.iter().filter(|(spells, _)| in_force(spells));
+        let keys = degrades.fold(self.usual, |keys, (_, set)| keys.degraded(set));
+        Conditions {
+            cut: self.cuts.iter().any(in_force),
+            nanos_per_byte: 8e3 / (keys.rate_mbit.unwrap_or(self.path_rate_mbit) * self.rate_times),
+            delay: keys.delay(direction),
+            jitter: time::millis(keys.jitter_ms.unwrap_or(0.0)),
+            reorder: keys.reorder.unwrap_or(false),
+            loss: LossModel::new(&keys),
+            duplicate: keys.duplicate.unwrap_or(0.0),
+            corrupt: keys.corrupt.unwrap_or(0.0),
+        }
+    }
+
+    fn next_change(&self, elapsed: Nanos) -> Option<Nanos> {
+        let faults = self.cuts.iter().chain(self.degrades.iter().map(|(spells, _)| spells));
+        let spells = faults.filter_map(|spells| spells.current_or_next(elapsed));
+        spells.map(|spell| if spell.start > elapsed { spell.start } else { spell.end }).min()
+    }
+
+    /// The loss process that begins at `now`, which is `elapsed` into the scenario.
+    fn loss(&self, conditions: &Conditions, now: Nanos, elapsed: Nanos) -> Loss {
+        let shared = conditions.loss.fade_group.map(|group| self.fade_seed.child(group.into()));
+        Loss::new(conditions.loss, now, shared.unwrap_or(self.seed).child(elapsed).rng())
+    }
+}

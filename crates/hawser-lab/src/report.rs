@@ -1,0 +1,273 @@
+//! The outcome of a run, held against what its scenario expects: as JSON, and as text to read.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::judge::{Offence, Verdict};
+use crate::link::Wire;
+use crate::scenario::{Hop, Scenario};
+use crate::time::{as_millis, as_seconds};
+
+/// A run fails if more than this share of its messages is handed over late, even if reported.
+const MOST_LATE: f64 = 1e-5;
+
+/// The outcome of a run. `docs/scenarios.md` describes the keys.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// Whether every promise was kept and every expectation met.
+    pub pass: bool,
+    /// Each reason why not.
+    pub failures: Vec<String>,
+    /// The scenario's own line.
+    pub about: String,
+    /// The seed that was played.
+    pub seed: u64,
+    /// The seconds of traffic.
+    pub seconds: f64,
+    /// The number of streams.
+    pub streams: usize,
+    /// Messages sent.
+    pub sent: u64,
+    /// Those sent around a kill or pause of their own end, which the two shares leave out.
+    pub left_out: u64,
+    /// Those of the rest that were not delivered within the deadline.
+    pub missed: u64,
+    /// The share delivered within the deadline.
+    pub on_time: f64,
+    /// The same for the worst stream.
+    pub worst_stream_on_time: f64,
+    /// Which stream that is.
+    pub worst_stream: usize,
+    /// Numbers reported lost.
+    pub lost: u64,
+    /// Sends that failed visibly, for want of an epoch.
+    pub refused: u64,
+    /// Messages handed over late and reported as such.
+    pub late_reported: u64,
+    /// Breaches of the safety promises.
+    pub breaches: u64,
+    /// Those, and lapses of timely reporting, by kind.
+    pub offences: BTreeMap<Offence, u64>,
+    /// Epochs begun, over all streams.
+    pub epochs: u64,
+    /// Bytes on the wire for each byte of messages.
+    pub wire_ratio: f64,
+    /// The median delay from send to delivery.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The 99.9th.
+    pub p999_ms: f64,
+    /// The longest wait for a delivery, of a stream that was sending.
+    pub longest_gap_ms: f64,
+    /// The longest from an end's restart or wake-up to the next delivery; zero if there was none.
+    pub resume_ms: f64,
+    /// The longest from the first send after the last fault to a delivery of it or a later one.
+    pub heal_ms: f64,
+    /// Each path.
+    pub paths: Vec<PathReport>,
+    /// The run from moment to moment. It is long, so it is not part of the JSON.
+    #[serde(skip)]
+    pub timeline: Vec<Moment>,
+}
+
+/// What one path carried towards the receivers.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct PathReport {
+    /// Its name.
+    pub name: String,
+    /// Its share of the senders' bytes.
+    pub byte_share: f64,
+    /// Its share of the senders' rates.
+    pub rate_share: f64,
+    /// The bytes offered to its busier hop, for each byte of messages.
+    pub wire_ratio: f64,
+    /// The share of datagrams that its hops dropped, for whatever reason.
+    pub dropped: f64,
+    /// Datagrams that found a queue full.
+    pub overflowed: u64,
+    /// Datagrams over the MTU.
+    pub oversized: u64,
+}
+
+/// One slot of the timeline. Messages belong to the slot in which they were sent.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Moment {
+    /// When it begins.
+    pub at_s: f64,
+    /// Messages sent.
+    pub sent: u64,
+    /// Those not delivered within the deadline.
+    pub missed: u64,
+    /// Their median delay.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The longest.
+    pub max_ms: f64,
+    /// The bytes offered to each path's busier hop.
+    pub path_bytes: Vec<u64>,
+    /// The share of datagrams that each path dropped.
+    pub path_dropped: Vec<f64>,
+}
+
+impl Report {
+    /// Sums up a run from the verdicts on all its streams and the tallies of all its links.
+    pub fn new(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Self {
+        let paths = path_reports(scenario, verdict, wire);
+        let mut report = Self {
+            pass: true,
+            failures: Vec::new(),
+            about: scenario.about.clone(),
+            seed: scenario.seed,
+            seconds: scenario.seconds,
+            streams: scenario.stream_count(),
+            sent: verdict.sent,
+            left_out: verdict.left_out,
+            missed: verdict.missed,
+            on_time: 1.0 - verdict.missed_share(),
+            worst_stream_on_time: 1.0 - verdict.worst_stream.0,
+            worst_stream: verdict.worst_stream.1,
+            lost: verdict.lost,
+            refused: verdict.refused,
+            late_reported: verdict.late_reported,
+            breaches: verdict.breaches(),
+            offences: verdict.offences.clone(),
+            epochs: verdict.epochs,
+            wire_ratio: paths.iter().map(|path| path.wire_ratio).sum(),
+            p50_ms: as_millis(verdict.delays.quantile(0.5)),
+            p99_ms: as_millis(verdict.delays.quantile(0.99)),
+            p999_ms: as_millis(verdict.delays.quantile(0.999)),
+            longest_gap_ms: as_millis(verdict.longest_gap),
+            resume_ms: as_millis(verdict.resume),
+            heal_ms: as_millis(verdict.heal),
+            paths,
+            timeline: timeline(scenario, verdict, wire),
+        };
+        report.check_promises(verdict);
+        report.check_expectations(scenario);
+        report
+    }
+
+    /// Fails the run, perhaps for a reason that only its driver knows.
+    pub fn fail(&mut self, reason: String) {
+        self.pass = false;
+        self.failures.push(reason);
+    }
+
+    fn check_promises(&mut self, verdict: &Verdict) {
+        for (offence, count) in &verdict.offences {
+            let example = verdict.examples.iter().find(|example| example.offence == *offence);
+            let first = example.map_or(String::new(), |example| {
+                let at = as_seconds(example.at);
+                format!("; stream {} at {at:.4} s: {}", example.stream, example.detail)
+            });
+            self.fail(format!("{offence} ({count} in all{first})"));
+        }
+        if self.late_reported as f64 > MOST_LATE * self.sent as f64 {
+            self.fail(format!("{} were handed over late: over 1 in 100,000", self.late_reported));
+        }
+        let oversized: u64 = self.paths.iter().map(|path| path.oversized).sum();
+        if oversized > 0 {
+            self.fail(format!("{oversized} datagrams were over their path's MTU"));
+        }
+    }
+
+    fn check_expectations(&mut self, scenario: &Scenario) {
+        let expect = scenario.expect;
+        for (key, value, least) in [
+            ("on_time", self.on_time, expect.on_time),
+            ("worst_stream_on_time", self.worst_stream_on_time, expect.worst_stream_on_time),
+        ] {
+            if let Some(least) = least.filter(|&least| value < least) {
+                self.fail(format!("{key} is {value:.6}, below {least}"));
+            }
+        }
+        for (key, value, most) in [
+            ("wire_ratio", self.wire_ratio, expect.wire_ratio),
+            ("p50_ms", self.p50_ms, expect.p50_ms),
+            ("p99_ms", self.p99_ms, expect.p99_ms),
+            ("resume_ms", self.resume_ms, expect.resume_ms),
+            ("heal_ms", self.heal_ms, expect.heal_ms),
+        ] {
+            if let Some(most) = most.filter(|&most| value > most) {
+                self.fail(format!("{key} is {value:.3}, above {most}"));
+            }
+        }
+    }
+}
+
+fn path_reports(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<PathReport> {
+    let totals = |path| Hop::BOTH.map(|hop| wire.hop(path, hop).total());
+    let senders_bytes: u64 = (0..scenario.paths.len()).map(|path| totals(path)[0].bytes).sum();
+    let senders_rates: f64 = scenario.paths.iter().map(|path| path.hop_rate_mbit(Hop::Near)).sum();
+    let reports = scenario.paths.iter().enumerate().map(|(index, path)| {
+        let [near, far] = totals(index);
+        PathReport {
+            name: path.name.clone(),
+            byte_share: near.bytes as f64 / senders_bytes.max(1) as f64,
+            rate_share: path.hop_rate_mbit(Hop::Near) / senders_rates,
+            wire_ratio: near.bytes.max(far.bytes) as f64 / verdict.bytes.max(1) as f64,
+            dropped: either(near.dropped_share(), far.dropped_share()),
+            overflowed: near.overflowed + far.overflowed,
+            oversized: near.oversized + far.oversized,
+        }
+    });
+    reports.collect()
+}
+
+fn timeline(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<Moment> {
+    let moments = verdict.timeline.iter().enumerate().map(|(index, slot)| {
+        let flow = |path, hop| wire.hop(path, hop).slots.get(index).copied().unwrap_or_default();
+        let flows = (0..scenario.paths.len()).map(|path| Hop::BOTH.map(|hop| flow(path, hop)));
+        let dropped = flows.clone().map(|[a, b]| either(a.dropped_share(), b.dropped_share()));
+        Moment {
+            at_s: as_seconds(index as u64 * scenario.slot()),
+            sent: slot.sent,
+            missed: slot.missed,
+            p50_ms: as_millis(slot.delays.quantile(0.5)),
+            p99_ms: as_millis(slot.delays.quantile(0.99)),
+            max_ms: as_millis(slot.delays.quantile(1.0)),
+            path_bytes: flows.map(|[near, far]| near.bytes.max(far.bytes)).collect(),
+            path_dropped: dropped.collect(),
+        }
+    });
+    moments.collect()
+}
+
+/// The share that one or the other of two hops drops.
+fn either(near: f64, far: f64) -> f64 {
+    near + (1.0 - near) * far
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { streams, seconds, seed, sent, missed, lost, late_reported, .. } = self;
+        writeln!(f, "{}", self.about)?;
+        writeln!(f, "{streams} streams, {seconds} s, seed {seed}\n")?;
+        writeln!(f, "  on time       {:.4}%  ({missed} missed of {sent})", self.on_time * 100.0)?;
+        let worst = self.worst_stream_on_time * 100.0;
+        writeln!(f, "  worst stream  {worst:.4}%  (stream {})", self.worst_stream)?;
+        writeln!(f, "  reported      {lost} lost, {late_reported} late, {} refused", self.refused)?;
+        writeln!(f, "  breaches      {}", self.breaches)?;
+        let Self { p50_ms, p99_ms, p999_ms, longest_gap_ms, resume_ms, left_out, .. } = self;
+        writeln!(f, "  delay         p50 {p50_ms:.1}, p99 {p99_ms:.1}, p99.9 {p999_ms:.1} ms")?;
+        writeln!(f, "  longest gap   {longest_gap_ms:.1} ms")?;
+        if *left_out > 0 {
+            writeln!(f, "  resumed in    {resume_ms:.1} ms  ({left_out} left out of the shares)")?;
+        }
+        writeln!(f, "  wire ratio    {:.3}\n", self.wire_ratio)?;
+        writeln!(f, "  path          of bytes  of rates  wire ratio  dropped  queue full")?;
+        for path in &self.paths {
+            let PathReport { name, wire_ratio, overflowed, .. } = path;
+            let [bytes, rates, dropped] =
+                [path.byte_share, path.rate_share, path.dropped].map(|share| share * 100.0);
+            write!(f, "  {name:<13} {bytes:>7.1}% {rates:>8.1}% {wire_ratio:>11.3}")?;
+            writeln!(f, " {dropped:>7.2}% {overflowed:>11}")?;
+        }
+        write!(f, "\n{}", if self.pass { "PASS" } else { "FAIL" })?;
+        self.failures.iter().try_for_each(|failure| write!(f, "\n  {failure}"))
+    }
+}

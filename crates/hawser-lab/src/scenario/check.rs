@@ -1,0 +1,166 @@
+//! Refuses a scenario that makes no sense, naming the key and the remedy.
+
+use std::ops::RangeInclusive;
+
+use super::{Action, ClockKeys, End, Fault, Group, Hop, HopKeys, Path};
+use super::{Scenario, ScenarioError, Shape};
+
+type Checked = Result<(), ScenarioError>;
+
+const SHARE: RangeInclusive<f64> = 0.0..=1.0;
+const MILLIS: RangeInclusive<f64> = 0.0..=1e6;
+const SECONDS: RangeInclusive<f64> = 1e-6..=1e7;
+const MBIT: RangeInclusive<f64> = 1e-3..=1e6;
+const PPS: RangeInclusive<f64> = 1e-3..=1e7;
+
+/// A table of the file, as the prefix of its keys' names.
+struct Table(String);
+
+impl Table {
+    fn require(&self, key: &str, holds: bool, remedy: &str) -> Checked {
+        let key = format!("{}{key}", self.0);
+        holds.then_some(()).ok_or_else(|| ScenarioError::Invalid { key, remedy: remedy.into() })
+    }
+
+    fn within(
+        &self,
+        key: &str,
+        value: impl Into<Option<f64>>,
+        range: RangeInclusive<f64>,
+    ) -> Checked {
+        let Some(value) = value.into().filter(|value| !range.contains(value)) else {
+            return Ok(());
+        };
+        let (least, most) = range.into_inner();
+        self.require(key, false, &format!("is {value}; make it from {least} to {most}"))
+    }
+
+    fn table(&self, name: impl std::fmt::Display) -> Self {
+        Self(format!("{}{name}.", self.0))
+    }
+}
+
+impl Scenario {
+    /// Checks every value. A scenario that was parsed has passed this.
+    pub fn check(&self) -> Checked {
+        let top = Table(String::new());
+        top.within("seconds", self.seconds, SECONDS)?;
+        top.within("deadline_ms", self.deadline_ms, 1.0..=1e6)?;
+        top.require("streams", !self.streams.is_empty(), "is empty; give at least one stream")?;
+        top.require("paths", (1..=8).contains(&self.paths.len()), "must list 1 to 8 paths")?;
+        for (i, group) in self.streams.iter().enumerate() {
+            check_group(&top.table(format!("streams[{i}]")), group)?;
+        }
+        for (i, path) in self.paths.iter().enumerate() {
+            let table = top.table(format!("paths[{i}]"));
+            let unique = self.path_index(&path.name) == Some(i);
+            table.require("name", unique, "is also an earlier path's; rename one")?;
+            check_path(&table, path)?;
+        }
+        for (i, fault) in self.faults.iter().enumerate() {
+            self.check_fault(&top.table(format!("faults[{i}]")), fault)?;
+        }
+        check_clock(&top.table("sender_clock"), &self.sender_clock)?;
+        check_clock(&top.table("receiver_clock"), &self.receiver_clock)?;
+
+        let (table, expect) = (top.table("expect"), &self.expect);
+        table.within("on_time", expect.on_time, SHARE)?;
+        table.within("worst_stream_on_time", expect.worst_stream_on_time, SHARE)?;
+        table.within("wire_ratio", expect.wire_ratio, 0.0..=1e6)?;
+        table.within("p50_ms", expect.p50_ms, MILLIS)?;
+        table.within("p99_ms", expect.p99_ms, MILLIS)?;
+        table.within("resume_ms", expect.resume_ms, MILLIS)?;
+        table.within("heal_ms", expect.heal_ms, MILLIS)
+    }
+
+    fn check_fault(&self, table: &Table, fault: &Fault) -> Checked {
+        table.within("at_s", fault.at_s, 0.0..=1e7)?;
+        table.within("for_s", fault.for_s, SECONDS)?;
+        table.within("every_s", fault.every_s, 1e-3..=1e7)?;
+        let mut relays = 0;
+        if let Some(name) = fault.action.path() {
+            let names: Vec<_> = self.paths.iter().map(|path| path.name.as_str()).collect();
+            let remedy = format!("is \"{name}\"; use one of: {}", names.join(", "));
+            table.require("path", names.contains(&name), &remedy)?;
+            relays = self.path_index(name).map_or(0, |path| self.paths[path].relays);
+        }
+        let stream = fault.action.clone().stream_mut().map(|stream| *stream as f64);
+        table.within("stream", stream, 0.0..=(self.stream_count() - 1) as f64)?;
+        match fault.action {
+            Action::Degrade { ref set, .. } => check_hop(&table.table("set"), set),
+            Action::Replay { ago_s, .. } => table.within("ago_s", ago_s, 1e-6..=600.0),
+            Action::Garbage { pps, .. } => table.within("pps", pps, PPS),
+            Action::StepClock { by_ms, .. } => table.within("by_ms", by_ms, -1e12..=1e12),
+            Action::KillRelay { relay, .. } | Action::PauseRelay { relay, .. } => {
+                let remedy = format!("is {relay}, but the path has {relays}, numbered from 0");
+                table.require("relay", relay < relays, &remedy)
+            }
+            Action::ChangeAddress { end, .. } => {
+                let remedy = "must be \"sender\": on a path with no relay the receiver listens";
+                table.require("end", relays > 0 || end == End::Sender, remedy)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn check_group(table: &Table, group: &Group) -> Checked {
+    table.within("count", group.count as f64, 1.0..=1e6)?;
+    table.within("pps", group.pps, PPS)?;
+    table.within("bytes", group.bytes as f64, group.min_bytes.unwrap_or(32) as f64..=65536.0)?;
+    let steady = group.traffic == Shape::Steady;
+    table.require(
+        "min_bytes",
+        steady || group.min_bytes.is_none(),
+        "is for steady traffic only",
+    )?;
+    for (key, value, range) in [
+        ("cameras", group.cameras.map(|cameras| cameras as f64), 1.0..=1e3),
+        ("fps", group.fps, 1e-3..=1e4),
+        ("keyframe_every_s", group.keyframe_every_s, SECONDS),
+        ("keyframe_times", group.keyframe_times, 1.0..=1e3),
+    ] {
+        table.require(key, !steady || value.is_none(), "is for console traffic only")?;
+        table.within(key, value, range)?;
+    }
+    let paired = group.on_s.is_some() == group.off_s.is_some();
+    table.require("on_s", paired, "and `off_s` go together; give both or neither")?;
+    table.within("on_s", group.on_s, SECONDS)?;
+    table.within("off_s", group.off_s, 0.0..=1e7)?;
+    table.within("rate_times", group.rate_times, 1e-3..=1e3)
+}
+
+fn check_path(table: &Table, path: &Path) -> Checked {
+    table.within("rate_mbit", path.rate_mbit, MBIT)?;
+    table.within("queue_ms", path.queue_ms, MILLIS)?;
+    table.within("mtu", f64::from(path.mtu), 576.0..=65535.0)?;
+    table.within("relays", path.relays as f64, 0.0..=1e3)?;
+    Hop::BOTH.into_iter().try_for_each(|hop| {
+        let (table, keys) = (table.table(hop), path.hop(hop));
+        table.require("delay_ms", keys.delay_ms.is_some(), "is missing; give the one-way delay")?;
+        let timed = keys.fade_group.is_none() || keys.burst_ms.is_some();
+        table.require("fade_group", timed, "needs `burst_ms`")?;
+        check_hop(&table, keys)
+    })
+}
+
+fn check_hop(table: &Table, hop: &HopKeys) -> Checked {
+    table.within("delay_ms", hop.delay_ms, MILLIS)?;
+    table.within("back_delay_ms", hop.back_delay_ms, MILLIS)?;
+    table.within("rate_mbit", hop.rate_mbit, MBIT)?;
+    table.within("jitter_ms", hop.jitter_ms, MILLIS)?;
+    table.within("loss", hop.loss, SHARE)?;
+    table.within("burst_ms", hop.burst_ms, 1e-3..=1e6)?;
+    table.within("burst_packets", hop.burst_packets, 1.0..=1e6)?;
+    let one_kind = hop.burst_ms.is_none() || hop.burst_packets.is_none();
+    table.require("burst_ms", one_kind, "and `burst_packets` exclude each other; keep one")?;
+    table.within("duplicate", hop.duplicate, SHARE)?;
+    table.within("corrupt", hop.corrupt, SHARE)
+}
+
+fn check_clock(table: &Table, clock: &ClockKeys) -> Checked {
+    table.within("start_s", clock.start_s, 0.0..=4e9)?;
+    table.within("drift_ppm", clock.drift_ppm, -1e5..=1e5)?;
+    table.within("wall_ahead_ms", clock.wall_ahead_ms, -1e12..=1e12)?;
+    table.within("claimed_error_ms", clock.claimed_error_ms, MILLIS)
+}

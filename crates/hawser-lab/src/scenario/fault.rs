@@ -1,0 +1,334 @@
+//! What breaks, and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Direction, Hop, HopKeys, Scenario};
+use crate::time::{self, Nanos};
+
+/// One fault, which may repeat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// What it does. This takes, and checks, every key but the three below.
+    #[serde(flatten)]
+    pub action: Action,
+    /// When it first fires.
+    pub at_s: f64,
+    /// How long it lasts; by default, to the end.
+    pub for_s: Option<f64>,
+    /// How often it repeats.
+    pub every_s: Option<f64>,
+}
+
+/// What a fault does.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "the fields are the keys of scenarios/README.md")]
+pub enum Action {
+    /// The hop silently drops all that enters it.
+    Cut {
+        path: String,
+        #[serde(default)]
+        hop: Hop,
+        #[serde(default)]
+        direction: CutDirection,
+    },
+    /// The hop takes other values.
+    Degrade {
+        path: String,
+        #[serde(default)]
+        hop: Hop,
+        set: HopKeys,
+    },
+    /// The hop also delivers again what it carried earlier.
+    Replay {
+        path: String,
+        #[serde(default)]
+        hop: Hop,
+        ago_s: f64,
+    },
+    /// The hop also delivers forged datagrams.
+    Garbage {
+        path: String,
+        #[serde(default)]
+        hop: Hop,
+        pps: f64,
+    },
+    /// A relay dies, and starts afresh.
+    KillRelay {
+        path: String,
+        #[serde(default)]
+        relay: usize,
+    },
+    /// A relay is stopped, and woken.
+    PauseRelay {
+        path: String,
+        #[serde(default)]
+        relay: usize,
+    },
+    /// A sender dies, and starts afresh.
+    KillSender {
+        #[serde(default)]
+        stream: usize,
+    },
+    /// A sender is stopped, and woken.
+    PauseSender {
+        #[serde(default)]
+        stream: usize,
+    },
+    /// A receiver dies, and starts afresh.
+    KillReceiver {
+        #[serde(default)]
+        stream: usize,
+    },
+    /// A receiver is stopped, and woken.
+    PauseReceiver {
+        #[serde(default)]
+        stream: usize,
+    },
+    /// An end's wall clock jumps, and jumps back when the fault ends.
+    StepClock {
+        end: End,
+        #[serde(default)]
+        stream: usize,
+        by_ms: f64,
+    },
+    /// An end that dials out has a new address on a path from now on, as when a NAT forgets it.
+    ChangeAddress {
+        end: End,
+        #[serde(default)]
+        stream: usize,
+        path: String,
+    },
+}
+
+/// Which directions a cut stops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CutDirection {
+    /// Both.
+    #[default]
+    Both,
+    /// Towards the receiver.
+    Forward,
+    /// Towards the sender.
+    Back,
+}
+
+impl CutDirection {
+    /// Whether `direction` is cut.
+    pub fn stops(self, direction: Direction) -> bool {
+        match self {
+            Self::Both => true,
+            Self::Forward => direction == Direction::Forward,
+            Self::Back => direction == Direction::Back,
+        }
+    }
+}
+
+/// Which end of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum End {
+    /// Where messages come from.
+    Sender,
+    /// Where they go.
+    Receiver,
+}
+
+/// A process that a fault may kill or pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Process {
+    /// The one that holds an end of a stream.
+    End {
+        /// Which stream.
+        stream: usize,
+        /// Which end.
+        end: End,
+    },
+    /// A relay.
+    Relay {
+        /// Its path's place in the scenario.
+        path: usize,
+        /// Its place in the pool.
+        relay: usize,
+    },
+}
+
+/// What happens to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// It dies, whether it was running or paused.
+    Kill,
+    /// It was dead, and starts afresh.
+    Restart,
+    /// It was running, and is stopped.
+    Pause,
+    /// It was paused, and runs on.
+    Wake,
+}
+
+/// Something that a driver must do to a process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incident {
+    /// When.
+    pub at: Nanos,
+    /// To which.
+    pub process: Process,
+    /// What.
+    pub change: Change,
+}
+
+impl Action {
+    /// The name of the path that it acts on.
+    pub fn path(&self) -> Option<&str> {
+        match self {
+            Self::Cut { path, .. }
+            | Self::Degrade { path, .. }
+            | Self::Replay { path, .. }
+            | Self::Garbage { path, .. }
+            | Self::KillRelay { path, .. }
+            | Self::PauseRelay { path, .. }
+            | Self::ChangeAddress { path, .. } => Some(path),
+            _ => None,
+        }
+    }
+
+    fn hop(&self) -> Option<Hop> {
+        match self {
+            Self::Cut { hop, .. }
+            | Self::Degrade { hop, .. }
+            | Self::Replay { hop, .. }
+            | Self::Garbage { hop, .. } => Some(*hop),
+            _ => None,
+        }
+    }
+
+    pub(super) fn stream_mut(&mut self) -> Option<&mut usize> {
+        match self {
+            Self::KillSender { stream }
+            | Self::PauseSender { stream }
+            | Self::KillReceiver { stream }
+            | Self::PauseReceiver { stream }
+            | Self::StepClock { stream, .. }
+            | Self::ChangeAddress { stream, .. } => Some(stream),
+            _ => None,
+        }
+    }
+}
+
+/// The spells for which one fault is in force.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Spells {
+    first: Nanos,
+    length: Nanos,
+    period: Nanos,
+    count: u64,
+    end: Nanos,
+}
+
+impl Spells {
+    fn nth(&self, n: u64) -> Range<Nanos> {
+        let start = self.first + n * self.period;
+        start..self.end.min(start + self.length)
+    }
+
+    pub(crate) fn iter(self) -> impl DoubleEndedIterator<Item = Range<Nanos>> {
+        (0..self.count).map(move |n| self.nth(n))
+    }
+
+    /// The first spell that is not over at `time`.
+    pub(crate) fn current_or_next(&self, time: Nanos) -> Option<Range<Nanos>> {
+        let over = time.checked_sub(self.first + self.length).map_or(0, |t| t / self.period + 1);
+        (over < self.count && time < self.end).then(|| self.nth(over))
+    }
+
+    pub(crate) fn contains(&self, time: Nanos) -> bool {
+        self.current_or_next(time).is_some_and(|spell| spell.start <= time)
+    }
+
+    pub(crate) fn overlaps(&self, times: Range<Nanos>) -> bool {
+        self.current_or_next(times.start).is_some_and(|spell| spell.start < times.end)
+    }
+}
+
+impl Scenario {
+    /// Every kill, restart, pause and wake-up, in order. Where faults on one process overlap, it
+    /// stays down until the last of them ends.
+    pub fn incidents(&self) -> Vec<Incident> {
+        let mut faults = BTreeMap::<_, Vec<_>>::new();
+        for fault in &self.faults {
+            if let Some((process, change)) = self.victim(&fault.action) {
+                faults.entry(process).or_default().push((change, self.spells(fault)));
+            }
+        }
+        let mut incidents = Vec::new();
+        for (process, faults) in faults {
+            let spells = faults.iter().flat_map(|(_, spells)| spells.iter());
+            let edges: BTreeSet<_> = spells.flat_map(|spell| [spell.start, spell.end]).collect();
+            let mut last = Change::Restart;
+            for at in edges {
+                let under = |change| faults.iter().any(|f| f.0 == change && f.1.contains(at));
+                let change = match (last, under(Change::Kill), under(Change::Pause)) {
+                    (Change::Kill, false, false) => Change::Restart,
+                    (Change::Kill, ..) => continue,
+                    (_, true, _) => Change::Kill,
+                    (Change::Pause, _, false) => Change::Wake,
+                    (Change::Restart | Change::Wake, _, true) => Change::Pause,
+                    _ => continue,
+                };
+                incidents.push(Incident { at, process, change });
+                last = change;
+            }
+        }
+        incidents.sort_by_key(|incident| incident.at);
+        incidents
+    }
+
+    fn victim(&self, action: &Action) -> Option<(Process, Change)> {
+        let of_pool = |path, relay| Some(Process::Relay { path: self.path_index(path)?, relay });
+        let of_stream = |stream, end| Process::End { stream, end };
+        Some(match *action {
+            Action::KillRelay { ref path, relay } => (of_pool(path, relay)?, Change::Kill),
+            Action::PauseRelay { ref path, relay } => (of_pool(path, relay)?, Change::Pause),
+            Action::KillSender { stream } => (of_stream(stream, End::Sender), Change::Kill),
+            Action::PauseSender { stream } => (of_stream(stream, End::Sender), Change::Pause),
+            Action::KillReceiver { stream } => (of_stream(stream, End::Receiver), Change::Kill),
+            Action::PauseReceiver { stream } => (of_stream(stream, End::Receiver), Change::Pause),
+            _ => return None,
+        })
+    }
+
+    /// The place of the path with this name.
+    pub fn path_index(&self, name: &str) -> Option<usize> {
+        self.paths.iter().position(|path| path.name == name)
+    }
+
+    /// When the last fault ends; zero if none fires.
+    pub fn healed_at(&self) -> Nanos {
+        let last = self.faults.iter().filter_map(|fault| self.spells(fault).iter().next_back());
+        last.map(|spell| spell.end).max().unwrap_or(0)
+    }
+
+    pub(crate) fn spells(&self, fault: &Fault) -> Spells {
+        let (first, end) = (time::seconds(fault.at_s), self.end());
+        let period = fault.every_s.map_or(end, time::seconds);
+        let length = match fault.action {
+            Action::ChangeAddress { .. } => 1,
+            _ => fault.for_s.map_or(end, time::seconds),
+        };
+        let count = self.traffic_end().saturating_sub(first).div_ceil(period);
+        Spells { first, length, period, count, end }
+    }
+
+    /// The faults that act on one hop, and fire.
+    pub(crate) fn hop_faults(&self, path: usize, hop: Hop) -> impl Iterator<Item = &Fault> {
+        let name = self.paths[path].name.as_str();
+        self.faults.iter().filter(move |fault| {
+            let Fault { action, at_s, .. } = fault;
+            action.path() == Some(name) && action.hop() == Some(hop) && *at_s < self.seconds
+        })
+    }
+}

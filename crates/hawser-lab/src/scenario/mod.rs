@@ -1,0 +1,290 @@
+//! The scenario file: what the consoles send, what the network does to it and what breaks when.
+//!
+//! `scenarios/README.md` defines the format, and `docs/scenarios.md` our additions to it.
+
+mod check;
+mod fault;
+mod path;
+
+use std::str::FromStr;
+use std::{fmt, fs, io};
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::fault::Spells;
+pub use self::fault::{Action, Change, CutDirection, End, Fault, Incident, Process};
+pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
+use crate::seed::Seed;
+use crate::time::{self, MILLI, Nanos, SECOND};
+
+/// The longest that a driver waits for every stream to come up, and again for the last losses to be
+/// numbered.
+pub const PATIENCE: Nanos = 10 * SECOND;
+
+/// One scenario. Its times count from the moment when every stream is up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// One line on what it is for.
+    pub about: String,
+    /// Every random process is drawn from this.
+    pub seed: u64,
+    /// How long the traffic lasts.
+    pub seconds: f64,
+    /// From send to hand-over.
+    pub deadline_ms: f64,
+    /// The groups of like streams.
+    pub streams: Vec<Group>,
+    /// The paths, of which each stream has its own copy.
+    pub paths: Vec<Path>,
+    /// What breaks when.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+    /// The clocks of every sender's host.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub sender_clock: ClockKeys,
+    /// The clocks of every receiver's host.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub receiver_clock: ClockKeys,
+    /// What a run must achieve, beyond the safety promises.
+    #[serde(default)]
+    pub expect: Expect,
+}
+
+/// A group of like streams.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Group {
+    /// How many.
+    pub count: usize,
+    /// The shape of their traffic.
+    pub traffic: Shape,
+    /// Mean messages a second.
+    pub pps: f64,
+    /// The size of a full message.
+    pub bytes: usize,
+    /// Steady traffic's sizes range from this to `bytes`, each doubling about as likely as the next.
+    pub min_bytes: Option<usize>,
+    /// A console's cameras; 4 by default.
+    pub cameras: Option<usize>,
+    /// Each camera's frames a second; 60 by default.
+    pub fps: Option<f64>,
+    /// How often each camera sends a keyframe.
+    pub keyframe_every_s: Option<f64>,
+    /// How many usual frames a keyframe weighs; 3 by default.
+    pub keyframe_times: Option<f64>,
+    /// How long the stream sends before each silence.
+    pub on_s: Option<f64>,
+    /// How long each silence lasts.
+    pub off_s: Option<f64>,
+    /// Multiplies every rate for these streams.
+    pub rate_times: Option<f64>,
+}
+
+/// The shape of a stream's traffic.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    /// Evenly spaced messages.
+    Steady,
+    /// Control messages and video frames.
+    Console,
+}
+
+/// One host's clocks. What is not given is drawn from the seed, within what real hosts do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClockKeys {
+    /// The monotonic clock's reading when the host's process first starts.
+    pub start_s: Option<f64>,
+    /// How fast both clocks run, in millionths over true time.
+    pub drift_ppm: Option<f64>,
+    /// How far the wall clock starts ahead of true time.
+    pub wall_ahead_ms: Option<f64>,
+    /// The operator tells the transport that the wall clock is within this of true time.
+    pub claimed_error_ms: Option<f64>,
+}
+
+/// What a run must achieve.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Expect {
+    /// The least share of messages delivered within the deadline.
+    pub on_time: Option<f64>,
+    /// The same for the worst stream.
+    pub worst_stream_on_time: Option<f64>,
+    /// The most bytes on the wire for each byte of messages.
+    pub wire_ratio: Option<f64>,
+    /// The most median delay.
+    pub p50_ms: Option<f64>,
+    /// The most delay at the 99th percentile.
+    pub p99_ms: Option<f64>,
+    /// The most time from an end's restart or wake-up to the next delivery.
+    pub resume_ms: Option<f64>,
+    /// The most time from the first send after the last fault to a delivery of it or a later one.
+    pub heal_ms: Option<f64>,
+}
+
+/// What the command line may change in a scenario.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overrides {
+    /// Another seed.
+    pub seed: Option<u64>,
+    /// Another length.
+    pub seconds: Option<f64>,
+    /// Another number of streams, which the groups share in their old proportions.
+    pub streams: Option<usize>,
+}
+
+/// Why there is no scenario.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    /// The file could not be read.
+    #[error("{0}")]
+    Unreadable(io::Error),
+    /// It is not TOML, or has a key that is unknown, missing or of the wrong type.
+    #[error("{0}")]
+    Syntax(toml::de::Error),
+    /// A value makes no sense.
+    #[error("`{key}` {remedy}")]
+    Invalid {
+        /// Which, as in `paths[1].far.loss`.
+        key: String,
+        /// What it must be.
+        remedy: String,
+    },
+    /// One of the above, in a file.
+    #[error("{file}: {error}")]
+    InFile {
+        /// The file's name.
+        file: String,
+        /// What is wrong with it.
+        error: Box<Self>,
+    },
+}
+
+impl Scenario {
+    /// Reads and checks a file.
+    pub fn load(file: &std::path::Path) -> Result<Self, ScenarioError> {
+        let text = fs::read_to_string(file).map_err(ScenarioError::Unreadable);
+        text.and_then(|text| text.parse()).map_err(|error| ScenarioError::InFile {
+            file: file.display().to_string(),
+            error: Box::new(error),
+        })
+    }
+
+    /// Applies `overrides`. A fault that names a stream beyond the new count wraps round.
+    pub fn with(mut self, overrides: Overrides) -> Result<Self, ScenarioError> {
+        self.seed = overrides.seed.unwrap_or(self.seed);
+        self.seconds = overrides.seconds.unwrap_or(self.seconds);
+        if let Some(total) = overrides.streams {
+            self.scale_streams(total);
+        }
+        self.check()?;
+        Ok(self)
+    }
+
+    /// Each group keeps one stream if there are enough, and the others go, one at a time, to the
+    /// group that is furthest below its share.
+    fn scale_streams(&mut self, total: usize) {
+        let scale = total as f64 / self.stream_count() as f64;
+        let shares: Vec<f64> = self.streams.iter().map(|g| g.count as f64 * scale).collect();
+        let mut counts = vec![usize::from(total >= shares.len()); shares.len()];
+        for _ in counts.iter().sum()..total {
+            let owed = |group: &usize| shares[*group] - counts[*group] as f64;
+            let neediest = (0..counts.len()).max_by(|a, b| owed(a).total_cmp(&owed(b)));
+            counts[neediest.expect("a checked scenario has a group")] += 1;
+        }
+        self.streams.iter_mut().zip(counts).for_each(|(group, count)| group.count = count);
+        self.streams.retain(|group| group.count > 0);
+        for stream in self.faults.iter_mut().filter_map(|fault| fault.action.stream_mut()) {
+            *stream %= total.max(1);
+        }
+    }
+
+    /// How many streams there are in all.
+    pub fn stream_count(&self) -> usize {
+        self.streams.iter().map(|group| group.count).sum()
+    }
+
+    /// The group that `stream` belongs to. Panics if there is no such stream.
+    pub fn group(&self, stream: usize) -> &Group {
+        let mut end = 0;
+        let group = self.streams.iter().find(|group| {
+            end += group.count;
+            stream < end
+        });
+        group.expect("the stream is one of the scenario's")
+    }
+
+    /// The clocks at one end.
+    pub fn clock(&self, end: End) -> ClockKeys {
+        match end {
+            End::Sender => self.sender_clock,
+            End::Receiver => self.receiver_clock,
+        }
+    }
+
+    /// From send to hand-over.
+    pub fn deadline(&self) -> Nanos {
+        time::millis(self.deadline_ms)
+    }
+
+    /// When the traffic stops.
+    pub fn traffic_end(&self) -> Nanos {
+        time::seconds(self.seconds)
+    }
+
+    /// When the last message's deadline has passed. Every fault heals then, so that the last losses
+    /// can be numbered, and the wire is counted no further.
+    pub fn end(&self) -> Nanos {
+        self.traffic_end() + self.deadline()
+    }
+
+    /// The width of a slot of the report's timeline, of which there are about 600 at most.
+    pub fn slot(&self) -> Nanos {
+        self.traffic_end().div_ceil(60 * SECOND).max(1) * 100 * MILLI
+    }
+
+    /// A key in use that only the simulator can play, if there is one.
+    pub fn sim_only_key(&self) -> Option<&'static str> {
+        let faults = self.faults.iter().filter_map(|fault| match fault.action {
+            Action::StepClock { .. } => Some("step_clock"),
+            Action::ChangeAddress { .. } => Some("change_address"),
+            _ => None,
+        });
+        let keys = [
+            ("sender_clock", !is_default(&self.sender_clock)),
+            ("receiver_clock", !is_default(&self.receiver_clock)),
+            ("min_bytes", self.streams.iter().any(|group| group.min_bytes.is_some())),
+            ("ipv6", self.paths.iter().any(|path| path.ipv6)),
+        ];
+        keys.into_iter().filter_map(|(key, used)| used.then_some(key)).chain(faults).next()
+    }
+
+    /// The seed of one of a stream's random processes.
+    pub(crate) fn seed_for(&self, process: &str, stream: usize) -> Seed {
+        Seed(self.seed).named(process).child(stream as u64)
+    }
+}
+
+impl FromStr for Scenario {
+    type Err = ScenarioError;
+
+    fn from_str(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self = toml::from_str(text).map_err(ScenarioError::Syntax)?;
+        scenario.check()?;
+        Ok(scenario)
+    }
+}
+
+/// Writes the scenario as a file that parses back to it.
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

@@ -1,0 +1,182 @@
+//! When each stream's application sends, and how much.
+
+use fastrand::Rng;
+
+use crate::scenario::{Group, Scenario, Shape};
+use crate::time::{self, Nanos};
+
+const CONTROL_SHARE: f64 = 0.1;
+const CONTROL_BYTES: usize = 96;
+const SHORTEST_VIDEO_BYTES: usize = 32;
+
+/// One message that an application is to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Message {
+    /// When. The messages of a frame share one time.
+    pub at: Nanos,
+    /// Its size.
+    pub len: usize,
+}
+
+/// One stream's messages, in order, until the scenario's traffic stops.
+#[derive(Clone, Debug)]
+pub struct Traffic {
+    rng: Rng,
+    end: Nanos,
+    /// Steady messages, or a console's control messages.
+    ticks: Metronome,
+    tick_bytes: (usize, usize),
+    video: Option<Video>,
+    duty: Option<Duty>,
+}
+
+impl Traffic {
+    /// The traffic of `stream`.
+    pub fn new(scenario: &Scenario, stream: usize) -> Self {
+        let mut rng = scenario.seed_for("traffic", stream).rng();
+        let group = scenario.group(stream);
+        let (pps, tick_bytes, video) = match group.traffic {
+            Shape::Steady => {
+                (group.pps, (group.min_bytes.unwrap_or(group.bytes), group.bytes), None)
+            }
+            Shape::Console => {
+                let video = Video::new(group, &mut rng);
+                (group.pps * CONTROL_SHARE, (CONTROL_BYTES, CONTROL_BYTES), Some(video))
+            }
+        };
+        let duty = group.on_s.zip(group.off_s).map(|(on, off)| {
+            let period = time::seconds(on + off);
+            Duty { on: time::seconds(on), period, phase: rng.u64(..period) }
+        });
+        let ticks = Metronome::new(pps, &mut rng);
+        Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, duty }
+    }
+
+    fn next_if_always_on(&mut self) -> Message {
+        match &mut self.video {
+            Some(video) => match video.next_by(self.ticks.peek(), &mut self.rng) {
+                Some(message) => message,
+                None => self.tick(),
+            },
+            None => self.tick(),
+        }
+    }
+
+    fn tick(&mut self) -> Message {
+        let (least, most) = self.tick_bytes;
+        let mut len = most;
+        if least < most {
+            // Log-uniform and a little too wide, so that both extremes are common.
+            let (low, high) = (((least + 1) as f64).ln(), ((most + 1) as f64).ln());
+            let drawn = (low + (high - low) * (self.rng.f64() * 1.04 - 0.02)).exp();
+            len = (drawn as usize).saturating_sub(1).clamp(least, most);
+        }
+        Message { at: self.ticks.take(), len }
+    }
+}
+
+impl Iterator for Traffic {
+    type Item = Message;
+
+    fn next(&mut self) -> Option<Message> {
+        loop {
+            let message = self.next_if_always_on();
+            if message.at >= self.end {
+                return None;
+            }
+            if self.duty.is_none_or(|duty| (message.at + duty.phase) % duty.period < duty.on) {
+                return Some(message);
+            }
+        }
+    }
+}
+
+/// Sending and silence, by turns.
+#[derive(Clone, Copy, Debug)]
+struct Duty {
+    on: Nanos,
+    period: Nanos,
+    phase: Nanos,
+}
+
+/// Evenly spaced beats at a random phase.
+#[derive(Clone, Debug)]
+struct Metronome {
+    interval: f64,
+    phase: f64,
+    beats: u64,
+}
+
+impl Metronome {
+    fn new(per_second: f64, rng: &mut Rng) -> Self {
+        Self { interval: 1e9 / per_second, phase: rng.f64(), beats: 0 }
+    }
+
+    fn peek(&self) -> Nanos {
+        ((self.beats as f64 + self.phase) * self.interval) as Nanos
+    }
+
+    fn take(&mut self) -> Nanos {
+        let at = self.peek();
+        self.beats += 1;
+        at
+    }
+}
+
+/// A console's cameras, which take turns.
+#[derive(Clone, Debug)]
+struct Video {
+    frames: Metronome,
+    mean_messages: f64,
+    bytes: usize,
+    /// One for each camera, or none.
+    keyframes: Vec<Metronome>,
+    keyframe_times: f64,
+    frame_at: Nanos,
+    left_in_frame: u64,
+}
+
+impl Video {
+    fn new(group: &Group, rng: &mut Rng) -> Self {
+        let cameras = group.cameras.unwrap_or(4);
+        let frames_per_second = cameras as f64 * group.fps.unwrap_or(60.0);
+        let keyframes = (0..cameras).filter_map(|_| group.keyframe_every_s);
+        Self {
+            keyframes: keyframes.map(|every| Metronome::new(1.0 / every, rng)).collect(),
+            keyframe_times: group.keyframe_times.unwrap_or(3.0),
+            frames: Metronome::new(frames_per_second, rng),
+            mean_messages: group.pps * (1.0 - CONTROL_SHARE) / frames_per_second,
+            bytes: group.bytes,
+            frame_at: 0,
+            left_in_frame: 0,
+        }
+    }
+
+    /// The next message, unless it comes after `limit`.
+    fn next_by(&mut self, limit: Nanos, rng: &mut Rng) -> Option<Message> {
+        while self.left_in_frame == 0 {
+            if self.frames.peek() > limit {
+                return None;
+            }
+            self.start_frame(rng);
+        }
+        self.left_in_frame -= 1;
+        let least = if self.left_in_frame == 0 { SHORTEST_VIDEO_BYTES } else { self.bytes };
+        Some(Message { at: self.frame_at, len: rng.usize(least..=self.bytes) })
+    }
+
+    fn start_frame(&mut self, rng: &mut Rng) {
+        let camera = self.frames.beats as usize % self.keyframes.len().max(1);
+        self.frame_at = self.frames.take();
+        let mut messages = self.mean_messages * (0.5 + rng.f64());
+        if let Some(keyframes) = self.keyframes.get_mut(camera)
+            && keyframes.peek() <= self.frame_at
+        {
+            keyframes.take();
+            messages *= self.keyframe_times;
+        }
+        // Rounding to the nearest would bias the rate of very small frames.
+        let rounding = if self.mean_messages < 4.0 { rng.f64() } else { 0.5 };
+        self.left_in_frame = (messages + rounding) as u64;
+    }
+}
