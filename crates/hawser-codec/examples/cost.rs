@@ -1,7 +1,7 @@
 //! What coding costs on one core: for a single stream, which stays in the cache, and for thousands
 //! served in turn, which do not.
 //!
-//! `cargo run --release -p hawser-codec --example cost -- [STREAMS]`
+//! `cargo run --release -p hawser-codec --example cost -- [STREAMS [WINDOW]]`
 
 use std::collections::VecDeque;
 use std::hint::black_box;
@@ -97,11 +97,12 @@ pub fn measure_kernels() -> Vec<(&'static str, f64)> {
 }
 
 fn main() {
-    let many = std::env::args().nth(1).map_or(4000, |arg| arg.parse().expect("a count of streams"));
+    let argument = |index| std::env::args().nth(index).map(|text| text.parse().expect("a number"));
+    let streams = argument(1).unwrap_or(1) as usize;
     for (name, ns) in measure_kernels() {
         println!("{name}: {ns:.0} ns to mix 64 symbols");
     }
-    for (streams, window) in [1, many].into_iter().flat_map(|n| [(n, 64), (n, 128), (n, 256)]) {
+    for window in argument(2).map_or(vec![64, 128, 256], |window| vec![window]) {
         let Costs { encode_ns, recode_sources_ns, recode_mixed_ns, decode } =
             measure(window, streams);
         print!("{streams} x {window}: encode {encode_ns:.0}, recode {recode_sources_ns:.0}, ");

@@ -42,8 +42,20 @@ impl<const WORDS: usize> Bits<WORDS> {
         words(range).find_map(|(base, mask)| lowest(base, self.word(base) & mask))
     }
 
-    pub fn first_absent(&self, range: Range<u64>) -> Option<u64> {
+    fn first_absent(&self, range: Range<u64>) -> Option<u64> {
         words(range).find_map(|(base, mask)| lowest(base, !self.word(base) & mask))
+    }
+
+    /// The members in `range`, ascending.
+    pub fn present(&self, range: Range<u64>) -> impl Iterator<Item = u64> {
+        words(range).flat_map(|(base, mask)| {
+            let mut present = self.word(base) & mask;
+            std::iter::from_fn(move || {
+                let number = lowest(base, present)?;
+                present &= present - 1;
+                Some(number)
+            })
+        })
     }
 
     /// The numbers in `range` that are not members, descending.

@@ -217,9 +217,8 @@ pub(crate) fn write_bitmap(
     let size = (span.end - span.start).div_ceil(8) as usize;
     write_fixed(span.start, BITMAP | size as u16, continued, out);
     let bitmap = append_zeros(out, size);
-    for bit in members.map(|number| (number - span.start) as usize) {
-        bitmap[bit / 8] |= 1 << (bit % 8);
-    }
+    let bits = members.map(|number| (number - span.start) as usize);
+    bits.for_each(|bit| bitmap[bit / 8] |= 1 << (bit % 8));
 }
 
 /// Lengthens `out` by `len` zeros, and returns them.

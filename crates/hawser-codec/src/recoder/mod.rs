@@ -18,7 +18,7 @@ use crate::{Equation, MAX_NAMED, coefficient, field, max_header_len, names};
 ///
 /// Each has a `stamp`, which is the caller's time of arrival and should not decrease. A recoded
 /// equation takes its sources from a span of at most [`MAX_NAMED`] symbols and its equations from
-/// another that overlaps or is near it; later arrivals are preferred.
+/// another such span nearby, preferring later arrivals.
 pub struct Recoder {
     capacity: usize,
     held: VecDeque<Held>,
@@ -123,7 +123,9 @@ impl Recoder {
                 field::add_multiple(&mut sum[from..], weight, held.coefficients());
             }
             listed.write(first, false, out);
-            out.extend(listed.numbers().map(|number| sum[(number - first) as usize]));
+            for run in listed.runs() {
+                out.extend(&sum[(run.start - first) as usize..(run.end - first) as usize]);
+            }
         }
         let terms = chosen().map(|(weight, held)| (weight, held.payload()));
         field::add_terms(names::append_zeros(out, longest), terms);
@@ -173,14 +175,10 @@ impl Recoder {
             }
             // One that names only sources already in the mix would add nothing to it.
             let equation = held.equation();
-            if equation.runs().all(|run| seeded.contains_all(run)) {
-                continue;
-            }
-            let mut wider = listed.clone();
-            equation.runs().for_each(|run| wider.insert_all(run));
-            let named = wider.count();
-            if len + named < room && len + named + wider.wire_len() <= room {
-                (listed, longest, held.chosen) = (wider, len, true);
+            if !equation.runs().all(|run| seeded.contains_all(run))
+                && listed.try_list(&equation, room - len)
+            {
+                (longest, held.chosen) = (len, true);
             }
         }
         (listed, longest)

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::bits::Bits;
 use crate::equation::hull;
-use crate::{MAX_NAMED, names};
+use crate::{Equation, MAX_NAMED, names};
 
 /// A set of symbol numbers whose span is at most [`MAX_NAMED`], so it cannot name too many.
 #[derive(Clone, Default)]
@@ -23,12 +23,8 @@ impl Selection {
         self.span.is_empty()
     }
 
-    pub fn count(&self) -> usize {
-        self.members.count(self.span())
-    }
-
-    pub fn numbers(&self) -> impl Iterator<Item = u64> {
-        self.members.runs(self.span()).flatten()
+    pub fn runs(&self) -> impl Iterator<Item = Range<u64>> {
+        self.members.runs(self.span())
     }
 
     pub fn contains(&self, number: u64) -> bool {
@@ -51,10 +47,20 @@ impl Selection {
         self.members.insert(number);
     }
 
-    /// Adds a run that the selection [reaches](Self::reaches).
-    pub fn insert_all(&mut self, run: Range<u64>) {
-        self.span = hull(self.span(), run.clone());
-        self.members.insert_all(run);
+    /// Adds the symbols of an equation that the selection [reaches](Self::reaches), if the set and
+    /// a coefficient for each member then fit in `room` bytes.
+    pub fn try_list(&mut self, equation: &Equation<'_>, room: usize) -> bool {
+        let mut wider =
+            Self { members: self.members.clone(), span: hull(self.span(), equation.span()) };
+        equation.runs().for_each(|run| wider.members.insert_all(run));
+        // The exact length takes a walk over the runs, so its upper bound is tried first.
+        let fits = room.checked_sub(wider.members.count(wider.span())).is_some_and(|room| {
+            names::FIXED_LEN + wider.bitmap_len() <= room || wider.wire_len() <= room
+        });
+        if fits {
+            *self = wider;
+        }
+        fits
     }
 
     /// Drops the oldest members, an eighth of the span at a time, until the rest can be written in
@@ -77,8 +83,10 @@ impl Selection {
     pub fn write(&self, fallback: u64, continued: bool, out: &mut Vec<u8>) {
         let first = if self.is_empty() { fallback } else { self.span.start };
         match self.further_runs_len() {
-            Some(_) => names::write_runs(first, self.members.runs(self.span()), continued, out),
-            None => names::write_bitmap(self.span(), self.numbers(), continued, out),
+            Some(_) => names::write_runs(first, self.runs(), continued, out),
+            None => {
+                names::write_bitmap(self.span(), self.members.present(self.span()), continued, out)
+            }
         }
     }
 
@@ -88,7 +96,7 @@ impl Selection {
 
     /// What the runs after the first take to write, unless a bitmap is shorter.
     fn further_runs_len(&self) -> Option<usize> {
-        let mut runs = self.members.runs(self.span());
+        let mut runs = self.runs();
         let mut at = runs.next().map_or(0, |opening| opening.end);
         runs.try_fold(0, |len, run| {
             let len = len + names::further_run_len(run.start - at, run.end - run.start);
