@@ -205,7 +205,6 @@ impl Decoder {
 
     /// Cancels every pivot in `equation`, and keeps the result if an unknown is left.
     fn reduce(&mut self, equation: &Equation<'_>, mut origins: Origins) -> Added {
-        self.rows.iter_mut().for_each(|row| row.settle(&self.known));
         // No row names another's pivot, so every factor can be read from the equation as it came.
         let original = Coefficients::of(equation, self.spare_coefficients.take());
         let cancelling = || {
@@ -244,7 +243,6 @@ impl Decoder {
     fn insert(&mut self, mut row: Row) {
         row.pivot = row.awaited.expect("the row names a missing symbol");
         row.await_another(&self.known);
-        row.settle(&self.known);
         row.eliminate(row.pivot, &mut self.rows, &self.known);
         self.rows.push(row);
         self.may_yield = self.rows.iter().any(|row| row.awaited.is_none());
