@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 /// A cache line, and the widest vector.
-const LINE: usize = 64;
+pub(crate) const LINE: usize = 64;
 
 /// Bytes that start on a cache line, so that no vector load straddles two.
 #[derive(Default)]

@@ -30,6 +30,11 @@ pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
 ) {
     // SAFETY: the caller vouches for the instruction set.
     unsafe {
+        // These go first because they touch every term, which starts all the fetches at once.
+        for &(factor, bytes) in terms {
+            let len = bytes.len().min(sum.len());
+            add_ragged_end::<V, W>(&mut sum[..len], factor, &bytes[..len]);
+        }
         let (vectors, _) = sum.as_chunks_mut::<W>();
         if let &[(factor, bytes)] = terms {
             let factor = V::factor(factor);
@@ -40,10 +45,6 @@ pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
             for (index, stretch) in vectors.chunks_mut(N).enumerate() {
                 add_stretch::<V, W, N>(stretch, index * N, terms);
             }
-        }
-        for &(factor, bytes) in terms {
-            let len = bytes.len().min(sum.len());
-            add_ragged_end::<V, W>(&mut sum[..len], factor, &bytes[..len]);
         }
     }
 }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use self::selection::Selection;
 use crate::equation::SEED_LEN;
-use crate::slot::{Slot, Spares};
+use crate::slot::{LINE, Slot, Spares};
 use crate::{Equation, MAX_NAMED, coefficient, field, max_header_len, names};
 
 /// The sources and equations that a relay forwarded lately, oldest first.
@@ -29,7 +29,8 @@ struct Held {
     stamp: u64,
     /// The oldest symbol named.
     first: u64,
-    /// A source; or an equation as it arrived, followed by a coefficient for each symbol of its span.
+    /// A source; or a coefficient for each symbol of an equation's span and then the equation as
+    /// it arrived, each padded so that the kernels work on whole lines.
     bytes: Slot,
     /// Zero for a source.
     header_len: u16,
@@ -71,11 +72,10 @@ impl Recoder {
         let width = (span.end - span.start) as usize;
         if width <= MAX_NAMED && self.make_room() {
             let (header, payload) = (equation.header(), equation.payload());
-            let arrived = header.len() + payload.len();
-            let mut bytes = self.spares.zeros(arrived + width);
-            bytes[..header.len()].copy_from_slice(header);
-            bytes[header.len()..arrived].copy_from_slice(payload);
-            equation.add_coefficients(&mut bytes[arrived..]);
+            let mut bytes = self.spares.zeros(payload_offset(width, header.len()) - header.len());
+            equation.add_coefficients(&mut bytes);
+            bytes.append(header);
+            bytes.append(payload);
             let (first, header_len, width) = (span.start, header.len() as u16, width as u16);
             self.held.push_back(Held { stamp, first, bytes, header_len, width, chosen: false });
         }
@@ -204,19 +204,20 @@ impl Held {
         self.first..self.first + u64::from(self.width.max(1))
     }
 
-    fn as_arrived(&self) -> &[u8] {
-        &self.bytes[..self.bytes.len() - usize::from(self.width)]
+    fn coefficients(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.width).next_multiple_of(LINE)]
     }
 
     fn payload(&self) -> &[u8] {
-        &self.as_arrived()[self.header_len.into()..]
-    }
-
-    fn coefficients(&self) -> &[u8] {
-        &self.bytes[self.as_arrived().len()..]
+        &self.bytes[payload_offset(self.width.into(), self.header_len.into())..]
     }
 
     fn equation(&self) -> Equation<'_> {
-        Equation::parse(self.as_arrived(), self.first).expect("it was an equation when it arrived")
+        let start = self.bytes.len() - self.payload().len() - usize::from(self.header_len);
+        Equation::parse(&self.bytes[start..], self.first).expect("it was one when it arrived")
     }
+}
+
+fn payload_offset(width: usize, header_len: usize) -> usize {
+    width.next_multiple_of(LINE) + header_len.next_multiple_of(LINE)
 }
