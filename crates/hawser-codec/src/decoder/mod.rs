@@ -5,8 +5,8 @@
 //! ever yielded later than it could be.
 //!
 //! Three things keep this cheap. An equation that names no missing symbol is refused from a bitmap.
-//! A row's pivot is its newest unknown, so sources that come after their repairs seldom disturb
-//! it. And known symbols stay in a row until it yields, so a burst's repairs all read the window
+//! A row's pivot is its newest unknown, so a source that comes after its repairs seldom disturbs
+//! them. And known symbols stay in a row until it yields, so a burst's repairs all read the window
 //! at the same moment, and only the first has to fetch it from memory.
 
 mod known;
@@ -106,7 +106,7 @@ impl Decoder {
             }
         } else {
             for row in self.rows.iter_mut().filter(|row| row.awaited == Some(number)) {
-                row.await_another(&self.known);
+                row.await_before(number, &self.known);
                 self.may_yield |= row.awaited.is_none();
             }
         }
@@ -220,7 +220,7 @@ impl Decoder {
             len = len.max(row.payload.len());
         }
 
-        let pivot = coefficients.unknowns(&self.known).next();
+        let pivot = coefficients.unknown_before(u64::MAX, &self.known);
         let added = match pivot {
             Some(pivot) if self.rows.len() < MAX_ROWS => {
                 let mut payload = self.spare_symbols.copy_of(equation.payload());
@@ -242,7 +242,7 @@ impl Decoder {
     /// Takes in a row that names no pivot, making the symbol that it awaits its own.
     fn insert(&mut self, mut row: Row) {
         row.pivot = row.awaited.expect("the row names a missing symbol");
-        row.await_another(&self.known);
+        row.await_before(row.pivot, &self.known);
         row.eliminate(row.pivot, &mut self.rows, &self.known);
         self.rows.push(row);
         self.may_yield = self.rows.iter().any(|row| row.awaited.is_none());
@@ -255,7 +255,7 @@ impl Decoder {
         self.rows.sort_unstable_by_key(|row| row.pivot);
         let mut index = 0;
         while let Some(row) = self.rows.get(index) {
-            let Some(lost) = row.coefficients.unknowns_before(number, &self.known).next() else {
+            let Some(lost) = row.coefficients.unknown_before(number, &self.known) else {
                 index += 1;
                 continue;
             };

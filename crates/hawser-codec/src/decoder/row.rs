@@ -38,14 +38,9 @@ impl Coefficients {
         index.and_then(|index| self.bytes.get(index)).copied().unwrap_or(0)
     }
 
-    /// The missing symbols before `end` whose coefficients are not zero, newest first.
-    pub fn unknowns_before(&self, end: u64, known: &Known) -> impl Iterator<Item = u64> {
-        known.missing(self.first..end.min(self.span().end)).filter(|&number| self.get(number) != 0)
-    }
-
-    /// The missing symbols whose coefficients are not zero, newest first.
-    pub fn unknowns(&self, known: &Known) -> impl Iterator<Item = u64> {
-        self.unknowns_before(u64::MAX, known)
+    /// The newest missing symbol before `end` whose coefficient is not zero.
+    pub fn unknown_before(&self, end: u64, known: &Known) -> Option<u64> {
+        known.missing(self.first..end.min(self.span().end)).find(|&number| self.get(number) != 0)
     }
 
     /// The known symbols whose coefficients are not zero, each with its coefficient.
@@ -70,7 +65,9 @@ impl Coefficients {
     /// Zeroes the coefficients of known symbols, and drops the zeros that then come first.
     fn keep_unknowns(&mut self, known: &Known) {
         for (number, factor) in self.span().zip(self.bytes.iter_mut()) {
-            *factor = if known.get(number).is_some() { 0 } else { *factor };
+            if *factor != 0 && !known.lacks(number) {
+                *factor = 0;
+            }
         }
         let zeros = self.bytes.iter().take_while(|&&factor| factor == 0).count();
         let rest = self.bytes.len() - zeros;
@@ -85,10 +82,10 @@ pub(super) struct Row {
     pub coefficients: Coefficients,
     pub payload: Slot,
     pub origins: Origins,
-    /// The missing symbol that this row will yield. No other row names it.
+    /// The newest missing symbol that the row names, and the one it will yield. No other names it.
     pub pivot: u64,
-    /// Another missing symbol that the row names. Until that one arrives the row need not be
-    /// looked at; if there is none, the pivot is determined.
+    /// The next newest, which is likely to arrive last. Until it does the row need not be looked
+    /// at; if there is none, the pivot is determined.
     pub awaited: Option<u64>,
 }
 
@@ -100,7 +97,8 @@ impl Row {
         (theirs != 0).then(|| field::mul(theirs, field::inverse(self.coefficients.get(number))))
     }
 
-    /// Removes `number`, which this row names, from each of `others`.
+    /// Removes `number`, which this row names, from each of `others`. Those that name it too have
+    /// newer pivots.
     pub fn eliminate(&self, number: u64, others: &mut [Self], known: &Known) {
         for other in others {
             if let Some(factor) = self.factor_to_cancel(number, &other.coefficients) {
@@ -108,14 +106,17 @@ impl Row {
                 other.payload.pad_to(self.payload.len());
                 field::add_multiple(&mut other.payload, factor, &self.payload);
                 other.origins |= self.origins;
-                other.await_another(known);
+                // No coefficient past this row's pivot has changed.
+                if other.awaited <= Some(self.pivot) {
+                    other.await_before(self.pivot + 1, known);
+                }
             }
         }
     }
 
-    /// Picks the newest unknown beside the pivot, as the one that is likely to arrive last.
-    pub fn await_another(&mut self, known: &Known) {
-        self.awaited = self.coefficients.unknowns(known).find(|&number| number != self.pivot);
+    /// Finds what the row now awaits, given that it is older than `end`.
+    pub fn await_before(&mut self, end: u64, known: &Known) {
+        self.awaited = self.coefficients.unknown_before(end, known);
     }
 
     /// Subtracts the known symbols, after which the row no longer names them.
