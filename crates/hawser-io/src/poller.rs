@@ -34,10 +34,12 @@ impl Poller {
 
     /// Adds `source`, to be reported as `token`.
     pub fn add(&self, source: &impl AsFd, token: u64) -> io::Result<()> {
-        let mut event = libc::epoll_event { events: libc::EPOLLIN as u32, u64: token };
-        let (epoll, fd) = (self.epoll.as_raw_fd(), source.as_fd().as_raw_fd());
-        // SAFETY: `event` is valid for reading.
-        sys::check(unsafe { libc::epoll_ctl(epoll, libc::EPOLL_CTL_ADD, fd, &mut event) }).map(drop)
+        self.control(libc::EPOLL_CTL_ADD, source.as_fd(), token)
+    }
+
+    /// Takes out a source that is to stay open.
+    pub fn remove(&self, source: &impl AsFd) -> io::Result<()> {
+        self.control(libc::EPOLL_CTL_DEL, source.as_fd(), 0)
     }
 
     /// Sleeps until something is readable, a signal comes or the clock reaches `until`, and returns
@@ -51,6 +53,13 @@ impl Poller {
         self.tokens.clear();
         self.tokens.extend(self.events[..count].iter().map(|event| event.u64));
         Ok(&self.tokens)
+    }
+
+    fn control(&self, operation: libc::c_int, fd: BorrowedFd<'_>, token: u64) -> io::Result<()> {
+        let mut event = libc::epoll_event { events: libc::EPOLLIN as u32, u64: token };
+        let (epoll, fd) = (self.epoll.as_raw_fd(), fd.as_raw_fd());
+        // SAFETY: `event` is valid for reading.
+        sys::check(unsafe { libc::epoll_ctl(epoll, operation, fd, &mut event) }).map(drop)
     }
 
     fn fetch(&mut self, until: Option<u64>) -> io::Result<usize> {

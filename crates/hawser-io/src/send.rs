@@ -30,18 +30,16 @@ impl Socket {
     /// Neighbours with the same address and length travel as one run, which may end with a shorter
     /// one. They need not be neighbours in memory.
     pub fn send<'a>(&self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> usize {
-        let mut dropped = 0;
-        self.send_noting_drops(datagrams, |places| dropped += places.len());
-        dropped
+        Batch::new(self, None, OnRefusal::GoOn).send(datagrams).dropped
     }
 
-    /// Like [`send`](Self::send), but tells `dropped` which ones, by place, in ascending order.
-    pub fn send_noting_drops<'a>(
+    /// Like [`send`](Self::send), but nothing goes after a datagram that was dropped. Returns how
+    /// many were sent.
+    pub fn send_until_refused<'a>(
         &self,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
-        mut dropped: impl FnMut(Range<usize>),
-    ) {
-        Batch::new(self, None).send(datagrams, &mut dropped);
+    ) -> usize {
+        Batch::new(self, None, OnRefusal::Stop).send(datagrams).sent
     }
 
     /// Like [`send`](Self::send), from this one of the host's addresses. It lets a socket that is
@@ -51,9 +49,7 @@ impl Socket {
         source: Ipv4Addr,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
     ) -> usize {
-        let mut dropped = 0;
-        Batch::new(self, Some(source)).send(datagrams, &mut |places| dropped += places.len());
-        dropped
+        Batch::new(self, Some(source), OnRefusal::GoOn).send(datagrams).dropped
     }
 }
 
@@ -63,10 +59,22 @@ struct Batch<'s, 'a> {
     source: Option<Ipv4Addr>,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
-    /// How many datagrams went in earlier calls.
-    flushed: usize,
+    on_refusal: OnRefusal,
+    tally: Tally,
     /// Keeps alive what `datagrams` points to.
     bytes: PhantomData<&'a [u8]>,
+}
+
+#[derive(PartialEq)]
+enum OnRefusal {
+    GoOn,
+    Stop,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    sent: usize,
+    dropped: usize,
 }
 
 struct Run {
@@ -99,23 +107,27 @@ struct Segment {
 }
 
 impl<'s, 'a> Batch<'s, 'a> {
-    fn new(socket: &'s Socket, source: Option<Ipv4Addr>) -> Self {
-        let (datagrams, runs) = (ArrayVec::new(), ArrayVec::new());
-        Self { socket, source, datagrams, runs, flushed: 0, bytes: PhantomData }
+    fn new(socket: &'s Socket, source: Option<Ipv4Addr>, on_refusal: OnRefusal) -> Self {
+        Self {
+            socket,
+            source,
+            datagrams: ArrayVec::new(),
+            runs: ArrayVec::new(),
+            on_refusal,
+            tally: Tally::default(),
+            bytes: PhantomData,
+        }
     }
 
-    fn send(
-        &mut self,
-        datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
-        dropped: &mut dyn FnMut(Range<usize>),
-    ) {
+    fn send(&mut self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> Tally {
         for (to, bytes) in datagrams {
             if self.runs.is_full() || self.datagrams.is_full() {
-                self.flush(dropped);
+                self.flush();
             }
             self.push(to, bytes);
         }
-        self.flush(dropped);
+        self.flush();
+        self.tally
     }
 
     fn push(&mut self, to: SocketAddr, bytes: &'a [u8]) {
@@ -140,41 +152,50 @@ impl<'s, 'a> Batch<'s, 'a> {
         }
     }
 
-    fn flush(&mut self, dropped: &mut dyn FnMut(Range<usize>)) {
-        let mut headers: ArrayVec<_, BATCH_RUNS> =
-            self.runs.iter().map(|run| self.header(run, run.datagrams.clone())).collect();
-        let mut next = 0;
-        while next < headers.len() {
+    fn flush(&mut self) {
+        let mut headers: ArrayVec<_, BATCH_RUNS> = ArrayVec::new();
+        headers.extend(self.runs.iter().map(|run| self.header(run, run.datagrams.clone())));
+        let (mut next, mut tally) = (0, self.tally);
+        while next < headers.len() && self.goes_on(tally) {
             // A call that fails part way hides its error; the next one starts there and shows it.
             match self.call(&mut headers[next..]) {
-                Ok(sent) => next += sent,
+                Ok(runs) => {
+                    let sent = self.runs[next..][..runs].iter().map(|run| run.datagrams.len());
+                    tally.sent += sent.sum::<usize>();
+                    next += runs;
+                }
                 Err(error) => {
-                    self.salvage(&self.runs[next], &error, dropped);
+                    self.salvage(&self.runs[next], &error, &mut tally);
                     next += 1;
                 }
             }
         }
-        self.flushed += self.datagrams.len();
+        self.tally = tally;
         self.datagrams.clear();
         self.runs.clear();
     }
 
     /// Sends a refused run's datagrams singly, if it may have been refused for being a run.
-    fn salvage(&self, run: &Run, error: &io::Error, dropped: &mut dyn FnMut(Range<usize>)) {
+    fn salvage(&self, run: &Run, error: &io::Error, tally: &mut Tally) {
         let code = error.raw_os_error();
         // EIO: the device cannot do it. The others: this route's MTU needs fragments.
-        let as_a_run = matches!(code, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
-        if !as_a_run || run.datagrams.len() == 1 {
-            return dropped(self.flushed + run.datagrams.start..self.flushed + run.datagrams.end);
-        }
-        if code == Some(libc::EIO) {
+        let as_a_run = matches!(code, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE))
+            && run.datagrams.len() > 1;
+        if as_a_run && code == Some(libc::EIO) {
             self.socket.segments.store(false, Relaxed);
         }
         for place in run.datagrams.clone() {
-            if self.call(&mut [self.header(run, place..place + 1)]).is_err() {
-                dropped(self.flushed + place..self.flushed + place + 1);
+            let send_singly = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
+            if as_a_run && self.goes_on(*tally) && send_singly() {
+                tally.sent += 1;
+            } else {
+                tally.dropped += 1;
             }
         }
+    }
+
+    fn goes_on(&self, tally: Tally) -> bool {
+        self.on_refusal == OnRefusal::GoOn || tally.dropped == 0
     }
 
     fn header(&self, run: &Run, places: Range<usize>) -> libc::mmsghdr {

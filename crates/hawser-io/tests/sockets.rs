@@ -1,6 +1,7 @@
 //! Real sockets on loopback.
 
 use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use hawser_io::{Inbox, Options, Socket, now};
@@ -85,14 +86,28 @@ fn a_datagram_that_waited_looks_as_old_as_it_is() {
 }
 
 #[test]
-fn what_cannot_be_sent_is_named_and_the_rest_goes() {
+fn what_cannot_be_sent_is_counted_and_the_rest_goes_only_if_asked() {
     let mut socket = bind("127.0.0.1:0", &Options::default());
     let (good, bad) = (socket.local_addr(), "[::1]:9".parse().unwrap());
-    let mut dropped = Vec::new();
-    let datagrams = [good, bad, bad, good].map(|to| (to, &b"same"[..]));
-    socket.send_noting_drops(datagrams, |places| dropped.extend(places));
-    assert_eq!(dropped, [1, 2]);
-    assert_eq!(read(&mut socket, 2).len(), 2);
+    let datagrams = |bytes: &'static [u8]| [good, bad, bad, good].map(|to| (to, bytes));
+    assert_eq!(socket.send_until_refused(datagrams(b"once")), 1);
+    assert_eq!(socket.send(datagrams(b"twice")), 2);
+    assert_eq!(read(&mut socket, 3), ["once", "twice", "twice"].map(|text| Some(text.into())));
+}
+
+#[test]
+fn a_run_that_the_kernel_refuses_goes_singly() {
+    // Loopback's MTU is 65,536 and takes any run, but no socket that omits checksums may send one.
+    let mut socket = bind("127.0.0.1:0", &Options::default());
+    let (fd, on) = (socket.as_fd().as_raw_fd(), 1i32);
+    #[allow(unsafe_code)]
+    // SAFETY: the kernel reads the four bytes of `on`.
+    let result = unsafe {
+        libc::setsockopt(fd, libc::SOL_SOCKET, libc::SO_NO_CHECK, (&raw const on).cast(), 4)
+    };
+    assert_eq!(result, 0);
+    assert_eq!(socket.send([(socket.local_addr(), &b"same"[..]); 3]), 0);
+    assert_eq!(read(&mut socket, 3), vec![Some(b"same".to_vec()); 3]);
 }
 
 #[test]
