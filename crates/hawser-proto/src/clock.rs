@@ -1,0 +1,257 @@
+//! Whose 60 ms? A proven bound on a message's age, from two clocks that never agree.
+//!
+//! Call the receiver's clock less the sender's the *offset*. Nothing arrives before it leaves, so
+//! each report that reaches the sender puts a floor under the offset, and each heartbeat that
+//! reaches the receiver a ceiling over it. The floor gives the earliest that a message can have been
+//! sent, and so its deadline. The ceiling only checks what the operator claims, to raise the floor.
+
+use crate::wire::note::{Echo, Heartbeat};
+use crate::{Alarm, PathConfig, Span, Time, WallOffset};
+
+/// The two ends' monotonic clocks are assumed to differ in rate by no more than this, in parts per
+/// million. Ordinary crystals are within 50 each.
+pub const MAX_DRIFT_PPM: u64 = 200;
+
+/// Nanoseconds; wide enough that no sum of a peer's readings can overflow.
+type Offset = i128;
+
+fn drift(over: Span) -> Offset {
+    (over.as_nanos() / (1_000_000 / MAX_DRIFT_PPM) + 1).into()
+}
+
+fn between(later: Time, earlier: Time) -> Offset {
+    Offset::from(later.as_nanos()) - Offset::from(earlier.as_nanos())
+}
+
+fn nanos(span: Span) -> Offset {
+    span.as_nanos().into()
+}
+
+/// What the offset was known to be above, or below, at one time. It loosens as the clocks drift.
+#[derive(Clone, Copy, Debug)]
+struct Limit {
+    offset: Offset,
+    at: Time,
+}
+
+impl Limit {
+    fn as_floor(self, now: Time) -> Offset {
+        self.offset - drift(now - self.at)
+    }
+
+    fn as_ceiling(self, now: Time) -> Offset {
+        self.offset + drift(now - self.at)
+    }
+}
+
+/// The sender's part: the quickest recent crossing of a report on one path.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BestEcho(pub Option<Echo>);
+
+impl BestEcho {
+    /// Even the best gives way after this long, so that a receiver that had to discard its samples
+    /// gets new ones.
+    const KEEP: Span = Span::from_secs(1);
+
+    pub fn offer(&mut self, echo: Echo) {
+        let floor =
+            |echo: Echo| Limit { offset: between(echo.left, echo.arrived), at: echo.arrived };
+        let better = |best: Echo| {
+            echo.arrived - best.arrived > Self::KEEP
+                || floor(echo).offset >= floor(best).as_floor(echo.arrived)
+        };
+        if self.0.is_none_or(better) {
+            self.0 = Some(echo);
+        }
+    }
+}
+
+/// What the operator says of the paths and the clocks. A claim that is contradicted stays dropped
+/// for the life of the receiver.
+#[derive(Clone, Debug)]
+pub struct Claims {
+    /// Each path's least delay forwards and back.
+    min_delays: Vec<(Span, Span)>,
+    synchronised: bool,
+    pub any_dropped: bool,
+}
+
+impl Claims {
+    pub fn new(paths: &[PathConfig]) -> Self {
+        let min_delays = paths.iter().map(|path| (path.min_delay, path.min_delay_back)).collect();
+        Self { min_delays, synchronised: true, any_dropped: false }
+    }
+}
+
+/// The receiver's part, for one epoch.
+#[derive(Debug)]
+pub struct ClockBound {
+    pub claims: Claims,
+    deadline: Span,
+    paths: Vec<Samples>,
+    /// The error that both operators claim together, and the offset that the wall clocks then give.
+    wall_error: Option<Span>,
+    wall: Option<Limit>,
+    /// Echoes from before this are from before a clock misbehaved.
+    since: Time,
+    /// The best of all floors, with the claims that stand.
+    floor: Option<Limit>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Samples {
+    floor: Option<Limit>,
+    ceiling: Option<Limit>,
+}
+
+impl ClockBound {
+    pub fn new(claims: Claims, deadline: Span, wall_error: Option<Span>) -> Self {
+        let paths = vec![Samples::default(); claims.min_delays.len()];
+        Self {
+            claims,
+            deadline,
+            paths,
+            wall_error,
+            wall: None,
+            since: Time::default(),
+            floor: None,
+        }
+    }
+
+    pub fn is_known(&self) -> bool {
+        self.floor.is_some()
+    }
+
+    /// The earliest, on this clock, that the sender's clock can have read `sent_at`.
+    pub fn earliest(&self, now: Time, sent_at: Time) -> Option<Time> {
+        // The sample may be up to a deadline newer than the message, and another has yet to run.
+        let offset = self.floor?.as_floor(now + self.deadline * 2);
+        let nanos = Offset::from(sent_at.as_nanos()) + offset;
+        // Nothing that has arrived was sent later than now, whatever its stamp says.
+        Some(Time::from_nanos(nanos.clamp(0, now.as_nanos().into()) as u64))
+    }
+
+    /// Until when a message stamped `sent_at` is provably within its deadline.
+    pub fn valid_until(&self, now: Time, sent_at: Time) -> Option<Time> {
+        // Time zero also stands for every time before it, of which nothing can be promised.
+        let until =
+            |earliest| if earliest > Time::default() { earliest + self.deadline } else { earliest };
+        self.earliest(now, sent_at).map(until)
+    }
+
+    /// How far the bound on an age may be above the truth.
+    pub fn uncertainty(&self) -> Option<Span> {
+        let floor = self.floor?;
+        let ceiling = self.ceilings(floor.at).map(|(_, ceiling, claim)| ceiling - claim).min()?;
+        let sampled = Span::from_nanos((ceiling - floor.offset).try_into().unwrap_or(0));
+        Some(self.wall.and(self.wall_error).map_or(sampled, |error| sampled.min(error * 2)))
+    }
+
+    /// Takes in a heartbeat that came over `path`, and checks every claim against it.
+    pub fn sample(
+        &mut self,
+        now: Time,
+        path: usize,
+        heartbeat: &Heartbeat,
+        local_wall: Option<WallOffset>,
+        mut alarm: impl FnMut(Alarm),
+    ) {
+        let ceiling = Limit { offset: between(now, heartbeat.mark.at), at: now };
+        let best = &mut self.paths[path].ceiling;
+        if best.is_none_or(|best| ceiling.offset <= best.as_ceiling(now)) {
+            *best = Some(ceiling);
+        }
+        if let Some(echo) = heartbeat.echo.filter(|echo| (self.since..=now).contains(&echo.left))
+            && let Some(Samples { floor: best, .. }) = self.paths.get_mut(echo.path)
+        {
+            let floor = Limit { offset: between(echo.left, echo.arrived), at: echo.left };
+            if best.is_none_or(|best| floor.as_floor(now) >= best.as_floor(now)) {
+                *best = Some(floor);
+            }
+        }
+
+        let floor = self.floors(now).map(|(_, floor, _)| floor).max();
+        let ceiling = self.ceilings(now).map(|(_, ceiling, _)| ceiling).min();
+        if floor > ceiling {
+            self.paths.fill(Samples::default());
+            (self.wall, self.since) = (None, now);
+            alarm(Alarm::DriftExceeded);
+        } else if let (Some(theirs), Some(ours)) = (heartbeat.wall, local_wall) {
+            let offset = Offset::from(theirs.0) - Offset::from(ours.0);
+            self.follow_wall(now, offset, &mut alarm);
+        }
+        while let Some(path) = self.contradicted_path(now) {
+            self.claims.min_delays[path] = Default::default();
+            self.claims.any_dropped = true;
+            alarm(Alarm::MinDelayContradicted { path });
+        }
+        let wall = self.checked_wall_floor(now, &mut alarm);
+        let sampled = self.floors(now).map(|(_, floor, claim)| floor + claim).max();
+        self.floor = sampled.max(wall).map(|offset| Limit { offset, at: now });
+    }
+
+    /// Each path's floor, and what its claim would add.
+    fn floors(&self, now: Time) -> impl Iterator<Item = (usize, Offset, Offset)> {
+        self.paths.iter().zip(&self.claims.min_delays).enumerate().filter_map(
+            move |(path, (samples, &(_, back)))| {
+                Some((path, samples.floor?.as_floor(now), nanos(back)))
+            },
+        )
+    }
+
+    /// Each path's ceiling, and what its claim would take off.
+    fn ceilings(&self, now: Time) -> impl Iterator<Item = (usize, Offset, Offset)> {
+        self.paths.iter().zip(&self.claims.min_delays).enumerate().filter_map(
+            move |(path, (samples, &(forth, _)))| {
+                Some((path, samples.ceiling?.as_ceiling(now), nanos(forth)))
+            },
+        )
+    }
+
+    /// A path whose claim puts a floor above a ceiling. One that contradicts itself goes first, so
+    /// that it does not take an honest path's claim with it. Between two, the floor's goes, since
+    /// that is the one that could make a message late.
+    fn contradicted_path(&self, now: Time) -> Option<usize> {
+        let clashes = self.floors(now).flat_map(|(back, floor, raise)| {
+            self.ceilings(now)
+                .filter(move |(_, ceiling, lower)| floor + raise > ceiling - lower)
+                .map(move |(forth, ceiling, lower)| {
+                    (back != forth, if floor > ceiling - lower { forth } else { back })
+                })
+        });
+        clashes.min().map(|(_, path)| path)
+    }
+
+    /// Monotonic clocks do not jump, so an offset from the wall clocks that does shows a step.
+    fn follow_wall(&mut self, now: Time, offset: Offset, alarm: &mut impl FnMut(Alarm)) {
+        let Some(error) = self.wall_slack().filter(|_| self.claims.synchronised) else { return };
+        let last = self.wall.unwrap_or(Limit { offset, at: now });
+        if offset - error > last.as_ceiling(now) || offset + error < last.as_floor(now) {
+            return self.drop_wall_claim(alarm);
+        }
+        // A smaller step may not raise the floor any faster than drift could.
+        self.wall = Some(Limit { offset: offset.min(last.as_ceiling(now)), at: now });
+    }
+
+    fn checked_wall_floor(&mut self, now: Time, alarm: &mut impl FnMut(Alarm)) -> Option<Offset> {
+        let (wall, error) = (self.wall?, self.wall_slack()?);
+        let (low, high) = (wall.as_floor(now) - error, wall.as_ceiling(now) + error);
+        if self.floors(now).any(|(_, floor, claim)| floor + claim > high)
+            || self.ceilings(now).any(|(_, ceiling, claim)| ceiling - claim < low)
+        {
+            self.drop_wall_claim(alarm);
+            return None;
+        }
+        Some(low)
+    }
+
+    /// The claimed error, and the drift since the drivers last read their wall clocks.
+    fn wall_slack(&self) -> Option<Offset> {
+        Some(nanos(self.wall_error?) + drift(Span::from_secs(2)))
+    }
+
+    fn drop_wall_claim(&mut self, alarm: &mut impl FnMut(Alarm)) {
+        (self.wall, self.claims.synchronised, self.claims.any_dropped) = (None, false, true);
+        alarm(Alarm::ClockClaimContradicted);
+    }
+}

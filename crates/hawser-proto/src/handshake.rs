@@ -1,0 +1,255 @@
+//! Starting an epoch: Noise KK between two known keys.
+//!
+//! ```text
+//! Hello    generation:4  current epoch:8  noise( e, es, ss, Offer )  mac:16
+//! Welcome  hello's id:8                   noise( e, ee, se, Offer )  mac:16
+//! Busy     hello's id:8                                              mac:16
+//! ```
+//!
+//! The outer MAC is under the pair's own secret, so that not even a relay can make an end do
+//! curve arithmetic on a message of the relay's own making.
+
+use snow::params::{CipherChoice, DHChoice, HashChoice};
+use snow::resolvers::{CryptoResolver, DefaultResolver};
+use snow::types::{Cipher, Dh, Hash, Random};
+use snow::{Builder, HandshakeState};
+
+use crate::crypto::{Entropy, Secret};
+use crate::epoch::DATA_OVERHEAD;
+use crate::hop;
+use crate::wire::{MAX_IP_OVERHEAD, Reader, span_bytes, split_tag};
+use crate::{Epoch, MTU_RANGE, Rate, Refusal, Span, StreamConfig};
+
+const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
+/// Room for either Noise message, with the offer for eight paths.
+const NOISE_ROOM: usize = 256;
+/// A hello's generation and current epoch.
+const HELLO_HEAD: usize = 12;
+
+/// Kept free beside the longest symbol, for coefficients. It lets 1,200 bytes through whole at MTU
+/// 1,400, and 1,316 at 1,500.
+const EQUATION_ROOM: usize = 72;
+
+/// What a handshake leaves both ends with.
+pub struct Agreement {
+    pub epoch: Epoch,
+    pub secret: Secret,
+    pub terms: Offer,
+}
+
+/// What one end's configuration allows or, once both are known, what both do.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    pub deadline: Span,
+    /// In an agreement, the sum of the two ends' claims.
+    pub clock_error: Option<Span>,
+    /// Each path's rate and MTU.
+    pub paths: Vec<(Rate, u16)>,
+}
+
+impl Offer {
+    fn of(config: &StreamConfig) -> Self {
+        let paths = config.paths.iter().map(|path| (path.rate, path.mtu)).collect();
+        Self { deadline: config.deadline, clock_error: config.clock_error, paths }
+    }
+
+    /// The longest symbol: one whose repairs fit every path, over IPv6 too.
+    pub fn max_symbol(&self) -> usize {
+        let mtu = self.paths.iter().map(|&(_, mtu)| usize::from(mtu)).min().unwrap_or_default();
+        mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
+    }
+
+    fn bytes(&self) -> Vec<u8> {
+        let mut out = span_bytes(self.deadline).to_vec();
+        out.push(self.clock_error.is_some().into());
+        // Rounded up, since a claim must not get stronger on the way.
+        out.extend(span_bytes(self.clock_error.unwrap_or_default() + Span::from_nanos(999)));
+        for (rate, mtu) in &self.paths {
+            out.extend(rate.0.to_be_bytes());
+            out.extend(mtu.to_be_bytes());
+        }
+        out
+    }
+
+    /// Narrows this offer to what the other end's allows too. Paths that only this end has keep
+    /// their own values, and will simply be silent.
+    fn meet(mut self, theirs: &[u8]) -> Result<Self, Refusal> {
+        let mut reader = Reader::new(theirs);
+        self.deadline = self.deadline.min(reader.span()?);
+        let (claimed, error) = (reader.flag()?, reader.span()?);
+        self.clock_error = self.clock_error.filter(|_| claimed).map(|ours| ours + error);
+        for (rate, mtu) in &mut self.paths {
+            if !reader.is_empty() {
+                *rate = Rate(reader.u64()?).min(*rate);
+                *mtu = reader.u16()?.clamp(*MTU_RANGE.start(), *mtu);
+            }
+        }
+        Ok(self)
+    }
+}
+
+/// The sender's side: one hello, repeated until it is answered or no longer needed.
+pub struct Initiator {
+    noise: HandshakeState,
+    hello: Vec<u8>,
+}
+
+/// What the receiver said.
+pub enum Reply {
+    Welcome(Agreement),
+    /// It has another sender.
+    Busy,
+}
+
+impl Initiator {
+    /// `current` lets a receiver that still has that epoch ignore the hello, so that a blackout
+    /// does not end the epoch.
+    pub fn new(
+        config: &StreamConfig,
+        pair: &Secret,
+        current: Option<Epoch>,
+        entropy: Entropy,
+    ) -> Self {
+        let mut hello = config.generation.to_be_bytes().to_vec();
+        hello.extend(current.map_or(0, |epoch| epoch.0).to_be_bytes());
+        let mut noise = noise(config, &hello, entropy, |builder| builder.build_initiator());
+        append_offer(&mut noise, config, &mut hello);
+        hello.extend(pair.mac("hello", &[&hello]));
+        Self { noise, hello }
+    }
+
+    pub fn hello(&self) -> &[u8] {
+        &self.hello
+    }
+
+    pub fn read(
+        &mut self,
+        config: &StreamConfig,
+        pair: &Secret,
+        body: &[u8],
+    ) -> Result<Reply, Refusal> {
+        let mut reader = verified(pair, "welcome", body)?;
+        if reader.take(8)? != &self.hello[HELLO_HEAD..][..8] {
+            return Err(Refusal::WrongEpoch);
+        }
+        if reader.is_empty() {
+            return Ok(Reply::Busy);
+        }
+        let terms = read_offer(&mut self.noise, config, reader.rest())?;
+        Ok(Reply::Welcome(agree(&mut self.noise, terms)))
+    }
+}
+
+/// The receiver's side: a hello that the sender wrote at some time, perhaps long ago.
+pub struct Hello<'a> {
+    pub generation: u32,
+    pub current: Epoch,
+    /// The start of the ephemeral key, which is the same in every repeat.
+    pub id: [u8; 8],
+    head: &'a [u8],
+    message: &'a [u8],
+}
+
+impl<'a> Hello<'a> {
+    pub fn parse(pair: &Secret, body: &'a [u8]) -> Result<Self, Refusal> {
+        let mut reader = verified(pair, "hello", body)?;
+        let (generation, current) = (reader.u32()?, Epoch(reader.u64()?));
+        let message = reader.rest();
+        let id = Reader::new(message).array()?;
+        Ok(Self { generation, current, id, head: &body[..HELLO_HEAD], message })
+    }
+
+    /// The agreement, and the body of the welcome that tells the sender of it.
+    pub fn welcome(
+        &self,
+        config: &StreamConfig,
+        pair: &Secret,
+        entropy: Entropy,
+    ) -> Result<(Agreement, Vec<u8>), Refusal> {
+        let mut noise = noise(config, self.head, entropy, |builder| builder.build_responder());
+        let terms = read_offer(&mut noise, config, self.message)?;
+        let mut welcome = self.id.to_vec();
+        append_offer(&mut noise, config, &mut welcome);
+        welcome.extend(pair.mac("welcome", &[&welcome]));
+        Ok((agree(&mut noise, terms), welcome))
+    }
+
+    /// The body of a refusal.
+    pub fn busy(&self, pair: &Secret) -> Vec<u8> {
+        [&self.id[..], &pair.mac("welcome", &[&self.id])].concat()
+    }
+}
+
+fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<Reader<'a>, Refusal> {
+    let (signed, mac) = split_tag(body)?;
+    pair.verifies(label, &[signed], mac).then(|| Reader::new(signed)).ok_or(Refusal::Tampered)
+}
+
+fn noise(
+    config: &StreamConfig,
+    hello_head: &[u8],
+    mut entropy: Entropy,
+    build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
+) -> HandshakeState {
+    let prologue = [b"hawser 1", &config.id.0.to_be_bytes()[..], hello_head].concat();
+    let params = NOISE.parse().expect("a Noise protocol name");
+    Builder::with_resolver(params, Box::new(Seeded(entropy.secret())))
+        .local_private_key(config.key.0.bytes())
+        .and_then(|builder| builder.remote_public_key(&config.peer.0))
+        .and_then(|builder| builder.prologue(&prologue))
+        .and_then(build)
+        .expect("KK needs only the two keys")
+}
+
+fn append_offer(noise: &mut HandshakeState, config: &StreamConfig, out: &mut Vec<u8>) {
+    let mut message = [0; NOISE_ROOM];
+    let len = noise.write_message(&Offer::of(config).bytes(), &mut message);
+    out.extend(&message[..len.expect("it is our turn, and the offer fits")]);
+}
+
+fn read_offer(
+    noise: &mut HandshakeState,
+    config: &StreamConfig,
+    message: &[u8],
+) -> Result<Offer, Refusal> {
+    let mut offer = [0; NOISE_ROOM];
+    let len = noise.read_message(message, &mut offer).map_err(|_| Refusal::Tampered)?;
+    Offer::of(config).meet(&offer[..len])
+}
+
+fn agree(noise: &mut HandshakeState, terms: Offer) -> Agreement {
+    let secret = Secret::new(noise.dangerously_get_raw_split().0);
+    // Zero stands for "no epoch" in a hello.
+    let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));
+    Agreement { epoch, secret, terms }
+}
+
+/// snow's own primitives, with the driver's entropy in place of the operating system's.
+struct Seeded(Secret);
+
+impl CryptoResolver for Seeded {
+    fn resolve_rng(&self) -> Option<Box<dyn Random>> {
+        Some(Box::new(Entropy::new(*self.0.bytes())))
+    }
+
+    fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
+        DefaultResolver.resolve_dh(choice)
+    }
+
+    fn resolve_hash(&self, choice: &HashChoice) -> Option<Box<dyn Hash>> {
+        DefaultResolver.resolve_hash(choice)
+    }
+
+    fn resolve_cipher(&self, choice: &CipherChoice) -> Option<Box<dyn Cipher>> {
+        DefaultResolver.resolve_cipher(choice)
+    }
+}
+
+impl Random for Entropy {
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
+        for chunk in bytes.chunks_mut(32) {
+            chunk.copy_from_slice(&self.secret().bytes()[..chunk.len()]);
+        }
+        Ok(())
+    }
+}

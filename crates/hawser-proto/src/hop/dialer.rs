@@ -1,0 +1,221 @@
+//! The calling side of a hop: getting a session with one door, and keeping it.
+
+use std::net::SocketAddr;
+
+use super::RENEW_AFTER;
+use super::session::{Session, Sessions};
+use crate::crypto::Entropy;
+use crate::meter::{LossEstimate, Tally};
+use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing};
+use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
+use crate::{Outbox, Pass, Refusal, Span, Time};
+
+/// How often the door is sent a report: a little under five ticks.
+const REPORT_EVERY: Span = Span::from_millis(90);
+/// How long one cookie is tried before asking for another.
+const JOIN_FOR: Span = Span::from_millis(250);
+/// After this much silence a session is not worth asking after: its counters may be out of step.
+const ABANDON_AFTER: Span = Span::from_secs(1);
+
+/// What all of one path's dialers share.
+pub struct Caller {
+    /// For what goes to the door.
+    pub header: Header,
+    pub pass: Pass,
+    pub instance: u64,
+    pub entropy: Entropy,
+}
+
+/// One end's dealings with one door.
+pub struct Dialer {
+    pub address: SocketAddr,
+    /// Changes with each cookie taken, so that no challenge is good twice.
+    nonce: u64,
+    joining: Option<Box<Joining>>,
+    sessions: Option<Sessions>,
+    renew_at: Time,
+    report_at: Time,
+    /// When the door was last heard in session.
+    pub heard: Option<Time>,
+    pub standing: Standing,
+    /// The door's last word was that another end holds the seat.
+    pub taken: bool,
+    tallied: Tally,
+    loss: LossEstimate,
+}
+
+/// A session that the door has not yet been heard to use.
+struct Joining {
+    nonce: u64,
+    cookie: Cookie,
+    session: Session,
+    until: Time,
+    sent: bool,
+}
+
+impl Dialer {
+    pub fn new(address: SocketAddr, caller: &mut Caller) -> Self {
+        Self {
+            address,
+            nonce: caller.entropy.u64(),
+            joining: None,
+            sessions: None,
+            renew_at: Time::default(),
+            report_at: Time::default(),
+            heard: None,
+            standing: Standing::default(),
+            taken: false,
+            tallied: Tally::default(),
+            loss: LossEstimate::default(),
+        }
+    }
+
+    pub fn heard_within(&self, now: Time, span: Span) -> bool {
+        self.heard.is_some_and(|heard| now - heard <= span)
+    }
+
+    /// Asks for a new session, and uses the old one meanwhile.
+    pub fn renew(&mut self) {
+        self.renew_at = Time::default();
+    }
+
+    /// Returns the body of a datagram that is carried further in.
+    pub fn handle<'a>(
+        &mut self,
+        now: Time,
+        caller: &mut Caller,
+        kind: Kind,
+        datagram: &'a [u8],
+    ) -> Result<Option<&'a [u8]>, Refusal> {
+        match kind {
+            Kind::Knock | Kind::Join => Err(Refusal::Malformed),
+            Kind::Challenge => self.take_challenge(now, caller, datagram).map(|()| None),
+            Kind::Status => {
+                self.standing = Standing::read(&mut Reader::new(self.open(now, datagram)?))?;
+                Ok(None)
+            }
+            _ => self.open(now, datagram).map(Some),
+        }
+    }
+
+    fn take_challenge(
+        &mut self,
+        now: Time,
+        caller: &mut Caller,
+        datagram: &[u8],
+    ) -> Result<(), Refusal> {
+        let (signed, mac) = split_tag(datagram)?;
+        let mut reader = Reader::new(signed);
+        reader.take(Header::LEN)?;
+        let key = &caller.pass.key;
+        let answers = |nonce: u64| key.verifies("challenge", &[&nonce.to_be_bytes(), signed], mac);
+        match Challenge::read(&mut reader)? {
+            Challenge::Cookie(cookie) if answers(self.nonce) => {
+                let nonce = std::mem::replace(&mut self.nonce, caller.entropy.u64());
+                let session = Session::new(key, nonce, cookie, caller.header.towards);
+                let until = now + JOIN_FOR;
+                self.joining =
+                    Some(Box::new(Joining { nonce, cookie, session, until, sent: false }));
+            }
+            Challenge::Taken if self.joining.as_ref().is_some_and(|it| answers(it.nonce)) => {
+                self.taken = true;
+            }
+            // Mostly the answers to knocks that were repeated while the first was on its way.
+            _ => return Err(Refusal::Replayed),
+        }
+        Ok(())
+    }
+
+    fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
+        let opened =
+            self.sessions.as_mut().map_or(Err(Refusal::UnknownStream), |it| it.open(datagram));
+        let body = opened.or_else(|refusal| self.finish_joining(now, datagram).ok_or(refusal))?;
+        self.heard = Some(now);
+        self.taken = false;
+        Ok(body)
+    }
+
+    fn finish_joining<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
+        let body = self.joining.as_mut()?.session.open(datagram).ok()?;
+        self.sessions = Some(Sessions::new(self.joining.take()?.session, self.sessions.take()));
+        self.renew_at = now + RENEW_AFTER;
+        self.tallied = Tally::default();
+        Some(body)
+    }
+
+    /// Sends a join that is owed. It cannot wait for the tick, since a restart is being timed.
+    pub fn answer_challenge(
+        &mut self,
+        caller: &Caller,
+        report: HopReport,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let Some(joining) = self.joining.as_mut().filter(|joining| !joining.sent) else { return 0 };
+        joining.sent = true;
+        let Joining { nonce, cookie, .. } = **joining;
+        let join = Join { cookie_mac: cookie.mac, instance: caller.instance, report };
+        self.call(caller, nonce, cookie.issued, Some(join), outbox)
+    }
+
+    /// Reports to the door, and knocks if it has been silent for longer than `patience`.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        caller: &Caller,
+        report: HopReport,
+        patience: Span,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let mut bytes = 0;
+        if let Some(sessions) = self.sessions.as_ref().filter(|_| now >= self.report_at) {
+            let tally = sessions.current.tally();
+            self.loss.update(std::mem::replace(&mut self.tallied, tally), tally);
+            let report = HopReport { loss: self.loss.loss(), ..report };
+            bytes += self.send(caller.header.with(Kind::Status), outbox, |out| report.write(out));
+            self.report_at = now + REPORT_EVERY;
+        }
+        if let Some(joining) = self.joining.as_mut().filter(|joining| now < joining.until) {
+            joining.sent = false;
+            bytes += self.answer_challenge(caller, report, outbox);
+        } else if now >= self.renew_at || !self.heard_within(now, patience) {
+            let keep = now < self.renew_at && self.heard_within(now, ABANDON_AFTER);
+            let kept = self.sessions.as_ref().filter(|_| keep);
+            let session = kept.map_or(Time::default(), |sessions| sessions.current.issued);
+            bytes += self.call(caller, self.nonce, session, None, outbox);
+        }
+        bytes
+    }
+
+    fn call(
+        &self,
+        caller: &Caller,
+        nonce: u64,
+        session: Time,
+        join: Option<Join>,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let header = caller.header.with(if join.is_some() { Kind::Join } else { Kind::Knock });
+        let len = outbox.push(header.path, self.address, |out| {
+            let start = out.len();
+            out.extend(header.bytes());
+            Knock { terms: caller.pass.terms(), nonce, session }.write(out);
+            if let Some(join) = join {
+                join.write(out);
+            }
+            out.extend(caller.pass.key.mac("call", &[&out[start..]]));
+        });
+        wire_len(self.address, len)
+    }
+
+    /// Sends a datagram if there is a session, and returns what it costs on the wire.
+    pub fn send(
+        &mut self,
+        header: Header,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let Some(Sessions { current, .. }) = &mut self.sessions else { return 0 };
+        let len = outbox.push(header.path, self.address, |out| current.seal(header, out, write));
+        wire_len(self.address, len)
+    }
+}

@@ -1,0 +1,209 @@
+//! The answering side of a hop.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::RENEW_AFTER;
+use super::session::{Session, Sessions};
+use crate::crypto::{Secret, TAG_LEN};
+use crate::pacer::Pacer;
+use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing};
+use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
+use crate::{Outbox, PoolSecret, Refusal, Span, TAKEOVER_AFTER, TICK, Terms, Time};
+
+/// How long a cookie can be joined with.
+const COOKIE_LIFE: Span = Span::from_secs(4);
+/// How long a silent seat is kept. It outlives its cookie, or a replayed join could start the
+/// session's counters again.
+const SEAT_LIFE: Span = Span::from_secs(5);
+
+/// Checks passes and hands out cookies. It keeps nothing for a caller until that has shown a good
+/// pass and proved its address.
+pub struct Door {
+    pub secrets: Vec<PoolSecret>,
+    /// Drawn at start, so that nothing from before a restart opens the door.
+    cookie_key: Secret,
+}
+
+/// What the door's owner has to do about a knock or a join.
+pub enum Answer {
+    /// Nothing: the caller was sent a challenge.
+    Challenged,
+    /// The caller has its seat already, and wants to hear its [`Standing`].
+    Seated,
+    /// Give the caller a seat, and tell it its [`Standing`].
+    Admit(Box<Seat>),
+}
+
+impl Door {
+    pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret) -> Self {
+        Self { secrets, cookie_key }
+    }
+
+    /// Handles a knock or a join for the place that `seat` now holds.
+    pub fn answer(
+        &self,
+        now: Time,
+        unix_seconds: u64,
+        from: SocketAddr,
+        datagram: &[u8],
+        seat: Option<&Seat>,
+        outbox: &mut Outbox,
+    ) -> Result<Answer, Refusal> {
+        let header = Header::parse(datagram)?;
+        let (signed, mac) = split_tag(datagram)?;
+        let mut reader = Reader::new(signed);
+        reader.take(Header::LEN)?;
+        let knock = Knock::read(&mut reader)?;
+        let Knock { terms, nonce, session } = knock;
+        let mut keys = self.secrets.iter().map(|secret| secret.issue(terms).key);
+        let key = keys.find(|key| key.verifies("call", &[signed], mac)).ok_or(Refusal::Forged)?;
+        if terms.stream != header.stream || terms.role != header.towards.peer() {
+            return Err(Refusal::Forged);
+        }
+        if terms.expires <= unix_seconds {
+            return Err(Refusal::ExpiredPass);
+        }
+        if seat.is_some_and(|seat| seat.issued() == session && seat.address == from) {
+            return Ok(Answer::Seated);
+        }
+
+        let mut challenge = |challenge: Challenge| {
+            outbox.push(header.path, from, |out| {
+                let start = out.len();
+                out.extend(header.answer(Kind::Challenge).bytes());
+                challenge.write(out);
+                out.extend(key.mac("challenge", &[&nonce.to_be_bytes(), &out[start..]]));
+            })
+        };
+        if header.kind == Kind::Knock {
+            challenge(Challenge::Cookie(Cookie {
+                issued: now,
+                mac: self.cookie(now, from, header, nonce),
+            }));
+            return Ok(Answer::Challenged);
+        }
+
+        let Join { cookie_mac, instance, report } = Join::read(&mut reader)?;
+        let cookie = Cookie { issued: session, mac: self.cookie(session, from, header, nonce) };
+        if !bool::from(subtle::ConstantTimeEq::ct_eq(&cookie.mac[..], &cookie_mac))
+            || now - session > COOKIE_LIFE
+            || seat.is_some_and(|seat| seat.issued() >= session)
+        {
+            return Err(Refusal::Replayed);
+        }
+        if seat.is_some_and(|seat| seat.resists(now, instance, &report)) {
+            challenge(Challenge::Taken);
+            return Err(Refusal::NoRoom);
+        }
+        let header = header.answer(Kind::Status);
+        Ok(Answer::Admit(Box::new(Seat {
+            sessions: Sessions::new(Session::new(&key, nonce, cookie, header.towards), None),
+            header,
+            address: from,
+            heard: now,
+            inflow: Pacer::new(terms.rate),
+            outflow: Pacer::new(terms.rate.min(report.rate)),
+            report,
+            terms,
+            instance,
+            tell_at: now,
+        })))
+    }
+
+    fn cookie(&self, issued: Time, to: SocketAddr, header: Header, nonce: u64) -> [u8; TAG_LEN] {
+        let ip = match to.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let (issued, port) = (issued.as_nanos().to_be_bytes(), to.port().to_be_bytes());
+        let place = header.with(Kind::Knock).bytes();
+        self.cookie_key.mac("cookie", &[&issued, &ip.octets(), &port, &place, &nonce.to_be_bytes()])
+    }
+}
+
+/// One end's place behind a door.
+pub struct Seat {
+    sessions: Sessions,
+    /// For what goes to the caller.
+    header: Header,
+    /// Only a join moves it, so a copied datagram cannot redirect the stream.
+    pub address: SocketAddr,
+    pub heard: Time,
+    /// What the caller sends, against its pass's rate.
+    pub inflow: Pacer,
+    /// What it is sent, against its hop's.
+    pub outflow: Pacer,
+    pub report: HopReport,
+    pub terms: Terms,
+    instance: u64,
+    tell_at: Time,
+}
+
+impl Seat {
+    /// Moves into `place`, still accepting what the same caller sent under its last session.
+    pub fn occupy(mut self, place: &mut Option<Self>) {
+        if let Some(old) = place.take() {
+            self.inflow.spend_like(&old.inflow);
+            if old.instance == self.instance {
+                self.sessions = Sessions::new(self.sessions.current, Some(old.sessions));
+            }
+        }
+        *place = Some(self);
+    }
+
+    /// The body of a datagram from the caller.
+    pub fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
+        let body = self.sessions.open(datagram)?;
+        self.heard = now;
+        Ok(body)
+    }
+
+    /// Takes in the body of the caller's status datagram.
+    pub fn hear_report(&mut self, body: &[u8]) -> Result<(), Refusal> {
+        self.report = HopReport::read(&mut Reader::new(body))?;
+        self.outflow.set_rate(self.terms.rate.min(self.report.rate));
+        Ok(())
+    }
+
+    /// Sends the caller a datagram, and returns what it costs on the wire.
+    pub fn send(
+        &mut self,
+        kind: Kind,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let (header, session) = (self.header.with(kind), &mut self.sessions.current);
+        let len = outbox.push(header.path, self.address, |out| session.seal(header, out, write));
+        wire_len(self.address, len)
+    }
+
+    /// Tells the caller its standing. Anyone can replay the knock that asks for it, so it is
+    /// told only so often, or a flood of them would fill the caller's hop.
+    pub fn tell(&mut self, now: Time, standing: Standing, outbox: &mut Outbox) {
+        if now >= self.tell_at {
+            self.tell_at = now + TICK / 4;
+            let bytes = self.send(Kind::Status, outbox, |out| standing.write(out));
+            self.outflow.spend(now, bytes);
+        }
+    }
+
+    /// Whether the caller has gone, or has overstayed its pass or its session.
+    pub fn has_lapsed(&self, now: Time, unix_seconds: u64) -> bool {
+        let age = now - self.issued();
+        now - self.heard > SEAT_LIFE
+            || age > RENEW_AFTER * 2
+            || (age > SEAT_LIFE && self.terms.expires <= unix_seconds)
+    }
+
+    fn issued(&self) -> Time {
+        self.sessions.current.issued
+    }
+
+    /// The receiver's rule for a second sender, applied to the seat: otherwise a rival that the
+    /// receiver refuses could still take the first one's paths.
+    fn resists(&self, now: Time, instance: u64, rival: &HopReport) -> bool {
+        instance != self.instance
+            && now - self.heard < TAKEOVER_AFTER
+            && rival.rank() <= self.report.rank()
+    }
+}

@@ -1,0 +1,210 @@
+//! An end's hold on one path, however that path is routed.
+
+use std::net::SocketAddr;
+
+use super::dialer::Caller;
+use super::pool::Pool;
+use super::{Answer, Door, Seat};
+use crate::crypto::{Entropy, Secret};
+use crate::wire::hop::{HopReport, Standing};
+use crate::wire::{Header, Kind, wire_len};
+use crate::{
+    Outbox, PoolSecret, Rate, Refusal, RelayAddress, Role, Route, StreamConfig, Terms, Time,
+};
+
+/// The first hop of one path. Whatever sends returns the cost on the wire, zero if the hop is down.
+pub struct Link {
+    /// For what this end sends.
+    header: Header,
+    /// Stands in for a pool's secret on a path with no relay.
+    direct: PoolSecret,
+    instance: u64,
+    entropy: Entropy,
+    way: Way,
+}
+
+enum Way {
+    Dial(Pool),
+    Listen(Box<Listener>),
+}
+
+impl Link {
+    /// One for each of a stream's paths.
+    pub fn all(
+        config: &StreamConfig,
+        role: Role,
+        pair: &Secret,
+        entropy: &mut Entropy,
+    ) -> Vec<Self> {
+        config.assert_valid();
+        let instance = entropy.u64();
+        let link = |(path, route): (usize, &Route)| {
+            let header =
+                Header { kind: Kind::Status, towards: role.peer(), path, stream: config.id };
+            let direct = PoolSecret(pair.derive("direct", &[]));
+            let way = Way::Listen(Listener::new(&direct, entropy));
+            let mut link = Self { header, direct, instance, entropy: entropy.fork(), way };
+            link.set_route(route.clone());
+            link
+        };
+        config.paths.iter().map(|path| &path.route).enumerate().map(link).collect()
+    }
+
+    pub fn set_route(&mut self, route: Route) {
+        let Header { stream, towards, .. } = self.header;
+        let (relays, pass) = match route {
+            Route::Relays { pool, pass } => (pool, pass),
+            Route::Connect(address) => {
+                let terms =
+                    Terms { stream, role: towards.peer(), rate: Rate(u64::MAX), expires: u64::MAX };
+                (vec![RelayAddress { name: String::new(), address }], self.direct.issue(terms))
+            }
+            Route::Listen => {
+                if let Way::Dial(_) = self.way {
+                    self.way = Way::Listen(Listener::new(&self.direct, &mut self.entropy));
+                }
+                return;
+            }
+        };
+        if let Way::Dial(pool) = &mut self.way {
+            pool.set_relays(relays);
+            pool.set_pass(pass);
+        } else {
+            let (header, instance, entropy) = (self.header, self.instance, self.entropy.fork());
+            self.way = Way::Dial(Pool::new(Caller { header, pass, instance, entropy }, relays));
+        }
+    }
+
+    /// Finds the link that a datagram is for, and returns what the datagram carries from the other
+    /// end or the relay, if it is not the hop's own business.
+    pub fn receive<'a>(
+        links: &mut [Self],
+        now: Time,
+        from: SocketAddr,
+        datagram: &'a [u8],
+    ) -> Result<Option<(Header, &'a [u8])>, Refusal> {
+        let header = Header::parse(datagram)?;
+        let link =
+            links.get_mut(header.path).filter(|link| link.header.answer(header.kind) == header);
+        let body = match &mut link.ok_or(Refusal::UnknownStream)?.way {
+            Way::Dial(pool) => pool.handle(now, from, header.kind, datagram)?,
+            Way::Listen(listener) => listener.handle(now, from, header.kind, datagram)?,
+        };
+        Ok(body.map(|body| (header, body)))
+    }
+
+    /// Sends what the hop itself has to say. A link has no timer: its owner passes on its own tick.
+    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
+        match &mut self.way {
+            Way::Dial(pool) => pool.poll(now, tick, report, outbox),
+            Way::Listen(listener) => listener.poll(outbox),
+        }
+    }
+
+    /// Sends a datagram whose body `write` appends.
+    pub fn send(
+        &mut self,
+        kind: Kind,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        match &mut self.way {
+            Way::Dial(pool) => pool.send(kind, outbox, write),
+            Way::Listen(it) => it.seat.as_mut().map_or(0, |seat| seat.send(kind, outbox, write)),
+        }
+    }
+
+    /// Sends through the spare relays too, for when it is not known where the other end is.
+    pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
+        match &mut self.way {
+            Way::Dial(pool) => pool.broadcast(kind, body, outbox),
+            Way::Listen(_) => self.send(kind, outbox, |out| out.extend(body)),
+        }
+    }
+
+    /// The last datagram was from the live epoch's sender: answer through the same relay.
+    pub fn follow(&mut self) {
+        if let Way::Dial(pool) = &mut self.way {
+            pool.follow();
+        }
+    }
+
+    /// The path is failing, whatever its relay says: try another.
+    pub fn shun(&mut self, now: Time) {
+        if let Way::Dial(pool) = &mut self.way {
+            pool.shun(now);
+        }
+    }
+
+    /// Whether the far side says that another end holds this one's seat.
+    pub fn is_taken(&self) -> bool {
+        matches!(&self.way, Way::Dial(pool) if pool.in_use().is_some_and(|dialer| dialer.taken))
+    }
+
+    pub fn next_hop(&self) -> Option<SocketAddr> {
+        match &self.way {
+            Way::Dial(pool) => pool.in_use().map(|dialer| dialer.address),
+            Way::Listen(listener) => listener.seat.as_ref().map(|seat| seat.address),
+        }
+    }
+}
+
+/// The end that listens on a path with no relay: a door with one seat.
+struct Listener {
+    door: Door,
+    seat: Option<Seat>,
+    /// Answers that wait for the next poll.
+    answers: Outbox,
+}
+
+impl Listener {
+    const MAX_ANSWERS: usize = 256;
+
+    fn new(direct: &PoolSecret, entropy: &mut Entropy) -> Box<Self> {
+        let door = Door::new(vec![direct.clone()], entropy.secret());
+        Box::new(Self { door, seat: None, answers: Outbox::default() })
+    }
+
+    fn handle<'a>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        kind: Kind,
+        datagram: &'a [u8],
+    ) -> Result<Option<&'a [u8]>, Refusal> {
+        let answered = matches!(kind, Kind::Knock | Kind::Join | Kind::Status);
+        if answered && self.answers.transmits().len() >= Self::MAX_ANSWERS {
+            return Err(Refusal::OverRate);
+        }
+        if let Kind::Knock | Kind::Join = kind {
+            // A direct pass never expires, so the date does not matter.
+            match self.door.answer(now, 0, from, datagram, self.seat.as_ref(), &mut self.answers)? {
+                Answer::Challenged => return Ok(None),
+                Answer::Seated => {}
+                Answer::Admit(seat) => seat.occupy(&mut self.seat),
+            }
+        }
+        let seat = self.seat.as_mut().ok_or(Refusal::UnknownStream)?;
+        if !answered {
+            return seat.open(now, datagram).map(Some);
+        }
+        if kind == Kind::Status {
+            let body = seat.open(now, datagram)?;
+            seat.hear_report(body)?;
+        }
+        seat.tell(now, Standing { peer_present: true, refusing: false }, &mut self.answers);
+        Ok(None)
+    }
+
+    fn poll(&mut self, outbox: &mut Outbox) -> usize {
+        let mut bytes = 0;
+        for (answer, datagram) in self.answers.iter() {
+            bytes += wire_len(
+                answer.to,
+                outbox.push(answer.path, answer.to, |out| out.extend(datagram)),
+            );
+        }
+        self.answers.clear();
+        bytes
+    }
+}

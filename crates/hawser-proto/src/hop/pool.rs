@@ -1,0 +1,191 @@
+//! Choosing among a path's relays, with nobody to ask.
+//!
+//! Both ends order the pool the same way for a stream, and each stays joined to the first two
+//! relays that will have it. The sender picks one where the receiver is too; the receiver follows.
+
+use std::net::SocketAddr;
+
+use super::dialer::{Caller, Dialer};
+use crate::wire::hop::HopReport;
+use crate::wire::{Header, Kind};
+use crate::{Outbox, Pass, Refusal, RelayAddress, Role, Span, StreamId, Time};
+
+/// The relay in use and a warm spare.
+const WANTED: usize = 2;
+/// A sender that finds the receiver nowhere looks no further than this many live relays.
+const SEARCH: usize = 4;
+/// The relay in use brings a heartbeat or a report every tick, so two missed are worth a knock.
+const KNOCK_IN_USE: Span = Span::from_millis(45);
+/// A spare only answers reports, every five ticks.
+const KNOCK_SPARE: Span = Span::from_millis(110);
+/// Silent for longer, a relay is left for a spare.
+const LEAVE_AFTER: Span = Span::from_millis(130);
+/// Silent for longer, it no longer counts as a spare.
+const REPLACE_AFTER: Span = Span::from_millis(400);
+/// How long a relay that answers but does not deliver is the last choice.
+const SHUN_FOR: Span = Span::from_secs(30);
+
+/// One end's view of the doors that a path can go through.
+pub struct Pool {
+    caller: Caller,
+    /// In this stream's order of preference.
+    members: Vec<Member>,
+    in_use: usize,
+    /// Where the last datagram came from.
+    last: usize,
+    challenged: bool,
+}
+
+struct Member {
+    relay: RelayAddress,
+    /// Present while this relay is wanted, with the time since when.
+    dialer: Option<(Box<Dialer>, Time)>,
+    shunned_until: Time,
+}
+
+impl Pool {
+    pub fn new(caller: Caller, relays: Vec<RelayAddress>) -> Self {
+        let mut pool = Self { caller, members: Vec::new(), in_use: 0, last: 0, challenged: false };
+        pool.set_relays(relays);
+        pool
+    }
+
+    /// Keeps the sessions with those that stay.
+    pub fn set_relays(&mut self, mut relays: Vec<RelayAddress>) {
+        relays.sort_by_cached_key(|relay| rendezvous(self.caller.header.stream, &relay.name));
+        let in_use = self.members.get(self.in_use).map(|member| &member.relay);
+        self.in_use = relays.iter().position(|relay| Some(relay) == in_use).unwrap_or(0);
+        self.last = self.in_use;
+        let mut old = std::mem::take(&mut self.members);
+        for relay in relays {
+            self.members.push(match old.iter().position(|member| member.relay == relay) {
+                Some(index) => old.swap_remove(index),
+                None => Member { relay, dialer: None, shunned_until: Time::default() },
+            });
+        }
+    }
+
+    pub fn set_pass(&mut self, pass: Pass) {
+        if pass.key.bytes() != self.caller.pass.key.bytes() {
+            self.caller.pass = pass;
+            dialers(&mut self.members).for_each(Dialer::renew);
+        }
+    }
+
+    pub fn handle<'a>(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        kind: Kind,
+        datagram: &'a [u8],
+    ) -> Result<Option<&'a [u8]>, Refusal> {
+        // A relay with several addresses may answer from another; its tag will tell.
+        let known = self.members.iter().position(|member| member.relay.address == from);
+        self.last = known.unwrap_or(self.in_use);
+        self.challenged |= kind == Kind::Challenge;
+        let dialer = self.members.get_mut(self.last).and_then(|member| member.dialer.as_mut());
+        dialer.ok_or(Refusal::UnknownStream)?.0.handle(now, &mut self.caller, kind, datagram)
+    }
+
+    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
+        let mut bytes = 0;
+        if tick {
+            if self.caller.header.towards == Role::Receiver {
+                self.choose(now);
+            }
+            self.court(now);
+            for (index, member) in self.members.iter_mut().enumerate() {
+                let Some((dialer, _)) = &mut member.dialer else { continue };
+                let patience = if index == self.in_use { KNOCK_IN_USE } else { KNOCK_SPARE };
+                bytes += dialer.tick(now, &self.caller, report, patience, outbox);
+            }
+        }
+        if std::mem::take(&mut self.challenged) {
+            for dialer in dialers(&mut self.members) {
+                bytes += dialer.answer_challenge(&self.caller, report, outbox);
+            }
+        }
+        bytes
+    }
+
+    /// Dials down the order until there are enough good relays. The bad ones on the way stay
+    /// dialled, so that the stream returns to them when they mend.
+    fn court(&mut self, now: Time) {
+        let seeks_receiver = self.caller.header.towards == Role::Receiver;
+        let (mut good, mut live) = (0, 0);
+        for (index, member) in self.members.iter_mut().enumerate() {
+            if good >= WANTED || live >= SEARCH {
+                member.dialer.take_if(|_| index != self.in_use);
+                continue;
+            }
+            let (dialer, since) = member.dialer.get_or_insert_with(|| {
+                (Box::new(Dialer::new(member.relay.address, &mut self.caller)), now)
+            });
+            let new = now - *since < REPLACE_AFTER && !dialer.standing.refusing;
+            let open = dialer.heard_within(now, REPLACE_AFTER) && !dialer.standing.refusing;
+            live += usize::from(new || open);
+            good += usize::from(new || (open && (dialer.standing.peer_present || !seeks_receiver)));
+        }
+    }
+
+    fn choose(&mut self, now: Time) {
+        let faults = self.members.iter().enumerate().filter_map(|(index, member)| {
+            let (dialer, _) = member.dialer.as_ref()?;
+            let silent = !dialer.heard_within(now, LEAVE_AFTER);
+            let shunned = member.shunned_until - now;
+            Some((silent, !dialer.standing.peer_present, dialer.standing.refusing, shunned, index))
+        });
+        // With every relay silent, it is the hop that is down, and moving would not help.
+        if let Some((false, .., index)) = faults.min() {
+            self.in_use = index;
+        }
+    }
+
+    /// Uses the relay that the last datagram came through.
+    pub fn follow(&mut self) {
+        self.in_use = self.last;
+    }
+
+    /// Makes the relay in use the last choice for a while.
+    pub fn shun(&mut self, now: Time) {
+        if let Some(member) = self.members.get_mut(self.in_use) {
+            member.shunned_until = now + SHUN_FOR;
+        }
+    }
+
+    pub fn in_use(&self) -> Option<&Dialer> {
+        Some(&self.members.get(self.in_use)?.dialer.as_ref()?.0)
+    }
+
+    pub fn send(
+        &mut self,
+        kind: Kind,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let header = self.header(kind);
+        let dialer = self.members.get_mut(self.in_use).and_then(|member| member.dialer.as_mut());
+        dialer.map_or(0, |(dialer, _)| dialer.send(header, outbox, write))
+    }
+
+    /// Sends through every relay that is joined.
+    pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
+        let header = self.header(kind);
+        let send = |dialer: &mut Dialer| dialer.send(header, outbox, |out| out.extend(body));
+        dialers(&mut self.members).map(send).sum()
+    }
+
+    fn header(&self, kind: Kind) -> Header {
+        self.caller.header.with(kind)
+    }
+}
+
+fn dialers(members: &mut [Member]) -> impl Iterator<Item = &mut Dialer> {
+    members.iter_mut().filter_map(|member| Some(&mut *member.dialer.as_mut()?.0))
+}
+
+/// A relay's place in a stream's order, lowest first. Adding or removing a relay moves only the
+/// streams for which it comes first.
+fn rendezvous(stream: StreamId, name: &str) -> [u8; 32] {
+    blake3::Hasher::new().update(&stream.0.to_be_bytes()).update(name.as_bytes()).finalize().into()
+}

@@ -1,0 +1,175 @@
+//! The long-lived secrets that an operator keeps in files, and their text form.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use curve25519_dalek::MontgomeryPoint;
+use zeroize::Zeroizing;
+
+use crate::crypto::Secret;
+use crate::wire::Reader;
+use crate::{Rate, Refusal, Role, StreamId};
+
+/// Text that is not the key, secret or pass that was expected.
+#[derive(Debug, thiserror::Error)]
+#[error("expected {what}: {len} bytes in base64")]
+pub struct BadKey {
+    what: &'static str,
+    len: usize,
+}
+
+fn from_base64<const N: usize>(text: &str, what: &'static str) -> Result<[u8; N], BadKey> {
+    let bytes = BASE64.decode(text.trim()).map(Zeroizing::new).ok();
+    bytes.and_then(|bytes| bytes[..].try_into().ok()).ok_or(BadKey { what, len: N })
+}
+
+/// One end's X25519 key. It has no `Display`, and `Debug` hides it.
+#[derive(Clone, Debug)]
+pub struct PrivateKey(pub(crate) Secret);
+
+impl PrivateKey {
+    /// Makes a key of 32 random bytes.
+    pub fn from_bytes(random: [u8; 32]) -> Self {
+        Self(Secret::new(random))
+    }
+
+    /// What the other end is told.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(MontgomeryPoint::mul_base_clamped(*self.0.bytes()).0)
+    }
+
+    /// The key as text, for a file that only its owner can read.
+    pub fn reveal(&self) -> String {
+        BASE64.encode(self.0.bytes())
+    }
+
+    /// What only the two ends of a stream know, before any handshake.
+    pub(crate) fn pair_secret(&self, peer: &PublicKey, stream: StreamId) -> Secret {
+        let shared = Secret::new(MontgomeryPoint(peer.0).mul_clamped(*self.0.bytes()).0);
+        shared.derive("pair", &[&stream.0.to_be_bytes()])
+    }
+}
+
+impl FromStr for PrivateKey {
+    type Err = BadKey;
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        from_base64(text, "a private key").map(Self::from_bytes)
+    }
+}
+
+/// The public half of a [`PrivateKey`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PublicKey(pub(crate) [u8; 32]);
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&BASE64.encode(self.0))
+    }
+}
+
+impl FromStr for PublicKey {
+    type Err = BadKey;
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        from_base64(text, "a public key").map(Self)
+    }
+}
+
+/// What the relays of a pool share, and passes are issued under.
+#[derive(Clone, Debug)]
+pub struct PoolSecret(pub(crate) Secret);
+
+impl PoolSecret {
+    /// Makes a secret of 32 random bytes.
+    pub fn from_bytes(random: [u8; 32]) -> Self {
+        Self(Secret::new(random))
+    }
+
+    /// Issues a pass on these terms.
+    pub fn issue(&self, terms: Terms) -> Pass {
+        let mut bytes = Vec::with_capacity(Terms::LEN);
+        terms.write(&mut bytes);
+        Pass { terms, key: self.0.derive("pass", &[&bytes]) }
+    }
+
+    /// The secret as text, for a file that only its owner can read.
+    pub fn reveal(&self) -> String {
+        BASE64.encode(self.0.bytes())
+    }
+}
+
+impl FromStr for PoolSecret {
+    type Err = BadKey;
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        from_base64(text, "a pool secret").map(Self::from_bytes)
+    }
+}
+
+/// What a pass allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// The one stream that it is good for.
+    pub stream: StreamId,
+    /// The one end.
+    pub role: Role,
+    /// The most that a relay takes from that end, or sends to it.
+    pub rate: Rate,
+    /// When it stops being good, in seconds since 1970.
+    pub expires: u64,
+}
+
+impl Terms {
+    pub(crate) const LEN: usize = 21;
+
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.stream.0.to_be_bytes());
+        out.push((self.role == Role::Receiver).into());
+        out.extend(self.rate.0.to_be_bytes());
+        out.extend(self.expires.to_be_bytes());
+    }
+
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        Ok(Self {
+            stream: StreamId(reader.u32()?),
+            role: if reader.flag()? { Role::Receiver } else { Role::Sender },
+            rate: Rate(reader.u64()?),
+            expires: reader.u64()?,
+        })
+    }
+}
+
+/// Admits one end of one stream to a pool. The terms are shown to the relay; the key, which the
+/// relay can work out from them, never travels.
+#[derive(Clone, Debug)]
+pub struct Pass {
+    terms: Terms,
+    pub(crate) key: Secret,
+}
+
+impl Pass {
+    /// What it allows.
+    pub fn terms(&self) -> Terms {
+        self.terms
+    }
+
+    /// The pass as text, for a file that only its owner can read.
+    pub fn reveal(&self) -> String {
+        let mut bytes = Zeroizing::new(Vec::with_capacity(Terms::LEN + 32));
+        self.terms.write(&mut bytes);
+        bytes.extend(self.key.bytes());
+        BASE64.encode(&*bytes)
+    }
+}
+
+impl FromStr for Pass {
+    type Err = BadKey;
+    fn from_str(text: &str) -> Result<Self, BadKey> {
+        const LEN: usize = Terms::LEN + 32;
+        let bytes = Zeroizing::new(from_base64::<LEN>(text, "a pass")?);
+        let mut reader = Reader::new(&*bytes);
+        Terms::read(&mut reader)
+            .and_then(|terms| Ok(Self { terms, key: Secret::new(reader.array()?) }))
+            .map_err(|_| BadKey { what: "a pass", len: LEN })
+    }
+}

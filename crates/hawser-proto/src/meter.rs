@@ -1,0 +1,148 @@
+//! What a run of counters says: which are replays, and how many went missing.
+
+/// Follows the counters of authentic datagrams from one writer.
+#[derive(Clone, Debug)]
+pub struct Meter {
+    /// A bit for each of the last [`Self::WINDOW`] counters, in a ring.
+    seen: [u64; Self::WORDS],
+    /// Below this, a datagram is so far out of order that it counts as missing.
+    settled: u64,
+    settling: u64,
+    tally: Tally,
+}
+
+/// Running totals of a [`Meter`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// One past the highest counter seen.
+    pub next: u64,
+    pub arrived: u64,
+    /// Counters skipped, outages apart.
+    pub missing: u64,
+    /// The runs in which they were skipped.
+    pub bursts: u64,
+}
+
+impl Meter {
+    const WORDS: usize = 16;
+    const WINDOW: u64 = 64 * Self::WORDS as u64;
+    /// A longer gap is a cut, which says nothing of how the path loses while it works.
+    const OUTAGE: u64 = 256;
+
+    pub fn new(first: u64) -> Self {
+        let tally = Tally { next: first, ..Tally::default() };
+        Self { seen: [0; Self::WORDS], settled: first, settling: first, tally }
+    }
+
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// Whether `counter` is new. Cheap, so it comes before checking a tag.
+    pub fn is_fresh(&self, counter: u64) -> bool {
+        let (word, bit) = Self::place(counter);
+        counter >= self.tally.next
+            || (self.tally.next - counter <= Self::WINDOW && self.seen[word] & bit == 0)
+    }
+
+    /// Notes a fresh counter, once its datagram is known to be authentic.
+    pub fn record(&mut self, counter: u64) {
+        let tally = &mut self.tally;
+        if counter >= tally.next {
+            let gap = counter - tally.next;
+            for skipped in counter - gap.min(Self::WINDOW)..counter {
+                let (word, bit) = Self::place(skipped);
+                self.seen[word] &= !bit;
+            }
+            if (1..=Self::OUTAGE).contains(&gap) && tally.arrived > 0 {
+                tally.missing += gap;
+                tally.bursts += 1;
+            }
+            tally.next = counter.saturating_add(1);
+            tally.arrived += 1;
+        } else if counter >= self.settled {
+            tally.missing = tally.missing.saturating_sub(1);
+            tally.arrived += 1;
+        }
+        let (word, bit) = Self::place(counter);
+        self.seen[word] |= bit;
+    }
+
+    /// Stops waiting for what was overtaken before the previous call. Otherwise a relay could hold
+    /// data back, pass the heartbeats on, and have its path look perfect.
+    pub fn settle(&mut self) {
+        self.settled = std::mem::replace(&mut self.settling, self.tally.next);
+    }
+
+    fn place(counter: u64) -> (usize, u64) {
+        ((counter / 64) as usize % Self::WORDS, 1 << (counter % 64))
+    }
+}
+
+/// How a path has been losing lately.
+#[derive(Clone, Debug, Default)]
+pub struct LossEstimate {
+    datagrams: f64,
+    missing: f64,
+    bursts: f64,
+}
+
+impl LossEstimate {
+    /// In datagrams: at 5% in bursts of 20 it holds about twenty bursts.
+    const MEMORY: f64 = 8_000.0;
+
+    /// Takes in what happened between two readings of one meter.
+    pub fn update(&mut self, before: Tally, after: Tally) {
+        // Signed, because a straggler takes back a loss.
+        let change = |before: u64, after: u64| after.wrapping_sub(before) as i64 as f64;
+        let missing = change(before.missing, after.missing);
+        let datagrams = (change(before.arrived, after.arrived) + missing).max(0.0);
+        let keep = Self::MEMORY / (Self::MEMORY + datagrams);
+        self.datagrams = self.datagrams * keep + datagrams;
+        self.missing = (self.missing * keep + missing).max(0.0);
+        self.bursts = self.bursts * keep + change(before.bursts, after.bursts).max(0.0);
+    }
+
+    /// The share lost.
+    pub fn loss(&self) -> f64 {
+        (self.missing / self.datagrams.max(1.0)).min(1.0)
+    }
+
+    /// The mean number lost in a row.
+    pub fn burst(&self) -> f64 {
+        if self.bursts > 0.0 { self.missing / self.bursts } else { 0.0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_counter_is_fresh_once_and_only_within_the_window() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut meter, mut seen, mut next) =
+            (Meter::new(0), std::collections::HashSet::new(), 0u64);
+        for _ in 0..100_000 {
+            let reach = if rng.u8(..) == 0 { 3_000 } else { 40 };
+            let counter = (next + rng.u64(..reach)).saturating_sub(reach * 3 / 4);
+            let fresh = !seen.contains(&counter) && counter + Meter::WINDOW >= next;
+            assert_eq!(meter.is_fresh(counter), fresh, "{counter} with {next} next");
+            if fresh {
+                meter.record(counter);
+                seen.insert(counter);
+                next = next.max(counter + 1);
+            }
+        }
+    }
+
+    #[test]
+    fn a_straggler_is_no_loss_until_it_has_settled() {
+        let mut meter = Meter::new(0);
+        [0, 3, 1].into_iter().for_each(|counter| meter.record(counter));
+        meter.settle();
+        meter.settle();
+        meter.record(2);
+        assert_eq!(meter.tally(), Tally { next: 4, arrived: 3, missing: 1, bursts: 1 });
+    }
+}

@@ -1,0 +1,66 @@
+//! Where the protocol leaves its datagrams for the driver to send.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+/// Datagrams waiting to be sent, end to end in one buffer, so that a run of them to one address can
+/// go to the kernel as one piece. The driver owns it, and clears it after sending.
+#[derive(Debug, Default)]
+pub struct Outbox {
+    bytes: Vec<u8>,
+    transmits: Vec<Transmit>,
+}
+
+/// One datagram in an [`Outbox`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// Its path's place in the stream's configuration.
+    pub path: usize,
+    /// Where to send it.
+    pub to: SocketAddr,
+    /// Where it lies in [`Outbox::bytes`].
+    pub range: Range<usize>,
+}
+
+impl Outbox {
+    /// The datagrams, oldest first.
+    pub fn transmits(&self) -> &[Transmit] {
+        &self.transmits
+    }
+
+    /// The buffer that they lie in.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Each datagram with its bytes.
+    pub fn iter(&self) -> impl Iterator<Item = (&Transmit, &[u8])> {
+        self.transmits.iter().map(|transmit| (transmit, &self.bytes[transmit.range.clone()]))
+    }
+
+    /// Empties it, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.transmits.clear();
+    }
+
+    /// Adds the datagram that `write` appends to the buffer, and returns its length.
+    pub(crate) fn push(
+        &mut self,
+        path: usize,
+        to: SocketAddr,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        self.transmits.push(Transmit { path, to, range: start..self.bytes.len() });
+        self.bytes.len() - start
+    }
+
+    /// Removes the last datagram.
+    pub(crate) fn take_back(&mut self) {
+        if let Some(transmit) = self.transmits.pop() {
+            self.bytes.truncate(transmit.range.start);
+        }
+    }
+}

@@ -1,0 +1,280 @@
+//! One epoch at the receiver: datagrams go into the decoder, and reports come out.
+
+use std::collections::VecDeque;
+
+use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins};
+
+use super::order::{Order, Step};
+use super::trust::Trust;
+use crate::clock::{Claims, ClockBound};
+use crate::epoch::{Channel, EpochTag, split_source};
+use crate::handshake::Agreement;
+use crate::hop::Link;
+use crate::notices::Notices;
+use crate::wire::note::{Heartbeat, PathReport, Report};
+use crate::wire::{FIRST_NUMBER, Kind};
+use crate::{
+    Alarm, Epoch, GUARD, LINK_DOWN_AFTER, Outbox, ReceiverPathStats, ReceiverStats, Refusal, Role,
+    Seq, Span, TICK, Time, WallOffset,
+};
+
+/// How far past the sender's own word a recoded datagram may reach. Further, and a relay could
+/// fill the decoder with equations that nothing would contradict.
+const RECODED_REACH: u64 = 256;
+/// No relay has cause to mix more widely, and wide rows are dear to eliminate.
+const RECODED_WIDTH: u64 = 1024;
+
+pub struct Inflow {
+    pub epoch: Epoch,
+    tag: EpochTag,
+    deadline: Span,
+    paths: Vec<Path>,
+    decoder: Decoder,
+    /// One past the highest symbol that the sender has named.
+    named: u64,
+    /// How far delivery had got at recent ticks.
+    progress: VecDeque<(Time, u64)>,
+    order: Order,
+    pub clock: ClockBound,
+    note: Vec<u8>,
+}
+
+struct Path {
+    channel: Channel,
+    trust: Trust,
+    /// The last heartbeat's arrival, and the bound on its age then.
+    heard: Option<Time>,
+    delay: Span,
+    report_every: Span,
+    /// For a report between ticks.
+    report_at: Option<Time>,
+}
+
+impl Inflow {
+    pub fn new(now: Time, agreement: &Agreement, claims: Claims) -> Self {
+        let terms = &agreement.terms;
+        let path = |path| Path {
+            channel: Channel::new(agreement, Role::Receiver, path),
+            trust: Trust::default(),
+            heard: None,
+            delay: Span::ZERO,
+            report_every: TICK,
+            // The sender is waiting for the first, to open the epoch.
+            report_at: Some(now),
+        };
+        Self {
+            epoch: agreement.epoch,
+            tag: EpochTag::of(agreement),
+            deadline: terms.deadline,
+            paths: (0..terms.paths.len()).map(path).collect(),
+            decoder: Decoder::new(FIRST_NUMBER, terms.max_symbol()),
+            named: FIRST_NUMBER,
+            progress: VecDeque::new(),
+            order: Order::new(agreement),
+            clock: ClockBound::new(claims, terms.deadline, terms.clock_error),
+            note: Vec::new(),
+        }
+    }
+
+    pub fn take_heartbeat(
+        &mut self,
+        now: Time,
+        path: usize,
+        body: &[u8],
+        wall: Option<WallOffset>,
+        notices: &mut Notices,
+    ) -> Result<(), Refusal> {
+        self.paths[path].channel.open_note(body, &mut self.note)?;
+        let heartbeat = Heartbeat::parse(&self.note)?;
+        self.clock.sample(now, path, &heartbeat, wall, |alarm| notices.alarm(alarm));
+        self.reach(heartbeat.mark.symbol);
+        self.order.mark(heartbeat.mark, heartbeat.closing);
+        let path = &mut self.paths[path];
+        path.heard = Some(now);
+        path.report_every = heartbeat.report_every;
+        path.delay =
+            self.clock.earliest(now, heartbeat.mark.at).map_or(Span::ZERO, |sent| now - sent);
+        Ok(())
+    }
+
+    pub fn take_source(
+        &mut self,
+        now: Time,
+        path: usize,
+        body: &[u8],
+        notices: &mut Notices,
+    ) -> Result<(), Refusal> {
+        let content = self.paths[path].channel.check_data(Kind::Source, body)?;
+        let (number, symbol) = split_source(content, self.named)?;
+        self.reach(number + 1);
+        if self.decoder.add_source(number, symbol) {
+            self.solve(now, notices);
+        }
+        Ok(())
+    }
+
+    pub fn take_repair(
+        &mut self,
+        now: Time,
+        path: usize,
+        body: &[u8],
+        stats: &mut ReceiverPathStats,
+        notices: &mut Notices,
+    ) -> Result<(), Refusal> {
+        let content = self.paths[path].channel.check_data(Kind::Repair, body)?;
+        let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
+        self.reach(equation.span().end);
+        self.add_equation(now, &equation, Origins(0), stats, notices);
+        Ok(())
+    }
+
+    pub fn take_recoded(
+        &mut self,
+        now: Time,
+        path: usize,
+        body: &[u8],
+        stats: &mut ReceiverPathStats,
+        notices: &mut Notices,
+    ) -> Result<(), Refusal> {
+        let (tag, content) = EpochTag::split(body)?;
+        if tag != self.tag {
+            return Err(Refusal::WrongEpoch);
+        }
+        let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
+        let span = equation.span();
+        if span.end > self.named + RECODED_REACH || span.end - span.start > RECODED_WIDTH {
+            return Err(Refusal::Stale);
+        }
+        let trust = &mut self.paths[path].trust;
+        if trust.wants_audit(now)
+            && self.decoder.audit(&equation) == Some(false)
+            && trust.convict(now)
+        {
+            notices.alarm(Alarm::RelayShutOut { path });
+        }
+        if trust.is_shut_out(now) {
+            return Err(Refusal::Tampered);
+        }
+        self.add_equation(now, &equation, Origins(1 << path), stats, notices);
+        Ok(())
+    }
+
+    fn add_equation(
+        &mut self,
+        now: Time,
+        equation: &Equation<'_>,
+        origins: Origins,
+        stats: &mut ReceiverPathStats,
+        notices: &mut Notices,
+    ) {
+        let added = self.decoder.add_equation(equation, origins);
+        let oldest = self.order.valid_until(now, equation.span().start, &self.decoder, &self.clock);
+        stats.repairs += 1;
+        stats.late_repairs +=
+            u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
+        if added == Added::Innovative {
+            stats.useful_repairs += 1;
+            self.solve(now, notices);
+        }
+    }
+
+    /// Only a symbol that opens counts as solved. One that does not was mixed from a lie, and only
+    /// recoded datagrams can be lies.
+    fn solve(&mut self, now: Time, notices: &mut Notices) {
+        while let Err(suspects) =
+            self.decoder.solve(|number, padded| self.order.check(number, padded))
+        {
+            for (index, path) in self.paths.iter_mut().enumerate() {
+                if suspects.0 & 1 << index != 0 && path.trust.suspect(now) {
+                    notices.alarm(Alarm::RelayShutOut { path: index });
+                }
+            }
+        }
+    }
+
+    /// Makes room for symbols up to `end`, after a gap longer than any window. The sender keeps
+    /// half of `MAX_SPAN` at most, so what goes here could not have been repaired.
+    fn reach(&mut self, end: u64) {
+        self.named = self.named.max(end);
+        if end + RECODED_REACH >= self.decoder.window().start + MAX_SPAN {
+            let start = end - MAX_SPAN * 3 / 4;
+            self.decoder.forget_before(start);
+            self.order.skip_to(start);
+        }
+    }
+
+    pub fn step(&mut self, now: Time) -> Step {
+        self.order.step(now, &self.decoder, &self.clock)
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        self.order.payload()
+    }
+
+    pub fn next(&self) -> Seq {
+        self.order.next()
+    }
+
+    /// Symbols are kept for a deadline after their turn: a known one is still needed to cancel it
+    /// from slow repairs, and a missing one can still unlock live ones.
+    pub fn tick(&mut self, now: Time) {
+        self.progress.push_back((now, self.order.head()));
+        while let Some((_, head)) =
+            self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.deadline)
+        {
+            self.decoder.forget_before(head);
+        }
+        self.paths.iter_mut().for_each(|path| path.channel.meter.settle());
+    }
+
+    pub fn send_reports(&mut self, now: Time, tick: bool, links: &mut [Link], outbox: &mut Outbox) {
+        let is_due = |path: &Path| tick || path.report_at.is_some_and(|at| at <= now);
+        if !self.paths.iter().any(is_due) {
+            return;
+        }
+        let mut report = Report { at: now, paths: Default::default() };
+        for (entry, path) in report.paths.iter_mut().zip(&self.paths) {
+            let (tally, shut_out) = (path.channel.meter.tally(), path.trust.is_shut_out(now));
+            *entry = PathReport { tally, delay: path.delay, shut_out };
+        }
+        let count = self.paths.len();
+        for (path, link) in self.paths.iter_mut().zip(links).filter(|(path, _)| is_due(path)) {
+            link.send(Kind::Note, outbox, |out| {
+                path.channel.seal_note(out, |out| report.write(count, out))
+            });
+            let hurried = path.report_every < TICK && path.is_heard(now);
+            path.report_at = hurried.then_some(now + path.report_every);
+        }
+    }
+
+    pub fn next_wakeup(&self) -> Option<Time> {
+        self.paths.iter().filter_map(|path| path.report_at).chain(self.order.gives_up_at()).min()
+    }
+
+    /// Adds this epoch's part of the counters.
+    pub fn add_tallies(&self, stats: &mut ReceiverStats) {
+        for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
+            let tally = path.channel.meter.tally();
+            stats.arrived += tally.arrived;
+            stats.missing += tally.next - FIRST_NUMBER - tally.arrived;
+            stats.bursts += tally.bursts;
+        }
+    }
+
+    pub fn add_readings(&self, now: Time, stats: &mut ReceiverStats) {
+        stats.epoch = Some(self.epoch);
+        stats.clock_uncertainty = self.clock.uncertainty();
+        stats.clock_claim_dropped = self.clock.claims.any_dropped;
+        for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
+            stats.heard = path.is_heard(now);
+            stats.shut_out = path.trust.is_shut_out(now);
+            stats.delay = path.delay;
+        }
+    }
+}
+
+impl Path {
+    fn is_heard(&self, now: Time) -> bool {
+        self.heard.is_some_and(|heard| now - heard <= LINK_DOWN_AFTER)
+    }
+}

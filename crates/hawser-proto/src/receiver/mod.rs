@@ -1,0 +1,254 @@
+//! The receiving end. This file decides whose epoch is live; [`inflow`] is one epoch's work.
+
+mod inflow;
+mod order;
+mod trust;
+
+use std::net::SocketAddr;
+
+use self::inflow::Inflow;
+use self::order::Step;
+use crate::clock::Claims;
+use crate::crypto::{Entropy, Secret};
+use crate::epoch::Channel;
+use crate::handshake::{Agreement, Hello};
+use crate::hop::Link;
+use crate::notices::Notices;
+use crate::wire::hop::HopReport;
+use crate::wire::{Header, Kind, wire_len};
+use crate::{
+    Event, Notice, Outbox, ReceiverStats, Refusal, Role, Route, Span, StreamConfig, TAKEOVER_AFTER,
+    TICK, Time, WallOffset,
+};
+
+/// A message is delivered only while at least this much of its deadline is left for the hand-over.
+pub const HANDOVER_MARGIN: Span = Span::from_micros(500);
+
+/// The receiving end of a stream. See the [crate's front page](crate) for how to drive it.
+pub struct Receiver {
+    config: StreamConfig,
+    pair: Secret,
+    entropy: Entropy,
+    links: Vec<Link>,
+    live: Option<Box<Inflow>>,
+    /// The last hello from each path. One for each, so that a bad path cannot crowd out the others.
+    offers: Vec<Option<Offered>>,
+    /// A welcome or a refusal, waiting for the next poll.
+    reply: Option<Vec<u8>>,
+    /// The highest that has had an epoch.
+    generation: u32,
+    /// When a live epoch's sender was last heard.
+    heard: Option<Time>,
+    /// Between epochs; the live epoch has its own copy.
+    claims: Claims,
+    wall: Option<WallOffset>,
+    tick_at: Time,
+    notices: Notices,
+    stats: ReceiverStats,
+}
+
+/// An epoch that was offered. The hello may have been a replay, so nothing changes until the
+/// sender is heard under the new keys.
+struct Offered {
+    hello: [u8; 8],
+    generation: u32,
+    agreement: Agreement,
+    welcome: Vec<u8>,
+    at: Time,
+}
+
+impl Receiver {
+    /// `entropy` is 32 random bytes, never used before.
+    ///
+    /// # Panics
+    ///
+    /// If the number of paths or an MTU is out of range.
+    pub fn new(config: StreamConfig, entropy: [u8; 32], now: Time) -> Self {
+        let mut entropy = Entropy::new(entropy);
+        let pair = config.key.pair_secret(&config.peer, config.id);
+        let paths = vec![Default::default(); config.paths.len()];
+        Self {
+            links: Link::all(&config, Role::Receiver, &pair, &mut entropy),
+            live: None,
+            offers: config.paths.iter().map(|_| None).collect(),
+            reply: None,
+            generation: 0,
+            heard: None,
+            claims: Claims::new(&config.paths),
+            wall: None,
+            tick_at: now,
+            notices: Notices::default(),
+            stats: ReceiverStats { paths, ..ReceiverStats::default() },
+            config,
+            pair,
+            entropy,
+        }
+    }
+
+    /// Takes in a datagram, or says why not.
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), Refusal> {
+        let Some((header, body)) = Link::receive(&mut self.links, now, from, datagram)? else {
+            return Ok(());
+        };
+        let Header { kind, path, .. } = header;
+        self.stats.paths[path].bytes += wire_len(from, datagram.len()) as u64;
+        match kind {
+            Kind::Hello => return self.greet(now, path, body),
+            Kind::Note => self.confirm_offer(now, path, body),
+            _ => {}
+        }
+        let live = self.live.as_mut().ok_or(Refusal::WrongEpoch)?;
+        let (stats, notices) = (&mut self.stats.paths[path], &mut self.notices);
+        match kind {
+            Kind::Note => live.take_heartbeat(now, path, body, self.wall, notices)?,
+            Kind::Source => live.take_source(now, path, body, notices)?,
+            Kind::Repair => live.take_repair(now, path, body, stats, notices)?,
+            // A relay wrote it, so it is no sign of the sender.
+            Kind::Recoded => return live.take_recoded(now, path, body, stats, notices),
+            _ => return Err(Refusal::Malformed),
+        }
+        self.links[path].follow();
+        self.heard = Some(now);
+        self.notices.watch_link(now, now);
+        Ok(())
+    }
+
+    fn greet(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), Refusal> {
+        let hello = Hello::parse(&self.pair, body)?;
+        if self.live.as_ref().is_some_and(|live| live.epoch == hello.current) {
+            return Ok(());
+        }
+        if !self.would_yield_to(now, hello.generation) {
+            self.reply.get_or_insert_with(|| hello.busy(&self.pair));
+            return Err(Refusal::NoRoom);
+        }
+        if let Some(offered) =
+            self.offers.iter().flatten().find(|offered| offered.hello == hello.id)
+        {
+            self.reply = Some(offered.welcome.clone());
+            return Ok(());
+        }
+        // A relay can replay old hellos, and each costs four curve multiplications.
+        if self.offers[path].as_ref().is_some_and(|last| now - last.at < TICK) {
+            return Err(Refusal::OverRate);
+        }
+        let (agreement, welcome) = hello.welcome(&self.config, &self.pair, self.entropy.fork())?;
+        self.reply = Some(welcome.clone());
+        let Hello { id, generation, .. } = hello;
+        self.offers[path] = Some(Offered { hello: id, generation, agreement, welcome, at: now });
+        Ok(())
+    }
+
+    fn would_yield_to(&self, now: Time, generation: u32) -> bool {
+        let vacant =
+            self.live.is_none() || self.heard.is_none_or(|heard| now - heard >= TAKEOVER_AFTER);
+        generation > self.generation || (generation == self.generation && vacant)
+    }
+
+    /// Starts an offered epoch, if this note is under its keys.
+    fn confirm_offer(&mut self, now: Time, path: usize, body: &[u8]) {
+        let confirms = |offered: &Offered| {
+            Channel::could_open(&offered.agreement, body)
+                && self.would_yield_to(now, offered.generation)
+                && Channel::new(&offered.agreement, Role::Receiver, path)
+                    .open_note(body, &mut Vec::new())
+                    .is_ok()
+        };
+        let index = self.offers.iter().position(|offered| offered.as_ref().is_some_and(confirms));
+        let Some(offered) = index.and_then(|index| self.offers[index].take()) else { return };
+        self.offers.fill_with(|| None);
+        self.end_epoch(false);
+        self.generation = offered.generation;
+        self.live = Some(Box::new(Inflow::new(now, &offered.agreement, self.claims.clone())));
+        self.notices.push(Notice::NewEpoch(offered.agreement.epoch));
+    }
+
+    fn end_epoch(&mut self, clean: bool) {
+        let Some(live) = self.live.take() else { return };
+        live.add_tallies(&mut self.stats);
+        self.notices.push(Notice::EpochEnded { epoch: live.epoch, next: live.next(), clean });
+        self.claims = live.clock.claims;
+    }
+
+    /// Leaves in `outbox` whatever is due: reports, handshake replies, and the hops' own traffic.
+    pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
+        let tick = now >= self.tick_at;
+        if tick {
+            self.tick_at = now + TICK;
+            if let (Some(live), Some(heard)) = (&mut self.live, self.heard) {
+                live.tick(now);
+                self.notices.watch_link(now, heard);
+            }
+        }
+        let in_touch = self.live.is_some() && !self.notices.link_is_down();
+        let reply = self.reply.take();
+        for (link, path) in self.links.iter_mut().zip(&self.config.paths) {
+            link.poll(now, tick, HopReport::new(&self.config, path, in_touch), outbox);
+            if let Some(reply) = &reply {
+                link.broadcast(Kind::Welcome, reply, outbox);
+            }
+        }
+        if let Some(live) = &mut self.live {
+            live.send_reports(now, tick, &mut self.links, outbox);
+        }
+    }
+
+    /// The next thing that the application should hear. Pass a fresh `now`, and read the clock once
+    /// more after handing a message over: if its `valid_until` has passed, report it as late.
+    pub fn poll_event(&mut self, now: Time) -> Option<Event<'_>> {
+        if let Some(notice) = self.notices.pop() {
+            return Some(Event::Notice(notice));
+        }
+        match self.live.as_mut()?.step(now) {
+            Step::Deliver { seq, valid_until, repaired } => {
+                *(if repaired { &mut self.stats.repaired } else { &mut self.stats.received }) += 1;
+                Some(Event::Delivered { seq, payload: self.live.as_ref()?.payload(), valid_until })
+            }
+            Step::Lose(lost) => {
+                self.stats.lost += lost.end.0 - lost.start.0;
+                Some(Event::Lost(lost))
+            }
+            Step::Finish => {
+                self.end_epoch(true);
+                self.notices.pop().map(Event::Notice)
+            }
+            Step::Wait => None,
+        }
+    }
+
+    /// When to poll again, if no datagram comes first.
+    pub fn next_wakeup(&self) -> Time {
+        self.live
+            .as_ref()
+            .and_then(|live| live.next_wakeup())
+            .map_or(self.tick_at, |at| at.min(self.tick_at))
+    }
+
+    /// Call it at the start, once a second, and at once when the wall clock is seen to step.
+    pub fn set_wall_offset(&mut self, offset: WallOffset) {
+        self.wall = Some(offset);
+    }
+
+    /// Changes a path's pool, pass or address, without disturbing the epoch.
+    pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
+        self.links[path].set_route(route);
+        self.tick_at = now;
+    }
+
+    /// What it has done, and what it believes.
+    pub fn stats(&self) -> ReceiverStats {
+        let mut stats = self.stats.clone();
+        stats.clock_claim_dropped = self.claims.any_dropped;
+        if let Some(live) = &self.live {
+            stats.link_up = !self.notices.link_is_down();
+            live.add_tallies(&mut stats);
+            live.add_readings(self.tick_at - TICK, &mut stats);
+        }
+        stats
+    }
+}

@@ -1,0 +1,278 @@
+//! From symbols to the application's view: every number exactly once, ascending, each either
+//! delivered in time or reported lost.
+//!
+//! Only two things declare a loss, and the sender sealed both: a later message's number, and a
+//! heartbeat's [`Mark`].
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hawser_codec::Decoder;
+
+use super::HANDOVER_MARGIN;
+use crate::clock::ClockBound;
+use crate::crypto::Keyring;
+use crate::epoch::symbol_keys;
+use crate::handshake::Agreement;
+use crate::wire::FIRST_NUMBER;
+use crate::wire::note::Mark;
+use crate::wire::symbol::{FIRST_PIECE, Label, Piece, Sealed};
+use crate::{GUARD, MAX_MESSAGE, Seq, Time};
+
+/// Marks wait one deadline each. Beyond this many they are dropped, and a later one says the same.
+const MAX_MARKS: usize = 1024;
+
+/// What the application is to be told next.
+pub enum Step {
+    /// The bytes are in [`Order::payload`].
+    Deliver {
+        seq: Seq,
+        valid_until: Time,
+        repaired: bool,
+    },
+    Lose(Range<Seq>),
+    /// The sender closed the epoch, and every number is accounted for.
+    Finish,
+    Wait,
+}
+
+pub struct Order {
+    keys: Keyring,
+    /// The next symbol to open.
+    head: u64,
+    /// The next number to tell the application of.
+    next: Seq,
+    /// Numbers from `next` up to this one are lost. They are told as one range.
+    lost_until: Seq,
+    /// The symbol before `head`, opened.
+    opened: Opened,
+    /// A long message, as far as it has come.
+    partial: Option<Partial>,
+    assembly: Vec<u8>,
+    ready: Option<Ready>,
+    /// Where in `opened.text` the last delivery lies; `None` if it is in `assembly`.
+    payload: Option<Range<usize>>,
+    marks: VecDeque<Mark>,
+    /// The newest mark, against which short stamps and numbers are read.
+    latest: Mark,
+    closing: bool,
+    gives_up_at: Option<Time>,
+    /// The symbols from `head` on that had to be decoded, ascending.
+    decoded: VecDeque<u64>,
+    scratch: Vec<u8>,
+}
+
+struct Opened {
+    text: Vec<u8>,
+    /// Where the next piece starts, and its label.
+    at: usize,
+    label: Label,
+    repaired: bool,
+}
+
+struct Partial {
+    seq: Seq,
+    /// The `head` at which the next piece must come.
+    head: u64,
+    repaired: bool,
+}
+
+/// A whole message whose turn it is.
+#[derive(Clone, Copy)]
+struct Ready {
+    label: Label,
+    repaired: bool,
+}
+
+impl Order {
+    pub fn new(agreement: &Agreement) -> Self {
+        let label = Label { seq: Seq(0), sent_at: Time::default() };
+        Self {
+            keys: symbol_keys(agreement),
+            head: FIRST_NUMBER,
+            next: Seq(0),
+            lost_until: Seq(0),
+            opened: Opened { text: Vec::new(), at: 0, label, repaired: false },
+            partial: None,
+            assembly: Vec::new(),
+            ready: None,
+            payload: None,
+            marks: VecDeque::new(),
+            latest: Mark { at: Time::default(), symbol: FIRST_NUMBER, seq: Seq(0) },
+            closing: false,
+            gives_up_at: None,
+            decoded: VecDeque::new(),
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn head(&self) -> u64 {
+        self.head
+    }
+
+    pub fn next(&self) -> Seq {
+        self.next
+    }
+
+    /// When the missing symbol at the head will have been waited for long enough.
+    pub fn gives_up_at(&self) -> Option<Time> {
+        self.gives_up_at
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        self.payload.clone().map_or(&self.assembly, |range| &self.opened.text[range])
+    }
+
+    pub fn mark(&mut self, mark: Mark, closing: bool) {
+        if mark.at < self.latest.at || mark.seq < self.latest.seq {
+            return;
+        }
+        self.latest = mark;
+        self.closing |= closing;
+        let news = mark.seq > self.marks.back().map_or(self.lost_until, |last| last.seq);
+        if news && self.marks.len() < MAX_MARKS {
+            self.marks.push_back(mark);
+        }
+    }
+
+    pub fn skip_to(&mut self, symbol: u64) {
+        self.head = self.head.max(symbol);
+    }
+
+    /// The true length of a symbol that the decoder has solved, if it is authentic.
+    pub fn check(&mut self, number: u64, padded: &[u8]) -> Option<usize> {
+        let sealed = Sealed::parse(padded, self.latest.at).ok()?;
+        sealed.open(&mut self.keys, number, self.latest.seq, &mut self.scratch)?;
+        if number >= self.head {
+            self.decoded.insert(self.decoded.partition_point(|&earlier| earlier < number), number);
+        }
+        Some(sealed.unpadded_len())
+    }
+
+    /// The deadline of a symbol that the decoder has.
+    pub fn valid_until(
+        &self,
+        now: Time,
+        number: u64,
+        decoder: &Decoder,
+        clock: &ClockBound,
+    ) -> Option<Time> {
+        clock.valid_until(
+            now,
+            Sealed::parse(decoder.symbol(number)?, self.latest.at).ok()?.sent_at(),
+        )
+    }
+
+    pub fn step(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> Step {
+        self.gives_up_at = None;
+        // The first symbols can overtake the heartbeat that brings the first clock sample.
+        while clock.is_known() {
+            if let Some(Ready { label: Label { seq, sent_at }, repaired }) = self.ready {
+                match clock
+                    .valid_until(now, sent_at)
+                    .filter(|&until| now + HANDOVER_MARGIN <= until)
+                {
+                    Some(_) if self.next < seq => return self.tell_losses(),
+                    Some(valid_until) => {
+                        self.ready = None;
+                        (self.next, self.lost_until) = (Seq(seq.0 + 1), Seq(seq.0 + 1));
+                        return Step::Deliver { seq, valid_until, repaired };
+                    }
+                    None => (self.ready, self.lost_until) = (None, Seq(seq.0 + 1)),
+                }
+            }
+            if !(self.take_piece()
+                || self.open_head(decoder)
+                || self.pass_hole(now, decoder, clock))
+            {
+                break;
+            }
+        }
+        if self.next < self.lost_until {
+            self.tell_losses()
+        } else if self.closing && self.next >= self.latest.seq {
+            Step::Finish
+        } else {
+            Step::Wait
+        }
+    }
+
+    fn tell_losses(&mut self) -> Step {
+        Step::Lose(std::mem::replace(&mut self.next, self.lost_until)..self.lost_until)
+    }
+
+    fn take_piece(&mut self) -> bool {
+        let Opened { text, at, label: next_label, repaired } = &mut self.opened;
+        let Ok(piece) = Piece::parse(&text[*at..]) else { return false };
+        let (label, start) = (*next_label, *at + Piece::OVERHEAD);
+        *at = start + piece.bytes.len();
+        next_label.seq.0 += 1;
+
+        let partial = self.partial.take().filter(|it| it.seq == label.seq && it.head == self.head);
+        if label.seq < self.lost_until {
+            return true;
+        }
+        // Symbols are opened in order, so whatever came before this message is not coming.
+        self.lost_until = label.seq;
+        let repaired = *repaired || partial.as_ref().is_some_and(|partial| partial.repaired);
+        if piece.begins && piece.ends {
+            (self.ready, self.payload) = (Some(Ready { label, repaired }), Some(start..*at));
+            return true;
+        }
+        if piece.begins {
+            self.assembly.clear();
+        } else if partial.is_none() || self.assembly.len() + piece.bytes.len() > MAX_MESSAGE {
+            self.lost_until.0 += 1;
+            return true;
+        }
+        self.assembly.extend_from_slice(piece.bytes);
+        if piece.ends {
+            (self.ready, self.payload) = (Some(Ready { label, repaired }), None);
+        } else {
+            self.partial = Some(Partial { seq: label.seq, head: self.head + 1, repaired });
+        }
+        true
+    }
+
+    fn open_head(&mut self, decoder: &Decoder) -> bool {
+        let Some(symbol) = decoder.symbol(self.head) else { return false };
+        let (number, opened) = (self.head, &mut self.opened);
+        self.head += 1;
+        opened.repaired = false;
+        while let Some(decoded) = self.decoded.pop_front_if(|decoded| *decoded <= number) {
+            opened.repaired = decoded == number;
+        }
+        let sealed = Sealed::parse(symbol, self.latest.at).ok();
+        match sealed
+            .and_then(|it| it.open(&mut self.keys, number, self.latest.seq, &mut opened.text))
+        {
+            Some(label) => (opened.label, opened.at) = (label, FIRST_PIECE),
+            None => opened.at = opened.text.len(),
+        }
+        true
+    }
+
+    /// With nothing to open at the head: waits for it until waiting would cost whatever is next.
+    fn pass_hole(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> bool {
+        if let Some(mark) = self.marks.pop_front_if(|mark| mark.symbol <= self.head) {
+            self.lost_until = self.lost_until.max(mark.seq);
+            return true;
+        }
+        let mark = self.marks.front();
+        let known = decoder
+            .next_known(self.head)
+            .filter(|&known| mark.is_none_or(|mark| known < mark.symbol));
+        let (resume, until) = match (known, mark) {
+            (Some(known), _) => (known, self.valid_until(now, known, decoder, clock)),
+            (None, Some(mark)) => (mark.symbol, clock.valid_until(now, mark.at)),
+            (None, None) => return false,
+        };
+        let give_up = until.map_or(now, |until| until - GUARD);
+        if now < give_up {
+            self.gives_up_at = Some(give_up);
+            return false;
+        }
+        self.head = resume;
+        true
+    }
+}

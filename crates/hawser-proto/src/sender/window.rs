@@ -1,0 +1,106 @@
+//! From messages to symbols: numbering, sealing, and the window that repairs are mixed from.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hawser_codec::{Encoder, MAX_SPAN};
+
+use crate::crypto::Keyring;
+use crate::epoch::symbol_keys;
+use crate::handshake::Agreement;
+use crate::wire::FIRST_NUMBER;
+use crate::wire::note::Mark;
+use crate::wire::symbol::{self, Label, Piece};
+use crate::{Seq, Span, Time};
+
+/// The most symbols that are kept. A busier stream's oldest leave early, and are less protected.
+const CAPACITY: usize = MAX_SPAN as usize / 2;
+
+/// The symbols that are still within their deadline.
+pub struct Window {
+    encoder: Encoder,
+    keys: Keyring,
+    /// When each symbol's messages were sent, never going back.
+    births: VecDeque<Time>,
+    /// The most bytes of a message that fit in one symbol.
+    max_piece: usize,
+    next_seq: Seq,
+}
+
+impl Window {
+    pub fn new(agreement: &Agreement) -> Self {
+        let max_symbol = agreement.terms.max_symbol();
+        Self {
+            encoder: Encoder::new(FIRST_NUMBER, max_symbol),
+            keys: symbol_keys(agreement),
+            births: VecDeque::new(),
+            max_piece: max_symbol - symbol::OVERHEAD - Piece::OVERHEAD,
+            next_seq: Seq(0),
+        }
+    }
+
+    pub fn next_seq(&self) -> Seq {
+        self.next_seq
+    }
+
+    /// Uses up numbers without making symbols. The receiver sees the gap.
+    pub fn skip(&mut self, count: u64) {
+        self.next_seq.0 += count;
+    }
+
+    /// Seals the next message. A long one is cut evenly, so that no repair is mostly padding.
+    pub fn push(&mut self, sent_at: Time, message: &[u8]) {
+        let label = Label { seq: self.next_seq, sent_at };
+        let pieces = message.len().div_ceil(self.max_piece).max(1);
+        let mut chunks = message.chunks(message.len().div_ceil(pieces).max(1));
+        for index in 0..pieces {
+            let bytes = chunks.next().unwrap_or_default();
+            let piece = Piece { begins: index == 0, ends: index + 1 == pieces, bytes };
+            self.seal(label, [&piece.head(), bytes]);
+        }
+        self.next_seq.0 += 1;
+    }
+
+    fn seal(&mut self, label: Label, parts: [&[u8]; 2]) {
+        if self.births.len() == CAPACITY {
+            self.retire(1);
+        }
+        let (number, len) =
+            (self.numbers().end, symbol::OVERHEAD + parts[0].len() + parts[1].len());
+        self.encoder.push(len, |room| symbol::seal(&mut self.keys, number, label, parts, room));
+        self.births
+            .push_back(self.births.back().map_or(label.sent_at, |&last| last.max(label.sent_at)));
+    }
+
+    /// The window closes on the deadline, and on nothing else.
+    pub fn expire(&mut self, now: Time, deadline: Span) {
+        self.retire(self.births.iter().take_while(|&&born| now - born > deadline).count());
+    }
+
+    fn retire(&mut self, count: usize) {
+        self.births.drain(..count);
+        self.encoder.retire_before(self.numbers().start + count as u64);
+    }
+
+    pub fn numbers(&self) -> Range<u64> {
+        self.encoder.window()
+    }
+
+    pub fn born(&self, number: u64) -> Option<Time> {
+        self.births.get(number.checked_sub(self.numbers().start)? as usize).copied()
+    }
+
+    /// The symbols that were born at `since` or later.
+    pub fn born_since(&self, since: Time) -> Range<u64> {
+        let numbers = self.numbers();
+        numbers.start + self.births.partition_point(|&born| born < since) as u64..numbers.end
+    }
+
+    pub fn encoder(&self) -> &Encoder {
+        &self.encoder
+    }
+
+    pub fn mark(&self, now: Time) -> Mark {
+        Mark { at: now, symbol: self.numbers().end, seq: self.next_seq }
+    }
+}

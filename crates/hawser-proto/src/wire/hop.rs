@@ -1,0 +1,164 @@
+//! The messages that cross one hop: between an end and its relay, or the end that listens.
+
+use super::{Reader, span_bytes};
+use crate::crypto::TAG_LEN;
+use crate::{PathConfig, Rate, Refusal, Span, StreamConfig, Terms, Time};
+
+/// Travels in every knock, and is part of every key.
+const VERSION: u8 = 1;
+
+/// Asks for a [`Cookie`]. It is longer than its answer, so it cannot amplify.
+#[derive(Clone, Copy, Debug)]
+pub struct Knock {
+    pub terms: Terms,
+    pub nonce: u64,
+    /// When the session that the caller has was issued, or zero if it wants a new one.
+    pub session: Time,
+}
+
+impl Knock {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.push(VERSION);
+        self.terms.write(out);
+        out.extend(self.nonce.to_be_bytes());
+        out.extend(self.session.as_nanos().to_be_bytes());
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        if reader.u8()? != VERSION {
+            return Err(Refusal::Malformed);
+        }
+        Ok(Self { terms: Terms::read(reader)?, nonce: reader.u64()?, session: reader.time()? })
+    }
+}
+
+/// Proves that its bearer lately received a datagram at its address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Cookie {
+    pub issued: Time,
+    pub mac: [u8; TAG_LEN],
+}
+
+/// The answer to a [`Knock`], or to a [`Join`] that is refused.
+#[derive(Clone, Copy, Debug)]
+pub enum Challenge {
+    /// Join with this.
+    Cookie(Cookie),
+    /// Another end holds the seat.
+    Taken,
+}
+
+impl Challenge {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        if let Self::Cookie(cookie) = self {
+            out.extend(cookie.issued.as_nanos().to_be_bytes());
+            out.extend(cookie.mac);
+        }
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        if reader.is_empty() {
+            return Ok(Self::Taken);
+        }
+        Ok(Self::Cookie(Cookie { issued: reader.time()?, mac: reader.array()? }))
+    }
+}
+
+/// What follows a repeat of the [`Knock`], whose `session` is now the cookie's time of issue.
+#[derive(Clone, Copy, Debug)]
+pub struct Join {
+    pub cookie_mac: [u8; TAG_LEN],
+    /// Drawn when the end starts, so that a second process with the same pass can be told apart.
+    pub instance: u64,
+    pub report: HopReport,
+}
+
+impl Join {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.cookie_mac);
+        out.extend(self.instance.to_be_bytes());
+        self.report.write(out);
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        let (cookie_mac, instance) = (reader.array()?, reader.u64()?);
+        Ok(Self { cookie_mac, instance, report: HopReport::read(reader)? })
+    }
+}
+
+/// All that a relay knows of a stream: what each end tells it, ten times a second.
+#[derive(Clone, Copy, Debug)]
+pub struct HopReport {
+    pub generation: u32,
+    /// This end hears the other, so it outranks a rival of its generation that does not.
+    pub in_touch: bool,
+    pub rate: Rate,
+    pub mtu: u16,
+    /// How long a datagram from this end may wait at the relay and still be of use.
+    pub horizon: Span,
+    /// The share lost from the relay to this end.
+    pub loss: f64,
+    /// The recoded datagrams that a sender wants for each that the receiver's hop loses.
+    pub appetite: u8,
+}
+
+impl HopReport {
+    /// What an end can say from its configuration alone.
+    pub fn new(stream: &StreamConfig, path: &PathConfig, in_touch: bool) -> Self {
+        let (generation, horizon) = (stream.generation, stream.deadline);
+        Self {
+            generation,
+            in_touch,
+            rate: path.rate,
+            mtu: path.mtu,
+            horizon,
+            loss: 0.0,
+            appetite: 0,
+        }
+    }
+
+    pub fn rank(&self) -> (u32, bool) {
+        (self.generation, self.in_touch)
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.generation.to_be_bytes());
+        out.push(self.in_touch.into());
+        out.extend(self.rate.0.to_be_bytes());
+        out.extend(self.mtu.to_be_bytes());
+        out.extend(span_bytes(self.horizon));
+        out.extend(((self.loss * f64::from(u16::MAX)) as u16).to_be_bytes());
+        out.push(self.appetite);
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        Ok(Self {
+            generation: reader.u32()?,
+            in_touch: reader.flag()?,
+            rate: Rate(reader.u64()?),
+            mtu: reader.u16()?,
+            horizon: reader.span()?,
+            loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
+            appetite: reader.u8()?,
+        })
+    }
+}
+
+/// A relay's answer to a [`HopReport`]. It only guides the choice of relay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    /// The other end has joined too.
+    pub peer_present: bool,
+    /// The relay is full or draining, and would have this stream go elsewhere.
+    pub refusing: bool,
+}
+
+impl Standing {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend([u8::from(self.peer_present), u8::from(self.refusing)]);
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        Ok(Self { peer_present: reader.flag()?, refusing: reader.flag()? })
+    }
+}

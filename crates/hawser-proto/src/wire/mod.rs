@@ -1,0 +1,175 @@
+//! The bytes of every datagram. Parsing is all here: hostile input becomes a checked value or
+//! [`Refusal::Malformed`]. Integers are big-endian.
+
+pub mod hop;
+pub mod note;
+pub mod symbol;
+
+use std::net::SocketAddr;
+
+use crate::{Refusal, Role, Span, StreamId, Time};
+
+/// Every datagram has its stream's id at this offset, as four big-endian bytes, so that the kernel
+/// can steer it to the stream's thread.
+pub const STREAM_ID_OFFSET: usize = 1;
+
+/// Where symbol numbers and path counters start: just below the point where their short forms wrap
+/// and their keys are renewed, so that every run, however short, goes through both.
+pub const FIRST_NUMBER: u64 = (1 << 32) - 500;
+
+/// The most that IP and UDP headers take.
+pub const MAX_IP_OVERHEAD: usize = 48;
+
+/// The stream that a datagram claims to be for, and the end that it is travelling towards.
+pub fn addressee(datagram: &[u8]) -> Result<(StreamId, Role), Refusal> {
+    Header::parse(datagram).map(|header| (header.stream, header.towards))
+}
+
+/// What a datagram of `len` bytes costs on the way to or from `address`.
+pub fn wire_len(address: SocketAddr, len: usize) -> usize {
+    len + if address.ip().to_canonical().is_ipv4() { 28 } else { MAX_IP_OVERHEAD }
+}
+
+/// What a datagram is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    // These cross one hop.
+    Knock,
+    Challenge,
+    Join,
+    Status,
+    // These are carried from end to end.
+    Hello,
+    Welcome,
+    Note,
+    Source,
+    Repair,
+    // This goes from a relay to the receiver.
+    Recoded,
+}
+
+impl Kind {
+    const ALL: [Self; 10] = [
+        Self::Knock,
+        Self::Challenge,
+        Self::Join,
+        Self::Status,
+        Self::Hello,
+        Self::Welcome,
+        Self::Note,
+        Self::Source,
+        Self::Repair,
+        Self::Recoded,
+    ];
+}
+
+/// How every datagram starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Header {
+    pub kind: Kind,
+    pub towards: Role,
+    pub path: usize,
+    pub stream: StreamId,
+}
+
+impl Header {
+    pub const LEN: usize = 5;
+
+    pub fn parse(datagram: &[u8]) -> Result<Self, Refusal> {
+        let mut reader = Reader::new(datagram);
+        let first = usize::from(reader.u8()?);
+        Ok(Self {
+            kind: *Kind::ALL.get(first >> 4).ok_or(Refusal::Malformed)?,
+            towards: if first & 8 == 0 { Role::Sender } else { Role::Receiver },
+            path: first & 7,
+            stream: StreamId(reader.u32()?),
+        })
+    }
+
+    pub fn bytes(self) -> [u8; Self::LEN] {
+        let towards = u8::from(self.towards == Role::Receiver);
+        let [a, b, c, d] = self.stream.0.to_be_bytes();
+        [(self.kind as u8) << 4 | towards << 3 | self.path as u8, a, b, c, d]
+    }
+
+    /// The same way, with another kind.
+    pub fn with(self, kind: Kind) -> Self {
+        Self { kind, ..self }
+    }
+
+    /// The opposite way.
+    pub fn answer(self, kind: Kind) -> Self {
+        Self { kind, towards: self.towards.peer(), ..self }
+    }
+}
+
+/// Takes fields off the front of some bytes.
+pub struct Reader<'a>(&'a [u8]);
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], Refusal> {
+        self.0.split_off(..len).ok_or(Refusal::Malformed)
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Refusal> {
+        let (array, rest) = self.0.split_first_chunk().ok_or(Refusal::Malformed)?;
+        self.0 = rest;
+        Ok(*array)
+    }
+
+    pub fn u8(&mut self) -> Result<u8, Refusal> {
+        self.array().map(u8::from_be_bytes)
+    }
+
+    pub fn u16(&mut self) -> Result<u16, Refusal> {
+        self.array().map(u16::from_be_bytes)
+    }
+
+    pub fn u32(&mut self) -> Result<u32, Refusal> {
+        self.array().map(u32::from_be_bytes)
+    }
+
+    pub fn u64(&mut self) -> Result<u64, Refusal> {
+        self.array().map(u64::from_be_bytes)
+    }
+
+    /// A number or a time. The limit leaves room to add and subtract a few without overflow.
+    pub fn u62(&mut self) -> Result<u64, Refusal> {
+        Some(self.u64()?).filter(|value| value >> 62 == 0).ok_or(Refusal::Malformed)
+    }
+
+    pub fn flag(&mut self) -> Result<bool, Refusal> {
+        self.u8().map(|byte| byte != 0)
+    }
+
+    pub fn time(&mut self) -> Result<Time, Refusal> {
+        self.u62().map(Time::from_nanos)
+    }
+
+    /// The counterpart of [`span_bytes`].
+    pub fn span(&mut self) -> Result<Span, Refusal> {
+        self.u32().map(|micros| Span::from_micros(micros.into()))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn rest(self) -> &'a [u8] {
+        self.0
+    }
+}
+
+/// A span as whole microseconds, up to 71 minutes.
+pub fn span_bytes(span: Span) -> [u8; 4] {
+    u32::try_from(span.as_micros()).unwrap_or(u32::MAX).to_be_bytes()
+}
+
+/// Splits the tag or MAC off the end of some bytes.
+pub fn split_tag<const N: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; N]), Refusal> {
+    bytes.split_last_chunk().ok_or(Refusal::Malformed)
+}

@@ -1,0 +1,123 @@
+//! What the ends say to each other within an epoch, sealed from end to end.
+
+use super::{Reader, span_bytes};
+use crate::meter::Tally;
+use crate::{MAX_PATHS, Refusal, Seq, Span, Time, WallOffset};
+
+/// From the sender, on every path. It numbers the losses that no later symbol would reveal, probes
+/// the path, and carries the clock samples.
+#[derive(Clone, Copy, Debug)]
+pub struct Heartbeat {
+    pub mark: Mark,
+    /// Nothing follows the mark, ever.
+    pub closing: bool,
+    /// How often the sender wants a report on this path.
+    pub report_every: Span,
+    pub echo: Option<Echo>,
+    /// Present if the sender's operator claims a synchronised clock.
+    pub wall: Option<WallOffset>,
+}
+
+/// How far the sender had got. Each message before `seq` is in a symbol before `symbol`, or was
+/// shed, and was sent by `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mark {
+    pub at: Time,
+    pub symbol: u64,
+    pub seq: Seq,
+}
+
+/// One report's crossing, on both clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Echo {
+    pub path: usize,
+    /// By the receiver's clock; no later than it left.
+    pub left: Time,
+    /// By the sender's clock; no earlier than it arrived.
+    pub arrived: Time,
+}
+
+impl Heartbeat {
+    const CLOSING: u8 = 1;
+    const ECHO: u8 = 2;
+    const WALL: u8 = 4;
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let flag = |set: bool, flag: u8| if set { flag } else { 0 };
+        out.push(
+            flag(self.closing, Self::CLOSING)
+                | flag(self.echo.is_some(), Self::ECHO)
+                | flag(self.wall.is_some(), Self::WALL),
+        );
+        out.push((self.report_every.as_micros() / 1_000) as u8);
+        for number in [self.mark.at.as_nanos(), self.mark.symbol, self.mark.seq.0] {
+            out.extend(number.to_be_bytes());
+        }
+        if let Some(echo) = self.echo {
+            out.push(echo.path as u8);
+            out.extend(echo.left.as_nanos().to_be_bytes());
+            out.extend(echo.arrived.as_nanos().to_be_bytes());
+        }
+        if let Some(wall) = self.wall {
+            out.extend(wall.0.to_be_bytes());
+        }
+    }
+
+    pub fn parse(text: &[u8]) -> Result<Self, Refusal> {
+        let mut reader = Reader::new(text);
+        let flags = reader.u8()?;
+        let report_every = Span::from_millis(reader.u8()?.max(1).into());
+        let mark = Mark { at: reader.time()?, symbol: reader.u62()?, seq: Seq(reader.u62()?) };
+        let (mut echo, mut wall) = (None, None);
+        if flags & Self::ECHO != 0 {
+            let path = reader.u8()?.into();
+            echo = Some(Echo { path, left: reader.time()?, arrived: reader.time()? });
+        }
+        if flags & Self::WALL != 0 {
+            wall = Some(WallOffset(reader.u64()? as i64));
+        }
+        Ok(Self { mark, closing: flags & Self::CLOSING != 0, report_every, echo, wall })
+    }
+}
+
+/// From the receiver, on every path: what every path is doing. It names no symbol or message.
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub at: Time,
+    pub paths: [PathReport; MAX_PATHS],
+}
+
+/// One path's part of a [`Report`]. The totals run from the start of the epoch, so that a lost
+/// report loses nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PathReport {
+    pub tally: Tally,
+    /// The bound on the last heartbeat's age when it came; zero if there is none yet.
+    pub delay: Span,
+    /// The relay's recoded datagrams are being ignored.
+    pub shut_out: bool,
+}
+
+impl Report {
+    pub fn write(&self, paths: usize, out: &mut Vec<u8>) {
+        out.extend(self.at.as_nanos().to_be_bytes());
+        for PathReport { tally, delay, shut_out } in &self.paths[..paths] {
+            for number in [tally.next, tally.arrived, tally.missing, tally.bursts] {
+                out.extend(number.to_be_bytes());
+            }
+            out.extend(span_bytes(*delay));
+            out.push((*shut_out).into());
+        }
+    }
+
+    pub fn parse(text: &[u8], paths: usize) -> Result<Self, Refusal> {
+        let mut reader = Reader::new(text);
+        let mut report = Self { at: reader.time()?, paths: Default::default() };
+        for path in &mut report.paths[..paths] {
+            let (next, arrived) = (reader.u62()?, reader.u62()?);
+            let tally = Tally { next, arrived, missing: reader.u62()?, bursts: reader.u62()? };
+            *path = PathReport { tally, delay: reader.span()?, shut_out: reader.flag()? };
+        }
+        Ok(report)
+    }
+}
