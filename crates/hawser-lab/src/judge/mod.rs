@@ -154,7 +154,7 @@ impl Judge {
     /// Closes the books: what has not been accounted for by `at` is missing.
     pub fn finish(mut self, at: Nanos) -> Verdict {
         if let Some(live) = self.epoch.take() {
-            self.close(&live);
+            self.close(at, &live);
         }
         self.ledger.finish(at)
     }
@@ -164,7 +164,7 @@ impl Judge {
             if !self.orphaned {
                 self.ledger.charge(at, Offence::FalseEpochEnd, 1, format!("{:016x}", old.id));
             }
-            self.close(&old);
+            self.close(at, &old);
         }
         if self.past_epochs.contains(&id) {
             self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{id:016x} began twice"));
@@ -180,10 +180,12 @@ impl Judge {
         self.ledger.link_down_until = self.ledger.link_down_until.map(|until| until.min(at));
     }
 
-    fn close(&mut self, epoch: &Numbering) {
+    fn close(&mut self, at: Nanos, epoch: &Numbering) {
         remember(&mut self.past_epochs, epoch.id);
         if epoch.base.is_none() {
-            self.ledger.unplaced += epoch.next;
+            let outstanding = self.ledger.unsettled();
+            self.are_unsettled(at, outstanding.start..outstanding.start.saturating_add(epoch.next));
+            self.ledger.unplaced = self.ledger.unplaced.saturating_add(epoch.next);
         }
     }
 
@@ -232,7 +234,7 @@ impl Judge {
                     let detail = format!("it said {next}, and had got to {}", live.next);
                     self.ledger.charge(at, Offence::FalseEpochEnd, 1, detail);
                 }
-                self.close(&live);
+                self.close(at, &live);
                 return None;
             }
             Seen::NewEpoch { .. } | Seen::LinkDown | Seen::LinkUp => {}

@@ -1,0 +1,28 @@
+//! What the tests share.
+
+use hawser_lab::scenario::Scenario;
+
+/// One steady stream of 1,000 messages a second for 10 s, over one path whose far hop has `far`
+/// besides its 5 ms; then `rest`.
+pub fn one_path(far: &str, rest: &str) -> Scenario {
+    one_path_text(far, rest).parse().unwrap_or_else(|error| panic!("{error}"))
+}
+
+/// The same as a file.
+pub fn one_path_text(far: &str, rest: &str) -> String {
+    format!(
+        r#"
+        about = "A test."
+        seed = 1
+        seconds = 10
+        deadline_ms = 60
+        streams = [{{ count = 1, traffic = "steady", pps = 1000, bytes = 100 }}]
+        [[paths]]
+        name = "only"
+        rate_mbit = 100
+        near = {{ delay_ms = 1 }}
+        far = {{ delay_ms = 5, {far} }}
+        {rest}
+        "#
+    )
+}

@@ -1,0 +1,290 @@
+//! The judge passes an honest record, and catches each way of breaking a promise.
+
+mod common;
+
+use std::ops::Range;
+
+use common::one_path;
+use hawser_lab::judge::{Judge, Offence, Seen, Verdict};
+use hawser_lab::link::Wire;
+use hawser_lab::payload::Payloads;
+use hawser_lab::report::Report;
+use hawser_lab::scenario::{Change, End, Scenario};
+use hawser_lab::time::MILLI;
+
+/// A record in the making, in milliseconds. As behind a gateway, the sender learns no numbers.
+struct Record {
+    judge: Judge,
+    payloads: Payloads,
+    now: u64,
+    sent_at: Vec<u64>,
+    len: usize,
+    epoch: u64,
+    /// The index of the epoch's number zero.
+    base: u64,
+}
+
+impl Record {
+    fn new() -> Self {
+        Self::of(&one_path("", ""))
+    }
+
+    fn of(scenario: &Scenario) -> Self {
+        let (judge, payloads) = (Judge::new(scenario, 0), Payloads::new(scenario, 0));
+        let mut record =
+            Self { judge, payloads, now: 0, sent_at: vec![], len: 100, epoch: 0, base: 0 };
+        record.new_epoch();
+        record
+    }
+
+    fn wait(&mut self, millis: u64) -> &mut Self {
+        self.now += millis;
+        self
+    }
+
+    fn send(&mut self, count: usize) -> &mut Self {
+        for _ in 0..count {
+            self.judge.sent(self.now * MILLI, self.len);
+            self.sent_at.push(self.now);
+        }
+        self
+    }
+
+    fn got(&mut self, seen: Seen<'_>) -> &mut Self {
+        self.judge.got(self.now * MILLI, seen);
+        self
+    }
+
+    fn new_epoch(&mut self) -> &mut Self {
+        (self.epoch, self.base) = (self.epoch + 1, self.sent_at.len() as u64);
+        self.got(Seen::NewEpoch { epoch: self.epoch })
+    }
+
+    fn end_epoch(&mut self, next: u64) -> &mut Self {
+        self.got(Seen::EpochEnded { epoch: self.epoch, next })
+    }
+
+    fn deliver_altered(&mut self, seq: u64, alter: impl Fn(&mut Vec<u8>, &mut u64)) -> &mut Self {
+        let mut payload = vec![0; self.len];
+        self.payloads.fill(self.base + seq, &mut payload);
+        let mut valid_until = (self.sent_at[(self.base + seq) as usize] + 60) * MILLI;
+        alter(&mut payload, &mut valid_until);
+        self.got(Seen::Delivered { epoch: self.epoch, seq, payload: &payload, valid_until })
+    }
+
+    fn deliver(&mut self, seqs: Range<u64>) -> &mut Self {
+        seqs.fold(self, |record, seq| record.deliver_altered(seq, |_, _| ()))
+    }
+
+    fn lose(&mut self, seqs: Range<u64>) -> &mut Self {
+        self.got(Seen::Lost { epoch: self.epoch, seqs })
+    }
+
+    fn incident(&mut self, end: End, change: Change) -> &mut Self {
+        self.judge.incident(self.now * MILLI, end, change);
+        self
+    }
+
+    fn finish(&mut self) -> Verdict {
+        std::mem::replace(&mut self.judge, Self::new().judge).finish(self.now * MILLI)
+    }
+
+    #[track_caller]
+    fn commits(&mut self, offences: &[Offence]) -> Verdict {
+        let verdict = self.finish();
+        assert!(verdict.offences.keys().eq(offences), "{:?}", verdict.examples);
+        verdict
+    }
+}
+
+/// Three messages sent 10 ms ago, of which the first has been delivered.
+fn begun() -> Record {
+    let mut record = Record::new();
+    record.send(3).wait(10).deliver(0..1);
+    record
+}
+
+#[test]
+fn an_honest_record_is_counted() {
+    let verdict = begun().wait(50).lose(1..2).deliver(2..3).commits(&[]);
+    assert_eq!((verdict.sent, verdict.bytes, verdict.missed, verdict.lost), (3, 300, 1, 1));
+    assert_eq!((verdict.delays.quantile(1.0), verdict.longest_gap), (60 * MILLI, 50 * MILLI));
+}
+
+#[test]
+fn wrong_bytes_and_lengths() {
+    let alterations: [fn(&mut Vec<u8>); 4] =
+        [|m| m[0] ^= 1, |m| m[99] ^= 1, |m| m.truncate(96), |m| m.clear()];
+    for alter in alterations {
+        begun().deliver(1..2).deliver_altered(2, |m, _| alter(m)).commits(&[Offence::WrongBytes]);
+    }
+    let first = Record::new().send(2).deliver_altered(0, |m, _| m[7] ^= 1).deliver(1..2).finish();
+    assert!(first.offences.contains_key(&Offence::WrongBytes));
+}
+
+#[test]
+fn a_number_accounted_for_twice() {
+    begun().deliver(0..3).commits(&[Offence::Duplicate]);
+    begun().deliver(1..3).lose(2..3).commits(&[Offence::Duplicate]);
+    begun().lose(1..3).lose(1..3).commits(&[Offence::Duplicate]);
+}
+
+#[test]
+fn a_message_out_of_order() {
+    begun().deliver(2..3).deliver(1..2).commits(&[Offence::OutOfOrder, Offence::Missing]);
+    begun().lose(1..3).deliver(2..3).commits(&[Offence::OutOfOrder]);
+}
+
+#[test]
+fn a_message_missing_in_the_middle_at_the_end_or_at_the_start() {
+    assert_eq!(begun().deliver(2..3).commits(&[Offence::Missing]).breaches(), 1);
+    assert!(!begun().judge.is_settled());
+    assert_eq!(begun().commits(&[Offence::Missing]).breaches(), 2);
+    let mut record = Record::new();
+    record.send(2).base = 1;
+    record.deliver(0..1).commits(&[Offence::Missing]);
+}
+
+#[test]
+fn a_loss_of_what_was_never_sent() {
+    begun().lose(1..u64::MAX).commits(&[Offence::Invented]);
+    Record::new().send(2).lose(0..3).commits(&[Offence::Invented]);
+}
+
+#[test]
+fn a_late_message_is_a_breach_unless_it_is_reported() {
+    begun().deliver(1..2).wait(51).deliver(2..3).commits(&[Offence::SilentlyLate]);
+    let late = Seen::Late { epoch: 1, seq: 2 };
+    let verdict = begun().deliver(1..2).wait(51).deliver(2..3).got(late).commits(&[]);
+    assert_eq!((verdict.late_reported, verdict.missed), (1, 1));
+    assert!(!Report::new(&one_path("", ""), &verdict, &Wire::default()).pass);
+}
+
+#[test]
+fn a_stall_inside_the_send_is_a_miss_but_no_breach() {
+    let mut record = Record::new();
+    record.send(1).judge.send_returned(5 * MILLI);
+    let verdict = record.wait(63).deliver_altered(0, |_, until| *until += 4 * MILLI).commits(&[]);
+    assert_eq!(verdict.missed, 1);
+}
+
+#[test]
+fn a_valid_until_beyond_the_deadline() {
+    let mut record = begun();
+    record.deliver(1..2).deliver_altered(2, |_, until| *until += 1);
+    record.commits(&[Offence::FalseValidUntil]);
+}
+
+#[test]
+fn an_overdue_loss_while_a_path_works() {
+    begun().wait(150).lose(1..3).commits(&[]);
+    assert_eq!(begun().wait(151).lose(1..3).commits(&[Offence::LossOverdue]).breaches(), 0);
+    // The time of a loss counts even if it can be tied to its send only later.
+    let mut record = Record::new();
+    record.send(1).wait(161).lose(0..1).send(1).deliver(1..2).commits(&[Offence::LossOverdue]);
+    // The path's own fades may be to blame.
+    let mut record = Record::of(&one_path("loss = 0.05, burst_ms = 100", ""));
+    record.send(2).deliver(0..1).wait(300).lose(1..2).commits(&[]);
+}
+
+#[test]
+fn a_blackout_must_be_reported_and_then_numbered() {
+    let cut = one_path("", "[[faults]]\ndo = 'cut'\npath = 'only'\nat_s = 0.01\nfor_s = 2");
+    let blackout = |notice, wait, offences| {
+        let mut record = Record::of(&cut);
+        record.send(3).deliver(0..1).wait(200).got(notice).wait(wait).lose(1..3).commits(offences);
+    };
+    blackout(Seen::LinkDown, 1_900, &[]);
+    blackout(Seen::LinkUp, 1_900, &[Offence::BlackoutUnreported]);
+    blackout(Seen::LinkDown, 2_900, &[Offence::LossOverdue]);
+}
+
+#[test]
+fn a_kill_excuses_the_messages_around_it_and_no_others() {
+    let mut record = begun();
+    record.deliver(1..3).wait(100).send(2).wait(10).deliver(3..4);
+    record.incident(End::Sender, Change::Kill).wait(200).send(5);
+    record.incident(End::Sender, Change::Restart).wait(30).end_epoch(4).new_epoch();
+    record.send(2).wait(10).deliver(0..1).wait(1).send(1).wait(60).lose(1..3);
+    let verdict = record.commits(&[]);
+    assert_eq!((verdict.sent, verdict.left_out, verdict.missed), (13, 9, 1));
+    assert_eq!((verdict.resume, verdict.epochs), (40 * MILLI, 2));
+}
+
+#[test]
+fn a_pause_excuses_no_missing_number() {
+    let mut record = begun();
+    record.incident(End::Receiver, Change::Pause).wait(300).incident(End::Receiver, Change::Wake);
+    record.end_epoch(1).new_epoch().send(1).deliver(0..1).commits(&[Offence::Missing]);
+}
+
+#[test]
+fn a_refused_send_is_a_miss_but_no_breach() {
+    let mut record = begun();
+    record.deliver(1..3).end_epoch(3).send(2).judge.refused(10 * MILLI, 2);
+    assert_eq!(record.new_epoch().send(1).deliver(0..1).commits(&[]).missed, 2);
+}
+
+#[test]
+fn a_stream_that_never_resumes_is_timed_to_the_end() {
+    let mut record = begun();
+    record.incident(End::Receiver, Change::Kill).incident(End::Receiver, Change::Restart);
+    assert_eq!(record.wait(1).send(1).wait(999).commits(&[]).resume, 1_000 * MILLI);
+    assert_eq!(Record::new().send(1).lose(0..1).wait(700).commits(&[]).heal, 700 * MILLI);
+}
+
+#[test]
+fn mixed_epochs() {
+    let restarted = || {
+        let mut record = begun();
+        record.incident(End::Receiver, Change::Kill).incident(End::Receiver, Change::Restart);
+        record
+    };
+    let renewed = || {
+        let mut record = restarted();
+        record.new_epoch().send(2).deliver(0..1);
+        record
+    };
+    renewed().deliver(1..2).commits(&[]);
+    let old_loss = Seen::Lost { epoch: 1, seqs: 1..2 };
+    renewed().got(old_loss).deliver(1..2).commits(&[Offence::MixedEpochs]);
+    let payloads = renewed().payloads;
+    renewed().deliver_altered(1, |m, _| payloads.fill(1, m)).commits(&[Offence::MixedEpochs]);
+    restarted().got(Seen::NewEpoch { epoch: 1 }).commits(&[Offence::MixedEpochs]);
+    restarted().lose(1..3).send(1).deliver(3..4).commits(&[Offence::MixedEpochs]);
+}
+
+#[test]
+fn an_epoch_must_end_in_so_many_words() {
+    begun().deliver(1..3).new_epoch().commits(&[Offence::FalseEpochEnd]);
+    begun().deliver(1..3).end_epoch(2).commits(&[Offence::FalseEpochEnd]);
+}
+
+#[test]
+fn short_messages_are_checked_once_their_numbers_are_known() {
+    let mut record = Record::new();
+    record.len = 3;
+    record.send(2).deliver(0..1).deliver_altered(1, |m, _| m[2] ^= 1).len = 8;
+    record.send(1).deliver(2..3).commits(&[Offence::WrongBytes]);
+
+    let mut record = Record::new();
+    record.len = 0;
+    record.send(2).judge.numbered(0, 1, 0);
+    assert_eq!(record.deliver(0..2).commits(&[]).missed, 0);
+}
+
+#[test]
+fn verdicts_travel_and_add_up_to_a_report() {
+    let good = begun().deliver(1..3).finish();
+    let bad = begun().lose(1..2).deliver(2..3).finish();
+    let mut sum: Verdict = serde_json::from_str(&serde_json::to_string(&bad).unwrap()).unwrap();
+    sum.merge(&good);
+    let report = |expect| Report::new(&one_path("", expect), &sum, &Wire::default());
+    assert!(report("[expect]\non_time = 0.83\nworst_stream_on_time = 0.66\np99_ms = 10").pass);
+    for expect in ["on_time = 0.84", "worst_stream_on_time = 0.67", "p50_ms = 9.9", "heal_ms = 9"] {
+        let report =
+            Report::new(&one_path("", &format!("[expect]\n{expect}")), &sum, &Wire::default());
+        assert_eq!((report.pass, report.failures.len()), (false, 1), "{expect}");
+    }
+    assert_eq!((report("").timeline[0].sent, report("").timeline[0].missed), (6, 1));
+}
