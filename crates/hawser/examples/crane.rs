@@ -1,0 +1,16 @@
+//! Prints what the console sends.
+
+use hawser::{Endpoint, Event, config::EndpointSettings};
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut endpoint = Endpoint::open(EndpointSettings::load("receiver.toml")?)?;
+    let mut console = endpoint.receiver("crane-1")?;
+    while let Some(event) = console.recv() {
+        match event {
+            Event::Message(message) => println!("{}", String::from_utf8_lossy(&message)),
+            Event::Lost(numbers) => println!("lost {numbers:?}"),
+            other => println!("{other:?}"),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,252 @@
+//! From an endpoint's file to its settings: each stream, and that the streams agree.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+
+use hawser_proto::{MAX_PATHS, PathConfig, Redundancy, Role, Span, StreamConfig, StreamId};
+
+use super::error::Table;
+use super::text::Text;
+use super::{
+    ConfigError, DEFAULT_DEADLINE, EndpointFile, Host, PathSocket, PoolEntry, StreamEntry,
+};
+
+/// An endpoint's file, checked and ready to run.
+#[derive(Clone, Debug)]
+pub struct EndpointSettings {
+    /// Worker threads, if the operator says.
+    pub threads: Option<NonZeroUsize>,
+    /// At least one. Names differ, and so do ids within a role.
+    pub streams: Vec<StreamSettings>,
+    /// What will work, but probably not as meant, or not for long.
+    pub warnings: Vec<ConfigError>,
+}
+
+/// One end of one stream.
+#[derive(Clone, Debug)]
+pub struct StreamSettings {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// Which end.
+    pub role: Role,
+    /// What the protocol is told.
+    pub config: StreamConfig,
+    /// How a sender spends its paths; a receiver has the default.
+    pub redundancy: Redundancy,
+    /// The name and socket of each of `config.paths`.
+    pub sockets: Vec<PathSocket>,
+    /// Where the application is. A program that links the library needs none.
+    pub gateway: Option<Gateway>,
+}
+
+/// Where a stream meets an application that speaks UDP.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gateway {
+    /// A sender listens here; a receiver sends here.
+    pub address: SocketAddr,
+    /// A receiver sends [frames](crate::frame), not bare messages.
+    pub framed: bool,
+}
+
+/// What the streams of one file share while they are resolved.
+pub(super) struct Resolver<'a, H> {
+    pub host: &'a H,
+    pub pools: &'a BTreeMap<String, PoolEntry>,
+    warnings: Vec<ConfigError>,
+}
+
+impl EndpointFile {
+    /// Reads the secrets, looks up the names and checks that the parts agree.
+    pub fn resolve(&self, host: &impl Host) -> Result<EndpointSettings, ConfigError> {
+        if self.streams.is_empty() {
+            let message = "there is none; add a [[stream]] table, as `hawser init` writes them";
+            return Err(ConfigError::new("stream", message));
+        }
+        check_identities(&self.streams)?;
+        let mut resolver = Resolver { host, pools: &self.pools, warnings: Vec::new() };
+        let streams = self.streams.iter().map(|entry| resolver.stream(entry));
+        let streams = streams.collect::<Result<Vec<_>, _>>()?;
+        check_ports(&streams)?;
+        Ok(EndpointSettings { threads: self.threads, streams, warnings: resolver.warnings })
+    }
+}
+
+impl EndpointSettings {
+    /// Checks that every stream has a gateway, as it must in `hawser endpoint`.
+    pub fn require_gateways(&self) -> Result<(), ConfigError> {
+        let Some(stream) = self.streams.iter().find(|stream| stream.gateway.is_none()) else {
+            return Ok(());
+        };
+        let message = "missing; give the application's UDP address, such as \"127.0.0.1:7000\"";
+        Err(table_of(&stream.name).error("gateway", message))
+    }
+}
+
+impl<H: Host> Resolver<'_, H> {
+    /// What holds for one stream of thousands usually holds for all, so only the first few warnings
+    /// are kept.
+    pub fn warn(&mut self, warning: ConfigError) {
+        const MOST: usize = 20;
+        if self.warnings.len() < MOST && !self.warnings.contains(&warning) {
+            self.warnings.push(warning);
+        }
+    }
+
+    fn stream(&mut self, entry: &StreamEntry) -> Result<StreamSettings, ConfigError> {
+        let table = table_of(&entry.name);
+        let key = entry.key.get(self.host, &table, "key")?;
+        if key.public() == entry.peer {
+            let message = "this is this end's own public key; give the other end's";
+            return Err(table.error("peer", message));
+        }
+        if !(1..=MAX_PATHS).contains(&entry.paths.len()) {
+            let count = entry.paths.len();
+            let message =
+                format!("there are {count}; give 1 to {MAX_PATHS} [[stream.path]] tables");
+            return Err(table.error("path", message));
+        }
+        let (mut paths, mut sockets) = (Vec::new(), Vec::<PathSocket>::new());
+        for path in &entry.paths {
+            let table = table.entry("path", &path.name);
+            table.check_name(&path.name)?;
+            if sockets.iter().any(|earlier| earlier.name == path.name) {
+                return Err(table.error("name", "two paths have this name; rename one"));
+            }
+            let (config, socket) = self.path(&table, entry, path)?;
+            paths.push(config);
+            sockets.push(socket);
+        }
+        let config = StreamConfig {
+            id: StreamId(entry.id),
+            key,
+            peer: entry.peer,
+            deadline: self.deadline(&table, entry, &paths)?,
+            generation: entry.generation.unwrap_or_default(),
+            clock_error: entry.clock_error,
+            paths,
+        };
+        Ok(StreamSettings {
+            name: entry.name.clone(),
+            role: entry.role,
+            config,
+            redundancy: redundancy(&table, entry)?,
+            sockets,
+            gateway: gateway(&table, entry)?,
+        })
+    }
+
+    fn deadline(
+        &mut self,
+        table: &Table,
+        entry: &StreamEntry,
+        paths: &[PathConfig],
+    ) -> Result<Span, ConfigError> {
+        let deadline = entry.deadline.unwrap_or(DEFAULT_DEADLINE);
+        let too_slow = |path: &PathConfig| path.min_delay >= deadline;
+        if paths.iter().all(too_slow) {
+            let problem = "is no longer than any path's min_delay, so nothing could be delivered";
+            let message = format!("{} {problem}; raise it", deadline.to_text());
+            return Err(table.error("deadline", message));
+        }
+        for (path, _) in entry.paths.iter().zip(paths).filter(|(_, path)| too_slow(path)) {
+            let message = "this path cannot meet the deadline; remove it, or raise the deadline";
+            self.warn(table.entry("path", &path.name).error("min_delay", message));
+        }
+        Ok(deadline)
+    }
+}
+
+fn table_of(stream: &str) -> Table {
+    Table::default().entry("stream", stream)
+}
+
+fn redundancy(table: &Table, entry: &StreamEntry) -> Result<Redundancy, ConfigError> {
+    let &StreamEntry { role, policy, target_miss, budget, .. } = entry;
+    let keys = [
+        ("policy", policy.is_some()),
+        ("target_miss", target_miss.is_some()),
+        ("budget", budget.is_some()),
+    ];
+    if let (Role::Receiver, Some((key, _))) = (role, keys.iter().find(|(_, given)| *given)) {
+        return Err(table.error(key, "the sender decides this; move it to the sender's file"));
+    }
+    if target_miss.is_some_and(|share| !(share > 0.0 && share < 1.0)) {
+        return Err(table.error("target_miss", "give a share between 0 and 1, such as 0.001"));
+    }
+    if budget.is_some_and(|ratio| !(1.0..f64::INFINITY).contains(&ratio)) {
+        let message = "give the wire bytes for each byte of messages: at least 1, such as 2.5";
+        return Err(table.error("budget", message));
+    }
+    Ok(Redundancy { policy: policy.unwrap_or_default(), target_miss, budget })
+}
+
+fn gateway(table: &Table, entry: &StreamEntry) -> Result<Option<Gateway>, ConfigError> {
+    let &StreamEntry { role, gateway, framed, .. } = entry;
+    if framed && role == Role::Sender {
+        let message = "only a receiver frames its output; move it to the receiver's file";
+        return Err(table.error("framed", message));
+    }
+    if role == Role::Receiver && gateway.is_some_and(|address| address.port() == 0) {
+        let message = "nothing can be sent to port 0; give the port that the application reads";
+        return Err(table.error("gateway", message));
+    }
+    Ok(gateway.map(|address| Gateway { address, framed }))
+}
+
+fn check_identities(streams: &[StreamEntry]) -> Result<(), ConfigError> {
+    let (mut names, mut ids) = (HashSet::new(), HashMap::new());
+    for StreamEntry { name, id, role, .. } in streams {
+        let table = table_of(name);
+        table.check_name(name)?;
+        if !names.insert(name) {
+            return Err(table.error("name", "two streams have this name; rename one"));
+        }
+        if let Some(other) = ids.insert((id, role), name) {
+            let message = format!("{id} is also the id of `{other}`; give each stream its own");
+            return Err(table.error("id", message));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that no two sockets want one port, and that an application can tell its streams apart.
+fn check_ports(streams: &[StreamSettings]) -> Result<(), ConfigError> {
+    let mut bound = HashMap::<u16, Vec<(SocketAddr, &str)>>::new();
+    let mut outputs = HashMap::new();
+    for stream in streams {
+        let table = table_of(&stream.name);
+        let mut claim = |address: SocketAddr, table: &Table, key| {
+            if address.port() == 0 {
+                return Ok(());
+            }
+            let claims = bound.entry(address.port()).or_default();
+            if let Some((_, other)) = claims.iter().find(|(taken, _)| overlap(*taken, address)) {
+                let message = format!("{address} is also used by `{other}`; choose another port");
+                return Err(table.error(key, message));
+            }
+            claims.push((address, &stream.name));
+            Ok(())
+        };
+        for socket in &stream.sockets {
+            claim(socket.bind, &table.entry("path", &socket.name), "listen")?;
+        }
+        let Some(Gateway { address, framed }) = stream.gateway else { continue };
+        if stream.role == Role::Sender {
+            claim(address, &table, "gateway")?;
+        } else if let Some((other, other_framed)) = outputs.insert(address, (&stream.name, framed))
+            && !(framed && other_framed)
+        {
+            let remedy = "choose another port, or set `framed = true` on both";
+            let message = format!("`{other}` also sends to {address}; {remedy}");
+            return Err(table.error("gateway", message));
+        }
+    }
+    Ok(())
+}
+
+/// Whether sockets on one port at these two addresses would clash.
+fn overlap(a: SocketAddr, b: SocketAddr) -> bool {
+    let wildcard = a.ip().is_unspecified() || b.ip().is_unspecified();
+    a.ip() == b.ip() || (wildcard && a.is_ipv4() == b.is_ipv4())
+}

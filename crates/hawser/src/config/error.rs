@@ -1,0 +1,90 @@
+//! What is wrong with a file, where, and what to do about it.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+/// A mistake in a configuration file, or a warning about one. It never holds a secret.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ConfigError {
+    file: Option<PathBuf>,
+    line: Option<usize>,
+    key: String,
+    message: String,
+}
+
+impl ConfigError {
+    /// `message` says what is wrong with `key` and, after a semicolon, the remedy. The key is empty
+    /// if the fault is the whole file's.
+    pub fn new(key: impl fmt::Display, message: impl AsRef<str>) -> Self {
+        let (key, message) = (redact(&key.to_string()), redact(message.as_ref()));
+        Self { file: None, line: None, key, message }
+    }
+
+    /// Names the file.
+    pub fn in_file(self, file: impl AsRef<Path>) -> Self {
+        Self { file: Some(file.as_ref().to_owned()), ..self }
+    }
+
+    /// Gives the line's number. The TOML library's own message quotes the line, secret and all.
+    pub(super) fn from_toml(key: &str, error: &toml::de::Error, text: &str) -> Self {
+        let before = error.span().and_then(|span| text.as_bytes().get(..span.start));
+        let line = before.map(|bytes| 1 + bytes.iter().filter(|&&byte| byte == b'\n').count());
+        Self { line, ..Self::new(key, error.message()) }
+    }
+
+    /// The key at fault, such as `stream[video].path[5g].rate`.
+    pub fn key(&self) -> &str {
+        &self.key
+    }
+}
+
+impl fmt::Display for ConfigError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (&self.file, self.line) {
+            (Some(file), Some(line)) => write!(f, "{}:{line}: ", file.display())?,
+            (Some(file), None) => write!(f, "{}: ", file.display())?,
+            (None, Some(line)) => write!(f, "line {line}: ")?,
+            (None, None) => {}
+        }
+        if !self.key.is_empty() {
+            write!(f, "{}: ", self.key)?;
+        }
+        f.write_str(&self.message)
+    }
+}
+
+impl std::error::Error for ConfigError {}
+
+/// Hides whatever looks like a key or a pass, both of which are base64 ending in `=`. Messages
+/// quote the values that they complain of, and a secret pasted under the wrong key is such a value.
+fn redact(message: &str) -> String {
+    const SHORTEST: usize = 16;
+    let is_base64 = |c: char| c.is_ascii_alphanumeric() || c == '+' || c == '/';
+    let hide = |piece: &str| match piece.strip_suffix('=') {
+        Some(body) if body.len() - body.trim_end_matches(is_base64).len() >= SHORTEST => {
+            format!("{}<secret>", body.trim_end_matches(is_base64))
+        }
+        _ => piece.to_owned(),
+    };
+    message.split_inclusive('=').map(hide).collect()
+}
+
+/// The table that is being resolved, which every complaint about its keys starts with.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Table(String);
+
+impl Table {
+    /// The entry called `name` in this table's list `key`.
+    pub fn entry(&self, key: &str, name: &str) -> Self {
+        Self(format!("{}{key}[{name}].", self.0))
+    }
+
+    pub fn error(&self, key: &str, message: impl AsRef<str>) -> ConfigError {
+        ConfigError::new(format_args!("{}{key}", self.0), message)
+    }
+
+    /// Names go into logs, metrics and file names, so they are kept plain.
+    pub fn check_name(&self, name: &str) -> Result<(), ConfigError> {
+        super::text::check_name(name).map_err(|message| self.error("name", message))
+    }
+}

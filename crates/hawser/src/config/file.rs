@@ -1,0 +1,273 @@
+//! What the files say, key for key.
+
+use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use hawser_proto::{Pass, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, Span};
+use serde::de::{self, Deserializer};
+use serde::{Deserialize, Serialize, Serializer};
+use serde_untagged::UntaggedEnumVisitor;
+
+use super::text::{self, Text};
+
+/// A stream's deadline unless its file says otherwise.
+pub const DEFAULT_DEADLINE: Span = Span::from_millis(60);
+/// A path's MTU unless its file says otherwise. It leaves room for a mobile network's tunnels.
+pub const DEFAULT_MTU: u16 = 1400;
+/// The streams that a relay takes unless its file says otherwise.
+pub const DEFAULT_MAX_STREAMS: usize = 8192;
+
+/// An endpoint's file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EndpointFile {
+    /// Worker threads; by default derived from the cores and the streams.
+    pub threads: Option<NonZeroUsize>,
+    /// Pools that paths refer to by name.
+    #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
+    pub pools: BTreeMap<String, PoolEntry>,
+    /// Any mix of sending and receiving ends.
+    #[serde(default, rename = "stream")]
+    pub streams: Vec<StreamEntry>,
+}
+
+/// A `[pool.NAME]` table: relays stated once for many streams.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PoolEntry {
+    /// In any order.
+    pub relays: Vec<RelayEntry>,
+}
+
+/// A `[[stream]]` table: one end of one stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StreamEntry {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// Which end this is.
+    #[serde(with = "text")]
+    pub role: Role,
+    /// The same at both ends, and no other stream's on the same relays.
+    pub id: u32,
+    /// This end's private key.
+    pub key: Secret<PrivateKey>,
+    /// The other end's public key.
+    #[serde(with = "text")]
+    pub peer: PublicKey,
+    /// From send to hand-over; by default [`DEFAULT_DEADLINE`].
+    #[serde(default, with = "text::optional")]
+    pub deadline: Option<Span>,
+    /// A higher generation takes the stream over from a lower; by default zero.
+    pub generation: Option<u32>,
+    /// A claim that this host's wall clock is within this much of true time.
+    #[serde(default, with = "text::optional")]
+    pub clock_error: Option<Span>,
+    /// A sender's choice of what goes on which path.
+    #[serde(default, with = "text::optional")]
+    pub policy: Option<Policy>,
+    /// The share of a sender's messages that may miss the deadline with one path cut.
+    pub target_miss: Option<f64>,
+    /// The most bytes that a sender puts on the wire for each byte of messages.
+    pub budget: Option<f64>,
+    /// Where a sender takes the application's datagrams in, or a receiver sends them.
+    #[serde(default, with = "text::optional")]
+    pub gateway: Option<SocketAddr>,
+    /// A receiver's gateway sends [frames](crate::frame), not bare messages.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub framed: bool,
+    /// In the same order at both ends.
+    #[serde(default, rename = "path")]
+    pub paths: Vec<PathEntry>,
+}
+
+impl StreamEntry {
+    /// An end with no paths, and the default of every key that has one.
+    pub fn new(name: &str, role: Role, id: u32, key: Secret<PrivateKey>, peer: PublicKey) -> Self {
+        Self {
+            name: name.to_owned(),
+            role,
+            id,
+            key,
+            peer,
+            deadline: None,
+            generation: None,
+            clock_error: None,
+            policy: None,
+            target_miss: None,
+            budget: None,
+            gateway: None,
+            framed: false,
+            paths: Vec::new(),
+        }
+    }
+}
+
+/// A `[[stream.path]]` table. It has exactly one of `pool`, `relays`, `connect` and `listen`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PathEntry {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// What the stream may send on this end's hop.
+    #[serde(with = "text")]
+    pub rate: Rate,
+    /// Of this end's hop; by default [`DEFAULT_MTU`].
+    pub mtu: Option<u16>,
+    /// A claim of the least time from sender to receiver.
+    #[serde(default, with = "text::optional")]
+    pub min_delay: Option<Span>,
+    /// The same from receiver to sender; by default `min_delay`.
+    #[serde(default, with = "text::optional")]
+    pub min_delay_back: Option<Span>,
+    /// Go through a relay of this `[pool.NAME]`.
+    pub pool: Option<String>,
+    /// Go through one of these relays.
+    pub relays: Option<Vec<RelayEntry>>,
+    /// Admits this end to the relays.
+    pub pass: Option<Secret<Pass>>,
+    /// Go straight to the other end, which listens at this address or DNS name and port.
+    pub connect: Option<String>,
+    /// Wait here for the other end to connect.
+    #[serde(default, with = "text::optional")]
+    pub listen: Option<SocketAddr>,
+    /// The local address to send from.
+    pub bind: Option<IpAddr>,
+    /// The network interface to send through.
+    pub interface: Option<String>,
+    /// The DSCP to mark datagrams with, 0 to 63.
+    pub dscp: Option<u8>,
+}
+
+impl PathEntry {
+    /// A path with no route yet, and the default of every key that has one.
+    pub fn new(name: &str, rate: Rate) -> Self {
+        Self {
+            name: name.to_owned(),
+            rate,
+            mtu: None,
+            min_delay: None,
+            min_delay_back: None,
+            pool: None,
+            relays: None,
+            pass: None,
+            connect: None,
+            listen: None,
+            bind: None,
+            interface: None,
+            dscp: None,
+        }
+    }
+}
+
+/// One relay of a pool: `"host:port"`, or `{ name = "...", address = "host:port" }`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelayEntry {
+    /// What both ends call it; by default `address`, as written.
+    pub name: Option<String>,
+    /// An address or a DNS name, and a port.
+    pub address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NamedRelay {
+    name: Option<String>,
+    address: String,
+}
+
+impl Serialize for RelayEntry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self.clone() {
+            Self { name: None, address } => address.serialize(serializer),
+            Self { name, address } => NamedRelay { name, address }.serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RelayEntry {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        UntaggedEnumVisitor::new()
+            .expecting("\"host:port\" or { name = \"...\", address = \"host:port\" }")
+            .string(|address| Ok(Self { name: None, address: address.to_owned() }))
+            .map(|map| map.deserialize().map(|NamedRelay { name, address }| Self { name, address }))
+            .deserialize(deserializer)
+    }
+}
+
+/// A relay's file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayFile {
+    /// Where both ends of every stream reach it.
+    #[serde(with = "text")]
+    pub listen: SocketAddr,
+    /// Worker threads; by default derived from the cores.
+    pub threads: Option<NonZeroUsize>,
+    /// The pool's secret, or two while it is being rotated.
+    pub secrets: Vec<Secret<PoolSecret>>,
+    /// Beyond this many streams, new ones are refused; by default [`DEFAULT_MAX_STREAMS`].
+    pub max_streams: Option<NonZeroUsize>,
+    /// Beyond this sum of the senders' passes' rates, new streams are refused.
+    #[serde(default, with = "text::optional")]
+    pub max_rate: Option<Rate>,
+    /// What the relay adds; by default `"fitted"`.
+    pub recode: Option<RecodeEntry>,
+}
+
+impl RelayFile {
+    /// A relay with the default of every key that has one.
+    pub fn new(listen: SocketAddr, secrets: Vec<Secret<PoolSecret>>) -> Self {
+        Self { listen, threads: None, secrets, max_streams: None, max_rate: None, recode: None }
+    }
+}
+
+/// A [`Recode`](hawser_proto::Recode) as a file has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecodeEntry {
+    /// `"fitted"`
+    Fitted,
+    /// `"off"`
+    Off,
+    /// `{ all = WINDOW }`
+    All(u16),
+}
+
+/// A secret: its text, or `{ file = "..." }`.
+#[derive(Clone, Debug)]
+pub enum Secret<T> {
+    /// Written in the configuration itself.
+    Inline(T),
+    /// Kept in this file. A relative name starts from the configuration's directory.
+    File(PathBuf),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SecretFile {
+    file: PathBuf,
+}
+
+impl<T: Text> Serialize for Secret<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match self {
+            Self::Inline(secret) => text::serialize(secret, serializer),
+            Self::File(file) => SecretFile { file: file.clone() }.serialize(serializer),
+        }
+    }
+}
+
+impl<'de, T: Text> Deserialize<'de> for Secret<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let expected = format!("{}, or {{ file = \"...\" }}", T::EXPECTED);
+        let refusal = || de::Error::custom(format_args!("expected {expected}"));
+        UntaggedEnumVisitor::new()
+            .expecting(&expected)
+            .string(|text| T::from_text(text).map(Self::Inline).ok_or_else(refusal))
+            .map(|map| map.deserialize().map(|SecretFile { file }| Self::File(file)))
+            .deserialize(deserializer)
+    }
+}

@@ -1,0 +1,121 @@
+//! All that resolving a file needs of the machine.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::SystemTime;
+
+use zeroize::Zeroizing;
+
+use super::text::Text;
+use super::{ConfigError, Secret, error::Table};
+
+/// The disk, the DNS and the calendar.
+pub trait Host {
+    /// The text of a file that holds one secret.
+    fn read(&self, file: &Path) -> io::Result<Zeroizing<String>>;
+    /// The addresses of a DNS name with a port.
+    fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>>;
+    /// Told of names that it is about to be asked, so that it can look them up together.
+    fn prepare(&self, _names: &[&str]) {}
+    /// Seconds since 1970.
+    fn unix_seconds(&self) -> u64;
+}
+
+/// This machine.
+#[derive(Debug)]
+pub struct System {
+    directory: PathBuf,
+    /// Thousands of streams may name the same few relays.
+    answers: RefCell<HashMap<String, Answer>>,
+}
+
+type Answer = Result<Vec<SocketAddr>, String>;
+
+impl System {
+    /// This machine, with relative file names starting from the directory of `file`.
+    pub fn beside(file: &Path) -> Self {
+        let directory = file.parent().map(Path::to_owned).unwrap_or_default();
+        Self { directory, answers: RefCell::default() }
+    }
+}
+
+impl Host for System {
+    fn read(&self, file: &Path) -> io::Result<Zeroizing<String>> {
+        std::fs::read_to_string(self.directory.join(file)).map(Zeroizing::new)
+    }
+
+    fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
+        let mut answers = self.answers.borrow_mut();
+        let answer = answers.entry(name.to_owned()).or_insert_with(|| ask(name));
+        answer.clone().map_err(io::Error::other)
+    }
+
+    /// A silent DNS server then costs a pool one time-out, not one for each relay.
+    fn prepare(&self, names: &[&str]) {
+        const AT_ONCE: usize = 64;
+        let mut answers = self.answers.borrow_mut();
+        let is_new =
+            |name: &&str| !answers.contains_key(*name) && name.parse::<SocketAddr>().is_err();
+        let names: Vec<_> = names.iter().copied().filter(is_new).collect();
+        for batch in names.chunks(AT_ONCE) {
+            thread::scope(|scope| {
+                // A name that gets no thread is looked up when it is asked.
+                let spawn = |&name| {
+                    let look_up = move || (String::from(name), ask(name));
+                    thread::Builder::new().spawn_scoped(scope, look_up).ok()
+                };
+                let threads: Vec<_> = batch.iter().filter_map(spawn).collect();
+                answers.extend(threads.into_iter().filter_map(|thread| thread.join().ok()));
+            });
+        }
+    }
+
+    fn unix_seconds(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+    }
+}
+
+fn ask(name: &str) -> Answer {
+    name.to_socket_addrs().map(Vec::from_iter).map_err(|error| error.to_string())
+}
+
+/// A host with no files and no DNS, and a clock that stands still.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Isolated {
+    /// What its clock shows.
+    pub unix_seconds: u64,
+}
+
+impl Host for Isolated {
+    fn read(&self, _: &Path) -> io::Result<Zeroizing<String>> {
+        Err(io::Error::other("there are no files here"))
+    }
+
+    fn look_up(&self, _: &str) -> io::Result<Vec<SocketAddr>> {
+        Err(io::Error::other("there is no DNS here"))
+    }
+
+    fn unix_seconds(&self) -> u64 {
+        self.unix_seconds
+    }
+}
+
+impl<T: Text + Clone> Secret<T> {
+    /// The secret itself. It is the value of `key` in `table`.
+    pub(super) fn get(&self, host: &impl Host, table: &Table, key: &str) -> Result<T, ConfigError> {
+        let file = match self {
+            Self::Inline(secret) => return Ok(secret.clone()),
+            Self::File(file) => file,
+        };
+        let name = file.display();
+        let text = host.read(file).map_err(|error| {
+            let remedy = "name a readable file, starting from this one's directory";
+            table.error(key, format!("cannot read {name}: {error}; {remedy}"))
+        })?;
+        T::parse(&text).map_err(|expected| table.error(key, format!("in {name}, {expected}")))
+    }
+}

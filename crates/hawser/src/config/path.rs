@@ -1,0 +1,220 @@
+//! From a `[[stream.path]]` table to a route, and the socket that it needs.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, SystemTime};
+
+use hawser_proto::{MTU_RANGE, Pass, PathConfig, RelayAddress, Route};
+
+use super::endpoint::Resolver;
+use super::error::Table;
+use super::text::Text;
+use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
+
+/// A pass that expires within this many seconds draws a warning.
+const EXPIRY_NOTICE: u64 = 30 * 24 * 3600;
+
+/// What a path needs of its socket.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PathSocket {
+    /// What this endpoint calls the path.
+    pub name: String,
+    /// The local address, of the same family as every address on the route. Its port is zero unless
+    /// the path listens.
+    pub bind: SocketAddr,
+    /// The network interface to send through.
+    pub interface: Option<String>,
+    /// The DSCP to mark datagrams with, below 64.
+    pub dscp: Option<u8>,
+}
+
+impl<H: Host> Resolver<'_, H> {
+    pub(super) fn path(
+        &mut self,
+        table: &Table,
+        stream: &StreamEntry,
+        path: &PathEntry,
+    ) -> Result<(PathConfig, PathSocket), ConfigError> {
+        let mtu = path.mtu.unwrap_or(DEFAULT_MTU);
+        if !MTU_RANGE.contains(&mtu) {
+            let (least, most) = MTU_RANGE.into_inner();
+            return Err(table.error("mtu", format!("{mtu} is out of range; use {least} to {most}")));
+        }
+        if path.dscp.is_some_and(|dscp| dscp >= 64) {
+            let message = "out of range; use 0 to 63 (expedited forwarding is 46)";
+            return Err(table.error("dscp", message));
+        }
+        // Linux keeps an interface's name, and a zero after it, in 16 bytes.
+        if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
+            return Err(table.error("interface", "no interface's name; use one from `ip link`"));
+        }
+        let (route, bind) = self.route(table, stream, path)?;
+        let min_delay = path.min_delay.unwrap_or_default();
+        let min_delay_back = path.min_delay_back.unwrap_or(min_delay);
+        let (name, interface) = (path.name.clone(), path.interface.clone());
+        Ok((
+            PathConfig { rate: path.rate, mtu, min_delay, min_delay_back, route },
+            PathSocket { name, bind, interface, dscp: path.dscp },
+        ))
+    }
+
+    /// The route, and the local address that it starts from.
+    fn route(
+        &mut self,
+        table: &Table,
+        stream: &StreamEntry,
+        path: &PathEntry,
+    ) -> Result<(Route, SocketAddr), ConfigError> {
+        let direct = path.pool.is_none() && path.relays.is_none();
+        if direct && path.pass.is_some() && (path.connect.is_some() || path.listen.is_some()) {
+            return Err(table.error("pass", "a path with no relay needs none; remove it"));
+        }
+        let pool = match (&path.pool, &path.relays, &path.connect, path.listen) {
+            (Some(name), None, None, None) => {
+                let Some(pool) = self.pools.get(name) else {
+                    let remedy = format!("add a [pool.{name}] table, or correct the name");
+                    return Err(table.error("pool", format!("there is no such pool; {remedy}")));
+                };
+                self.relays(&Table::default().entry("pool", name), &pool.relays, path.bind)?
+            }
+            (None, Some(relays), None, None) => self.relays(table, relays, path.bind)?,
+            (None, None, Some(peer), None) => {
+                let peer = self.address(peer, path.bind);
+                let peer = peer.map_err(|fault| table.error("connect", fault.message()))?;
+                return Ok((Route::Connect(peer), local(path.bind, peer)));
+            }
+            (None, None, None, Some(_)) if path.bind.is_some() => {
+                return Err(table.error("bind", "`listen` gives the local address; remove this"));
+            }
+            (None, None, None, Some(address)) => return Ok((Route::Listen, address)),
+            _ => {
+                let message = "give exactly one of `pool`, `relays`, `connect` and `listen`";
+                return Err(table.error("relays", message));
+            }
+        };
+        let bind = local(path.bind, pool[0].address);
+        Ok((Route::Relays { pool, pass: self.pass(table, stream, path)? }, bind))
+    }
+
+    /// A pool with at least one relay. A relay whose name is not in the DNS is left out with a
+    /// warning: one retired relay must not keep a whole centre from starting.
+    fn relays(
+        &mut self,
+        table: &Table,
+        entries: &[RelayEntry],
+        bind: Option<IpAddr>,
+    ) -> Result<Vec<RelayAddress>, ConfigError> {
+        self.host.prepare(&entries.iter().map(|entry| &*entry.address).collect::<Vec<_>>());
+        let literal = entries.iter().find_map(|entry| entry.address.parse::<SocketAddr>().ok());
+        let mut family = bind.or(literal.map(|address| address.ip()));
+        let mut pool = Vec::<RelayAddress>::new();
+        let mut unknown = None;
+        for entry in entries {
+            let address = match self.address(&entry.address, family) {
+                Ok(address) => address,
+                Err(Unusable::Wrong(message)) => return Err(table.error("relays", message)),
+                Err(Unusable::Unknown(message)) => {
+                    self.warn(unknown.insert(table.error("relays", message)).clone());
+                    continue;
+                }
+            };
+            let name = entry.name.as_ref().unwrap_or(&entry.address).clone();
+            if pool.iter().any(|other| other.name == name || other.address == address) {
+                let message = format!("`{name}` repeats a name or an address; list a relay once");
+                return Err(table.error("relays", message));
+            }
+            family = Some(address.ip());
+            pool.push(RelayAddress { name, address });
+        }
+        if pool.is_empty() {
+            let none = || table.error("relays", "the list is empty; add a \"host:port\"");
+            return Err(unknown.unwrap_or_else(none));
+        }
+        Ok(pool)
+    }
+
+    /// The address that `text` gives or names, of the same family as `family` if there is one.
+    fn address(&self, text: &str, family: Option<IpAddr>) -> Result<SocketAddr, Unusable> {
+        let port = text.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
+        if port.is_none_or(|port| port == 0) {
+            let remedy = "write \"host:port\", with an IPv6 address in brackets";
+            return Err(Unusable::Wrong(format!("`{text}` has no port; {remedy}")));
+        }
+        let candidates = match text.parse() {
+            Ok(address) => vec![address],
+            Err(_) => self.host.look_up(text).map_err(|error| {
+                let remedy = "correct the name, or give an address";
+                Unusable::Unknown(format!("cannot look up `{text}`: {error}; {remedy}"))
+            })?,
+        };
+        let fits = |address: &SocketAddr| family.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4());
+        // The least, so that the choice does not depend on the order of the DNS's answer.
+        candidates.into_iter().filter(fits).min().ok_or_else(|| {
+            let remedy = "a path's `bind` and addresses must be all IPv4 or all IPv6";
+            Unusable::Wrong(format!("`{text}` is of another address family; {remedy}"))
+        })
+    }
+
+    fn pass(
+        &mut self,
+        table: &Table,
+        stream: &StreamEntry,
+        path: &PathEntry,
+    ) -> Result<Pass, ConfigError> {
+        let refuse = |problem: &str| {
+            let (id, role, rate) = (stream.id, stream.role.to_text(), path.rate.to_text());
+            let command = format!("hawser pass SECRET_FILE --id {id} --role {role} --rate {rate}");
+            table.error("pass", format!("{problem}; get one with `{command}`"))
+        };
+        let pass = path.pass.as_ref().ok_or_else(|| refuse("missing, and relays ask for it"))?;
+        let pass = pass.get(self.host, table, "pass")?;
+        let (terms, now) = (pass.terms(), self.host.unix_seconds());
+        if terms.stream.0 != stream.id {
+            return Err(refuse(&format!("this is for stream {}, not {}", terms.stream, stream.id)));
+        }
+        if terms.role != stream.role {
+            return Err(refuse(&format!("this is the {}'s", terms.role.to_text())));
+        }
+        if terms.rate < path.rate {
+            let allowed = terms.rate.to_text();
+            return Err(refuse(&format!("this allows {allowed}, less than the path's rate")));
+        }
+        if terms.expires <= now {
+            return Err(refuse(&format!("this expired at {}", date(terms.expires))));
+        }
+        if terms.expires - now < EXPIRY_NOTICE {
+            self.warn(refuse(&format!("this expires at {}", date(terms.expires))));
+        }
+        Ok(pass)
+    }
+}
+
+/// Why some text gives no address.
+enum Unusable {
+    /// It never could.
+    Wrong(String),
+    /// The DNS does not know it today.
+    Unknown(String),
+}
+
+impl Unusable {
+    fn message(self) -> String {
+        let (Self::Wrong(message) | Self::Unknown(message)) = self;
+        message
+    }
+}
+
+/// Where to bind a socket that talks to `remote`.
+fn local(bind: Option<IpAddr>, remote: SocketAddr) -> SocketAddr {
+    let any = match remote {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    SocketAddr::new(bind.unwrap_or(any), 0)
+}
+
+fn date(unix_seconds: u64) -> humantime::Rfc3339Timestamp {
+    // The end of the year 9999, beyond which there is no such date to write.
+    const LAST: u64 = 253_402_300_799;
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds.min(LAST));
+    humantime::format_rfc3339_seconds(time)
+}

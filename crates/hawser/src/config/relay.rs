@@ -1,0 +1,58 @@
+//! From a relay's file to its settings.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+
+use hawser_proto::{Recode, RelayConfig};
+
+use super::error::Table;
+use super::{ConfigError, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile};
+
+/// The widest window that `recode = { all = ... }` may ask for.
+const WIDEST_WINDOW: u16 = 256;
+
+/// A relay's file, checked and ready to run.
+#[derive(Clone, Debug)]
+pub struct RelaySettings {
+    /// Where it listens.
+    pub listen: SocketAddr,
+    /// Worker threads, if the operator says.
+    pub threads: Option<NonZeroUsize>,
+    /// Its limits are for the whole process, not for each thread.
+    pub config: RelayConfig,
+    /// What will work, but probably not as meant.
+    pub warnings: Vec<ConfigError>,
+}
+
+impl RelayFile {
+    /// Reads the secrets and checks the values.
+    pub fn resolve(&self, host: &impl Host) -> Result<RelaySettings, ConfigError> {
+        let table = Table::default();
+        if self.secrets.is_empty() {
+            let message = "with none, no stream could join; make one with `hawser keygen --pool`";
+            return Err(table.error("secrets", message));
+        }
+        let secrets = self.secrets.iter().map(|secret| secret.get(host, &table, "secrets"));
+        let mut warnings = Vec::new();
+        let recode = match self.recode {
+            None | Some(RecodeEntry::Fitted) => Recode::Fitted,
+            Some(RecodeEntry::Off) => Recode::Off,
+            Some(RecodeEntry::All(window @ 1..=WIDEST_WINDOW)) => {
+                let message = "`all` is for sizing a relay; use \"fitted\" for real traffic";
+                warnings.push(table.error("recode", message));
+                Recode::All { window }
+            }
+            Some(RecodeEntry::All(window)) => {
+                let message = format!("no window is {window} wide; use 1 to {WIDEST_WINDOW}");
+                return Err(table.error("recode.all", message));
+            }
+        };
+        let config = RelayConfig {
+            secrets: secrets.collect::<Result<_, _>>()?,
+            max_streams: self.max_streams.map_or(DEFAULT_MAX_STREAMS, NonZeroUsize::get),
+            max_rate: self.max_rate,
+            recode,
+        };
+        Ok(RelaySettings { listen: self.listen, threads: self.threads, config, warnings })
+    }
+}

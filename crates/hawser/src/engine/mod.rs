@@ -1,0 +1,143 @@
+//! The threads that carry an endpoint's streams, for the library and the gateway alike.
+//!
+//! A stream lives on one worker. A worker has sockets of its own, so the other end's datagrams come
+//! straight to the right thread. All that differs between the library and the gateway is how
+//! messages come in and go out, which is an [`Inlet`] or an [`Outlet`].
+
+mod sockets;
+mod stream;
+mod timers;
+mod worker;
+
+use std::collections::HashMap;
+use std::num::NonZeroUsize;
+use std::sync::{Arc, mpsc};
+
+use hawser_proto::{Role, Route, StreamId};
+use parking_lot::Mutex;
+
+use crate::Error;
+use crate::config::StreamSettings;
+use crate::crew::{Crew, OnPanic, Remote, owner};
+use crate::stats::EndpointSnapshot;
+pub(crate) use stream::{Deliveries, Inlet, Outlet, Port};
+use worker::Worker;
+
+/// Unless the operator says, there is a thread for each so many streams. Fewer and busier threads
+/// wake less for each packet.
+const STREAMS_PER_THREAD: usize = 32;
+
+/// Running streams. Dropping it closes them.
+pub(crate) struct Engine {
+    pub control: EndpointControl,
+    _crew: Crew<Worker>,
+}
+
+/// Watches and changes a running [`Endpoint`](crate::Endpoint) or [`Gateway`](crate::Gateway), from
+/// any thread. Each call waits for the workers, which answer between two batches of packets.
+#[derive(Clone)]
+pub struct EndpointControl {
+    workers: Arc<[Remote<Worker>]>,
+    names: Arc<Mutex<HashMap<String, Key>>>,
+}
+
+/// What a datagram says of the end that it is for.
+type Key = (StreamId, Role);
+
+impl Engine {
+    pub fn start(
+        threads: Option<NonZeroUsize>,
+        streams: Vec<(StreamSettings, Port)>,
+        on_panic: OnPanic,
+    ) -> Result<Self, Error> {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let wanted = streams.len().div_ceil(STREAMS_PER_THREAD);
+        let threads = threads.map_or_else(|| wanted.clamp(1, cores()), NonZeroUsize::get);
+        let mut workers = (0..threads).map(|_| Worker::new()).collect::<Result<Vec<_>, _>>()?;
+        let mut names = HashMap::new();
+        for (settings, port) in streams {
+            let key = (settings.config.id, settings.role);
+            if names.insert(settings.name.clone(), key).is_some() {
+                return Err(Error::Duplicate(settings.name));
+            }
+            workers[owner(key.0, threads)].add(settings, port)?;
+        }
+        let crew = Crew::start("hawser", workers, on_panic)?;
+        let control = EndpointControl { workers: crew.remotes(), names: Arc::new(names.into()) };
+        Ok(Self { control, _crew: crew })
+    }
+
+    pub fn add(&self, settings: StreamSettings, port: Port) -> Result<(), Error> {
+        let (name, key) = (settings.name.clone(), (settings.config.id, settings.role));
+        let mut names = self.control.names.lock();
+        if names.contains_key(&name) {
+            return Err(Error::Duplicate(name));
+        }
+        self.control.worker(key).call(move |worker| worker.add(settings, port))??;
+        names.insert(name, key);
+        Ok(())
+    }
+}
+
+impl Drop for Engine {
+    fn drop(&mut self) {
+        self.control.drain();
+    }
+}
+
+impl EndpointControl {
+    /// What the endpoint has done.
+    pub fn snapshot(&self) -> Result<EndpointSnapshot, Error> {
+        let mut whole = EndpointSnapshot::default();
+        for worker in self.workers.iter() {
+            let part = worker.call(|worker| worker.snapshot())?;
+            whole.datagrams += part.datagrams;
+            whole.streams.extend(part.streams);
+        }
+        whole.streams.sort_unstable_by(|one, other| one.name.cmp(&other.name));
+        Ok(whole)
+    }
+
+    /// Gives a path other relays, another pass or another peer, and keeps the epoch. The path keeps
+    /// its socket, so the addresses must be of the same family as before.
+    pub fn reroute(&self, stream: &str, path: &str, route: Route) -> Result<(), Error> {
+        let names = self.names.lock();
+        let &key = names.get(stream).ok_or_else(|| Error::NoStream(stream.to_owned()))?;
+        let path = path.to_owned();
+        self.worker(key).call(move |worker| worker.reroute(key, path, route))?
+    }
+
+    /// Closes a stream, and waits until it has gone. A sender first ends its epoch with its last
+    /// number, which takes at most its deadline and half a second.
+    pub fn remove(&self, stream: &str) -> Result<(), Error> {
+        let key = self.names.lock().remove(stream);
+        self.close(vec![key.ok_or_else(|| Error::NoStream(stream.to_owned()))?]);
+        Ok(())
+    }
+
+    /// Does as [`remove`](Self::remove) does, for every stream at once.
+    pub fn drain(&self) {
+        let keys = self.names.lock().drain().map(|(_, key)| key).collect();
+        self.close(keys);
+    }
+
+    fn close(&self, keys: Vec<Key>) {
+        // Receivers go last, so that one whose sender is here too hears how its epoch ended.
+        for role in [Role::Sender, Role::Receiver] {
+            let (farewell, all_gone) = mpsc::channel();
+            for (place, worker) in self.workers.iter().enumerate() {
+                let here = |key: &Key| key.1 == role && owner(key.0, self.workers.len()) == place;
+                let keys: Vec<_> = keys.iter().copied().filter(here).collect();
+                let farewell = farewell.clone();
+                // A worker that has stopped has no streams left to close.
+                worker.call(move |worker| worker.close(&keys, &farewell)).ok();
+            }
+            drop(farewell);
+            let Err(mpsc::RecvError) = all_gone.recv();
+        }
+    }
+
+    fn worker(&self, (id, _): Key) -> &Remote<Worker> {
+        &self.workers[owner(id, self.workers.len())]
+    }
+}

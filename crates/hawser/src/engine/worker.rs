@@ -1,0 +1,240 @@
+//! One thread's streams. A turn reads what has come, serves once each stream that it was for or
+//! whose timer is due, and sends the outcome together.
+
+use std::io;
+
+use hawser_io::{Inbox, Poller};
+use hawser_proto::{Refusal, Route, Span, Time, addressee};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::Key;
+use super::sockets::Sockets;
+use super::stream::{Deliveries, Farewell, Port, Stream};
+use super::timers::Timers;
+use crate::clock::{Every, WallClock};
+use crate::config::StreamSettings;
+use crate::crew::Work;
+use crate::stats::EndpointSnapshot;
+use crate::{Error, now};
+
+/// The most batches that a turn reads from one socket, so that a flood cannot starve the others.
+const BATCHES: usize = 8;
+/// Half of the 100 ms within which a loss must be reported, since tending may find one.
+const TEND_EVERY: Span = Span::from_millis(50);
+
+pub(super) struct Worker {
+    poller: Poller,
+    inbox: Inbox,
+    sockets: Sockets,
+    streams: Streams,
+    timers: Timers,
+    deliveries: Deliveries,
+    wall: WallClock,
+    tending: Every,
+}
+
+#[derive(Default)]
+struct Streams {
+    slots: Slab<Stream>,
+    by_key: FxHashMap<Key, usize>,
+    /// Those to be served in this turn.
+    list: Vec<usize>,
+}
+
+/// What a readable descriptor belongs to, by slot.
+pub(super) enum Token {
+    Socket(usize),
+    Inlet(usize),
+}
+
+impl Work for Worker {
+    fn poller(&mut self) -> &mut Poller {
+        &mut self.poller
+    }
+
+    fn turn(&mut self, ready: &[u64]) -> Time {
+        if let Some(offset) = self.wall.news(now()) {
+            self.streams.slots.iter_mut().for_each(|(_, stream)| stream.set_wall_offset(offset));
+        }
+        // The paths first, so that after a pause a sender knows how they are before it uses them.
+        for &token in ready {
+            if let Token::Socket(slot) = token.into() {
+                self.read(slot);
+            }
+        }
+        for &token in ready {
+            if let Token::Inlet(slot) = token.into() {
+                self.streams.slots[slot].feed(&mut self.inbox);
+                // At once, while its window is in the cache.
+                self.serve(slot);
+            }
+        }
+        let now = now();
+        if self.tending.is_due(now) {
+            self.tend();
+        }
+        while let Some(slot) = self.timers.pop_due(now) {
+            self.streams.list(slot);
+        }
+        self.serve_listed();
+        self.sockets.flush();
+        self.timers.earliest().map_or(self.tending.next(), |time| time.min(self.tending.next()))
+    }
+}
+
+impl Worker {
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            poller: Poller::new()?,
+            inbox: Inbox::new()?,
+            sockets: Sockets::default(),
+            streams: Streams::default(),
+            timers: Timers::default(),
+            deliveries: Deliveries::default(),
+            wall: WallClock::new(),
+            tending: Every::new(TEND_EVERY),
+        })
+    }
+
+    pub fn add(&mut self, settings: StreamSettings, port: Port) -> Result<(), Error> {
+        let mut stream = Stream::new(&settings, port)?;
+        if self.streams.by_key.contains_key(&stream.key) {
+            return Err(Error::Duplicate(settings.name));
+        }
+        let slot = self.streams.slots.vacant_key();
+        self.connect(&mut stream, slot, &settings)
+            .inspect_err(|_| self.sockets.release(&stream.sockets))?;
+        stream.set_wall_offset(self.wall.offset());
+        self.streams.by_key.insert(stream.key, slot);
+        self.streams.slots.insert(stream);
+        self.streams.list(slot);
+        Ok(())
+    }
+
+    pub fn reroute(&mut self, key: Key, path: String, route: Route) -> Result<(), Error> {
+        self.streams.find(key).ok_or(Error::Stopped)?.reroute(path, route)
+    }
+
+    /// Starts to close these streams. Each keeps a `farewell` until it has gone.
+    pub fn close(&mut self, keys: &[Key], farewell: &Farewell) {
+        for &key in keys {
+            if let Some(stream) = self.streams.find(key) {
+                stream.close(farewell.clone(), &mut self.inbox);
+            }
+        }
+    }
+
+    pub fn snapshot(&self) -> EndpointSnapshot {
+        let streams = self.streams.slots.iter().map(|(_, stream)| stream.snapshot()).collect();
+        EndpointSnapshot { datagrams: self.sockets.counts.clone(), streams }
+    }
+
+    fn connect(
+        &mut self,
+        stream: &mut Stream,
+        slot: usize,
+        settings: &StreamSettings,
+    ) -> Result<(), Error> {
+        for (place, path) in settings.sockets.iter().enumerate() {
+            let socket = self.sockets.acquire(place, path, &self.poller).map_err(|cause| {
+                let place = format!("stream `{}`, path `{}`", settings.name, path.name);
+                Error::Bind { place, address: path.bind, cause }
+            })?;
+            stream.sockets.push(socket);
+        }
+        if let Some(inlet) = stream.inlet() {
+            self.poller.add(&inlet, Token::Inlet(slot).into())?;
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, socket: usize) {
+        for _ in 0..BATCHES {
+            self.sockets.recv(socket, &mut self.inbox);
+            let now = Time::from_nanos(self.inbox.read_at());
+            for datagram in self.inbox.iter() {
+                let outcome = addressee(datagram.bytes).and_then(|key| {
+                    let stream = self.streams.find(key).ok_or(Refusal::UnknownStream)?;
+                    stream.handle(now, datagram.from, datagram.bytes)
+                });
+                self.sockets.counts.received += 1;
+                self.sockets.counts.note_outcome(outcome);
+            }
+            if self.inbox.is_drained() {
+                break;
+            }
+        }
+    }
+
+    fn tend(&mut self) {
+        for (slot, stream) in &mut self.streams.slots {
+            if stream.tend(&mut self.deliveries) {
+                stream.feed(&mut self.inbox);
+                self.timers.set(slot, Some(Time::default()));
+            }
+        }
+    }
+
+    fn serve(&mut self, slot: usize) {
+        let stream = &mut self.streams.slots[slot];
+        let next = stream.serve(&mut self.sockets, &mut self.deliveries);
+        // Only `serve_listed` may remove a stream, since the list may name it.
+        self.timers.set(slot, Some(if stream.is_closed() { Time::default() } else { next }));
+    }
+
+    fn serve_listed(&mut self) {
+        let mut list = std::mem::take(&mut self.streams.list);
+        for slot in list.drain(..) {
+            self.streams.slots[slot].listed = false;
+            self.serve(slot);
+            if self.streams.slots[slot].is_closed() {
+                self.remove(slot);
+            }
+        }
+        self.streams.list = list;
+    }
+
+    fn remove(&mut self, slot: usize) {
+        let stream = self.streams.slots.remove(slot);
+        self.streams.by_key.remove(&stream.key);
+        self.timers.set(slot, None);
+        self.sockets.release(&stream.sockets);
+        if let Some(inlet) = stream.inlet() {
+            // The application's handle may keep the descriptor open.
+            self.poller.remove(&inlet).expect("it was added with the stream");
+        }
+    }
+}
+
+impl Streams {
+    /// Finds a stream, and lists it to be served, as it must be after anything is done to it.
+    fn find(&mut self, key: Key) -> Option<&mut Stream> {
+        let slot = *self.by_key.get(&key)?;
+        Some(self.list(slot))
+    }
+
+    fn list(&mut self, slot: usize) -> &mut Stream {
+        let stream = &mut self.slots[slot];
+        if !std::mem::replace(&mut stream.listed, true) {
+            self.list.push(slot);
+        }
+        stream
+    }
+}
+
+impl From<Token> for u64 {
+    fn from(token: Token) -> Self {
+        match token {
+            Token::Socket(slot) => 2 * slot as u64,
+            Token::Inlet(slot) => 2 * slot as u64 + 1,
+        }
+    }
+}
+
+impl From<u64> for Token {
+    fn from(number: u64) -> Self {
+        let slot = (number / 2) as usize;
+        if number.is_multiple_of(2) { Self::Socket(slot) } else { Self::Inlet(slot) }
+    }
+}

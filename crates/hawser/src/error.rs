@@ -1,0 +1,65 @@
+//! Why a service could not start, or could not do as it was told.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+
+/// Why a service could not start, or could not do as it was told.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// A socket could not be opened.
+    #[error("{place}: cannot open {address}: {cause}{}", remedy(cause))]
+    Bind {
+        /// The part of the configuration that asks for it.
+        place: String,
+        /// Where it was to be bound.
+        address: SocketAddr,
+        /// What the system said.
+        cause: io::Error,
+    },
+    /// The system refused a thread, a descriptor or random bytes.
+    #[error("the system refused a resource: {0}{remedy}", remedy = remedy(.0))]
+    System(io::Error),
+    /// A stream of a [`Gateway`](crate::Gateway) has no address for its application.
+    #[error("stream `{0}` has no `gateway`; give the application's UDP address")]
+    NoGateway(String),
+    /// The stream's name is taken, or its id is within its role.
+    #[error("stream `{0}` has the name or the id of another; give it its own")]
+    Duplicate(String),
+    /// No stream has this name.
+    #[error("there is no stream `{0}`")]
+    NoStream(String),
+    /// The stream has no path of this name.
+    #[error("the stream has no path `{0}`")]
+    NoPath(String),
+    /// No stream of this name and role has a handle left to give.
+    #[error("there is no {role} named `{name}`, or its handle has been taken")]
+    NoHandle {
+        /// The name asked for.
+        name: String,
+        /// "sender" or "receiver".
+        role: &'static str,
+    },
+    /// The service has been shut down.
+    #[error("the service has stopped")]
+    Stopped,
+}
+
+impl From<io::Error> for Error {
+    fn from(cause: io::Error) -> Self {
+        Self::System(cause)
+    }
+}
+
+fn remedy(cause: &io::Error) -> &'static str {
+    const ENODEV: i32 = 19;
+    const EMFILE: i32 = 24;
+    match (cause.kind(), cause.raw_os_error()) {
+        (ErrorKind::AddrInUse, _) => "; stop the program that has it, or choose another port",
+        (ErrorKind::AddrNotAvailable, _) => "; use one of this host's addresses, from `ip address`",
+        (ErrorKind::PermissionDenied, _) => "; use a port above 1023, or grant the privilege",
+        (_, Some(ENODEV)) => "; use one of this host's interfaces, from `ip link`",
+        (_, Some(EMFILE)) => "; raise the limit on open files",
+        _ => "",
+    }
+}

@@ -1,0 +1,207 @@
+//! The framed mode of a receiver's gateway: messages, losses and epochs in band and in order.
+//!
+//! Each datagram is one [`Frame`]: a header of [`HEADER_LEN`] bytes, big-endian, and for a message
+//! its payload.
+//!
+//! | bytes | field |
+//! | --- | --- |
+//! | 0 | version, 1 |
+//! | 1 | kind |
+//! | 2..4 | zero |
+//! | 4..8 | stream id |
+//! | 8..16 | epoch |
+//! | 16..24 | number |
+//! | 24..32 | value |
+//!
+//! | kind | number | value |
+//! | --- | --- | --- |
+//! | 1 message | its number | `valid_until`, in nanoseconds of `CLOCK_MONOTONIC` |
+//! | 2 lost | the first | how many |
+//! | 3 late | the first | how many |
+//! | 4 new epoch | zero | zero |
+//! | 5 epoch ended | the first not accounted for | 1 if the sender closed it, otherwise 0 |
+//! | 6 link down | zero | zero |
+//! | 7 link up | zero | zero |
+
+use std::ops::Range;
+
+use hawser_proto::{Epoch, Seq, StreamId, Time};
+
+/// The length of every frame's header.
+pub const HEADER_LEN: usize = 32;
+
+const VERSION: u8 = 1;
+
+const MESSAGE: u8 = 1;
+const LOST: u8 = 2;
+const LATE: u8 = 3;
+const NEW_EPOCH: u8 = 4;
+const EPOCH_ENDED: u8 = 5;
+const LINK_DOWN: u8 = 6;
+const LINK_UP: u8 = 7;
+
+/// One datagram from a framed gateway.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame<'a> {
+    /// The stream, so that many can share one socket.
+    pub stream: StreamId,
+    /// The epoch that it belongs to; zero for a link's change before the first.
+    pub epoch: Epoch,
+    /// What it says.
+    pub body: Body<'a>,
+}
+
+/// What a frame says. Within an epoch, messages and losses cover every number once, ascending.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body<'a> {
+    /// A message, intact.
+    Message {
+        /// Its number.
+        seq: Seq,
+        /// Until this time on the host's monotonic clock, it is provably within its deadline.
+        valid_until: Time,
+        /// Its bytes.
+        payload: &'a [u8],
+    },
+    /// These messages missed their deadline and will never be delivered.
+    Lost(Range<Seq>),
+    /// These messages were handed over, but perhaps after their `valid_until`.
+    Late(Range<Seq>),
+    /// Numbering starts from zero, and nothing of an earlier epoch follows.
+    NewEpoch,
+    /// The epoch is over.
+    EpochEnded {
+        /// Every message before this number was delivered or reported lost.
+        next: Seq,
+        /// The sender closed the epoch and sent no more. Otherwise the rest is unknown.
+        clean: bool,
+    },
+    /// The sender is not heard on any path. Losses are numbered when it is.
+    LinkDown,
+    /// The sender is heard again.
+    LinkUp,
+}
+
+/// Why a datagram is not a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadFrame {
+    /// It is shorter than a header.
+    #[error("shorter than a frame's header; is the gateway set to `framed = true`?")]
+    Truncated,
+    /// It starts with another version.
+    #[error("unknown frame version {0}; is the gateway set to `framed = true`?")]
+    Version(u8),
+    /// Its kind is none of this version's.
+    #[error("unknown frame kind {0}")]
+    Kind(u8),
+    /// Its numbers run past the greatest there is.
+    #[error("the frame's range of numbers overflows")]
+    Overflow,
+}
+
+impl<'a> Frame<'a> {
+    /// Appends the whole datagram to `out`.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let count = |range: &Range<Seq>| range.end.0.saturating_sub(range.start.0);
+        let (kind, number, value) = match &self.body {
+            Body::Message { seq, valid_until, .. } => (MESSAGE, seq.0, valid_until.as_nanos()),
+            Body::Lost(range) => (LOST, range.start.0, count(range)),
+            Body::Late(range) => (LATE, range.start.0, count(range)),
+            Body::NewEpoch => (NEW_EPOCH, 0, 0),
+            Body::EpochEnded { next, clean } => (EPOCH_ENDED, next.0, u64::from(*clean)),
+            Body::LinkDown => (LINK_DOWN, 0, 0),
+            Body::LinkUp => (LINK_UP, 0, 0),
+        };
+        out.extend([VERSION, kind, 0, 0]);
+        out.extend(self.stream.0.to_be_bytes());
+        for word in [self.epoch.0, number, value] {
+            out.extend(word.to_be_bytes());
+        }
+        if let Body::Message { payload, .. } = self.body {
+            out.extend_from_slice(payload);
+        }
+    }
+
+    /// Reads one datagram.
+    pub fn parse(datagram: &'a [u8]) -> Result<Self, BadFrame> {
+        let (header, payload) = datagram.split_at_checked(HEADER_LEN).ok_or(BadFrame::Truncated)?;
+        let &[[version, kind, _, _, stream @ ..], epoch, number, value] = header.as_chunks::<8>().0
+        else {
+            return Err(BadFrame::Truncated);
+        };
+        if version != VERSION {
+            return Err(BadFrame::Version(version));
+        }
+        let [epoch, number, value] = [epoch, number, value].map(u64::from_be_bytes);
+        let seq = Seq(number);
+        let range = || number.checked_add(value).map(|end| seq..Seq(end)).ok_or(BadFrame::Overflow);
+        let body = match kind {
+            MESSAGE => Body::Message { seq, valid_until: Time::from_nanos(value), payload },
+            LOST => Body::Lost(range()?),
+            LATE => Body::Late(range()?),
+            NEW_EPOCH => Body::NewEpoch,
+            EPOCH_ENDED => Body::EpochEnded { next: seq, clean: value != 0 },
+            LINK_DOWN => Body::LinkDown,
+            LINK_UP => Body::LinkUp,
+            _ => return Err(BadFrame::Kind(kind)),
+        };
+        Ok(Self { stream: StreamId(u32::from_be_bytes(stream)), epoch: Epoch(epoch), body })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn bytes_of(body: Body<'_>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        Frame { stream: StreamId(0x0a0b_0c0d), epoch: Epoch(0xee), body }.write(&mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn a_message_is_laid_out_as_documented() {
+        let valid_until = Time::from_nanos(0x0102);
+        let bytes = bytes_of(Body::Message { seq: Seq(7), valid_until, payload: b"stop" });
+        let expected: [&[u8]; 5] = [
+            &[1, 1, 0, 0, 0x0a, 0x0b, 0x0c, 0x0d],
+            &[0, 0, 0, 0, 0, 0, 0, 0xee],
+            &[0, 0, 0, 0, 0, 0, 0, 7],
+            &[0, 0, 0, 0, 0, 0, 1, 2],
+            b"stop",
+        ];
+        assert_eq!(bytes, expected.concat());
+    }
+
+    #[test]
+    fn every_kind_has_its_documented_number_and_reads_back() {
+        let bodies = [
+            Body::Message { seq: Seq(3), valid_until: Time::from_nanos(9), payload: &[] },
+            Body::Lost(Seq(4)..Seq(24)),
+            Body::Late(Seq(3)..Seq(4)),
+            Body::NewEpoch,
+            Body::EpochEnded { next: Seq(24), clean: true },
+            Body::LinkDown,
+            Body::LinkUp,
+        ];
+        for (body, kind) in bodies.into_iter().zip(1..) {
+            let bytes = bytes_of(body.clone());
+            assert_eq!((bytes.len(), bytes[1]), (HEADER_LEN, kind));
+            assert_eq!(Frame::parse(&bytes).unwrap().body, body);
+        }
+    }
+
+    #[test]
+    fn what_is_not_a_frame_is_refused_by_name() {
+        let good = bytes_of(Body::Lost(Seq(u64::MAX - 1)..Seq(u64::MAX)));
+        let with = |at: usize, byte| {
+            let mut bytes = good.clone();
+            bytes[at] = byte;
+            Frame::parse(&bytes).unwrap_err()
+        };
+        assert_eq!(Frame::parse(&good[..HEADER_LEN - 1]), Err(BadFrame::Truncated));
+        assert_eq!(with(0, 2), BadFrame::Version(2));
+        assert_eq!(with(1, 8), BadFrame::Kind(8));
+        assert_eq!(with(31, 2), BadFrame::Overflow);
+    }
+}

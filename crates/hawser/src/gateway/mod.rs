@@ -1,0 +1,89 @@
+//! The endpoint for applications that speak UDP: datagrams go in at a local port and come out at
+//! the far end, and all else is told in JSON lines.
+
+mod egress;
+mod ingress;
+mod log;
+
+use std::io::Write;
+use std::net::SocketAddr;
+
+use hawser_proto::Role;
+
+use crate::config::{EndpointSettings, StreamSettings};
+use crate::crew::OnPanic;
+use crate::engine::{Engine, Port};
+use crate::{EndpointControl, Error};
+use egress::Egress;
+use ingress::Ingress;
+use log::Log;
+
+/// Any mix of sending and receiving streams, each joined to a UDP address.
+///
+/// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
+/// process, so that a supervisor starts it again.
+pub struct Gateway {
+    // Dropped in this order, so that the streams' last lines are written.
+    engine: Engine,
+    log: Log,
+}
+
+impl Gateway {
+    /// Opens the sockets and starts every stream. Each [line](crate::notice::Line) goes to `out`
+    /// from a thread of its own, starting with a `ready` for each stream.
+    pub fn start(
+        settings: EndpointSettings,
+        out: impl Write + Send + 'static,
+    ) -> Result<Self, Error> {
+        // If this fails and it matters, opening a socket will say so.
+        hawser_io::raise_file_limit().ok();
+        let (log, writer) = Log::new();
+        let (mut streams, mut ready) = (Vec::new(), Vec::new());
+        for stream in settings.streams {
+            let (port, address) = open(&stream, &log)?;
+            ready.push((stream.name.clone(), address));
+            streams.push((stream, port));
+        }
+        // These go first, but are written only once all is well and the writer has started.
+        ready.into_iter().for_each(|(name, address)| log.ready(&name, address));
+        let engine = Engine::start(settings.threads, streams, OnPanic::Abort)?;
+        writer.start(out)?;
+        Ok(Self { engine, log })
+    }
+
+    /// Starts one more stream, without disturbing the others.
+    pub fn add(&self, stream: StreamSettings) -> Result<(), Error> {
+        let (name, (port, address)) = (stream.name.clone(), open(&stream, &self.log)?);
+        self.engine.add(stream, port)?;
+        self.log.ready(&name, address);
+        Ok(())
+    }
+
+    /// A handle for watching and changing the streams.
+    pub fn control(&self) -> EndpointControl {
+        self.engine.control.clone()
+    }
+
+    /// Ends each sender's epoch with its last number, writes the last lines, and stops. This takes
+    /// at most the longest deadline and half a second, and a second more if the output is blocked.
+    pub fn shutdown(self) {}
+}
+
+/// Opens the application's side of a stream, and returns it with its address.
+fn open(stream: &StreamSettings, log: &Log) -> Result<(Port, SocketAddr), Error> {
+    let gateway = stream.gateway.ok_or_else(|| Error::NoGateway(stream.name.clone()))?;
+    let log =
+        log.stream(&stream.name, stream.sockets.iter().map(|path| path.name.clone()).collect());
+    let opened = match stream.role {
+        Role::Sender => Ingress::bind(gateway.address, log).map(|ingress| {
+            let address = ingress.address();
+            (Port::Inlet(Box::new(ingress)), address)
+        }),
+        Role::Receiver => Egress::open(stream.config.id, gateway, log)
+            .map(|egress| (Port::Outlet(Box::new(egress)), gateway.address)),
+    };
+    opened.map_err(|cause| {
+        let place = format!("stream `{}`, gateway", stream.name);
+        Error::Bind { place, address: gateway.address, cause }
+    })
+}

@@ -1,0 +1,45 @@
+//! One ordered, low-delay stream over several lossy paths.
+//!
+//! Every message is handed over intact, in order and within its deadline, or is reported lost by
+//! number. This crate puts the protocol of [`hawser_proto`] on sockets and threads, in three forms:
+//!
+//! - an [`Endpoint`], for a program that links the library;
+//! - a [`Gateway`], for programs that speak UDP, which is what `hawser endpoint` runs;
+//! - a [`Relay`], which is what `hawser relay` runs.
+//!
+//! Each is started from its [`config`], works on threads of its own, and stops when it is dropped.
+//!
+//! A console:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/console.rs")]
+//! ```
+//!
+//! And its crane:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/crane.rs")]
+//! ```
+
+pub mod config;
+pub mod frame;
+pub mod notice;
+pub mod stats;
+
+mod backlog;
+mod clock;
+mod crew;
+mod engine;
+mod error;
+mod gateway;
+mod library;
+mod packed;
+mod relay;
+
+pub use clock::now;
+pub use engine::EndpointControl;
+pub use error::Error;
+pub use gateway::Gateway;
+pub use hawser_proto::{Alarm, Epoch, MAX_MESSAGE, Notice, Route, Seq, Span, Time};
+pub use library::{Endpoint, Event, Message, Receiver, RecvError, SendError, Sender, Sent};
+pub use relay::{Relay, RelayControl};

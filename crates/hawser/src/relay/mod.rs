@@ -1,0 +1,101 @@
+//! The relay service: threads that share one address, each with its share of the streams.
+
+mod worker;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use hawser_io::{Options, Socket};
+use hawser_proto::{Rate, RelayConfig, STREAM_ID_OFFSET};
+
+use crate::Error;
+use crate::config::RelaySettings;
+use crate::crew::{Crew, OnPanic, Remote};
+use crate::stats::RelaySnapshot;
+use worker::Worker;
+
+/// Unless the operator says, there is a thread for each core, up to this many.
+const USUAL_THREADS: usize = 8;
+
+/// A running relay.
+///
+/// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
+/// process, so that a supervisor starts it again.
+pub struct Relay {
+    address: SocketAddr,
+    crew: Crew<Worker>,
+}
+
+/// Watches and changes a running [`Relay`], from any thread. Each call waits for the workers, which
+/// answer between two batches of packets.
+#[derive(Clone)]
+pub struct RelayControl {
+    workers: Arc<[Remote<Worker>]>,
+}
+
+impl Relay {
+    /// Opens the sockets and starts the threads.
+    pub fn start(settings: RelaySettings) -> Result<Self, Error> {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let threads =
+            settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
+        let address = settings.listen;
+        let sockets =
+            Socket::bind_group(address, &Options::default(), threads, STREAM_ID_OFFSET)
+                .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
+        let address = sockets[0].local_addr();
+        let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
+        Ok(Self { address, crew: Crew::start("relay", workers, OnPanic::Abort)? })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// A handle for watching and changing it.
+    pub fn control(&self) -> RelayControl {
+        RelayControl { workers: self.crew.remotes() }
+    }
+
+    /// Stops at once, which its streams see as a cut. To spare them that, first
+    /// [drain](RelayControl::set_draining) it.
+    pub fn shutdown(self) {}
+}
+
+impl RelayControl {
+    /// What the relay has done.
+    pub fn snapshot(&self) -> Result<RelaySnapshot, Error> {
+        let mut whole = RelaySnapshot::default();
+        for worker in self.workers.iter() {
+            whole += worker.call(|worker| worker.snapshot())?;
+        }
+        Ok(whole)
+    }
+
+    /// Changes the secrets, the limits or the recoding, while the streams go on.
+    pub fn reconfigure(&self, config: &RelayConfig) -> Result<(), Error> {
+        self.workers.iter().try_for_each(|worker| {
+            let share = share(config, self.workers.len());
+            worker.call(|worker| worker.relay.reconfigure(share))
+        })
+    }
+
+    /// A draining relay goes on forwarding, takes no new streams, and asks those that it has to move.
+    /// They have all gone when a [snapshot](Self::snapshot) shows none active.
+    pub fn set_draining(&self, draining: bool) -> Result<(), Error> {
+        let set = move |worker: &mut Worker| worker.relay.set_draining(draining);
+        self.workers.iter().try_for_each(|worker| worker.call(set))
+    }
+}
+
+/// One thread's share of the limits. It is the thread that runs out of time, not the process, so
+/// one thread's spare room is of no use to another.
+fn share(config: &RelayConfig, threads: usize) -> RelayConfig {
+    RelayConfig {
+        max_streams: config.max_streams.div_ceil(threads),
+        max_rate: config.max_rate.map(|rate| Rate(rate.0.div_ceil(threads as u64))),
+        ..config.clone()
+    }
+}

@@ -1,0 +1,118 @@
+//! Snapshots of what an endpoint or a relay has done since it started.
+
+use std::ops::AddAssign;
+
+use hawser_proto::{ReceiverStats, Refusal, RelayStats, SenderStats, StreamId};
+
+/// An endpoint, whether library or gateway.
+#[derive(Clone, Debug, Default)]
+pub struct EndpointSnapshot {
+    /// The datagrams of all its paths.
+    pub datagrams: Datagrams,
+    /// Its streams, by name.
+    pub streams: Vec<StreamSnapshot>,
+}
+
+/// One end of one stream.
+#[derive(Clone, Debug)]
+pub struct StreamSnapshot {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// What both ends call it.
+    pub id: StreamId,
+    /// The names of its paths, in the order of the protocol's figures.
+    pub paths: Vec<String>,
+    /// The protocol's figures.
+    pub protocol: ProtocolStats,
+    /// What went wrong between the protocol and the application.
+    pub handover: Handover,
+}
+
+/// The protocol's figures for one end.
+#[derive(Clone, Debug)]
+pub enum ProtocolStats {
+    /// It sends.
+    Sender(SenderStats),
+    /// It receives.
+    Receiver(ReceiverStats),
+}
+
+/// Messages that came to grief between the protocol and the application.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Handover {
+    /// A sender would not take them, and they got no numbers.
+    pub refused: u64,
+    /// They became numbered losses: a gateway's socket overflowed or could not send, or the
+    /// application did not read them in time. A receiver's own figures count them as delivered.
+    pub lost: u64,
+    /// They were handed over, and then reported late.
+    pub late: u64,
+}
+
+/// A relay.
+#[derive(Clone, Debug, Default)]
+pub struct RelaySnapshot {
+    /// The protocol's figures.
+    pub protocol: RelayStats,
+    /// Its datagrams.
+    pub datagrams: Datagrams,
+    /// Datagrams that came to one thread and were passed to the one that has their stream.
+    pub redirected: u64,
+    /// Batches that were forwarded without recoding, because the relay was behind.
+    pub shed_batches: u64,
+}
+
+/// What became of the datagrams on the paths.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Datagrams {
+    /// Read from a socket.
+    pub received: u64,
+    /// Given to the kernel.
+    pub sent: u64,
+    /// Not taken by the kernel, for want of room or of a route.
+    pub unsent: u64,
+    /// Dropped from a full socket or queue. The kernel counts a coalesced run as one.
+    pub overflowed: u64,
+    refused: [u64; Refusal::ALL.len()],
+}
+
+impl Datagrams {
+    /// How many were refused for each reason.
+    pub fn refused(&self) -> impl Iterator<Item = (Refusal, u64)> {
+        Refusal::ALL.into_iter().zip(self.refused)
+    }
+
+    pub(crate) fn note_outcome(&mut self, outcome: Result<(), Refusal>) {
+        if let Err(refusal) = outcome {
+            self.refused[refusal as usize] += 1;
+        }
+    }
+
+    pub(crate) fn note_sent(&mut self, offered: usize, dropped: usize) {
+        self.sent += (offered - dropped) as u64;
+        self.unsent += dropped as u64;
+    }
+}
+
+impl AddAssign for Datagrams {
+    fn add_assign(&mut self, other: Self) {
+        self.received += other.received;
+        self.sent += other.sent;
+        self.unsent += other.unsent;
+        self.overflowed += other.overflowed;
+        self.refused.iter_mut().zip(other.refused).for_each(|(sum, count)| *sum += count);
+    }
+}
+
+impl AddAssign for RelaySnapshot {
+    fn add_assign(&mut self, other: Self) {
+        self.protocol.streams += other.protocol.streams;
+        self.protocol.active_streams += other.protocol.active_streams;
+        self.protocol.forwarded += other.protocol.forwarded;
+        self.protocol.recoded += other.protocol.recoded;
+        self.protocol.bytes += other.protocol.bytes;
+        self.datagrams += other.datagrams;
+        self.redirected += other.redirected;
+        self.shed_batches += other.shed_batches;
+    }
+}

@@ -1,0 +1,121 @@
+//! Applications that link the library.
+
+use std::time::Duration;
+
+use hawser::{Endpoint, Error, Event, Notice, RecvError, SendError, Seq};
+use hawser_proto::Role::{Receiver, Sender};
+
+use crate::harbour::*;
+
+#[test]
+fn a_stream_flows_relayed_and_direct_over_ipv4_and_ipv6() {
+    let relays = [V4, V6].map(|ip| start_relay((ip, 0), 1));
+    let [relayed_4, relayed_6] = relays.each_ref().map(Path::through);
+    let [direct_4, direct_6] = [V4, V6].map(|ip| Path::Direct(free_address(ip)));
+    let all = [relayed_4, relayed_6, direct_4, direct_6];
+    for paths in all.chunks(1).chain([&all[..]]) {
+        let (mut crane, mut console) = (open(Receiver, paths), open(Sender, paths));
+        exercise(&mut [Line::new(1, &mut console, &mut crane)]);
+    }
+}
+
+#[test]
+fn endpoints_hold_many_streams_in_both_directions() {
+    // No two of these thread counts share a factor, so runs come to the wrong thread of a relay.
+    let relays = [3, 5].map(|threads| start_relay((V4, 0), threads));
+    let paths = relays.each_ref().map(Path::through);
+    let role = |id: u32, quay: bool| if id.is_multiple_of(3) == quay { Receiver } else { Sender };
+    let open =
+        |quay| Endpoint::open(settings(2, (0..24).map(|id| stream(id, role(id, quay), &paths))));
+    let (mut centre, mut quay) = (open(false).unwrap(), open(true).unwrap());
+    let line = |id| match role(id, true) {
+        Sender => Line::new(id, &mut quay, &mut centre),
+        Receiver => Line::new(id, &mut centre, &mut quay),
+    };
+    exercise(&mut Vec::from_iter((0..24).map(line)));
+    assert_eq!(quay.control().snapshot().unwrap().streams.len(), 24);
+}
+
+#[test]
+fn a_send_with_no_epoch_fails_visibly() {
+    let mut console = open(Sender, &[Path::Direct(free_address(V4))]);
+    let sender = console.sender(&name(1)).unwrap();
+    assert_eq!(sender.wait_for_epoch(Duration::from_millis(50)), Err(SendError::NoEpoch));
+    assert_eq!(sender.send(b"anyone?"), Err(SendError::NoEpoch));
+    console.shutdown();
+    assert_eq!(sender.send(b"anyone?"), Err(SendError::Closed));
+}
+
+#[test]
+fn a_reader_that_stops_gets_numbered_losses_and_then_messages_again() {
+    let paths = [Path::Direct(free_address(V4))];
+    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let mut line = Line::new(1, &mut console, &mut crane);
+    line.send(50);
+    std::thread::sleep(DEADLINE.into());
+    eventually("every number is accounted for", || line.read());
+    assert_eq!(line.ledger.delivered, 0);
+    exercise(&mut [line]);
+}
+
+#[test]
+fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another() {
+    let relay = start_relay((V4, 0), 1);
+    let paths = [Path::through(&relay)];
+    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let mut line = Line::new(1, &mut console, &mut crane);
+    let epoch = line.sender.wait_for_epoch(PATIENCE).unwrap();
+    assert_eq!(line.sender.try_notice(), Some(Notice::NewEpoch(epoch)));
+    line.send(20);
+    console.shutdown();
+    let ended = Notice::EpochEnded { epoch, next: Seq(20), clean: true };
+    eventually("the epoch ends", || line.read() && line.notices.contains(&ended));
+    assert_eq!(line.notices[0], Notice::NewEpoch(epoch));
+
+    let mut console = open(Sender, &paths);
+    line.sender = console.sender(&name(1)).unwrap();
+    let next_epoch = line.sender.wait_for_epoch(PATIENCE).unwrap();
+    assert_ne!(next_epoch, epoch);
+    (line.sent, line.ledger) = Default::default();
+    exercise(std::slice::from_mut(&mut line));
+    assert!(line.notices.contains(&Notice::NewEpoch(next_epoch)));
+
+    crane.shutdown();
+    while let Some(event) = line.receiver.recv() {
+        assert!(matches!(event, Event::Notice(_)));
+    }
+    assert_eq!(line.receiver.try_recv().unwrap_err(), RecvError::Closed);
+}
+
+#[test]
+fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
+    let (old, new) = (start_relay((V4, 0), 1), start_relay((V4, 0), 1));
+    let paths = [Path::through(&old)];
+    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    console.add(stream(2, Sender, &paths)).unwrap();
+    crane.add(stream(2, Receiver, &paths)).unwrap();
+    assert!(matches!(crane.add(stream(2, Receiver, &paths)), Err(Error::Duplicate(_))));
+    let mut lines = [1, 2].map(|id| Line::new(id, &mut console, &mut crane));
+    exercise(&mut lines);
+
+    for (endpoint, role) in [(&console, Sender), (&crane, Receiver)] {
+        endpoint.control().remove(&name(2)).unwrap();
+        endpoint.control().reroute(&name(1), "0", Path::through(&new).route(1, role)).unwrap();
+    }
+    old.shutdown();
+    assert_eq!(lines[1].sender.send(b"gone"), Err(SendError::Closed));
+    exercise(&mut lines[..1]);
+    let epochs = lines[0].notices.iter().filter(|notice| matches!(notice, Notice::NewEpoch(_)));
+    assert_eq!(epochs.count(), 1);
+}
+
+#[test]
+fn a_port_that_is_taken_is_named() {
+    let taken = start_relay((V4, 0), 2);
+    let streams = [stream(1, Receiver, &[Path::Direct(taken.local_addr())])];
+    let error = Endpoint::open(settings(1, streams)).err().unwrap().to_string();
+    assert!(
+        error.contains("stream `crane-1`, path `0`") && error.contains("another port"),
+        "{error}"
+    );
+}
