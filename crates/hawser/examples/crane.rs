@@ -4,7 +4,7 @@ use hawser::{Endpoint, Event, config::EndpointSettings};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut endpoint = Endpoint::open(EndpointSettings::load("receiver.toml")?)?;
-    let mut console = endpoint.receiver("crane-1")?;
+    let mut console = endpoint.receiver("crane")?;
     while let Some(event) = console.recv() {
         match event {
             Event::Message(message) => println!("{}", String::from_utf8_lossy(&message)),

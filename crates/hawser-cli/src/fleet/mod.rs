@@ -1,0 +1,53 @@
+//! `hawser fleet`: every host's keys and configuration, from one inventory.
+//!
+//! The output is a pure function of the inventory and the fleet's one key. So there is no database
+//! of what was issued, and a change to the inventory rewrites exactly the files that it concerns.
+
+mod inventory;
+mod keys;
+mod numbers;
+mod output;
+mod plan;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use hawser::config;
+
+use crate::service::warn;
+use inventory::Inventory;
+use keys::FleetKey;
+use output::Output;
+
+/// Make the configuration of every centre, relay and crane from one inventory
+///
+/// Run it again after any change to the inventory. It rewrites only the files that differ, and
+/// lists them. See examples/kestrel.toml for an inventory.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file that names the pools, the streams, the centres and their cranes
+    inventory: PathBuf,
+    /// Where to write one file for each host, with that host's secrets and no others
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// The key that every secret is derived from, made on the first run [default: DIR/fleet.key]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let in_inventory = |error: config::ConfigError| error.in_file(&args.inventory);
+    let inventory = Inventory::parse(&config::read(&args.inventory)?).map_err(in_inventory)?;
+    let output = Output::survey(&args.out)?;
+    let key_file = args.key.clone().unwrap_or_else(|| args.out.join("fleet.key"));
+    let key = FleetKey::open(&key_file, output.is_empty())?;
+
+    let plan = plan::plan(&inventory, &key).map_err(in_inventory)?;
+    warn(&plan.warnings.into_iter().map(in_inventory).collect::<Vec<_>>());
+    if key.keep(&key_file)? {
+        let advice = "Back it up, and copy it to no host.";
+        eprintln!("Every secret of the fleet comes from {}. {advice}", key_file.display());
+    }
+    output.update(&plan.files)?;
+    Ok(ExitCode::SUCCESS)
+}

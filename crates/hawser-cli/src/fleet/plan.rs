@@ -1,0 +1,240 @@
+//! From the inventory to each host's file.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use hawser::config::{
+    self, ConfigError, EndpointFile, Host, PathEntry, PoolEntry, RelayEntry, RelayFile, Secret,
+    StreamEntry,
+};
+use hawser_proto::{Role, StreamId, Terms};
+use zeroize::Zeroizing;
+
+use super::inventory::{Inventory, Pool, Relays, Side, Stream};
+use super::keys::FleetKey;
+use crate::secrets;
+
+/// Passes that expire sooner than this draw a warning.
+const EXPIRY_NOTICE: Duration = Duration::from_secs(90 * 24 * 3600);
+
+/// What the output should hold.
+#[derive(Default)]
+pub struct Plan {
+    /// Each host's TOML, by its name within the output.
+    pub files: BTreeMap<PathBuf, String>,
+    pub warnings: Vec<ConfigError>,
+}
+
+/// Makes every file, and checks it as its host will.
+pub fn plan(inventory: &Inventory, key: &FleetKey) -> Result<Plan, ConfigError> {
+    let mut plan = Plan::default();
+    let expires = inventory.passes_expire.unix_seconds();
+    if expires <= secrets::expiry(Duration::ZERO) {
+        return Err(ConfigError::new("passes_expire", "this day has come; give a later one"));
+    } else if expires <= secrets::expiry(EXPIRY_NOTICE) {
+        let message = "every stream stops within 90 days; give a later date, and deploy it";
+        plan.warnings.push(ConfigError::new("passes_expire", message));
+    }
+
+    let fleet = Fleet::new(inventory, key);
+    for pool in &inventory.pools {
+        for relay in relays(pool) {
+            let file = fleet.relay(pool, &relay)?;
+            plan.files
+                .insert(format!("relays/{}.toml", relay.name).into(), config::to_toml(&file)?);
+        }
+    }
+    for (centre_name, centre) in &inventory.centres {
+        for (host, cranes) in &centre.hosts {
+            for crane in cranes.iter() {
+                let file = fleet.endpoint(Side::Crane, [crane].into_iter());
+                plan.add(format!("cranes/{}.toml", crane_name(crane)), &file)?;
+            }
+            let mut file = fleet.endpoint(Side::Centre, cranes.iter());
+            file.threads = centre.threads;
+            plan.add(format!("centres/{centre_name}/{host}.toml"), &file)?;
+        }
+    }
+    Ok(plan)
+}
+
+impl Plan {
+    fn add(&mut self, name: String, file: &EndpointFile) -> Result<(), ConfigError> {
+        let about = |error| ConfigError::new("", format!("in the {name} that it gives, {error}"));
+        let settings = file.resolve(&FarHost::default()).map_err(about)?;
+        // Every crane's file has the same warnings.
+        if self.warnings.is_empty() {
+            self.warnings.extend(settings.warnings.into_iter().map(about));
+        }
+        self.files.insert(name.into(), config::to_toml(file)?);
+        Ok(())
+    }
+}
+
+struct Fleet<'a> {
+    inventory: &'a Inventory,
+    key: &'a FleetKey,
+    /// Each pool as the centres list it, and as the cranes do.
+    pools: HashMap<Side, BTreeMap<String, PoolEntry>>,
+}
+
+impl<'a> Fleet<'a> {
+    fn new(inventory: &'a Inventory, key: &'a FleetKey) -> Self {
+        let seen_from = |side| {
+            let entry = |pool| PoolEntry { relays: relays(pool).map(|r| r.entry(side)).collect() };
+            (side, inventory.pools.iter().map(|pool| (pool.name.clone(), entry(pool))).collect())
+        };
+        Self { inventory, key, pools: [Side::Centre, Side::Crane].map(seen_from).into() }
+    }
+
+    /// Nothing here depends on the cranes.
+    fn relay(&self, pool: &Pool, relay: &Relay<'_>) -> Result<RelayFile, ConfigError> {
+        let listen = relay.listen().ok_or_else(|| {
+            let remedy = "write \"host:port\" in `address`, and an address and a port in `listen`";
+            let message = format!("cannot tell where {} should listen; {remedy}", relay.name);
+            ConfigError::new(format!("pool[{}].relays", pool.name), message)
+        })?;
+        let mut versions = Vec::from_iter(pool.also_accept_version);
+        versions.push(pool.secret_version);
+        // In order, so that swapping the two versions changes the passes but no relay's file.
+        versions.sort_unstable();
+        let secret = |version| Secret::Inline(self.key.pool(&pool.name, version));
+        Ok(RelayFile {
+            threads: pool.threads,
+            max_streams: pool.max_streams,
+            max_rate: pool.max_rate,
+            ..RelayFile::new(listen, versions.into_iter().map(secret).collect())
+        })
+    }
+
+    fn endpoint(&self, side: Side, cranes: impl Iterator<Item = u16>) -> EndpointFile {
+        let streams = cranes.flat_map(|crane| self.ends(side, crane)).collect();
+        EndpointFile { threads: None, pools: self.pools[&side].clone(), streams }
+    }
+
+    /// One side's end of each of a crane's streams. Nothing here depends on the other cranes.
+    fn ends(&self, side: Side, crane: u16) -> impl Iterator<Item = StreamEntry> {
+        let inventory = self.inventory;
+        let version = inventory.exception(crane, |e| e.key_version).unwrap_or_default();
+        let key = self.key.end(crane, side, version);
+        let peer = self.key.end(crane, side.other(), version).public();
+        inventory.streams.iter().map(move |stream| {
+            let role = if stream.from == side { Role::Sender } else { Role::Receiver };
+            let name = format!("{}-{}", crane_name(crane), stream.name);
+            let id = stream.id_base + u32::from(crane);
+            let mut end = StreamEntry::new(&name, role, id, Secret::Inline(key.clone()), peer);
+            end.deadline = stream.deadline;
+            end.clock_error = inventory.clock_error;
+            end.paths = self.paths(stream, side, StreamId(id), role);
+            match side {
+                Side::Crane => end.gateway = Some(stream.crane_gateway),
+                Side::Centre => {
+                    let base = stream.centre_gateway_base;
+                    end.gateway = Some(SocketAddr::new(base.ip(), base.port() + crane));
+                    end.generation = inventory.exception(crane, |e| e.generation);
+                }
+            }
+            match role {
+                Role::Receiver => end.framed = stream.framed,
+                Role::Sender => {
+                    (end.policy, end.target_miss, end.budget) =
+                        (stream.policy, stream.target_miss, stream.budget);
+                }
+            }
+            end
+        })
+    }
+
+    fn paths(&self, stream: &Stream, side: Side, id: StreamId, role: Role) -> Vec<PathEntry> {
+        let expires = self.inventory.passes_expire.unix_seconds();
+        let path = |pool: &Pool| {
+            let rate = stream.rates.get(&pool.name)?.0;
+            let secret = self.key.pool(&pool.name, pool.secret_version);
+            Some(PathEntry {
+                mtu: pool.mtu,
+                min_delay: pool.min_delay,
+                pool: Some(pool.name.clone()),
+                pass: Some(Secret::Inline(secret.issue(Terms { stream: id, role, rate, expires }))),
+                interface: match side {
+                    Side::Centre => pool.centre_interface.clone(),
+                    Side::Crane => pool.crane_interface.clone(),
+                },
+                dscp: pool.dscp,
+                ..PathEntry::new(&pool.name, rate)
+            })
+        };
+        self.inventory.pools.iter().filter_map(path).collect()
+    }
+}
+
+fn crane_name(crane: u16) -> String {
+    format!("crane-{crane:04}")
+}
+
+/// One relay of a pool.
+struct Relay<'a> {
+    name: String,
+    number: u16,
+    like: &'a Relays,
+}
+
+fn relays(pool: &Pool) -> impl Iterator<Item = Relay<'_>> {
+    pool.relays.iter().flat_map(move |like| {
+        let relay = move |number| Relay { name: format!("{}-{number}", pool.name), number, like };
+        like.numbers.iter().map(relay)
+    })
+}
+
+impl Relay<'_> {
+    fn fill(&self, pattern: &str) -> String {
+        pattern.replace("{n}", &self.number.to_string())
+    }
+
+    /// It goes by its name, so its streams stay with it when its address changes.
+    fn entry(&self, side: Side) -> RelayEntry {
+        let other = self.like.crane_address.as_ref().filter(|_| side == Side::Crane);
+        let address = self.fill(other.unwrap_or(&self.like.address));
+        RelayEntry { name: Some(self.name.clone()), address }
+    }
+
+    /// Unless the inventory says: its one address if that is known, otherwise all of its host's.
+    fn listen(&self) -> Option<SocketAddr> {
+        if let Some(listen) = &self.like.listen {
+            return self.fill(listen).parse().ok();
+        }
+        let address = self.fill(&self.like.address);
+        let port = address.rsplit_once(':')?.1.parse().ok()?;
+        match address.parse::<SocketAddr>() {
+            Ok(address) if self.like.crane_address.is_none() => Some(address),
+            Ok(SocketAddr::V6(_)) => Some((Ipv6Addr::UNSPECIFIED, port).into()),
+            _ => Some((Ipv4Addr::UNSPECIFIED, port).into()),
+        }
+    }
+}
+
+/// Stands in for a host of the fleet. Its DNS is not this machine's, so every name is taken to be
+/// good, and to have addresses of its own.
+#[derive(Default)]
+struct FarHost {
+    names: Cell<u32>,
+}
+
+impl Host for FarHost {
+    fn read(&self, _: &Path) -> io::Result<Zeroizing<String>> {
+        Err(io::Error::other("a fleet's secrets are inline"))
+    }
+
+    fn look_up(&self, _: &str) -> io::Result<Vec<SocketAddr>> {
+        let address = Ipv4Addr::from(self.names.replace(self.names.get() + 1));
+        Ok(vec![(address, 1).into(), (address.to_ipv6_mapped(), 1).into()])
+    }
+
+    /// The one date of all the passes is checked apart.
+    fn unix_seconds(&self) -> u64 {
+        0
+    }
+}

@@ -1,0 +1,180 @@
+//! `hawser init`
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use hawser::config::text::Text;
+use hawser_proto::{PoolSecret, PrivateKey, PublicKey, Rate, Role, StreamId, Terms};
+
+use crate::secrets::{self, PRIVATE, PUBLIC};
+
+const STREAM: StreamId = StreamId(1);
+const PASSES_LAST: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Each path's name and rate, and a plausible least delay to show.
+const PATHS: [(&str, Rate, &str); 3] = [
+    ("fibre", Rate(45_000_000), "8ms"),
+    ("5g", Rate(40_000_000), "25ms"),
+    ("microwave", Rate(30_000_000), "40ms"),
+];
+
+/// Write keys and commented configuration for a sender, a receiver and three relays
+///
+/// They run as they are on this machine. Change the addresses to spread them over several.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write them; no file is ever overwritten
+    #[arg(default_value = ".")]
+    directory: PathBuf,
+    /// The first of five UDP ports: in at the sender, out at the receiver, and the relays'
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65531))]
+    port: u16,
+}
+
+/// A file's name within the directory, its text and its mode.
+type File = (String, String, u32);
+
+pub fn run(Args { directory, port }: Args) -> anyhow::Result<ExitCode> {
+    let files = plan(port)?;
+    // Look first, so that a refusal leaves no half of a new set among an old one.
+    if let Some(file) = files.iter().map(|(name, ..)| directory.join(name)).find(|f| f.exists()) {
+        return Err(secrets::exists(&file));
+    }
+    fs::create_dir_all(&directory)
+        .with_context(|| format!("cannot make the directory {}", directory.display()))?;
+    secrets::create_directory(&directory.join("keys"))?;
+    for (name, text, mode) in &files {
+        secrets::create(&directory.join(name), text, *mode)?;
+    }
+
+    println!("Start each of these, in any order:\n");
+    for (path, ..) in PATHS {
+        println!("  hawser relay {}", directory.join(format!("relay-{path}.toml")).display());
+    }
+    for end in ["receiver.toml", "sender.toml"] {
+        println!("  hawser endpoint {}", directory.join(end).display());
+    }
+    println!("\nA datagram sent to 127.0.0.1:{port} then comes out at 127.0.0.1:{}.", port + 1);
+    Ok(ExitCode::SUCCESS)
+}
+
+fn plan(port: u16) -> anyhow::Result<Vec<File>> {
+    let mut files = Vec::new();
+    let mut pools = Vec::new();
+    for ((path, ..), port) in PATHS.into_iter().zip(port + 2..=port + 4) {
+        let secret = PoolSecret::from_bytes(secrets::random()?);
+        files.push((format!("keys/{path}.secret"), secrets::line(&secret), PRIVATE));
+        files.push((format!("relay-{path}.toml"), relay_text(path, port), PUBLIC));
+        pools.push((secret, port));
+    }
+
+    let sender = PrivateKey::from_bytes(secrets::random()?);
+    let receiver = PrivateKey::from_bytes(secrets::random()?);
+    let expires = secrets::expiry(PASSES_LAST);
+    for (role, key, peer, gateway) in [
+        (Role::Sender, &sender, receiver.public(), port),
+        (Role::Receiver, &receiver, sender.public(), port + 1),
+    ] {
+        let end = role.to_text();
+        let mut text = stream_text(role, peer, gateway);
+        for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
+            let pass = secret.issue(Terms { stream: STREAM, role, rate: *rate, expires });
+            files.push((format!("keys/{end}-{path}.pass"), secrets::line(&pass), PRIVATE));
+            text += &path_text(index, &end, *port);
+        }
+        files.push((format!("keys/{end}.key"), secrets::line(key), PRIVATE));
+        files.push((format!("{end}.toml"), text, PUBLIC));
+    }
+    Ok(files)
+}
+
+fn relay_text(path: &str, port: u16) -> String {
+    format!(
+        r#"# A relay of the path "{path}". Run it with `hawser relay`.
+# It knows nothing of any stream: whichever end shows a pass is served.
+
+# Both ends dial this. To serve other machines, give an address that they can reach.
+listen = "127.0.0.1:{port}"
+
+# Every relay of the pool has the same secret. List the old and the new while you change it.
+secrets = [{{ file = "keys/{path}.secret" }}]
+
+# A full relay turns new streams away, and they go to the next of the pool.
+#max_streams = 250
+#max_rate = "10Gbit/s"
+
+#threads = 4
+"#
+    )
+}
+
+fn stream_text(role: Role, peer: PublicKey, port: u16) -> String {
+    let end = role.to_text();
+    let application = match role {
+        Role::Sender => format!(
+            r#"# The application sends its datagrams here.
+gateway = "127.0.0.1:{port}"
+
+# What goes on which path; docs/configuration.md has the choices.
+#policy = "proportional"
+
+# A sender with a higher generation takes the stream over from one with a lower.
+#generation = 1"#
+        ),
+        Role::Receiver => format!(
+            r#"# The application's datagrams come out here, in order.
+gateway = "127.0.0.1:{port}"
+
+# Put a header before each, with its number and deadline, and report losses in band.
+#framed = true"#
+        ),
+    };
+    format!(
+        r#"# The {end} of one stream. Run it with `hawser endpoint`.
+# Add a [[stream]] for each further one, in either direction. File names start from this directory.
+
+[[stream]]
+name = "crane"
+role = "{end}"
+
+# The same at both ends, and no other stream's on the same relays.
+id = {STREAM}
+
+# This end's private key, and the other end's public key.
+key = {{ file = "keys/{end}.key" }}
+peer = "{peer}"
+
+# A message is delivered within this time of being sent, or reported lost.
+deadline = "60ms"
+
+{application}
+
+# One to eight paths follow, in the same order at both ends.
+#   rate       what this stream may send on this end's hop
+#   relays     the path's pool, by address or DNS name; both ends list the same relays
+#   pass       admits this end to the pool; it lasts a year, and `hawser pass` issues the next
+#   min_delay  the least one-way delay from end to end. On real links, state it: a receiver that
+#              cannot prove a message to be in time reports it lost
+#   interface  keeps the path on its own link, whatever the routing table says
+"#
+    )
+}
+
+fn path_text(index: usize, end: &str, port: u16) -> String {
+    let (path, rate, min_delay) = PATHS[index];
+    let rate = rate.to_text();
+    format!(
+        r#"
+[[stream.path]]
+name = "{path}"
+rate = "{rate}"
+relays = ["127.0.0.1:{port}"]
+pass = {{ file = "keys/{end}-{path}.pass" }}
+#min_delay = "{min_delay}"
+#interface = "eth{index}"
+"#
+    )
+}

@@ -1,0 +1,35 @@
+//! `hawser keygen`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use hawser_proto::{PoolSecret, PrivateKey};
+
+use crate::secrets::{self, PRIVATE};
+
+/// Write a new private key to a file, and print the public key that the other end needs
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to keep it; an existing file is never overwritten
+    file: PathBuf,
+    /// Make the secret of a pool of relays instead, and print nothing
+    #[arg(long)]
+    pool: bool,
+    /// Make nothing, and print the public key of the private key that is in the file
+    #[arg(long, conflicts_with = "pool")]
+    public: bool,
+}
+
+pub fn run(Args { file, pool, public }: Args) -> anyhow::Result<ExitCode> {
+    if pool {
+        let secret = PoolSecret::from_bytes(secrets::random()?);
+        secrets::create(&file, &secrets::line(&secret), PRIVATE)?;
+    } else if public {
+        println!("{}", secrets::read::<PrivateKey>(&file)?.public());
+    } else {
+        let key = PrivateKey::from_bytes(secrets::random()?);
+        secrets::create(&file, &secrets::line(&key), PRIVATE)?;
+        println!("{}", key.public());
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,44 @@
+//! The `hawser` program: arguments, output and exit codes. Each command has a file of its own.
+
+mod check;
+mod endpoint;
+mod fleet;
+mod init;
+mod keygen;
+mod pass;
+mod relay;
+mod secrets;
+mod service;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// One ordered, low-delay stream over several lossy paths at once.
+#[derive(Parser)]
+#[command(name = "hawser", version)]
+enum Command {
+    Init(init::Args),
+    Check(check::Args),
+    Endpoint(endpoint::Args),
+    Relay(relay::Args),
+    Fleet(fleet::Args),
+    Keygen(keygen::Args),
+    Pass(pass::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Init(args) => init::run(args),
+        Command::Check(args) => check::run(args),
+        Command::Endpoint(args) => endpoint::run(args),
+        Command::Relay(args) => relay::run(args),
+        Command::Fleet(args) => fleet::run(args),
+        Command::Keygen(args) => keygen::run(args),
+        Command::Pass(args) => pass::run(args),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,44 @@
+//! `hawser pass`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use hawser::config::text::Text;
+use hawser_proto::{PoolSecret, Rate, Role, StreamId, Terms};
+
+use crate::secrets::{self, PRIVATE};
+
+/// Issue the pass that admits one end of one stream to a pool of relays
+///
+/// A pass is a secret of the end that it is for. The relays need not be told of it.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The file with the pool's secret, from `hawser keygen --pool`
+    secret_file: PathBuf,
+    /// The stream's id
+    #[arg(long)]
+    id: u32,
+    /// Which end: sender or receiver
+    #[arg(long, value_parser = Role::parse)]
+    role: Role,
+    /// The most that a relay takes from that end or sends to it, such as 45Mbit/s
+    #[arg(long, value_parser = Rate::parse)]
+    rate: Rate,
+    /// How long it is good for
+    #[arg(long, default_value = "1year", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    /// Write it to this new file, which only you can read, instead of printing it
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub fn run(Args { secret_file, id, role, rate, valid_for, out }: Args) -> anyhow::Result<ExitCode> {
+    let terms = Terms { stream: StreamId(id), role, rate, expires: secrets::expiry(valid_for) };
+    let pass = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(terms));
+    match out {
+        Some(file) => secrets::create(&file, &pass, PRIVATE)?,
+        None => print!("{pass}"),
+    }
+    Ok(ExitCode::SUCCESS)
+}

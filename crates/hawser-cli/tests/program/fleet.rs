@@ -1,0 +1,165 @@
+//! `fleet`: a change to the inventory changes the hosts that it concerns, and no others.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs;
+
+use hawser::config::{self, EndpointFile, Secret};
+
+use crate::site::Site;
+
+const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
+const RUN: &str = "fleet inventory.toml --out out";
+
+/// Kestrel's inventory with only these centres, made once.
+fn fleet_with(centres: &str) -> Site {
+    let site = Site::new();
+    let (common, _) = KESTREL.split_once("[centre.").unwrap();
+    // The example's date will come, and the tests must outlast it.
+    let common = common.replace("2036-01-01", "2100-01-01");
+    site.write("inventory.toml", &format!("{common}{centres}\n"));
+    site.run(RUN);
+    site
+}
+
+fn small_fleet() -> Site {
+    fleet_with("[centre.north.hosts]\na = \"1, 3\"\nb = \"4-5\"")
+}
+
+/// Edits the inventory and runs the command again. Gives the changes that it lists, having checked
+/// the list against the files themselves.
+fn change(site: &Site, from: &str, to: &str) -> Vec<String> {
+    let before = hosts(site);
+    site.edit("inventory.toml", from, to);
+    let listed: Vec<_> = site.run(RUN).lines().map(str::to_owned).collect();
+    let after = hosts(site);
+    let differing = before.keys().chain(after.keys()).filter(|&f| before.get(f) != after.get(f));
+    let named = listed.iter().map(|line| line.split_once(' ').unwrap().1);
+    assert_eq!(named.collect::<HashSet<_>>(), differing.map(String::as_str).collect());
+    listed
+}
+
+fn hosts(site: &Site) -> BTreeMap<String, String> {
+    let folders = ["relays", "cranes", "centres/north", "centres/east", "centres/south"];
+    let names = folders.into_iter().flat_map(|folder| {
+        let entries = fs::read_dir(site.path("out").join(folder)).into_iter().flatten();
+        entries.map(move |entry| format!("{folder}/{}", entry.unwrap().file_name().display()))
+    });
+    names.map(|name| (name.clone(), site.read(&format!("out/{name}")))).collect()
+}
+
+#[test]
+fn the_whole_port_has_two_matching_ends_for_every_stream() {
+    let site = fleet_with(&KESTREL[KESTREL.find("[centre.").unwrap()..]);
+    let hosts = hosts(&site);
+    assert_eq!(hosts.len(), 4_000 + 16 + 3 * 32);
+    let mut ends = BTreeMap::<_, Vec<_>>::new();
+    let mut keys = HashSet::new();
+    for (name, text) in &hosts {
+        assert_eq!(site.mode(&format!("out/{name}")), 0o600, "{name}");
+        if name.starts_with("relays") {
+            continue;
+        }
+        for stream in config::from_toml::<EndpointFile>(text).unwrap().streams {
+            let Secret::Inline(key) = stream.key else { panic!("{name}") };
+            keys.insert(key.reveal());
+            ends.entry(stream.id).or_default().push((stream.role, key.public(), stream.peer));
+        }
+    }
+    assert_eq!((ends.len(), keys.len()), (2 * 4_000, 2 * 4_000));
+    for (id, ends) in ends {
+        let [(role, key, peer), other] = ends[..] else { panic!("stream {id}") };
+        assert_eq!((role.peer(), peer, key), other, "stream {id}");
+    }
+}
+
+#[test]
+fn adding_a_crane_touches_no_relay_and_no_other_crane() {
+    let site = small_fleet();
+    let before = site.read("out/centres/north/a.toml");
+    let changes = change(&site, "\"1, 3\"", "\"1-3\"");
+    assert_eq!(changes, ["changed centres/north/a.toml", "added cranes/crane-0002.toml"]);
+
+    // At the centre too, the others keep their keys, ids, passes and ports.
+    let after = site.read("out/centres/north/a.toml");
+    let others = after.split("[[stream]]").filter(|stream| !stream.contains("crane-0002"));
+    assert!(others.eq(before.split("[[stream]]")));
+
+    let changes = change(&site, "\"1-3\"", "\"1, 3\"");
+    assert_eq!(changes, ["changed centres/north/a.toml", "removed cranes/crane-0002.toml"]);
+}
+
+#[test]
+fn a_hand_over_touches_only_the_two_hosts() {
+    let site = small_fleet();
+    let moved = "a = \"1\"\nb = \"3-5\"\n[[exception]]\ncranes = \"3\"\ngeneration = 1";
+    let changes = change(&site, "a = \"1, 3\"\nb = \"4-5\"", moved);
+    assert_eq!(changes, ["changed centres/north/a.toml", "changed centres/north/b.toml"]);
+    assert_eq!(site.read("out/centres/north/b.toml").matches("generation = 1").count(), 2);
+}
+
+#[test]
+fn new_keys_for_a_crane_touch_only_it_and_its_host() {
+    let changes =
+        change(&small_fleet(), "-5\"", "-5\"\n[[exception]]\ncranes = \"4\"\nkey_version = 1");
+    assert_eq!(changes, ["changed centres/north/b.toml", "changed cranes/crane-0004.toml"]);
+}
+
+#[test]
+fn a_pools_secret_is_rotated_in_three_steps() {
+    let site = small_fleet();
+    let relays_and_all = |from, to| {
+        let changes = change(&site, from, to);
+        (changes.iter().filter(|line| line.contains("relays/fibre-")).count(), changes.len())
+    };
+    assert_eq!(relays_and_all("mtu = 1500", "mtu = 1500\nalso_accept_version = 1"), (32, 32));
+    let swapped = "secret_version = 1\nalso_accept_version = 0";
+    assert_eq!(relays_and_all("also_accept_version = 1", swapped), (0, 2 + 4));
+    assert_eq!(relays_and_all("also_accept_version = 0", ""), (32, 32));
+}
+
+#[test]
+fn the_secrets_come_from_the_fleets_key_alone() {
+    let (site, other) = (small_fleet(), small_fleet());
+    let crane = "out/cranes/crane-0001.toml";
+    assert_ne!(site.read(crane), other.read(crane));
+    assert_eq!(site.mode("out/fleet.key"), 0o600);
+
+    fs::rename(site.path("out/fleet.key"), other.path("moved.key")).unwrap();
+    site.refuses(RUN, &["fleet.key is missing", "--key"]);
+    other.run(&format!("{RUN} --key moved.key"));
+    assert_eq!(hosts(&site), hosts(&other));
+}
+
+#[test]
+fn a_file_written_by_hand_is_neither_replaced_nor_removed() {
+    let site = small_fleet();
+    site.write("out/cranes/crane-0002.toml", "mine");
+    assert_eq!(site.run(RUN), "");
+    site.edit("inventory.toml", "\"1, 3\"", "\"1-3\"");
+    site.refuses(RUN, &["crane-0002.toml", "move it away"]);
+    assert_eq!(site.read("out/cranes/crane-0002.toml"), "mine");
+}
+
+#[test]
+fn a_bad_inventory_is_named_and_changes_nothing() {
+    let site = small_fleet();
+    let (good, before) = (site.read("inventory.toml"), hosts(&site));
+    for (from, to, words) in [
+        ("\"4-5\"", "\"3-5\"", ["centre.north.hosts.b", "crane 3 is also in"]),
+        ("\"4-5\"", "\"5-4\"", ["centre.north.hosts.b", "ascending"]),
+        ("b = ", "\"../b\" = ", ["centre.north.hosts[../b]", "not a name"]),
+        ("200000", "100002", ["stream[commands].id_base", "further apart"]),
+        ("5g = \"2", "4g = \"2", ["stream[commands].rates", "no pool `4g`"]),
+        (":20000", ":65533", ["stream[commands].centre_gateway_base", "lower"]),
+        ("2100-01-01", "2020-01-01", ["passes_expire", "later"]),
+        ("\"60ms\"", "\"6ms\"", ["stream[crane-0001-video].deadline", "raise it"]),
+        ("10.1.0.{n}", "10.1.0.1", ["pool[fibre].relays", "list a relay once"]),
+        ("10.1.0.{n}:7400", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
+        ("mtu =", "mut =", ["pool[0].mut", "`mtu`"]),
+    ] {
+        site.write("inventory.toml", &good);
+        site.edit("inventory.toml", from, to);
+        site.refuses(RUN, &["inventory.toml:", words[0], words[1]]);
+    }
+    assert_eq!(hosts(&site), before);
+}

@@ -1,0 +1,7 @@
+//! The `hawser` program, as an operator meets it.
+
+mod docs;
+mod fleet;
+mod setup;
+mod site;
+mod streams;

@@ -1,0 +1,131 @@
+//! Runs the real program in a directory of its own.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hawser::notice::{Event, Line};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+/// How long a test waits for what should take milliseconds, on however busy a machine.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A scratch directory, in which commands run.
+pub struct Site(TempDir);
+
+impl Site {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+
+    pub fn edit(&self, name: &str, from: &str, to: &str) {
+        let text = self.read(name);
+        assert!(text.contains(from), "{name} has no `{from}`");
+        self.write(name, &text.replacen(from, to, 1));
+    }
+
+    pub fn mode(&self, name: &str) -> u32 {
+        fs::metadata(self.path(name)).unwrap().permissions().mode() & 0o777
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_hawser"));
+        command.args(arguments.split_whitespace()).current_dir(&self.0);
+        command
+    }
+
+    /// Runs a command that must succeed with no warning, and gives what it printed.
+    pub fn run(&self, arguments: &str) -> String {
+        let output = self.command(arguments).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !errors.contains("warning"), "{arguments}: {errors}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Runs a command that must fail, and not by a panic, saying all of `words`.
+    pub fn refuses(&self, arguments: &str, words: &[&str]) {
+        let output = self.command(arguments).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(matches!(output.status.code(), Some(1 | 2)), "{arguments}: {output:?}");
+        assert!(words.iter().all(|words| errors.contains(words)), "{arguments}: {errors}");
+    }
+
+    /// Starts a service and waits until it is ready.
+    pub fn start(&self, arguments: &str) -> Service {
+        let mut child = self.command(arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let output = BufReader::new(child.stdout.take().unwrap());
+        let (sender, lines) = mpsc::channel();
+        thread::spawn(move || {
+            output.lines().map_while(Result::ok).try_for_each(|l| sender.send(l))
+        });
+        let service = Service { child, lines };
+        service.wait_for(|event| matches!(event, Event::Ready { .. }));
+        service
+    }
+}
+
+/// A running endpoint or relay. It is killed when dropped.
+pub struct Service {
+    child: Child,
+    lines: mpsc::Receiver<String>,
+}
+
+impl Service {
+    /// The next event that is wanted. Every line before it must be well formed too.
+    pub fn wait_for(&self, wanted: impl Fn(&Event) -> bool) -> Event {
+        let give_up = Instant::now() + PATIENCE;
+        loop {
+            let text = self.lines.recv_timeout(give_up.saturating_duration_since(Instant::now()));
+            let line: Line = text.expect("the event never came").parse().unwrap();
+            if wanted(&line.event) {
+                return line.event;
+            }
+        }
+    }
+
+    /// Sends the signal, after which it must end by itself, with success.
+    pub fn stop(&mut self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        let give_up = Instant::now() + PATIENCE;
+        while self.child.try_wait().unwrap().is_none() {
+            assert!(Instant::now() < give_up, "it did not stop");
+            thread::sleep(Duration::from_millis(10));
+        }
+        let status = self.child.wait().unwrap();
+        assert!(status.success(), "{status}");
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        // It may have ended already.
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// The first of ten free ports. They are below those that the kernel hands out by itself.
+pub fn free_ports() -> u16 {
+    let is_free = |port| UdpSocket::bind(("127.0.0.1", port)).is_ok();
+    let candidates = std::iter::repeat_with(|| fastrand::u16(1_000..3_200) * 10);
+    candidates.take(1_000).find(|&first| (first..first + 10).all(is_free)).unwrap()
+}

@@ -1,0 +1,165 @@
+//! Datagrams through real processes, set up as `init` and `fleet` leave them.
+
+use std::net::UdpSocket;
+use std::time::{Duration, Instant};
+
+use hawser::frame::{Body, Frame};
+use hawser::notice::Event;
+use rustix::process::Signal;
+
+use crate::site::{PATIENCE, Service, Site, free_ports};
+
+/// The programs at both ends of a stream.
+struct Applications {
+    input: UdpSocket,
+    output: UdpSocket,
+    sent: u64,
+}
+
+impl Applications {
+    fn new(input_port: u16, output_port: u16) -> Self {
+        let input = UdpSocket::bind("127.0.0.1:0").unwrap();
+        input.connect(("127.0.0.1", input_port)).unwrap();
+        let output = UdpSocket::bind(("127.0.0.1", output_port)).unwrap();
+        output.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+        Self { input, output, sent: 0 }
+    }
+
+    /// Each message says which it is, and the rest of it follows from that.
+    fn message(index: u64) -> Vec<u8> {
+        let mut random = fastrand::Rng::with_seed(index);
+        let filling = (0..random.usize(..3_000)).map(|_| random.u8(..));
+        index.to_be_bytes().into_iter().chain(filling).collect()
+    }
+
+    /// Sends messages until `count` datagrams have come out. A busy machine may lose some.
+    fn exchange(&mut self, count: usize) -> Vec<Vec<u8>> {
+        let (mut received, mut buffer) = (Vec::new(), [0; 4_096]);
+        let give_up = Instant::now() + PATIENCE;
+        while received.len() < count {
+            assert!(Instant::now() < give_up, "only {} came out", received.len());
+            self.input.send(&Self::message(self.sent)).unwrap();
+            self.sent += 1;
+            received.extend(self.output.recv(&mut buffer).map(|len| buffer[..len].to_vec()));
+        }
+        received
+    }
+
+    fn assert_messages_come_through(&mut self) {
+        let received = self.exchange(100);
+        let index = |message: &Vec<u8>| u64::from_be_bytes(*message.first_chunk().unwrap());
+        assert!(received.iter().all(|message| *message == Self::message(index(message))));
+        assert!(received.iter().map(index).is_sorted_by(|a, b| a < b));
+    }
+}
+
+fn start_relays(site: &Site) -> [Service; 3] {
+    ["fibre", "5g", "microwave"].map(|path| site.start(&format!("relay relay-{path}.toml")))
+}
+
+fn new_epoch(service: &Service) -> Event {
+    service.wait_for(|event| matches!(event, Event::NewEpoch { .. }))
+}
+
+#[test]
+fn what_init_writes_carries_datagrams_and_stops_cleanly() {
+    let (site, port) = (Site::new(), free_ports());
+    site.run(&format!("init --port {port}"));
+    let mut applications = Applications::new(port, port + 1);
+    let mut relays = start_relays(&site);
+    let mut receiver = site.start("endpoint receiver.toml");
+    let mut sender = site.start("endpoint sender.toml");
+    assert_eq!(new_epoch(&sender), new_epoch(&receiver));
+    applications.assert_messages_come_through();
+
+    relays[0].stop(Signal::TERM);
+    applications.assert_messages_come_through();
+
+    sender.stop(Signal::TERM);
+    let ended = receiver.wait_for(|event| matches!(event, Event::EpochEnded { .. }));
+    let Event::EpochEnded { next, clean: true, .. } = ended else { panic!("{ended:?}") };
+    assert!((200..=applications.sent).contains(&next), "{next} of {}", applications.sent);
+    receiver.stop(Signal::INT);
+    relays[1].stop(Signal::INT);
+}
+
+#[test]
+fn a_send_with_no_receiver_is_refused_visibly() {
+    let (site, port) = (Site::new(), free_ports());
+    site.run(&format!("init --port {port}"));
+    let sender = site.start("endpoint sender.toml");
+    Applications::new(port, port + 1).input.send(b"anybody there?").unwrap();
+    let refusal = sender.wait_for(|event| matches!(event, Event::Refused { .. }));
+    assert!(matches!(refusal, Event::Refused { count: 1, .. }), "{refusal:?}");
+}
+
+#[test]
+fn a_framed_gateway_accounts_for_every_number() {
+    let (site, port) = (Site::new(), free_ports());
+    site.run(&format!("init --port {port}"));
+    site.edit("receiver.toml", "#framed", "framed");
+    let mut applications = Applications::new(port, port + 1);
+    let _relays = start_relays(&site);
+    let _receiver = site.start("endpoint receiver.toml");
+    let sender = site.start("endpoint sender.toml");
+    let Event::NewEpoch { epoch } = new_epoch(&sender) else { unreachable!() };
+
+    let (mut next, mut messages) = (None, 0);
+    for datagram in applications.exchange(100) {
+        let frame = Frame::parse(&datagram).unwrap();
+        let numbers = match frame.body {
+            Body::NewEpoch => {
+                assert_eq!(next.replace(0), None);
+                continue;
+            }
+            Body::Message { seq, payload, .. } => {
+                assert_eq!(payload, Applications::message(seq.0));
+                messages += 1;
+                seq.0..seq.0 + 1
+            }
+            Body::Lost(range) => range.start.0..range.end.0,
+            _ => continue,
+        };
+        assert_eq!((frame.stream.0, frame.epoch), (1, epoch));
+        assert_eq!(next.replace(numbers.end), Some(numbers.start));
+    }
+    assert!(messages > 0);
+}
+
+#[test]
+fn what_fleet_writes_carries_video_up_and_commands_down() {
+    let (site, port) = (Site::new(), free_ports());
+    let [relay, camera, winch, screens, levers] = [0, 1, 2, 3, 6].map(|offset| port + offset);
+    let inventory = format!(
+        r#"passes_expire = "2100-01-01"
+        centre.north.hosts.desk = "1-2"
+
+        [[pool]]
+        name = "fibre"
+        relays = [{{ numbers = "1", address = "127.0.0.1:{relay}" }}]
+
+        [[stream]]
+        name = "video"
+        from = "crane"
+        id_base = 100
+        rates = {{ fibre = "45Mbit/s" }}
+        crane_gateway = "127.0.0.1:{camera}"
+        centre_gateway_base = "127.0.0.1:{screens}"
+
+        [[stream]]
+        name = "commands"
+        from = "centre"
+        id_base = 200
+        rates = {{ fibre = "45Mbit/s" }}
+        crane_gateway = "127.0.0.1:{winch}"
+        centre_gateway_base = "127.0.0.1:{levers}"
+        "#
+    );
+    site.write("inventory.toml", &inventory);
+    site.run("fleet inventory.toml --out .");
+    let _relay = site.start("relay relays/fibre-1.toml");
+    let _centre = site.start("endpoint centres/north/desk.toml");
+    let _crane = site.start("endpoint cranes/crane-0002.toml");
+    Applications::new(camera, screens + 2).assert_messages_come_through();
+    Applications::new(levers + 2, winch).assert_messages_come_through();
+}
