@@ -4,6 +4,9 @@
 //! A driver offers its [`traffic`] to the senders, passes every datagram through a [`link`], and
 //! shows a [`judge`] what the applications sent and got. The verdicts add up to a [`report`].
 //! None of these parts does I/O or knows the protocol, so every driver is held to one standard.
+//!
+//! [`transport`] holds what a driver may tell the protocol. [`sim`] is the driver in virtual time,
+//! and [`swarm`] gives it random scenarios.
 
 pub mod histogram;
 pub mod judge;
@@ -12,5 +15,8 @@ pub mod payload;
 pub mod report;
 pub mod scenario;
 mod seed;
+pub mod sim;
+pub mod swarm;
 pub mod time;
 pub mod traffic;
+pub mod transport;

@@ -62,6 +62,8 @@ impl Scenario {
         }
         check_clock(&top.table("sender_clock"), &self.sender_clock)?;
         check_clock(&top.table("receiver_clock"), &self.receiver_clock)?;
+        top.within("transport.budget", self.transport.budget, 1.0..=1e3)?;
+        top.within("transport.target_miss", self.transport.target_miss, 1e-12..=1.0)?;
 
         let (table, expect) = (top.table("expect"), &self.expect);
         table.within("on_time", expect.on_time, SHARE)?;

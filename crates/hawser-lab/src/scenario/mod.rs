@@ -16,6 +16,7 @@ pub use self::fault::{Action, Change, CutDirection, End, Fault, Incident, Proces
 pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
 use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos, SECOND};
+use crate::transport::Options;
 
 /// The longest that a driver waits for every stream to come up, and again for the last losses to be
 /// numbered.
@@ -46,6 +47,9 @@ pub struct Scenario {
     /// The clocks of every receiver's host.
     #[serde(default, skip_serializing_if = "is_default")]
     pub receiver_clock: ClockKeys,
+    /// The operator's choices, so that a file can replay a run without a command line.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub transport: Options,
     /// What a run must achieve, beyond the safety promises.
     #[serde(default)]
     pub expect: Expect,
@@ -134,6 +138,8 @@ pub struct Overrides {
     pub seconds: Option<f64>,
     /// Another number of streams, which the groups share in their old proportions.
     pub streams: Option<usize>,
+    /// Other choices for the transport.
+    pub transport: Options,
 }
 
 /// Why there is no scenario.
@@ -177,6 +183,7 @@ impl Scenario {
     pub fn with(mut self, overrides: Overrides) -> Result<Self, ScenarioError> {
         self.seed = overrides.seed.unwrap_or(self.seed);
         self.seconds = overrides.seconds.unwrap_or(self.seconds);
+        self.transport = overrides.transport.or(self.transport);
         if let Some(total) = overrides.streams {
             self.scale_streams(total);
         }

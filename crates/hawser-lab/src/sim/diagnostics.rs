@@ -1,0 +1,151 @@
+//! The protocol's own counters, for whoever tunes it. They play no part in the verdict.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use hawser_proto::{Alarm, ReceiverStats, Refusal, RelayStats, SenderStats};
+use serde::Serialize;
+
+use crate::histogram::slot;
+use crate::report::Report;
+
+/// Counters summed over all streams and all lives of their processes, warm-up included.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Diagnostics {
+    /// Messages that a sender numbered, but put on no path.
+    pub shed: u64,
+    /// Messages delivered that had to be decoded.
+    pub repaired: u64,
+    /// How often a sender was woken by its timer.
+    pub sender_wakeups: u64,
+    /// How often a receiver was.
+    pub receiver_wakeups: u64,
+    /// How often an end asked to be woken at a time that had already come.
+    pub spins: u64,
+    /// Each path.
+    pub paths: Vec<PathDiagnostics>,
+    /// Datagrams dropped, by who dropped them and why.
+    pub refusals: BTreeMap<String, u64>,
+    /// Alarms raised.
+    pub alarms: BTreeMap<String, u64>,
+}
+
+/// One path's counters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct PathDiagnostics {
+    /// Sources that senders sent.
+    pub sources: u64,
+    /// Repairs that senders sent.
+    pub repairs: u64,
+    /// Recoded datagrams that relays added.
+    pub recoded: u64,
+    /// Repairs and recoded datagrams that reached a receiver.
+    pub arrived_repairs: u64,
+    /// Those of them that told the decoder something new.
+    pub useful_repairs: u64,
+    /// Those of them that mixed a symbol already past its deadline.
+    pub late_repairs: u64,
+}
+
+/// The datagrams that one kind of process refused, counted without a map's cost.
+#[derive(Debug, Default)]
+pub(super) struct Refusals([u64; Refusal::ALL.len()]);
+
+impl Refusals {
+    pub(super) fn note(&mut self, outcome: Result<(), Refusal>) {
+        if let Err(refusal) = outcome {
+            self.0[refusal as usize] += 1;
+        }
+    }
+}
+
+impl Diagnostics {
+    pub(super) fn add_sender(&mut self, stats: &SenderStats) {
+        self.shed += stats.shed;
+        for (index, theirs) in stats.paths.iter().enumerate() {
+            let path = slot(&mut self.paths, index);
+            path.sources += theirs.sources;
+            path.repairs += theirs.repairs;
+        }
+    }
+
+    pub(super) fn add_receiver(&mut self, stats: &ReceiverStats) {
+        self.repaired += stats.repaired;
+        for (index, theirs) in stats.paths.iter().enumerate() {
+            let path = slot(&mut self.paths, index);
+            path.arrived_repairs += theirs.repairs;
+            path.useful_repairs += theirs.useful_repairs;
+            path.late_repairs += theirs.late_repairs;
+        }
+    }
+
+    pub(super) fn add_relay(&mut self, path: usize, stats: &RelayStats) {
+        slot(&mut self.paths, path).recoded += stats.recoded;
+    }
+
+    pub(super) fn add_refusals(&mut self, who: &str, refusals: &Refusals) {
+        for (refusal, count) in Refusal::ALL.iter().zip(refusals.0).filter(|(_, count)| *count > 0)
+        {
+            *self.refusals.entry(format!("{who}.{refusal}")).or_default() += count;
+        }
+    }
+
+    pub(super) fn add_alarm(&mut self, alarm: Alarm) {
+        *self.alarms.entry(alarm.to_string()).or_default() += 1;
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        self.shed += other.shed;
+        self.repaired += other.repaired;
+        self.sender_wakeups += other.sender_wakeups;
+        self.receiver_wakeups += other.receiver_wakeups;
+        self.spins += other.spins;
+        for (index, theirs) in other.paths.iter().enumerate() {
+            let path = slot(&mut self.paths, index);
+            path.sources += theirs.sources;
+            path.repairs += theirs.repairs;
+            path.recoded += theirs.recoded;
+            path.arrived_repairs += theirs.arrived_repairs;
+            path.useful_repairs += theirs.useful_repairs;
+            path.late_repairs += theirs.late_repairs;
+        }
+        for (ours, theirs) in
+            [(&mut self.refusals, &other.refusals), (&mut self.alarms, &other.alarms)]
+        {
+            theirs.iter().for_each(|(name, count)| *ours.entry(name.clone()).or_default() += count);
+        }
+    }
+
+    pub(super) fn write(&self, f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
+        let each = |count: u64| count as f64 / report.sent.max(1) as f64;
+        writeln!(f, "The protocol's own counters, for each message:")?;
+        writeln!(
+            f,
+            "  path           sources   repairs   recoded   of those that came: useful, late"
+        )?;
+        for (path, named) in self.paths.iter().zip(&report.paths) {
+            let [sources, repairs, recoded] = [path.sources, path.repairs, path.recoded].map(each);
+            let [useful, late] = [path.useful_repairs, path.late_repairs]
+                .map(|count| count as f64 * 100.0 / path.arrived_repairs.max(1) as f64);
+            write!(f, "  {:<13} {sources:>8.3} {repairs:>9.3} {recoded:>9.3}", named.name)?;
+            writeln!(f, " {useful:>27.1}% {late:>5.1}%")?;
+        }
+        writeln!(
+            f,
+            "  messages      {:.4} decoded, {:.6} shed",
+            each(self.repaired),
+            each(self.shed)
+        )?;
+        let [sender, receiver] = [self.sender_wakeups, self.receiver_wakeups].map(each);
+        writeln!(f, "  timers        {sender:.2} at the sender, {receiver:.2} at the receiver")?;
+        if self.spins > 0 {
+            writeln!(f, "  spins         {} in all", self.spins)?;
+        }
+        for (what, counts) in [("refused", &self.refusals), ("alarm", &self.alarms)] {
+            for (name, count) in counts {
+                writeln!(f, "  {what:<13} {name}: {count} in all")?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! A simulated process, which may be dead or paused, and its sockets.
+
+use std::net::SocketAddr;
+
+use fastrand::Rng;
+
+use super::clock::Clock;
+use crate::time::Nanos;
+
+/// What the kernel keeps for a paused process: about a tenth of a second of a console's datagrams.
+const SOCKET_BYTES: usize = 1 << 20;
+/// What it charges for each datagram, besides its bytes.
+const DATAGRAM_OVERHEAD: usize = 768;
+
+/// A host, with the one process that matters on it.
+#[derive(Debug)]
+pub(super) struct Host<Process> {
+    pub(super) clock: Clock,
+    /// `None` while it is dead.
+    pub(super) process: Option<Process>,
+    pub(super) paused: bool,
+    /// What came while it was paused.
+    socket: Socket<Waiting>,
+    entropy: Rng,
+}
+
+/// A datagram in a paused process's socket.
+#[derive(Debug)]
+pub(super) struct Waiting {
+    pub(super) arrived: Nanos,
+    pub(super) from: SocketAddr,
+    pub(super) datagram: Vec<u8>,
+}
+
+impl<Process> Host<Process> {
+    /// A host whose process has yet to start.
+    pub(super) fn new(clock: Clock, entropy: Rng) -> Self {
+        Self { clock, process: None, paused: false, socket: Socket::default(), entropy }
+    }
+
+    /// Random bytes for a new life of the process.
+    pub(super) fn entropy(&mut self) -> [u8; 32] {
+        random_bytes(&mut self.entropy)
+    }
+
+    /// The process, unless it is dead or paused.
+    pub(super) fn running(&mut self) -> Option<&mut Process> {
+        self.process.as_mut().filter(|_| !self.paused)
+    }
+
+    /// The process, if it can take this datagram now. A paused one finds it later.
+    pub(super) fn takes(
+        &mut self,
+        arrived: Nanos,
+        from: SocketAddr,
+        bytes: &[u8],
+    ) -> Option<&mut Process> {
+        if self.paused {
+            self.socket.push(bytes.len(), || Waiting { arrived, from, datagram: bytes.to_vec() });
+        }
+        self.running()
+    }
+
+    /// Ends the process, and returns what is left of it.
+    pub(super) fn kill(&mut self) -> Option<Process> {
+        self.paused = false;
+        self.socket = Socket::default();
+        self.process.take()
+    }
+
+    /// Lets the process run on, and returns what waits for it.
+    pub(super) fn wake(&mut self) -> Vec<Waiting> {
+        self.paused = false;
+        std::mem::take(&mut self.socket).waiting
+    }
+}
+
+/// A socket that nobody is reading. Once it is full it stays so, and drops all that comes.
+#[derive(Debug)]
+pub(super) struct Socket<Item> {
+    pub(super) waiting: Vec<Item>,
+    pub(super) overflow: u64,
+    bytes: usize,
+}
+
+impl<Item> Default for Socket<Item> {
+    fn default() -> Self {
+        Self { waiting: Vec::new(), overflow: 0, bytes: 0 }
+    }
+}
+
+impl<Item> Socket<Item> {
+    pub(super) fn push(&mut self, len: usize, item: impl FnOnce() -> Item) {
+        if self.bytes < SOCKET_BYTES {
+            self.bytes += len + DATAGRAM_OVERHEAD;
+            self.waiting.push(item());
+        } else {
+            self.overflow += 1;
+        }
+    }
+}
+
+pub(super) fn random_bytes(rng: &mut Rng) -> [u8; 32] {
+    std::array::from_fn(|_| rng.u8(..))
+}

@@ -1,0 +1,98 @@
+//! Plays a scenario against the protocol in virtual time.
+//!
+//! Streams share nothing in the protocol, so each is played by itself, with its own copy of every
+//! relay, on whichever thread is free. All sums are of integers, so a seed gives the same report
+//! whatever the threads do. The protocol takes no time here: what a busy processor costs is for the
+//! driver with real processes to show.
+
+mod agenda;
+mod clock;
+mod diagnostics;
+mod host;
+mod network;
+mod site;
+mod world;
+
+use std::fmt;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
+
+pub use self::diagnostics::{Diagnostics, PathDiagnostics};
+use self::world::World;
+use crate::judge::Verdict;
+use crate::link::Wire;
+use crate::report::Report;
+use crate::scenario::{PATIENCE, Scenario};
+use crate::time::SECOND;
+
+/// What came of a simulated run.
+#[derive(Clone, Debug, Serialize)]
+pub struct Outcome {
+    /// The judge's findings.
+    #[serde(flatten)]
+    pub report: Report,
+    /// The protocol's own account, which the judge never sees.
+    pub diagnostics: Diagnostics,
+    /// The simulator's processor time for each message, protocol included. Alone of all these
+    /// figures, it differs from run to run.
+    pub sim_cpu_us_per_packet: f64,
+}
+
+/// Plays `scenario`, which must have passed its [check](Scenario::check).
+pub fn run(scenario: &Scenario) -> Outcome {
+    let incidents = scenario.incidents();
+    let play = |stream| {
+        let began = thread_cpu_time();
+        let played = World::new(scenario, stream).play(&incidents);
+        Played { cpu_time: thread_cpu_time() - began, ..played }
+    };
+    let streams = (0..scenario.stream_count()).into_par_iter().with_max_len(1);
+    let sum = streams.map(play).reduce_with(Played::merge).unwrap_or_default();
+
+    let mut report = Report::new(scenario, &sum.verdict, &sum.wire);
+    if sum.never_up > 0 {
+        report.fail(format!("{} streams were not up after {} s", sum.never_up, PATIENCE / SECOND));
+    }
+    let sim_cpu_us_per_packet = sum.cpu_time.as_secs_f64() * 1e6 / report.sent.max(1) as f64;
+    Outcome { report, diagnostics: sum.diagnostics, sim_cpu_us_per_packet }
+}
+
+/// What came of some streams.
+#[derive(Debug, Default)]
+struct Played {
+    verdict: Verdict,
+    wire: Wire,
+    diagnostics: Diagnostics,
+    never_up: usize,
+    cpu_time: Duration,
+}
+
+impl Played {
+    fn merge(mut self, other: Self) -> Self {
+        self.verdict.merge(&other.verdict);
+        self.wire.merge(&other.wire);
+        self.diagnostics.merge(&other.diagnostics);
+        self.never_up += other.never_up;
+        self.cpu_time += other.cpu_time;
+        self
+    }
+}
+
+fn thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}\n", self.report)?;
+        self.diagnostics.write(f, &self.report)?;
+        write!(
+            f,
+            "  simulator     {:.2} µs of processor for each message",
+            self.sim_cpu_us_per_packet
+        )
+    }
+}

@@ -1,0 +1,262 @@
+//! Draws a random scenario: its traffic, paths and clocks.
+//!
+//! Most of it may be as bad as it likes. But the promises are owed only where physics and the
+//! operator's claims allow, so one path must be fit to carry the stream once the faults are over,
+//! and what the transport is told is true.
+
+use fastrand::Rng;
+use hawser_proto::{MAX_MESSAGE, Policy};
+
+use super::faults::draw_faults;
+use crate::scenario::{Action, BurstShape, ClockKeys, Direction, Expect, Group, Hop, HopKeys};
+use crate::scenario::{Path, Scenario, Shape};
+use crate::seed::Seed;
+use crate::time;
+use crate::transport::Options;
+
+/// What a run may send, to keep it short: in kilobytes, with a message counting as one at least.
+const MOST_WORK: f64 = 2_500.0;
+/// The most that each end's clock is off true time, so 200 ppm between them.
+const MOST_DRIFT_PPM: f64 = 100.0;
+/// The first delivery after the faults may take a second, for a relay's sake, and its deadline.
+const HEAL_MS: f64 = 1_000.0;
+/// Promise 6.
+const RESUME_MS: f64 = 500.0;
+
+/// A generator, with the draws that scenarios need. Figures are rounded, to read well in a file.
+pub(super) struct Dice(pub(super) Rng);
+
+impl Dice {
+    pub(super) fn chance(&mut self, share: f64) -> bool {
+        self.0.f64() < share
+    }
+
+    /// With this chance, whatever `draw` gives.
+    pub(super) fn maybe<T>(&mut self, share: f64, draw: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        self.chance(share).then(|| draw(self))
+    }
+
+    pub(super) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.0.usize(..choices.len())]
+    }
+
+    pub(super) fn uniform(&mut self, least: f64, most: f64) -> f64 {
+        round(least + (most - least) * self.0.f64())
+    }
+
+    /// Each doubling is as likely as the next.
+    pub(super) fn scale(&mut self, least: f64, most: f64) -> f64 {
+        round(least * (most / least).powf(self.0.f64()))
+    }
+}
+
+/// To four significant figures.
+pub(super) fn round(value: f64) -> f64 {
+    format!("{value:.3e}").parse().unwrap_or(value)
+}
+
+/// The scenario that `seed` stands for.
+pub fn draw(seed: u64) -> Scenario {
+    let mut dice = Dice(Seed(seed).named("swarm").rng());
+    let mut candidates = std::iter::repeat_with(|| candidate(seed, &mut dice));
+    candidates.find(is_viable).expect("the candidates never run out")
+}
+
+fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
+    let deadline_ms = dice.maybe(0.5, |dice| dice.scale(10.0, 1_000.0)).unwrap_or(60.0);
+    let stormy_s =
+        dice.maybe(0.03, |dice| dice.uniform(5.0, 20.0)).unwrap_or(dice.uniform(0.3, 2.0));
+    let heal_ms = round(HEAL_MS + 2.0 * deadline_ms);
+    let seconds = round(stormy_s + heal_ms / 1e3 + 0.2);
+    let group = group(dice, seconds);
+    let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
+    let good = dice.0.usize(..count);
+    let mut paths: Vec<_> =
+        (0..count).map(|n| path(dice, n, &group, deadline_ms, n == good)).collect();
+    if dice.chance(0.1) {
+        let (loss, burst_ms) = (Some(dice.scale(0.01, 0.2)), Some(dice.scale(2.0, 100.0)));
+        for path in paths.iter_mut().enumerate().filter(|(n, _)| *n != good).map(|(_, path)| path) {
+            path.far =
+                HopKeys { loss, burst_ms, burst_packets: None, burst_shape: None, ..path.far };
+            path.far.fade_group = Some(0);
+        }
+    }
+    let synchronised = dice.chance(0.2);
+    let mut scenario = Scenario {
+        about: format!("Drawn by the swarm from seed {seed}."),
+        seed,
+        seconds,
+        deadline_ms,
+        streams: vec![group],
+        paths,
+        faults: Vec::new(),
+        sender_clock: clock(dice, seconds, synchronised),
+        receiver_clock: clock(dice, seconds, synchronised),
+        transport: Options {
+            policy: dice.maybe(0.4, |dice| dice.pick(&Policy::ALL)),
+            recode: dice.maybe(0.1, |_| false),
+            budget: dice.maybe(0.1, |dice| dice.uniform(1.5, 4.0)),
+            target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
+        },
+        expect: Expect { heal_ms: Some(heal_ms), ..Expect::default() },
+    };
+    scenario.faults = draw_faults(dice, &scenario, stormy_s);
+    scenario.expect.resume_ms = owes_a_quick_resumption(&scenario).then_some(RESUME_MS);
+    scenario
+}
+
+fn group(dice: &mut Dice, seconds: f64) -> Group {
+    let console = dice.chance(0.3);
+    let large = dice.scale(1_500.0, MAX_MESSAGE as f64) as usize;
+    let (small, near_mtu) = (dice.0.usize(..32), dice.0.usize(400..1_500));
+    let bytes =
+        dice.pick(&[small, 100, 1_200, 1_200, 1_316, near_mtu, near_mtu, large, MAX_MESSAGE]);
+    let bytes = if console { bytes.clamp(32, 4_000) } else { bytes };
+    let min_bytes = (!console && (bytes < 32 || dice.chance(0.6))).then_some(0);
+    let mut group = Group {
+        count: 1,
+        traffic: if console { Shape::Console } else { Shape::Steady },
+        pps: 0.0,
+        bytes,
+        min_bytes,
+        cameras: console.then(|| dice.0.usize(1..=4)),
+        fps: console.then(|| dice.pick(&[15.0, 30.0, 60.0])),
+        keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.2, 2.0)).filter(|_| console),
+        keyframe_times: None,
+        on_s: dice.maybe(0.15, |dice| dice.scale(0.2, 1.0)),
+        off_s: None,
+        rate_times: None,
+    };
+    group.off_s = group.on_s.map(|_| dice.scale(0.02, 0.5));
+    // A few runs are dear, so that windows fill and overflow.
+    let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 };
+    let most_pps = (work / seconds / (mean_bytes(&group) / 1e3).max(1.0)).max(20.0);
+    group.pps = dice.scale((most_pps / 10.0).max(20.0), most_pps);
+    group
+}
+
+fn mean_bytes(group: &Group) -> f64 {
+    let bytes = group.bytes as f64;
+    if group.min_bytes.is_some() { bytes / (bytes + 3.0).ln() * 1.2 } else { bytes }
+}
+
+/// The rate at which a path carries the stream with room to spare, and its longest message, or its
+/// largest frame, in a tenth of the deadline.
+fn ample_mbit(group: &Group, deadline_ms: f64) -> f64 {
+    let on_the_wire = |bytes: f64| (bytes * 1.25 + 150.0) * 8e-6;
+    let frames = group.cameras.zip(group.fps).map(|(cameras, fps)| cameras as f64 * fps);
+    let bunch = frames.map_or(1.0, |frames| (1.5 * group.pps / frames).max(1.0));
+    let steady = 3.0 * group.pps * on_the_wire(mean_bytes(group));
+    0.5 + steady.max(bunch * on_the_wire(group.bytes as f64) / (deadline_ms / 1e4))
+}
+
+fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: bool) -> Path {
+    let good = good || dice.chance(0.4);
+    let rate_mbit =
+        round(ample_mbit(group, deadline_ms) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
+    let mut hop = || {
+        let most_ms = if good { deadline_ms.min(200.0) * 0.2 } else { deadline_ms * 0.6 };
+        let mut hop = HopKeys {
+            delay_ms: Some(dice.uniform(0.0, most_ms)),
+            back_delay_ms: dice.maybe(0.3, |dice| dice.uniform(0.0, 2.0 * most_ms)),
+            rate_mbit: dice.maybe(0.15, |dice| round(rate_mbit * dice.scale(0.5, 4.0))),
+            ..impairments(dice, deadline_ms)
+        };
+        if good {
+            hop.rate_mbit = hop.rate_mbit.map(|own| own.max(rate_mbit));
+            hop.jitter_ms = hop.jitter_ms.map(|ms| round(ms / 10.0));
+            hop.loss = hop.loss.map(|share| round(share / 10.0));
+            hop.corrupt = hop.corrupt.map(|share| round(share / 10.0));
+            hop.burst_ms = hop.burst_ms.map(|ms| ms.min(10.0));
+            hop.burst_packets = hop.burst_packets.map(|run| run.min(2.0));
+        }
+        hop
+    };
+    let (near, far) = (hop(), hop());
+    let odd_mtu = dice.0.u16(576..=1_500);
+    Path {
+        name: format!("p{number}"),
+        rate_mbit,
+        queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0]),
+        mtu: dice.pick(&[1_500, 1_500, 1_500, 1_400, 1_280, 576, 9_000, odd_mtu]),
+        relays: dice.pick(&[0, 1, 1, 1, 2, 3]),
+        ipv6: dice.chance(0.25),
+        unknown_delay: dice.chance(0.25),
+        near,
+        far,
+    }
+}
+
+/// All that may be wrong with a hop but its delay and its rate.
+pub(super) fn impairments(dice: &mut Dice, deadline_ms: f64) -> HopKeys {
+    let mut hop = HopKeys {
+        jitter_ms: dice.maybe(0.4, |dice| dice.scale(0.1, deadline_ms.min(200.0) / 2.0)),
+        loss: dice.maybe(0.55, |dice| dice.scale(0.003, 0.4)),
+        duplicate: dice.maybe(0.15, |dice| dice.scale(0.005, 0.3)),
+        corrupt: dice.maybe(0.15, |dice| dice.scale(0.005, 0.1)),
+        ..HopKeys::default()
+    };
+    hop.reorder = hop.jitter_ms.and(dice.maybe(0.4, |_| true));
+    match dice.0.u8(..3) {
+        0 if hop.loss.is_some() => hop.burst_ms = Some(dice.scale(1.0, 200.0)),
+        1 if hop.loss.is_some() => hop.burst_packets = Some(dice.scale(1.0, 60.0).round()),
+        _ => return hop,
+    }
+    hop.burst_shape = dice.maybe(0.5, |_| BurstShape::Fixed);
+    hop
+}
+
+fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {
+    // Where a count of nanoseconds, microseconds or milliseconds outgrows 31 or 32 bits.
+    let wrap_s =
+        dice.pick(&[4.294_967_296, 2_147.483_648, 4_294.967_296, 4_294.967_296, 4_294_967.296]);
+    let before_a_wrap = wrap_s * dice.0.u32(1..4) as f64 - dice.uniform(0.0, seconds.min(4.0));
+    let anywhere = dice.scale(1.0, 1e9);
+    let within_the_limit = dice.uniform(-MOST_DRIFT_PPM, MOST_DRIFT_PPM);
+    let drift_ppm = dice.pick(&[-MOST_DRIFT_PPM, MOST_DRIFT_PPM, within_the_limit]);
+    let wall_ahead_ms =
+        dice.pick(&[-1.0, 1.0]) * dice.scale(0.001, if synchronised { 1.0 } else { 1e8 });
+    // The claim must hold to the end, which may be some seconds after the traffic's.
+    let error_ms = wall_ahead_ms.abs() + drift_ppm.abs() * 1e-3 * (seconds + 5.0);
+    ClockKeys {
+        start_s: Some(dice.pick(&[0.0, before_a_wrap, before_a_wrap, anywhere])),
+        drift_ppm: Some(drift_ppm),
+        wall_ahead_ms: Some(wall_ahead_ms),
+        claimed_error_ms: synchronised.then(|| round(error_ms * 1.01)),
+    }
+}
+
+/// Whether some path is fit to carry the stream while nothing is broken, even by the cautious bound
+/// on a message's age that its return trip gives.
+pub(super) fn is_viable(scenario: &Scenario) -> bool {
+    let ample = ample_mbit(&scenario.streams[0], scenario.deadline_ms);
+    scenario.paths.iter().enumerate().any(|(index, path)| {
+        let hops = Hop::BOTH.map(|hop| path.hop(hop));
+        let delay = |way| hops.iter().map(|hop| hop.delay(way)).sum::<u64>();
+        let claimed =
+            if path.unknown_delay { 0 } else { scenario.least_delay(index, Direction::Back) };
+        let round_trip = delay(Direction::Forward) + delay(Direction::Back);
+        let jitter_ms: f64 = hops.iter().filter_map(|hop| hop.jitter_ms).sum();
+        let age_ms = time::as_millis(round_trip - claimed) + 2.0 * jitter_ms;
+        let mild = |hop: &HopKeys| {
+            hop.loss.unwrap_or(0.0) + hop.corrupt.unwrap_or(0.0) <= 0.05
+                && hop.burst_ms.is_none_or(|ms| ms <= 10.0)
+                && hop.burst_packets.is_none_or(|run| run <= 2.0)
+        };
+        age_ms + 3.0 <= 0.7 * scenario.deadline_ms
+            && time::as_millis(round_trip) + 2.0 * jitter_ms <= 160.0
+            && hops.into_iter().all(mild)
+            && Hop::BOTH.into_iter().all(|hop| path.hop_rate_mbit(hop) >= ample)
+    })
+}
+
+/// Promise 6 is for a busy stream on paths like the port's, with nothing else broken.
+fn owes_a_quick_resumption(scenario: &Scenario) -> bool {
+    let group = &scenario.streams[0];
+    let spares_the_paths = |action: &Action| {
+        action.path().is_none() || matches!(action, Action::Replay { .. } | Action::Garbage { .. })
+    };
+    scenario.faults.iter().all(|fault| spares_the_paths(&fault.action))
+        && scenario.deadline_ms <= 60.0
+        && (group.pps >= 100.0 && group.off_s.is_none())
+}
