@@ -6,9 +6,11 @@ mod fleet;
 mod init;
 mod keygen;
 mod pass;
+mod play;
 mod relay;
 mod secrets;
 mod service;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -25,6 +27,7 @@ enum Command {
     Fleet(fleet::Args),
     Keygen(keygen::Args),
     Pass(pass::Args),
+    Sim(sim::Args),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +39,7 @@ fn main() -> ExitCode {
         Command::Fleet(args) => fleet::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Pass(args) => pass::run(args),
+        Command::Sim(args) => sim::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

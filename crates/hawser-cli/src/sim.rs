@@ -1,0 +1,41 @@
+//! `hawser sim`: plays a scenario, or a swarm of random ones, in virtual time.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use hawser_lab::{sim, swarm};
+use indicatif::ProgressBar;
+
+use crate::play;
+
+/// Play a scenario in virtual time, and judge it
+///
+/// The protocol is the one that endpoints and relays run. A seed gives the same run every time.
+/// The exit code is zero only if the run passes.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario file
+    #[arg(required_unless_present = "swarm")]
+    scenario: Option<PathBuf>,
+    /// Play N random scenarios, from --seed or 0 on, and print a failing one as a file
+    #[arg(long, value_name = "N", conflicts_with_all = [
+        "scenario", "seconds", "streams", "policy", "recode", "budget", "target_miss",
+    ])]
+    swarm: Option<u32>,
+    #[command(flatten)]
+    play: play::Args,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    if let Some(file) = &args.scenario {
+        let outcome = sim::run(&args.play.load(file)?);
+        return args.play.print(&outcome, outcome.report.pass);
+    }
+    let (first, runs) = (args.play.seed.unwrap_or(0), args.swarm.unwrap_or(0).into());
+    let end = first.checked_add(runs).context("`--seed` is too large; the seeds would wrap")?;
+    let progress = ProgressBar::new(runs);
+    let swarm = swarm::run(first..end, || progress.inc(1));
+    progress.finish_and_clear();
+    args.play.print(&swarm, swarm.pass)
+}
