@@ -126,12 +126,20 @@ fn a_framed_gateway_accounts_for_every_number() {
     assert!(messages > 0);
 }
 
-#[test]
-fn what_fleet_writes_carries_video_up_and_commands_down() {
-    let (site, port) = (Site::new(), free_ports());
-    let [relay, camera, winch, screens, levers] = [0, 1, 2, 3, 6].map(|offset| port + offset);
-    let inventory = format!(
-        r#"passes_expire = "2100-01-01"
+/// A fleet on this machine: one relay, and a centre that serves crane 2 from its host `desk`.
+struct LocalFleet {
+    site: Site,
+    /// The first of the ports that the crane's gateways are among, and the same for the centre's.
+    crane_port: u16,
+    centre_port: u16,
+}
+
+impl LocalFleet {
+    fn new() -> Self {
+        let (site, port) = (Site::new(), free_ports());
+        let [relay, camera, winch, screens, levers] = [0, 1, 2, 3, 6].map(|offset| port + offset);
+        let inventory = format!(
+            r#"passes_expire = "2100-01-01"
         centre.north.hosts.desk = "1-2"
 
         [[pool]]
@@ -154,12 +162,47 @@ fn what_fleet_writes_carries_video_up_and_commands_down() {
         crane_gateway = "127.0.0.1:{winch}"
         centre_gateway_base = "127.0.0.1:{levers}"
         "#
-    );
-    site.write("inventory.toml", &inventory);
+        );
+        site.write("inventory.toml", &inventory);
+        site.run("fleet inventory.toml --out .");
+        Self { site, crane_port: port, centre_port: port }
+    }
+
+    fn start_relay_and_crane(&self) -> [Service; 2] {
+        ["relay relays/fibre-1.toml", "endpoint cranes/crane-0002.toml"].map(|c| self.site.start(c))
+    }
+
+    /// The centre's ports for crane 2 are the bases plus two.
+    fn assert_video_and_commands_come_through(&self) {
+        Applications::new(self.crane_port + 1, self.centre_port + 5).assert_messages_come_through();
+        Applications::new(self.centre_port + 8, self.crane_port + 2).assert_messages_come_through();
+    }
+}
+
+#[test]
+fn what_fleet_writes_carries_video_up_and_commands_down() {
+    let fleet = LocalFleet::new();
+    let _running = fleet.start_relay_and_crane();
+    let _desk = fleet.site.start("endpoint centres/north/desk.toml");
+    fleet.assert_video_and_commands_come_through();
+}
+
+#[test]
+fn a_crane_is_handed_over_while_its_old_host_still_runs() {
+    let mut fleet = LocalFleet::new();
+    let _running = fleet.start_relay_and_crane();
+    let _desk = fleet.site.start("endpoint centres/north/desk.toml");
+    fleet.assert_video_and_commands_come_through();
+
+    // Both hosts are this machine, so the new one needs gateways of its own.
+    let (site, old, new) = (&fleet.site, fleet.centre_port, free_ports());
+    let moved = "centre.south.hosts.desk = \"2\"\nexception = [{ cranes = \"2\", generation = 1 }]";
+    site.edit("inventory.toml", "centre.north.hosts.desk = \"1-2\"", moved);
+    for offset in [3, 6] {
+        site.edit("inventory.toml", &format!(":{}", old + offset), &format!(":{}", new + offset));
+    }
     site.run("fleet inventory.toml --out .");
-    let _relay = site.start("relay relays/fibre-1.toml");
-    let _centre = site.start("endpoint centres/north/desk.toml");
-    let _crane = site.start("endpoint cranes/crane-0002.toml");
-    Applications::new(camera, screens + 2).assert_messages_come_through();
-    Applications::new(levers + 2, winch).assert_messages_come_through();
+    let _successor = site.start("endpoint centres/south/desk.toml");
+    fleet.centre_port = new;
+    fleet.assert_video_and_commands_come_through();
 }

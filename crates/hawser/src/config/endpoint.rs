@@ -10,7 +10,11 @@ use super::error::Table;
 use super::text::Text;
 use super::{
     ConfigError, DEFAULT_DEADLINE, EndpointFile, Host, PathSocket, PoolEntry, StreamEntry,
+    check_threads,
 };
+
+/// A stream keeps its messages for its deadline, and may wait as long to stop.
+const LONGEST_DEADLINE: Span = Span::from_secs(60);
 
 /// An endpoint's file, checked and ready to run.
 #[derive(Clone, Debug)]
@@ -63,12 +67,13 @@ impl EndpointFile {
             let message = "there is none; add a [[stream]] table, as `hawser init` writes them";
             return Err(ConfigError::new("stream", message));
         }
+        let threads = check_threads(self.threads)?;
         check_identities(&self.streams)?;
         let mut resolver = Resolver { host, pools: &self.pools, warnings: Vec::new() };
         let streams = self.streams.iter().map(|entry| resolver.stream(entry));
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
         check_ports(&streams)?;
-        Ok(EndpointSettings { threads: self.threads, streams, warnings: resolver.warnings })
+        Ok(EndpointSettings { threads, streams, warnings: resolver.warnings })
     }
 }
 
@@ -143,6 +148,10 @@ impl<H: Host> Resolver<'_, H> {
         paths: &[PathConfig],
     ) -> Result<Span, ConfigError> {
         let deadline = entry.deadline.unwrap_or(DEFAULT_DEADLINE);
+        if deadline > LONGEST_DEADLINE {
+            let message = format!("too long; give at most {}", LONGEST_DEADLINE.to_text());
+            return Err(table.error("deadline", message));
+        }
         let too_slow = |path: &PathConfig| path.min_delay >= deadline;
         if paths.iter().all(too_slow) {
             let problem = "is no longer than any path's min_delay, so nothing could be delivered";

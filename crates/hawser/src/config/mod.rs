@@ -15,6 +15,7 @@ mod relay;
 mod tests;
 pub mod text;
 
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use serde::Serialize;
@@ -107,6 +108,16 @@ pub fn from_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
 /// Writes TOML, inline secrets included.
 pub fn to_toml(file: &impl Serialize) -> Result<String, ConfigError> {
     toml::to_string(file).map_err(|error| ConfigError::new("", error.to_string()))
+}
+
+/// Each thread has sockets and buffers of its own, so a slip of the finger must not ask for millions.
+fn check_threads(threads: Option<NonZeroUsize>) -> Result<Option<NonZeroUsize>, ConfigError> {
+    const MOST: usize = 256;
+    if threads.is_some_and(|threads| threads.get() > MOST) {
+        let message = format!("too many; give at most {MOST}, and no more than there are cores");
+        return Err(ConfigError::new("threads", message));
+    }
+    Ok(threads)
 }
 
 type Document<'a> = toml::Spanned<toml::de::DeTable<'a>>;

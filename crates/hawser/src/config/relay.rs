@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use hawser_proto::{Recode, RelayConfig};
 
 use super::error::Table;
-use super::{ConfigError, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile};
+use super::{ConfigError, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile, check_threads};
 
 /// The widest window that `recode = { all = ... }` may ask for.
 const WIDEST_WINDOW: u16 = 256;
@@ -53,6 +53,7 @@ impl RelayFile {
             max_rate: self.max_rate,
             recode,
         };
-        Ok(RelaySettings { listen: self.listen, threads: self.threads, config, warnings })
+        let threads = check_threads(self.threads)?;
+        Ok(RelaySettings { listen: self.listen, threads, config, warnings })
     }
 }

@@ -162,16 +162,17 @@ fn an_endpoint_resolves_to_what_its_file_says() {
 #[test]
 fn files_are_written_back_with_every_key_and_value() {
     let table = |text: &str| text.parse::<toml::Table>().unwrap();
-    let text = edited(endpoint_text(), "7.5ms", "7ms 500us");
+    let text = endpoint_text();
     assert_eq!(table(&to_toml(&from_toml::<EndpointFile>(&text).unwrap()).unwrap()), table(&text));
     let text = relay_text();
     assert_eq!(table(&to_toml(&from_toml::<RelayFile>(&text).unwrap()).unwrap()), table(&text));
 }
 
 #[test]
-fn rates_read_back_exactly() {
-    for bits in [1, 999, 1_001, 45_000_000, 1_234_567_891, 999_999_999_999_999] {
-        assert_eq!(Rate::from_text(&Rate(bits).to_text()), Some(Rate(bits)));
+fn rates_and_durations_read_back_exactly() {
+    for n in [1, 999, 1_001, 45_000_000, 1_234_567_891, 999_999_999_999_999] {
+        assert_eq!(Rate::from_text(&Rate(n).to_text()), Some(Rate(n)));
+        assert_eq!(Span::from_text(&Span::from_nanos(n).to_text()), Some(Span::from_nanos(n)));
     }
     for text in ["45", "45MB/s", "0Mbit/s", "-1Mbit/s", "NaNbit/s", "infGbit/s"] {
         assert_eq!(Rate::from_text(text), None, "{text}");
@@ -220,6 +221,8 @@ fn streams_that_cannot_work_are_refused() {
     assert_refused(
         endpoint_text,
         &[
+            ("threads = 2", "threads = 5000", "threads", "at most 256"),
+            ("80ms", "60000s", "stream[video].deadline", "at most 60s"),
             ("80ms", "7ms", "stream[video].deadline", "raise it"),
             (&theirs, &ours, "stream[video].peer", "give the other end's"),
             ("\"commands\"", "\"video\"", "stream[video].name", "rename one"),
@@ -330,4 +333,33 @@ fn debug_output_does_not_depend_on_the_secrets() {
     let endpoint = edited(endpoint_text(), &key(1).reveal(), &key(3).reveal());
     let endpoint = edited(endpoint, &pass(TERMS), &other.issue(TERMS).reveal());
     assert_eq!(debug(&endpoint), debug(&endpoint_text()));
+}
+
+#[test]
+fn no_value_however_extreme_causes_a_panic() {
+    let values = [
+        "0",
+        "-1",
+        "9223372036854775807",
+        "inf",
+        "[]",
+        "{}",
+        "\"\"",
+        "\"é:1\"",
+        "\"0s\"",
+        "\"584942417355years\"",
+        "\"18446744073709551615s 1000000000ns\"",
+        "\"1e308Gbit/s\"",
+        "1970-01-01",
+    ];
+    for text in [endpoint_text(), relay_text()] {
+        for (line, (key, _)) in text.lines().filter_map(|l| Some((l, l.split_once(" = ")?))) {
+            for value in values {
+                let text = text.replacen(line, &format!("{key} = {value}"), 1);
+                if let Err(error) = Settings::parse(&text, &TestHost) {
+                    assert_ne!(error.key(), "", "{key} = {value}: {error}");
+                }
+            }
+        }
+    }
 }

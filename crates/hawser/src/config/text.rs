@@ -26,36 +26,55 @@ pub trait Text: Sized {
     }
 }
 
-impl Text for Span {
-    const EXPECTED: &str = "a duration with its unit, such as \"60ms\"";
+/// The names of 10^9, 10^6, 10^3 and 1 of something.
+struct Units([&'static str; 4]);
 
-    fn from_text(text: &str) -> Option<Self> {
-        humantime::parse_duration(text).ok().map(Self::from)
+const TIME: Units = Units(["s", "ms", "us", "ns"]);
+const RATE: Units = Units(["Gbit/s", "Mbit/s", "kbit/s", "bit/s"]);
+
+impl Units {
+    fn scales(&self) -> impl Iterator<Item = (&'static str, f64)> {
+        self.0.into_iter().zip([1e9, 1e6, 1e3, 1.0])
     }
 
-    fn to_text(&self) -> String {
-        humantime::format_duration((*self).into()).to_string()
+    /// A decimal number and a unit, in the smallest unit.
+    fn read(&self, text: &str) -> Option<u64> {
+        let scaled = |(unit, scale): (&str, f64)| {
+            Some((text.strip_suffix(unit)?.trim().parse::<f64>().ok()? * scale).round())
+        };
+        // Eleven days or a petabit a second is plenty, and within what an f64 counts exactly.
+        self.scales().find_map(scaled).filter(|n| (0.0..=1e15).contains(n)).map(|n| n as u64)
+    }
+
+    fn write(&self, amount: u64) -> String {
+        let amount = amount as f64;
+        let fitting = self.scales().find(|&(_, scale)| amount >= scale);
+        let (unit, scale) = fitting.unwrap_or((self.0[0], 1.0));
+        format!("{}{unit}", amount / scale)
     }
 }
 
-const RATE_UNITS: [(&str, u64); 4] =
-    [("Gbit/s", 1_000_000_000), ("Mbit/s", 1_000_000), ("kbit/s", 1_000), ("bit/s", 1)];
+impl Text for Span {
+    const EXPECTED: &str = "a duration in us, ms or s, such as \"60ms\"";
+
+    fn from_text(text: &str) -> Option<Self> {
+        TIME.read(text).map(Self::from_nanos)
+    }
+
+    fn to_text(&self) -> String {
+        TIME.write(self.as_nanos())
+    }
+}
 
 impl Text for Rate {
     const EXPECTED: &str = "a rate above zero in kbit/s, Mbit/s or Gbit/s, such as \"45Mbit/s\"";
 
     fn from_text(text: &str) -> Option<Self> {
-        let (number, scale) =
-            RATE_UNITS.iter().find_map(|(unit, scale)| Some((text.strip_suffix(unit)?, *scale)))?;
-        let bits = (number.trim().parse::<f64>().ok()? * scale as f64).round();
-        // A petabit is beyond any link, and within what an f64 counts exactly.
-        (1.0..=1e15).contains(&bits).then_some(Self(bits as u64))
+        RATE.read(text).filter(|&bits| bits > 0).map(Self)
     }
 
     fn to_text(&self) -> String {
-        let fitting = RATE_UNITS.into_iter().find(|&(_, scale)| self.0 >= scale);
-        let (unit, scale) = fitting.unwrap_or(("bit/s", 1));
-        format!("{}{unit}", self.0 as f64 / scale as f64)
+        RATE.write(self.0)
     }
 }
 
