@@ -14,7 +14,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
-use crate::crypto::{Entropy, Secret};
+use crate::crypto::Secret;
 use crate::epoch::DATA_OVERHEAD;
 use crate::hop;
 use crate::wire::{MAX_IP_OVERHEAD, Reader, span_bytes, split_tag};
@@ -31,6 +31,7 @@ const HELLO_HEAD: usize = 12;
 const EQUATION_ROOM: usize = 72;
 
 /// What a handshake leaves both ends with.
+#[derive(Clone)]
 pub struct Agreement {
     pub epoch: Epoch,
     pub secret: Secret,
@@ -78,11 +79,20 @@ impl Offer {
         self.deadline = self.deadline.min(reader.span()?);
         let (claimed, error) = (reader.flag()?, reader.span()?);
         self.clock_error = self.clock_error.filter(|_| claimed).map(|ours| ours + error);
-        for (rate, mtu) in &mut self.paths {
-            if !reader.is_empty() {
-                *rate = Rate(reader.u64()?).min(*rate);
-                *mtu = reader.u16()?.clamp(*MTU_RANGE.start(), *mtu);
+        let mut path = 0;
+        while !reader.is_empty() {
+            let (their_rate, their_mtu) = (Rate(reader.u64()?), reader.u16()?);
+            if let Some((rate, _)) = self.paths.get_mut(path) {
+                *rate = their_rate.min(*rate);
             }
+            // Both ends must arrive at the same longest symbol, so even a path that this end lacks
+            // counts. If it has the path, only that one's MTU is concerned.
+            let concerned =
+                if path < self.paths.len() { path..path + 1 } else { 0..self.paths.len() };
+            for (_, mtu) in &mut self.paths[concerned] {
+                *mtu = their_mtu.clamp(*MTU_RANGE.start(), *mtu);
+            }
+            path += 1;
         }
         Ok(self)
     }
@@ -108,11 +118,11 @@ impl Initiator {
         config: &StreamConfig,
         pair: &Secret,
         current: Option<Epoch>,
-        entropy: Entropy,
+        ephemeral: Secret,
     ) -> Self {
         let mut hello = config.generation.to_be_bytes().to_vec();
         hello.extend(current.map_or(0, |epoch| epoch.0).to_be_bytes());
-        let mut noise = noise(config, &hello, entropy, |builder| builder.build_initiator());
+        let mut noise = noise(config, &hello, ephemeral, |builder| builder.build_initiator());
         append_offer(&mut noise, config, &mut hello);
         hello.extend(pair.mac("hello", &[&hello]));
         Self { noise, hello }
@@ -159,14 +169,16 @@ impl<'a> Hello<'a> {
         Ok(Self { generation, current, id, head: &body[..HELLO_HEAD], message })
     }
 
-    /// The agreement, and the body of the welcome that tells the sender of it.
+    /// The agreement, and the body of the welcome that tells the sender of it. They are the same
+    /// for as long as `seed` is, which must change before the agreement's keys are used.
     pub fn welcome(
         &self,
         config: &StreamConfig,
         pair: &Secret,
-        entropy: Entropy,
+        seed: &Secret,
     ) -> Result<(Agreement, Vec<u8>), Refusal> {
-        let mut noise = noise(config, self.head, entropy, |builder| builder.build_responder());
+        let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
+        let mut noise = noise(config, self.head, ephemeral, |builder| builder.build_responder());
         let terms = read_offer(&mut noise, config, self.message)?;
         let mut welcome = self.id.to_vec();
         append_offer(&mut noise, config, &mut welcome);
@@ -188,12 +200,12 @@ fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<Reader<'a>
 fn noise(
     config: &StreamConfig,
     hello_head: &[u8],
-    mut entropy: Entropy,
+    ephemeral: Secret,
     build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
     let prologue = [b"hawser 1", &config.id.0.to_be_bytes()[..], hello_head].concat();
     let params = NOISE.parse().expect("a Noise protocol name");
-    Builder::with_resolver(params, Box::new(Seeded(entropy.secret())))
+    Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
         .local_private_key(config.key.0.bytes())
         .and_then(|builder| builder.remote_public_key(&config.peer.0))
         .and_then(|builder| builder.prologue(&prologue))
@@ -224,12 +236,13 @@ fn agree(noise: &mut HandshakeState, terms: Offer) -> Agreement {
     Agreement { epoch, secret, terms }
 }
 
-/// snow's own primitives, with the driver's entropy in place of the operating system's.
-struct Seeded(Secret);
+/// snow's own primitives, with a given ephemeral key in place of the operating system's entropy.
+#[derive(Clone)]
+struct Ephemeral(Secret);
 
-impl CryptoResolver for Seeded {
+impl CryptoResolver for Ephemeral {
     fn resolve_rng(&self) -> Option<Box<dyn Random>> {
-        Some(Box::new(Entropy::new(*self.0.bytes())))
+        Some(Box::new(self.clone()))
     }
 
     fn resolve_dh(&self, choice: &DHChoice) -> Option<Box<dyn Dh>> {
@@ -245,11 +258,9 @@ impl CryptoResolver for Seeded {
     }
 }
 
-impl Random for Entropy {
+impl Random for Ephemeral {
     fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), snow::Error> {
-        for chunk in bytes.chunks_mut(32) {
-            chunk.copy_from_slice(&self.secret().bytes()[..chunk.len()]);
-        }
+        *<&mut [u8; 32]>::try_from(bytes).map_err(|_| snow::Error::Rng)? = *self.0.bytes();
         Ok(())
     }
 }

@@ -40,6 +40,8 @@ mod relay;
 mod sender;
 mod stats;
 mod time;
+#[cfg(test)]
+mod vectors;
 mod wire;
 
 pub use clock::MAX_DRIFT_PPM;

@@ -6,10 +6,11 @@ use super::dialer::Caller;
 use super::pool::Pool;
 use super::{Answer, Door, Seat};
 use crate::crypto::{Entropy, Secret};
+use crate::pacer::Pacer;
 use crate::wire::hop::{HopReport, Standing};
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    Outbox, PoolSecret, Rate, Refusal, RelayAddress, Role, Route, StreamConfig, Terms, Time,
+    Outbox, PoolSecret, Rate, Refusal, RelayAddress, Role, Route, Span, StreamConfig, Terms, Time,
 };
 
 /// The first hop of one path. Whatever sends returns the cost on the wire, zero if the hop is down.
@@ -155,14 +156,19 @@ struct Listener {
     seat: Option<Seat>,
     /// Answers that wait for the next poll.
     answers: Outbox,
+    /// Anyone can replay a knock, and its answer takes room on the path.
+    challenges: Pacer,
 }
 
 impl Listener {
     const MAX_ANSWERS: usize = 256;
+    const CHALLENGE_RATE: Rate = Rate(1_000_000);
+    const CHALLENGE_BURST: Span = Span::from_millis(10);
 
     fn new(direct: &PoolSecret, entropy: &mut Entropy) -> Box<Self> {
         let door = Door::new(vec![direct.clone()], entropy.secret());
-        Box::new(Self { door, seat: None, answers: Outbox::default() })
+        let challenges = Pacer::new(Self::CHALLENGE_RATE);
+        Box::new(Self { door, seat: None, answers: Outbox::default(), challenges })
     }
 
     fn handle<'a>(
@@ -179,7 +185,9 @@ impl Listener {
         if let Kind::Knock | Kind::Join = kind {
             // A direct pass never expires, so the date does not matter.
             match self.door.answer(now, 0, from, datagram, self.seat.as_ref(), &mut self.answers)? {
-                Answer::Challenged => return Ok(None),
+                Answer::Challenged => {
+                    return self.ration_challenge(now, from, datagram).map(|()| None);
+                }
                 Answer::Seated => {}
                 Answer::Admit(seat) => seat.occupy(&mut self.seat),
             }
@@ -194,6 +202,20 @@ impl Listener {
         }
         seat.tell(now, Standing { peer_present: true, refusing: false }, &mut self.answers);
         Ok(None)
+    }
+
+    /// Withdraws the answer to a knock if there have been too many.
+    fn ration_challenge(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        knock: &[u8],
+    ) -> Result<(), Refusal> {
+        if self.challenges.admit(now, wire_len(from, knock.len()), Self::CHALLENGE_BURST) {
+            return Ok(());
+        }
+        self.answers.take_back();
+        Err(Refusal::OverRate)
     }
 
     fn poll(&mut self, outbox: &mut Outbox) -> usize {

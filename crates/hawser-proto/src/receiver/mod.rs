@@ -1,17 +1,17 @@
 //! The receiving end. This file decides whose epoch is live; [`inflow`] is one epoch's work.
 
+mod greeter;
 mod inflow;
 mod order;
 mod trust;
 
 use std::net::SocketAddr;
 
+use self::greeter::Greeter;
 use self::inflow::Inflow;
 use self::order::Step;
 use crate::clock::Claims;
-use crate::crypto::{Entropy, Secret};
-use crate::epoch::Channel;
-use crate::handshake::{Agreement, Hello};
+use crate::crypto::Entropy;
 use crate::hop::Link;
 use crate::notices::Notices;
 use crate::wire::hop::HopReport;
@@ -27,14 +27,9 @@ pub const HANDOVER_MARGIN: Span = Span::from_micros(500);
 /// The receiving end of a stream. See the [crate's front page](crate) for how to drive it.
 pub struct Receiver {
     config: StreamConfig,
-    pair: Secret,
-    entropy: Entropy,
     links: Vec<Link>,
     live: Option<Box<Inflow>>,
-    /// The last hello from each path. One for each, so that a bad path cannot crowd out the others.
-    offers: Vec<Option<Offered>>,
-    /// A welcome or a refusal, waiting for the next poll.
-    reply: Option<Vec<u8>>,
+    greeter: Greeter,
     /// The highest that has had an epoch.
     generation: u32,
     /// When a live epoch's sender was last heard.
@@ -45,16 +40,6 @@ pub struct Receiver {
     tick_at: Time,
     notices: Notices,
     stats: ReceiverStats,
-}
-
-/// An epoch that was offered. The hello may have been a replay, so nothing changes until the
-/// sender is heard under the new keys.
-struct Offered {
-    hello: [u8; 8],
-    generation: u32,
-    agreement: Agreement,
-    welcome: Vec<u8>,
-    at: Time,
 }
 
 impl Receiver {
@@ -70,8 +55,7 @@ impl Receiver {
         Self {
             links: Link::all(&config, Role::Receiver, &pair, &mut entropy),
             live: None,
-            offers: config.paths.iter().map(|_| None).collect(),
-            reply: None,
+            greeter: Greeter::new(config.paths.len(), pair, entropy),
             generation: 0,
             heard: None,
             claims: Claims::new(&config.paths),
@@ -80,8 +64,6 @@ impl Receiver {
             notices: Notices::default(),
             stats: ReceiverStats { paths, ..ReceiverStats::default() },
             config,
-            pair,
-            entropy,
         }
     }
 
@@ -119,49 +101,28 @@ impl Receiver {
     }
 
     fn greet(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), Refusal> {
-        let hello = Hello::parse(&self.pair, body)?;
+        let hello = self.greeter.read(body)?;
         if self.live.as_ref().is_some_and(|live| live.epoch == hello.current) {
-            return Ok(());
+            Ok(())
+        } else if u64::from(hello.generation) >= self.least_welcome(now) {
+            self.greeter.welcome(now, path, &hello, &self.config)
+        } else {
+            self.greeter.refuse(now, path, &hello).and(Err(Refusal::NoRoom))
         }
-        if !self.would_yield_to(now, hello.generation) {
-            self.reply.get_or_insert_with(|| hello.busy(&self.pair));
-            return Err(Refusal::NoRoom);
-        }
-        if let Some(offered) =
-            self.offers.iter().flatten().find(|offered| offered.hello == hello.id)
-        {
-            self.reply = Some(offered.welcome.clone());
-            return Ok(());
-        }
-        // A relay can replay old hellos, and each costs four curve multiplications.
-        if self.offers[path].as_ref().is_some_and(|last| now - last.at < TICK) {
-            return Err(Refusal::OverRate);
-        }
-        let (agreement, welcome) = hello.welcome(&self.config, &self.pair, self.entropy.fork())?;
-        self.reply = Some(welcome.clone());
-        let Hello { id, generation, .. } = hello;
-        self.offers[path] = Some(Offered { hello: id, generation, agreement, welcome, at: now });
-        Ok(())
     }
 
-    fn would_yield_to(&self, now: Time, generation: u32) -> bool {
-        let vacant =
-            self.live.is_none() || self.heard.is_none_or(|heard| now - heard >= TAKEOVER_AFTER);
-        generation > self.generation || (generation == self.generation && vacant)
+    /// The lowest generation that may start an epoch now.
+    fn least_welcome(&self, now: Time) -> u64 {
+        let taken =
+            self.live.is_some() && self.heard.is_some_and(|heard| now - heard < TAKEOVER_AFTER);
+        u64::from(self.generation) + u64::from(taken)
     }
 
     /// Starts an offered epoch, if this note is under its keys.
     fn confirm_offer(&mut self, now: Time, path: usize, body: &[u8]) {
-        let confirms = |offered: &Offered| {
-            Channel::could_open(&offered.agreement, body)
-                && self.would_yield_to(now, offered.generation)
-                && Channel::new(&offered.agreement, Role::Receiver, path)
-                    .open_note(body, &mut Vec::new())
-                    .is_ok()
+        let Some(offered) = self.greeter.confirm(path, body, self.least_welcome(now)) else {
+            return;
         };
-        let index = self.offers.iter().position(|offered| offered.as_ref().is_some_and(confirms));
-        let Some(offered) = index.and_then(|index| self.offers[index].take()) else { return };
-        self.offers.fill_with(|| None);
         self.end_epoch(false);
         self.generation = offered.generation;
         self.live = Some(Box::new(Inflow::new(now, &offered.agreement, self.claims.clone())));
@@ -186,10 +147,10 @@ impl Receiver {
             }
         }
         let in_touch = self.live.is_some() && !self.notices.link_is_down();
-        let reply = self.reply.take();
+        let replies = self.greeter.take_replies();
         for (link, path) in self.links.iter_mut().zip(&self.config.paths) {
             link.poll(now, tick, HopReport::new(&self.config, path, in_touch), outbox);
-            if let Some(reply) = &reply {
+            for reply in &replies {
                 link.broadcast(Kind::Welcome, reply, outbox);
             }
         }

@@ -227,7 +227,8 @@ impl Sender {
         let unheard = self.outflow.is_none() || now - self.heard > LINK_DOWN_AFTER;
         if unheard && self.handshake.is_none() {
             let current = self.outflow.as_ref().map(|outflow| outflow.epoch);
-            let handshake = Initiator::new(&self.config, &self.pair, current, self.entropy.fork());
+            let handshake =
+                Initiator::new(&self.config, &self.pair, current, self.entropy.secret());
             self.handshake = Some(Box::new(handshake));
         }
         if unheard && self.links.iter().any(Link::is_taken) {

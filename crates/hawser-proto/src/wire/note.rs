@@ -114,6 +114,10 @@ impl Report {
         let mut reader = Reader::new(text);
         let mut report = Self { at: reader.time()?, paths: Default::default() };
         for path in &mut report.paths[..paths] {
+            // The receiver may have fewer paths than the sender. The rest are simply silent.
+            if reader.is_empty() {
+                break;
+            }
             let (next, arrived) = (reader.u62()?, reader.u62()?);
             let tally = Tally { next, arrived, missing: reader.u62()?, bursts: reader.u62()? };
             *path = PathReport { tally, delay: reader.span()?, shut_out: reader.flag()? };

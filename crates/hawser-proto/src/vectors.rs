@@ -1,0 +1,237 @@
+//! Holds the code to the test vectors of `docs/protocol.md`, which another implementation computed.
+
+use std::net::SocketAddr;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
+use hawser_codec::Encoder;
+
+use crate::crypto::{Entropy, Secret};
+use crate::epoch::{Channel, symbol_keys};
+use crate::handshake::{Agreement, Hello, Initiator, Reply};
+use crate::hop::{Answer, Door, Link, Seat};
+use crate::meter::Tally;
+use crate::wire::hop::{HopReport, Standing};
+use crate::wire::note::{Echo, Heartbeat, Mark, PathReport, Report};
+use crate::wire::symbol::{self, Label, Piece};
+use crate::wire::{FIRST_NUMBER, Kind};
+use crate::*;
+
+const STREAM: StreamId = StreamId(4007);
+const PATH: usize = 1;
+const TERMS: Terms =
+    Terms { stream: STREAM, role: Role::Sender, rate: Rate(40_000_000), expires: 2_000_000_000 };
+
+fn vector(name: &str) -> Vec<u8> {
+    let (_, page) =
+        include_str!("../../../docs/protocol.md").split_once("<!-- vectors -->").unwrap();
+    let (_, from_value) = page.split_once(&format!("\n{name} ")).expect(name);
+    let lines = from_value.lines().take_while(|line| line.starts_with(' '));
+    let digits: String = lines.flat_map(str::split_whitespace).collect();
+    let byte = |at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap();
+    assert!(!digits.is_empty(), "{name}");
+    (0..digits.len()).step_by(2).map(byte).collect()
+}
+
+fn key(name: &str) -> [u8; 32] {
+    vector(name).try_into().unwrap()
+}
+
+fn secs(secs: u64) -> Time {
+    Time::default() + Span::from_secs(secs)
+}
+
+fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut out = Vec::new();
+    write(&mut out);
+    out
+}
+
+fn config(role: Role) -> StreamConfig {
+    let keys = ["sender-key", "receiver-key"].map(|name| PrivateKey::from_bytes(key(name)));
+    let (deadline, clock_error, paths) = match role {
+        Role::Sender => (60, Some(Span::from_micros(100)), [(45, 1500), (40, 1400)]),
+        Role::Receiver => (50, None, [(42, 1500); 2]),
+    };
+    let path = |(mbit, mtu): (u64, u16)| PathConfig {
+        rate: Rate(mbit * 1_000_000),
+        mtu,
+        min_delay: Span::ZERO,
+        min_delay_back: Span::ZERO,
+        route: Route::Listen,
+    };
+    StreamConfig {
+        id: STREAM,
+        key: keys[role as usize].clone(),
+        peer: keys[role.peer() as usize].public(),
+        deadline: Span::from_millis(deadline),
+        generation: 3,
+        clock_error,
+        paths: paths.map(path).into(),
+    }
+}
+
+/// What a door does with a call, and what it sends.
+fn call(now: Time, datagram: &[u8], seat: Option<&Seat>) -> (Result<Answer, Refusal>, Vec<u8>) {
+    let secrets = vec![PoolSecret::from_bytes(key("pool-secret"))];
+    let (door, mut outbox) =
+        (Door::new(secrets, Secret::new(key("cookie-key"))), Outbox::default());
+    let answer = door.answer(now, 0, ([192, 0, 2, 7], 5000).into(), datagram, seat, &mut outbox);
+    (answer, outbox.bytes().to_vec())
+}
+
+#[test]
+fn a_hop() {
+    let pass = PoolSecret::from_bytes(key("pool-secret")).issue(TERMS);
+    assert_eq!(pass.reveal(), BASE64.encode(vector("pass")));
+    assert_eq!(call(secs(5), &vector("knock"), None).1, vector("challenge"));
+
+    let (Ok(Answer::Admit(mut seat)), _) = call(secs(5), &vector("join"), None) else {
+        panic!("the join is refused")
+    };
+    let mut outbox = Outbox::default();
+    seat.tell(secs(5), Standing { peer_present: true, refusing: false }, &mut outbox);
+    assert_eq!(outbox.bytes(), vector("standing"));
+
+    let config = config(Role::Sender);
+    let report = HopReport::new(&config, &config.paths[PATH], true);
+    let report = HopReport { horizon: Span::from_millis(33), appetite: 2, ..report };
+    let report = written(|out| report.write(out));
+    assert_eq!(written(|out| seat.report.write(out)), report);
+    assert_eq!(seat.open(secs(5), &vector("hop-report")), Ok(&report[..]));
+}
+
+#[test]
+fn a_taken_seat() {
+    // The holder is the vectors' caller under another instance, a moment earlier.
+    let earlier = secs(5) - Span::from_millis(1);
+    let (mut join, cookie) = (vector("join"), call(earlier, &vector("knock"), None).1);
+    join.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
+    join.truncate(join.len() - 16);
+    let pass = PoolSecret::from_bytes(key("pool-secret")).issue(TERMS);
+    join.extend(pass.key.mac("call", &[&join]));
+    let (Ok(Answer::Admit(holder)), _) = call(earlier, &join, None) else { panic!("no holder") };
+
+    assert_eq!(call(secs(5), &vector("join"), Some(&holder)).1, vector("taken"));
+}
+
+#[test]
+fn a_pool() {
+    let mut config = config(Role::Sender);
+    let pass = PoolSecret::from_bytes(key("pool-secret")).issue(TERMS);
+    let address = |name: u8| SocketAddr::from(([192, 0, 2, name], 5000));
+    let relay = |&name: &u8| RelayAddress { name: char::from(name).into(), address: address(name) };
+    let mut names = b"abcde".to_vec();
+    for first in vector("order") {
+        let pool = names.iter().map(relay).collect();
+        config.paths[0].route = Route::Relays { pool, pass: pass.clone() };
+        let pair = Secret::new(key("pair"));
+        let mut links = Link::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
+        let report = HopReport::new(&config, &config.paths[0], false);
+        links[0].poll(secs(1), true, report, &mut Outbox::default());
+        assert_eq!(links[0].next_hop(), Some(address(first)));
+        names.retain(|&name| name != first);
+    }
+}
+
+#[test]
+fn an_epoch() {
+    let (sender, receiver) = (config(Role::Sender), config(Role::Receiver));
+    let pair = receiver.key.pair_secret(&receiver.peer, STREAM);
+    assert_eq!(pair.bytes(), &key("pair"));
+    let mut initiator = Initiator::new(&sender, &pair, None, Secret::new(key("sender-ephemeral")));
+    let hello = vector("hello");
+    assert_eq!(initiator.hello(), hello);
+
+    let hello = Hello::parse(&pair, &hello).unwrap();
+    assert_eq!(hello.busy(&pair), vector("busy"));
+    let seed = Secret::new(key("receiver-seed"));
+    let (theirs, welcome) = hello.welcome(&receiver, &pair, &seed).unwrap();
+    assert_eq!(welcome, vector("welcome"));
+
+    let Ok(Reply::Welcome(ours)) = initiator.read(&sender, &pair, &welcome) else {
+        panic!("the welcome is refused")
+    };
+    for Agreement { epoch, secret, terms } in [ours, theirs] {
+        assert_eq!(secret.bytes(), &key("epoch-secret"));
+        assert_eq!(epoch.0.to_be_bytes()[..], vector("epoch"));
+        assert_eq!((terms.max_symbol() as u16).to_be_bytes()[..], vector("longest-symbol"));
+        assert_eq!((terms.deadline, terms.clock_error), (Span::from_millis(50), None));
+    }
+}
+
+#[test]
+fn a_path_with_no_relay() {
+    let mut config = config(Role::Sender);
+    let address = SocketAddr::from(([192, 0, 2, 7], 5000));
+    config.paths[0].route = Route::Connect(address);
+    let (mut sender, mut outbox) =
+        (Sender::new(config, Redundancy::default(), [0; 32], secs(1)), Outbox::default());
+    sender.poll_transmit(secs(1), &mut outbox);
+
+    let door = Door::new(vec![PoolSecret::from_bytes(key("direct-secret"))], Secret::new([0; 32]));
+    let answer = door.answer(secs(1), 0, address, outbox.bytes(), None, &mut Outbox::default());
+    assert!(matches!(answer, Ok(Answer::Challenged)));
+}
+
+fn agreement() -> Agreement {
+    let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("receiver-seed")));
+    let hello = vector("hello");
+    Hello::parse(&pair, &hello).unwrap().welcome(&config(Role::Receiver), &pair, &seed).unwrap().0
+}
+
+#[test]
+fn symbols() {
+    let piece = |ends, bytes| [&Piece { begins: true, ends, bytes }.head(), bytes].concat();
+    let symbols =
+        [(0, [piece(true, b"up"), piece(true, b"stop")]), (2, [piece(false, b"sle"), vec![]])];
+    for (index, (seq, [first, second])) in (0..).zip(symbols) {
+        let label = Label { seq: Seq(seq), sent_at: secs(5_000) };
+        let mut sealed = vec![0; symbol::OVERHEAD + first.len() + second.len()];
+        let keys = &mut symbol_keys(&agreement());
+        symbol::seal(keys, FIRST_NUMBER + index, label, [&first, &second], &mut sealed);
+        assert_eq!(sealed, vector(&format!("symbol-{index}")));
+    }
+}
+
+#[test]
+fn the_senders_side_of_a_path() {
+    let mut channel = Channel::new(&agreement(), Role::Sender, PATH);
+    let heartbeat = Heartbeat {
+        mark: Mark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
+        closing: true,
+        report_every: Span::from_millis(20),
+        echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
+        wall: Some(WallOffset(-1_000_000_000)),
+    };
+    let note = written(|out| channel.seal_note(out, |out| heartbeat.write(out)));
+    assert_eq!(note, vector("heartbeat"));
+
+    let mut encoder = Encoder::new(FIRST_NUMBER, 100);
+    for symbol in ["symbol-0", "symbol-1"].map(vector) {
+        encoder.push(symbol.len(), |room| room.copy_from_slice(&symbol));
+    }
+    let source = [&(FIRST_NUMBER as u32).to_be_bytes(), encoder.symbol(FIRST_NUMBER)].concat();
+    let repair = written(|out| encoder.write_repair(0xbeef, &[encoder.window()], out));
+    channel.counter = u32::MAX.into();
+    for (name, kind, content) in
+        [("source", Kind::Source, source), ("repair", Kind::Repair, repair)]
+    {
+        let body = written(|out| channel.tag_data(kind, out, |out| out.extend(content)));
+        assert_eq!(body, vector(name));
+    }
+}
+
+#[test]
+fn the_receivers_side_of_a_path() {
+    let mut report = Report { at: secs(7), paths: Default::default() };
+    report.paths[0].tally.next = FIRST_NUMBER;
+    report.paths[PATH] = PathReport {
+        tally: Tally { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2 },
+        delay: Span::from_millis(25),
+        shut_out: true,
+    };
+    let mut channel = Channel::new(&agreement(), Role::Receiver, PATH);
+    let note = written(|out| channel.seal_note(out, |out| report.write(2, out)));
+    assert_eq!(note, vector("report"));
+}
