@@ -34,6 +34,7 @@ pub(crate) struct Arrivals {
 pub(crate) struct Dating {
     earliest: u64,
     latest: u64,
+    least_offset: i64,
     most_offset: Option<i64>,
 }
 
@@ -52,8 +53,12 @@ impl Arrivals {
         // A step too small to see is still covered, by taking the greatest offset.
         self.most_offset =
             self.most_offset.filter(|_| !stepped).map(|most| most.max(after.most_offset));
-        let dating =
-            Dating { earliest: self.empty_at, latest: after.now, most_offset: self.most_offset };
+        let dating = Dating {
+            earliest: self.empty_at,
+            latest: after.now,
+            least_offset: after.least_offset,
+            most_offset: self.most_offset,
+        };
         if emptied {
             self.empty_at = began;
             // A step may have come after the read, with a datagram in between. Only a later read
@@ -75,6 +80,13 @@ impl Dating {
     pub(crate) fn arrived(&self, stamp: Option<i64>) -> u64 {
         let by_stamp = || u64::try_from(stamp?.checked_sub(self.most_offset?)?).ok();
         by_stamp().filter(|&time| time <= self.latest).unwrap_or(self.earliest)
+    }
+
+    /// A monotonic time no earlier than that arrival, unless a step was too small to see.
+    pub(crate) fn arrived_by(&self, stamp: Option<i64>) -> u64 {
+        let believed = self.most_offset.and(stamp);
+        let by_stamp = || u64::try_from(believed?.checked_sub(self.least_offset)?).ok();
+        by_stamp().map_or(self.latest, |time| time.min(self.latest))
     }
 }
 
@@ -150,7 +162,21 @@ mod tests {
         let (mut host, mut arrivals) = Host::new();
         let bound_at = host.now;
         host.now += 9 * MS;
-        assert_eq!(arrivals.batch(host.now, true, host.reading()).arrived(None), bound_at);
+        let dating = arrivals.batch(host.now, true, host.reading());
+        assert_eq!((dating.arrived(None), dating.arrived_by(None)), (bound_at, host.now));
+    }
+
+    #[test]
+    fn a_stall_while_the_clocks_are_read_widens_the_bounds_and_breaks_neither() {
+        let (mut host, mut arrivals) = Host::new();
+        host.now += 20 * MS;
+        host.arrive();
+        let (truth, stamp) = host.queue[0];
+        host.now += 5 * MS;
+        let stalled = Reading { most_offset: host.offset + 3 * MS as i64, ..host.reading() };
+        let dating = arrivals.batch(host.now, true, stalled);
+        assert_eq!(dating.arrived(Some(stamp)), truth - 3 * MS);
+        assert_eq!(dating.arrived_by(Some(stamp)), truth + 50);
     }
 
     #[test]

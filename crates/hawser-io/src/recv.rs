@@ -41,6 +41,8 @@ pub struct Datagram<'a> {
     pub to: Option<Ipv4Addr>,
     /// When the kernel got it. If the wall clock was stepped this is too early, never too late.
     pub arrived: u64,
+    /// The same, but erring late: for whoever must not take a datagram for older than it is.
+    pub arrived_by: u64,
     /// How many the kernel dropped between the one before and this one.
     pub dropped_before: u32,
 }
@@ -52,6 +54,7 @@ struct Run {
     from: SocketAddr,
     to: Option<Ipv4Addr>,
     arrived: u64,
+    arrived_by: u64,
     dropped_before: u32,
 }
 
@@ -114,6 +117,7 @@ impl Inbox {
                 from: run.from,
                 to: run.to,
                 arrived: run.arrived,
+                arrived_by: run.arrived_by,
                 dropped_before: if start == 0 { run.dropped_before } else { 0 },
             })
         })
@@ -186,6 +190,7 @@ impl Socket {
                 from: address.parse(),
                 to: notes.destination,
                 arrived: dating.arrived(notes.stamp),
+                arrived_by: dating.arrived_by(notes.stamp),
                 dropped_before: notes.drops.map_or(0, |counter| self.drops.report(counter)),
             });
         }
