@@ -1,10 +1,12 @@
 //! The `hawser` program: arguments, output and exit codes. Each command has a file of its own.
 
 mod check;
+mod demo;
 mod endpoint;
 mod fleet;
 mod init;
 mod keygen;
+mod lab;
 mod pass;
 mod play;
 mod relay;
@@ -20,6 +22,7 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "hawser", version)]
 enum Command {
+    Demo(demo::Args),
     Init(init::Args),
     Check(check::Args),
     Endpoint(endpoint::Args),
@@ -28,10 +31,12 @@ enum Command {
     Keygen(keygen::Args),
     Pass(pass::Args),
     Sim(sim::Args),
+    Lab(lab::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Demo(args) => demo::run(args),
         Command::Init(args) => init::run(args),
         Command::Check(args) => check::run(args),
         Command::Endpoint(args) => endpoint::run(args),
@@ -40,6 +45,7 @@ fn main() -> ExitCode {
         Command::Keygen(args) => keygen::run(args),
         Command::Pass(args) => pass::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::Lab(args) => lab::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

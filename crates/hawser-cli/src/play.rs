@@ -54,8 +54,22 @@ impl Args {
         report: &(impl Display + Serialize),
         pass: bool,
     ) -> anyhow::Result<ExitCode> {
-        let text = if self.json { serde_json::to_string(report)? } else { report.to_string() };
-        writeln!(io::stdout(), "{text}")?;
-        Ok(if pass { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        print(self.json, report, pass)
     }
+}
+
+/// Prints a report, as JSON or as text, and gives the exit code for it.
+pub fn print(
+    json: bool,
+    report: &(impl Display + Serialize),
+    pass: bool,
+) -> anyhow::Result<ExitCode> {
+    let text = if json { serde_json::to_string(report)? } else { report.to_string() };
+    writeln!(io::stdout(), "{text}")?;
+    Ok(exit_code(pass))
+}
+
+/// Zero only for a run that passed.
+pub fn exit_code(pass: bool) -> ExitCode {
+    if pass { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

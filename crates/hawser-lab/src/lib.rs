@@ -10,6 +10,7 @@
 
 pub mod histogram;
 pub mod judge;
+pub mod lab;
 pub mod link;
 pub mod payload;
 pub mod report;

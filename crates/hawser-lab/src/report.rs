@@ -244,6 +244,14 @@ fn either(near: f64, far: f64) -> f64 {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_figures(f)?;
+        self.write_outcome(f)
+    }
+}
+
+/// The two halves of the text, between which a driver may put figures of its own.
+impl Report {
+    pub(crate) fn write_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { streams, seconds, seed, sent, missed, lost, late_reported, .. } = self;
         writeln!(f, "{}", self.about)?;
         writeln!(f, "{streams} streams, {seconds} s, seed {seed}\n")?;
@@ -267,6 +275,10 @@ impl fmt::Display for Report {
             write!(f, "  {name:<13} {bytes:>7.1}% {rates:>8.1}% {wire_ratio:>11.3}")?;
             writeln!(f, " {dropped:>7.2}% {overflowed:>11}")?;
         }
+        Ok(())
+    }
+
+    pub(crate) fn write_outcome(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\n{}", if self.pass { "PASS" } else { "FAIL" })?;
         self.failures.iter().try_for_each(|failure| write!(f, "\n  {failure}"))
     }

@@ -2,6 +2,7 @@
 
 mod docs;
 mod fleet;
+mod lab;
 mod setup;
 mod site;
 mod streams;

@@ -47,7 +47,7 @@ impl Site {
         fs::metadata(self.path(name)).unwrap().permissions().mode() & 0o777
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_hawser"));
         command.args(arguments.split_whitespace()).current_dir(&self.0);
         command

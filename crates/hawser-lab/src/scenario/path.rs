@@ -181,14 +181,16 @@ impl Scenario {
 
     /// The least delay from end to end that a path ever has, degrades included.
     pub fn least_delay(&self, path: usize, direction: Direction) -> Nanos {
-        let least = |hop| {
-            let usual = self.paths[path].hop(hop);
-            let degraded = self.hop_faults(path, hop).filter_map(|fault| match &fault.action {
-                Action::Degrade { set, .. } => Some(usual.degraded(set).delay(direction)),
-                _ => None,
-            });
-            degraded.fold(usual.delay(direction), Nanos::min)
-        };
-        least(Hop::Near) + least(Hop::Far)
+        Hop::BOTH.into_iter().map(|hop| self.least_hop_delay(path, hop, direction)).sum()
+    }
+
+    /// The same for one of its hops.
+    pub fn least_hop_delay(&self, path: usize, hop: Hop, direction: Direction) -> Nanos {
+        let usual = self.paths[path].hop(hop);
+        let degraded = self.hop_faults(path, hop).filter_map(|fault| match &fault.action {
+            Action::Degrade { set, .. } => Some(usual.degraded(set).delay(direction)),
+            _ => None,
+        });
+        degraded.fold(usual.delay(direction), Nanos::min)
     }
 }

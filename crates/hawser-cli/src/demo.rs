@@ -1,0 +1,23 @@
+//! `hawser demo`
+
+use std::env;
+use std::process::ExitCode;
+
+use hawser_lab::lab::{self, Settings, Summary, demo};
+
+use crate::play;
+
+/// Watch two cranes ride out a dead relay, a restart and a cut fibre, in twenty seconds
+///
+/// It runs real senders, relays and receivers on this machine, and ends with a verdict on each promise.
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(Args {}: Args) -> anyhow::Result<ExitCode> {
+    let (plan, settings) = (demo::plan(), Settings::new(env::current_exe()?));
+    println!("{}", demo::PROLOGUE);
+    let mut comment = |progress| println!("{}", demo::commentary(&plan.scenario, progress));
+    let summary = Summary::new(&[lab::play(&plan, None, &settings, &mut comment)?])?;
+    println!("\n{}", demo::Promises(&plan.scenario, &summary));
+    Ok(play::exit_code(summary.report.pass))
+}

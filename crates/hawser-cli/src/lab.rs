@@ -1,0 +1,194 @@
+//! `hawser lab`: plays a scenario on real processes, on one machine or on many.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::{env, fs};
+
+use anyhow::{Context, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use hawser_lab::lab::{
+    self, CentreRestart, Cluster, Plan, Progress, Record, Resize, Role, Seat, Settings, Summary,
+};
+use hawser_lab::time::SECOND;
+use indicatif::ProgressBar;
+
+use crate::play;
+
+/// A host's first port, unless its address gives one.
+const FIRST_PORT: u16 = 8000;
+
+/// Play a scenario on real processes and sockets, and judge it
+///
+/// It starts senders, relays, receivers and the proxies that emulate the paths, and leaves none of
+/// them behind. The exit code is zero only if the run passes.
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Option<Part>,
+    /// The scenario file
+    #[arg(required = true)]
+    scenario: Option<PathBuf>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Subcommand)]
+enum Part {
+    Host(Box<Host>),
+    /// Merge the records of a lab's hosts into one verdict
+    Merge {
+        /// Folders that hold the records, at any depth
+        #[arg(required = true, value_name = "DIR")]
+        folders: Vec<PathBuf>,
+        /// Print the report as one JSON object
+        #[arg(long)]
+        json: bool,
+    },
+    #[command(hide = true)]
+    Proxy,
+    #[command(hide = true)]
+    Tether {
+        #[arg(long)]
+        parent: u32,
+        #[arg(long)]
+        clock_ahead_s: Option<u64>,
+        arguments: Vec<String>,
+    },
+}
+
+/// Play one host's part of a lab that spans machines, and write its record
+///
+/// Give every host the same command line but for --role and --index. A HOST is a name or an IPv4
+/// address, with its first port after a colon if that is not 8000.
+#[derive(clap::Args)]
+struct Host {
+    /// The scenario file
+    scenario: PathBuf,
+    /// What this host does
+    #[arg(long, value_parser = PossibleValuesParser::new(["centre", "relay", "crane"]).try_map(role))]
+    role: Role,
+    /// Its place in the list of that role's hosts, from 0
+    #[arg(long, value_name = "K")]
+    index: usize,
+    /// The hosts of the consoles and senders: the first centre's, then the second's, and so on
+    #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
+    centre_hosts: Vec<SocketAddr>,
+    /// The hosts of the relays
+    #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
+    relay_hosts: Vec<SocketAddr>,
+    /// The hosts of the receivers and cranes
+    #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
+    crane_hosts: Vec<SocketAddr>,
+    /// When the traffic starts, in seconds since 1970; leave time for every stream to come up
+    #[arg(long, value_name = "TIME")]
+    start: u64,
+    /// The folder to write the record into
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    out: PathBuf,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+struct Options {
+    #[command(flatten)]
+    play: play::Args,
+    /// Give every stream full messages of this size
+    #[arg(long, value_name = "N")]
+    bytes: Option<usize>,
+    /// Give every stream this many messages a second
+    #[arg(long, value_name = "N")]
+    pps: Option<f64>,
+    /// Give every path a pool of this many relays
+    #[arg(long, value_name = "N")]
+    relays: Option<usize>,
+    /// Share the streams among this many control centres
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    centres: usize,
+    /// Kill all the senders of this centre together, and start them afresh
+    #[arg(long, value_name = "K", requires = "restart_at")]
+    restart_centre: Option<usize>,
+    /// When to kill them
+    #[arg(long, value_name = "SECONDS", requires = "restart_centre")]
+    restart_at: Option<f64>,
+    /// How long they stay dead
+    #[arg(long, value_name = "SECONDS", default_value_t = 1.0, requires = "restart_centre")]
+    restart_after: f64,
+    /// Give each endpoint a monotonic clock of its own, in a time namespace
+    #[arg(long)]
+    own_clocks: bool,
+    /// Give a process a thread for each so many messages a second of its streams
+    #[arg(long, value_name = "N", default_value_t = Settings::DEFAULT_PPS_PER_THREAD)]
+    pps_per_thread: f64,
+}
+
+pub fn run(Args { part, scenario, options }: Args) -> anyhow::Result<ExitCode> {
+    match part {
+        None => {
+            let record = options.play(&scenario.context("name a scenario file")?, None)?;
+            let summary = Summary::new(&[record])?;
+            return options.play.print(&summary, summary.report.pass);
+        }
+        Some(Part::Merge { folders, json }) => {
+            let mut records = Vec::new();
+            for folder in &folders {
+                records.extend(Record::load_all(folder)?);
+            }
+            let summary = Summary::new(&records)?;
+            return play::print(json, &summary, summary.report.pass);
+        }
+        Some(Part::Host(host)) => host.run()?,
+        Some(Part::Proxy) => lab::serve_proxy()?,
+        Some(Part::Tether { parent, clock_ahead_s, arguments }) => {
+            match lab::tether(parent, clock_ahead_s, &arguments)? {}
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Host {
+    fn run(self) -> anyhow::Result<()> {
+        let Self { role, index, start, out, .. } = self;
+        let hosts = [self.centre_hosts, self.relay_hosts, self.crane_hosts];
+        let seat = Seat { cluster: Cluster { start, hosts }, role, index };
+        fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
+        let record = self.options.play(&self.scenario, Some(&seat))?;
+        println!("{}", record.save(&out)?.display());
+        Ok(())
+    }
+}
+
+impl Options {
+    fn play(&self, file: &Path, seat: Option<&Seat>) -> anyhow::Result<Record> {
+        let Self { bytes, pps, relays, centres, own_clocks, pps_per_thread, .. } = *self;
+        ensure!(pps_per_thread >= 1.0, "--pps-per-thread must be at least 1");
+        let scenario = Resize { bytes, pps, relays }.apply(self.play.load(file)?)?;
+        let restart = |(centre, at_s)| CentreRestart { centre, at_s, for_s: self.restart_after };
+        let centre_restart = self.restart_centre.zip(self.restart_at).map(restart);
+        let settings =
+            Settings { own_clocks, pps_per_thread, ..Settings::new(env::current_exe()?) };
+
+        let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
+        let plan = Plan { scenario, centres, centre_restart };
+        let record = lab::play(&plan, seat, &settings, &mut |_: Progress| bar.inc(1));
+        bar.finish_and_clear();
+        record
+    }
+}
+
+fn role(name: String) -> Result<Role, &'static str> {
+    Role::ALL.into_iter().find(|role| role.to_string() == name).ok_or("no such role")
+}
+
+fn host(text: &str) -> io::Result<SocketAddr> {
+    let addresses = match text.contains(':') {
+        true => text.to_socket_addrs(),
+        false => (text, FIRST_PORT).to_socket_addrs(),
+    };
+    // The least, so that hosts agree whatever the order of the answer.
+    addresses?.filter(SocketAddr::is_ipv4).min().ok_or(io::Error::other("it has no IPv4 address"))
+}

@@ -1,0 +1,161 @@
+//! `hawser lab` on real processes. Rates and delays depend on the machine, so these tests ask only
+//! for safety and progress.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::process::{Child, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant, SystemTime};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::site::{PATIENCE, Site};
+
+const HARBOUR: &str = r#"
+about = "Three light streams on two paths."
+seed = 1
+seconds = 4
+deadline_ms = 60
+streams = [{ count = 3, traffic = "console", pps = 400, bytes = 1200 }]
+
+[[paths]]
+name = "fibre"
+rate_mbit = 10
+near = { delay_ms = 2 }
+far = { delay_ms = 6, duplicate = 0.01, corrupt = 0.01 }
+
+[[paths]]
+name = "5g"
+rate_mbit = 10
+relays = 2
+near = { delay_ms = 5 }
+far = { delay_ms = 20, jitter_ms = 2, loss = 0.05, burst_packets = 5 }
+"#;
+
+/// A site that holds `lab.toml`: the harbour, with these faults.
+fn site(faults: &[&str]) -> Site {
+    let (site, faults) = (Site::new(), faults.iter().map(|keys| format!("{{ {keys} }},\n")));
+    site.write("lab.toml", &format!("faults = [{}]\n{HARBOUR}", String::from_iter(faults)));
+    site
+}
+
+/// The report of a command that may have failed its run, but has kept every safety promise.
+fn safe_report(site: &Site, arguments: &str) -> Value {
+    let output = site.command(arguments).output().unwrap();
+    let report: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    assert_eq!(report["pass"], output.status.success());
+    assert_eq!(report["breaches"], 0, "{report:#}");
+    report
+}
+
+fn number(value: &Value) -> f64 {
+    value.as_f64().expect("a number")
+}
+
+#[test]
+fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
+    let site = site(&[
+        r#"do = "kill_relay", path = "5g", at_s = 0.2, for_s = 0.3"#,
+        r#"do = "pause_relay", path = "fibre", at_s = 0.7, for_s = 0.2"#,
+        r#"do = "kill_sender", stream = 0, at_s = 0.5, for_s = 0.2"#,
+        r#"do = "kill_receiver", stream = 1, at_s = 0.5, for_s = 0.2"#,
+        r#"do = "pause_sender", stream = 1, at_s = 2.5, for_s = 0.2"#,
+        r#"do = "pause_receiver", stream = 0, at_s = 2.5, for_s = 0.2"#,
+        r#"do = "replay", path = "5g", ago_s = 0.5, at_s = 0.5"#,
+        r#"do = "garbage", path = "5g", hop = "near", pps = 100, at_s = 0"#,
+        r#"do = "degrade", path = "5g", set = { delay_ms = 25 }, at_s = 1, for_s = 1"#,
+        r#"do = "cut", path = "fibre", at_s = 3"#,
+    ]);
+    let report = safe_report(&site, "lab lab.toml --json");
+    // Each stream's first epoch, and one for each end that was killed.
+    assert_eq!(report["epochs"], 5, "{report:#}");
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    // The pauses outlast the deadline, and no path is quicker than 8 ms.
+    assert!(number(&report["lost"]) > 0.0 && number(&report["p50_ms"]) >= 8.0, "{report:#}");
+    for job in ["sender", "relay", "receiver"] {
+        assert!(number(&report["cpu_us_per_packet"][job]) > 0.0, "{report:#}");
+        assert_eq!(report["usage"][job]["processes"], 3);
+    }
+}
+
+#[test]
+fn no_process_or_file_outlives_an_interrupted_lab() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let site = site(&[r#"do = "pause_relay", path = "fibre", at_s = 0"#]);
+        let mut command = site.command("lab lab.toml --seconds 60");
+        let mut lab = command.env("TMPDIR", site.path("")).spawn().unwrap();
+        // A stopped process is the hardest to be rid of.
+        eventually("a relay is paused", || children(&lab).iter().any(|&pid| state(pid) == 'T'));
+        let children = children(&lab);
+        assert_eq!(children.len(), 7, "two endpoints, three relays and two proxies");
+
+        kill_process(Pid::from_child(&lab), signal).unwrap();
+        assert!(!lab.wait().unwrap().success());
+        eventually("all are dead", || children.iter().all(|&pid| matches!(state(pid), 'X' | 'Z')));
+        assert_eq!(fs::read_dir(site.path("")).unwrap().count(), 1);
+    }
+}
+
+#[test]
+fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
+    let site = site(&[]);
+    let is_free = |port| UdpSocket::bind(("0.0.0.0", port)).is_ok();
+    let mut firsts = std::iter::repeat_with(|| fastrand::u16(20..160) * 100);
+    let first = firsts.find(|&first| (first..first + 70).all(is_free)).unwrap();
+    let roles = [("centre", 0..2), ("relay", 2..5), ("crane", 5..7)];
+    let lists = roles.clone().map(|(role, hosts)| {
+        let hosts = Vec::from_iter(hosts.map(|host| format!("127.0.0.1:{}", first + 10 * host)));
+        format!("--{role}-hosts {}", hosts.join(","))
+    });
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+    let fault = "--centres 2 --restart-centre 1 --restart-at 1 --restart-after 1";
+    let common = format!("lab host lab.toml --start {start} --out out {fault} {}", lists.join(" "));
+
+    let seats = roles.iter().flat_map(|(role, hosts)| (0..hosts.len()).map(move |k| (role, k)));
+    let mut hosts = Vec::from_iter(seats.map(|(role, index)| {
+        let mut command = site.command(&format!("{common} --role {role} --index {index}"));
+        command.stdout(Stdio::null()).spawn().unwrap()
+    }));
+    // One relay's machine is destroyed.
+    let mut destroyed = hosts.remove(4);
+    eventually("its relay runs", || !children(&destroyed).is_empty());
+    destroyed.kill().and_then(|()| destroyed.wait()).unwrap();
+    assert!(hosts.iter_mut().all(|host| host.wait().unwrap().success()));
+
+    let report = safe_report(&site, "lab merge out --json");
+    assert_eq!(report["network"]["missing_hosts"], serde_json::json!(["relay 2"]));
+    assert!(number(&report["network"]["clock_error_ms"]) > 0.0, "{report:#}");
+    // The second centre has two of the three streams.
+    assert_eq!(report["epochs"], 5, "{report:#}");
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+
+    fs::remove_file(site.path("out/crane-0.record.json.gz")).unwrap();
+    let failures = safe_report(&site, "lab merge out --json")["failures"].to_string();
+    assert!(failures.contains("crane host 0 left no record"), "{failures}");
+}
+
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let give_up = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < give_up, "it never came about that {what}");
+        sleep(Duration::from_millis(20));
+    }
+}
+
+fn children(parent: &Child) -> Vec<u32> {
+    let entries = fs::read_dir("/proc").unwrap().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    pids.filter(|&pid| status(pid, "PPid:") == Some(parent.id().to_string())).collect()
+}
+
+/// The letter that `ps` shows; `X` once the process has gone.
+fn state(pid: u32) -> char {
+    status(pid, "State:").and_then(|state| state.chars().next()).unwrap_or('X')
+}
+
+fn status(pid: u32, key: &str) -> Option<String> {
+    let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    text.lines().find_map(|line| Some(line.strip_prefix(key)?.trim().to_owned()))
+}

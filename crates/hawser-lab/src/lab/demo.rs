@@ -1,0 +1,126 @@
+//! A short built-in lab, told in words that need no knowledge of the transport.
+
+use std::fmt;
+
+use super::{Plan, Progress, Summary};
+use crate::judge::Offence;
+use crate::scenario::{Action, Fault, Scenario};
+use crate::time::{self, SECOND};
+
+/// What is about to happen.
+pub const PROLOGUE: &str = "\
+Two consoles each send 2,000 packets a second of control and video to their cranes, over three
+emulated paths: fibre (8 ms), 5G (25 ms) and microwave (40 ms). Both radio paths lose 5% of their
+packets, twenty at a time. Every packet is due within 60 ms. These are real processes and sockets.
+";
+
+/// A run is put down to the machine when the emulation itself is this late.
+const SPOILED_MS: f64 = 3.0;
+
+/// What the demo plays.
+pub fn plan() -> Plan {
+    Plan::new(include_str!("demo.toml").parse().expect("the demo's scenario is valid"))
+}
+
+/// One second's line of the running commentary.
+pub fn commentary(scenario: &Scenario, progress: Progress) -> String {
+    let Progress { elapsed, delivered, lost } = progress;
+    let news = scenario.faults.iter().filter_map(|fault| {
+        let Fault { action, at_s, for_s, .. } = fault;
+        let begins = time::seconds(*at_s) == elapsed;
+        let ends = for_s.is_some_and(|for_s| time::seconds(at_s + for_s) == elapsed);
+        match action {
+            Action::KillRelay { path, .. } if begins => Some(format!("the {path} relay is killed")),
+            Action::KillRelay { path, .. } if ends => {
+                Some(format!("the {path} relay is back, empty"))
+            }
+            Action::Cut { path, .. } if begins => Some(format!("the {path} is cut, for good")),
+            Action::KillSender { .. } if begins => Some("one console's sender is killed".into()),
+            Action::KillSender { .. } if ends => Some("that sender starts afresh".into()),
+            _ => None,
+        }
+    });
+    let line = format!("{:>4} s {delivered:>8} delivered {lost:>5} lost", elapsed / SECOND);
+    news.fold(line, |line, news| line + "   <- " + &news)
+}
+
+/// The verdict on each promise, for `Display`.
+pub struct Promises<'a>(pub &'a Scenario, pub &'a Summary);
+
+impl fmt::Display for Promises<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        use Offence::*;
+        let Self(scenario, summary) = self;
+        let report = &summary.report;
+        let count = |offences: &[Offence]| -> u64 {
+            offences.iter().filter_map(|offence| report.offences.get(offence)).sum()
+        };
+        let mut verdict = |kept: bool, promise: &str, evidence: String| {
+            writeln!(f, "{:<7} {promise}\n        {evidence}", if kept { "kept" } else { "BROKEN" })
+        };
+
+        let (wrong, muddled) = (count(&[WrongBytes]), count(&[Duplicate, OutOfOrder]));
+        verdict(
+            wrong + muddled == 0,
+            "Packets arrive exactly as sent, in order, once.",
+            format!("{} sent; {wrong} wrong, {muddled} repeated or out of order.", report.sent),
+        )?;
+        let (late, silent) = (count(&[SilentlyLate, FalseValidUntil]), count(&[Missing, Invented]));
+        verdict(
+            late + silent == 0,
+            "A packet is delivered within 60 ms, or its loss is reported by number.",
+            format!(
+                "{} reported lost; {late} silently late, {silent} unaccounted for.",
+                report.lost
+            ),
+        )?;
+        let (sent, missed) = self.during(|action| matches!(action, Action::Cut { .. }));
+        let on_time = 1.0 - missed as f64 / sent.max(1) as f64;
+        verdict(
+            scenario.expect.on_time.is_none_or(|least| on_time >= least),
+            "With one path cut, at least 99.9% meet the deadline.",
+            format!(
+                "Without the fibre, {:.3}% did: {missed} of {sent} missed it.",
+                on_time * 100.0
+            ),
+        )?;
+        let (sent, missed) = self.during(|action| matches!(action, Action::KillRelay { .. }));
+        verdict(
+            wrong == 0,
+            "A relay's crash costs redundancy, and never causes wrong data.",
+            format!("While it was dead, {missed} of {sent} missed the deadline."),
+        )?;
+        let (mixed, resume) = (count(&[MixedEpochs, FalseEpochEnd]), report.resume_ms);
+        verdict(
+            mixed == 0 && scenario.expect.resume_ms.is_none_or(|most| resume <= most),
+            "After a restart the stream resumes, and old and new packets are never mixed.",
+            format!("It resumed in {resume:.0} ms; {mixed} mixed."),
+        )?;
+
+        let (median, ratio) = (report.p50_ms, report.wire_ratio);
+        write!(
+            f,
+            "\nThe median delay was {median:.0} ms, for {ratio:.1} bytes sent for each byte carried."
+        )?;
+        if summary.emulator_late_p99_ms > SPOILED_MS || summary.emulator_drops > 0 {
+            let late = summary.emulator_late_p99_ms;
+            write!(
+                f,
+                "\nThis machine was too busy to keep time: the paths ran {late:.0} ms late."
+            )?;
+        }
+        report.write_outcome(f)
+    }
+}
+
+impl Promises<'_> {
+    /// The packets sent, and those missed, while such a fault was in force.
+    fn during(&self, wanted: impl Fn(&Action) -> bool) -> (u64, u64) {
+        let Self(scenario, summary) = self;
+        let faults = scenario.faults.iter().filter(|fault| wanted(&fault.action));
+        let spells: Vec<_> = faults.map(|fault| scenario.spells(fault)).collect();
+        let moments = summary.report.timeline.iter();
+        let moments = moments.filter(|m| spells.iter().any(|s| s.contains(time::seconds(m.at_s))));
+        moments.fold((0, 0), |(sent, missed), m| (sent + m.sent, missed + m.missed))
+    }
+}

@@ -1,0 +1,82 @@
+//! The real-process driver: it plays a scenario against the `hawser` program, over real sockets.
+//!
+//! ```text
+//!  console -> sender -> near proxy ===> relays ===> far proxy -> receiver -> crane and judge
+//!  \______ a centre's host _______/  a relay's host  \__________ a crane's host __________/
+//! ```
+//!
+//! Each host plays its share and writes a [`Record`], and the records add up to a [`Summary`]. A
+//! lab on one machine is one host with every role. `docs/lab.md` says how to run both kinds.
+
+mod console;
+mod crane;
+mod crew;
+pub mod demo;
+mod hearsay;
+mod host;
+mod network;
+mod operator;
+mod plan;
+mod probe;
+mod process;
+mod proxy;
+mod record;
+mod site;
+mod stage;
+mod stamp;
+mod summary;
+mod tether;
+mod usage;
+mod witness;
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::thread;
+
+pub use self::host::play;
+pub use self::plan::{CentreRestart, Cluster, Plan, Resize, Role, Seat};
+pub use self::proxy::serve as serve_proxy;
+pub use self::record::Record;
+pub use self::summary::{JobUsage, NetworkSummary, Summary};
+pub use self::tether::tether;
+pub use self::usage::Job;
+use crate::time::Nanos;
+
+/// How one host goes about its share. Hosts need not agree on this.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The `hawser` program.
+    pub program: PathBuf,
+    /// A process gets a thread for each so many messages a second of the streams that it carries.
+    pub pps_per_thread: f64,
+    /// Each endpoint runs in a time namespace of its own, with its own monotonic clock.
+    pub own_clocks: bool,
+}
+
+impl Settings {
+    /// Keeps a thread at well under a core, so that it has room for bursts.
+    pub const DEFAULT_PPS_PER_THREAD: f64 = 64_000.0;
+
+    /// The defaults, for this `hawser` program.
+    pub fn new(program: PathBuf) -> Self {
+        Self { program, pps_per_thread: Self::DEFAULT_PPS_PER_THREAD, own_clocks: false }
+    }
+
+    /// The threads for a process that carries `pps` messages a second.
+    fn threads(&self, pps: f64) -> NonZeroUsize {
+        let wanted = NonZeroUsize::new((pps / self.pps_per_thread).ceil() as usize);
+        let cores = thread::available_parallelism().ok();
+        wanted.min(cores).unwrap_or(NonZeroUsize::MIN)
+    }
+}
+
+/// How a run stands, told once a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The scenario's time.
+    pub elapsed: Nanos,
+    /// Messages handed to this host's cranes so far.
+    pub delivered: u64,
+    /// Numbers reported lost to them.
+    pub lost: u64,
+}

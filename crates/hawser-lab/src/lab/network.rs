@@ -1,0 +1,88 @@
+//! What one host of a cluster knows of the others: whom it probes, and what it makes of the answers.
+
+use anyhow::{Context, Result};
+use hawser_io::{Options, Socket, now, wall_offset};
+
+use super::plan::{Plan, Role, Seat};
+use super::probe::{Peer, Prober, Probes};
+use super::site::anywhere;
+use crate::time::{Nanos, SECOND};
+
+/// One host's view of the real network.
+#[derive(Debug)]
+pub struct Network {
+    /// The cluster's start time, on this host's monotonic clock.
+    pub origin: Nanos,
+    seat: Seat,
+    /// An end's host probes every relay's host, and a crane's also those of its streams' consoles.
+    peers: Vec<Peer>,
+    /// The role and index of each.
+    names: Vec<(Role, usize)>,
+    /// The host of each relay, by path.
+    relay_hosts: Vec<Vec<usize>>,
+    /// The host of each stream's console.
+    centre_hosts: Vec<usize>,
+}
+
+impl Network {
+    /// The view from `seat`.
+    pub fn new(plan: &Plan, seat: &Seat) -> Result<Self> {
+        let cluster = &seat.cluster;
+        let origin = cluster.start.saturating_mul(SECOND).checked_sub_signed(wall_offset());
+        let origin = origin.filter(|&origin| origin > now());
+        let origin = origin.context("the start time has passed; give a later --start")?;
+
+        let hosts = |role| cluster.holders(plan, role).into_iter().map(|(host, _)| host);
+        let centre_hosts = Vec::from_iter(hosts(Role::Centre));
+        let mut relay_hosts = vec![Vec::new(); plan.scenario.paths.len()];
+        let mut names = Vec::new();
+        for ((path, _), host) in plan.relays().into_iter().zip(hosts(Role::Relay)) {
+            relay_hosts[path].push(host);
+            names.extend((seat.role != Role::Relay).then_some((Role::Relay, host)));
+        }
+        if seat.role == Role::Crane {
+            let streams = cluster.share(plan, Role::Crane, seat.index);
+            names.extend(streams.map(|stream| (Role::Centre, centre_hosts[stream])));
+        }
+        names.dedup();
+        let peers =
+            names.iter().map(|&(role, host)| Peer::new(cluster.hosts(role)[host])).collect();
+        Ok(Self { origin, seat: seat.clone(), peers, names, relay_hosts, centre_hosts })
+    }
+
+    /// Opens this host's first port, for probes.
+    pub fn prober(&self, plan: &Plan) -> Result<Prober<'_>> {
+        let address = anywhere(self.seat.address().port());
+        let socket = Socket::bind(address, &Options::default())
+            .with_context(|| format!("cannot open {address} for probes"))?;
+        let (run, length) = (self.seat.cluster.start, plan.scenario.traffic_end());
+        Ok(Prober::new(socket, &self.peers, run, self.origin, length))
+    }
+
+    /// The host of the console of `stream`, whose crane is here.
+    pub fn centre_of(&self, stream: usize) -> &Peer {
+        self.peer(Role::Centre, self.centre_hosts[stream]).expect("a crane probes its centres")
+    }
+
+    /// What to take out of the emulated delay to each relay, by path.
+    ///
+    /// A round trip does not show how it is split, and taking too much would make a path quicker
+    /// than the least delay that the transport was told. So this takes 40% of the quickest round
+    /// trip yet seen, which is safe unless the two ways differ by more than half.
+    pub fn discounts(&self) -> Vec<Vec<Nanos>> {
+        let discount = |&host| {
+            let round_trip = self.peer(Role::Relay, host).and_then(Peer::least_round_trip);
+            round_trip.map_or(0, |round_trip| round_trip * 2 / 5)
+        };
+        self.relay_hosts.iter().map(|pool| pool.iter().map(discount).collect()).collect()
+    }
+
+    /// Puts the peers' names to what the [`prober`](Self::prober) found.
+    pub fn label(&self, probes: Vec<Probes>) -> Vec<(Role, usize, Probes)> {
+        self.names.iter().zip(probes).map(|(&(role, host), probes)| (role, host, probes)).collect()
+    }
+
+    fn peer(&self, role: Role, host: usize) -> Option<&Peer> {
+        self.names.iter().position(|&name| name == (role, host)).map(|place| &self.peers[place])
+    }
+}

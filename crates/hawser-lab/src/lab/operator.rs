@@ -1,0 +1,110 @@
+//! The configuration files that an operator would write for a scenario's endpoints and relays.
+//!
+//! Keys come from the scenario's seed, so that all hosts agree on them. They protect nothing.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroUsize;
+
+use anyhow::Result;
+use hawser::config::{
+    EndpointFile, PathEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry, to_toml,
+};
+use hawser_proto::{PoolSecret, PrivateKey, Recode, Role, Route, Span, StreamId, Terms};
+
+use super::proxy::Proxy;
+use crate::scenario::{End, Scenario};
+use crate::transport;
+
+/// Writes the files for a scenario.
+pub struct Operator<'a>(pub &'a Scenario);
+
+impl Operator<'_> {
+    /// The file of a relay of `path`.
+    pub fn relay(&self, path: usize, listen: SocketAddr, threads: NonZeroUsize) -> Result<String> {
+        let mut file = RelayFile::new(listen, vec![Secret::Inline(self.pool_secret(path))]);
+        file.threads = Some(threads);
+        file.recode = (self.0.transport.recode() == Recode::Off).then_some(RecodeEntry::Off);
+        Ok(to_toml(&file)?)
+    }
+
+    /// The file of an endpoint that holds this end of some streams, each with its gateway's address.
+    pub fn endpoint(
+        &self,
+        end: End,
+        streams: &[(usize, SocketAddr)],
+        home: Ipv4Addr,
+        proxy: &Proxy,
+        threads: NonZeroUsize,
+    ) -> Result<String> {
+        let streams = streams.iter().map(|&(stream, gateway)| {
+            let paths =
+                (0..self.0.paths.len()).map(|path| self.path(stream, path, end, home, proxy));
+            StreamEntry {
+                gateway: Some(gateway),
+                paths: paths.collect(),
+                ..self.stream(stream, end)
+            }
+        });
+        let (threads, streams) = (Some(threads), streams.collect());
+        Ok(to_toml(&EndpointFile { threads, streams, ..EndpointFile::default() })?)
+    }
+
+    /// A stream is named by its number.
+    fn stream(&self, stream: usize, end: End) -> StreamEntry {
+        let key = |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key"), stream));
+        let (name, role) = (stream.to_string(), role(end));
+        let (own, peer) = (Secret::Inline(key(role)), key(role.peer()).public());
+        let mut entry = StreamEntry::new(&name, role, stream as u32, own, peer);
+        entry.deadline = Some(Span::from_nanos(self.0.deadline()));
+        let transport::Options { policy, budget, target_miss, .. } = self.0.transport;
+        match end {
+            End::Sender => StreamEntry { policy, budget, target_miss, ..entry },
+            End::Receiver => StreamEntry { framed: true, ..entry },
+        }
+    }
+
+    fn path(
+        &self,
+        stream: usize,
+        path: usize,
+        end: End,
+        home: Ipv4Addr,
+        proxy: &Proxy,
+    ) -> PathEntry {
+        // A file gives the route in its own way, below.
+        let told = transport::path_config(self.0, stream, path, end, Route::Listen);
+        let (id, rate) = (StreamId(stream as u32), told.rate);
+        let terms = Terms { stream: id, role: role(end), rate, expires: u32::MAX.into() };
+        let relays = (0..self.0.paths[path].relays).map(|relay| RelayEntry {
+            name: Some(format!("relay-{relay}")),
+            address: proxy.address(stream, path, relay).to_string(),
+        });
+        PathEntry {
+            mtu: Some(told.mtu),
+            min_delay: Some(told.min_delay),
+            min_delay_back: Some(told.min_delay_back),
+            relays: Some(relays.collect()),
+            pass: Some(Secret::Inline(self.pool_secret(path).issue(terms))),
+            bind: Some(home.into()),
+            // A scenario allows names that a configuration does not.
+            ..PathEntry::new(&format!("path-{path}"), rate)
+        }
+    }
+
+    fn pool_secret(&self, path: usize) -> PoolSecret {
+        PoolSecret::from_bytes(self.random("pool secret", path))
+    }
+
+    fn random(&self, name: &str, number: usize) -> [u8; 32] {
+        let mut bytes = [0; 32];
+        self.0.seed_for(name, number).rng().fill(&mut bytes);
+        bytes
+    }
+}
+
+fn role(end: End) -> Role {
+    match end {
+        End::Sender => Role::Sender,
+        End::Receiver => Role::Receiver,
+    }
+}

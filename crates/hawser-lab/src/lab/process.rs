@@ -1,0 +1,118 @@
+//! One child of the lab, through all of its lives: starting, signalling and metering it.
+
+use std::fs::File;
+use std::io::{BufReader, Write};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{self, Child, ChildStdout, Command, Stdio};
+
+use anyhow::{Context, Result, bail};
+use nix::sys::memfd::{MFdFlags, memfd_create};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use super::usage::Reading;
+
+/// Returns a command that runs `program`, which is `hawser`, tied to the life of the calling thread.
+fn tethered(program: &Path, clock_ahead_s: Option<u64>) -> Command {
+    let mut command = Command::new(program);
+    command.args(["lab", "tether", "--parent", &process::id().to_string()]);
+    command.args(clock_ahead_s.map(|seconds| format!("--clock-ahead-s={seconds}")));
+    // In a group of its own, it does not hear the terminal's Ctrl-C and start a shutdown of its own.
+    command.arg("--").process_group(0).stdout(Stdio::piped());
+    command
+}
+
+/// A program that can be started again and again. It dies with the thread that started it.
+pub struct Process {
+    name: String,
+    command: Command,
+    child: Option<Child>,
+    /// What its earlier lives used.
+    earlier: Reading,
+}
+
+impl Process {
+    /// Prepares `hawser SERVICE CONFIG`. The file is only ever in memory, so none is left behind.
+    pub fn service(
+        program: &Path,
+        name: String,
+        service: &str,
+        config: &str,
+        clock_ahead_s: Option<u64>,
+    ) -> Result<Self> {
+        let mut file = File::from(memfd_create("config", MFdFlags::MFD_CLOEXEC)?);
+        file.write_all(config.as_bytes())?;
+        let mut command = tethered(program, clock_ahead_s);
+        command.args([service, "/dev/stdin"]).stdin(file);
+        Ok(Self { name, command, child: None, earlier: Reading::default() })
+    }
+
+    /// Prepares `hawser lab proxy`, which is told things through [`tell`](Self::tell).
+    pub fn proxy(program: &Path) -> Self {
+        let mut command = tethered(program, None);
+        command.args(["lab", "proxy"]).stdin(Stdio::piped());
+        Self { name: "the proxy".into(), command, child: None, earlier: Reading::default() }
+    }
+
+    /// Starts it, and returns its standard output.
+    pub fn start(&mut self) -> Result<BufReader<ChildStdout>> {
+        let child = self.command.spawn().with_context(|| format!("cannot start {}", self.name))?;
+        let output = self.child.insert(child).stdout.take();
+        Ok(BufReader::new(output.expect("the output is piped")))
+    }
+
+    /// Writes one line of JSON to its standard input.
+    pub fn tell(&mut self, what: &impl serde::Serialize) -> Result<()> {
+        let input = self.child.as_mut().and_then(|child| child.stdin.as_mut());
+        let line = serde_json::to_string(what)? + "\n";
+        let told = input.context("it is not running")?.write_all(line.as_bytes());
+        told.with_context(|| format!("{} has gone", self.name))
+    }
+
+    /// Whether it has been started and not killed.
+    pub fn is_alive(&self) -> bool {
+        self.child.is_some()
+    }
+
+    /// Sends it a signal, if it is alive.
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(self.pid().map_or(Ok(()), |pid| kill(pid, signal))?)
+    }
+
+    /// Kills it, and waits until it has gone, so that its ports are free.
+    pub fn kill(&mut self) {
+        self.earlier = Reading { resident_kib: 0, ..self.reading() };
+        if let Some(mut child) = self.child.take() {
+            // These fail only if it has gone already.
+            child.kill().ok();
+            child.wait().ok();
+        }
+    }
+
+    /// Fails if it has ended by itself, which nothing in a lab may do.
+    pub fn check(&mut self) -> Result<()> {
+        if let Some(status) = self.child.as_mut().map(Child::try_wait).transpose()?.flatten() {
+            self.child = None;
+            bail!("{} ended by itself ({status})", self.name);
+        }
+        Ok(())
+    }
+
+    /// What it has used, over all of its lives.
+    pub fn reading(&self) -> Reading {
+        let life = self.pid().map(Reading::of).unwrap_or_default();
+        let peak_kib = life.peak_kib.max(self.earlier.peak_kib);
+        Reading { cpu: self.earlier.cpu + life.cpu, peak_kib, ..life }
+    }
+
+    fn pid(&self) -> Option<Pid> {
+        self.child.as_ref().map(|child| Pid::from_raw(child.id().cast_signed()))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}

@@ -1,0 +1,103 @@
+//! What one host holds, and at which addresses. A lab on one machine is a host that holds everything.
+
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+
+use super::plan::{Plan, Role, Seat};
+use crate::scenario::End;
+
+/// Ports that a restarted process must get back. The kernel hands out none of these by itself.
+const KEPT_PORTS: Range<u16> = 16_384..32_768;
+
+/// One host's share of a plan.
+#[derive(Debug)]
+pub struct Site {
+    /// A loopback address drawn for this run, so that labs never meet at a port.
+    pub home: Ipv4Addr,
+    /// The streams whose ends are here, by `End`.
+    streams: [Range<usize>; 2],
+    /// Where each sender here takes its application's messages.
+    gateways: Vec<SocketAddr>,
+    /// The relays that are here: path, place in the pool, and where to listen.
+    pub relays: Vec<(usize, usize, SocketAddr)>,
+    /// Where the proxies reach every relay, by path.
+    pub pools: Vec<Vec<SocketAddr>>,
+    /// The first of the proxy's ports, if they face a real network.
+    pub proxy_port: Option<u16>,
+}
+
+impl Site {
+    /// The share of the host at `seat`, or with none, everything.
+    pub fn new(plan: &Plan, seat: Option<&Seat>) -> Result<Self> {
+        let home = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
+        let ports = KEPT_PORTS.map(|port| SocketAddr::from((home, port)));
+        let mut free = ports.filter(|address| UdpSocket::bind(address).is_ok());
+        let mut take = |count| {
+            let taken: Vec<_> = free.by_ref().take(count).collect();
+            (taken.len() == count).then_some(taken).context("too few ports are free on loopback")
+        };
+
+        let all_relays = plan.relays();
+        let share = |role, everything| match seat {
+            None => 0..everything,
+            Some(seat) if seat.role == role => seat.cluster.share(plan, role, seat.index),
+            Some(_) => 0..0,
+        };
+        let count = plan.scenario.stream_count();
+        let streams = [Role::Centre, Role::Crane].map(|role| share(role, count));
+        let addresses = match seat {
+            Some(seat) => relay_addresses(plan, seat)?,
+            None => take(all_relays.len())?,
+        };
+        let mut pools = vec![Vec::new(); plan.scenario.paths.len()];
+        all_relays.iter().zip(&addresses).for_each(|(&(path, _), &at)| pools[path].push(at));
+        let relays = share(Role::Relay, all_relays.len()).map(|place| {
+            let ((path, relay), address) = (all_relays[place], addresses[place]);
+            (path, relay, if seat.is_some() { anywhere(address.port()) } else { address })
+        });
+
+        let lanes = (streams[0].len() + streams[1].len()) * pools.len();
+        let proxy_port = seat.map(|seat| {
+            port_after(seat.address(), lanes).and_then(|_| port_after(seat.address(), 0))
+        });
+        let (gateways, proxy_port) = (take(streams[0].len())?, proxy_port.transpose()?);
+        Ok(Self { home, streams, gateways, relays: relays.collect(), pools, proxy_port })
+    }
+
+    /// The streams that have this end here.
+    pub fn streams(&self, end: End) -> Range<usize> {
+        self.streams[end as usize].clone()
+    }
+
+    /// Where the sender of `stream`, which is here, takes its application's messages.
+    pub fn gateway(&self, stream: usize) -> SocketAddr {
+        self.gateways[stream - self.streams(End::Sender).start]
+    }
+}
+
+/// This port on every address of the host.
+pub fn anywhere(port: u16) -> SocketAddr {
+    (Ipv4Addr::UNSPECIFIED, port).into()
+}
+
+fn relay_addresses(plan: &Plan, seat: &Seat) -> Result<Vec<SocketAddr>> {
+    let holders = seat.cluster.holders(plan, Role::Relay).into_iter();
+    let addresses = holders.map(|(host, place)| {
+        let host = seat.cluster.hosts(Role::Relay)[host];
+        Ok(SocketAddr::new(host.ip(), port_after(host, place)?))
+    });
+    addresses.collect()
+}
+
+/// A host's first port is for probes, and its others follow.
+fn port_after(host: SocketAddr, place: usize) -> Result<u16> {
+    let port = usize::from(host.port()) + 1 + place;
+    let limit = KEPT_PORTS.start;
+    ensure!(
+        port < limit.into(),
+        "the ports of {host} would pass {limit}; give it a lower first one"
+    );
+    Ok(port as u16)
+}

@@ -1,0 +1,58 @@
+//! Times that a message carries to a judge on another host.
+//!
+//! A stamp is laid over three words of the payload by exclusive or, with a check of its own. Lifting
+//! it off again leaves the plain payload, so every byte is still checked.
+
+use crate::payload::Payloads;
+use crate::seed::Seed;
+use crate::time::Nanos;
+
+/// What a console knows just before a send. The send's own duration is told by later stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamp {
+    /// The time just before this send.
+    pub at: Nanos,
+    /// When the stream's previous send had returned.
+    pub previous_by: Nanos,
+    /// The longest that any of its sends has taken, in microseconds.
+    pub slowest_us: u32,
+}
+
+impl Stamp {
+    /// Lays the stamp over message `index`, which has at least 32 bytes.
+    pub fn lay(self, index: u64, message: &mut [u8]) {
+        let check =
+            Seed(index).child(self.at).child(self.previous_by).child(self.slowest_us.into());
+        let words = [self.at, self.previous_by, check.0 << 32 | u64::from(self.slowest_us)];
+        for (place, word) in message[8..32].as_chunks_mut().0.iter_mut().zip(words) {
+            *place = (u64::from_le_bytes(*place) ^ word).to_le_bytes();
+        }
+    }
+
+    /// Takes the stamp off, and returns it with the message's index. If the message is damaged, so
+    /// that it has no true stamp, it is left wrong.
+    pub fn lift(payloads: &Payloads, message: &mut [u8]) -> Option<(u64, Self)> {
+        let index = payloads.index(message)?;
+        let head = message.first_chunk_mut::<32>()?;
+        let mut plain = [0; 32];
+        payloads.fill(index, &mut plain);
+        let word = |n: usize| {
+            u64::from_le_bytes(head.as_chunks().0[n]) ^ u64::from_le_bytes(plain.as_chunks().0[n])
+        };
+        let stamp = Self { at: word(1), previous_by: word(2), slowest_us: word(3) as u32 };
+        stamp.lay(index, head);
+        (*head == plain).then_some((index, stamp))
+    }
+
+    /// Takes note that the send that this stamped had returned `by` then.
+    pub fn returned(&mut self, by: Nanos) {
+        let took = (by - self.at).div_ceil(1_000).try_into().unwrap_or(u32::MAX);
+        self.slowest_us = self.slowest_us.max(took);
+        self.previous_by = by;
+    }
+
+    /// The latest that a send which began at `at`, before this one, can have returned.
+    pub fn bounds(self, at: Nanos) -> Nanos {
+        self.previous_by.min(at + Nanos::from(self.slowest_us) * 1_000)
+    }
+}

@@ -1,0 +1,243 @@
+//! One verdict from the records of all hosts: the common report, and what only real machines add.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+use super::console::Load;
+use super::plan::{Cluster, Plan, Role};
+use super::probe::{Probes, STALL};
+use super::proxy::Tally;
+use super::record::Record;
+use super::usage::{Job, Usage};
+use crate::histogram::slot;
+use crate::judge::Verdict;
+use crate::report::Report;
+use crate::time::{as_millis, as_seconds};
+
+/// The outcome of a lab. `docs/lab.md` describes the keys.
+#[derive(Clone, Debug, Serialize)]
+pub struct Summary {
+    /// What any driver reports.
+    #[serde(flatten)]
+    pub report: Report,
+    /// User and system time for each message sent.
+    pub cpu_us_per_packet: BTreeMap<Job, f64>,
+    /// What the processes of each job used.
+    pub usage: BTreeMap<Job, JobUsage>,
+    /// The datagrams a second that each relay was sent, from least to most, by path.
+    pub relay_load: BTreeMap<String, Vec<u64>>,
+    /// The endpoints' alarms, by name.
+    pub alarms: BTreeMap<String, u64>,
+    /// How long after their time datagrams left the proxies, at the 99th percentile.
+    pub emulator_late_p99_ms: f64,
+    /// The longest.
+    pub emulator_late_max_ms: f64,
+    /// Datagrams that the lab's own sockets dropped.
+    pub emulator_drops: u64,
+    /// How long after their planned time messages were sent, at the 99th percentile.
+    pub load_late_p99_ms: f64,
+    /// What lay between the hosts, if there were several.
+    pub network: Option<NetworkSummary>,
+}
+
+/// What all the processes of one job used.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct JobUsage {
+    /// How many there were.
+    pub processes: usize,
+    /// Their CPU time over the length of the traffic.
+    pub cores: f64,
+    /// The same for the busiest.
+    pub most_cores: f64,
+    /// The sum of their greatest resident memory.
+    pub peak_rss_mib: f64,
+    /// Their resident memory at even intervals, from the start to the end.
+    pub rss_mib: Vec<f64>,
+}
+
+/// The real network, as probes found it beside the traffic.
+#[derive(Clone, Debug, Serialize)]
+pub struct NetworkSummary {
+    /// How many hosts played each role.
+    pub hosts: BTreeMap<Role, usize>,
+    /// Those that left no record. They count in none of the figures.
+    pub missing_hosts: Vec<String>,
+    /// The most that a judge can have been wrong about its console's clock.
+    pub clock_error_ms: f64,
+    /// The quickest round trip of the closest pair of hosts, and of the furthest.
+    pub least_round_trip_ms: [f64; 2],
+    /// The slowest round trip.
+    pub most_round_trip_ms: f64,
+    /// Probes sent.
+    pub probes: u64,
+    /// The share that went unanswered for a second.
+    pub probes_lost: f64,
+    /// The share that took 5 ms longer than their pair's quickest.
+    pub probes_stalled: f64,
+}
+
+impl Summary {
+    /// Merges the records of one run.
+    pub fn new(records: &[Record]) -> Result<Self> {
+        let first = records.first().context("there are no records")?;
+        let (plan, scenario) = (&first.plan, &first.plan.scenario);
+        fn cluster(record: &Record) -> Option<&Cluster> {
+            record.seat.as_ref().map(|seat| &seat.cluster)
+        }
+        let (mut verdict, mut tally, mut load) = <(Verdict, Tally, Load)>::default();
+        let (mut usage, mut alarms) = (BTreeMap::<_, JobUsage>::new(), BTreeMap::new());
+        for record in records {
+            ensure!(
+                record.plan == *plan && cluster(record) == cluster(first),
+                "the records are of different runs, or the hosts were given different options"
+            );
+            verdict.merge(&record.verdict);
+            tally.merge(&record.tally);
+            load.merge(&record.load);
+            record.usage.iter().for_each(|u| usage.entry(u.job).or_default().add(u, plan));
+            for (alarm, count) in &record.alarms {
+                *alarms.entry(alarm.clone()).or_default() += count;
+            }
+        }
+
+        let mut report = Report::new(scenario, &verdict, &tally.wire);
+        if let down @ 1.. = records.iter().map(|record| record.ends_down_at_start).sum::<usize>() {
+            report.fail(format!("{down} ends were not up at the start; give a later --start"));
+        }
+        let network = cluster(first).map(|c| NetworkSummary::new(c, records, &mut report));
+        let per_packet = scenario.seconds * 1e6 / verdict.sent.max(1) as f64;
+        let under_test = usage.iter().filter(|(job, _)| job.is_under_test());
+        Ok(Self {
+            cpu_us_per_packet: under_test
+                .map(|(&job, used)| (job, used.cores * per_packet))
+                .collect(),
+            usage,
+            relay_load: relay_load(plan, &tally),
+            alarms,
+            emulator_late_p99_ms: as_millis(tally.lateness.quantile(0.99)),
+            emulator_late_max_ms: as_millis(tally.lateness.quantile(1.0)),
+            emulator_drops: tally.drops + load.drops,
+            load_late_p99_ms: as_millis(load.lateness.quantile(0.99)),
+            network: network.transpose()?,
+            report,
+        })
+    }
+}
+
+fn relay_load(plan: &Plan, tally: &Tally) -> BTreeMap<String, Vec<u64>> {
+    let pools = plan.scenario.paths.iter().enumerate().map(|(index, path)| {
+        let mut counts = tally.relayed.get(index).cloned().unwrap_or_default();
+        counts.resize(path.relays, 0);
+        counts.sort_unstable();
+        let rate = |count| (count as f64 / plan.scenario.seconds) as u64;
+        (path.name.clone(), counts.into_iter().map(rate).collect())
+    });
+    pools.collect()
+}
+
+impl JobUsage {
+    fn add(&mut self, usage: &Usage, plan: &Plan) {
+        let (cores, mib) =
+            (as_seconds(usage.cpu) / plan.scenario.seconds, |kib| kib as f64 / 1024.0);
+        self.processes += 1;
+        self.cores += cores;
+        self.most_cores = self.most_cores.max(cores);
+        self.peak_rss_mib += mib(usage.peak_kib);
+        for (place, &kib) in usage.resident_kib.iter().enumerate() {
+            *slot(&mut self.rss_mib, place) += mib(kib);
+        }
+    }
+}
+
+impl NetworkSummary {
+    /// Also fails `report` if some streams cannot have been judged properly. A relay's host may be
+    /// missing: it judges nothing, and losing one is a fault worth playing.
+    fn new(cluster: &Cluster, records: &[Record], report: &mut Report) -> Result<Self> {
+        let seats = records.iter().filter_map(|record| record.seat.as_ref());
+        let seats: Vec<_> = seats.map(|seat| (seat.role, seat.index)).collect();
+        let mut missing_hosts = Vec::new();
+        for role in Role::ALL {
+            for index in 0..cluster.hosts(role).len() {
+                let count = seats.iter().filter(|&&seat| seat == (role, index)).count();
+                ensure!(count <= 1, "there are {count} records of {role} host {index}");
+                missing_hosts.extend((count == 0).then(|| format!("{role} {index}")));
+                if count == 0 && role != Role::Relay {
+                    report.fail(format!("{role} host {index} left no record"));
+                }
+            }
+        }
+
+        let probes = records.iter().flat_map(|record| &record.probes);
+        let probes: Vec<_> =
+            probes.filter(|&&(role, host, _)| seats.contains(&(role, host))).collect();
+        let clocks = probes.iter().filter(|(role, ..)| *role == Role::Centre);
+        if let Some((_, host, _)) = clocks.clone().find(|(.., probes)| probes.answered == 0) {
+            report.fail(format!("centre host {host} answered no probe, so its clock is unknown"));
+        }
+        let all = |field: fn(&Probes) -> u64| probes.iter().map(move |(.., probes)| field(probes));
+        let (sent, least) = (all(|p| p.sent).sum::<u64>(), all(|p| p.least_round_trip));
+        let share = |count: u64| count as f64 / sent.max(1) as f64;
+        let millis = |time: Option<u64>| as_millis(time.unwrap_or(0));
+        Ok(Self {
+            hosts: Role::ALL.map(|role| (role, cluster.hosts(role).len())).into(),
+            missing_hosts,
+            clock_error_ms: millis(clocks.map(|(.., probes)| probes.clock_error).max()),
+            least_round_trip_ms: [least.clone().min(), least.max()].map(millis),
+            most_round_trip_ms: millis(all(|p| p.most_round_trip).max()),
+            probes: sent,
+            probes_lost: share(sent.saturating_sub(all(|p| p.answered).sum())),
+            probes_stalled: share(all(|p| p.stalled).sum()),
+        })
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.report.write_figures(f)?;
+        writeln!(f, "\n  job       processes   cores  busiest  µs/message  peak MiB  last MiB")?;
+        for (job, used) in &self.usage {
+            let JobUsage { processes, cores, most_cores, peak_rss_mib, rss_mib } = used;
+            let cost = cores * self.report.seconds * 1e6 / self.report.sent.max(1) as f64;
+            write!(f, "  {job:<9} {processes:>9} {cores:>7.2} {most_cores:>8.2} {cost:>11.2}")?;
+            writeln!(f, " {peak_rss_mib:>9.1} {:>9.1}", rss_mib.last().unwrap_or(&0.0))?;
+        }
+        writeln!(f)?;
+        for (path, loads) in self.relay_load.iter().filter(|(_, loads)| loads.len() > 1) {
+            let [least, median, most] = [0, loads.len() / 2, loads.len() - 1].map(|at| loads[at]);
+            let label = format!("{path} relays");
+            writeln!(f, "  {label:<17} least {least}, median {median}, most {most} datagrams/s")?;
+        }
+        for (alarm, count) in &self.alarms {
+            writeln!(f, "  alarm             {alarm} ({count})")?;
+        }
+        let (p99, most) = (self.emulator_late_p99_ms, self.emulator_late_max_ms);
+        let drops = self.emulator_drops;
+        writeln!(f, "  emulator          late p99 {p99:.2}, most {most:.1} ms; {drops} dropped")?;
+        writeln!(f, "  load              late p99 {:.2} ms", self.load_late_p99_ms)?;
+        self.network.iter().try_for_each(|network| write!(f, "{network}"))?;
+        self.report.write_outcome(f)
+    }
+}
+
+impl fmt::Display for NetworkSummary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let hosts =
+            Vec::from_iter(self.hosts.iter().map(|(role, count)| format!("{count} {role}")));
+        writeln!(f, "  hosts             {}", hosts.join(", "))?;
+        if !self.missing_hosts.is_empty() {
+            writeln!(f, "  no record from    {}", self.missing_hosts.join(", "))?;
+        }
+        writeln!(f, "  judges' clocks    right to within {:.3} ms", self.clock_error_ms)?;
+        let ([near, far], most) = (self.least_round_trip_ms, self.most_round_trip_ms);
+        writeln!(f, "  real round trips  least {near:.3} to {far:.3}, most {most:.1} ms")?;
+        let [lost, stalled] = [self.probes_lost, self.probes_stalled].map(|share| share * 100.0);
+        let (probes, stall) = (self.probes, as_millis(STALL));
+        writeln!(
+            f,
+            "  probes            {probes}: {lost:.3}% lost, {stalled:.3}% over {stall} ms late"
+        )
+    }
+}

@@ -1,0 +1,94 @@
+//! The CPU time and memory that the lab's processes use, as the kernel tells it.
+
+use std::time::Duration;
+use std::{fmt, fs};
+
+use nix::time::clock_getcpuclockid;
+use nix::unistd::Pid;
+use serde::{Deserialize, Serialize};
+
+use crate::time::Nanos;
+
+/// What a process is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Job {
+    /// An endpoint that holds sending ends.
+    Sender,
+    /// A relay.
+    Relay,
+    /// An endpoint that holds receiving ends.
+    Receiver,
+    /// The lab's emulation of the hops.
+    Proxy,
+    /// The lab itself: the applications at both ends, and the judge.
+    Load,
+}
+
+impl Job {
+    /// Whether it is part of the transport, as opposed to the lab.
+    pub fn is_under_test(self) -> bool {
+        matches!(self, Self::Sender | Self::Relay | Self::Receiver)
+    }
+}
+
+impl fmt::Display for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(["sender", "relay", "receiver", "proxy", "load"][*self as usize])
+    }
+}
+
+/// One look at a process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// User and system time so far.
+    pub cpu: Nanos,
+    /// Resident memory.
+    pub resident_kib: u64,
+    /// The most that it has been.
+    pub peak_kib: u64,
+}
+
+impl Reading {
+    /// Asks the kernel. A process that has gone uses nothing.
+    pub fn of(pid: Pid) -> Self {
+        let cpu = clock_getcpuclockid(pid).and_then(|clock| clock.now()).map(Duration::from);
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let kib = |name| {
+            let value = status.lines().find_map(|line| line.strip_prefix(name));
+            value.and_then(|value| value.trim_end_matches("kB").trim().parse().ok()).unwrap_or(0)
+        };
+        let cpu = cpu.unwrap_or_default().as_nanos() as Nanos;
+        Self { cpu, resident_kib: kib("VmRSS:"), peak_kib: kib("VmHWM:") }
+    }
+}
+
+/// What one process used while the traffic ran.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// What it was for.
+    pub job: Job,
+    /// User and system time.
+    pub cpu: Nanos,
+    /// Its greatest resident memory.
+    pub peak_kib: u64,
+    /// Its resident memory at even intervals, from the start to the end.
+    pub resident_kib: Vec<u64>,
+    #[serde(skip)]
+    cpu_at_start: Nanos,
+}
+
+impl Usage {
+    /// Starts counting from the reading `first`.
+    pub fn new(job: Job, first: Reading) -> Self {
+        let Reading { cpu, resident_kib, peak_kib } = first;
+        Self { job, cpu: 0, peak_kib, resident_kib: vec![resident_kib], cpu_at_start: cpu }
+    }
+
+    /// Takes note of a later reading.
+    pub fn add(&mut self, reading: Reading) {
+        self.cpu = reading.cpu.saturating_sub(self.cpu_at_start);
+        self.peak_kib = self.peak_kib.max(reading.peak_kib);
+        self.resident_kib.push(reading.resident_kib);
+    }
+}
