@@ -15,6 +15,9 @@ const COOKIE_LIFE: Span = Span::from_secs(4);
 /// How long a silent seat is kept. It outlives its cookie, or a replayed join could start the
 /// session's counters again.
 const SEAT_LIFE: Span = Span::from_secs(5);
+/// How long it is kept while there is a stream to send it. A hop that is cut one way only still
+/// delivers, and by then the clock bound has loosened by 12 ms anyway.
+const FED_SEAT_LIFE: Span = Span::from_secs(60);
 
 /// Checks passes and hands out cookies. It keeps nothing for a caller until that has shown a good
 /// pass and proved its address.
@@ -188,9 +191,9 @@ impl Seat {
     }
 
     /// Whether the caller has gone, or has overstayed its pass or its session.
-    pub fn has_lapsed(&self, now: Time, unix_seconds: u64) -> bool {
+    pub fn has_lapsed(&self, now: Time, unix_seconds: u64, fed: bool) -> bool {
         let age = now - self.issued();
-        now - self.heard > SEAT_LIFE
+        now - self.heard > if fed { FED_SEAT_LIFE } else { SEAT_LIFE }
             || age > RENEW_AFTER * 2
             || (age > SEAT_LIFE && self.terms.expires <= unix_seconds)
     }

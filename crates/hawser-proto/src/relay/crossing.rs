@@ -174,9 +174,8 @@ impl Crossing {
 
     /// Returns whether either end is still seated.
     pub fn clear_lapsed_seats(&mut self, now: Time, unix_seconds: u64) -> bool {
-        for seat in [&mut self.sender, &mut self.receiver] {
-            seat.take_if(|seat| seat.has_lapsed(now, unix_seconds));
-        }
+        self.sender.take_if(|seat| seat.has_lapsed(now, unix_seconds, false));
+        self.receiver.take_if(|seat| seat.has_lapsed(now, unix_seconds, self.carried.is_some()));
         self.sender.is_some() || self.receiver.is_some()
     }
 }

@@ -6,7 +6,7 @@ use crate::{MAX_PATHS, PathState, Policy, Rate, Redundancy, Span};
 /// as much again as the stream in the moment after any one is cut.
 const EVERYDAY_LOAD: f64 = 2.55;
 /// Times the stream that the survivors of a cut carry between them.
-const COVERING_LOAD: f64 = 3.2;
+const COVERING_LOAD: f64 = 2.6;
 
 /// What the plan needs to know of a path.
 #[derive(Clone, Copy, Debug)]
