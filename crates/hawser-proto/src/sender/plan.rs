@@ -45,8 +45,6 @@ pub fn plan(redundancy: Redundancy, budget: Span, paths: &[Outlook]) -> [Duty; M
         (COVERING_LOAD, rates(PathState::Working).sum())
     };
     let load = redundancy.budget.map_or(load, |budget| load.min(budget / 1.1));
-    // One window for all paths, as long as the quickest can use.
-    let quickest = paths.iter().map(|path| path.delay).min().unwrap_or_default();
     let mut duties = [Duty::default(); MAX_PATHS];
     for (duty, path) in duties.iter_mut().zip(paths) {
         let load = match (redundancy.policy, path.state) {
@@ -57,7 +55,7 @@ pub fn plan(redundancy: Redundancy, budget: Span, paths: &[Outlook]) -> [Duty; M
         let trusted =
             path.state == PathState::Working || (working == 0 && path.state == PathState::Silent);
         // A path that seems too slow may only be so by the clock bound; leave it something to send.
-        let horizon = (budget - quickest).max(budget / 8);
+        let horizon = (budget - path.delay).max(budget / 8);
         *duty = Duty { load, trusted, delay: path.delay, horizon };
     }
     duties
