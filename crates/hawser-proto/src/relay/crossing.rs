@@ -83,7 +83,9 @@ impl Crossing {
         if bytes > seat.report.mtu.into() {
             return Err(Refusal::OverMtu);
         }
-        if !seat.outflow.admit(now, bytes, FORWARD_BACKLOG) {
+        // On a thin hop one long datagram is all the backlog allowed, and notes number the losses.
+        let slack = if header.kind == Kind::Note { seat.report.mtu.into() } else { 0 };
+        if !seat.outflow.admit(now, bytes, FORWARD_BACKLOG + seat.outflow.time_for(slack)) {
             return Err(Refusal::OverRate);
         }
         Ok(seat.send(header.kind, outbox, |out| out.extend_from_slice(body)))

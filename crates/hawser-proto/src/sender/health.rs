@@ -214,6 +214,9 @@ pub struct Congestion {
     counter: u64,
     /// Congested periods in a row.
     streak: u32,
+    /// The share by which the rate next grows. It doubles while there is no queue, so that a path
+    /// that has mended is whole again within a second.
+    growth: f64,
 }
 
 struct Period {
@@ -228,11 +231,22 @@ impl Congestion {
     const FLOOR_MEMORY: Span = Span::from_secs(10);
     /// More than the sender's and the relay's own bursts can build.
     const STANDING_QUEUE: Span = Span::from_millis(5);
+    const GROWTH: std::ops::RangeInclusive<f64> = 0.1..=1.0;
 
     fn new(now: Time, rate: Rate) -> Self {
         let period = Period { since: now, counter: FIRST_NUMBER, arrived: 0, bytes: 0 };
         let (floors, counter) = ([None; 2], FIRST_NUMBER);
-        Self { configured: rate, rate, floors, floor_since: now, period, counter, streak: 0 }
+        let growth = *Self::GROWTH.start();
+        Self {
+            configured: rate,
+            rate,
+            floors,
+            floor_since: now,
+            period,
+            counter,
+            streak: 0,
+            growth,
+        }
     }
 
     fn sent(&mut self, counter: u64, bytes: usize) {
@@ -261,8 +275,10 @@ impl Congestion {
         } else {
             0
         };
+        let growth = if queued { *Self::GROWTH.start() } else { self.growth };
+        self.growth = if queued { growth } else { (growth * 2.0).min(*Self::GROWTH.end()) };
         let rate = match self.streak {
-            0 => self.rate.0 as f64 * 1.1,
+            0 => self.rate.0 as f64 * (1.0 + growth),
             1 | 2 => return,
             _ => period.bytes as f64 * 8.0 / (now - period.since).as_secs_f64() * delivered * 0.9,
         };

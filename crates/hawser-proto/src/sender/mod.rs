@@ -146,6 +146,11 @@ impl Sender {
     fn take_reply(&mut self, now: Time, body: &[u8]) -> Result<(), Refusal> {
         let handshake = self.handshake.as_mut().ok_or(Refusal::WrongEpoch)?;
         let reply = handshake.read(&self.config, &self.pair, body)?;
+        // A slow path may yet bring the receiver into the epoch that is dropped here, and it would
+        // then ignore a hello that still named it, for ever.
+        if self.outflow.is_some() {
+            self.handshake = None;
+        }
         self.end_epoch(false);
         match reply {
             Reply::Busy => _ = self.taken.get_or_insert((now, false)),

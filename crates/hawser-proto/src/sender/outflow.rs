@@ -54,6 +54,8 @@ struct Path {
     echo: BestEcho,
     /// Whose echo this path's last heartbeat carried. Each carries all in turn.
     echoed: usize,
+    /// A heartbeat waits for room like anything else, or a thin path's own queue would drop them all.
+    owes_heartbeat: bool,
     report_every: Span,
     shunned_at: Time,
 }
@@ -72,6 +74,7 @@ impl Outflow {
             health: Health::new(now, rate, config.paths[index].min_delay),
             echo: BestEcho::default(),
             echoed: index,
+            owes_heartbeat: false,
             report_every: TICK,
             shunned_at: now,
         };
@@ -210,7 +213,9 @@ impl Outflow {
         self.wakeup = self.heartbeat_at;
         for (index, (link, stats)) in links.iter_mut().zip(stats).enumerate() {
             let mut bytes = 0;
-            if beat {
+            self.paths[index].owes_heartbeat |= beat;
+            if self.paths[index].owes_heartbeat && self.pacers[index].backlog(now) <= BURST {
+                self.paths[index].owes_heartbeat = false;
                 bytes += self.send_heartbeat(now, index, link, outbox);
                 self.pacers[index].spend(now, bytes);
             }
@@ -223,6 +228,7 @@ impl Outflow {
             // Waiting for the backlog to go, not just for one datagram's room, makes fewer wake-ups.
             let room = self.pacers[index].drained_to(BURST / 4);
             let data = self.scheduler.next_due(index, &self.window).map(|due| due.max(room));
+            let data = path.owes_heartbeat.then_some(room).or(data);
             let overdue = path.health.overdue_at(path.report_every);
             self.wakeup =
                 [self.wakeup, data, overdue].into_iter().flatten().filter(|&at| at > now).min();

@@ -140,6 +140,7 @@ impl Scheduler {
 
 impl Lane {
     fn tail_repair_at(&self) -> Time {
-        self.repaired_at + self.duty.horizon / TAIL_REPAIRS
+        // A queue shortens the horizon. If that brought more repairs, the queue would never drain.
+        self.repaired_at + self.duty.horizon.max(self.duty.delay / 2) / TAIL_REPAIRS
     }
 }
