@@ -100,7 +100,7 @@ impl Record {
 /// Three messages sent 10 ms ago, of which the first has been delivered.
 fn begun() -> Record {
     let mut record = Record::new();
-    record.send(3).wait(10).deliver(0..1);
+    record.wait(100).send(3).wait(10).deliver(0..1);
     record
 }
 
@@ -181,7 +181,14 @@ fn an_overdue_loss_while_a_path_works() {
     assert_eq!(begun().wait(151).lose(1..3).commits(&[Offence::LossOverdue]).breaches(), 0);
     // The time of a loss counts even if it can be tied to its send only later.
     let mut record = Record::new();
-    record.send(1).wait(161).lose(0..1).send(1).deliver(1..2).commits(&[Offence::LossOverdue]);
+    record
+        .wait(100)
+        .send(1)
+        .wait(161)
+        .lose(0..1)
+        .send(1)
+        .deliver(1..2)
+        .commits(&[Offence::LossOverdue]);
     // The path's own fades may be to blame.
     let mut record = Record::of(&one_path("loss = 0.05, burst_ms = 100", ""));
     record.send(2).deliver(0..1).wait(300).lose(1..2).commits(&[]);
@@ -221,7 +228,7 @@ fn a_pause_excuses_no_missing_number() {
 #[test]
 fn a_refused_send_is_a_miss_but_no_breach() {
     let mut record = begun();
-    record.deliver(1..3).end_epoch(3).send(2).judge.refused(10 * MILLI, 2);
+    record.deliver(1..3).end_epoch(3).send(2).judge.refused(110 * MILLI, 2);
     assert_eq!(record.new_epoch().send(1).deliver(0..1).commits(&[]).missed, 2);
 }
 
@@ -286,5 +293,5 @@ fn verdicts_travel_and_add_up_to_a_report() {
             Report::new(&one_path("", &format!("[expect]\n{expect}")), &sum, &Wire::default());
         assert_eq!((report.pass, report.failures.len()), (false, 1), "{expect}");
     }
-    assert_eq!((report("").timeline[0].sent, report("").timeline[0].missed), (6, 1));
+    assert_eq!((report("").timeline[1].sent, report("").timeline[1].missed), (6, 1));
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::outage::{Outages, Resumption};
 use super::verdict::{Example, Offence, Verdict};
-use super::weather::{SETTLING, Weather};
+use super::weather::Weather;
 use crate::histogram::slot;
 use crate::scenario::Scenario;
 use crate::time::{MILLI, Nanos, SECOND, as_millis, as_seconds};
@@ -247,10 +247,8 @@ impl Ledger {
     /// after the send, or has been working for as long by now.
     fn check_promptness(&mut self, at: Nanos, index: u64, sent: Nanos) {
         let allowed = self.deadline + LOSS_GRACE;
-        let worked = |from: Nanos| {
-            !self.outages.overlap(from.saturating_sub(SETTLING)..from + allowed)
-                && self.weather.some_path_worked(from..from + allowed)
-        };
+        let worked =
+            |from: Nanos| self.weather.some_path_worked(from..from + allowed, &self.outages);
         if at > sent + allowed && (worked(sent) || worked(at - allowed)) {
             let detail = format!("message {index}, {} ms after its send", as_millis(at - sent));
             self.charge(at, Offence::LossOverdue, 1, detail);
@@ -298,6 +296,6 @@ impl Ledger {
         let slot = slot(&mut self.verdict.timeline, (at / self.slot) as usize);
         slot.sent += 1;
         slot.missed += missed;
-        self.outages.forget(at.saturating_sub(SETTLING));
+        self.outages.forget(at.saturating_sub(self.weather.memory()));
     }
 }

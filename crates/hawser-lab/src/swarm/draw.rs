@@ -230,6 +230,11 @@ fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {
 /// on a message's age that its return trip gives.
 pub(super) fn is_viable(scenario: &Scenario) -> bool {
     let ample = ample_mbit(&scenario.streams[0], scenario.deadline_ms);
+    // Without repairs, a long message needs every one of its pieces to come.
+    let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
+    let pieces = 1 + scenario.streams[0].bytes / (mtu - 200);
+    let unrepaired = scenario.transport.policy == Some(Policy::Copies);
+    let most_loss = if unrepaired { (0.25 / pieces as f64).min(0.05) } else { 0.05 };
     scenario.paths.iter().enumerate().any(|(index, path)| {
         let hops = Hop::BOTH.map(|hop| path.hop(hop));
         let delay = |way| hops.iter().map(|hop| hop.delay(way)).sum::<u64>();
@@ -239,7 +244,7 @@ pub(super) fn is_viable(scenario: &Scenario) -> bool {
         let jitter_ms: f64 = hops.iter().filter_map(|hop| hop.jitter_ms).sum();
         let age_ms = time::as_millis(round_trip - claimed) + 2.0 * jitter_ms;
         let mild = |hop: &HopKeys| {
-            hop.loss.unwrap_or(0.0) + hop.corrupt.unwrap_or(0.0) <= 0.05
+            hop.loss.unwrap_or(0.0) + hop.corrupt.unwrap_or(0.0) <= most_loss
                 && hop.burst_ms.is_none_or(|ms| ms <= 10.0)
                 && hop.burst_packets.is_none_or(|run| run <= 2.0)
         };

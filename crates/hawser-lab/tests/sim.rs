@@ -1,0 +1,135 @@
+//! The protocol keeps its promises in virtual time, and the simulator can be trusted to say so.
+
+use std::path::{Path, PathBuf};
+
+use hawser_lab::report::Report;
+use hawser_lab::scenario::{Overrides, Scenario};
+use hawser_lab::{sim, swarm};
+use hawser_proto::Policy;
+
+fn in_crate(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
+}
+
+fn shipped(name: &str) -> Scenario {
+    Scenario::load(&in_crate(&format!("../../scenarios/{name}.toml"))).unwrap()
+}
+
+fn assert_passes(scenario: &Scenario) -> Report {
+    let outcome = sim::run(scenario);
+    assert!(outcome.report.pass, "{outcome}");
+    outcome.report
+}
+
+/// A test for each scenario, at its own seed and full size.
+macro_rules! scenarios {
+    ($folder:ident: $($name:ident = $file:literal),* $(,)?) => {
+        mod $folder {
+            $(
+                #[test]
+                fn $name() {
+                    super::assert_passes(&super::shipped(concat!(stringify!($folder), "/", $file)));
+                }
+            )*
+        }
+    };
+}
+
+scenarios!(promises:
+    five_g_cut = "5g-cut",
+    everyday = "everyday",
+    fibre_cut = "fibre-cut",
+    flapping_fibre = "flapping-fibre",
+    microwave_cut = "microwave-cut",
+    short_fades = "short-fades",
+    thin_backhaul = "thin-backhaul",
+    uneven = "uneven",
+    uplink = "uplink",
+);
+
+scenarios!(faults:
+    blackout = "blackout",
+    hostile = "hostile",
+    relay_crash = "relay-crash",
+    relay_pool = "relay-pool",
+    restarts = "restarts",
+    sick_path = "sick-path",
+);
+
+#[test]
+fn each_path_carries_its_share_of_the_rates() {
+    let few = Overrides { streams: Some(4), seconds: Some(10.0), ..Overrides::default() };
+    for path in assert_passes(&shipped("promises/everyday").with(few).unwrap()).paths {
+        assert!((path.byte_share / path.rate_share - 1.0).abs() <= 0.1, "{path:?}");
+    }
+}
+
+#[test]
+fn plain_copies_break_the_promise() {
+    let mut scenario = shipped("promises/fibre-cut");
+    scenario.transport.policy = Some(Policy::Copies);
+    let report = sim::run(&scenario).report;
+    assert!(!report.pass && report.breaches == 0, "{report}");
+    assert!((0.996..0.999).contains(&report.on_time), "{report}");
+}
+
+#[test]
+fn a_thin_backhaul_needs_the_relays_to_recode() {
+    let mut scenario = shipped("promises/thin-backhaul");
+    let with = sim::run(&scenario).report.missed;
+    scenario.transport.recode = Some(false);
+    let without = sim::run(&scenario).report.missed;
+    assert!(without > 3 * with, "{with} missed with recoding, {without} without");
+}
+
+#[test]
+fn a_seed_gives_one_run_whatever_the_threads() {
+    let play = |threads, seed| {
+        let (streams, seconds) = (Some(5), Some(3.0));
+        let overrides = Overrides { seed: Some(seed), streams, seconds, ..Overrides::default() };
+        let scenario = shipped("faults/restarts").with(overrides).unwrap();
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        let outcome = pool.install(|| sim::run(&scenario));
+        (outcome.report, outcome.diagnostics)
+    };
+    assert_eq!(play(1, 1), play(4, 1));
+    assert_ne!(play(1, 1).1, play(1, 2).1);
+}
+
+#[test]
+fn a_stream_that_cannot_come_up_fails() {
+    let mut scenario = shipped("promises/everyday");
+    scenario.paths.iter_mut().for_each(|path| path.far.loss = Some(1.0));
+    let report = sim::run(&scenario).report;
+    assert_eq!(report.failures, ["16 streams were not up after 10 s"]);
+}
+
+#[test]
+fn what_the_swarm_once_found_stays_fixed() {
+    for file in in_crate("tests/found").read_dir().unwrap() {
+        assert_passes(&Scenario::load(&file.unwrap().path()).unwrap());
+    }
+}
+
+#[test]
+fn a_swarm_passes() {
+    let swarm = swarm::run(0..400, || ());
+    assert!(swarm.pass, "{swarm}");
+    assert!(swarm.on_time > swarm.sent / 2, "{swarm}");
+}
+
+#[test]
+fn the_swarm_draws_everything_and_its_files_replay() {
+    let mut all = String::new();
+    for scenario in (0..400).map(swarm::draw) {
+        let file = scenario.to_string();
+        assert_eq!(file.parse::<Scenario>().unwrap(), scenario);
+        all += &file;
+    }
+    let drawn = "cut degrade replay garbage kill_relay pause_relay kill_sender pause_sender \
+        kill_receiver pause_receiver step_clock change_address claimed_error_ms fade_group ipv6 \
+        back_delay_ms reorder min_bytes 65536 copies lean";
+    for word in drawn.split(' ').chain(["relays = 0", "start_s = 429"]) {
+        assert!(all.contains(word), "{word}");
+    }
+}
