@@ -25,7 +25,7 @@ use worker::Worker;
 
 /// Unless the operator says, there is a thread for each so many streams. Fewer and busier threads
 /// wake less for each packet.
-const STREAMS_PER_THREAD: usize = 32;
+const STREAMS_PER_THREAD: usize = 16;
 
 /// Running streams. Dropping it closes them.
 pub(crate) struct Engine {

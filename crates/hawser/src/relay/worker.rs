@@ -161,3 +161,26 @@ impl Worker {
         self.outbox.clear();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_io::Options;
+    use hawser_proto::Recode;
+
+    use super::*;
+
+    #[test]
+    fn recoding_is_shed_while_a_backlog_lasts_and_no_longer() {
+        let options = Options { coalesce: false, ..Options::default() };
+        let socket = Socket::bind("127.0.0.1:0".parse().unwrap(), &options).unwrap();
+        let config =
+            RelayConfig { secrets: Vec::new(), max_streams: 1, max_rate: None, recode: Recode::Fitted };
+        let mut worker = Worker::for_each(vec![socket], &config).unwrap().remove(0);
+
+        // Two full batches, and a third that empties the socket.
+        worker.socket.send([(worker.socket.local_addr(), &b"junk"[..]); 70]);
+        std::thread::sleep((BEHIND * 2).into());
+        worker.turn(&[SOCKET]);
+        assert_eq!((worker.counts.datagrams.received, worker.counts.shed_batches), (70, 2));
+    }
+}
