@@ -173,8 +173,12 @@ mod tests {
     fn recoding_is_shed_while_a_backlog_lasts_and_no_longer() {
         let options = Options { coalesce: false, ..Options::default() };
         let socket = Socket::bind("127.0.0.1:0".parse().unwrap(), &options).unwrap();
-        let config =
-            RelayConfig { secrets: Vec::new(), max_streams: 1, max_rate: None, recode: Recode::Fitted };
+        let config = RelayConfig {
+            secrets: Vec::new(),
+            max_streams: 1,
+            max_rate: None,
+            recode: Recode::Fitted,
+        };
         let mut worker = Worker::for_each(vec![socket], &config).unwrap().remove(0);
 
         // Two full batches, and a third that empties the socket.
