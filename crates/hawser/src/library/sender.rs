@@ -133,17 +133,6 @@ impl AsFd for Sender {
     }
 }
 
-impl Collector {
-    /// Says what the next send is to return, unless the stream is closed.
-    fn announce(&self, next: Result<Sent, SendError>) {
-        let mut state = self.shared.state.lock();
-        if state.next != Err(SendError::Closed) {
-            state.next = next;
-            self.shared.changed.notify_all();
-        }
-    }
-}
-
 impl Inlet for Collector {
     fn feed(&mut self, sender: &mut hawser_proto::Sender, _: &mut Inbox) {
         self.shared.queue.take(&mut self.batch);
@@ -156,23 +145,25 @@ impl Inlet for Collector {
     }
 
     fn notify(&mut self, notice: Notice) {
-        match notice {
-            Notice::NewEpoch(epoch) => {
-                self.epoch = Some(epoch);
-                self.announce(Ok(Sent { epoch, seq: Seq(0) }));
-            }
-            Notice::EpochEnded { .. } => {
-                self.epoch = None;
-                self.announce(Err(SendError::NoEpoch));
-            }
-            Notice::LinkDown | Notice::LinkUp | Notice::Alarm(_) => {}
-        }
+        // Under one lock, so that whoever sees the notice or its effect sees the other too.
+        let mut state = self.shared.state.lock();
         self.notices.post(hawser_proto::Event::Notice(notice));
         self.notices.ring();
+        self.epoch = match notice {
+            Notice::NewEpoch(epoch) => Some(epoch),
+            Notice::EpochEnded { .. } => None,
+            Notice::LinkDown | Notice::LinkUp | Notice::Alarm(_) => return,
+        };
+        if state.next != Err(SendError::Closed) {
+            let first = self.epoch.map(|epoch| Sent { epoch, seq: Seq(0) });
+            state.next = first.ok_or(SendError::NoEpoch);
+            self.shared.changed.notify_all();
+        }
     }
 
     fn close(&mut self) {
-        self.announce(Err(SendError::Closed));
+        self.shared.state.lock().next = Err(SendError::Closed);
+        self.shared.changed.notify_all();
     }
 
     fn counts(&self) -> Handover {
