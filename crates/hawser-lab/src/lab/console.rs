@@ -35,12 +35,10 @@ pub struct Console<'a, 'peers> {
     stamp: Stamp,
 }
 
-/// What consoles sent, and how faithfully.
+/// How faithfully consoles sent.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// Messages.
-    pub sent: u64,
-    /// Those that the kernel would not take.
+    /// Messages that the kernel would not take.
     pub drops: u64,
     /// How long after its planned time each send began.
     pub lateness: Histogram<4>,
@@ -49,7 +47,6 @@ pub struct Load {
 impl Load {
     /// Adds another thread's or another host's.
     pub fn merge(&mut self, other: &Self) {
-        self.sent += other.sent;
         self.drops += other.drops;
         self.lateness.merge(&other.lateness);
     }
@@ -139,7 +136,6 @@ impl<'a, 'peers> Console<'a, 'peers> {
         }
         self.stamp.returned(by);
         self.sent += places.len() as u64;
-        load.sent += places.len() as u64;
         load.drops += dropped as u64;
     }
 }

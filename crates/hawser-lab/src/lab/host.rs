@@ -12,20 +12,20 @@ use hawser::notice::{Event, Line};
 use hawser_io::{Poller, now};
 use nix::unistd::Pid;
 
-use super::console::{self, Console, Load};
+use super::console::{self, Console};
 use super::crane::{self, Crane, Score};
 use super::crew::{self, Member};
 use super::hearsay::Hearsay;
 use super::network::Network;
 use super::plan::{Plan, Seat};
-use super::proxy::{Order, Proxy, Setup, Tally};
+use super::proxy::{Order, Proxy, Setup};
 use super::record::Record;
 use super::site::Site;
 use super::stage::{self, Stage};
 use super::usage::{Job, Reading, Usage};
 use super::witness::Witness;
 use super::{Progress, Settings};
-use crate::judge::{Judge, Verdict};
+use crate::judge::Judge;
 use crate::scenario::{End, Hop, Incident, PATIENCE, Process};
 use crate::time::{MILLI, Nanos, SECOND};
 
@@ -86,11 +86,11 @@ pub fn play(
     let mut record = Record::new(plan.clone(), seat.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
     let end = host.stage.elapsed(now());
-    let verdicts = host.witnesses.into_iter().map(|witness| witness.finish(end));
-    record.verdict = verdicts.fold(Verdict::default(), |mut sum, verdict| {
-        sum.merge(&verdict);
-        sum
-    });
+    for (stream, witness) in site.streams(End::Receiver).zip(host.witnesses) {
+        let verdict = witness.finish(end);
+        record.stream_missed.insert(stream, verdict.missed_share());
+        record.verdict.merge(&verdict);
+    }
     record.alarms = host.notices.into_inner()?.alarms;
     Ok(record)
 }
@@ -147,19 +147,14 @@ impl<'a> Host<'a> {
         self.wait_until(&mut processes, origin)?;
         record.ends_down_at_start = self.ends_down();
         record.usage = self.play_faults(scope, &mut processes, origin, progress)?;
-        record.load = stage::join(players)?.iter().fold(Load::default(), |mut sum, load| {
-            sum.merge(load);
-            sum
-        });
+        stage::join(players)?.iter().for_each(|load| record.load.merge(load));
         self.await_settling(&mut processes, origin)?;
 
-        let mut tally = Tally::default();
         for proxy in &mut processes.proxies {
-            tally.merge(&proxy.finish()?);
+            record.tally.merge(&proxy.finish()?);
         }
         drop((processes, curtain));
-        tally.drops += stage::join(listeners)?.iter().sum::<u64>();
-        record.tally = tally;
+        record.tally.drops += stage::join(listeners)?.iter().sum::<u64>();
         if let (Some(network), Some(probes)) = (self.network, stage::join(prober)?.pop()) {
             record.probes = network.label(probes);
         }

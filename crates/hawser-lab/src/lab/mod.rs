@@ -55,7 +55,7 @@ pub struct Settings {
 
 impl Settings {
     /// Keeps a thread at well under a core, so that it has room for bursts.
-    pub const DEFAULT_PPS_PER_THREAD: f64 = 64_000.0;
+    pub const DEFAULT_PPS_PER_THREAD: f64 = 50_000.0;
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {

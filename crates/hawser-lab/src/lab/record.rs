@@ -28,6 +28,8 @@ pub struct Record {
     pub(super) seat: Option<Seat>,
     /// On the streams whose cranes were here.
     pub(super) verdict: Verdict,
+    /// The share that each of them missed.
+    pub(super) stream_missed: BTreeMap<usize, f64>,
     pub(super) load: Load,
     pub(super) tally: Tally,
     pub(super) usage: Vec<Usage>,
@@ -39,8 +41,20 @@ pub struct Record {
 
 impl Record {
     pub(super) fn new(plan: Plan, seat: Option<Seat>) -> Self {
-        let (verdict, load, tally, usage, probes, alarms) = Default::default();
-        Self { plan, seat, verdict, load, tally, usage, probes, alarms, ends_down_at_start: 0 }
+        let (verdict, stream_missed, load, tally, usage, probes, alarms, ends_down_at_start) =
+            Default::default();
+        Self {
+            plan,
+            seat,
+            verdict,
+            stream_missed,
+            load,
+            tally,
+            usage,
+            probes,
+            alarms,
+            ends_down_at_start,
+        }
     }
 
     /// Writes it into `folder`, under its host's name, and returns the file.

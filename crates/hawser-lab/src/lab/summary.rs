@@ -17,12 +17,19 @@ use crate::judge::Verdict;
 use crate::report::Report;
 use crate::time::{as_millis, as_seconds};
 
+/// The share of each stream's messages that may miss the deadline while two paths work.
+const PROMISED_MISSES: f64 = 0.001;
+
 /// The outcome of a lab. `docs/lab.md` describes the keys.
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
     /// What any driver reports.
     #[serde(flatten)]
     pub report: Report,
+    /// Each stream that is below the promised 99.9%, with its share on time.
+    pub streams_below_promise: BTreeMap<usize, f64>,
+    /// The messages that missed, left out of the shares or not, by the second of their send.
+    pub missed_by_second: BTreeMap<u64, u64>,
     /// User and system time for each message sent.
     pub cpu_us_per_packet: BTreeMap<Job, f64>,
     /// What the processes of each job used.
@@ -110,7 +117,11 @@ impl Summary {
         let network = cluster(first).map(|c| NetworkSummary::new(c, records, &mut report));
         let per_packet = scenario.seconds * 1e6 / verdict.sent.max(1) as f64;
         let under_test = usage.iter().filter(|(job, _)| job.is_under_test());
+        let streams = records.iter().flat_map(|record| &record.stream_missed);
+        let below = streams.filter(|&(_, &missed)| missed > PROMISED_MISSES);
         Ok(Self {
+            streams_below_promise: below.map(|(&stream, missed)| (stream, 1.0 - missed)).collect(),
+            missed_by_second: missed_by_second(&report),
             cpu_us_per_packet: under_test
                 .map(|(&job, used)| (job, used.cores * per_packet))
                 .collect(),
@@ -125,6 +136,14 @@ impl Summary {
             report,
         })
     }
+}
+
+fn missed_by_second(report: &Report) -> BTreeMap<u64, u64> {
+    let mut seconds = BTreeMap::new();
+    for moment in report.timeline.iter().filter(|moment| moment.missed > 0) {
+        *seconds.entry(moment.at_s as u64).or_default() += moment.missed;
+    }
+    seconds
 }
 
 fn relay_load(plan: &Plan, tally: &Tally) -> BTreeMap<String, Vec<u64>> {
@@ -205,6 +224,11 @@ impl fmt::Display for Summary {
             writeln!(f, " {peak_rss_mib:>9.1} {:>9.1}", rss_mib.last().unwrap_or(&0.0))?;
         }
         writeln!(f)?;
+        let (below, streams) = (self.streams_below_promise.len(), self.report.streams);
+        writeln!(f, "  below 99.9%       {below} of {streams} streams")?;
+        if let Some((second, missed)) = self.missed_by_second.iter().max_by_key(|worst| worst.1) {
+            writeln!(f, "  worst second      {missed} missed from {second} s")?;
+        }
         for (path, loads) in self.relay_load.iter().filter(|(_, loads)| loads.len() > 1) {
             let [least, median, most] = [0, loads.len() / 2, loads.len() - 1].map(|at| loads[at]);
             let label = format!("{path} relays");
