@@ -1,0 +1,132 @@
+//! What a relay can do with valid hop keys and nothing else.
+
+use fastrand::Rng;
+use hawser_codec::Encoder;
+
+use crate::harbour::kind::*;
+use crate::harbour::{Lie, MS, Nanos, SECOND, Saying};
+
+/// Every lie, by name.
+pub const ALL: &[(&str, fn() -> Lie)] = &[
+    ("wrong payloads", || flip(1.0, &[SOURCE, REPAIR, RECODED], 100..300)),
+    ("a wrong payload in a hundred", || flip(0.01, &[SOURCE, REPAIR, RECODED], 100..300)),
+    ("wrong coefficients", || flip(1.0, &[REPAIR, RECODED], 2..6)),
+    ("wrong numbers", || flip(0.3, &[SOURCE, REPAIR, RECODED], 4..10)),
+    ("wrong epochs", || flip(0.3, &[NOTE, SOURCE, REPAIR, RECODED], 0..2)),
+    ("wrong timestamps", || flip(1.0, &[SOURCE], 10..14)),
+    ("wrong heartbeats and reports", || flip(1.0, &[NOTE], 2..40)),
+    ("wrong standings", || flip(1.0, &[STATUS], 0..2)),
+    ("wrong kinds", wrong_kinds),
+    ("replays", replays),
+    ("false mixes", || false_mixes(0, 0)),
+    ("false mixes, 5 a second", || false_mixes(200 * MS, 0)),
+    ("false mixes that name the future", || false_mixes(0, 100)),
+    ("a source withheld, and a false one to solve it", withhold_and_falsify),
+    ("all data dropped", || drop_data(1.0, &[SOURCE, REPAIR, RECODED])),
+    ("45% of data dropped", || drop_data(0.45, &[SOURCE, REPAIR, RECODED])),
+    ("sources dropped", || drop_data(1.0, &[SOURCE])),
+    ("data 18 ms late", || delay(18 * MS, &[SOURCE, REPAIR, RECODED])),
+    ("data 55 ms late", || delay(55 * MS, &[SOURCE, REPAIR, RECODED])),
+    ("everything 45 ms late", || delay(45 * MS, &[NOTE, SOURCE, REPAIR, RECODED])),
+    ("reports 45 ms late", late_reports),
+    ("dropping by turns of 150 ms", || {
+        by_turns(150 * MS, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+    }),
+    ("dropping by turns of 700 ms", || {
+        by_turns(700 * MS, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+    }),
+    ("false mixes by turns of 700 ms", || by_turns(700 * MS, false_mixes(0, 0))),
+];
+
+pub fn named(name: &str) -> Lie {
+    ALL.iter().find(|(known, _)| *known == name).expect("a lie's name").1()
+}
+
+/// Flips a bit among some bytes of the body, in a share of some kinds of datagram.
+fn flip(share: f64, kinds: &'static [u8], among: std::ops::Range<usize>) -> Lie {
+    let mut rng = Rng::with_seed(1);
+    Box::new(move |mut saying| {
+        if kinds.contains(&saying.kind) && rng.f64() < share {
+            saying.body[rng.usize(among.clone())] ^= 1 << rng.u8(..8);
+        }
+        vec![saying]
+    })
+}
+
+fn wrong_kinds() -> Lie {
+    let mut rng = Rng::with_seed(2);
+    Box::new(move |truth| vec![Saying { kind: rng.u8(STATUS..=RECODED), ..truth.clone() }, truth])
+}
+
+fn replays() -> Lie {
+    let mut rng = Rng::with_seed(3);
+    Box::new(move |truth| {
+        vec![Saying { at: truth.at + rng.u64(..3 * SECOND), ..truth.clone() }, truth]
+    })
+}
+
+/// In place of a source, an equation of the liar's own over the symbols around it.
+fn false_mix(source: &Saying, behind: u64, ahead: u64, rng: &mut Rng) -> Saying {
+    let number = u32::from_be_bytes(source.body[4..8].try_into().unwrap());
+    let mut encoder = Encoder::new((1 << 32) + u64::from(number) - behind, 1_300);
+    encoder.push(source.body.len() - 16, |symbol| rng.fill(symbol));
+    (0..behind + ahead).for_each(|_| _ = encoder.push(1, |_| {}));
+    let mut body = source.body[..2].to_vec();
+    encoder.write_repair(rng.u16(..), &[encoder.window()], &mut body);
+    Saying { kind: RECODED, body, ..source.clone() }
+}
+
+/// Passes every source on, and puts a false mix ahead of one every so often. It names a symbol that
+/// is missing when it arrives, so it cannot be checked then, and it always enters the decoder.
+fn false_mixes(every: Nanos, ahead: u64) -> Lie {
+    let (mut rng, mut next) = (Rng::with_seed(4), 0);
+    Box::new(move |truth| match truth.kind {
+        SOURCE if truth.at >= next => {
+            next = truth.at + every;
+            vec![false_mix(&truth, 60, ahead, &mut rng), truth]
+        }
+        // Room is made for the lies, so that the hop's queue does not do the damage.
+        REPAIR if every == 0 && rng.bool() => vec![],
+        _ => vec![truth],
+    })
+}
+
+/// Lies only when it matters: it makes a hole, and fills it.
+fn withhold_and_falsify() -> Lie {
+    let mut rng = Rng::with_seed(5);
+    Box::new(move |truth| match truth.kind {
+        SOURCE if rng.u8(..50) == 0 => vec![false_mix(&truth, 60, 2, &mut rng)],
+        _ => vec![truth],
+    })
+}
+
+/// Heartbeats and reports pass.
+fn drop_data(share: f64, kinds: &'static [u8]) -> Lie {
+    let mut rng = Rng::with_seed(6);
+    Box::new(
+        move |truth| {
+            if kinds.contains(&truth.kind) && rng.f64() < share { vec![] } else { vec![truth] }
+        },
+    )
+}
+
+fn delay(by: Nanos, kinds: &'static [u8]) -> Lie {
+    Box::new(move |mut saying| {
+        saying.at += if saying.to_receiver && kinds.contains(&saying.kind) { by } else { 0 };
+        vec![saying]
+    })
+}
+
+/// The only way in which a relay can touch the clock samples.
+fn late_reports() -> Lie {
+    Box::new(|mut saying| {
+        saying.at += if saying.to_receiver { 0 } else { 45 * MS };
+        vec![saying]
+    })
+}
+
+fn by_turns(turn: Nanos, mut lie: Lie) -> Lie {
+    Box::new(
+        move |truth| if (truth.at / turn).is_multiple_of(2) { lie(truth) } else { vec![truth] },
+    )
+}
