@@ -12,6 +12,14 @@ use crate::{Alarm, PathConfig, Span, Time, WallOffset};
 /// million. Ordinary crystals are within 50 each.
 pub const MAX_DRIFT_PPM: u64 = 200;
 
+/// The drivers read their wall clocks once a second, so a change of more than this much drift is a
+/// step. A smaller step may hide in it, on top of the second's real drift.
+const WALL_JITTER: Span = Span::from_secs(2);
+const WALL_STALENESS: Span = Span::from_secs(1);
+/// How long two paths' claims may clash before one is dropped. Neither is used meanwhile, and the
+/// false one usually contradicts itself as well.
+const CLASH_PATIENCE: Span = Span::from_secs(1);
+
 /// Nanoseconds; wide enough that no sum of a peer's readings can overflow.
 type Offset = i128;
 
@@ -94,6 +102,7 @@ pub struct ClockBound {
     wall: Option<Limit>,
     /// Echoes from before this are from before a clock misbehaved.
     since: Time,
+    clashing_since: Option<Time>,
     /// The best of all floors, with the claims that stand.
     floor: Option<Limit>,
 }
@@ -114,6 +123,7 @@ impl ClockBound {
             wall_error,
             wall: None,
             since: Time::default(),
+            clashing_since: None,
             floor: None,
         }
     }
@@ -186,7 +196,8 @@ impl ClockBound {
             alarm(Alarm::MinDelayContradicted { path });
         }
         let wall = self.checked_wall_floor(now, &mut alarm);
-        let sampled = self.floors(now).map(|(_, floor, claim)| floor + claim).max();
+        let claimed = |claim| if self.clashing_since.is_none() { claim } else { 0 };
+        let sampled = self.floors(now).map(|(_, floor, claim)| floor + claimed(claim)).max();
         self.floor = sampled.max(wall).map(|offset| Limit { offset, at: now });
     }
 
@@ -211,7 +222,7 @@ impl ClockBound {
     /// A path whose claim puts a floor above a ceiling. One that contradicts itself goes first, so
     /// that it does not take an honest path's claim with it. Between two, the floor's goes, since
     /// that is the one that could make a message late.
-    fn contradicted_path(&self, now: Time) -> Option<usize> {
+    fn contradicted_path(&mut self, now: Time) -> Option<usize> {
         let clashes = self.floors(now).flat_map(|(back, floor, raise)| {
             self.ceilings(now)
                 .filter(move |(_, ceiling, lower)| floor + raise > ceiling - lower)
@@ -219,14 +230,20 @@ impl ClockBound {
                     (back != forth, if floor > ceiling - lower { forth } else { back })
                 })
         });
-        clashes.min().map(|(_, path)| path)
+        let clash = clashes.min();
+        self.clashing_since = clash.map(|_| self.clashing_since.unwrap_or(now));
+        let ((with_another, path), since) = clash.zip(self.clashing_since)?;
+        (!with_another || now - since >= CLASH_PATIENCE).then_some(path)
     }
 
     /// Monotonic clocks do not jump, so an offset from the wall clocks that does shows a step.
     fn follow_wall(&mut self, now: Time, offset: Offset, alarm: &mut impl FnMut(Alarm)) {
-        let Some(error) = self.wall_slack().filter(|_| self.claims.synchronised) else { return };
-        let last = self.wall.unwrap_or(Limit { offset, at: now });
-        if offset - error > last.as_ceiling(now) || offset + error < last.as_floor(now) {
+        if self.wall_error.is_none() || !self.claims.synchronised {
+            return;
+        }
+        // Even a step within the claimed error voids the claim, which may have had none to spare.
+        let (last, jitter) = (self.wall.unwrap_or(Limit { offset, at: now }), drift(WALL_JITTER));
+        if offset - jitter > last.as_ceiling(now) || offset + jitter < last.as_floor(now) {
             return self.drop_wall_claim(alarm);
         }
         // A smaller step may not raise the floor any faster than drift could.
@@ -245,9 +262,9 @@ impl ClockBound {
         Some(low)
     }
 
-    /// The claimed error, and the drift since the drivers last read their wall clocks.
+    /// The claimed error, and what the drivers' readings of their wall clocks may be off by.
     fn wall_slack(&self) -> Option<Offset> {
-        Some(nanos(self.wall_error?) + drift(Span::from_secs(2)))
+        Some(nanos(self.wall_error?) + drift(WALL_JITTER + WALL_STALENESS))
     }
 
     fn drop_wall_claim(&mut self, alarm: &mut impl FnMut(Alarm)) {

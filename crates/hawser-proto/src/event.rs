@@ -77,8 +77,8 @@ pub enum Alarm {
     /// The samples contradict one another, so a clock has broken the drift limit.
     #[error("a monotonic clock jumped or ran over 200 ppm off; limit the time daemon's slew rate")]
     DriftExceeded,
-    /// A path's recoded datagrams gave a false result, and are ignored for a while.
-    #[error("the relay on path {path} is suspected of false equations, and is shut out")]
+    /// A path's recoded datagrams were proved false, and are ignored for a while.
+    #[error("the relay on path {path} has sent false equations, and is shut out")]
     RelayShutOut {
         /// Which path.
         path: usize,

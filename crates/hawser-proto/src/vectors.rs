@@ -90,7 +90,11 @@ fn a_hop() {
         panic!("the join is refused")
     };
     let mut outbox = Outbox::default();
-    seat.tell(secs(5), Standing { peer_present: true, refusing: false }, &mut outbox);
+    seat.tell(
+        secs(5),
+        Standing { peer_present: true, refusing: false, carrying: true },
+        &mut outbox,
+    );
     assert_eq!(outbox.bytes(), vector("standing"));
 
     let config = config(Role::Sender);

@@ -6,7 +6,7 @@ use super::RENEW_AFTER;
 use super::session::{Session, Sessions};
 use crate::crypto::Entropy;
 use crate::meter::{LossEstimate, Tally};
-use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing};
+use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing, Whereabouts};
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
 use crate::{Outbox, Pass, Refusal, Span, Time};
 
@@ -16,6 +16,10 @@ const REPORT_EVERY: Span = Span::from_millis(90);
 const JOIN_FOR: Span = Span::from_millis(250);
 /// After this much silence a session is not worth asking after: its counters may be out of step.
 const ABANDON_AFTER: Span = Span::from_secs(1);
+
+/// How long a cookie for a new address is held back, in case one for the old address follows. It is
+/// all that a real change of address loses, and more than a copy can gain on the slowest hop.
+const DOUBT_FOR: Span = Span::from_millis(60);
 
 /// What all of one path's dialers share.
 pub struct Caller {
@@ -31,6 +35,11 @@ pub struct Dialer {
     pub address: SocketAddr,
     /// Changes with each cookie taken, so that no challenge is good twice.
     nonce: u64,
+    /// Where the door saw this end when it last gave it a session.
+    whereabouts: Option<Whereabouts>,
+    /// A cookie for somewhere else, and since when. Either this end's address has changed, or an
+    /// eavesdropper's copy of the knock got there first.
+    doubted: Option<(Cookie, Time)>,
     joining: Option<Box<Joining>>,
     sessions: Option<Sessions>,
     renew_at: Time,
@@ -58,6 +67,8 @@ impl Dialer {
         Self {
             address,
             nonce: caller.entropy.u64(),
+            whereabouts: None,
+            doubted: None,
             joining: None,
             sessions: None,
             renew_at: Time::default(),
@@ -76,7 +87,13 @@ impl Dialer {
 
     /// Asks for a new session, and uses the old one meanwhile.
     pub fn renew(&mut self) {
+        (self.whereabouts, self.doubted) = (None, None);
         self.renew_at = Time::default();
+    }
+
+    /// Sends the next report at the next tick.
+    pub fn hurry(&mut self) {
+        self.report_at = Time::default();
     }
 
     /// Returns the body of a datagram that is carried further in.
@@ -111,11 +128,11 @@ impl Dialer {
         let answers = |nonce: u64| key.verifies("challenge", &[&nonce.to_be_bytes(), signed], mac);
         match Challenge::read(&mut reader)? {
             Challenge::Cookie(cookie) if answers(self.nonce) => {
-                let nonce = std::mem::replace(&mut self.nonce, caller.entropy.u64());
-                let session = Session::new(key, nonce, cookie, caller.header.towards);
-                let until = now + JOIN_FOR;
-                self.joining =
-                    Some(Box::new(Joining { nonce, cookie, session, until, sent: false }));
+                if self.whereabouts.is_none_or(|known| known == cookie.whereabouts()) {
+                    self.take_cookie(now, caller, cookie);
+                } else {
+                    self.doubted.get_or_insert((cookie, now));
+                }
             }
             Challenge::Taken if self.joining.as_ref().is_some_and(|it| answers(it.nonce)) => {
                 self.taken = true;
@@ -124,6 +141,14 @@ impl Dialer {
             _ => return Err(Refusal::Replayed),
         }
         Ok(())
+    }
+
+    fn take_cookie(&mut self, now: Time, caller: &mut Caller, cookie: Cookie) {
+        let nonce = std::mem::replace(&mut self.nonce, caller.entropy.u64());
+        let session = Session::new(&caller.pass.key, nonce, cookie, caller.header.towards);
+        let until = now + JOIN_FOR;
+        self.joining = Some(Box::new(Joining { nonce, cookie, session, until, sent: false }));
+        self.doubted = None;
     }
 
     fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
@@ -137,7 +162,9 @@ impl Dialer {
 
     fn finish_joining<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
         let body = self.joining.as_mut()?.session.open(datagram).ok()?;
-        self.sessions = Some(Sessions::new(self.joining.take()?.session, self.sessions.take()));
+        let Joining { cookie, session, .. } = *self.joining.take()?;
+        self.sessions = Some(Sessions::new(session, self.sessions.take()));
+        self.whereabouts = Some(cookie.whereabouts());
         self.renew_at = now + RENEW_AFTER;
         self.tallied = Tally::default();
         Some(body)
@@ -161,11 +188,17 @@ impl Dialer {
     pub fn tick(
         &mut self,
         now: Time,
-        caller: &Caller,
+        caller: &mut Caller,
         report: HopReport,
         patience: Span,
         outbox: &mut Outbox,
     ) -> usize {
+        // A door that is heard meanwhile has the right address already.
+        if let Some((cookie, since)) = self.doubted.take_if(|(_, since)| now - *since >= DOUBT_FOR)
+            && (self.heard < Some(since) || now >= self.renew_at)
+        {
+            self.take_cookie(now, caller, cookie);
+        }
         let mut bytes = 0;
         if let Some(sessions) = self.sessions.as_ref().filter(|_| now >= self.report_at) {
             let tally = sessions.current.tally();

@@ -4,9 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use super::RENEW_AFTER;
 use super::session::{Session, Sessions};
-use crate::crypto::{Secret, TAG_LEN};
+use crate::crypto::Secret;
 use crate::pacer::Pacer;
-use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing};
+use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing, Whereabouts};
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
 use crate::{Outbox, PoolSecret, Refusal, Span, TAKEOVER_AFTER, TICK, Terms, Time};
 
@@ -79,15 +79,12 @@ impl Door {
             })
         };
         if header.kind == Kind::Knock {
-            challenge(Challenge::Cookie(Cookie {
-                issued: now,
-                mac: self.cookie(now, from, header, nonce),
-            }));
+            challenge(Challenge::Cookie(self.cookie(&key, now, from, header, nonce)));
             return Ok(Answer::Challenged);
         }
 
         let Join { cookie_mac, instance, report } = Join::read(&mut reader)?;
-        let cookie = Cookie { issued: session, mac: self.cookie(session, from, header, nonce) };
+        let cookie = self.cookie(&key, session, from, header, nonce);
         if !bool::from(subtle::ConstantTimeEq::ct_eq(&cookie.mac[..], &cookie_mac))
             || now - session > COOKIE_LIFE
             || seat.is_some_and(|seat| seat.issued() >= session)
@@ -113,14 +110,26 @@ impl Door {
         })))
     }
 
-    fn cookie(&self, issued: Time, to: SocketAddr, header: Header, nonce: u64) -> [u8; TAG_LEN] {
+    fn cookie(
+        &self,
+        pass_key: &Secret,
+        issued: Time,
+        to: SocketAddr,
+        header: Header,
+        nonce: u64,
+    ) -> Cookie {
         let ip = match to.ip() {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
             IpAddr::V6(ip) => ip,
         };
-        let (issued, port) = (issued.as_nanos().to_be_bytes(), to.port().to_be_bytes());
-        let place = header.with(Kind::Knock).bytes();
-        self.cookie_key.mac("cookie", &[&issued, &ip.octets(), &port, &place, &nonce.to_be_bytes()])
+        let (ip, port, place) =
+            (ip.octets(), to.port().to_be_bytes(), header.with(Kind::Knock).bytes());
+        let parts: [&[u8]; 5] =
+            [&issued.as_nanos().to_be_bytes(), &ip, &port, &place, &nonce.to_be_bytes()];
+        let mut mac = self.cookie_key.mac("cookie", &parts);
+        let whereabouts: Whereabouts = pass_key.derive("whereabouts", &[&ip, &port]).prefix();
+        mac[..whereabouts.len()].copy_from_slice(&whereabouts);
+        Cookie { issued, mac }
     }
 }
 

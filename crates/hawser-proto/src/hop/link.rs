@@ -123,6 +123,11 @@ impl Link {
         }
     }
 
+    /// Whether the last datagram came through the relay in use, and not through a spare.
+    pub fn came_the_usual_way(&self) -> bool {
+        !matches!(&self.way, Way::Dial(pool) if !pool.last_was_in_use())
+    }
+
     /// The last datagram was from the live epoch's sender: answer through the same relay.
     pub fn follow(&mut self) {
         if let Way::Dial(pool) = &mut self.way {
@@ -200,7 +205,11 @@ impl Listener {
             let body = seat.open(now, datagram)?;
             seat.hear_report(body)?;
         }
-        seat.tell(now, Standing { peer_present: true, refusing: false }, &mut self.answers);
+        seat.tell(
+            now,
+            Standing { peer_present: true, refusing: false, carrying: true },
+            &mut self.answers,
+        );
         Ok(None)
     }
 

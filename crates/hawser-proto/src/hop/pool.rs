@@ -2,11 +2,13 @@
 //!
 //! Both ends order the pool the same way for a stream, and each stays joined to the first two
 //! relays that will have it. The sender picks one where the receiver is too; the receiver follows.
+//! Unless its relay has failed, a sender moves only when the next has promised it room, so that a
+//! move costs nothing even if many streams try for the same place.
 
 use std::net::SocketAddr;
 
 use super::dialer::{Caller, Dialer};
-use crate::wire::hop::HopReport;
+use crate::wire::hop::{HopReport, Standing};
 use crate::wire::{Header, Kind};
 use crate::{Outbox, Pass, Refusal, RelayAddress, Role, Span, StreamId, Time};
 
@@ -22,8 +24,11 @@ const KNOCK_SPARE: Span = Span::from_millis(110);
 const LEAVE_AFTER: Span = Span::from_millis(130);
 /// Silent for longer, it no longer counts as a spare.
 const REPLACE_AFTER: Span = Span::from_millis(400);
-/// How long a relay that answers but does not deliver is the last choice.
-const SHUN_FOR: Span = Span::from_secs(30);
+/// How long a relay that answers but does not deliver is the last choice. It doubles each time.
+const FIRST_SHUN: Span = Span::from_secs(30);
+const LONGEST_SHUN: Span = Span::from_secs(1_000);
+/// How long after a move the reports may still be of the relay that was left.
+const MOVE_SHOWS_AFTER: Span = Span::from_millis(250);
 
 /// One end's view of the doors that a path can go through.
 pub struct Pool {
@@ -31,6 +36,9 @@ pub struct Pool {
     /// In this stream's order of preference.
     members: Vec<Member>,
     in_use: usize,
+    moved_at: Time,
+    /// The relay that has been asked for room.
+    moving_to: Option<usize>,
     /// Where the last datagram came from.
     last: usize,
     challenged: bool,
@@ -40,12 +48,32 @@ struct Member {
     relay: RelayAddress,
     /// Present while this relay is wanted, with the time since when.
     dialer: Option<(Box<Dialer>, Time)>,
+    /// One that is no longer listed is kept for as long as the stream still goes through it.
+    listed: bool,
     shunned_until: Time,
+    shunned_for: Span,
+}
+
+/// What is wrong with a relay, gravest first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Faults {
+    silent: bool,
+    lonely: bool,
+    unwilling: bool,
+    shunned: Span,
 }
 
 impl Pool {
     pub fn new(caller: Caller, relays: Vec<RelayAddress>) -> Self {
-        let mut pool = Self { caller, members: Vec::new(), in_use: 0, last: 0, challenged: false };
+        let mut pool = Self {
+            caller,
+            members: Vec::new(),
+            in_use: 0,
+            moved_at: Time::default(),
+            moving_to: None,
+            last: 0,
+            challenged: false,
+        };
         pool.set_relays(relays);
         pool
     }
@@ -53,15 +81,24 @@ impl Pool {
     /// Keeps the sessions with those that stay.
     pub fn set_relays(&mut self, mut relays: Vec<RelayAddress>) {
         relays.sort_by_cached_key(|relay| rendezvous(self.caller.header.stream, &relay.name));
-        let in_use = self.members.get(self.in_use).map(|member| &member.relay);
-        self.in_use = relays.iter().position(|relay| Some(relay) == in_use).unwrap_or(0);
-        self.last = self.in_use;
+        let listed = relays.len();
+        let in_use = self.in_use().and(self.members.get(self.in_use)).map(|it| it.relay.clone());
+        relays.extend(in_use.clone().filter(|in_use| !relays.contains(in_use)));
+        self.in_use = relays.iter().position(|relay| Some(relay) == in_use.as_ref()).unwrap_or(0);
+        (self.last, self.moving_to) = (self.in_use, None);
         let mut old = std::mem::take(&mut self.members);
-        for relay in relays {
-            self.members.push(match old.iter().position(|member| member.relay == relay) {
+        for (index, relay) in relays.into_iter().enumerate() {
+            let member = match old.iter().position(|member| member.relay == relay) {
                 Some(index) => old.swap_remove(index),
-                None => Member { relay, dialer: None, shunned_until: Time::default() },
-            });
+                None => Member {
+                    relay,
+                    dialer: None,
+                    listed: true,
+                    shunned_until: Time::default(),
+                    shunned_for: Span::ZERO,
+                },
+            };
+            self.members.push(Member { listed: index < listed, ..member });
         }
     }
 
@@ -97,7 +134,8 @@ impl Pool {
             for (index, member) in self.members.iter_mut().enumerate() {
                 let Some((dialer, _)) = &mut member.dialer else { continue };
                 let patience = if index == self.in_use { KNOCK_IN_USE } else { KNOCK_SPARE };
-                bytes += dialer.tick(now, &self.caller, report, patience, outbox);
+                let report = HopReport { moving_in: self.moving_to == Some(index), ..report };
+                bytes += dialer.tick(now, &mut self.caller, report, patience, outbox);
             }
         }
         if std::mem::take(&mut self.challenged) {
@@ -114,31 +152,47 @@ impl Pool {
         let seeks_receiver = self.caller.header.towards == Role::Receiver;
         let (mut good, mut live) = (0, 0);
         for (index, member) in self.members.iter_mut().enumerate() {
-            if good >= WANTED || live >= SEARCH {
+            if good >= WANTED || live >= SEARCH || !member.listed {
                 member.dialer.take_if(|_| index != self.in_use);
                 continue;
             }
+            let trusted = member.shunned_until <= now;
             let (dialer, since) = member.dialer.get_or_insert_with(|| {
                 (Box::new(Dialer::new(member.relay.address, &mut self.caller)), now)
             });
             let new = now - *since < REPLACE_AFTER && !dialer.standing.refusing;
             let open = dialer.heard_within(now, REPLACE_AFTER) && !dialer.standing.refusing;
             live += usize::from(new || open);
-            good += usize::from(new || (open && (dialer.standing.peer_present || !seeks_receiver)));
+            let fit = new || (open && (dialer.standing.peer_present || !seeks_receiver));
+            good += usize::from(fit && trusted);
         }
     }
 
     fn choose(&mut self, now: Time) {
-        let faults = self.members.iter().enumerate().filter_map(|(index, member)| {
-            let (dialer, _) = member.dialer.as_ref()?;
-            let silent = !dialer.heard_within(now, LEAVE_AFTER);
-            let shunned = member.shunned_until - now;
-            Some((silent, !dialer.standing.peer_present, dialer.standing.refusing, shunned, index))
-        });
+        let asked = self.moving_to.take();
+        let faults = |(index, member): (usize, &Member)| Some((member.faults(now)?, index));
+        let best = self.members.iter().enumerate().filter_map(faults).min();
         // With every relay silent, it is the hop that is down, and moving would not help.
-        if let Some((false, .., index)) = faults.min() {
-            self.in_use = index;
+        let Some((_, best)) = best.filter(|(it, index)| !it.silent && *index != self.in_use) else {
+            return;
+        };
+        let serving = self.in_use().is_some_and(|dialer| {
+            let Standing { peer_present, refusing, carrying } = dialer.standing;
+            dialer.heard_within(now, LEAVE_AFTER) && peer_present && (carrying || !refusing)
+        });
+        let Some((next, _)) = &mut self.members[best].dialer else { return };
+        if !serving || (asked == Some(best) && next.standing.carrying) {
+            (self.in_use, self.moved_at) = (best, now);
+        } else {
+            self.moving_to = Some(best);
+            if asked != Some(best) {
+                next.hurry();
+            }
         }
+    }
+
+    pub fn last_was_in_use(&self) -> bool {
+        self.last == self.in_use
     }
 
     /// Uses the relay that the last datagram came through.
@@ -148,8 +202,14 @@ impl Pool {
 
     /// Makes the relay in use the last choice for a while.
     pub fn shun(&mut self, now: Time) {
-        if let Some(member) = self.members.get_mut(self.in_use) {
-            member.shunned_until = now + SHUN_FOR;
+        let Some(member) = self.members.get_mut(self.in_use) else { return };
+        // One that is silent is left anyway, and may be innocent.
+        let answers = member.faults(now).is_some_and(|faults| !faults.silent);
+        if answers && now - self.moved_at >= MOVE_SHOWS_AFTER {
+            if member.shunned_until <= now {
+                member.shunned_for = (member.shunned_for * 2).clamp(FIRST_SHUN, LONGEST_SHUN);
+            }
+            member.shunned_until = now + member.shunned_for;
         }
     }
 
@@ -177,6 +237,18 @@ impl Pool {
 
     fn header(&self, kind: Kind) -> Header {
         self.caller.header.with(kind)
+    }
+}
+
+impl Member {
+    fn faults(&self, now: Time) -> Option<Faults> {
+        let (dialer, _) = self.dialer.as_ref()?;
+        Some(Faults {
+            silent: !dialer.heard_within(now, LEAVE_AFTER),
+            lonely: !dialer.standing.peer_present,
+            unwilling: dialer.standing.refusing || !self.listed,
+            shunned: self.shunned_until - now,
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins};
 
 use super::order::{Order, Step};
-use super::trust::Trust;
+use super::trust::{Reserve, Trust};
 use crate::clock::{Claims, ClockBound};
 use crate::epoch::{Channel, EpochTag, split_source};
 use crate::handshake::Agreement;
@@ -30,6 +30,7 @@ pub struct Inflow {
     deadline: Span,
     paths: Vec<Path>,
     decoder: Decoder,
+    reserve: Reserve,
     /// One past the highest symbol that the sender has named.
     named: u64,
     /// How far delivery had got at recent ticks.
@@ -68,6 +69,7 @@ impl Inflow {
             deadline: terms.deadline,
             paths: (0..terms.paths.len()).map(path).collect(),
             decoder: Decoder::new(FIRST_NUMBER, terms.max_symbol()),
+            reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
             order: Order::new(agreement),
@@ -124,7 +126,12 @@ impl Inflow {
         let content = self.paths[path].channel.check_data(Kind::Repair, body)?;
         let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
         self.reach(equation.span().end);
-        self.add_equation(now, &equation, Origins(0), stats, notices);
+        let added = self.add_equation(now, &equation, Origins(0), stats);
+        // One that seems to follow from the rows may only follow from a lie among them.
+        if !matches!(added, Added::Redundant | Added::Stale) {
+            self.reserve.keep(equation.span().start, content);
+            self.solve(now, notices);
+        }
         Ok(())
     }
 
@@ -146,16 +153,13 @@ impl Inflow {
             return Err(Refusal::Stale);
         }
         let trust = &mut self.paths[path].trust;
-        if trust.wants_audit(now)
-            && self.decoder.audit(&equation) == Some(false)
-            && trust.convict(now)
-        {
-            notices.alarm(Alarm::RelayShutOut { path });
-        }
+        trust.note(now, content);
         if trust.is_shut_out(now) {
             return Err(Refusal::Tampered);
         }
-        self.add_equation(now, &equation, Origins(1 << path), stats, notices);
+        if self.add_equation(now, &equation, Origins(1 << path), stats) == Added::Innovative {
+            self.solve(now, notices);
+        }
         Ok(())
     }
 
@@ -165,17 +169,14 @@ impl Inflow {
         equation: &Equation<'_>,
         origins: Origins,
         stats: &mut ReceiverPathStats,
-        notices: &mut Notices,
-    ) {
+    ) -> Added {
         let added = self.decoder.add_equation(equation, origins);
         let oldest = self.order.valid_until(now, equation.span().start, &self.decoder, &self.clock);
         stats.repairs += 1;
         stats.late_repairs +=
             u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
-        if added == Added::Innovative {
-            stats.useful_repairs += 1;
-            self.solve(now, notices);
-        }
+        stats.useful_repairs += u64::from(added == Added::Innovative);
+        added
     }
 
     /// Only a symbol that opens counts as solved. One that does not was mixed from a lie, and only
@@ -184,12 +185,30 @@ impl Inflow {
         while let Err(suspects) =
             self.decoder.solve(|number, padded| self.order.check(number, padded))
         {
-            for (index, path) in self.paths.iter_mut().enumerate() {
-                if suspects.0 & 1 << index != 0 && path.trust.suspect(now) {
-                    notices.alarm(Alarm::RelayShutOut { path: index });
+            for path in (0..self.paths.len()).filter(|path| suspects.0 & 1 << path != 0) {
+                if suspects.0 == 1 << path {
+                    self.convict(now, path, notices);
+                } else {
+                    self.paths[path].trust.suspect(now);
                 }
             }
+            // With no suspect it is the sender that is at fault, and its repairs would fail again.
+            if suspects != Origins(0) {
+                self.reserve.restore(&mut self.decoder);
+            }
         }
+        self.reserve.release(&self.decoder);
+    }
+
+    fn convict(&mut self, now: Time, path: usize, notices: &mut Notices) {
+        if self.paths[path].trust.convict(now) {
+            notices.alarm(Alarm::RelayShutOut { path });
+        }
+    }
+
+    /// The path now goes through another relay, which is not to blame for the last.
+    pub fn change_relay(&mut self, path: usize) {
+        self.paths[path].trust = Trust::default();
     }
 
     /// Makes room for symbols up to `end`, after a gap longer than any window. The sender keeps
@@ -217,7 +236,12 @@ impl Inflow {
 
     /// Symbols are kept for a deadline after their turn: a known one is still needed to cancel it
     /// from slow repairs, and a missing one can still unlock live ones.
-    pub fn tick(&mut self, now: Time) {
+    pub fn tick(&mut self, now: Time, notices: &mut Notices) {
+        for path in 0..self.paths.len() {
+            if !self.paths[path].trust.audit(&mut self.decoder) {
+                self.convict(now, path, notices);
+            }
+        }
         self.progress.push_back((now, self.order.head()));
         while let Some((_, head)) =
             self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.deadline)

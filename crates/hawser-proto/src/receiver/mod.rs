@@ -90,11 +90,15 @@ impl Receiver {
             Kind::Note => live.take_heartbeat(now, path, body, self.wall, notices)?,
             Kind::Source => live.take_source(now, path, body, notices)?,
             Kind::Repair => live.take_repair(now, path, body, stats, notices)?,
+            Kind::Recoded if !self.links[path].came_the_usual_way() => return Err(Refusal::Stale),
             // A relay wrote it, so it is no sign of the sender.
             Kind::Recoded => return live.take_recoded(now, path, body, stats, notices),
             _ => return Err(Refusal::Malformed),
         }
-        self.links[path].follow();
+        if !self.links[path].came_the_usual_way() {
+            self.links[path].follow();
+            live.change_relay(path);
+        }
         self.heard = Some(now);
         self.notices.watch_link(now, now);
         Ok(())
@@ -142,7 +146,7 @@ impl Receiver {
         if tick {
             self.tick_at = now + TICK;
             if let (Some(live), Some(heard)) = (&mut self.live, self.heard) {
-                live.tick(now);
+                live.tick(now, &mut self.notices);
                 self.notices.watch_link(now, heard);
             }
         }

@@ -1,26 +1,34 @@
-//! Whether to believe one path's recoded datagrams.
+//! Living with relays that may lie.
 //!
-//! A false one can never be delivered, since whatever it solves fails to open. But it wastes the
-//! true equations that it was mixed with, so a relay that lies has to be shut out.
+//! A false recoded datagram can never be delivered, since whatever it solves fails to open. But it
+//! spoils the true equations that it was mixed with. So the sender's own are kept in a [`Reserve`],
+//! to be used again, and each path's [`Trust`] shuts out a relay whose lie has been proved.
+
+use std::collections::VecDeque;
+
+use hawser_codec::{Decoder, Equation, MAX_ROWS, Origins};
 
 use crate::{Span, Time};
 
-/// A first suspicion is short, because it may fall on an honest relay that shared a row.
-const FIRST_SENTENCE: Span = Span::from_millis(250);
-/// Each strike doubles the sentence, up to about a minute.
-const MAX_STRIKES: u32 = 8;
-/// What a proven lie counts for.
-const CONVICTION: u32 = 4;
-/// After this long at liberty, strikes are forgotten. Until then every datagram is audited.
+/// Each further lie doubles it.
+const FIRST_SENTENCE: Span = Span::from_secs(4);
+const LONGEST_SENTENCE: Span = Span::from_secs(64);
+/// How long every datagram is audited after a suspicion or a sentence. Then all is forgotten.
 const PROBATION: Span = Span::from_secs(60);
 /// Otherwise one in so many is, which catches a busy liar before it does any harm.
 const SPOT_CHECK: u32 = 16;
+/// The most datagrams awaiting their audit, which bounds the work that a relay can cause.
+const MAX_EXHIBITS: usize = 8;
 
+/// Whether to believe one path's recoded datagrams.
 #[derive(Debug, Default)]
 pub struct Trust {
     shut_until: Time,
-    strikes: u32,
+    sentence: Span,
+    watched_until: Time,
     unchecked: u32,
+    /// An equation that matters names a missing symbol, so it can only be checked afterwards.
+    exhibits: Vec<Vec<u8>>,
 }
 
 impl Trust {
@@ -28,31 +36,77 @@ impl Trust {
         now < self.shut_until
     }
 
-    /// Whether to check the next datagram against the symbols that are known.
-    pub fn wants_audit(&mut self, now: Time) -> bool {
-        if now - self.shut_until > PROBATION {
-            self.strikes = 0;
-        }
+    /// Keeps an equation for the next audit, if it is one's turn.
+    pub fn note(&mut self, now: Time, equation: &[u8]) {
         self.unchecked = (self.unchecked + 1) % SPOT_CHECK;
-        self.strikes > 0 || self.unchecked == 0
-    }
-
-    /// It had a part in a false result. Returns whether that shuts it out anew.
-    pub fn suspect(&mut self, now: Time) -> bool {
-        let at_liberty = !self.is_shut_out(now);
-        if at_liberty {
-            self.shut_until = now + FIRST_SENTENCE * (1 << self.strikes);
-            self.strikes = (self.strikes + 1).min(MAX_STRIKES);
+        if (now < self.watched_until || self.unchecked == 0) && self.exhibits.len() < MAX_EXHIBITS {
+            self.exhibits.push(equation.to_vec());
         }
-        at_liberty
     }
 
-    /// It failed an audit. Returns whether that shuts it out anew.
+    /// Checks the exhibits whose symbols are all known by now. Returns whether all were true.
+    pub fn audit(&mut self, decoder: &mut Decoder) -> bool {
+        let mut all_true = true;
+        self.exhibits.retain(|exhibit| {
+            let window = decoder.window();
+            let Ok(equation) = Equation::parse(exhibit, window.end) else { return false };
+            let verdict = decoder.audit(&equation);
+            all_true &= verdict != Some(false);
+            verdict.is_none() && equation.span().start >= window.start
+        });
+        all_true
+    }
+
+    /// It had a part in a false result, but so had another. An honest relay must not be shut out
+    /// for that, or a liar could do it on purpose.
+    pub fn suspect(&mut self, now: Time) {
+        self.watched_until = self.watched_until.max(now + PROBATION);
+    }
+
+    /// It has been proved to lie. Returns whether that shuts it out anew.
     pub fn convict(&mut self, now: Time) -> bool {
         let at_liberty = !self.is_shut_out(now);
-        self.strikes = self.strikes.max(CONVICTION);
-        self.shut_until = now;
-        self.suspect(now);
+        let earlier = if now < self.watched_until { self.sentence } else { Span::ZERO };
+        self.sentence = (earlier * 2).clamp(FIRST_SENTENCE, LONGEST_SENTENCE);
+        self.shut_until = now + self.sentence;
+        self.watched_until = self.shut_until + PROBATION;
         at_liberty
+    }
+}
+
+/// The sender's repairs that the decoder's rows were made from, as they came. With them, a lie
+/// costs nothing that the sender's own datagrams could have saved.
+#[derive(Default)]
+pub struct Reserve {
+    /// Each with the oldest symbol that it names. Beyond [`MAX_ROWS`], the oldest goes.
+    repairs: VecDeque<(u64, Vec<u8>)>,
+    spares: Vec<Vec<u8>>,
+}
+
+impl Reserve {
+    pub fn keep(&mut self, first: u64, repair: &[u8]) {
+        if self.repairs.len() == MAX_ROWS {
+            self.spares.extend(self.repairs.pop_front().map(|(_, bytes)| bytes));
+        }
+        let mut bytes = self.spares.pop().unwrap_or_default();
+        repair.clone_into(&mut bytes);
+        self.repairs.push_back((first, bytes));
+    }
+
+    /// Lets go of what the decoder has no more use for, which is everything once it has no rows.
+    pub fn release(&mut self, decoder: &Decoder) {
+        let spent = |first: u64| decoder.rows() == 0 || first < decoder.window().start;
+        while let Some((_, bytes)) = self.repairs.pop_front_if(|(first, _)| spent(*first)) {
+            self.spares.push(bytes);
+        }
+    }
+
+    /// Gives the decoder back the rows that it dropped with the false ones.
+    pub fn restore(&self, decoder: &mut Decoder) {
+        for (first, bytes) in &self.repairs {
+            if let Ok(equation) = Equation::parse(bytes, *first) {
+                decoder.add_equation(&equation, Origins(0));
+            }
+        }
     }
 }

@@ -19,8 +19,9 @@ use crate::{
 const STALE_CALL: Span = Span::from_millis(100);
 /// A stream that has sent nothing through for this long is only keeping the relay as a spare.
 const IDLE_AFTER: Span = Span::from_millis(500);
-/// Places for each stream that may be carried: its own, and those that others keep as spares.
-const PLACES_PER_STREAM: usize = 4;
+/// Places beyond those of the streams that may be carried. The last relay of a pool to have room is
+/// every stream's spare, so this follows the size of a pool and not of one relay.
+const SPARE_PLACES: usize = 16_384;
 
 /// A stream, and which of its paths this is.
 type Place = (StreamId, u8);
@@ -90,12 +91,18 @@ impl Relay {
         let crossing = self.crossings.get_mut(&place).ok_or(Refusal::UnknownStream)?;
         let body = crossing.open(now, arrived, author, datagram)?;
         if header.kind == Kind::Status {
-            crossing.seat(author).as_mut().ok_or(Refusal::UnknownStream)?.hear_report(body)?;
+            let seat = crossing.seat(author).as_mut().ok_or(Refusal::UnknownStream)?;
+            seat.hear_report(body)?;
+            if author == Role::Sender && seat.report.moving_in {
+                self.load.carry(now, crossing);
+            }
             self.load.tell_standing(now, crossing, author, outbox);
             return Ok(());
         }
-        if author == Role::Sender {
-            self.load.carry(now, crossing)?;
+        // Hellos go through the spares too, and must not use up their room.
+        if author == Role::Sender && header.kind != Kind::Hello && !self.load.carry(now, crossing) {
+            self.load.tell_standing(now, crossing, author, outbox);
+            return Err(Refusal::NoRoom);
         }
         let recode = self.load.config.recode;
         let is_data = matches!(header.kind, Kind::Source | Kind::Repair);
@@ -124,8 +131,7 @@ impl Relay {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
-        let room =
-            self.crossings.len() < self.load.config.max_streams.saturating_mul(PLACES_PER_STREAM);
+        let room = self.crossings.len() < self.load.config.max_streams.saturating_add(SPARE_PLACES);
         let seat =
             self.crossings.get_mut(&place).and_then(|crossing| crossing.seat(caller).as_ref());
         match self.door.answer(now, self.wall.unix_seconds(now), from, datagram, seat, outbox)? {
@@ -219,17 +225,15 @@ impl Load {
     }
 
     /// Counts a stream as carried from now, if it is already or there is room.
-    fn carry(&mut self, now: Time, crossing: &mut Crossing) -> Result<(), Refusal> {
+    fn carry(&mut self, now: Time, crossing: &mut Crossing) -> bool {
         if let Some((_, last)) = &mut crossing.carried {
             *last = now;
         } else if self.has_room(crossing) {
             crossing.carried = Some((crossing.rate(), now));
             self.streams += 1;
             self.rate += u128::from(crossing.rate().0);
-        } else {
-            return Err(Refusal::NoRoom);
         }
-        Ok(())
+        crossing.carried.is_some()
     }
 
     fn tell_standing(&self, now: Time, crossing: &mut Crossing, end: Role, outbox: &mut Outbox) {
@@ -237,6 +241,7 @@ impl Load {
         let standing = Standing {
             peer_present: peer.is_some_and(|peer| now - peer.heard <= IDLE_AFTER),
             refusing: self.draining || (crossing.carried.is_none() && !self.has_room(crossing)),
+            carrying: crossing.carried.is_some(),
         };
         if let Some(seat) = crossing.seat(end) {
             seat.tell(now, standing, outbox);

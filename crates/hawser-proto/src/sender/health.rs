@@ -161,9 +161,9 @@ impl Health {
         true
     }
 
-    /// For how long it has been anything but working.
+    /// For how long it has been anything but working, unless it is mending.
     pub fn failing_for(&self, now: Time) -> Span {
-        if self.state == PathState::Working { Span::ZERO } else { now - self.since }
+        if self.sound_since.is_some() { Span::ZERO } else { now - self.since }
     }
 }
 

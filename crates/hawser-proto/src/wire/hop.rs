@@ -1,6 +1,6 @@
 //! The messages that cross one hop: between an end and its relay, or the end that listens.
 
-use super::{Reader, span_bytes};
+use super::{Reader, flags, span_bytes};
 use crate::crypto::TAG_LEN;
 use crate::{PathConfig, Rate, Refusal, Span, StreamConfig, Terms, Time};
 
@@ -36,7 +36,18 @@ impl Knock {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cookie {
     pub issued: Time,
+    /// The [`Whereabouts`], then the proof.
     pub mac: [u8; TAG_LEN],
+}
+
+/// Stands for the address that a door saw a call come from. It is the same at any door of the pool,
+/// and after a restart.
+pub type Whereabouts = [u8; TAG_LEN / 2];
+
+impl Cookie {
+    pub fn whereabouts(&self) -> Whereabouts {
+        std::array::from_fn(|i| self.mac[i])
+    }
 }
 
 /// The answer to a [`Knock`], or to a [`Join`] that is refused.
@@ -92,6 +103,8 @@ pub struct HopReport {
     pub generation: u32,
     /// This end hears the other, so it outranks a rival of its generation that does not.
     pub in_touch: bool,
+    /// A sender would like to move here, and asks for room to be kept.
+    pub moving_in: bool,
     pub rate: Rate,
     pub mtu: u16,
     /// How long a datagram from this end may wait at the relay and still be of use.
@@ -109,6 +122,7 @@ impl HopReport {
         Self {
             generation,
             in_touch,
+            moving_in: false,
             rate: path.rate,
             mtu: path.mtu,
             horizon,
@@ -123,7 +137,7 @@ impl HopReport {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.generation.to_be_bytes());
-        out.push(self.in_touch.into());
+        out.push(flags([self.in_touch, self.moving_in]));
         out.extend(self.rate.0.to_be_bytes());
         out.extend(self.mtu.to_be_bytes());
         out.extend(span_bytes(self.horizon));
@@ -132,9 +146,11 @@ impl HopReport {
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        let (generation, [in_touch, moving_in]) = (reader.u32()?, reader.flags()?);
         Ok(Self {
-            generation: reader.u32()?,
-            in_touch: reader.flag()?,
+            generation,
+            in_touch,
+            moving_in,
             rate: Rate(reader.u64()?),
             mtu: reader.u16()?,
             horizon: reader.span()?,
@@ -151,14 +167,17 @@ pub struct Standing {
     pub peer_present: bool,
     /// The relay is full or draining, and would have this stream go elsewhere.
     pub refusing: bool,
+    /// It counts the stream as its own, so it will forward it.
+    pub carrying: bool,
 }
 
 impl Standing {
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.extend([u8::from(self.peer_present), u8::from(self.refusing)]);
+        out.push(flags([self.peer_present, self.refusing, self.carrying]));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
-        Ok(Self { peer_present: reader.flag()?, refusing: reader.flag()? })
+        let [peer_present, refusing, carrying] = reader.flags()?;
+        Ok(Self { peer_present, refusing, carrying })
     }
 }

@@ -146,6 +146,11 @@ impl<'a> Reader<'a> {
         self.u8().map(|byte| byte != 0)
     }
 
+    /// The counterpart of [`flags`].
+    pub fn flags<const N: usize>(&mut self) -> Result<[bool; N], Refusal> {
+        self.u8().map(|byte| std::array::from_fn(|bit| byte >> bit & 1 != 0))
+    }
+
     pub fn time(&mut self) -> Result<Time, Refusal> {
         self.u62().map(Time::from_nanos)
     }
@@ -162,6 +167,11 @@ impl<'a> Reader<'a> {
     pub fn rest(self) -> &'a [u8] {
         self.0
     }
+}
+
+/// Some flags in one byte, the first in its lowest bit.
+pub fn flags<const N: usize>(set: [bool; N]) -> u8 {
+    set.iter().rev().fold(0, |byte, &flag| byte << 1 | u8::from(flag))
 }
 
 /// A span as whole microseconds, up to 71 minutes.

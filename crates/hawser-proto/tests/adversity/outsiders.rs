@@ -3,7 +3,9 @@
 
 use std::collections::HashSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 
+use allocation_counter::measure;
 use hawser_proto::{Notice, Pass, PoolSecret, Rate, Role, Route};
 
 use crate::harbour::*;
@@ -31,7 +33,10 @@ fn history(harbour: &mut Harbour) -> Vec<Datagram> {
     harbour.ends[CONSOLE].sender().close(now);
     harbour.run(SECOND / 2);
     harbour.start(CONSOLE);
-    harbour.overhear(SECOND)
+    let history = harbour.overhear(SECOND);
+    // Until the originals have arrived, a copy would be no replay.
+    harbour.run(100 * MS);
+    history
 }
 
 /// Sends everything again, from where it came and from elsewhere, over two seconds.
@@ -138,11 +143,12 @@ fn racing_the_knock_after_a_relay_restarts_does_not_redirect_the_stream() {
         let (victim, relay) =
             (harbour.ends[victim].ports[FIBRE].address, harbour.stations[0].address);
         harbour.start_relay(0);
-        let (since, mut stolen) = (harbour.now + 200 * MS, 0);
+        let (since, mut stolen, mut port) = (harbour.now + 200 * MS, 0, 0);
         for _ in 0..4_000 {
             for call in harbour.overhear(MS / 2) {
                 if call.from == victim && matches!(call.kind(), kind::KNOCK | kind::JOIN) {
-                    _ = harbour.hand_over(&Datagram { from: elsewhere(1), ..call });
+                    port += u16::from(call.kind() == kind::KNOCK);
+                    _ = harbour.hand_over(&Datagram { from: elsewhere(port), ..call });
                 }
             }
             for answer in std::mem::take(&mut harbour.strays) {
@@ -212,11 +218,10 @@ fn a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow() {
         let history = history(&mut harbour);
         let calls: Vec<_> = history.iter().filter(|it| it.kind() <= kind::HELLO).collect();
         let (mut rng, since) = (harbour.rng.fork(), harbour.now);
-        harbour.run(100 * MS);
         harbour.tap = None;
         harbour.strays = Vec::new();
-        let grown = allocation_counter::measure(|| {
-            for address in 0..100_000u32 {
+        let mut flood = |addresses: Range<u32>| {
+            for address in addresses {
                 let model =
                     if rng.bool() { rng.choice(&history) } else { rng.choice(&calls).copied() };
                 let mut forgery =
@@ -229,8 +234,10 @@ fn a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow() {
                 _ = harbour.hand_over(&forgery);
                 harbour.strays = Vec::new();
             }
-        });
-        assert!(grown.bytes_current < 1_000, "{} bytes more are held", grown.bytes_current);
+        };
+        // The first answers are still on the harbour's wires, and those count too.
+        let grown = [0..2_000, 2_000..102_000].map(|from| measure(|| flood(from)).bytes_current);
+        assert!(grown[0] < 10_000 && grown[1] <= 0, "{grown:?} bytes more are held");
         harbour.run(SECOND);
         harbour.expect_no_miss(since);
     }

@@ -36,13 +36,14 @@ fn messages_of_every_length_arrive_and_no_datagram_is_over_its_mtu() {
     let cases = [
         (576, 1400, true, Recode::Fitted),
         (1400, 1280, true, Recode::Fitted),
-        (1400, 1400, false, Recode::All { window: 64 }),
+        (1400, 1400, false, Recode::Off),
         (9000, 9000, false, Recode::Fitted),
     ];
     for (near_mtu, far_mtu, ipv6, recode) in cases {
         let mut plan = Plan::kestrel(3).streams(1, 300);
         plan.traffic.lengths = 0..=4_000;
         (plan.paths.iter_mut()).for_each(|it| (it.near.mtu, it.far.mtu) = (near_mtu, far_mtu));
+        println!("MTUs {near_mtu} and {far_mtu}, {recode:?}");
         let mut harbour = Plan { ipv6, recode, ..plan }.open();
         for len in [0, 0, 1, MAX_MESSAGE, MAX_MESSAGE - 1, 0] {
             harbour.send(CONSOLE, len);
@@ -50,6 +51,19 @@ fn messages_of_every_length_arrive_and_no_datagram_is_over_its_mtu() {
         }
         harbour.expect_no_miss(0);
     }
+}
+
+/// That mode is for sizing a relay, and makes no promise of delivery.
+#[test]
+fn a_relay_that_recodes_everything_keeps_to_the_mtu_and_tells_no_lie() {
+    let mut plan = Plan::kestrel(3).streams(1, 1_000);
+    plan.traffic.lengths = 0..=2_000;
+    let mut harbour = Plan { recode: Recode::All { window: 32 }, ..plan }.open();
+    harbour.run(2 * SECOND);
+    harbour.settle();
+    let (missed, sent) = harbour.missed(0..harbour.now);
+    assert!(missed < sent / 2, "{missed} of {sent} missed");
+    assert_eq!(harbour.ends[CRANE].alarms(), []);
 }
 
 #[test]

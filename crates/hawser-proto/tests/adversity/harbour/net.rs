@@ -1,6 +1,7 @@
 //! The wires and the clocks.
 
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 
 use fastrand::Rng;
 use hawser_proto::{Rate, Time, WallOffset};
@@ -48,8 +49,9 @@ impl Datagram {
 pub struct Wire {
     pub delay: Nanos,
     pub jitter: Nanos,
-    /// The share lost, in bursts of [`Self::BURST`] unless it is tiny.
+    /// The share lost, in bursts whose lengths are drawn from `burst`.
     pub loss: f64,
+    pub burst: RangeInclusive<u32>,
     pub rate: Rate,
     pub mtu: u16,
     pub cut: bool,
@@ -60,7 +62,6 @@ pub struct Wire {
 }
 
 impl Wire {
-    const BURST: u32 = 20;
     const QUEUE: Nanos = 20 * MS;
 
     pub fn new(delay_ms: u64, jitter_ms: u64, loss: f64, mbit: u64) -> Self {
@@ -68,6 +69,7 @@ impl Wire {
             delay: delay_ms * MS,
             jitter: jitter_ms * MS,
             loss,
+            burst: if loss < 0.001 { 1..=1 } else { 20..=20 },
             rate: Rate(mbit * 1_000_000),
             mtu: 1400,
             cut: false,
@@ -90,9 +92,9 @@ impl Wire {
             return None;
         }
         self.busy_until = self.busy_until.max(now) + len as u64 * 8 * SECOND / self.rate.0;
-        let burst = if self.loss < 0.001 { 1 } else { Self::BURST };
-        if self.to_lose == 0 && self.rng.f64() * f64::from(burst) * (1.0 - self.loss) < self.loss {
-            self.to_lose = burst;
+        let mean = f64::from(self.burst.start() + self.burst.end()) / 2.0;
+        if self.to_lose == 0 && self.rng.f64() * mean * (1.0 - self.loss) < self.loss {
+            self.to_lose = self.rng.u32(self.burst.clone());
         }
         if self.to_lose > 0 {
             self.to_lose -= 1;

@@ -148,7 +148,7 @@ impl Plan {
         index: usize,
     ) -> PathConfig {
         let path = &self.paths[index];
-        let Wire { rate, mtu, .. } = *path.hop_of(role);
+        let &Wire { rate, mtu, .. } = path.hop_of(role);
         let route = match path.via {
             Via::Relays(_) => harbour.route(index, terms(stream, role, rate)),
             Via::Direct { listener } if listener == role => Route::Listen,

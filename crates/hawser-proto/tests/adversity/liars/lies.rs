@@ -6,8 +6,11 @@ use hawser_codec::Encoder;
 use crate::harbour::kind::*;
 use crate::harbour::{Lie, MS, Nanos, SECOND, Saying};
 
+/// Starts a lie afresh.
+pub type Teller = fn() -> Lie;
+
 /// Every lie, by name.
-pub const ALL: &[(&str, fn() -> Lie)] = &[
+pub const ALL: &[(&str, Teller)] = &[
     ("wrong payloads", || flip(1.0, &[SOURCE, REPAIR, RECODED], 100..300)),
     ("a wrong payload in a hundred", || flip(0.01, &[SOURCE, REPAIR, RECODED], 100..300)),
     ("wrong coefficients", || flip(1.0, &[REPAIR, RECODED], 2..6)),
@@ -15,7 +18,7 @@ pub const ALL: &[(&str, fn() -> Lie)] = &[
     ("wrong epochs", || flip(0.3, &[NOTE, SOURCE, REPAIR, RECODED], 0..2)),
     ("wrong timestamps", || flip(1.0, &[SOURCE], 10..14)),
     ("wrong heartbeats and reports", || flip(1.0, &[NOTE], 2..40)),
-    ("wrong standings", || flip(1.0, &[STATUS], 0..2)),
+    ("wrong standings", || flip(1.0, &[STATUS], 0..1)),
     ("wrong kinds", wrong_kinds),
     ("replays", replays),
     ("false mixes", || false_mixes(0, 0)),
