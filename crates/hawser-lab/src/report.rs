@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::judge::{Offence, Verdict};
 use crate::link::Wire;
 use crate::scenario::{Hop, Scenario};
-use crate::time::{as_millis, as_seconds};
+use crate::time::{as_millis, as_seconds, millis};
 
 /// A run fails if more than this share of its messages is handed over late, even if reported.
 const MOST_LATE: f64 = 1e-5;
@@ -177,9 +177,13 @@ impl Report {
 
     fn check_expectations(&mut self, scenario: &Scenario) {
         let expect = scenario.expect;
+        let healed = as_seconds(scenario.healed_at() + millis(expect.heal_ms.unwrap_or(0.0)));
+        let since = self.timeline.iter().filter(|moment| moment.at_s >= healed);
+        let (sent, missed) = since.fold((0, 0), |sum, m| (sum.0 + m.sent, sum.1 + m.missed));
         for (key, value, least) in [
             ("on_time", self.on_time, expect.on_time),
             ("worst_stream_on_time", self.worst_stream_on_time, expect.worst_stream_on_time),
+            ("healed_on_time", 1.0 - missed as f64 / sent.max(1) as f64, expect.healed_on_time),
         ] {
             if let Some(least) = least.filter(|&least| value < least) {
                 self.fail(format!("{key} is {value:.6}, below {least}"));

@@ -68,6 +68,7 @@ impl Scenario {
         let (table, expect) = (top.table("expect"), &self.expect);
         table.within("on_time", expect.on_time, SHARE)?;
         table.within("worst_stream_on_time", expect.worst_stream_on_time, SHARE)?;
+        table.within("healed_on_time", expect.healed_on_time, SHARE)?;
         table.within("wire_ratio", expect.wire_ratio, 0.0..=1e6)?;
         table.within("p50_ms", expect.p50_ms, MILLIS)?;
         table.within("p99_ms", expect.p99_ms, MILLIS)?;

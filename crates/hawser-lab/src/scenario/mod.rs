@@ -127,6 +127,10 @@ pub struct Expect {
     pub resume_ms: Option<f64>,
     /// The most time from the first send after the last fault to a delivery of it or a later one.
     pub heal_ms: Option<f64>,
+    /// The least share on time of the messages sent from `heal_ms` after the last fault.
+    pub healed_on_time: Option<f64>,
+    /// The most alarms that blame a relay, a least delay or a clock's rate.
+    pub blaming_alarms: Option<u64>,
 }
 
 /// What the command line may change in a scenario.
@@ -264,6 +268,7 @@ impl Scenario {
             ("sender_clock", !is_default(&self.sender_clock)),
             ("receiver_clock", !is_default(&self.receiver_clock)),
             ("min_bytes", self.streams.iter().any(|group| group.min_bytes.is_some())),
+            ("blaming_alarms", self.expect.blaming_alarms.is_some()),
             ("ipv6", self.paths.iter().any(|path| path.ipv6)),
         ];
         keys.into_iter().filter_map(|(key, used)| used.then_some(key)).chain(faults).next()

@@ -1,4 +1,4 @@
-//! The protocol's own counters, for whoever tunes it. They play no part in the verdict.
+//! The protocol's own counters, for whoever tunes it. The judge never sees them.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -28,6 +28,8 @@ pub struct Diagnostics {
     pub refusals: BTreeMap<String, u64>,
     /// Alarms raised.
     pub alarms: BTreeMap<String, u64>,
+    /// Those of them that blame a relay, a least delay or a clock's rate.
+    pub blaming_alarms: u64,
 }
 
 /// One path's counters.
@@ -91,6 +93,10 @@ impl Diagnostics {
     }
 
     pub(super) fn add_alarm(&mut self, alarm: Alarm) {
+        use Alarm::{DriftExceeded, MinDelayContradicted, RelayShutOut};
+        let blames =
+            matches!(alarm, RelayShutOut { .. } | MinDelayContradicted { .. } | DriftExceeded);
+        self.blaming_alarms += u64::from(blames);
         *self.alarms.entry(alarm.to_string()).or_default() += 1;
     }
 
@@ -100,6 +106,7 @@ impl Diagnostics {
         self.sender_wakeups += other.sender_wakeups;
         self.receiver_wakeups += other.receiver_wakeups;
         self.spins += other.spins;
+        self.blaming_alarms += other.blaming_alarms;
         for (index, theirs) in other.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
             path.sources += theirs.sources;

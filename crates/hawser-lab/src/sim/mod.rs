@@ -56,6 +56,10 @@ pub fn run(scenario: &Scenario) -> Outcome {
     if sum.never_up > 0 {
         report.fail(format!("{} streams were not up after {} s", sum.never_up, PATIENCE / SECOND));
     }
+    let alarms = sum.diagnostics.blaming_alarms;
+    if let Some(most) = scenario.expect.blaming_alarms.filter(|&most| alarms > most) {
+        report.fail(format!("blaming_alarms is {alarms}, above {most}"));
+    }
     let sim_cpu_us_per_packet = sum.cpu_time.as_secs_f64() * 1e6 / report.sent.max(1) as f64;
     Outcome { report, diagnostics: sum.diagnostics, sim_cpu_us_per_packet }
 }

@@ -67,7 +67,7 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
     let stormy_s =
         dice.maybe(0.03, |dice| dice.uniform(5.0, 20.0)).unwrap_or(dice.uniform(0.3, 2.0));
     let heal_ms = round(HEAL_MS + 2.0 * deadline_ms);
-    let seconds = round(stormy_s + heal_ms / 1e3 + 0.2);
+    let seconds = round(stormy_s + heal_ms / 1e3 + 0.5);
     let group = group(dice, seconds);
     let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
     let good = dice.0.usize(..count);
@@ -98,10 +98,13 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
             budget: dice.maybe(0.1, |dice| dice.uniform(1.5, 4.0)),
             target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
         },
-        expect: Expect { heal_ms: Some(heal_ms), ..Expect::default() },
+        expect: Expect { heal_ms: Some(heal_ms), blaming_alarms: Some(0), ..Expect::default() },
     };
     scenario.faults = draw_faults(dice, &scenario, stormy_s);
-    scenario.expect.resume_ms = owes_a_quick_resumption(&scenario).then_some(RESUME_MS);
+    // One delivery could be luck. A busy stream sends enough to show that it has truly mended.
+    let busy = scenario.streams[0].pps >= 100.0 && scenario.streams[0].off_s.is_none();
+    scenario.expect.healed_on_time = busy.then_some(0.5);
+    scenario.expect.resume_ms = (busy && owes_a_quick_resumption(&scenario)).then_some(RESUME_MS);
     scenario
 }
 
@@ -255,13 +258,11 @@ pub(super) fn is_viable(scenario: &Scenario) -> bool {
     })
 }
 
-/// Promise 6 is for a busy stream on paths like the port's, with nothing else broken.
+/// Promise 6 is for paths like the port's, with nothing else broken.
 fn owes_a_quick_resumption(scenario: &Scenario) -> bool {
-    let group = &scenario.streams[0];
     let spares_the_paths = |action: &Action| {
         action.path().is_none() || matches!(action, Action::Replay { .. } | Action::Garbage { .. })
     };
     scenario.faults.iter().all(|fault| spares_the_paths(&fault.action))
         && scenario.deadline_ms <= 60.0
-        && (group.pps >= 100.0 && group.off_s.is_none())
 }

@@ -124,14 +124,16 @@ impl Order {
     }
 
     pub fn mark(&mut self, mark: Mark, closing: bool) {
-        if mark.at < self.latest.at || mark.seq < self.latest.seq {
-            return;
+        if mark.at >= self.latest.at && mark.seq >= self.latest.seq {
+            self.latest = mark;
+            self.closing |= closing;
         }
-        self.latest = mark;
-        self.closing |= closing;
-        let news = mark.seq > self.marks.back().map_or(self.lost_until, |last| last.seq);
-        if news && self.marks.len() < MAX_MARKS {
-            self.marks.push_back(mark);
+        // One that was overtaken still counts: it may be the only date on a quick path's outage.
+        let place = self.marks.partition_point(|earlier| earlier.seq < mark.seq);
+        if let Some(same) = self.marks.get_mut(place).filter(|later| later.seq == mark.seq) {
+            same.at = same.at.min(mark.at);
+        } else if mark.seq > self.lost_until && self.marks.len() < MAX_MARKS {
+            self.marks.insert(place, mark);
         }
     }
 
