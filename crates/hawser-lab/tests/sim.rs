@@ -41,6 +41,7 @@ scenarios!(promises:
     fibre_cut = "fibre-cut",
     flapping_fibre = "flapping-fibre",
     microwave_cut = "microwave-cut",
+    no_feedback = "no-feedback",
     short_fades = "short-fades",
     thin_backhaul = "thin-backhaul",
     uneven = "uneven",

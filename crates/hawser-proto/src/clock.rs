@@ -86,7 +86,12 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(paths: &[PathConfig]) -> Self {
-        let min_delays = paths.iter().map(|path| (path.min_delay, path.min_delay_back)).collect();
+        // A true claim measures short on clocks that both run slow.
+        let measured = |claim: Span| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
+        let min_delays = paths
+            .iter()
+            .map(|path| (measured(path.min_delay), measured(path.min_delay_back)))
+            .collect();
         Self { min_delays, synchronised: true, any_dropped: false }
     }
 }

@@ -7,8 +7,8 @@ use fastrand::Rng;
 use super::clock::Clock;
 use crate::time::Nanos;
 
-/// What the kernel keeps for a paused process: about a tenth of a second of a console's datagrams.
-const SOCKET_BYTES: usize = 1 << 20;
+/// What a kernel may keep for a paused process: a crowded socket's share, Linux's default, or plenty.
+const SOCKET_BYTES: [usize; 3] = [32 << 10, 208 << 10, 4 << 20];
 /// What it charges for each datagram, besides its bytes.
 const DATAGRAM_OVERHEAD: usize = 768;
 
@@ -21,6 +21,7 @@ pub(super) struct Host<Process> {
     pub(super) paused: bool,
     /// What came while it was paused.
     socket: Socket<Waiting>,
+    pub(super) socket_bytes: usize,
     entropy: Rng,
 }
 
@@ -34,8 +35,16 @@ pub(super) struct Waiting {
 
 impl<Process> Host<Process> {
     /// A host whose process has yet to start.
-    pub(super) fn new(clock: Clock, entropy: Rng) -> Self {
-        Self { clock, process: None, paused: false, socket: Socket::default(), entropy }
+    pub(super) fn new(clock: Clock, mut entropy: Rng) -> Self {
+        let socket_bytes = SOCKET_BYTES[entropy.usize(..SOCKET_BYTES.len())];
+        Self {
+            clock,
+            process: None,
+            paused: false,
+            socket: Socket::default(),
+            socket_bytes,
+            entropy,
+        }
     }
 
     /// Random bytes for a new life of the process.
@@ -56,7 +65,11 @@ impl<Process> Host<Process> {
         bytes: &[u8],
     ) -> Option<&mut Process> {
         if self.paused {
-            self.socket.push(bytes.len(), || Waiting { arrived, from, datagram: bytes.to_vec() });
+            self.socket.push(self.socket_bytes, bytes.len(), || Waiting {
+                arrived,
+                from,
+                datagram: bytes.to_vec(),
+            });
         }
         self.running()
     }
@@ -90,8 +103,8 @@ impl<Item> Default for Socket<Item> {
 }
 
 impl<Item> Socket<Item> {
-    pub(super) fn push(&mut self, len: usize, item: impl FnOnce() -> Item) {
-        if self.bytes < SOCKET_BYTES {
+    pub(super) fn push(&mut self, capacity: usize, len: usize, item: impl FnOnce() -> Item) {
+        if self.bytes < capacity {
             self.bytes += len + DATAGRAM_OVERHEAD;
             self.waiting.push(item());
         } else {

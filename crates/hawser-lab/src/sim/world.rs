@@ -264,7 +264,7 @@ impl<'a> World<'a> {
         while let Some(Message { len, .. }) = traffic.next_if(|message| message.at <= elapsed) {
             let (index, message) = (self.judge.sent(elapsed, len), Message { at: self.now, len });
             if self.sender.paused {
-                self.ingress.push(len, || (index, message));
+                self.ingress.push(self.sender.socket_bytes, len, || (index, message));
             } else {
                 self.send(index, message);
             }

@@ -66,9 +66,11 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
     let deadline_ms = dice.maybe(0.5, |dice| dice.scale(10.0, 1_000.0)).unwrap_or(60.0);
     let stormy_s =
         dice.maybe(0.03, |dice| dice.uniform(5.0, 20.0)).unwrap_or(dice.uniform(0.3, 2.0));
-    let heal_ms = round(HEAL_MS + 2.0 * deadline_ms);
+    // Only a silence shows whether the last losses before it are reported.
+    let off_s = dice.maybe(0.25, |dice| dice.pick(&[0.02, 0.1, 0.5, 1.5, 1.5, 2.0]));
+    let heal_ms = round(HEAL_MS + 2.0 * deadline_ms + off_s.unwrap_or(0.0) * 1e3);
     let seconds = round(stormy_s + heal_ms / 1e3 + 0.5);
-    let group = group(dice, seconds);
+    let group = group(dice, seconds, off_s);
     let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
     let good = dice.0.usize(..count);
     let mut paths: Vec<_> =
@@ -108,7 +110,7 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
     scenario
 }
 
-fn group(dice: &mut Dice, seconds: f64) -> Group {
+fn group(dice: &mut Dice, seconds: f64, off_s: Option<f64>) -> Group {
     let console = dice.chance(0.3);
     let large = dice.scale(1_500.0, MAX_MESSAGE as f64) as usize;
     let (small, near_mtu) = (dice.0.usize(..32), dice.0.usize(400..1_500));
@@ -126,11 +128,10 @@ fn group(dice: &mut Dice, seconds: f64) -> Group {
         fps: console.then(|| dice.pick(&[15.0, 30.0, 60.0])),
         keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.2, 2.0)).filter(|_| console),
         keyframe_times: None,
-        on_s: dice.maybe(0.15, |dice| dice.scale(0.2, 1.0)),
-        off_s: None,
+        on_s: off_s.map(|_| dice.scale(0.2, 1.0)),
+        off_s,
         rate_times: None,
     };
-    group.off_s = group.on_s.map(|_| dice.scale(0.02, 0.5));
     // A few runs are dear, so that windows fill and overflow.
     let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 };
     let most_pps = (work / seconds / (mean_bytes(&group) / 1e3).max(1.0)).max(20.0);

@@ -1,9 +1,11 @@
 //! Draws a random scenario's faults, which overlap freely and all heal.
 
 use super::draw::{Dice, impairments, round};
-use crate::scenario::{Action, CutDirection, End, Fault, Hop, HopKeys, Scenario};
+use crate::scenario::{Action, CutDirection, End, Fault, Hop, HopKeys, Path, Scenario};
+use crate::time;
+use crate::traffic::Traffic;
 
-/// Faults of every kind, all over by `stormy_s`. Each run leaves some kinds out, so that the others
+/// Faults of every kind, all over by about `stormy_s`. Each run leaves some kinds out, so that the others
 /// meet more often and the gentle ones are not always hidden by the harsh.
 pub(super) fn draw_faults(dice: &mut Dice, scenario: &Scenario, stormy_s: f64) -> Vec<Fault> {
     let kinds: Vec<Kind> = KINDS.into_iter().filter(|_| dice.chance(0.4)).collect();
@@ -34,6 +36,7 @@ pub(super) fn draw_faults(dice: &mut Dice, scenario: &Scenario, stormy_s: f64) -
             faults.extend(actions.iter().map(fault));
         }
     }
+    faults.extend(blackout_before_a_silence(dice, scenario, stormy_s));
     // An end that starts with its wall clock already stepped cannot know that its claim is false.
     let killed = faults
         .iter()
@@ -42,6 +45,28 @@ pub(super) fn draw_faults(dice: &mut Dice, scenario: &Scenario, stormy_s: f64) -
         faults.retain(|fault| !matches!(fault.action, Action::StepClock { .. }));
     }
     faults
+}
+
+/// Now and then, cuts every path just as the stream falls silent, which chance would seldom do.
+fn blackout_before_a_silence(dice: &mut Dice, scenario: &Scenario, stormy_s: f64) -> Vec<Fault> {
+    let times = Traffic::new(scenario, 0).map(|message| time::as_seconds(message.at));
+    let times: Vec<_> = times.collect();
+    let last = times.windows(2).find(|pair| pair[1] - pair[0] > 0.4).map(|pair| pair[0]);
+    let Some(last) = last.filter(|&last| last < stormy_s && dice.chance(0.5)) else {
+        return Vec::new();
+    };
+    let at_s = round((last - dice.scale(0.01, 0.1)).max(0.0));
+    let for_s = Some(round(last - at_s + dice.scale(0.02, 0.3)));
+    let cut = |path: &Path| Action::Cut {
+        path: path.name.clone(),
+        hop: Hop::Near,
+        direction: CutDirection::Forward,
+    };
+    scenario
+        .paths
+        .iter()
+        .map(|path| Fault { action: cut(path), at_s, for_s, every_s: None })
+        .collect()
 }
 
 /// Draws some actions that strike together.

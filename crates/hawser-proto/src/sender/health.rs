@@ -282,6 +282,8 @@ impl Congestion {
             1 | 2 => return,
             _ => period.bytes as f64 * 8.0 / (now - period.since).as_secs_f64() * delivered * 0.9,
         };
-        self.rate = Rate((rate as u64).clamp(self.configured.0 / 64, self.configured.0));
+        // At the full rate, a queue that loses nothing would stand for ever.
+        let most = if queued { self.configured.0 / 8 * 7 } else { self.configured.0 };
+        self.rate = Rate((rate as u64).clamp(self.configured.0 / 64, most));
     }
 }
