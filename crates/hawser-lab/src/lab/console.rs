@@ -120,21 +120,19 @@ impl<'a, 'peers> Console<'a, 'peers> {
         let Burst { bytes, places } = burst;
         // Held until the call has returned, so that the judge hears of no delivery before its send.
         let evidence = self.witness.map(Witness::lock);
-        self.stamp.at = now() - origin;
+        let at = now();
+        self.stamp.at = at - origin;
         if evidence.is_none() {
             for (index, place) in (self.sent..).zip(&*places) {
                 self.stamp.lay(index, &mut bytes[place.clone()]);
             }
         }
         let dropped = socket.send(places.iter().map(|place| (self.gateway, &bytes[place.clone()])));
-        let by = now() - origin;
+        let by = now();
         if let Some(mut evidence) = evidence {
-            for place in &*places {
-                evidence.judge.sent(self.stamp.at, place.len());
-            }
-            evidence.judge.send_returned(by);
+            evidence.sent(at..by, places.iter().map(Range::len));
         }
-        self.stamp.returned(by);
+        self.stamp.returned(by - origin);
         self.sent += places.len() as u64;
         load.drops += dropped as u64;
     }

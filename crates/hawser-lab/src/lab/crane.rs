@@ -47,7 +47,7 @@ pub fn listen(mut cranes: Vec<Crane<'_, '_>>, stage: &Stage, score: &Score) -> R
         // One more round after the end takes in all that was handed over before it.
         let (began, last) = (now(), stage.is_over());
         for crane in &mut cranes {
-            drops += crane.drain(&mut inbox, stage, score)?;
+            drops += crane.drain(&mut inbox, score)?;
         }
         if last {
             return Ok(drops);
@@ -69,7 +69,7 @@ impl<'a, 'peers> Crane<'a, 'peers> {
         self.socket.local_addr()
     }
 
-    fn drain(&mut self, inbox: &mut Inbox, stage: &Stage, score: &Score) -> Result<u64> {
+    fn drain(&mut self, inbox: &mut Inbox, score: &Score) -> Result<u64> {
         let mut drops = 0;
         loop {
             self.socket.recv(inbox)?;
@@ -80,7 +80,7 @@ impl<'a, 'peers> Crane<'a, 'peers> {
                 let frame = Frame::parse(datagram.bytes)
                     .with_context(|| format!("the crane of stream {} got no frame", self.stream))?;
                 delivered += u64::from(matches!(frame.body, Body::Message { .. }));
-                self.show(&mut evidence, stage.elapsed(datagram.arrived), frame, stage, score);
+                self.show(&mut evidence, datagram.arrived, frame, score);
             }
             self.blind |= inbox.dropped_after() > 0;
             score.delivered.fetch_add(delivered, Relaxed);
@@ -90,20 +90,12 @@ impl<'a, 'peers> Crane<'a, 'peers> {
         }
     }
 
-    fn show(
-        &mut self,
-        evidence: &mut Evidence<'_>,
-        at: Nanos,
-        frame: Frame<'_>,
-        stage: &Stage,
-        score: &Score,
-    ) {
+    fn show(&mut self, evidence: &mut Evidence<'_>, at: Nanos, frame: Frame<'_>, score: &Score) {
         let epoch = frame.epoch.0;
         let seen = match frame.body {
             Body::Message { seq, valid_until, payload } => {
                 self.advance(evidence, at, epoch, seq.0, seq.0.saturating_add(1));
                 let valid_until = valid_until.as_nanos().saturating_sub(self.clock_ahead);
-                let valid_until = stage.elapsed(valid_until);
                 Seen::Delivered { epoch, seq: seq.0, payload, valid_until }
             }
             Body::Lost(seqs) => {

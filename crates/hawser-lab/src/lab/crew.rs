@@ -48,7 +48,7 @@ impl Member {
 
 /// Prepares the relays of `site`.
 pub fn relays(plan: &Plan, site: &Site, settings: &Settings) -> Result<Vec<Member>> {
-    let all = plan.pps(0..plan.scenario.stream_count());
+    let all = plan.work(0..plan.scenario.stream_count());
     let relays = site.relays.iter().map(|&(path, relay, listen)| {
         let pool = &plan.scenario.paths[path];
         let config = Operator(&plan.scenario).relay(
@@ -90,7 +90,7 @@ pub fn endpoints(
             };
             ends.push((stream, gateway));
         }
-        let threads = settings.threads(plan.pps(streams.iter().copied()));
+        let threads = settings.threads(plan.work(streams.iter().copied()));
         let config = Operator(&plan.scenario).endpoint(end, &ends, site.home, proxy, threads)?;
         let (job, name) = match end {
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),

@@ -47,7 +47,7 @@ struct Host<'a> {
     network: Option<&'a Network>,
     /// Of the streams whose cranes are here.
     witnesses: Vec<Witness<'a>>,
-    stage: Stage,
+    stage: &'a Stage,
     score: Score,
     notices: Mutex<Notices>,
 }
@@ -79,15 +79,15 @@ pub fn play(
     let site = &Site::new(plan, seat)?;
     let network = seat.map(|seat| Network::new(plan, seat)).transpose()?;
     let network = network.as_ref();
-    let witnesses = witnesses(plan, site, network);
-    let (stage, score, notices) = Default::default();
+    let stage = &Stage::default();
+    let witnesses = witnesses(plan, site, stage, network);
+    let (score, notices) = Default::default();
     let host = Host { plan, site, settings, network, witnesses, stage, score, notices };
 
     let mut record = Record::new(plan.clone(), seat.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
-    let end = host.stage.elapsed(now());
     for (stream, witness) in site.streams(End::Receiver).zip(host.witnesses) {
-        let verdict = witness.finish(end);
+        let verdict = witness.finish(now());
         record.stream_missed.insert(stream, verdict.missed_share());
         record.verdict.merge(&verdict);
     }
@@ -95,7 +95,12 @@ pub fn play(
     Ok(record)
 }
 
-fn witnesses<'a>(plan: &Plan, site: &Site, network: Option<&'a Network>) -> Vec<Witness<'a>> {
+fn witnesses<'a>(
+    plan: &Plan,
+    site: &Site,
+    stage: &'a Stage,
+    network: Option<&'a Network>,
+) -> Vec<Witness<'a>> {
     let (scenario, incidents) = (&plan.scenario, plan.incidents());
     let witness = |stream| {
         let afar = network.map(|network| {
@@ -104,7 +109,7 @@ fn witnesses<'a>(plan: &Plan, site: &Site, network: Option<&'a Network>) -> Vec<
             let own = own.map(|incident| (incident.at, incident.change)).collect();
             (Hearsay::new(scenario, stream, own), network.centre_of(stream))
         });
-        Witness::new(Judge::new(scenario, stream), afar)
+        Witness::new(Judge::new(scenario, stream), stage, afar)
     };
     site.streams(End::Receiver).map(witness).collect()
 }
@@ -127,7 +132,7 @@ impl<'a> Host<'a> {
         let mut cranes = cranes.collect::<Result<Vec<_>>>()?;
         let mut processes = self.prepare(&mut cranes)?;
         // An application does a third of the work of a transport's end, or less.
-        let threads = |end| settings.threads(plan.pps(site.streams(end)) / 3.0).get();
+        let threads = |end| settings.threads(plan.work(site.streams(end)) / 3.0).get();
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, stage, score));
         let listeners =
             Vec::from_iter(stage::deal(cranes, threads(End::Receiver)).into_iter().map(listen));
@@ -173,7 +178,7 @@ impl<'a> Host<'a> {
             let setup = Setup {
                 scenario: plan.scenario.clone(),
                 hop,
-                threads: settings.threads(plan.pps(streams.clone())).get(),
+                threads: settings.threads(plan.work(streams.clone())).get(),
                 streams,
                 home: site.home,
                 pools: site.pools.clone(),
@@ -248,7 +253,7 @@ impl<'a> Host<'a> {
             if let Process::End { stream, end } = held
                 && let Some(witness) = self.witness(stream)
             {
-                witness.lock().incident(self.stage.elapsed(now()), end, change);
+                witness.lock().incident(now(), end, change);
             }
         }
         if let Some(output) = member.undergo(change)? {
@@ -261,7 +266,7 @@ impl<'a> Host<'a> {
     fn await_settling(&self, processes: &mut Processes, origin: Nanos) -> Result<()> {
         let end = origin + self.plan.scenario.end();
         let give_up = end + if self.network.is_some() { LINGER } else { PATIENCE };
-        let settled = |witness: &Witness<'_>| witness.lock().is_settled(self.stage.elapsed(now()));
+        let settled = |witness: &Witness<'_>| witness.lock().is_settled(now());
         // A message that was handed over late has this long to be reported as such.
         self.wait_until(processes, end + LEAD)?;
         while now() < give_up && (self.witnesses.is_empty() || !self.witnesses.iter().all(settled))
@@ -306,7 +311,7 @@ impl<'a> Host<'a> {
                 *self.notices().alarms.entry(alarm).or_default() += 1
             }
             (Event::Refused { count, .. }, Some(witness)) => {
-                witness.lock().judge.refused(self.stage.elapsed(now()), count);
+                witness.lock().refused(now(), count);
             }
             _ => {}
         }

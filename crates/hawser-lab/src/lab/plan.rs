@@ -14,6 +14,9 @@ use crate::time;
 /// The longest message that fits, with a frame's header, in one UDP datagram.
 const LONGEST_MESSAGE: usize = 65_507 - hawser::frame::HEADER_LEN;
 
+/// However little a stream sends, its reports and heartbeats cost about this many messages a second.
+const LEAST_WORK: f64 = 600.0;
+
 /// All that decides what a lab plays.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
@@ -129,9 +132,9 @@ impl Plan {
         pools.flat_map(|(path, pool)| (0..pool.relays).map(move |relay| (path, relay))).collect()
     }
 
-    /// The messages a second that these streams send between them.
-    pub(super) fn pps(&self, streams: impl IntoIterator<Item = usize>) -> f64 {
-        streams.into_iter().map(|stream| self.scenario.group(stream).pps).sum()
+    /// The work of carrying these streams, in messages a second.
+    pub(super) fn work(&self, streams: impl IntoIterator<Item = usize>) -> f64 {
+        streams.into_iter().map(|stream| self.scenario.group(stream).pps.max(LEAST_WORK)).sum()
     }
 }
 

@@ -35,6 +35,12 @@ impl Peer {
         Self { address, least_round_trip: u64::MAX.into(), ahead: 0.into(), clock_error: 0.into() }
     }
 
+    /// A peer whose clock is known exactly.
+    #[cfg(test)]
+    pub fn ahead_by(ahead: i64) -> Self {
+        Self { ahead: ahead.into(), ..Self::new(super::site::anywhere(0)) }
+    }
+
     /// The quickest round trip, once there has been one.
     pub fn least_round_trip(&self) -> Option<Nanos> {
         Some(self.least_round_trip.load(Relaxed)).filter(|&least| least != u64::MAX)

@@ -17,11 +17,6 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// The scenario's time at the host's `time`; zero before the start.
-    pub fn elapsed(&self, time: Nanos) -> Nanos {
-        self.origin.get().map_or(0, |&origin| time.saturating_sub(origin))
-    }
-
     /// Whether the threads are to finish.
     pub fn is_over(&self) -> bool {
         self.over.load(Relaxed)

@@ -1,30 +1,32 @@
 //! A stream's judge, as the threads of the host that holds its crane share it.
 
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
 use super::hearsay::Hearsay;
 use super::probe::Peer;
+use super::stage::Stage;
 use crate::judge::{Judge, Seen, Verdict};
 use crate::scenario::{Change, End};
 use crate::time::Nanos;
 
-/// Takes evidence on one stream. Times are the scenario's, on this host's clock.
+/// Takes evidence on one stream. Times are on the host's monotonic clock.
 #[derive(Debug)]
 pub struct Witness<'a>(Mutex<Evidence<'a>>);
 
 /// A [`Witness`] that is one thread's for the moment.
 #[derive(Debug)]
 pub struct Evidence<'a> {
-    /// A console on this host tells it of the sends directly.
-    pub judge: Judge,
-    /// Otherwise this does, and the judge keeps the clock of that other host.
+    judge: Judge,
+    stage: &'a Stage,
+    /// For a stream whose console is on another host. The judge then keeps that host's clock.
     afar: Option<(Hearsay, &'a Peer)>,
 }
 
 impl<'a> Witness<'a> {
     /// `afar` is for a stream whose console is on another host.
-    pub fn new(judge: Judge, afar: Option<(Hearsay, &'a Peer)>) -> Self {
-        Self(Mutex::new(Evidence { judge, afar }))
+    pub fn new(judge: Judge, stage: &'a Stage, afar: Option<(Hearsay, &'a Peer)>) -> Self {
+        Self(Mutex::new(Evidence { judge, stage, afar }))
     }
 
     /// Waits for this thread's turn.
@@ -35,29 +37,44 @@ impl<'a> Witness<'a> {
     /// Closes the books.
     pub fn finish(self, at: Nanos) -> Verdict {
         let mut evidence = self.0.into_inner().expect("no thread panics while it judges");
-        evidence.catch_up(at);
+        let at = evidence.catch_up(at);
         evidence.judge.finish(at)
     }
 }
 
 impl Evidence<'_> {
+    /// The console, which is on this host, sent messages of these sizes in a call that took `times`.
+    pub fn sent(&mut self, times: Range<Nanos>, sizes: impl Iterator<Item = usize>) {
+        let (at, by) = (self.elapsed(times.start), self.elapsed(times.end));
+        for len in sizes {
+            self.judge.sent(at, len);
+        }
+        self.judge.send_returned(by);
+    }
+
+    /// The console was told that `count` of its sends had failed.
+    pub fn refused(&mut self, at: Nanos, count: u64) {
+        self.judge.refused(self.elapsed(at), count);
+    }
+
     /// The crane was handed something.
     pub fn got(&mut self, at: Nanos, mut seen: Seen<'_>) {
-        let Some((hearsay, centre)) = &mut self.afar else { return self.judge.got(at, seen) };
-        let (ahead, error) = (centre.ahead(), centre.clock_error());
+        let at = self.elapsed(at);
         if let Seen::Delivered { valid_until, .. } = &mut seen {
-            *valid_until = valid_until.saturating_add_signed(ahead);
+            *valid_until = self.elapsed(*valid_until);
         }
-        hearsay.got(&mut self.judge, at.saturating_add_signed(ahead), error, seen);
+        match &mut self.afar {
+            None => self.judge.got(at, seen),
+            Some((hearsay, centre)) => hearsay.got(&mut self.judge, at, centre.clock_error(), seen),
+        }
     }
 
     /// This host is about to do something to the process that holds one of the stream's ends.
     pub fn incident(&mut self, at: Nanos, end: End, change: Change) {
+        let at = self.elapsed(at);
         match &mut self.afar {
             None => self.judge.incident(at, end, change),
-            Some((hearsay, centre)) => {
-                hearsay.incident(&mut self.judge, at.saturating_add_signed(centre.ahead()), change);
-            }
+            Some((hearsay, _)) => hearsay.incident(&mut self.judge, at, change),
         }
     }
 
@@ -67,9 +84,56 @@ impl Evidence<'_> {
         self.judge.is_settled()
     }
 
-    fn catch_up(&mut self, at: Nanos) {
-        if let Some((hearsay, centre)) = &mut self.afar {
-            hearsay.catch_up(&mut self.judge, at.saturating_add_signed(centre.ahead()));
+    /// Returns the judge's time.
+    fn catch_up(&mut self, at: Nanos) -> Nanos {
+        let at = self.elapsed(at);
+        if let Some((hearsay, _)) = &mut self.afar {
+            hearsay.catch_up(&mut self.judge, at);
+        }
+        at
+    }
+
+    /// The judge's time at the host's `time`; zero before the start. The console may start before
+    /// this host does, so the offset goes in before the origin comes out.
+    fn elapsed(&self, time: Nanos) -> Nanos {
+        let ahead = self.afar.as_ref().map_or(0, |(_, centre)| centre.ahead());
+        let origin = self.stage.origin.get();
+        origin.map_or(0, |&origin| time.saturating_add_signed(ahead).saturating_sub(origin))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lab::stamp::Stamp;
+    use crate::payload::Payloads;
+    use crate::scenario::Overrides;
+    use crate::time::{MILLI, SECOND};
+    use crate::traffic::Traffic;
+
+    #[test]
+    fn delays_are_true_whichever_host_starts_first() {
+        let short = Overrides { seconds: Some(0.5), ..Overrides::default() };
+        let scenario = crate::lab::demo::plan().scenario.with(short).unwrap();
+        let (origin, payloads) = (9 * SECOND, Payloads::new(&scenario, 0));
+        for ahead in [-70 * MILLI as i64, 70 * MILLI as i64] {
+            let (stage, centre) = (Stage::default(), Peer::ahead_by(ahead));
+            stage.origin.set(origin).unwrap();
+            let afar = (Hearsay::new(&scenario, 0, [].into()), &centre);
+            let witness = Witness::new(Judge::new(&scenario, 0), &stage, Some(afar));
+            witness.lock().got(0, Seen::NewEpoch { epoch: 1 });
+            for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {
+                let payload = &mut vec![0; message.len];
+                payloads.fill(seq, payload);
+                Stamp { at: message.at, previous_by: message.at, slowest_us: 0 }.lay(seq, payload);
+                let sent = (origin + message.at).saturating_sub_signed(ahead);
+                let valid_until = sent + scenario.deadline();
+                let seen = Seen::Delivered { epoch: 1, seq, payload, valid_until };
+                witness.lock().got(sent + 8 * MILLI, seen);
+            }
+            let verdict = witness.finish(origin + SECOND);
+            assert_eq!((verdict.missed, verdict.breaches()), (0, 0));
+            assert_eq!([0.001, 1.0].map(|share| verdict.delays.quantile(share)), [8 * MILLI; 2]);
         }
     }
 }
