@@ -100,6 +100,11 @@ impl Hearsay {
         self.bytes.clear();
     }
 
+    /// Whether the judge has been told of the last send.
+    pub fn is_complete(&mut self) -> bool {
+        self.traffic.peek().is_none()
+    }
+
     /// Keeps a payload, learns what its stamp tells, and returns its place in `bytes`.
     fn keep(&mut self, judge: &mut Judge, clock_error: Nanos, payload: &[u8]) -> Range<usize> {
         let mut start = self.bytes.len();

@@ -70,7 +70,9 @@ pub struct Probes {
     pub least_round_trip: Nanos,
     /// The slowest.
     pub most_round_trip: Nanos,
-    /// The most that [`Peer::ahead`] can have been wrong by.
+    /// The greatest that [`Peer::ahead`] was, either way.
+    pub skew: Nanos,
+    /// The most that it can have been wrong by.
     pub clock_error: Nanos,
 }
 
@@ -169,6 +171,7 @@ impl<'a> Prober<'a> {
         peer.clock_error.store(error, Relaxed);
         if counted {
             probes.sent += 1;
+            probes.skew = probes.skew.max(peer.ahead().unsigned_abs());
             probes.clock_error = probes.clock_error.max(error);
         }
     }

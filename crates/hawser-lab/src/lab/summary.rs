@@ -15,10 +15,13 @@ use super::usage::{Job, Usage};
 use crate::histogram::slot;
 use crate::judge::Verdict;
 use crate::report::Report;
-use crate::time::{as_millis, as_seconds};
+use crate::time::{Nanos, SECOND, as_millis, as_seconds};
 
 /// The share of each stream's messages that may miss the deadline while two paths work.
 const PROMISED_MISSES: f64 = 0.001;
+
+/// Hosts that are further apart than this may stop before their peers have done.
+const MOST_SKEW: Nanos = SECOND;
 
 /// The outcome of a lab. `docs/lab.md` describes the keys.
 #[derive(Clone, Debug, Serialize)]
@@ -74,6 +77,8 @@ pub struct NetworkSummary {
     pub missing_hosts: Vec<String>,
     /// The most that a judge can have been wrong about its console's clock.
     pub clock_error_ms: f64,
+    /// The most that two hosts differed on when the run started.
+    pub skew_ms: f64,
     /// The quickest round trip of the closest pair of hosts, and of the furthest.
     pub least_round_trip_ms: [f64; 2],
     /// The slowest round trip.
@@ -197,6 +202,10 @@ impl NetworkSummary {
             report.fail(format!("centre host {host} answered no probe, so its clock is unknown"));
         }
         let all = |field: fn(&Probes) -> u64| probes.iter().map(move |(.., probes)| field(probes));
+        let skew = all(|p| p.skew).max();
+        if skew > Some(MOST_SKEW) {
+            report.fail("the hosts' wall clocks differ by over a second; set them".into());
+        }
         let (sent, least) = (all(|p| p.sent).sum::<u64>(), all(|p| p.least_round_trip));
         let share = |count: u64| count as f64 / sent.max(1) as f64;
         let millis = |time: Option<u64>| as_millis(time.unwrap_or(0));
@@ -204,6 +213,7 @@ impl NetworkSummary {
             hosts: Role::ALL.map(|role| (role, cluster.hosts(role).len())).into(),
             missing_hosts,
             clock_error_ms: millis(clocks.map(|(.., probes)| probes.clock_error).max()),
+            skew_ms: millis(skew),
             least_round_trip_ms: [least.clone().min(), least.max()].map(millis),
             most_round_trip_ms: millis(all(|p| p.most_round_trip).max()),
             probes: sent,
@@ -254,7 +264,11 @@ impl fmt::Display for NetworkSummary {
         if !self.missing_hosts.is_empty() {
             writeln!(f, "  no record from    {}", self.missing_hosts.join(", "))?;
         }
-        writeln!(f, "  judges' clocks    right to within {:.3} ms", self.clock_error_ms)?;
+        let (skew, error) = (self.skew_ms, self.clock_error_ms);
+        writeln!(
+            f,
+            "  clocks            up to {skew:.1} ms apart, judged to within {error:.3} ms"
+        )?;
         let ([near, far], most) = (self.least_round_trip_ms, self.most_round_trip_ms);
         writeln!(f, "  real round trips  least {near:.3} to {far:.3}, most {most:.1} ms")?;
         let [lost, stalled] = [self.probes_lost, self.probes_stalled].map(|share| share * 100.0);

@@ -78,10 +78,11 @@ impl Evidence<'_> {
         }
     }
 
-    /// Whether every message is accounted for. Ask only once the last has been sent.
+    /// Whether every message is accounted for. Ask only after the scenario's end.
     pub fn is_settled(&mut self, at: Nanos) -> bool {
         self.catch_up(at);
-        self.judge.is_settled()
+        self.afar.as_mut().is_none_or(|(hearsay, _)| hearsay.is_complete())
+            && self.judge.is_settled()
     }
 
     /// Returns the judge's time.
