@@ -81,6 +81,27 @@ fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
 }
 
 #[test]
+fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
+    let site = site(&[
+        r#"do = "kill_sender", stream = 0, at_s = 0.5, for_s = 0.2"#,
+        r#"do = "pause_receiver", stream = 1, at_s = 1, for_s = 0.2"#,
+        r#"do = "pause_sender", stream = 2, at_s = 1, for_s = 0.2"#,
+        r#"do = "cut", path = "fibre", at_s = 2"#,
+    ]);
+    let probe =
+        format!("lab tether --parent {} --clock-ahead-s=1 -- --version", std::process::id());
+    let probe = site.command(&probe).output().unwrap();
+    if String::from_utf8_lossy(&probe.stderr).contains("cannot make a time namespace") {
+        return eprintln!("SKIPPED: this machine does not permit time namespaces");
+    }
+    let report = safe_report(&site, "lab lab.toml --own-clocks --json");
+    assert_eq!(report["epochs"], 4, "{report:#}");
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert!(number(&report["lost"]) > 0.0, "{report:#}");
+    assert_eq!(report["alarms"], serde_json::json!({}));
+}
+
+#[test]
 fn no_process_or_file_outlives_an_interrupted_lab() {
     for signal in [Signal::INT, Signal::KILL] {
         let site = site(&[r#"do = "pause_relay", path = "fibre", at_s = 0"#]);

@@ -81,6 +81,13 @@ impl Site {
         service.wait_for(|event| matches!(event, Event::Ready { .. }));
         service
     }
+
+    /// Starts a service that appends all that it prints to a file, and so has no events to wait for.
+    pub fn start_logging(&self, arguments: &str, log: &str) -> Service {
+        let log = || fs::File::options().create(true).append(true).open(self.path(log)).unwrap();
+        let child = self.command(arguments).stdout(log()).stderr(log()).spawn().unwrap();
+        Service { child, lines: mpsc::channel().1 }
+    }
 }
 
 /// A running endpoint or relay. It is killed when dropped.

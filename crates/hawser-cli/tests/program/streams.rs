@@ -1,5 +1,6 @@
 //! Datagrams through real processes, set up as `init` and `fleet` leave them.
 
+use std::fs;
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
@@ -81,6 +82,54 @@ fn what_init_writes_carries_datagrams_and_stops_cleanly() {
     assert!((200..=applications.sent).contains(&next), "{next} of {}", applications.sent);
     receiver.stop(Signal::INT);
     relays[1].stop(Signal::INT);
+}
+
+#[test]
+fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place() {
+    let (site, port) = (Site::new(), free_ports());
+    let mut printed = site.run(&format!("init --port {port}"));
+    let files = fs::read_dir(site.path("keys")).unwrap().map(|file| file.unwrap().path());
+    let secrets = Vec::from_iter(files.map(|file| fs::read_to_string(file).unwrap()));
+
+    let mut services = ["relay relay-fibre.toml", "endpoint receiver.toml", "endpoint sender.toml"]
+        .map(|service| site.start_logging(service, "log"));
+    let give_up = Instant::now() + PATIENCE;
+    while site.read("log").matches("new_epoch").count() < 2 {
+        assert!(Instant::now() < give_up, "{}", site.read("log"));
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Applications::new(port, port + 1).assert_messages_come_through();
+    services.iter_mut().rev().for_each(|service| service.stop(Signal::TERM));
+    printed += &site.read("log");
+
+    let (good, [key, pass]) = (
+        site.read("sender.toml"),
+        ["sender.key", "sender-5g.pass"].map(|f| site.read(&format!("keys/{f}"))),
+    );
+    let (key, pass) = (key.trim(), pass.trim());
+    let mistakes = [
+        format!("key = \"{key}\"\nkey = \"{key}\""),
+        format!("key = \"{key}"),
+        format!("key = {key}"),
+        format!("key = \"{}\"", &key[1..]),
+        format!("key = \"{pass}\""),
+        format!("key = [\"{key}\"]"),
+        format!("key = {{ file = \"{key}\" }}"),
+        format!("kye = \"{key}\""),
+    ];
+    for mistake in mistakes {
+        site.write("sender.toml", &good);
+        site.edit("sender.toml", "key = { file = \"keys/sender.key\" }", &mistake);
+        for command in ["check sender.toml", "endpoint sender.toml"] {
+            let output = site.command(command).output().unwrap();
+            assert!(!output.status.success());
+            printed += &String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        }
+    }
+    // A pass starts with its terms, which are no secret.
+    for tail in secrets.iter().map(|secret| &secret[secret.len() - 30..][..20]) {
+        assert!(!printed.contains(tail), "{tail} is in\n{printed}");
+    }
 }
 
 #[test]
