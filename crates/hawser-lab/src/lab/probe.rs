@@ -13,7 +13,7 @@ use crate::time::{MILLI, Nanos, SECOND};
 
 /// The time between one host's probes, which go to its peers in turn.
 const PERIOD: Nanos = 2 * MILLI;
-/// A round trip that takes this much longer than the least is a stall.
+/// Whatever takes this much longer than it should has met a stall.
 pub const STALL: Nanos = 5 * MILLI;
 /// A probe that is not answered within this time is lost.
 const PATIENCE: Nanos = SECOND;

@@ -45,6 +45,8 @@ pub struct Summary {
     pub emulator_late_p99_ms: f64,
     /// The longest.
     pub emulator_late_max_ms: f64,
+    /// The same by the second, for the seconds in which it was over 5 ms.
+    pub emulator_stalls_ms: BTreeMap<u64, f64>,
     /// Datagrams that the lab's own sockets dropped.
     pub emulator_drops: u64,
     /// How long after their planned time messages were sent, at the 99th percentile.
@@ -135,6 +137,11 @@ impl Summary {
             alarms,
             emulator_late_p99_ms: as_millis(tally.lateness.quantile(0.99)),
             emulator_late_max_ms: as_millis(tally.lateness.quantile(1.0)),
+            emulator_stalls_ms: tally
+                .stalls
+                .iter()
+                .map(|(&s, &late)| (s, as_millis(late)))
+                .collect(),
             emulator_drops: tally.drops + load.drops,
             load_late_p99_ms: as_millis(load.lateness.quantile(0.99)),
             network: network.transpose()?,
@@ -237,7 +244,13 @@ impl fmt::Display for Summary {
         let (below, streams) = (self.streams_below_promise.len(), self.report.streams);
         writeln!(f, "  below 99.9%       {below} of {streams} streams")?;
         if let Some((second, missed)) = self.missed_by_second.iter().max_by_key(|worst| worst.1) {
-            writeln!(f, "  worst second      {missed} missed from {second} s")?;
+            let stall = self.emulator_stalls_ms.get(second);
+            let stall = stall.map(|ms| format!(", when the emulator stalled for {ms:.0} ms"));
+            writeln!(
+                f,
+                "  worst second      {missed} missed from {second} s{}",
+                stall.unwrap_or_default()
+            )?;
         }
         for (path, loads) in self.relay_load.iter().filter(|(_, loads)| loads.len() > 1) {
             let [least, median, most] = [0, loads.len() / 2, loads.len() - 1].map(|at| loads[at]);

@@ -16,7 +16,7 @@ use crate::histogram::slot;
 use crate::lab::site::anywhere;
 use crate::link::{Link, LinkId, Wire};
 use crate::scenario::{Direction, Hop};
-use crate::time::{MILLI, Nanos};
+use crate::time::{MILLI, Nanos, SECOND};
 
 const FIRST_ALIAS: u32 = Ipv4Addr::new(127, 0, 1, 1).to_bits();
 /// The longest that a socket goes unread, which the smallest usual buffer can bear.
@@ -126,22 +126,22 @@ impl<'a> Lane<'a> {
             self.next_read = if inbox.is_drained() { now + self.unread_for() } else { now };
         }
 
-        let counting = self.counted.contains(&now);
+        let second = self.counted.contains(&now).then(|| (now - self.counted.start) / SECOND);
         let pool = &self.setup.pools[self.path];
         for (relay, datagrams) in departures.take(&mut self.to_relay, now) {
-            if counting && self.setup.hop == Hop::Near {
+            if second.is_some() && self.setup.hop == Hop::Near {
                 *slot(slot(&mut tally.relayed, self.path), relay) += datagrams.len() as u64;
             }
             tally.drops += self.socket.send(datagrams.map(|bytes| (pool[relay], bytes))) as u64;
         }
-        now = departures.gone(now, counting, tally);
+        now = departures.gone(now, second, tally);
 
         for (relay, datagrams) in departures.take(&mut self.to_end, now) {
             let Some(end) = self.end else { break };
             let datagrams = datagrams.map(|bytes| (end, bytes));
             tally.drops += self.socket.send_from(alias(relay), datagrams) as u64;
         }
-        Ok(departures.gone(now, counting, tally))
+        Ok(departures.gone(now, second, tally))
     }
 
     /// Adds what its links were offered.
@@ -194,14 +194,15 @@ impl Departures {
         runs.map(move |run| (run[0].1, run.iter().map(move |(.., place)| &bytes[place.clone()])))
     }
 
-    /// Notes how late they were, and returns the time, which is `now` if there were none.
-    fn gone(&mut self, now: Nanos, counting: bool, tally: &mut Tally) -> Nanos {
+    /// Notes how late they were, if this is a `second` of the scenario. Returns the time, which is
+    /// `now` if there were none.
+    fn gone(&mut self, now: Nanos, second: Option<u64>, tally: &mut Tally) -> Nanos {
         if self.datagrams.is_empty() {
             return now;
         }
         let now = hawser_io::now();
-        if counting {
-            self.datagrams.iter().for_each(|(due, ..)| tally.lateness.record(now - due));
+        if let Some(second) = second {
+            self.datagrams.iter().for_each(|(due, ..)| tally.left(second, now - due));
         }
         self.bytes.clear();
         self.datagrams.clear();

@@ -4,6 +4,7 @@
 
 mod lane;
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::lane::{Departures, Lane};
+use super::probe::STALL;
 use super::process::Process;
 use super::stage::{self, Stage};
 use crate::histogram::{Histogram, slot};
@@ -66,6 +68,8 @@ pub struct Tally {
     pub wire: Wire,
     /// How long after their time datagrams left.
     pub lateness: Histogram<4>,
+    /// The latest that any left, by the second, for the seconds in which that was a [`STALL`].
+    pub stalls: BTreeMap<u64, Nanos>,
     /// Datagrams that the kernel dropped, at a full socket or on their way out.
     pub drops: u64,
     /// The datagrams that the near hops took to each relay, by path.
@@ -73,10 +77,24 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Counts a datagram that left `late`, in this second of the scenario.
+    fn left(&mut self, second: u64, late: Nanos) {
+        self.lateness.record(late);
+        self.stalled(second, late);
+    }
+
+    fn stalled(&mut self, second: u64, late: Nanos) {
+        if late > STALL {
+            let latest = self.stalls.entry(second).or_default();
+            *latest = late.max(*latest);
+        }
+    }
+
     /// Adds another thread's or another proxy's.
     pub fn merge(&mut self, other: &Self) {
         self.wire.merge(&other.wire);
         self.lateness.merge(&other.lateness);
+        other.stalls.iter().for_each(|(&second, &late)| self.stalled(second, late));
         self.drops += other.drops;
         for (path, pool) in other.relayed.iter().enumerate() {
             for (relay, count) in pool.iter().enumerate() {
