@@ -49,7 +49,7 @@ pub struct Offer {
 }
 
 impl Offer {
-    fn of(config: &StreamConfig) -> Self {
+    pub fn of(config: &StreamConfig) -> Self {
         let paths = config.paths.iter().map(|path| (path.rate, path.mtu)).collect();
         Self { deadline: config.deadline, clock_error: config.clock_error, paths }
     }
@@ -74,7 +74,7 @@ impl Offer {
 
     /// Narrows this offer to what the other end's allows too. Paths that only this end has keep
     /// their own values, and will simply be silent.
-    fn meet(mut self, theirs: &[u8]) -> Result<Self, Refusal> {
+    pub fn meet(mut self, theirs: &[u8]) -> Result<Self, Refusal> {
         let mut reader = Reader::new(theirs);
         self.deadline = self.deadline.min(reader.span()?);
         let (claimed, error) = (reader.flag()?, reader.span()?);
@@ -197,7 +197,7 @@ fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<Reader<'a>
     pair.verifies(label, &[signed], mac).then(|| Reader::new(signed)).ok_or(Refusal::Tampered)
 }
 
-fn noise(
+pub fn noise(
     config: &StreamConfig,
     hello_head: &[u8],
     ephemeral: Secret,
@@ -229,7 +229,7 @@ fn read_offer(
     Offer::of(config).meet(&offer[..len])
 }
 
-fn agree(noise: &mut HandshakeState, terms: Offer) -> Agreement {
+pub fn agree(noise: &mut HandshakeState, terms: Offer) -> Agreement {
     let secret = Secret::new(noise.dangerously_get_raw_split().0);
     // Zero stands for "no epoch" in a hello.
     let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));

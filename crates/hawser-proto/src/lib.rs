@@ -30,6 +30,8 @@ mod epoch;
 mod event;
 mod handshake;
 mod hop;
+#[cfg(feature = "insider")]
+pub mod insider;
 mod keys;
 mod meter;
 mod notices;

@@ -1,0 +1,40 @@
+//! Configuration files, and the protocol started from those that are accepted.
+
+use hawser::config::{
+    EndpointFile, Isolated, RelayFile, Settings, StreamSettings, from_toml, to_toml,
+};
+use hawser_proto::{Outbox, Receiver, Relay, Role, Sender, WallOffset};
+
+use crate::scene::START;
+
+const HOST: Isolated = Isolated { unix_seconds: 1_800_000_000 };
+
+/// Any text gets settings or an error that can be shown. A good file is still good when it has been
+/// written out again, and the protocol starts from it.
+pub fn config(input: &[u8]) {
+    let text = String::from_utf8_lossy(input);
+    let (warnings, again) = match Settings::parse(&text, &HOST) {
+        Err(error) => return assert!(!error.to_string().is_empty()),
+        Ok(Settings::Relay(relay)) => {
+            Relay::new(relay.config, [0; 32], WallOffset(0)).sweep(START);
+            (relay.warnings, from_toml::<RelayFile>(&text).and_then(|file| to_toml(&file)))
+        }
+        Ok(Settings::Endpoint(endpoint)) => {
+            _ = endpoint.require_gateways();
+            endpoint.streams.into_iter().for_each(start);
+            (endpoint.warnings, from_toml::<EndpointFile>(&text).and_then(|file| to_toml(&file)))
+        }
+    };
+    assert!(warnings.iter().all(|warning| !warning.to_string().is_empty()));
+    Settings::parse(&again.expect("it was read"), &HOST).expect("it was good");
+}
+
+fn start(StreamSettings { role, config, redundancy, .. }: StreamSettings) {
+    let outbox = &mut Outbox::default();
+    match role {
+        Role::Sender => {
+            Sender::new(config, redundancy, [0; 32], START).poll_transmit(START, outbox)
+        }
+        Role::Receiver => Receiver::new(config, [0; 32], START).poll_transmit(START, outbox),
+    }
+}

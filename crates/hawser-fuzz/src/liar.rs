@@ -1,0 +1,213 @@
+//! A real sender and a real receiver, with every relay between them lying.
+
+use std::collections::HashMap;
+
+use hawser_codec::{Equation, Recoder};
+use hawser_proto::insider::Carried;
+use hawser_proto::{Epoch, MAX_MESSAGE, Notice, Receiver, Sender, Span, StreamConfig, Time};
+
+use crate::forge::{self, FIRST, KINDS, RECODED, REPAIR, SOURCE};
+use crate::scene::{Application, End, START, Scene, mirror, redundancy, stream};
+use crate::tape::Tape;
+
+/// How far the receiver's clock is ahead of the sender's.
+const OFFSET: Span = Span::from_secs(1_000);
+/// The most bytes of messages for one input, which keeps it quick.
+const ALLOWANCE: usize = 150_000;
+
+/// Whatever the relays drop, delay, replay, alter or invent, each delivery is the message that was
+/// sent under that number in that epoch, and is never said to be valid past its true deadline.
+pub fn liar(input: &[u8]) {
+    let tape = &mut Tape(input);
+    let mut config = stream(tape);
+    // These relays take no time, and the promise holds only while the operator's claims do.
+    config.paths.iter_mut().for_each(|it| (it.min_delay, it.min_delay_back) = Default::default());
+    let mut world = World {
+        sender: start_sender(tape, &config, START),
+        receiver: start_receiver(tape, &config, START + OFFSET),
+        paths: vec![Conduct::default(); config.paths.len()],
+        config,
+        forth: Vec::new(),
+        back: Vec::new(),
+        application: Application::default(),
+        epoch: Epoch(0),
+        sent: HashMap::new(),
+        allowance: ALLOWANCE,
+    };
+    (0..8).for_each(|_| world.wait(Span::from_millis(10)));
+    while !tape.is_over() {
+        world.play(tape);
+    }
+}
+
+struct World {
+    config: StreamConfig,
+    sender: Scene<Sender>,
+    receiver: Scene<Receiver>,
+    paths: Vec<Conduct>,
+    /// All that each end has ever sent.
+    forth: Vec<Carried>,
+    back: Vec<Carried>,
+    application: Application,
+    /// The sender's.
+    epoch: Epoch,
+    sent: HashMap<(Epoch, u64), (Time, Vec<u8>)>,
+    allowance: usize,
+}
+
+/// Of each eight datagrams on a path, those that are dropped.
+#[derive(Clone, Copy, Default)]
+struct Conduct {
+    forth: u8,
+    back: u8,
+}
+
+fn start_sender(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Scene<Sender> {
+    let redundancy = redundancy(tape);
+    Scene::new(tape, now, [config, &mirror(config)], |it| {
+        Sender::new(it, redundancy, entropy(now), now)
+    })
+}
+
+fn start_receiver(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Scene<Receiver> {
+    Scene::new(tape, now, [&mirror(config), config], |it| Receiver::new(it, entropy(now), now))
+}
+
+/// Different for each start, as real entropy is.
+fn entropy(now: Time) -> [u8; 32] {
+    std::array::from_fn(|index| now.as_nanos().to_le_bytes()[index % 8])
+}
+
+impl World {
+    fn play(&mut self, tape: &mut Tape<'_>) {
+        let path = self.sender.path(tape);
+        match tape.below(32) {
+            0..8 => {
+                let size = tape.len(MAX_MESSAGE);
+                (0..=tape.below(24)).for_each(|_| self.send(size));
+                self.wait(Span::from_micros(500));
+            }
+            8..14 => self.wait(tape.pause()),
+            14 => (0..tape.below(16)).for_each(|_| self.wait(Span::from_millis(20))),
+            15..18 => self.paths[path] = Conduct { forth: tape.byte(), back: tape.byte() },
+            18 => self.paths.fill(Conduct { forth: tape.byte(), back: 0 }),
+            19..22 => replay(tape, &self.forth, &mut self.receiver),
+            22 => replay(tape, &self.back, &mut self.sender),
+            23..29 => self.recode(tape, path),
+            29 if tape.flag() => self.sender.meddle(tape),
+            29 => self.receiver.meddle(tape),
+            30 if tape.rarely() => self.sender.end.close(self.sender.now),
+            31 if tape.rarely() => {
+                self.wait(Span::from_millis(1));
+                if tape.flag() {
+                    self.sender = start_sender(tape, &self.config, self.sender.now);
+                } else {
+                    self.receiver = start_receiver(tape, &self.config, self.receiver.now);
+                    self.application = Application::default();
+                }
+            }
+            _ => self.wait(Span::ZERO),
+        }
+    }
+
+    fn send(&mut self, size: usize) {
+        let Some(left) = self.allowance.checked_sub(size + 100) else { return };
+        self.allowance = left;
+        while let Some(notice) = self.sender.end.poll_event() {
+            if let Notice::NewEpoch(epoch) = notice {
+                self.epoch = epoch;
+            }
+        }
+        let message: Vec<u8> = (0..size).map(|at| (left >> (at % 3 * 8)) as u8 ^ at as u8).collect();
+        let now = self.sender.now;
+        if let Ok(seq) = self.sender.end.send(now, now, &message) {
+            assert!(self.sent.insert((self.epoch, seq.0), (now, message)).is_none());
+        }
+    }
+
+    fn wait(&mut self, pause: Span) {
+        self.receiver.now += pause;
+        self.sender.wait(pause);
+        for carried in std::mem::take(&mut self.sender.heard) {
+            forward(
+                carried,
+                |it| &mut it.forth,
+                &mut self.paths,
+                &mut self.forth,
+                &mut self.receiver,
+            );
+        }
+        self.receiver.wait(Span::ZERO);
+        for carried in std::mem::take(&mut self.receiver.heard) {
+            forward(carried, |it| &mut it.back, &mut self.paths, &mut self.back, &mut self.sender);
+        }
+        let Scene { end, now, .. } = &mut self.receiver;
+        self.application.drain(end, *now, |epoch, seq, payload, valid_until| {
+            let (sent_at, message) = &self.sent[&(epoch, seq.0)];
+            assert_eq!(payload, message);
+            assert!(valid_until <= *sent_at + OFFSET + self.config.deadline);
+        });
+    }
+
+    /// Mixes of recent sources and repairs, whether they were dropped or not, or mere inventions.
+    fn recode(&mut self, tape: &mut Tape<'_>, path: usize) {
+        let (mut recoder, mut near, mut tag) = (Recoder::new(64), FIRST, &[0, 0][..]);
+        let recent = &self.forth[self.forth.len().saturating_sub(1 + tape.len(200))..];
+        for Carried { kind, body, .. } in
+            recent.iter().filter(|it| [SOURCE, REPAIR].contains(&it.kind))
+        {
+            let content = &body[4..body.len() - 8];
+            tag = &body[..2];
+            if let (SOURCE, Some((number, symbol))) = (*kind, content.split_first_chunk()) {
+                near = hawser_codec::widen(u32::from_be_bytes(*number).into(), 32, near);
+                recoder.hold_source(near, symbol, 0);
+            } else {
+                recoder
+                    .hold_equation(&Equation::parse(content, near).expect("a sender's repair"), 0);
+            }
+        }
+        let (seed, manner) = (tape.u16(), tape.below(4));
+        for index in 0..=tape.below(20) as u16 {
+            let mut mix = Vec::new();
+            recoder.write_recoded(seed ^ index, 9_000, &mut mix);
+            match manner {
+                0 => {}
+                1 => mix = tape.spoil(mix),
+                2 => mix.last_mut().into_iter().for_each(|byte| *byte ^= 1),
+                _ => mix = forge::equation(tape, near),
+            }
+            self.receiver.send(RECODED, path, [tag, &mix].concat());
+        }
+    }
+}
+
+fn forward(
+    carried: Carried,
+    way: impl Fn(&mut Conduct) -> &mut u8,
+    paths: &mut [Conduct],
+    record: &mut Vec<Carried>,
+    to: &mut Scene<impl End>,
+) {
+    let dropping = way(&mut paths[carried.path]);
+    *dropping = dropping.rotate_right(1);
+    if *dropping & 1 == 0 {
+        to.send(carried.kind, carried.path, carried.body.clone());
+    }
+    record.push(carried);
+}
+
+/// Sends a stretch of the record again: late, altered, on another path or as another kind.
+fn replay(tape: &mut Tape<'_>, record: &[Carried], to: &mut Scene<impl End>) {
+    let skipped = tape.len(record.len());
+    let from = if tape.rarely() { skipped } else { record.len() - skipped };
+    let crooked = tape.flag();
+    for Carried { kind, path, body } in record[from..].iter().take(1 + tape.below(32)).cloned() {
+        if crooked {
+            let kind = if tape.rarely() { tape.below(KINDS) as u8 } else { kind };
+            let path = if tape.rarely() { to.path(tape) } else { path };
+            to.send(kind, path, tape.spoil(body));
+        } else {
+            to.send(kind, path, body);
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Every parser of bytes from the network, with nothing in front of it.
+
+use std::sync::LazyLock;
+
+use hawser::frame::Frame;
+use hawser_codec::{Equation, MAX_NAMED, MAX_SPAN};
+use hawser_proto::insider::parse_as_everything;
+use hawser_proto::{StreamConfig, Time};
+
+use crate::forge::FIRST;
+use crate::scene::stream;
+use crate::tape::Tape;
+
+static STREAM: LazyLock<StreamConfig> = LazyLock::new(|| stream(&mut Tape(&[])));
+
+/// What parses keeps to its format's limits, and reads back the same once it is written again.
+pub fn parsers(input: &[u8]) {
+    let mut tape = Tape(input);
+    let near = tape.number(FIRST);
+    let bytes = tape.0;
+    parse_as_everything(bytes, &STREAM, Time::from_nanos(near % (1 << 62)));
+    if let Ok(equation) = Equation::parse(bytes, near) {
+        let span = equation.span();
+        assert!(
+            (1..=MAX_SPAN).contains(&(span.end - span.start)) && !equation.payload().is_empty()
+        );
+        assert!((1..=2 * MAX_NAMED).contains(&equation.terms().count()));
+        assert!(equation.terms().all(|(number, _)| span.contains(&number)));
+    }
+    if let Ok(frame) = Frame::parse(bytes) {
+        let mut again = Vec::new();
+        frame.write(&mut again);
+        assert_eq!(Frame::parse(&again), Ok(frame));
+    }
+}

@@ -1,0 +1,252 @@
+//! A real end, with the adversary on the far side of each of its hops.
+
+use std::net::SocketAddr;
+
+use hawser_proto::insider::{Carried, Hops, direct_secret, sign_challenge};
+use hawser_proto::*;
+
+use crate::forge::{self, CHALLENGE, JOIN, KINDS, KNOCK, STATUS};
+use crate::tape::Tape;
+
+pub const STREAM: StreamId = StreamId(7);
+/// When a scene starts. Stamps wrap a moment later.
+pub const START: Time = Time::from_nanos(((1 << 32) - 100_000) * 1_000);
+/// The relays of a pool.
+const DOORS: usize = 5;
+
+pub fn address(host: usize) -> SocketAddr {
+    SocketAddr::from(([192, 0, 2, host as u8], 7400))
+}
+
+/// A sender's configuration, with every path listening. [`mirror`] gives its receiver's.
+pub fn stream(tape: &mut Tape<'_>) -> StreamConfig {
+    let paths = tape.pick(&[3, 1, 2, 3, 2, 8]);
+    let path = |_| {
+        let min_delay = Span::from_millis(tape.pick(&[0, 0, 1, 25]));
+        let rate = Rate(tape.pick(&[40_000_000, 1_000_000, 64_000, 10_000_000_000]));
+        let mtu = tape.pick(&[1_400, 576, 9_000]);
+        PathConfig { rate, mtu, min_delay, min_delay_back: min_delay, route: Route::Listen }
+    };
+    StreamConfig {
+        paths: (0..paths).map(path).collect(),
+        id: STREAM,
+        key: key(Role::Sender),
+        peer: key(Role::Receiver).public(),
+        deadline: Span::from_millis(tape.pick(&[60, 5, 1_000, 60_000])),
+        generation: 0,
+        clock_error: tape.flag().then_some(Span::from_micros(200)),
+    }
+}
+
+pub fn mirror(sender: &StreamConfig) -> StreamConfig {
+    StreamConfig { key: key(Role::Receiver), peer: key(Role::Sender).public(), ..sender.clone() }
+}
+
+fn key(role: Role) -> PrivateKey {
+    PrivateKey::from_bytes([1 + role as u8; 32])
+}
+
+pub fn routed(config: &StreamConfig, route: &Route) -> StreamConfig {
+    let mut config = config.clone();
+    config.paths.iter_mut().for_each(|path| path.route = route.clone());
+    config
+}
+
+pub fn redundancy(tape: &mut Tape<'_>) -> Redundancy {
+    Redundancy {
+        policy: tape.pick(&Policy::ALL),
+        target_miss: tape.pick(&[None, Some(1e-2), Some(1e-6)]),
+        budget: tape.pick(&[None, Some(1.2), Some(10.0)]),
+    }
+}
+
+/// What senders and receivers have in common.
+pub trait End {
+    const ROLE: Role;
+    fn hear(&mut self, now: Time, from: SocketAddr, datagram: &[u8]);
+    fn speak(&mut self, now: Time, outbox: &mut Outbox);
+    fn reroute(&mut self, now: Time, path: usize, route: Route);
+}
+
+macro_rules! end {
+    ($($end:ident),*) => {$(
+        impl End for $end {
+            const ROLE: Role = Role::$end;
+            fn hear(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
+                _ = self.handle_datagram(now, from, datagram);
+            }
+            fn speak(&mut self, now: Time, outbox: &mut Outbox) {
+                self.poll_transmit(now, outbox);
+            }
+            fn reroute(&mut self, now: Time, path: usize, route: Route) {
+                self.set_route(now, path, route);
+            }
+        }
+    )*};
+}
+
+end!(Sender, Receiver);
+
+pub struct Scene<E> {
+    pub end: E,
+    pub now: Time,
+    /// What the end has sent across its hops, for the target to take.
+    pub heard: Vec<Carried>,
+    /// The end's own.
+    pub config: StreamConfig,
+    /// The adversary, once for each address that the end may deal with.
+    doors: Vec<Hops>,
+    /// The one that the adversary sends through, and those that have gone deaf.
+    door: usize,
+    deaf: u8,
+    pass: Pass,
+    /// The last knock or join that the end sent.
+    call: Vec<u8>,
+}
+
+impl<E: End> Scene<E> {
+    /// `ours` is the end's configuration and `theirs` its peer's. The script picks their routes.
+    pub fn new(
+        tape: &mut Tape<'_>,
+        now: Time,
+        [ours, theirs]: [&StreamConfig; 2],
+        start: impl FnOnce(StreamConfig) -> E,
+    ) -> Self {
+        let terms =
+            Terms { stream: STREAM, role: E::ROLE, rate: Rate(u64::MAX), expires: u64::MAX };
+        let pass = direct_secret(ours).issue(terms);
+        let (route, facing, doors) = match tape.below(4) {
+            0 | 1 => (Route::Listen, Route::Connect(address(DOORS)), 1),
+            2 => (Route::Connect(address(0)), Route::Listen, 1),
+            _ => (pool(&pass, u8::MAX), Route::Listen, DOORS),
+        };
+        let (config, theirs) = (routed(ours, &route), routed(theirs, &facing));
+        let door = |door| Hops::new(&theirs, E::ROLE.peer(), [door as u8; 32]);
+        let (end, doors) = (start(config.clone()), (0..doors).map(door).collect());
+        let (heard, call) = (Vec::new(), Vec::new());
+        let mut scene = Self { end, now, heard, config, doors, door: 0, deaf: 0, pass, call };
+        (0..3).for_each(|_| scene.wait(Span::ZERO));
+        scene
+    }
+
+    /// Lets time pass, and then both sides say what they have to.
+    pub fn wait(&mut self, pause: Span) {
+        self.now += pause;
+        let mut outbox = Outbox::default();
+        self.end.speak(self.now, &mut outbox);
+        for (transmit, datagram) in outbox.iter() {
+            let mtu = self.config.paths[transmit.path].mtu;
+            assert!(datagram.len() + 48 <= mtu.into(), "{} bytes at MTU {mtu}", datagram.len());
+            if let KNOCK | JOIN = datagram[0] >> 4 {
+                self.call = datagram.to_vec();
+            }
+            let door =
+                (0..self.doors.len()).find(|&door| address(door) == transmit.to).unwrap_or(0);
+            if self.deaf & 1 << door == 0 {
+                let carried = self.doors[door].receive(self.now, address(DOORS), datagram);
+                // Like an honest end, the adversary answers where the other is to be found.
+                self.door = carried.as_ref().map_or(self.door, |_| door);
+                self.heard.extend(carried);
+            }
+        }
+        for door in 0..self.doors.len() {
+            self.through(door, |hops, now, outbox| hops.poll(now, outbox));
+        }
+    }
+
+    pub fn send(&mut self, kind: u8, path: usize, body: Vec<u8>) {
+        self.through(self.door, |hops, _, outbox| hops.send(&Carried { kind, path, body }, outbox));
+    }
+
+    fn through(&mut self, door: usize, act: impl FnOnce(&mut Hops, Time, &mut Outbox)) {
+        let mut outbox = Outbox::default();
+        act(&mut self.doors[door], self.now, &mut outbox);
+        outbox.iter().for_each(|(_, datagram)| self.end.hear(self.now, address(door), datagram));
+    }
+
+    pub fn path(&self, tape: &mut Tape<'_>) -> usize {
+        tape.below(self.config.paths.len())
+    }
+
+    /// One move of those that need no more than the keys of a hop.
+    pub fn meddle(&mut self, tape: &mut Tape<'_>) {
+        let path = self.path(tape);
+        match tape.below(8) {
+            0 => self.send(tape.below(KINDS) as u8, path, tape.bytes().to_vec()),
+            1 => self.send(STATUS, path, forge::hop_report(tape)),
+            2 => self.send(STATUS, path, vec![tape.byte() & 1, tape.byte() & 1]),
+            3 => self.end.hear(self.now, address(tape.below(DOORS + 1)), tape.bytes()),
+            4 => self.door = tape.below(self.doors.len()),
+            5 => self.deaf = tape.byte(),
+            6 => self.challenge(tape),
+            _ => {
+                let route = match tape.below(4) {
+                    0 => Route::Listen,
+                    1 => Route::Connect(address(0)),
+                    2 => pool(&self.pass, tape.byte()),
+                    _ => {
+                        let terms = Terms { expires: tape.number(1 << 40), ..self.pass.terms() };
+                        pool(&direct_secret(&self.config).issue(terms), u8::MAX)
+                    }
+                };
+                self.end.reroute(self.now, path, route);
+            }
+        }
+    }
+
+    /// Answers the end's last call with whatever the script likes.
+    fn challenge(&mut self, tape: &mut Tape<'_>) {
+        let Some(nonce) = self.call.get(27..35) else { return };
+        let first = CHALLENGE << 4 | (self.call[0] & 15) ^ 8;
+        let signed = [&[first], &self.call[1..5], tape.bytes()].concat();
+        let from = address(tape.below(self.doors.len()));
+        self.end.hear(self.now, from, &sign_challenge(&self.pass, nonce, &signed));
+    }
+}
+
+/// The doors that have their bit set in `members`.
+fn pool(pass: &Pass, members: u8) -> Route {
+    let relay = |door: usize| RelayAddress { name: door.to_string(), address: address(door) };
+    let pool = (0..DOORS).filter(|door| members & 1 << door != 0).map(relay).collect();
+    Route::Relays { pool, pass: pass.clone() }
+}
+
+/// Checks what a receiver tells its application, as far as that can be done without the sender.
+#[derive(Default)]
+pub struct Application {
+    live: Option<(Epoch, Seq)>,
+}
+
+impl Application {
+    /// Takes every event, and shows `check` each delivery.
+    pub fn drain(
+        &mut self,
+        receiver: &mut Receiver,
+        now: Time,
+        mut check: impl FnMut(Epoch, Seq, &[u8], Time),
+    ) {
+        while let Some(event) = receiver.poll_event(now) {
+            match event {
+                Event::Delivered { seq, payload, valid_until } => {
+                    assert!(now < valid_until && payload.len() <= MAX_MESSAGE);
+                    check(self.cover(seq, Seq(seq.0 + 1)), seq, payload, valid_until);
+                }
+                Event::Lost(lost) => _ = self.cover(lost.start, lost.end),
+                Event::Notice(Notice::NewEpoch(epoch)) => {
+                    assert_eq!(self.live.replace((epoch, Seq(0))), None, "two epochs at once");
+                }
+                Event::Notice(Notice::EpochEnded { epoch, next, .. }) => {
+                    assert_eq!(self.live.take(), Some((epoch, next)));
+                }
+                Event::Notice(_) => {}
+            }
+        }
+    }
+
+    fn cover(&mut self, start: Seq, end: Seq) -> Epoch {
+        let (epoch, next) = self.live.as_mut().expect("numbers come within an epoch");
+        assert!(start == *next && start < end, "{start:?}..{end:?} with {next:?} next");
+        *next = end;
+        *epoch
+    }
+}

@@ -1,0 +1,226 @@
+//! An adversary who holds real keys, so that a fuzzer can reach past authentication.
+//!
+//! It writes what no honest party would, and signs it properly. Whoever it talks to checks every tag
+//! as always. [`Hops`] has what a lying relay has, and [`Voice`] what a hostile end has besides.
+
+use std::net::SocketAddr;
+
+use snow::HandshakeState;
+
+use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
+use crate::epoch::{Channel, Data, symbol_keys};
+use crate::handshake::{Offer, agree, noise};
+use crate::hop::Link;
+use crate::wire::hop::{Challenge, HopReport, Join, Knock, Standing};
+use crate::wire::note::{Heartbeat, Report};
+use crate::wire::symbol::{Piece, Sealed};
+use crate::wire::{Header, Kind, Reader};
+use crate::{MAX_PATHS, Outbox, Pass, PoolSecret, Role, StreamConfig, Time};
+
+/// What a datagram carries across a hop.
+#[derive(Clone, Debug)]
+pub struct Carried {
+    /// The kind's number in `docs/protocol.md`, which must be one that exists.
+    pub kind: u8,
+    /// The path's place in the configuration.
+    pub path: usize,
+    /// All between the hop's counter and its tag.
+    pub body: Vec<u8>,
+}
+
+/// One end's hops, which get and keep their sessions honestly and then carry anything.
+pub struct Hops {
+    config: StreamConfig,
+    links: Vec<Link>,
+}
+
+impl Hops {
+    /// The hops that an end with this configuration has.
+    pub fn new(config: &StreamConfig, role: Role, entropy: [u8; 32]) -> Self {
+        let links = Link::all(config, role, &pair(config), &mut Entropy::new(entropy));
+        Self { config: config.clone(), links }
+    }
+
+    /// What an authentic datagram carries, unless it is the hop's own business.
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Carried> {
+        let (header, body) = Link::receive(&mut self.links, now, from, datagram).ok()??;
+        Some(Carried { kind: header.kind as u8, path: header.path, body: body.to_vec() })
+    }
+
+    /// Sends what the hops themselves have to say.
+    pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
+        for (link, path) in self.links.iter_mut().zip(&self.config.paths) {
+            link.poll(now, true, HopReport::new(&self.config, path, true), outbox);
+        }
+    }
+
+    /// Sends anything at all, in the path's session.
+    pub fn send(&mut self, carried: &Carried, outbox: &mut Outbox) {
+        self.links[carried.path].send(kind(carried.kind), outbox, |out| out.extend(&carried.body));
+    }
+}
+
+/// One end's handshake and epoch keys. Whatever needs an epoch gives no bytes before there is one.
+pub struct Voice {
+    config: StreamConfig,
+    role: Role,
+    pair: Secret,
+    entropy: Entropy,
+    initiated: Option<HandshakeState>,
+    epoch: u64,
+    channels: Vec<Channel>,
+    symbols: Option<Keyring>,
+}
+
+impl Voice {
+    /// The keys that an end with this configuration has.
+    pub fn new(config: &StreamConfig, role: Role) -> Self {
+        Self {
+            config: config.clone(),
+            role,
+            pair: pair(config),
+            entropy: Entropy::new([0; 32]),
+            initiated: None,
+            epoch: 0,
+            channels: Vec::new(),
+            symbols: None,
+        }
+    }
+
+    /// The last epoch agreed, or zero.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    /// A hello with any bytes for its offer.
+    pub fn hello(&mut self, generation: u32, current: u64, offer: &[u8]) -> Vec<u8> {
+        let head = [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat();
+        let mut noise =
+            noise(&self.config, &head, self.entropy.secret(), |it| it.build_initiator());
+        let hello = [head, write_message(&mut noise, offer)].concat();
+        self.initiated = Some(noise);
+        self.sign("hello", &hello)
+    }
+
+    /// Takes up the epoch that a welcome to the last hello offers.
+    pub fn accept(&mut self, welcome: &[u8]) -> Option<()> {
+        let message = welcome.get(8..welcome.len().checked_sub(TAG_LEN)?)?;
+        self.initiated.as_mut()?.read_message(message, &mut vec![0; message.len()]).ok()?;
+        self.initiated.take().map(|noise| self.take_up(noise))
+    }
+
+    /// A welcome with any bytes for its offer. It takes up that epoch at once.
+    pub fn welcome(&mut self, hello: &[u8], offer: &[u8]) -> Option<Vec<u8>> {
+        let (head, message) =
+            hello.get(..hello.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
+        let mut noise = noise(&self.config, head, self.entropy.secret(), |it| it.build_responder());
+        noise.read_message(message, &mut vec![0; message.len()]).ok()?;
+        let welcome = [&message[..8], &write_message(&mut noise, offer)].concat();
+        self.take_up(noise);
+        Some(self.sign("welcome", &welcome))
+    }
+
+    fn take_up(&mut self, mut noise: HandshakeState) {
+        let agreement = agree(&mut noise, Offer::of(&self.config));
+        let channel = |path| Channel::new(&agreement, self.role, path);
+        self.channels = (0..self.config.paths.len()).map(channel).collect();
+        (self.epoch, self.symbols) = (agreement.epoch.0, Some(symbol_keys(&agreement)));
+    }
+
+    /// Any bytes, with the outer MAC of a `"hello"` or a `"welcome"`.
+    pub fn sign(&self, label: &str, bytes: &[u8]) -> Vec<u8> {
+        [bytes, &self.pair.mac(label, &[bytes])].concat()
+    }
+
+    /// The body of a note, a source or a repair with any content.
+    pub fn body(&mut self, number: u8, path: usize, content: &[u8]) -> Vec<u8> {
+        let mut body = Vec::new();
+        match (self.channels.get_mut(path), kind(number)) {
+            (None, _) => {}
+            (Some(channel), Kind::Note) => channel.seal_note(&mut body, |out| out.extend(content)),
+            (Some(channel), kind) => channel.tag_data(kind, &mut body, |out| out.extend(content)),
+        }
+        body
+    }
+
+    /// The next counter of a path, to be set at will below 2^63.
+    pub fn counter(&mut self, path: usize) -> Option<&mut u64> {
+        Some(&mut self.channels.get_mut(path)?.counter)
+    }
+
+    /// A symbol that opens to any text.
+    pub fn symbol(&mut self, number: u64, stamp: u64, text: &[u8]) -> Vec<u8> {
+        let Some(keys) = &mut self.symbols else { return Vec::new() };
+        let mut sealed = text.to_vec();
+        let tag = keys.cipher(number).seal(number, &stamp.to_be_bytes(), &mut sealed);
+        let len = (6 + text.len() + TAG_LEN) as u16;
+        [&len.to_be_bytes()[..], &(stamp as u32).to_be_bytes(), &sealed, &tag].concat()
+    }
+}
+
+/// What passes are issued under for the door of an end that listens.
+pub fn direct_secret(config: &StreamConfig) -> PoolSecret {
+    PoolSecret(pair(config).derive("direct", &[]))
+}
+
+/// Any bytes, with the MAC of a knock or a join.
+pub fn sign_call(pass: &Pass, bytes: &[u8]) -> Vec<u8> {
+    [bytes, &pass.key.mac("call", &[bytes])].concat()
+}
+
+/// Any bytes, with the MAC of the answer to the call that had this nonce.
+pub fn sign_challenge(pass: &Pass, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
+    [bytes, &pass.key.mac("challenge", &[nonce, bytes])].concat()
+}
+
+/// Gives `bytes` to every parser in this crate.
+///
+/// # Panics
+///
+/// If something that was read and written again does not read back the same.
+pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
+    rewrite(bytes, |it| Header::parse(it).ok(), |it, out| out.extend(it.bytes()));
+    rewrite(bytes, |it| Knock::read(&mut Reader::new(it)).ok(), Knock::write);
+    rewrite(bytes, |it| Challenge::read(&mut Reader::new(it)).ok(), Challenge::write);
+    rewrite(bytes, |it| Join::read(&mut Reader::new(it)).ok(), Join::write);
+    rewrite(bytes, |it| Standing::read(&mut Reader::new(it)).ok(), Standing::write);
+    rewrite(bytes, |it| Heartbeat::parse(it).ok(), Heartbeat::write);
+    rewrite(bytes, |it| Report::parse(it, MAX_PATHS).ok(), |it, out| it.write(MAX_PATHS, out));
+    if let Ok(piece) = Piece::parse(bytes) {
+        assert!(bytes.starts_with(&[&piece.head(), piece.bytes].concat()));
+    }
+    if let Ok(sealed) = Sealed::parse(bytes, near) {
+        assert!(sealed.unpadded_len() <= bytes.len());
+    }
+    if let Ok(terms) = Offer::of(config).meet(bytes) {
+        assert!(terms.deadline <= config.deadline && terms.max_symbol() >= 428);
+    }
+    _ = Data::parse(bytes);
+}
+
+fn rewrite<T: std::fmt::Debug>(
+    bytes: &[u8],
+    read: impl Fn(&[u8]) -> Option<T>,
+    write: impl Fn(&T, &mut Vec<u8>),
+) {
+    let Some(first) = read(bytes) else { return };
+    let mut again = Vec::new();
+    write(&first, &mut again);
+    assert_eq!(format!("{:?}", read(&again)), format!("{:?}", Some(first)));
+}
+
+fn pair(config: &StreamConfig) -> Secret {
+    config.key.pair_secret(&config.peer, config.id)
+}
+
+fn kind(number: u8) -> Kind {
+    Header::parse(&[number << 4, 0, 0, 0, 0]).expect("a kind that exists").kind
+}
+
+fn write_message(noise: &mut HandshakeState, payload: &[u8]) -> Vec<u8> {
+    let mut message = vec![0; payload.len() + 64];
+    let len =
+        noise.write_message(payload, &mut message).expect("it is our turn, and there is room");
+    message.truncate(len);
+    message
+}
