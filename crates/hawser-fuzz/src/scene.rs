@@ -174,7 +174,7 @@ impl<E: End> Scene<E> {
         match tape.below(8) {
             0 => self.send(tape.below(KINDS) as u8, path, tape.bytes().to_vec()),
             1 => self.send(STATUS, path, forge::hop_report(tape)),
-            2 => self.send(STATUS, path, vec![tape.byte() & 1, tape.byte() & 1]),
+            2 => self.send(STATUS, path, vec![tape.byte()]),
             3 => self.end.hear(self.now, address(tape.below(DOORS + 1)), tape.bytes()),
             4 => self.door = tape.below(self.doors.len()),
             5 => self.deaf = tape.byte(),
