@@ -118,7 +118,8 @@ impl World {
                 self.epoch = epoch;
             }
         }
-        let message: Vec<u8> = (0..size).map(|at| (left >> (at % 3 * 8)) as u8 ^ at as u8).collect();
+        let message: Vec<u8> =
+            (0..size).map(|at| (left >> (at % 3 * 8)) as u8 ^ at as u8).collect();
         let now = self.sender.now;
         if let Ok(seq) = self.sender.end.send(now, now, &message) {
             assert!(self.sent.insert((self.epoch, seq.0), (now, message)).is_none());
