@@ -1,5 +1,7 @@
 //! What a run of counters says: which are replays, and how many went missing.
 
+use crate::Span;
+
 /// Follows the counters of authentic datagrams from one writer.
 #[derive(Clone, Debug)]
 pub struct Meter {
@@ -21,6 +23,8 @@ pub struct Tally {
     pub missing: u64,
     /// The runs in which they were skipped.
     pub bursts: u64,
+    /// The sum of the squares of those runs' lengths, which shows how long the long ones are.
+    pub squares: u64,
 }
 
 impl Meter {
@@ -57,6 +61,7 @@ impl Meter {
             if (1..=Self::OUTAGE).contains(&gap) && tally.arrived > 0 {
                 tally.missing += gap;
                 tally.bursts += 1;
+                tally.squares += gap * gap;
             }
             tally.next = counter.saturating_add(1);
             tally.arrived += 1;
@@ -79,28 +84,42 @@ impl Meter {
     }
 }
 
-/// How a path has been losing lately.
+/// How a path has been losing, over about the last `MEMORY` datagrams. At 5% in bursts of 20, the
+/// default holds twenty bursts.
 #[derive(Clone, Debug, Default)]
-pub struct LossEstimate {
+pub struct LossEstimate<const MEMORY: u32 = 8_000> {
     datagrams: f64,
     missing: f64,
     bursts: f64,
+    /// The sum, over the missing, of the seconds that each one's burst went on after it.
+    left: f64,
 }
 
-impl LossEstimate {
-    /// In datagrams: at 5% in bursts of 20 it holds about twenty bursts.
-    const MEMORY: f64 = 8_000.0;
+impl<const MEMORY: u32> LossEstimate<MEMORY> {
+    /// Starts as if `datagrams` had been seen to lose like this.
+    pub fn assuming(datagrams: f64, loss: f64, burst_left: Span) -> Self {
+        let missing = datagrams * loss;
+        Self { datagrams, missing, bursts: 0.0, left: missing * burst_left.as_secs_f64() }
+    }
 
-    /// Takes in what happened between two readings of one meter.
-    pub fn update(&mut self, before: Tally, after: Tally) {
+    /// Takes in what happened between two readings of one meter, `elapsed` apart.
+    pub fn update(&mut self, before: Tally, after: Tally, elapsed: Span) {
         // Signed, because a straggler takes back a loss.
         let change = |before: u64, after: u64| after.wrapping_sub(before) as i64 as f64;
         let missing = change(before.missing, after.missing);
         let datagrams = (change(before.arrived, after.arrived) + missing).max(0.0);
-        let keep = Self::MEMORY / (Self::MEMORY + datagrams);
+        let spacing = elapsed.as_secs_f64() / datagrams.max(1.0);
+        let keep = f64::from(MEMORY) / (f64::from(MEMORY) + datagrams);
         self.datagrams = self.datagrams * keep + datagrams;
         self.missing = (self.missing * keep + missing).max(0.0);
         self.bursts = self.bursts * keep + change(before.bursts, after.bursts).max(0.0);
+        self.left =
+            self.left * keep + change(before.squares, after.squares).max(0.0) / 2.0 * spacing;
+    }
+
+    /// How many datagrams it rests on.
+    pub fn evidence(&self) -> f64 {
+        self.datagrams
     }
 
     /// The share lost.
@@ -111,6 +130,12 @@ impl LossEstimate {
     /// The mean number lost in a row.
     pub fn burst(&self) -> f64 {
         if self.bursts > 0.0 { self.missing / self.bursts } else { 0.0 }
+    }
+
+    /// How long a burst goes on after a typical lost datagram: half its length if all are alike,
+    /// and the whole mean if they are exponential.
+    pub fn burst_left(&self) -> Span {
+        Span::from_secs(1).scaled(self.left / self.missing.max(1.0))
     }
 }
 
@@ -143,6 +168,6 @@ mod tests {
         meter.settle();
         meter.settle();
         meter.record(2);
-        assert_eq!(meter.tally(), Tally { next: 4, arrived: 3, missing: 1, bursts: 1 });
+        assert_eq!(meter.tally(), Tally { next: 4, arrived: 3, missing: 1, bursts: 1, squares: 4 });
     }
 }

@@ -231,7 +231,8 @@ fn the_receivers_side_of_a_path() {
     let mut report = Report { at: secs(7), paths: Default::default() };
     report.paths[0].tally.next = FIRST_NUMBER;
     report.paths[PATH] = PathReport {
-        tally: Tally { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2 },
+        tally: Tally { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2, squares: 5 },
+        recoded: 1,
         delay: Span::from_millis(25),
         shut_out: true,
     };

@@ -202,7 +202,7 @@ impl Dialer {
         let mut bytes = 0;
         if let Some(sessions) = self.sessions.as_ref().filter(|_| now >= self.report_at) {
             let tally = sessions.current.tally();
-            self.loss.update(std::mem::replace(&mut self.tallied, tally), tally);
+            self.loss.update(std::mem::replace(&mut self.tallied, tally), tally, REPORT_EVERY);
             let report = HopReport { loss: self.loss.loss(), ..report };
             bytes += self.send(caller.header.with(Kind::Status), outbox, |out| report.write(out));
             self.report_at = now + REPORT_EVERY;

@@ -43,6 +43,7 @@ pub struct Inflow {
 struct Path {
     channel: Channel,
     trust: Trust,
+    recoded: u64,
     /// The last heartbeat's arrival, and the bound on its age then.
     heard: Option<Time>,
     delay: Span,
@@ -57,6 +58,7 @@ impl Inflow {
         let path = |path| Path {
             channel: Channel::new(agreement, Role::Receiver, path),
             trust: Trust::default(),
+            recoded: 0,
             heard: None,
             delay: Span::ZERO,
             report_every: TICK,
@@ -157,6 +159,7 @@ impl Inflow {
         if trust.is_shut_out(now) {
             return Err(Refusal::Tampered);
         }
+        self.paths[path].recoded += 1;
         if self.add_equation(now, &equation, Origins(1 << path), stats) == Added::Innovative {
             self.solve(now, notices);
         }
@@ -259,7 +262,7 @@ impl Inflow {
         let mut report = Report { at: now, paths: Default::default() };
         for (entry, path) in report.paths.iter_mut().zip(&self.paths) {
             let (tally, shut_out) = (path.channel.meter.tally(), path.trust.is_shut_out(now));
-            *entry = PathReport { tally, delay: path.delay, shut_out };
+            *entry = PathReport { tally, recoded: path.recoded, delay: path.delay, shut_out };
         }
         let count = self.paths.len();
         for (path, link) in self.paths.iter_mut().zip(links).filter(|(path, _)| is_due(path)) {

@@ -4,6 +4,7 @@ use hawser_codec::{Equation, Recoder};
 
 use crate::epoch::{Data, EpochTag, split_source};
 use crate::hop::{self, Seat};
+use crate::meter::Meter;
 use crate::wire::{FIRST_NUMBER, Header, Kind, wire_len};
 use crate::{Outbox, Rate, Recode, Refusal, RelayStats, Role, Span, Time};
 
@@ -38,6 +39,9 @@ struct Window {
     recoder: Recoder,
     /// A recent symbol number. Only its low 32 bits are right, and only they are sent on.
     near: u64,
+    /// The symbols whose sources have gone by. A repeat of one, or a mix of them, adds nothing to
+    /// the window but symbols that are too old for it.
+    seen: Meter,
 }
 
 impl Crossing {
@@ -114,17 +118,23 @@ impl Crossing {
             epoch,
             recoder: Recoder::new(capacity),
             near: 2 * FIRST_NUMBER,
+            seen: Meter::new(0),
         });
         if recode == Recode::Fitted {
             window.recoder.retire_stamped_before((arrived - sender.report.horizon).as_nanos());
         }
         if kind == Kind::Source {
             let (number, symbol) = split_source(content, window.near)?;
-            window.recoder.hold_source(number, symbol, arrived.as_nanos());
+            if window.seen.is_fresh(number) {
+                window.seen.record(number);
+                window.recoder.hold_source(number, symbol, arrived.as_nanos());
+            }
             window.near = number;
         } else {
             let equation = Equation::parse(content, window.near).map_err(|_| Refusal::Malformed)?;
-            window.recoder.hold_equation(&equation, arrived.as_nanos());
+            if equation.terms().any(|(number, _)| window.seen.is_fresh(number)) {
+                window.recoder.hold_equation(&equation, arrived.as_nanos());
+            }
             window.near = equation.span().end;
         }
         self.credit = (self.credit + rate).min(MAX_CREDIT);

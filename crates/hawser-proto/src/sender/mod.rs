@@ -1,9 +1,16 @@
 //! The sending end. This file gets an epoch and keeps it; [`outflow`] is one epoch's work.
 
+mod congestion;
+mod duty;
+mod forecast;
 mod health;
+mod lane;
 mod outflow;
 mod plan;
+mod record;
 mod scheduler;
+mod spending;
+mod steering;
 mod window;
 
 use std::net::SocketAddr;

@@ -1,8 +1,10 @@
 //! One epoch at the sender: messages go into the window, and paced datagrams come out.
 
+use std::ops::Range;
+
 use super::health::Health;
-use super::plan::{Outlook, plan};
-use super::scheduler::{Job, Scheduler};
+use super::scheduler::Scheduler;
+use super::steering::Steering;
 use super::window::Window;
 use crate::clock::BestEcho;
 use crate::epoch::Channel;
@@ -12,8 +14,8 @@ use crate::pacer::Pacer;
 use crate::wire::Kind;
 use crate::wire::note::{Echo, Heartbeat, Report};
 use crate::{
-    Epoch, GUARD, Outbox, PathState, Policy, Rate, Redundancy, Refusal, Role, SenderPathStats,
-    SenderStats, Seq, Span, StreamConfig, TICK, Time, WallOffset,
+    Epoch, Outbox, PathConfig, Rate, Redundancy, Refusal, Role, SenderPathStats, SenderStats, Seq,
+    Span, StreamConfig, Time, WallOffset,
 };
 
 /// How far ahead of its rate a path may get. A frame then leaves in one or two system calls, and
@@ -21,7 +23,7 @@ use crate::{
 const BURST: Span = Span::from_millis(2);
 /// When a stream falls silent, only heartbeats can number its last losses, and a burst counted in
 /// datagrams could swallow a second of them. So for a moment they come more often.
-const FLURRY: std::ops::Range<Span> = Span::from_millis(25)..Span::from_millis(125);
+const FLURRY: Range<Span> = Span::from_millis(25)..Span::from_millis(125);
 const FLURRY_EVERY: Span = Span::from_millis(5);
 /// A path that fails for this long, though its relay answers, tries another relay.
 const SHUN_AFTER: Span = Span::from_millis(300);
@@ -31,32 +33,29 @@ pub struct Outflow {
     /// The receiver has been heard in this epoch.
     pub confirmed: bool,
     closing: bool,
-    redundancy: Redundancy,
     deadline: Span,
     window: Window,
     scheduler: Scheduler,
+    steering: Steering,
     paths: Vec<Path>,
     pacers: Vec<Pacer>,
     heartbeat_at: Option<Time>,
     /// The last message's number and time, as last noticed.
     last_message: (Seq, Time),
-    /// The newest report's time, on the receiver's clock.
-    reported: Time,
     wall: Option<WallOffset>,
     wakeup: Option<Time>,
     rng: fastrand::Rng,
     note: Vec<u8>,
+    mix: Vec<Range<u64>>,
 }
 
 struct Path {
     channel: Channel,
-    health: Health,
     echo: BestEcho,
     /// Whose echo this path's last heartbeat carried. Each carries all in turn.
     echoed: usize,
     /// A heartbeat waits for room like anything else, or a thin path's own queue would drop them all.
     owes_heartbeat: bool,
-    report_every: Span,
     shunned_at: Time,
 }
 
@@ -69,13 +68,13 @@ impl Outflow {
         seed: u64,
     ) -> Self {
         let rates = || agreement.terms.paths.iter().map(|&(rate, _)| rate);
-        let path = |(index, rate)| Path {
+        let deadline = agreement.terms.deadline;
+        let health = |(rate, path): (Rate, &PathConfig)| Health::new(now, rate, path.min_delay);
+        let path = |index| Path {
             channel: Channel::new(agreement, Role::Sender, index),
-            health: Health::new(now, rate, config.paths[index].min_delay),
             echo: BestEcho::default(),
             echoed: index,
             owes_heartbeat: false,
-            report_every: TICK,
             shunned_at: now,
         };
         let window = Window::new(agreement);
@@ -83,21 +82,25 @@ impl Outflow {
             epoch: agreement.epoch,
             confirmed: false,
             closing: false,
-            redundancy,
-            deadline: agreement.terms.deadline,
-            scheduler: Scheduler::new(redundancy.policy, config.paths.len(), &window),
+            deadline,
+            scheduler: Scheduler::new(config.paths.len(), &window),
+            steering: Steering::new(
+                redundancy,
+                deadline,
+                rates().zip(&config.paths).map(health).collect(),
+            ),
             window,
-            paths: rates().enumerate().map(path).collect(),
+            paths: (0..config.paths.len()).map(path).collect(),
             pacers: rates().map(Pacer::new).collect(),
             heartbeat_at: None,
             last_message: (Seq(0), Time::default()),
-            reported: Time::default(),
             wall: None,
             wakeup: None,
             rng: fastrand::Rng::with_seed(seed),
             note: Vec::new(),
+            mix: Vec::new(),
         };
-        outflow.replan();
+        outflow.replan(now);
         outflow
     }
 
@@ -107,7 +110,8 @@ impl Outflow {
             (self.next_seq(), self.scheduler.has_room(now - sent_at, &self.pacers));
         if carried {
             self.window.push(sent_at, message);
-            self.scheduler.assign(&self.window, &self.pacers);
+            let sources = self.scheduler.book(&self.window, &self.pacers);
+            self.steering.spending.add_message(message.len(), sources);
         } else {
             self.window.skip(1);
         }
@@ -132,72 +136,43 @@ impl Outflow {
         self.paths[path].channel.open_note(body, &mut self.note)?;
         let report = Report::parse(&self.note, self.paths.len())?;
         self.paths[path].echo.offer(Echo { path, left: report.at, arrived: now });
-        if report.at > self.reported {
-            self.reported = report.at;
-            for (path, entry) in self.paths.iter_mut().zip(&report.paths) {
-                path.health.take_report(now, entry);
-            }
-        }
+        self.steering.take_report(now, &report);
         Ok(())
     }
 
     /// What a path's relay needs to know: the horizon, and the appetite for recoded datagrams.
     pub fn relay_brief(&self, path: usize) -> (Span, u8) {
-        let idle = self.redundancy.policy == Policy::Copies || self.paths[path].health.shut_out;
-        let working =
-            self.paths.iter().filter(|path| path.health.state() == PathState::Working).count();
-        let appetite = if idle {
-            0
-        } else if working >= 3 {
-            1
-        } else {
-            4
-        };
-        (self.scheduler.duty(path).horizon, appetite)
+        let (duty, health) = (self.scheduler.duty(path), &self.steering.paths[path]);
+        // The relay multiplies this by its own hop's loss, so it adds nothing if the loss is not there.
+        let appetite = duty.recoded / (duty.load() * health.record.cautious_loss()).max(0.01);
+        (duty.reach.aim, if health.shut_out { 0 } else { appetite as u8 })
     }
 
     /// Counts the hop's own traffic against a path's rate.
     pub fn charge(&mut self, now: Time, path: usize, bytes: usize) {
         self.pacers[path].spend(now, bytes);
+        self.steering.spending.add_wire(bytes as f64);
     }
 
     pub fn tick(&mut self, now: Time, links: &mut [Link], wall: Option<WallOffset>) {
         (self.wall, self.heartbeat_at) = (wall, Some(now));
-        for ((path, pacer), link) in self.paths.iter_mut().zip(&mut self.pacers).zip(links) {
-            path.health.tick(now);
+        self.steering.tick(now);
+        for (index, (path, link)) in self.paths.iter_mut().zip(links).enumerate() {
+            let health = &self.steering.paths[index];
             // Just under the rate, so that the link's clock being slow builds no queue.
-            pacer.set_rate(Rate(path.health.congestion.rate.0 / 200 * 199));
-            let failing = path.health.failing_for(now) >= SHUN_AFTER || path.health.shut_out;
+            self.pacers[index].set_rate(Rate(health.congestion.rate.0 / 200 * 199));
+            let failing = health.failing_for(now) >= SHUN_AFTER || health.shut_out;
             if failing && now - path.shunned_at >= SHUN_AFTER {
                 path.shunned_at = now;
                 link.shun(now);
             }
         }
-        self.replan();
+        self.replan(now);
     }
 
-    fn judge_paths(&mut self, now: Time) {
-        let works = |path: &Path| path.health.state() == PathState::Working;
-        let working = self.paths.iter().filter(|path| works(path)).count();
-        let mut changed = false;
-        for path in &mut self.paths {
-            let another_works = working > usize::from(works(path));
-            changed |=
-                path.health.judge(now, self.deadline - GUARD, path.report_every, another_works);
-        }
-        if changed {
-            self.replan();
-        }
-    }
-
-    fn replan(&mut self) {
-        let outlook = |Path { health, .. }: &Path| Outlook {
-            state: health.state(),
-            rate: health.congestion.rate,
-            delay: health.delay(),
-        };
-        let outlooks: Vec<_> = self.paths.iter().map(outlook).collect();
-        self.scheduler.set_duties(&plan(self.redundancy, self.deadline - GUARD, &outlooks));
+    fn replan(&mut self, now: Time) {
+        let duties = self.steering.plan(now, self.scheduler.usual_bytes());
+        self.scheduler.set_duties(now, &duties, &self.window);
     }
 
     pub fn transmit(
@@ -208,7 +183,9 @@ impl Outflow {
         stats: &mut [SenderPathStats],
     ) {
         self.window.expire(now, self.deadline);
-        self.judge_paths(now);
+        if self.steering.judge(now) {
+            self.replan(now);
+        }
         let beat = self.heartbeat_is_due(now);
         self.wakeup = self.heartbeat_at;
         for (index, (link, stats)) in links.iter_mut().zip(stats).enumerate() {
@@ -221,15 +198,17 @@ impl Outflow {
             }
             bytes += self.send_data(now, index, link, outbox, stats);
             stats.bytes += bytes as u64;
-            let path = &mut self.paths[index];
+            let (path, health) = (&self.paths[index], &mut self.steering.paths[index]);
             if bytes > 0 {
-                path.health.sent(now, path.channel.counter, bytes);
+                health.sent(now, path.channel.counter, bytes);
+                // The relay's additions are on the wire too.
+                self.steering.spending.add_wire(bytes as f64 * (1.0 + health.record.recoded()));
             }
             // Waiting for the backlog to go, not just for one datagram's room, makes fewer wake-ups.
             let room = self.pacers[index].drained_to(BURST / 4);
-            let data = self.scheduler.next_due(index, &self.window).map(|due| due.max(room));
+            let data = self.scheduler.next_due(index).map(|due| due.max(room));
             let data = path.owes_heartbeat.then_some(room).or(data);
-            let overdue = path.health.overdue_at(path.report_every);
+            let overdue = health.overdue_at();
             self.wakeup =
                 [self.wakeup, data, overdue].into_iter().flatten().filter(|&at| at > now).min();
         }
@@ -257,7 +236,8 @@ impl Outflow {
         let echo = (1..=count).find_map(|step| self.paths[(last + step) % count].echo.0);
         let path = &mut self.paths[index];
         path.echoed = echo.map_or(last, |echo| echo.path);
-        let (mark, report_every) = (self.window.mark(now), path.report_every);
+        let (mark, report_every) =
+            (self.window.mark(now), self.steering.paths[index].report_every());
         let heartbeat =
             Heartbeat { mark, closing: self.closing, report_every, echo, wall: self.wall };
         link.send(Kind::Note, outbox, |out| path.channel.seal_note(out, |out| heartbeat.write(out)))
@@ -272,20 +252,22 @@ impl Outflow {
         stats: &mut SenderPathStats,
     ) -> usize {
         let (channel, pacer) = (&mut self.paths[index].channel, &mut self.pacers[index]);
-        let (encoder, mut total) = (self.window.encoder(), 0);
+        let (window, mix, mut total) = (&self.window, &mut self.mix, 0);
+        self.scheduler.expire(now, index, window, pacer.backlog(now));
         while pacer.backlog(now) <= BURST
-            && let Some(job) = self.scheduler.next_job(now, index, &self.window)
+            && self.scheduler.next_mix(now, index, window, pacer.backlog(now), mix)
         {
-            let (kind, count) = match job {
-                Job::Source(_) => (Kind::Source, &mut stats.sources),
-                Job::Repair(_) => (Kind::Repair, &mut stats.repairs),
+            let alone = (mix[mix.len() - 1].end - mix[0].start == 1).then_some(mix[0].start);
+            let (kind, count) = match alone {
+                Some(_) => (Kind::Source, &mut stats.sources),
+                None => (Kind::Repair, &mut stats.repairs),
             };
-            let content = |out: &mut Vec<u8>| match job {
-                Job::Source(number) => {
+            let content = |out: &mut Vec<u8>| match alone {
+                Some(number) => {
                     out.extend((number as u32).to_be_bytes());
-                    out.extend_from_slice(encoder.symbol(number));
+                    out.extend_from_slice(window.symbol(number));
                 }
-                Job::Repair(run) => encoder.write_repair(self.rng.u16(..), &[run], out),
+                None => window.encoder().write_repair(self.rng.u16(..), mix, out),
             };
             let bytes = link.send(kind, outbox, |out| channel.tag_data(kind, out, content));
             pacer.spend(now, bytes);
@@ -301,15 +283,6 @@ impl Outflow {
 
     pub fn add_readings(&self, stats: &mut SenderStats) {
         stats.epoch = Some(self.epoch);
-        for (stats, Path { health, .. }) in stats.paths.iter_mut().zip(&self.paths) {
-            stats.state = health.state();
-            stats.loss = health.losses.loss();
-            stats.burst = health.losses.burst();
-            stats.delay = health.delay();
-        }
-        let working = || stats.paths.iter().filter(|path| path.state == PathState::Working);
-        // Two paths that lose up to 5% are what the promise is made for; one that hardly loses will do.
-        let clean = working().filter(|path| path.loss < 0.001).count();
-        stats.survives_a_cut = working().count() >= 3 || clean >= 2;
+        self.steering.add_readings(stats);
     }
 }

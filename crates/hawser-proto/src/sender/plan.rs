@@ -1,62 +1,196 @@
-//! How much each path should carry, from the policy and the state of the paths.
+//! How much each path should carry: its *load*, in times the stream.
+//!
+//! The operator gives a deadline and rates, and may give a target or a budget. The rest follows
+//! from what the paths have been doing.
 
-use crate::{MAX_PATHS, PathState, Policy, Rate, Redundancy, Span};
+use arrayvec::ArrayVec;
 
-/// Times the stream that is sent while every path works: enough that the others still carry half
-/// as much again as the stream in the moment after any one is cut.
-const EVERYDAY_LOAD: f64 = 2.55;
-/// Times the stream that the survivors of a cut carry between them.
-const COVERING_LOAD: f64 = 2.6;
+use super::duty::{Duty, Stripe, share_out};
+use super::forecast::repairs_for;
+use super::lane::Reach;
+use crate::{MAX_PATHS, Policy, Redundancy, Span};
 
-/// What the plan needs to know of a path.
+/// With no target given, this one is pursued for as long as that is cheaper than three copies...
+const DEFAULT_TARGET: f64 = 2e-5;
+const THRIFTY_REPAIRS: f64 = 0.5;
+/// ...and this one, which leaves the promise of 0.1% some room, at any cost.
+const PROMISE_TARGET: f64 = 6e-4;
+
+/// A few dense repairs beside the sources mend a stray loss before a slower path can.
+const SOURCE_LOAD: f64 = 1.02;
+/// What three or more paths carry between them: sources, their cover, and some repairs for the
+/// moment between a cut and its being noticed.
+const EVERYDAY_LOAD: f64 = 2.4;
+/// The most that is spent to let the quickest path's share hold the whole stream.
+const GENEROUS_LOAD: f64 = 3.0;
+/// The quickest path may go over its share by this factor for the same end.
+const LEEWAY: f64 = 1.05;
+/// No path has a use for more than a source and two repeats.
+const MAX_LOAD: f64 = 3.0;
+
+/// The `lean` policy leans on a path only if it loses less than this.
+const CLEAN_LOSS: f64 = 0.001;
+const LEAN_LOAD: f64 = 1.05;
+/// How often a watched path is reported on. Two such periods past its round trip, it is silent.
+pub const WATCH_EVERY: Span = Span::from_millis(4);
+
+/// What the plan knows of a path.
 #[derive(Clone, Copy, Debug)]
 pub struct Outlook {
-    pub state: PathState,
-    pub rate: Rate,
-    pub delay: Span,
-}
-
-/// One path's part in the plan.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Duty {
-    /// Its bytes for each byte of sources.
-    pub load: f64,
-    /// It may be a source's only way.
+    /// Its place in the configuration.
+    pub index: usize,
+    pub working: bool,
+    pub given_up: bool,
+    /// It works, or none does and it has not been given up.
     pub trusted: bool,
+    /// Its rate, in times the stream.
+    pub room: f64,
     pub delay: Span,
-    /// The oldest that a symbol may be and still arrive in time this way.
-    pub horizon: Span,
+    /// From sending a datagram on it to reading a report of that.
+    pub round: Span,
+    pub reach: Reach,
+    /// A cautious guess at the share that it loses.
+    pub loss: f64,
+    /// What it was seen to lose lately, once enough has been seen.
+    pub proven_loss: Option<f64>,
+    /// How long a burst goes on after a typical lost datagram.
+    pub burst_left: Span,
+    /// What its relay is seen to add, for each datagram.
+    pub recoded: f64,
 }
 
-/// `budget` is the deadline less its guard.
-pub fn plan(redundancy: Redundancy, budget: Span, paths: &[Outlook]) -> [Duty; MAX_PATHS] {
-    let rates = |state: PathState| {
-        paths.iter().filter(move |path| path.state == state).map(|path| path.rate.0 as f64)
-    };
-    let working = rates(PathState::Working).count();
-    let (load, among) = if working == 0 {
-        // Silence means the worst: protect as if the biggest path were cut.
-        let (sum, most) =
-            (rates(PathState::Silent).sum::<f64>(), rates(PathState::Silent).fold(0.0, f64::max));
-        (COVERING_LOAD, if sum > most { sum - most } else { sum })
-    } else if working >= 3 {
-        (EVERYDAY_LOAD, rates(PathState::Working).sum())
-    } else {
-        (COVERING_LOAD, rates(PathState::Working).sum())
-    };
-    let load = redundancy.budget.map_or(load, |budget| load.min(budget / 1.1));
-    let mut duties = [Duty::default(); MAX_PATHS];
-    for (duty, path) in duties.iter_mut().zip(paths) {
-        let load = match (redundancy.policy, path.state) {
-            (Policy::Copies, _) => 1.0,
-            (_, PathState::GivenUp) => 0.0,
-            _ => load * path.rate.0 as f64 / among,
-        };
-        let trusted =
-            path.state == PathState::Working || (working == 0 && path.state == PathState::Silent);
-        // A path that seems too slow may only be so by the clock bound; leave it something to send.
-        let horizon = (budget - path.delay).max(budget / 8);
-        *duty = Duty { load, trusted, delay: path.delay, horizon };
+impl Outlook {
+    /// How many times over that would fit in the ages at which the path can save a symbol.
+    pub fn bursts_in_reach(&self) -> f64 {
+        self.reach.aim.as_secs_f64() / self.burst_left.as_secs_f64().max(1e-6)
     }
+}
+
+type Loads = [f64; MAX_PATHS];
+
+/// Each path's duty, by its place in the configuration. `paths` are quickest first, and
+/// `allowance` is the most that they may carry between them.
+pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty; MAX_PATHS] {
+    let mut duties = [Duty::default(); MAX_PATHS];
+    for &Outlook { index, trusted, delay, reach, .. } in paths {
+        duties[index] = Duty { trusted, delay, reach, ..Duty::default() };
+    }
+    if redundancy.policy == Policy::Copies {
+        duties.iter_mut().for_each(|duty| duty.carries = Stripe::ALL);
+        return duties;
+    }
+
+    // A silent path may be cut or may be fine, so each path carries enough for either. With all of
+    // them silent, any one may be cut.
+    let planner = Planner { redundancy, allowance, paths };
+    let mut wanted = planner.loads(|path| !path.given_up);
+    let mut alive = paths.iter().filter(|path| !path.given_up);
+    if let Some(first) = alive.next() {
+        let (cover, room) = alive.fold((0.0, 0.0), |(cover, room), other| {
+            (cover + wanted[other.index], room + other.room)
+        });
+        duties[first.index].watched = cover < 1.0 && room > 1.0;
+    }
+    let mut cover = |loads: Loads| {
+        wanted.iter_mut().zip(loads).for_each(|(most, load)| *most = load.max(*most))
+    };
+    if paths.iter().any(|path| path.working) {
+        cover(planner.loads(|path| path.working));
+    } else {
+        paths
+            .iter()
+            .for_each(|cut| cover(planner.loads(|path| !path.given_up && path.index != cut.index)));
+    }
+
+    let mut loads = [0.0; MAX_PATHS];
+    for (place, path) in paths.iter().enumerate() {
+        loads[place] = wanted[path.index].min(path.room);
+        // What the sender's own hop has no room for, the relay's may have.
+        duties[path.index].recoded = wanted[path.index] - loads[place];
+    }
+    spill(paths, &mut loads, &duties);
+    share_out(paths, &loads[..paths.len()], &mut duties);
     duties
+}
+
+/// Moves what one path has no room for onto the quickest that have.
+fn spill(paths: &[Outlook], loads: &mut Loads, duties: &[Duty]) {
+    let mut excess: f64 =
+        paths.iter().filter(|path| path.trusted).map(|path| duties[path.index].recoded).sum();
+    for (path, load) in paths.iter().zip(loads).filter(|(path, _)| path.trusted) {
+        let taken = (path.room.min(MAX_LOAD) - *load).clamp(0.0, excess);
+        *load += taken;
+        excess -= taken;
+    }
+}
+
+struct Planner<'a> {
+    redundancy: Redundancy,
+    allowance: f64,
+    paths: &'a [Outlook],
+}
+
+impl Planner<'_> {
+    /// What is wanted of each path, if just those that pass `alive` turn out to work.
+    fn loads(&self, alive: impl Fn(&Outlook) -> bool) -> Loads {
+        let paths: ArrayVec<_, MAX_PATHS> = self.paths.iter().filter(|path| alive(path)).collect();
+        let mut loads = [0.0; MAX_PATHS];
+        let Some(first) = paths.first() else { return loads };
+        if self.redundancy.policy == Policy::Lean && can_lean(&paths) {
+            loads[first.index] = LEAN_LOAD;
+            return loads;
+        }
+        if paths.len() >= 3 {
+            return self.in_proportion(&paths, EVERYDAY_LOAD, &[SOURCE_LOAD]);
+        }
+        let chances = paths.len() as f64;
+        let repairs = self.repairs(&paths).max(SOURCE_LOAD - 1.0).min(self.allowance - chances);
+        let on_first = if paths.len() == 1 { repairs } else { repairs.clamp(0.0, 1.0) };
+        let needs = [1.0 + on_first, 1.0 + (repairs - on_first)];
+        if paths.len() == self.paths.len() {
+            return self.in_proportion(&paths, chances + repairs, &needs);
+        }
+        // There is a cliff at one: a survivor with less than the whole stream cannot cover for the
+        // other. After a cut that matters more than proportion.
+        paths.iter().zip(needs).for_each(|(path, need)| loads[path.index] = need);
+        loads
+    }
+
+    fn repairs(&self, paths: &[&Outlook]) -> f64 {
+        match self.redundancy.target_miss {
+            Some(target) => repairs_for(paths, target),
+            None => repairs_for(paths, DEFAULT_TARGET)
+                .min(THRIFTY_REPAIRS)
+                .max(repairs_for(paths, PROMISE_TARGET)),
+        }
+    }
+
+    /// Shares at least `least` by rate, and more if that lets the first paths meet their `needs`.
+    fn in_proportion(&self, paths: &[&Outlook], least: f64, needs: &[f64]) -> Loads {
+        let rooms: f64 = paths.iter().map(|path| path.room).sum();
+        let needed =
+            || paths.iter().zip(needs).map(|(path, need)| need * rooms / (path.room * LEEWAY));
+        let total = needed()
+            .filter(|&total| total <= GENEROUS_LOAD)
+            .fold(least, f64::max)
+            .min(self.allowance);
+        let mut loads = [0.0; MAX_PATHS];
+        for (place, path) in paths.iter().enumerate() {
+            let share = total * path.room / rooms;
+            let need = needs.get(place).map_or(0.0, |need| need.min(share * LEEWAY));
+            loads[path.index] = share.max(need).min(MAX_LOAD);
+        }
+        loads
+    }
+}
+
+/// Whether the first path can carry the stream alone, with another quick enough to take over the
+/// live window when its silence is noticed.
+fn can_lean(paths: &[&Outlook]) -> bool {
+    let [first, second, ..] = paths else { return false };
+    let noticed_after = first.round + WATCH_EVERY * 2;
+    first.proven_loss.is_some_and(|loss| loss < CLEAN_LOSS)
+        && first.room > LEAN_LOAD * 1.1
+        && second.room > 1.25
+        && noticed_after <= second.reach.aim
 }

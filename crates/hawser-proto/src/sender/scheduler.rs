@@ -1,146 +1,268 @@
 //! What goes on which path, and when.
 //!
-//! Each new symbol earns every path some bytes, in proportion to its rate. The source spends them
-//! on the path that will get it there first, and whatever is left over goes on repairs. A repair
-//! mixes only what its own path can still save.
+//! A new symbol is booked on each path's lanes, as that path's [`Duty`] says. Whenever a path has
+//! room, its lanes are served in strict order, and a repair is mixed only then. So a path that is
+//! short of room loses its least valuable repairs, and none is sent that would come too late.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use super::plan::Duty;
+use super::duty::{Duty, Stripe};
+use super::lane::{Booking, Lags, Lane};
 use super::window::Window;
 use crate::pacer::Pacer;
-use crate::{Policy, Span, Time};
+use crate::{Span, Time};
 
 /// What a source costs on the wire beside its symbol.
 const SOURCE_OVERHEAD: usize = 60;
-/// The widest repair.
+/// The widest dense repair.
 const MAX_WIDTH: u64 = 256;
-/// Even with nothing new to send, a path repairs this many times in each of its horizons.
-const TAIL_REPAIRS: u64 = 3;
 
-/// The next thing for a path to send.
-pub enum Job {
-    Source(u64),
-    Repair(Range<u64>),
+/// The lanes of a path, in the order that they are served, after its sources.
+const COPIES: usize = 0;
+const STAGGERED: usize = 1;
+/// Then those that deal each symbol into one of one, two and three hands.
+const DEALT: usize = 2;
+
+/// The lags are from a search, in `journal/repair-shape.md`.
+fn lanes() -> [Lane; 5] {
+    const LAST_CHANCE: Lags = (0.98, 1.0);
+    [
+        Lane::new(&[(0.0, 0.0)]),
+        // The old symbol rides along with a new one, and never costs a datagram of its own.
+        Lane::new(&[(0.0, 0.0), (0.72, f32::INFINITY)]),
+        Lane::new(&[(0.95, 0.97)]),
+        // If the early hand could wait much longer, it would drift up to the late one's neighbours.
+        Lane::new(&[(0.29, 0.7), LAST_CHANCE]),
+        Lane::new(&[(0.13, 0.55), (0.45, 0.86), LAST_CHANCE]),
+    ]
 }
 
 pub struct Scheduler {
-    policy: Policy,
-    lanes: Vec<Lane>,
-    /// The first symbol that has not been given a path.
+    paths: Vec<Path>,
+    /// The first symbol that has not been booked.
     next: u64,
+    /// The longest symbol lately.
+    usual_len: f64,
 }
 
-#[derive(Default)]
-struct Lane {
+struct Path {
     duty: Duty,
-    sources: VecDeque<u64>,
-    queued_bytes: usize,
-    credit: f64,
-    /// The longest symbol lately, which is what a repair will cost.
-    repair_cost: f64,
-    repaired_at: Time,
+    /// The symbols for which this is the first way, and their bytes on the wire.
+    sources: VecDeque<(Booking, usize)>,
+    source_bytes: usize,
+    lanes: [Lane; 5],
+    /// Where the path last stopped carrying the whole stream.
+    whole_until: u64,
+    /// Repairs that have been earned, and not yet booked or sent.
+    dealt_credit: f64,
+    dense_credit: f64,
+    /// The birth of the oldest symbol that has earned a dense repair and been in none.
+    unmixed: Option<Time>,
 }
 
 impl Scheduler {
-    pub fn new(policy: Policy, paths: usize, window: &Window) -> Self {
-        Self {
-            policy,
-            lanes: (0..paths).map(|_| Lane::default()).collect(),
-            next: window.numbers().end,
-        }
+    pub fn new(paths: usize, window: &Window) -> Self {
+        let path = |_| Path {
+            duty: Duty::default(),
+            sources: VecDeque::new(),
+            source_bytes: 0,
+            lanes: lanes(),
+            whole_until: 0,
+            dealt_credit: 0.0,
+            dense_credit: 0.0,
+            unmixed: None,
+        };
+        Self { paths: (0..paths).map(path).collect(), next: window.numbers().end, usual_len: 0.0 }
     }
 
-    pub fn set_duties(&mut self, duties: &[Duty]) {
-        self.lanes.iter_mut().zip(duties).for_each(|(lane, duty)| lane.duty = *duty);
+    /// What a full datagram costs on the wire.
+    pub fn usual_bytes(&self) -> usize {
+        self.usual_len as usize + SOURCE_OVERHEAD
     }
 
     pub fn duty(&self, path: usize) -> &Duty {
-        &self.lanes[path].duty
+        &self.paths[path].duty
+    }
+
+    /// A path that is now to carry the whole stream starts with the live window, so that a cut is
+    /// made good from the instant that it happened, and not from when it was noticed.
+    pub fn set_duties(&mut self, now: Time, duties: &[Duty], window: &Window) {
+        for (path, &duty) in self.paths.iter_mut().zip(duties) {
+            let carried = std::mem::replace(&mut path.duty, duty).carries;
+            if carried == Stripe::ALL {
+                path.whole_until = self.next;
+            } else if duty.carries == Stripe::ALL {
+                let live = window.born_since(now - duty.reach.aim);
+                let missed = (live.start.max(path.whole_until)..live.end)
+                    .filter(|&number| !carried.contains(number));
+                missed
+                    .filter_map(|number| window.booking(number))
+                    .for_each(|it| path.queue_source(it, window));
+            }
+        }
     }
 
     /// Whether a message of this age could still arrive in time, behind what is queued.
     pub fn has_room(&self, age: Span, pacers: &[Pacer]) -> bool {
-        self.lanes.iter().zip(pacers).any(|(lane, pacer)| {
-            lane.duty.trusted && age + pacer.time_for(lane.queued_bytes) <= lane.duty.horizon
+        self.paths.iter().zip(pacers).any(|(path, pacer)| {
+            path.duty.trusted && age + path.wait(pacer) <= path.duty.reach.horizon
         })
     }
 
-    /// Gives the window's new symbols their paths.
-    pub fn assign(&mut self, window: &Window, pacers: &[Pacer]) {
-        for number in self.next.max(window.numbers().start)..window.numbers().end {
-            let bytes = window.encoder().symbol(number).len() + SOURCE_OVERHEAD;
-            for lane in &mut self.lanes {
-                lane.credit += lane.duty.load * bytes as f64;
-                lane.repair_cost = (lane.repair_cost * 0.99).max(bytes as f64);
-            }
-            let trusted = self
-                .lanes
-                .iter()
-                .zip(pacers)
-                .enumerate()
-                .filter(|(_, (lane, _))| lane.duty.trusted);
-            let quickest = trusted.min_by_key(|(_, (lane, pacer))| {
-                let wait = pacer.time_for(lane.queued_bytes);
-                (wait > lane.duty.horizon, lane.credit < bytes as f64 / 2.0, lane.duty.delay + wait)
-            });
-            let quickest = quickest.map(|(path, _)| path);
-            for (path, lane) in self.lanes.iter_mut().enumerate() {
-                if self.policy == Policy::Copies || Some(path) == quickest {
-                    lane.sources.push_back(number);
-                    lane.queued_bytes += bytes;
-                    lane.credit -= bytes as f64;
+    /// Books the window's new symbols, and returns what one copy of them costs on the wire.
+    pub fn book(&mut self, window: &Window, pacers: &[Pacer]) -> usize {
+        let mut bytes = 0;
+        for booking in (self.next..window.numbers().end).filter_map(|number| window.booking(number))
+        {
+            let len = window.symbol(booking.number).len();
+            bytes += len + SOURCE_OVERHEAD;
+            self.usual_len = (self.usual_len * 0.99).max(len as f64);
+            let small = len as f64 <= self.usual_len / 4.0;
+            let first = self.first_way(booking.number, small, pacers);
+            for (index, path) in self.paths.iter_mut().enumerate() {
+                if first == Some(index) {
+                    path.queue_source(booking, window);
+                }
+                if small {
+                    path.book_small(booking, first == Some(index));
+                } else {
+                    path.book_large(booking, first == Some(index));
                 }
             }
         }
         self.next = window.numbers().end;
+        bytes
     }
 
-    /// The path has room for a datagram now.
-    pub fn next_job(&mut self, now: Time, path: usize, window: &Window) -> Option<Job> {
-        let lane = &mut self.lanes[path];
-        while let Some(number) = lane.sources.pop_front() {
-            let live = window.numbers().contains(&number);
-            let bytes =
-                if live { window.encoder().symbol(number).len() + SOURCE_OVERHEAD } else { 0 };
-            lane.queued_bytes =
-                if lane.sources.is_empty() { 0 } else { lane.queued_bytes.saturating_sub(bytes) };
-            if live {
-                return Some(Job::Source(number));
+    /// The path that the plan names, unless a burst has queued so much there that another would be
+    /// sooner. Then the paths take different symbols, where their copies would all be of the first.
+    fn first_way(&self, number: u64, small: bool, pacers: &[Pacer]) -> Option<usize> {
+        let trusted =
+            || self.paths.iter().zip(pacers).enumerate().filter(|(_, (path, _))| path.duty.trusted);
+        let planned = trusted().find(|(_, (path, pacer))| {
+            !small
+                && path.duty.sources.contains(number)
+                && path.wait(pacer) <= path.duty.reach.aim / 2
+        });
+        let soonest =
+            || trusted().min_by_key(|(_, (path, pacer))| path.duty.delay + path.wait(pacer));
+        planned.or_else(soonest).map(|(index, _)| index)
+    }
+
+    /// Forgets what can no longer be saved. This is what bounds the queues.
+    pub fn expire(&mut self, now: Time, index: usize, window: &Window, backlog: Span) {
+        let path = &mut self.paths[index];
+        let (since, first) = (now + backlog - path.duty.reach.horizon, window.numbers().start);
+        path.lanes.iter_mut().for_each(|lane| lane.expire(since, first));
+        // A source is worth sending for as long as it lives: the delay may be less than is feared.
+        while let Some((_, bytes)) =
+            path.sources.pop_front_if(|(booking, _)| booking.number < first)
+        {
+            path.source_bytes -= bytes;
+        }
+    }
+
+    /// Leaves in `mix` the symbols of the path's next datagram, if one is due.
+    pub fn next_mix(
+        &mut self,
+        now: Time,
+        index: usize,
+        window: &Window,
+        backlog: Span,
+        mix: &mut Vec<Range<u64>>,
+    ) -> bool {
+        mix.clear();
+        let path = &mut self.paths[index];
+        while let Some((Booking { number, .. }, bytes)) = path.sources.pop_front() {
+            path.source_bytes -= bytes;
+            if window.numbers().contains(&number) {
+                mix.push(number..number + 1);
+                return true;
             }
         }
-        let live = window.born_since(now - lane.duty.horizon);
-        if self.policy == Policy::Copies || live.is_empty() || lane.duty.load == 0.0 {
-            lane.credit = lane.credit.min(0.0);
-            return None;
+        self.expire(now, index, window, backlog);
+        let path = &mut self.paths[index];
+        let reach = path.duty.reach;
+        if let Some(lane) =
+            path.lanes.iter_mut().find(|lane| lane.due(reach).is_some_and(|due| due <= now))
+        {
+            lane.take(now, reach, mix);
+        } else if path.dense_due().is_some_and(|due| due <= now) {
+            let live = window.born_since(now + backlog - reach.horizon);
+            path.dense_credit = (path.dense_credit - 1.0)
+                .min((live.end - live.start) as f64 * path.duty.dense)
+                .max(0.0);
+            path.unmixed = None;
+            mix.extend(
+                Some(live.start.max(live.end - MAX_WIDTH)..live.end).filter(|run| !run.is_empty()),
+            );
         }
-        if lane.credit < lane.repair_cost && now < lane.tail_repair_at() {
-            return None;
-        }
-        // Credit for symbols that have expired meanwhile would buy nothing.
-        let most = (live.end - live.start) as f64 * lane.repair_cost * lane.duty.load;
-        lane.credit = (lane.credit.min(most) - lane.repair_cost).max(0.0);
-        lane.repaired_at = now;
-        Some(Job::Repair(live.start.max(live.end - MAX_WIDTH)..live.end))
+        !mix.is_empty()
     }
 
     /// When the path will next have something to send.
-    pub fn next_due(&self, path: usize, window: &Window) -> Option<Time> {
-        let lane = &self.lanes[path];
-        if !lane.sources.is_empty() {
-            return Some(Time::default());
-        }
-        let expires = window.born(window.numbers().end - 1)? + lane.duty.horizon;
-        let due =
-            if lane.credit >= lane.repair_cost { Time::default() } else { lane.tail_repair_at() };
-        (self.policy != Policy::Copies && lane.duty.load > 0.0 && due <= expires).then_some(due)
+    pub fn next_due(&self, index: usize) -> Option<Time> {
+        let path = &self.paths[index];
+        let source = path.sources.front().map(|(booking, _)| booking.born);
+        let lanes = path.lanes.iter().filter_map(|lane| lane.due(path.duty.reach));
+        lanes.chain(source).chain(path.dense_due()).min()
     }
 }
 
-impl Lane {
-    fn tail_repair_at(&self) -> Time {
-        // A queue shortens the horizon. If that brought more repairs, the queue would never drain.
-        self.repaired_at + self.duty.horizon.max(self.duty.delay / 2) / TAIL_REPAIRS
+impl Path {
+    fn wait(&self, pacer: &Pacer) -> Span {
+        pacer.time_for(self.source_bytes)
+    }
+
+    fn queue_source(&mut self, booking: Booking, window: &Window) {
+        let bytes = window.symbol(booking.number).len() + SOURCE_OVERHEAD;
+        self.sources.push_back((booking, bytes));
+        self.source_bytes += bytes;
+    }
+
+    /// In a repair, a small symbol would cost as much as a large one. Plain repeats are cheaper.
+    fn book_small(&mut self, booking: Booking, queued: bool) {
+        if !queued && self.duty.load() >= 0.25 {
+            self.lanes[COPIES].book(booking, self.duty.reach);
+        }
+        if self.duty.carries == Stripe::ALL && self.duty.dealt > 0.0 {
+            self.lanes[DEALT].book(booking, self.duty.reach);
+        }
+    }
+
+    fn book_large(&mut self, booking: Booking, queued: bool) {
+        if !queued && self.duty.carries.contains(booking.number) {
+            self.lanes[if self.duty.staggered { STAGGERED } else { COPIES }]
+                .book(booking, self.duty.reach);
+        }
+        // The fewest hands that can be afforded; between two rates, some symbols get each.
+        let most = self.duty.dealt.ceil() + 1.0;
+        self.dealt_credit = (self.dealt_credit + self.duty.dealt).min(most);
+        let mut rate = self.duty.dealt;
+        while rate > 0.0 {
+            let fewest = (1.0 / rate).floor().clamp(1.0, 3.0) as usize;
+            let Some(hands) = (fewest..=3).find(|&hands| self.dealt_credit * hands as f64 >= 1.0)
+            else {
+                break;
+            };
+            self.lanes[DEALT + hands - 1].deal(booking, self.duty.reach);
+            self.dealt_credit -= 1.0 / hands as f64;
+            rate -= 1.0;
+        }
+        if self.duty.dense > 0.0 {
+            self.dense_credit += self.duty.dense;
+            self.unmixed.get_or_insert(booking.born);
+        }
+    }
+
+    /// A dense repair is due when one is earned or, for the last symbols before a pause, when it
+    /// would otherwise come too late.
+    fn dense_due(&self) -> Option<Time> {
+        if self.dense_credit >= 1.0 {
+            Some(Time::default())
+        } else {
+            Some(self.unmixed? + self.duty.reach.aim)
+        }
     }
 }

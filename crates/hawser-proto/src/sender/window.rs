@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use hawser_codec::{Encoder, MAX_SPAN};
 
+use super::lane::Booking;
 use crate::crypto::Keyring;
 use crate::epoch::symbol_keys;
 use crate::handshake::Agreement;
@@ -86,8 +87,13 @@ impl Window {
         self.encoder.window()
     }
 
-    pub fn born(&self, number: u64) -> Option<Time> {
-        self.births.get(number.checked_sub(self.numbers().start)? as usize).copied()
+    pub fn booking(&self, number: u64) -> Option<Booking> {
+        let born = *self.births.get(number.checked_sub(self.numbers().start)? as usize)?;
+        Some(Booking { number, born })
+    }
+
+    pub fn symbol(&self, number: u64) -> &[u8] {
+        self.encoder.symbol(number)
     }
 
     /// The symbols that were born at `since` or later.

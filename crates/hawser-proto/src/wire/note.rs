@@ -92,6 +92,8 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PathReport {
     pub tally: Tally,
+    /// Recoded datagrams taken in.
+    pub recoded: u64,
     /// The bound on the last heartbeat's age when it came; zero if there is none yet.
     pub delay: Span,
     /// The relay's recoded datagrams are being ignored.
@@ -101,8 +103,10 @@ pub struct PathReport {
 impl Report {
     pub fn write(&self, paths: usize, out: &mut Vec<u8>) {
         out.extend(self.at.as_nanos().to_be_bytes());
-        for PathReport { tally, delay, shut_out } in &self.paths[..paths] {
-            for number in [tally.next, tally.arrived, tally.missing, tally.bursts] {
+        for PathReport { tally, recoded, delay, shut_out } in &self.paths[..paths] {
+            for number in
+                [tally.next, tally.arrived, tally.missing, tally.bursts, tally.squares, *recoded]
+            {
                 out.extend(number.to_be_bytes());
             }
             out.extend(span_bytes(*delay));
@@ -119,8 +123,14 @@ impl Report {
                 break;
             }
             let (next, arrived) = (reader.u62()?, reader.u62()?);
-            let tally = Tally { next, arrived, missing: reader.u62()?, bursts: reader.u62()? };
-            *path = PathReport { tally, delay: reader.span()?, shut_out: reader.flag()? };
+            let (missing, bursts, squares) = (reader.u62()?, reader.u62()?, reader.u62()?);
+            let tally = Tally { next, arrived, missing, bursts, squares };
+            *path = PathReport {
+                tally,
+                recoded: reader.u62()?,
+                delay: reader.span()?,
+                shut_out: reader.flag()?,
+            };
         }
         Ok(report)
     }

@@ -1,0 +1,89 @@
+//! Backing off from a path that carries less than its configured rate. Loss alone is no sign of
+//! that, since these paths lose anyway; loss with a standing queue is.
+
+use crate::wire::FIRST_NUMBER;
+use crate::{Rate, Span, Time};
+
+pub struct Congestion {
+    configured: Rate,
+    pub rate: Rate,
+    /// The least delay in this stretch of time and in the one before.
+    floors: [Option<Span>; 2],
+    floor_since: Time,
+    period: Period,
+    counter: u64,
+    /// Congested periods in a row.
+    streak: u32,
+    /// The share by which the rate next grows. It doubles while there is no queue, so that a path
+    /// that has mended is whole again within a second.
+    growth: f64,
+}
+
+struct Period {
+    since: Time,
+    counter: u64,
+    arrived: u64,
+    bytes: usize,
+}
+
+impl Congestion {
+    const PERIOD: Span = Span::from_millis(100);
+    const FLOOR_MEMORY: Span = Span::from_secs(10);
+    /// More than the sender's and the relay's own bursts can build.
+    const STANDING_QUEUE: Span = Span::from_millis(5);
+    const GROWTH: std::ops::RangeInclusive<f64> = 0.1..=1.0;
+
+    pub fn new(now: Time, rate: Rate) -> Self {
+        let period = Period { since: now, counter: FIRST_NUMBER, arrived: 0, bytes: 0 };
+        let (floors, counter) = ([None; 2], FIRST_NUMBER);
+        let growth = *Self::GROWTH.start();
+        Self {
+            configured: rate,
+            rate,
+            floors,
+            floor_since: now,
+            period,
+            counter,
+            streak: 0,
+            growth,
+        }
+    }
+
+    pub fn sent(&mut self, counter: u64, bytes: usize) {
+        self.counter = counter;
+        self.period.bytes += bytes;
+    }
+
+    pub fn tick(&mut self, now: Time, arrived: u64, delay: Option<Span>) {
+        if now - self.period.since < Self::PERIOD {
+            return;
+        }
+        let fresh = Period { since: now, counter: self.counter, arrived, bytes: 0 };
+        let period = std::mem::replace(&mut self.period, fresh);
+        if now - self.floor_since >= Self::FLOOR_MEMORY {
+            (self.floors, self.floor_since) = ([None, self.floors[0]], now);
+        }
+        self.floors[0] = self.floors[0].into_iter().chain(delay).min();
+        let floor = self.floors.into_iter().flatten().min();
+        let queued =
+            delay.zip(floor).is_some_and(|(delay, floor)| delay > floor + Self::STANDING_QUEUE);
+        let sent = self.counter - period.counter;
+        let delivered = arrived.saturating_sub(period.arrived) as f64 / sent.max(1) as f64;
+        // With nothing delivered it is a cut, and with little sent it is chance.
+        self.streak = if queued && sent >= 20 && delivered > 0.0 && delivered < 0.8 {
+            self.streak + 1
+        } else {
+            0
+        };
+        let growth = if queued { *Self::GROWTH.start() } else { self.growth };
+        self.growth = if queued { growth } else { (growth * 2.0).min(*Self::GROWTH.end()) };
+        let rate = match self.streak {
+            0 => self.rate.0 as f64 * (1.0 + growth),
+            1 | 2 => return,
+            _ => period.bytes as f64 * 8.0 / (now - period.since).as_secs_f64() * delivered * 0.9,
+        };
+        // At the full rate, a queue that loses nothing would stand for ever.
+        let most = if queued { self.configured.0 / 8 * 7 } else { self.configured.0 };
+        self.rate = Rate((rate as u64).clamp(self.configured.0 / 64, most));
+    }
+}

@@ -1,0 +1,126 @@
+//! What each path does with the load that the plan gives it.
+//!
+//! Loads are spent in layers. First every symbol gets a source, on the quickest path with room.
+//! Then it gets a second chance on another path, at once, which is what survives a cut. What is
+//! left goes on repairs spread over time, which is what survives two paths failing together.
+
+use arrayvec::ArrayVec;
+
+use super::lane::Reach;
+use super::plan::Outlook;
+use crate::{MAX_PATHS, Span};
+
+/// One path's part in the plan. Rates are datagrams for each symbol.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Duty {
+    /// The symbols whose source goes this way.
+    pub sources: Stripe,
+    /// Those that go this way at once, as sources or not.
+    pub carries: Stripe,
+    /// Each of the latter is mixed with one that is about to expire here.
+    pub staggered: bool,
+    /// The rate of repairs that mix a few symbols of different ages.
+    pub dealt: f64,
+    /// The rate of repairs that mix the whole window.
+    pub dense: f64,
+    /// The rate of recoded datagrams that the relay is asked for.
+    pub recoded: f64,
+    /// It may be a source's only way.
+    pub trusted: bool,
+    /// Nothing else covers its sources, so a cut has to be noticed in time to make it good.
+    pub watched: bool,
+    pub delay: Span,
+    pub reach: Reach,
+}
+
+impl Duty {
+    pub fn load(&self) -> f64 {
+        self.carries.share() + self.dealt + self.dense
+    }
+}
+
+/// A share of the symbols, evenly scattered through the stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stripe {
+    from: f64,
+    to: f64,
+}
+
+impl Stripe {
+    pub const ALL: Self = Self { from: 0.0, to: 1.0 };
+
+    pub fn share(self) -> f64 {
+        self.to - self.from
+    }
+
+    pub fn contains(self, number: u64) -> bool {
+        // Multiples of the golden ratio fill any interval more evenly than those of any other.
+        let place = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as f64 / f64::from(1 << 24);
+        (self.from..self.to).contains(&place)
+    }
+
+    /// The next `share` after this one, as far as there is any.
+    fn then(self, share: f64) -> Self {
+        Self { from: self.to, to: if self.to + share > 0.999 { 1.0 } else { self.to + share } }
+    }
+}
+
+/// `paths` are quickest first, and `loads` are theirs, in times the stream.
+pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS]) {
+    let trusted = || paths.iter().zip(loads).filter(|(path, _)| path.trusted);
+    // With less room than the stream needs, every source still gets a path, and queues or is shed.
+    let stretch = 1.0 / trusted().map(|(_, load)| load).sum::<f64>().clamp(0.001, 1.0);
+    let mut stripe = Stripe::default();
+    for (path, &load) in paths.iter().zip(loads) {
+        let duty = &mut duties[path.index];
+        if path.trusted {
+            stripe = stripe.then(load * stretch);
+            duty.sources = stripe;
+        }
+        duty.carries = if load >= 1.0 { Stripe::ALL } else { duty.sources };
+    }
+
+    // If no other path can cover the first by itself, they may be able to between them.
+    let whole = trusted().filter(|(_, load)| **load >= 1.0).count();
+    let partial = || trusted().filter(|(path, _)| duties[path.index].carries.share() == 0.0);
+    let cover = partial().map(|(_, load)| load).sum::<f64>();
+    let sharers: ArrayVec<_, MAX_PATHS> =
+        partial().filter(|_| whole == 1 && cover >= 1.0).collect();
+    let mut stripe = Stripe::default();
+    for &(path, &load) in &sharers {
+        stripe = stripe.then(load);
+        duties[path.index].carries = stripe;
+    }
+
+    let mut has_leader = false;
+    for (path, &load) in paths.iter().zip(loads) {
+        let duty = &mut duties[path.index];
+        let whole = duty.carries == Stripe::ALL;
+        // A staggered repair is of use only beside a path that brings most of its partners.
+        duty.staggered = whole && has_leader;
+        has_leader |= path.working && duty.sources == Stripe::ALL;
+
+        let spare = (load - duty.carries.share()).max(0.0);
+        duty.dense =
+            spare * if whole || !sharers.is_empty() { dense_share(path, spare) } else { 1.0 };
+        duty.dealt = spare - duty.dense;
+        if whole && !duty.staggered {
+            // A relay that holds every source can mix them as well as the sender, and spares the
+            // first hop. The sender makes up whatever it is not seen to add.
+            let added = (path.recoded * load - duty.recoded).clamp(0.0, duty.dense);
+            duty.recoded += duty.dense;
+            duty.dense -= added;
+        }
+    }
+}
+
+/// The part of a `spare` load that is best spent on dense repairs. When bursts are short beside the
+/// window they mend everything; when bursts are long they often mend nothing.
+fn dense_share(path: &Outlook, spare: f64) -> f64 {
+    match path.bursts_in_reach() {
+        _ if spare < 0.1 => 1.0,
+        ..6.5 => 0.0,
+        ..12.0 => 1.0 / 3.0,
+        _ => 1.0,
+    }
+}
