@@ -173,9 +173,16 @@ impl Pool {
         let faults = |(index, member): (usize, &Member)| Some((member.faults(now)?, index));
         let best = self.members.iter().enumerate().filter_map(faults).min();
         // With every relay silent, it is the hop that is down, and moving would not help.
-        let Some((_, best)) = best.filter(|(it, index)| !it.silent && *index != self.in_use) else {
+        let Some((theirs, best)) = best.filter(|(it, index)| !it.silent && *index != self.in_use)
+        else {
             return;
         };
+        // A relay that does not hear the receiver may still reach it, and will be shunned if not.
+        // That is no reason to go back to one that has failed, and may be lying about it.
+        let ours = self.members.get(self.in_use).and_then(|member| member.faults(now));
+        if ours.is_some_and(|it| !it.silent && !it.unwilling && it.shunned < theirs.shunned) {
+            return;
+        }
         let serving = self.in_use().is_some_and(|dialer| {
             let Standing { peer_present, refusing, carrying } = dialer.standing;
             dialer.heard_within(now, LEAVE_AFTER) && peer_present && (carrying || !refusing)

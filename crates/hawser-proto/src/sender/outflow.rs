@@ -271,7 +271,11 @@ impl Outflow {
             };
             let bytes = link.send(kind, outbox, |out| channel.tag_data(kind, out, content));
             pacer.spend(now, bytes);
-            *count += u64::from(bytes > 0);
+            if bytes == 0 {
+                // The hop is down. What is booked on it will expire.
+                break;
+            }
+            *count += 1;
             total += bytes;
         }
         total
