@@ -123,7 +123,7 @@ fn no_process_or_file_outlives_an_interrupted_lab() {
 fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     let site = site(&[]);
     let is_free = |port| UdpSocket::bind(("0.0.0.0", port)).is_ok();
-    let mut firsts = std::iter::repeat_with(|| fastrand::u16(20..160) * 100);
+    let mut firsts = std::iter::repeat_with(|| fastrand::u16(20..150) * 100);
     let first = firsts.find(|&first| (first..first + 70).all(is_free)).unwrap();
     let roles = [("centre", 0..2), ("relay", 2..5), ("crane", 5..7)];
     let lists = roles.clone().map(|(role, hosts)| {
@@ -146,7 +146,7 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     assert!(hosts.iter_mut().all(|host| host.wait().unwrap().success()));
 
     let report = safe_report(&site, "lab merge out --json");
-    assert_eq!(report["network"]["missing_hosts"], serde_json::json!(["relay 2"]));
+    assert_eq!(report["network"]["missing_hosts"], serde_json::json!(["relay-2"]));
     assert!(number(&report["network"]["clock_error_ms"]) > 0.0, "{report:#}");
     // The second centre has two of the three streams.
     assert_eq!(report["epochs"], 5, "{report:#}");

@@ -22,7 +22,7 @@ use super::proxy::{Order, Proxy, Setup};
 use super::record::Record;
 use super::site::Site;
 use super::stage::{self, Stage};
-use super::usage::{Job, Reading, Usage};
+use super::usage::{Job, Reading, Ticks, Usage};
 use super::witness::Witness;
 use super::{Progress, Settings};
 use crate::judge::Judge;
@@ -151,7 +151,9 @@ impl<'a> Host<'a> {
 
         self.wait_until(&mut processes, origin)?;
         record.ends_down_at_start = self.ends_down();
+        let ticks = Ticks::now();
         record.usage = self.play_faults(scope, &mut processes, origin, progress)?;
+        record.machine = ticks.since();
         stage::join(players)?.iter().for_each(|load| record.load.merge(load));
         self.await_settling(&mut processes, origin)?;
 

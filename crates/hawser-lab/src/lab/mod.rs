@@ -39,7 +39,7 @@ pub use self::proxy::serve as serve_proxy;
 pub use self::record::Record;
 pub use self::summary::{JobUsage, NetworkSummary, Summary};
 pub use self::tether::tether;
-pub use self::usage::Job;
+pub use self::usage::{Job, Machine};
 use crate::time::Nanos;
 
 /// How one host goes about its share. Hosts need not agree on this.

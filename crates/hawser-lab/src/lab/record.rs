@@ -15,7 +15,7 @@ use super::console::Load;
 use super::plan::{Plan, Role, Seat};
 use super::probe::Probes;
 use super::proxy::Tally;
-use super::usage::Usage;
+use super::usage::{Machine, Usage};
 use crate::judge::Verdict;
 
 const SUFFIX: &str = ".record.json.gz";
@@ -33,6 +33,7 @@ pub struct Record {
     pub(super) load: Load,
     pub(super) tally: Tally,
     pub(super) usage: Vec<Usage>,
+    pub(super) machine: Machine,
     /// By the role and index of the peer.
     pub(super) probes: Vec<(Role, usize, Probes)>,
     pub(super) alarms: BTreeMap<String, u64>,
@@ -41,8 +42,17 @@ pub struct Record {
 
 impl Record {
     pub(super) fn new(plan: Plan, seat: Option<Seat>) -> Self {
-        let (verdict, stream_missed, load, tally, usage, probes, alarms, ends_down_at_start) =
-            Default::default();
+        let (
+            verdict,
+            stream_missed,
+            load,
+            tally,
+            usage,
+            machine,
+            probes,
+            alarms,
+            ends_down_at_start,
+        ) = Default::default();
         Self {
             plan,
             seat,
@@ -51,16 +61,21 @@ impl Record {
             load,
             tally,
             usage,
+            machine,
             probes,
             alarms,
             ends_down_at_start,
         }
     }
 
+    /// Its host's name, such as `crane-3`.
+    pub(super) fn host(&self) -> String {
+        self.seat.as_ref().map_or("lab".into(), |seat| format!("{}-{}", seat.role, seat.index))
+    }
+
     /// Writes it into `folder`, under its host's name, and returns the file.
     pub fn save(&self, folder: &Path) -> Result<PathBuf> {
-        let host = self.seat.as_ref().map(|seat| format!("{}-{}", seat.role, seat.index));
-        let file = folder.join(host.unwrap_or("lab".into()) + SUFFIX);
+        let file = folder.join(self.host() + SUFFIX);
         let write = || -> Result<()> {
             let mut packer = BufWriter::new(GzEncoder::new(Vec::new(), Compression::default()));
             serde_json::to_writer(&mut packer, self)?;

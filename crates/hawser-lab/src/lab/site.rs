@@ -8,8 +8,10 @@ use anyhow::{Context, Result, ensure};
 use super::plan::{Plan, Role, Seat};
 use crate::scenario::End;
 
-/// Ports that a restarted process must get back. The kernel hands out none of these by itself.
-const KEPT_PORTS: Range<u16> = 16_384..32_768;
+/// The ports that the lab chooses for itself, since a restarted process must get its own back. Some
+/// hosts hand out any above these to whoever asks. Those on loopback are taken from the top, and
+/// those that face a network upwards from the host's first.
+const PORTS: Range<u16> = 1_024..16_384;
 
 /// One host's share of a plan.
 #[derive(Debug)]
@@ -32,7 +34,7 @@ impl Site {
     /// The share of the host at `seat`, or with none, everything.
     pub fn new(plan: &Plan, seat: Option<&Seat>) -> Result<Self> {
         let home = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
-        let ports = KEPT_PORTS.map(|port| SocketAddr::from((home, port)));
+        let ports = PORTS.rev().map(|port| SocketAddr::from((home, port)));
         let mut free = ports.filter(|address| UdpSocket::bind(address).is_ok());
         let mut take = |count| {
             let taken: Vec<_> = free.by_ref().take(count).collect();
@@ -94,7 +96,7 @@ fn relay_addresses(plan: &Plan, seat: &Seat) -> Result<Vec<SocketAddr>> {
 /// A host's first port is for probes, and its others follow.
 fn port_after(host: SocketAddr, place: usize) -> Result<u16> {
     let port = usize::from(host.port()) + 1 + place;
-    let limit = KEPT_PORTS.start;
+    let limit = PORTS.end;
     ensure!(
         port < limit.into(),
         "the ports of {host} would pass {limit}; give it a lower first one"

@@ -11,7 +11,7 @@ use super::plan::{Cluster, Plan, Role};
 use super::probe::{Probes, STALL};
 use super::proxy::Tally;
 use super::record::Record;
-use super::usage::{Job, Usage};
+use super::usage::{Job, Machine, Usage};
 use crate::histogram::slot;
 use crate::judge::Verdict;
 use crate::report::Report;
@@ -37,6 +37,8 @@ pub struct Summary {
     pub cpu_us_per_packet: BTreeMap<Job, f64>,
     /// What the processes of each job used.
     pub usage: BTreeMap<Job, JobUsage>,
+    /// How busy each host was, and how much of its time was stolen.
+    pub machines: BTreeMap<String, Machine>,
     /// The datagrams a second that each relay was sent, from least to most, by path.
     pub relay_load: BTreeMap<String, Vec<u64>>,
     /// The endpoints' alarms, by name.
@@ -133,6 +135,7 @@ impl Summary {
                 .map(|(&job, used)| (job, used.cores * per_packet))
                 .collect(),
             usage,
+            machines: records.iter().map(|record| (record.host(), record.machine)).collect(),
             relay_load: relay_load(plan, &tally),
             alarms,
             emulator_late_p99_ms: as_millis(tally.lateness.quantile(0.99)),
@@ -194,7 +197,7 @@ impl NetworkSummary {
             for index in 0..cluster.hosts(role).len() {
                 let count = seats.iter().filter(|&&seat| seat == (role, index)).count();
                 ensure!(count <= 1, "there are {count} records of {role} host {index}");
-                missing_hosts.extend((count == 0).then(|| format!("{role} {index}")));
+                missing_hosts.extend((count == 0).then(|| format!("{role}-{index}")));
                 if count == 0 && role != Role::Relay {
                     report.fail(format!("{role} host {index} left no record"));
                 }
@@ -264,6 +267,17 @@ impl fmt::Display for Summary {
         let drops = self.emulator_drops;
         writeln!(f, "  emulator          late p99 {p99:.2}, most {most:.1} ms; {drops} dropped")?;
         writeln!(f, "  load              late p99 {:.2} ms", self.load_late_p99_ms)?;
+        let worst = |share: fn(&Machine) -> f64| {
+            let shares = self.machines.iter().map(|(host, machine)| (share(machine), host));
+            let worst = shares.max_by(|a, b| a.0.total_cmp(&b.0));
+            worst.map(|(share, host)| format!("{:.1}% ({host})", share * 100.0)).unwrap_or_default()
+        };
+        writeln!(
+            f,
+            "  machines          most busy {}, most stolen {}",
+            worst(|m| m.busy),
+            worst(|m| m.steal)
+        )?;
         self.network.iter().try_for_each(|network| write!(f, "{network}"))?;
         self.report.write_outcome(f)
     }

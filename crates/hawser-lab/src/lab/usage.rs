@@ -92,3 +92,40 @@ impl Usage {
         self.resident_kib.push(reading.resident_kib);
     }
 }
+
+/// The time of all of a machine's processors so far, in the kernel's ticks.
+#[derive(Clone, Copy, Debug)]
+pub struct Ticks {
+    all: u64,
+    idle: u64,
+    stolen: u64,
+}
+
+/// How a whole machine fared while the traffic ran, as shares of all its processors' time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Machine {
+    /// Spent on anything, the lab or not.
+    pub busy: f64,
+    /// Wanted, but given by the hypervisor to another guest.
+    pub steal: f64,
+}
+
+impl Ticks {
+    /// Asks the kernel.
+    pub fn now() -> Self {
+        let stat = fs::read_to_string("/proc/stat").unwrap_or_default();
+        // User, nice, system, idle, waiting for a disk, interrupts, soft interrupts, stolen.
+        let mut fields = stat.split_whitespace().skip(1).map_while(|field| field.parse().ok());
+        let ticks: [u64; 8] = std::array::from_fn(|_| fields.next().unwrap_or(0));
+        Self { all: ticks.iter().sum(), idle: ticks[3] + ticks[4], stolen: ticks[7] }
+    }
+
+    /// How the machine has fared since this reading.
+    pub fn since(self) -> Machine {
+        let now = Self::now();
+        let all = now.all.saturating_sub(self.all).max(1) as f64;
+        let [idle, steal] = [(now.idle, self.idle), (now.stolen, self.stolen)]
+            .map(|(now, then)| now.saturating_sub(then) as f64 / all);
+        Machine { busy: (1.0 - idle - steal).max(0.0), steal }
+    }
+}

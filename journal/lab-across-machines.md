@@ -1,0 +1,36 @@
+# Judging across machines
+
+**The problem.** The judge wants to hear of each send before it hears of the delivery. On one machine that is a lock. At
+4,000 cranes the console is on another host, a minute's traffic is 480 million messages, and hosts may exchange only test
+traffic and probes. A record of every message, at even one byte each, is hundreds of megabytes to carry to the merge.
+
+**What was chosen.** Each stream is judged where it ends, by the same judge as everywhere else. The crane's host replays
+the seeded traffic for the order and sizes of the sends, and takes their times from a stamp in each payload. Records hold
+only sums: 31 kB for a crane's host, 11 kB for a centre's and 1 kB for a relay's, over a 52 s run. Shipping the sends'
+log, to the merge or to the crane, was weighed and not built.
+
+A stamp is read before the send call, so a console that is descheduled in between makes an honest receiver look late.
+The next stamp therefore says when that call had returned, and the judge waits one send for it. That alone would make the
+lateness check empty just before a long gap, which is where a paused receiver would offend, so a stamp also carries the
+stream's slowest call so far, and the judge takes the tighter of the two bounds.
+
+On one machine the judge is still told first-hand, because that knows the times of lost messages and of kills as well.
+
+**What failed.** The first version passed every rehearsal on loopback, where all hosts share one wall clock. With the
+centre's start moved 70 ms ahead of the crane's, it charged 84 false breaches: the crane's time was clamped at its own
+start before the offset was added, so the first 70 ms of deliveries all seemed to come at once. A test now covers both
+signs.
+
+**The real delay.** Two network namespaces were joined by a tunnel that held each packet for 1.5 ms, so that a message met
+3 ms of real delay. The median delay went from 9.9 to 10.4 ms, and no `min_delay` alarm was raised. The half millisecond
+is the fifth that is left in on purpose, since a round trip does not show how it is split.
+
+**The proxies.** A socket for each stream, hop and relay would be 768,000 at full size. One for each stream and hop, with a
+loopback address for each relay, is 24,000 over all hosts. They cost about 3 µs for each datagram, of which 73% is in the
+kernel. GSO can do little for them: at 45 Mbit/s a link lets out about one full datagram in each 250 µs slot. With 94
+cranes on 12 cores, the same load for each core as 250 on 32, they used 3.3 to 3.6 cores, were 1.4 ms late at the 99th
+percentile and dropped nothing. 250 on 32 was not run for this entry.
+
+**A wrong guess.** Threads were first sized by messages a second alone. 400 streams of 50 a second got one thread in each
+proxy and ran 1.6 s late, on cores that were nearly full anyway: reports and heartbeats cost about what 600 messages a
+second do. A quiet stream now counts as that.
