@@ -1,7 +1,7 @@
 //! The wires and the clocks.
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
+use std::ops::Range;
 
 use fastrand::Rng;
 use hawser_proto::{Rate, Time, WallOffset};
@@ -49,14 +49,17 @@ impl Datagram {
 pub struct Wire {
     pub delay: Nanos,
     pub jitter: Nanos,
-    /// The share lost, in bursts whose lengths are drawn from `burst`.
+    /// The share lost: in bursts of 20 datagrams, or singly if it is tiny.
     pub loss: f64,
-    pub burst: RangeInclusive<u32>,
+    /// Or in fades of this mean length, which fall at the same times whatever is sent.
+    pub fade: Option<Nanos>,
     pub rate: Rate,
     pub mtu: u16,
     pub cut: bool,
     rng: Rng,
+    weather: Rng,
     to_lose: u32,
+    next_fade: Range<Nanos>,
     busy_until: Nanos,
     last_arrival: Nanos,
 }
@@ -69,19 +72,21 @@ impl Wire {
             delay: delay_ms * MS,
             jitter: jitter_ms * MS,
             loss,
-            burst: if loss < 0.001 { 1..=1 } else { 20..=20 },
+            fade: None,
             rate: Rate(mbit * 1_000_000),
             mtu: 1400,
             cut: false,
             rng: Rng::with_seed(0),
+            weather: Rng::with_seed(0),
             to_lose: 0,
+            next_fade: 0..0,
             busy_until: 0,
             last_arrival: 0,
         }
     }
 
     pub fn fork(&self, rng: &mut Rng) -> Self {
-        Self { rng: rng.fork(), ..self.clone() }
+        Self { rng: rng.fork(), weather: rng.fork(), ..self.clone() }
     }
 
     /// When a datagram that enters now comes out, if it does.
@@ -92,17 +97,31 @@ impl Wire {
             return None;
         }
         self.busy_until = self.busy_until.max(now) + len as u64 * 8 * SECOND / self.rate.0;
-        let mean = f64::from(self.burst.start() + self.burst.end()) / 2.0;
-        if self.to_lose == 0 && self.rng.f64() * mean * (1.0 - self.loss) < self.loss {
-            self.to_lose = self.rng.u32(self.burst.clone());
-        }
-        if self.to_lose > 0 {
-            self.to_lose -= 1;
+        if self.loses(now) {
             return None;
         }
         let arrival = self.busy_until + self.delay + self.rng.u64(..=self.jitter);
         self.last_arrival = self.last_arrival.max(arrival);
         Some(self.last_arrival)
+    }
+
+    fn loses(&mut self, now: Nanos) -> bool {
+        let odds = self.loss / (1.0 - self.loss);
+        if let Some(mean) = self.fade {
+            while now >= self.next_fade.end {
+                let mut draw = |mean: f64| (-mean * (1.0 - self.weather.f64()).ln()) as Nanos;
+                let start = self.next_fade.end + draw(mean as f64 / odds);
+                self.next_fade = start..start + draw(mean as f64);
+            }
+            return self.next_fade.contains(&now);
+        }
+        let burst = if self.loss < 0.001 { 1 } else { 20 };
+        if self.to_lose == 0 && self.rng.f64() * f64::from(burst) < odds {
+            self.to_lose = burst;
+        }
+        let lost = self.to_lose > 0;
+        self.to_lose -= u32::from(lost);
+        lost
     }
 }
 

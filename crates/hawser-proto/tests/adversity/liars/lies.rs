@@ -27,6 +27,7 @@ pub const ALL: &[(&str, Teller)] = &[
     ("a source withheld, and a false one to solve it", withhold_and_falsify),
     ("all data dropped", || drop_data(1.0, &[SOURCE, REPAIR, RECODED])),
     ("45% of data dropped", || drop_data(0.45, &[SOURCE, REPAIR, RECODED])),
+    ("15% of data dropped", || drop_data(0.15, &[SOURCE, REPAIR, RECODED])),
     ("sources dropped", || drop_data(1.0, &[SOURCE])),
     ("data 18 ms late", || delay(18 * MS, &[SOURCE, REPAIR, RECODED])),
     ("data 55 ms late", || delay(55 * MS, &[SOURCE, REPAIR, RECODED])),
@@ -37,6 +38,9 @@ pub const ALL: &[(&str, Teller)] = &[
     }),
     ("dropping by turns of 700 ms", || {
         by_turns(700 * MS, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+    }),
+    ("dropping for 100 ms in each second", || {
+        now_and_then(100 * MS, SECOND, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
     }),
     ("false mixes by turns of 700 ms", || by_turns(700 * MS, false_mixes(0, 0))),
 ];
@@ -128,8 +132,10 @@ fn late_reports() -> Lie {
     })
 }
 
-fn by_turns(turn: Nanos, mut lie: Lie) -> Lie {
-    Box::new(
-        move |truth| if (truth.at / turn).is_multiple_of(2) { lie(truth) } else { vec![truth] },
-    )
+fn by_turns(turn: Nanos, lie: Lie) -> Lie {
+    now_and_then(turn, 2 * turn, lie)
+}
+
+fn now_and_then(lasting: Nanos, every: Nanos, mut lie: Lie) -> Lie {
+    Box::new(move |truth| if truth.at % every < lasting { lie(truth) } else { vec![truth] })
 }

@@ -1,5 +1,6 @@
 //! A relay that lies never causes wrong data, and after a second is no worse than a cut.
 
+mod against_a_cut;
 mod lies;
 
 use hawser_proto::Alarm;
@@ -16,11 +17,11 @@ fn turn(harbour: &mut Harbour, station: usize, lie: Lie) {
     harbour.stations[station].liar.as_mut().unwrap().lie = lie;
 }
 
-/// Every path loses 12% in long bursts, the fibre too. At the promised losses a cut costs so little that
-/// a liar could do several times worse and not be seen.
+/// Every path loses 10% in fades of 20 ms, the fibre too. At the promised losses a cut costs so
+/// little that a liar could do several times worse and not be seen.
 fn storm(seed: u64) -> Plan {
     let mut plan = Plan::kestrel(seed);
-    plan.paths.iter_mut().for_each(|path| (path.far.loss, path.far.burst) = (0.12, 1..=120));
+    plan.paths.iter_mut().for_each(|path| (path.far.loss, path.far.fade) = (0.1, Some(20 * MS)));
     plan
 }
 

@@ -1,0 +1,57 @@
+//! Each lie, measured against really cutting the liar's path.
+
+use super::{lies, storm, turn, with_liar};
+use crate::harbour::*;
+
+/// The share missed from a second after the relay turns, or after its path is cut.
+fn missed(path: usize, lie: Option<lies::Teller>, seeds: u64) -> f64 {
+    let play = |seed| {
+        let mut harbour = with_liar(storm(seed), path);
+        match lie {
+            Some(lie) => turn(&mut harbour, path, lie()),
+            None => harbour.set_cut(path, true),
+        }
+        let since = harbour.now + SECOND;
+        harbour.run(11 * SECOND);
+        harbour.settle();
+        harbour.expect_one_epoch();
+        let (missed, sent) = harbour.missed(since..harbour.now);
+        missed as f64 / sent as f64
+    };
+    (0..seeds).map(play).sum::<f64>() / seeds as f64
+}
+
+/// The losses fall differently in each run, so the liar is allowed `chance` on top of the cut.
+fn no_lie_is_worse_than_a_cut(path: usize, seeds: u64, chance: f64) {
+    let cut = missed(path, None, seeds);
+    println!("path {path}: {:6.3}% missed with the path cut", cut * 100.0);
+    let results = std::thread::scope(|scope| {
+        let play = |&(name, lie)| (name, scope.spawn(move || missed(path, Some(lie), seeds)));
+        let runs = Vec::from_iter(lies::ALL.iter().map(play));
+        Vec::from_iter(runs.into_iter().map(|(name, run)| (name, run.join().unwrap())))
+    });
+    let mut worse = Vec::new();
+    for (name, missed) in results {
+        println!("path {path}: {:6.3}% missed with {name}", missed * 100.0);
+        worse.extend((missed > cut * 1.1 + chance).then_some(name));
+    }
+    assert!(worse.is_empty(), "worse than a cut: {worse:?}");
+}
+
+#[test]
+fn no_lie_on_the_fibre_is_worse_than_cutting_it() {
+    no_lie_is_worse_than_a_cut(FIBRE, 3, 0.002);
+}
+
+#[test]
+fn no_lie_on_5g_is_worse_than_cutting_it() {
+    no_lie_is_worse_than_a_cut(FIVE_G, 3, 0.002);
+}
+
+#[test]
+#[ignore = "takes minutes; it makes the journal's table"]
+fn no_lie_on_any_path_is_worse_than_a_cut_over_a_million_messages_each() {
+    for path in [FIBRE, FIVE_G, MICROWAVE] {
+        no_lie_is_worse_than_a_cut(path, 50, 0.0003);
+    }
+}
