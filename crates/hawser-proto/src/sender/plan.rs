@@ -28,6 +28,9 @@ const LEEWAY: f64 = 1.05;
 /// No path has a use for more than a source and two repeats.
 const MAX_LOAD: f64 = 3.0;
 
+/// Past this loss on the quickest path, the everyday load misses more than two paths would.
+const SICK_LOSS: f64 = 0.005;
+
 /// The `lean` policy leans on a path only if it loses less than this.
 const CLEAN_LOSS: f64 = 0.001;
 const LEAN_LOAD: f64 = 1.05;
@@ -94,6 +97,9 @@ pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty;
     let mut cover = |loads: Loads| {
         wanted.iter_mut().zip(loads).for_each(|(most, load)| *most = load.max(*most))
     };
+    if let Some(doubted) = doubted(paths) {
+        cover(planner.loads(|path| !path.given_up && path.index != doubted));
+    }
     if paths.iter().any(|path| path.working) {
         cover(planner.loads(|path| path.working));
     } else {
@@ -111,6 +117,14 @@ pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty;
     spill(paths, &mut loads, &duties);
     share_out(paths, &loads[..paths.len()], &mut duties);
     duties
+}
+
+/// The everyday load is enough only while the sources' own path hardly loses. Otherwise the others
+/// also carry what they would without the lossiest, so that a sick path is no worse than a dead one.
+fn doubted(paths: &[Outlook]) -> Option<usize> {
+    let alive = || paths.iter().filter(|path| !path.given_up);
+    let sick = alive().next()?.proven_loss? > SICK_LOSS && alive().count() == 3;
+    alive().filter(|_| sick).max_by(|a, b| a.loss.total_cmp(&b.loss)).map(|path| path.index)
 }
 
 /// Moves what one path has no room for onto the quickest that have.

@@ -220,6 +220,9 @@ fn a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow() {
         let (mut rng, since) = (harbour.rng.fork(), harbour.now);
         harbour.tap = None;
         harbour.strays = Vec::new();
+        // No time passes meanwhile. Answers would wait on the harbour's wires, and be counted.
+        harbour.set_cut(FIBRE, true);
+        harbour.ends[CONSOLE].ports[FIBRE].out.cut = true;
         let mut flood = |addresses: Range<u32>| {
             for address in addresses {
                 let model =
@@ -235,9 +238,10 @@ fn a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow() {
                 harbour.strays = Vec::new();
             }
         };
-        // The first answers are still on the harbour's wires, and those count too.
         let grown = [0..2_000, 2_000..102_000].map(|from| measure(|| flood(from)).bytes_current);
-        assert!(grown[0] < 10_000 && grown[1] < 1_000, "{grown:?} bytes more are held");
+        assert!(grown[0] < 1_000 && grown[1] <= 0, "{grown:?} bytes more are held");
+        harbour.set_cut(FIBRE, false);
+        harbour.ends[CONSOLE].ports[FIBRE].out.cut = false;
         harbour.run(SECOND);
         harbour.expect_no_miss(since);
     }
