@@ -33,7 +33,7 @@ with Debian 12's `rustc-web`, `rust-web-src` and `gcc-aarch64-linux-gnu` and `ca
 
 ## What it costs
 
-From the `cost` example at 02c8370: one core of a shared Xeon VM, 1,250-byte symbols, times in µs. Streams are
+From the `cost` example at 02c8370, which is now `hawser bench codec`: one core of a shared Xeon VM, 1,250-byte symbols, times in µs. Streams are
 served strictly in turn, which is the worst order for the cache. Each cell runs from the best to the worst of
 three runs for one stream, and of two for more. The machine was busy, and one run of the three was much slower.
 

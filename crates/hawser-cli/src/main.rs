@@ -1,5 +1,6 @@
 //! The `hawser` program: arguments, output and exit codes. Each command has a file of its own.
 
+mod bench;
 mod check;
 mod demo;
 mod endpoint;
@@ -32,6 +33,7 @@ enum Command {
     Pass(pass::Args),
     Sim(sim::Args),
     Lab(lab::Args),
+    Bench(bench::Args),
 }
 
 fn main() -> ExitCode {
@@ -46,6 +48,7 @@ fn main() -> ExitCode {
         Command::Pass(args) => pass::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Lab(args) => lab::run(args),
+        Command::Bench(args) => bench::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -6,8 +6,9 @@
 //! None of these parts does I/O or knows the protocol, so every driver is held to one standard.
 //!
 //! [`transport`] holds what a driver may tell the protocol. [`sim`] is the driver in virtual time,
-//! and [`swarm`] gives it random scenarios.
+//! and [`swarm`] gives it random scenarios. [`bench`](mod@bench) times a relay and the codec by themselves.
 
+pub mod bench;
 pub mod histogram;
 pub mod judge;
 pub mod lab;

@@ -40,7 +40,7 @@ impl EpochTag {
 /// A source or a repair, as a relay sees it: readable but unchecked.
 pub struct Data<'a> {
     pub epoch: EpochTag,
-    counter: u16,
+    pub counter: u16,
     pub content: &'a [u8],
 }
 

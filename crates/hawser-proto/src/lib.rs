@@ -37,6 +37,9 @@ mod meter;
 mod notices;
 mod outbox;
 mod pacer;
+#[doc(hidden)]
+#[allow(missing_docs, reason = "each variant of `Cargo` says what its fields are")]
+pub mod puppet;
 mod receiver;
 mod relay;
 mod sender;

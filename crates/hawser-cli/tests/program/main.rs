@@ -1,5 +1,6 @@
 //! The `hawser` program, as an operator meets it.
 
+mod bench;
 mod docs;
 mod fleet;
 mod lab;

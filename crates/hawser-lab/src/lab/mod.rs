@@ -18,7 +18,7 @@ mod network;
 mod operator;
 mod plan;
 mod probe;
-mod process;
+pub(crate) mod process;
 mod proxy;
 mod record;
 mod site;

@@ -50,9 +50,19 @@ impl Process {
 
     /// Prepares `hawser lab proxy`, which is told things through [`tell`](Self::tell).
     pub fn proxy(program: &Path) -> Self {
+        Self::assistant(program, "the proxy", ["lab", "proxy"])
+    }
+
+    /// Prepares `hawser ARGUMENTS`, likewise.
+    pub fn assistant(program: &Path, name: &str, arguments: [&str; 2]) -> Self {
         let mut command = tethered(program, None);
-        command.args(["lab", "proxy"]).stdin(Stdio::piped());
-        Self { name: "the proxy".into(), command, child: None, earlier: Reading::default() }
+        command.args(arguments).stdin(Stdio::piped());
+        Self { name: name.into(), command, child: None, earlier: Reading::default() }
+    }
+
+    /// Discards its standard error.
+    pub fn hush(&mut self) {
+        self.command.stderr(Stdio::null());
     }
 
     /// Starts it, and returns its standard output.

@@ -19,6 +19,7 @@ mod link;
 mod pool;
 mod session;
 
+pub use dialer::{Caller, Dialer};
 pub use door::{Answer, Door, Seat};
 pub use link::Link;
 pub use session::OVERHEAD;

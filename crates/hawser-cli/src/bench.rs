@@ -1,0 +1,118 @@
+//! `hawser bench`: what a relay and the codec cost on this machine.
+
+use std::env;
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+
+use clap::builder::RangedU64ValueParser as Within;
+use hawser_lab::bench::{codec, relay};
+use indicatif::ProgressBar;
+
+use crate::play::print;
+
+/// Measure what a relay or the codec costs on this machine
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    part: Part,
+}
+
+#[derive(clap::Subcommand)]
+enum Part {
+    Relay(Relay),
+    Codec(Codec),
+    #[command(hide = true)]
+    Load,
+}
+
+/// Load a real relay process over loopback, and check what comes out of it
+///
+/// Packets are 1,200-byte messages, in a console's frames. Each stream's receiver has its own
+/// address and loses 5%, for which the relay adds 15%. The exit code is zero unless a byte is wrong.
+#[derive(clap::Args)]
+struct Relay {
+    /// Streams, each with its own destination
+    #[arg(long, value_name = "N", default_value = "250", value_parser = Within::<usize>::from(1..=100_000))]
+    streams: usize,
+    /// Packets a second into the relay, over all streams
+    #[arg(long, value_name = "N", default_value = "500000", value_parser = positive)]
+    pps: f64,
+    /// The packets in each mix [default: the last 33 ms of them; 64 with --recode-all]
+    #[arg(long, value_name = "N", value_parser = Within::<u16>::from(1..=256))]
+    window: Option<u16>,
+    /// Make every packet out a fresh dense combination of the window
+    #[arg(long)]
+    recode_all: bool,
+    /// How long to measure for
+    #[arg(long, value_name = "N", default_value = "5", value_parser = positive)]
+    seconds: f64,
+    /// Send each packet by itself, and not in frames
+    #[arg(long)]
+    unbatched: bool,
+    /// The relay's threads [default: the relay's own]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Then offer this many packets a second for as long again, and watch the relay recover
+    #[arg(long, value_name = "PPS", value_parser = positive)]
+    surge: Option<f64>,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Time encoding, recoding and decoding on one core, against naive elimination
+///
+/// With 4,000 streams it takes a minute or two, and up to 2.5 GiB.
+#[derive(clap::Args)]
+struct Codec {
+    /// The numbers of streams that take turns
+    #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "1,4000", value_parser = Within::<usize>::from(1..=100_000))]
+    streams: Vec<usize>,
+    /// The windows
+    #[arg(long, value_name = "N,...", value_delimiter = ',', default_value = "64,128,256", value_parser = Within::<u64>::from(32..=512))]
+    window: Vec<u64>,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
+    match part {
+        Part::Relay(Relay {
+            streams,
+            pps,
+            window,
+            recode_all,
+            seconds,
+            unbatched,
+            threads,
+            surge,
+            json,
+        }) => {
+            let options = relay::Options {
+                streams,
+                pps,
+                window,
+                recode_all,
+                seconds,
+                unbatched,
+                threads,
+                surge,
+            };
+            let report = relay::run(&env::current_exe()?, &options)?;
+            print(json, &report, report.wrong == 0)
+        }
+        Part::Codec(Codec { streams, window, json }) => {
+            let progress = ProgressBar::new((streams.len() * window.len()) as u64);
+            let report = codec::run(&streams, &window, || progress.inc(1));
+            progress.finish_and_clear();
+            print(json, &report, true)
+        }
+        Part::Load => relay::serve_load().map(|()| ExitCode::SUCCESS),
+    }
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (0.001..=1e9).contains(number));
+    number.ok_or("expected a number from 0.001 to 1000000000")
+}

@@ -1,0 +1,49 @@
+//! The benchmarks do the work that they say, and check it. How fast is not for a test to judge.
+
+use serde_json::Value;
+
+use crate::site::Site;
+
+fn bench(arguments: &str) -> Value {
+    serde_json::from_str(&Site::new().run(&format!("bench {arguments} --json"))).unwrap()
+}
+
+fn figure(report: &Value, name: &str) -> f64 {
+    report[name].as_f64().unwrap_or_else(|| panic!("no {name} in {report}"))
+}
+
+#[test]
+fn a_loaded_relay_recodes_and_its_mixes_decode() {
+    let report = bench("relay --streams 3 --pps 3000 --seconds 2");
+    for name in [
+        "in_pps",
+        "out_pps",
+        "recoded_pps",
+        "decoded",
+        "cores",
+        "cpu_ns_per_packet",
+        "added_delay_p99_ms",
+        "rss_mib",
+        "bare_forwarder_ns_per_packet",
+    ] {
+        assert!(figure(&report, name) > 0.0, "{name} in {report}");
+    }
+    assert!(figure(&report, "dropped") < 1.0, "{report}");
+    assert_eq!(report["wrong"], 0, "{report}");
+}
+
+#[test]
+fn recoding_all_sends_only_mixes_of_the_whole_window() {
+    let report = bench("relay --streams 2 --pps 4000 --seconds 2 --recode-all --window 64");
+    assert_eq!(report["out_pps"], report["recoded_pps"], "{report}");
+    // The first mixes are of a window that is still filling.
+    assert!(figure(&report, "mix_symbols") > 60.0, "{report}");
+    assert!(figure(&report, "decoded") > 0.0, "{report}");
+    assert_eq!(report["wrong"], 0, "{report}");
+}
+
+#[test]
+fn the_codec_is_timed_against_naive_elimination() {
+    let report = bench("codec --streams 1 --window 64");
+    assert!(figure(&report["costs"][0]["decode"][1], "naive_ns") > 0.0);
+}

@@ -1,0 +1,4 @@
+//! What one part costs by itself. `docs/performance.md` has the figures.
+
+pub mod codec;
+pub mod relay;

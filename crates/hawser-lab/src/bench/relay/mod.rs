@@ -1,0 +1,98 @@
+//! Sizing a relay: a real relay process, loaded over loopback by other processes.
+//!
+//! Each load process plays both ends of its share of the streams, with real passes, sessions and
+//! tags. The receivers lose some of what they are sent and report it, so the relay recodes as it
+//! would on a radio hop. CPU time is the relay process's, user and kernel, as the kernel counts it.
+
+mod bare;
+mod load;
+mod plan;
+mod report;
+mod sample;
+mod stream;
+
+use std::io::{BufRead, BufReader};
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::process::ChildStdout;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use hawser::config::{RecodeEntry, RelayFile, Secret, to_toml};
+use hawser::notice::{Event, Line};
+use hawser_io::now;
+use hawser_proto::PoolSecret;
+use serde::de::DeserializeOwned;
+
+pub use self::load::serve as serve_load;
+pub use self::plan::Options;
+use self::plan::{Share, Stage};
+pub use self::report::{Flow, Report};
+use self::report::{Outcome, Spent};
+use crate::lab::process::Process;
+use crate::time::{MILLI, Nanos};
+
+/// The packets a second that one load process is trusted with. It could do twice as many.
+const PPS_PER_LOAD: f64 = 125_000.0;
+
+/// Runs the benchmark. `program` is `hawser`.
+pub fn run(program: &Path, options: &Options) -> Result<Report> {
+    let bare_ns = bare::forwarding_cost(options.streams)?;
+    let secret = std::array::from_fn(|_| fastrand::u8(..));
+    let mut relay = prepare_relay(program, options, PoolSecret::from_bytes(secret))?;
+    let Event::Ready { address } = read_line(&mut relay.start()?)?.parse::<Line>()?.event else {
+        bail!("the relay did not say that it was ready");
+    };
+
+    let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let peak = options.pps.max(options.surge.unwrap_or(0.0));
+    let shares = ((peak / PPS_PER_LOAD).ceil() as usize).min(cores / 2).clamp(1, options.streams);
+    let (mut loads, mut outputs) = (Vec::new(), Vec::new());
+    for place in 0..shares {
+        let mut load = Process::assistant(program, "a load process", ["bench", "load"]);
+        outputs.push(load.start()?);
+        load.tell(&Share { options: options.clone(), relay: address, secret, place, shares })?;
+        loads.push(load);
+    }
+    outputs.iter_mut().try_for_each(read::<()>).context("the streams did not join the relay")?;
+
+    let start = now() + 10 * MILLI;
+    loads.iter_mut().try_for_each(|load| load.tell(&start))?;
+    let mut spent = vec![look(start, &relay, &loads)];
+    spent.extend(options.stages(start).iter().map(|Stage { end, .. }| look(*end, &relay, &loads)));
+    let mut outcome = Outcome::default();
+    for output in &mut outputs {
+        outcome.merge(read(output)?);
+    }
+    relay.check()?;
+    Ok(Report::new(options, &outcome, &spent, relay.reading().peak_kib, bare_ns))
+}
+
+fn prepare_relay(program: &Path, options: &Options, secret: PoolSecret) -> Result<Process> {
+    let mut file = RelayFile::new(([127, 0, 0, 1], 0).into(), vec![Secret::Inline(secret)]);
+    file.threads = options.threads;
+    file.max_streams = NonZeroUsize::new(options.streams);
+    file.recode = options.recode_all.then_some(RecodeEntry::All(options.window()));
+    let mut relay = Process::service(program, "the relay".into(), "relay", &to_toml(&file)?, None)?;
+    if options.recode_all {
+        // It would warn that this is only for sizing a relay.
+        relay.hush();
+    }
+    Ok(relay)
+}
+
+/// Waits until `when`, and reads the processes' clocks.
+fn look(when: Nanos, relay: &Process, loads: &[Process]) -> Spent {
+    thread::sleep(Duration::from_nanos(when.saturating_sub(now())));
+    let (at, relay) = (now(), relay.reading().cpu);
+    Spent { at, relay, load: loads.iter().map(|load| load.reading().cpu).sum() }
+}
+
+fn read<T: DeserializeOwned>(output: &mut BufReader<ChildStdout>) -> Result<T> {
+    Ok(serde_json::from_str(&read_line(output)?)?)
+}
+
+fn read_line(output: &mut BufReader<ChildStdout>) -> Result<String> {
+    Ok(output.lines().next().context("a process ended early")??)
+}

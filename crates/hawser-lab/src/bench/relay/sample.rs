@@ -1,0 +1,97 @@
+//! Checking what a relay makes of one stream, byte for byte.
+
+use hawser_codec::{Decoder, Equation, Origins, field, widen};
+use hawser_proto::puppet::{Cargo, FIRST_NUMBER};
+
+use super::plan::SYMBOL_LEN;
+use super::report::Checks;
+use super::stream::symbol;
+
+/// A symbol that is still missing this far behind the newest is supplied, as another path would
+/// have by then. Otherwise a relay that adds nothing could not be decoded after the first loss.
+const OTHER_PATH_LAG: u64 = 24;
+/// More than any mix reaches back.
+const MEMORY: u64 = 1024;
+
+pub struct Sample {
+    stream: u32,
+    decoder: Decoder,
+    /// One past the newest symbol named.
+    newest: u64,
+    /// Everything before this is known.
+    supplied: u64,
+}
+
+impl Sample {
+    pub fn new(stream: u32) -> Self {
+        let decoder = Decoder::new(FIRST_NUMBER, SYMBOL_LEN);
+        Self { stream, decoder, newest: FIRST_NUMBER, supplied: FIRST_NUMBER }
+    }
+
+    /// Checks a packet against what was sent, and decodes with it.
+    pub fn check(&mut self, cargo: &Cargo<'_>, checks: &mut Checks) {
+        match *cargo {
+            Cargo::Source { number, symbol: bytes, .. } => {
+                let number = widen(number.into(), 32, self.newest);
+                checks.wrong += u64::from(bytes != symbol(self.stream, number));
+                self.advance(number + 1);
+                self.decoder.add_source(number, bytes);
+            }
+            Cargo::Repair { equation, .. } | Cargo::Recoded { equation } => {
+                let Ok(equation) = Equation::parse(equation, self.newest) else {
+                    return checks.wrong += 1;
+                };
+                checks.wrong += u64::from(!self.holds(&equation));
+                if let Cargo::Recoded { .. } = cargo {
+                    checks.mixes += 1;
+                    checks.terms += equation.terms().filter(|term| term.1 != 0).count() as u64;
+                }
+                self.advance(equation.span().end);
+                self.decoder.add_equation(&equation, Origins(1));
+            }
+        }
+        let solved = self.decoder.solve(|number, bytes| {
+            checks.decoded += 1;
+            (bytes == symbol(self.stream, number)).then_some(SYMBOL_LEN)
+        });
+        checks.wrong += u64::from(solved.is_err());
+    }
+
+    fn holds(&self, equation: &Equation<'_>) -> bool {
+        let mut sum = [0; SYMBOL_LEN];
+        let terms = equation.terms().map(|(number, factor)| (factor, symbol(self.stream, number)));
+        field::add_terms(&mut sum, terms);
+        sum == equation.payload()
+    }
+
+    fn advance(&mut self, end: u64) {
+        self.newest = self.newest.max(end);
+        self.decoder.forget_before(self.newest - MEMORY);
+        for number in self.supplied.max(self.newest - MEMORY)..self.newest - OTHER_PATH_LAG {
+            self.decoder.add_source(number, symbol(self.stream, number));
+            self.supplied = number + 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_codec::Recoder;
+
+    use super::*;
+
+    #[test]
+    fn a_true_mix_is_decoded_and_one_changed_byte_shows() {
+        let (mut recoder, mut mix) = (Recoder::new(1), Vec::new());
+        recoder.hold_source(FIRST_NUMBER, symbol(7, FIRST_NUMBER), 0);
+        recoder.write_recoded(1, 1400, &mut mix);
+        let check = |equation: &[u8]| {
+            let mut checks = Checks::default();
+            Sample::new(7).check(&Cargo::Recoded { equation }, &mut checks);
+            (checks.decoded, checks.wrong)
+        };
+        assert_eq!(check(&mix), (1, 0));
+        mix[600] ^= 1;
+        assert_eq!(check(&mix), (1, 2));
+    }
+}

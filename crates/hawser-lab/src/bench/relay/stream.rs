@@ -1,0 +1,100 @@
+//! Both ends of one stream of the load.
+
+use std::sync::LazyLock;
+
+use fastrand::Rng;
+use hawser_codec::Encoder;
+use hawser_proto::puppet::{FIRST_NUMBER, Puppet};
+use hawser_proto::{Outbox, PoolSecret, Rate, Role, Span, StreamId, Terms};
+
+use super::plan::{APPETITE, SYMBOL_LEN, Share};
+use super::sample::Sample;
+use crate::time::Nanos;
+
+/// So high that it is never the hop's rate that spares the relay any work.
+const RATE: Rate = Rate(100_000_000_000);
+/// One packet in so many is a repair, as on a radio path that carries the sources.
+const REPAIR_EVERY: u64 = 3;
+/// A repair mixes the newest symbol with the one this far before it.
+const REPAIR_REACH: u64 = 2;
+/// A packet's time of sending is remembered for this share of a second, at least.
+const REMEMBERED_S: f64 = 0.25;
+
+pub struct Stream {
+    pub id: u32,
+    pub sender: Puppet,
+    pub receiver: Puppet,
+    pub sample: Option<Box<Sample>>,
+    encoder: Encoder,
+    /// With `recode_all` there are none, so that every packet of the window counts in each mix.
+    sends_repairs: bool,
+    packets: u64,
+    /// A ring, by each packet's counter.
+    sent_at: Box<[Nanos]>,
+}
+
+impl Stream {
+    pub fn new(share: &Share, id: u32, sampled: bool) -> Self {
+        let options = &share.options;
+        let puppet = |role| {
+            let terms = Terms { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
+            let pass = PoolSecret::from_bytes(share.secret).issue(terms);
+            let entropy = std::array::from_fn(|_| fastrand::u8(..));
+            Puppet::new(pass, share.relay, Span::from_nanos(options.horizon()), APPETITE, entropy)
+        };
+        let pps = options.pps.max(options.surge.unwrap_or(0.0)) / options.streams as f64;
+        let remembered = ((pps * REMEMBERED_S) as usize).clamp(16, 1 << 16).next_power_of_two();
+        Self {
+            id,
+            sender: puppet(Role::Sender),
+            receiver: puppet(Role::Receiver),
+            sample: sampled.then(|| Box::new(Sample::new(id))),
+            encoder: Encoder::new(FIRST_NUMBER, SYMBOL_LEN),
+            sends_repairs: !options.recode_all,
+            packets: 0,
+            sent_at: vec![0; remembered].into(),
+        }
+    }
+
+    /// Writes a frame of `count` packets: its sources, and then its repairs.
+    pub fn write_frame(&mut self, now: Nanos, count: u64, outbox: &mut Outbox) {
+        let due = (self.packets + count) / REPAIR_EVERY - self.packets / REPAIR_EVERY;
+        let repairs = if self.sends_repairs { due } else { 0 };
+        self.encoder.retire_before(self.encoder.window().end.saturating_sub(REPAIR_REACH + 1));
+        for _ in repairs..count {
+            let (counter, number) = (self.count(now), self.encoder.window().end);
+            let symbol = symbol(self.id, number);
+            self.encoder.push(SYMBOL_LEN, |slot| slot.copy_from_slice(symbol));
+            self.sender.send_source(counter, number, symbol, outbox);
+        }
+        for age in (0..repairs).rev() {
+            let (counter, window) = (self.count(now), self.encoder.window());
+            let new = (window.end - 1 - age).max(window.start + 1);
+            let old = (new - REPAIR_REACH).max(window.start);
+            self.sender.send_repair(counter, outbox, |out| {
+                self.encoder.write_repair(counter, &[old..old + 1, new..new + 1], out);
+            });
+        }
+    }
+
+    /// When a recent packet was sent.
+    pub fn sent_at(&self, counter: u16) -> Nanos {
+        self.sent_at[usize::from(counter) & (self.sent_at.len() - 1)]
+    }
+
+    fn count(&mut self, now: Nanos) -> u16 {
+        let counter = self.packets as u16;
+        self.sent_at[usize::from(counter) & (self.sent_at.len() - 1)] = now;
+        self.packets += 1;
+        counter
+    }
+}
+
+/// A stream's symbol: a stretch of noise, from a place that depends on both.
+pub fn symbol(stream: u32, number: u64) -> &'static [u8] {
+    const PLACES: usize = 1 << 16;
+    static NOISE: LazyLock<Vec<u8>> =
+        LazyLock::new(|| (0..PLACES + SYMBOL_LEN).map(|_| fastrand::u8(..)).collect());
+    let place = Rng::with_seed(u64::from(stream) << 40 ^ number).usize(..PLACES);
+    &NOISE[place..][..SYMBOL_LEN]
+}

@@ -1,0 +1,136 @@
+//! One end of one hop and nothing further in, for loading a relay.
+//!
+//! A relay cannot tell a puppet from a real end: the pass, the session, the tags and the reports
+//! are the same. Only what a relay cannot check is left out, which is the sealing from end to end.
+
+use std::net::SocketAddr;
+
+use crate::crypto::{Entropy, SHORT_TAG_LEN};
+use crate::epoch::{Data, EpochTag, split_source};
+use crate::hop::{self, Caller, Dialer};
+use crate::wire::hop::HopReport;
+use crate::wire::symbol::{self, Piece};
+use crate::wire::{Header, Kind, split_tag};
+use crate::{Outbox, Pass, Refusal, Span, Terms, Time};
+
+pub use crate::wire::FIRST_NUMBER;
+
+/// What a symbol adds to the one message in it.
+pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
+
+const EPOCH: EpochTag = EpochTag([0; 2]);
+/// With no heartbeats, a sender hears only the answers to its reports.
+const PATIENCE: Span = Span::from_millis(300);
+
+/// A sender or a receiver, as its pass says.
+pub struct Puppet {
+    caller: Caller,
+    dialer: Dialer,
+    report: HopReport,
+}
+
+/// What a relay passed on. A `counter` is the one that the sender gave.
+pub enum Cargo<'a> {
+    /// A source, with the low 32 bits of its number.
+    Source { counter: u16, number: u32, symbol: &'a [u8] },
+    /// A repair.
+    Repair { counter: u16, equation: &'a [u8] },
+    /// The relay's own mix.
+    Recoded { equation: &'a [u8] },
+}
+
+impl Puppet {
+    /// One that will tell `relay` this `horizon` and `appetite`, and the loss that it measures.
+    pub fn new(
+        pass: Pass,
+        relay: SocketAddr,
+        horizon: Span,
+        appetite: u8,
+        entropy: [u8; 32],
+    ) -> Self {
+        let (Terms { stream, role, rate, .. }, mut entropy) = (pass.terms(), Entropy::new(entropy));
+        let header = Header { kind: Kind::Status, towards: role.peer(), path: 0, stream };
+        let mut caller = Caller { header, pass, instance: entropy.u64(), entropy };
+        let report = HopReport {
+            generation: 0,
+            in_touch: true,
+            moving_in: false,
+            rate,
+            mtu: 1400,
+            horizon,
+            loss: 0.0,
+            appetite,
+        };
+        Self { dialer: Dialer::new(relay, &mut caller), caller, report }
+    }
+
+    /// Whether the relay has said that both ends are there.
+    pub fn is_joined(&self) -> bool {
+        self.dialer.standing.peer_present
+    }
+
+    /// Knocks, joins or reports, as is due. Call it every 20 ms.
+    pub fn tick(&mut self, now: Time, outbox: &mut Outbox) {
+        self.dialer.tick(now, &mut self.caller, self.report, PATIENCE, outbox);
+    }
+
+    /// Sends a source.
+    pub fn send_source(&mut self, counter: u16, number: u64, symbol: &[u8], outbox: &mut Outbox) {
+        self.send(Kind::Source, counter, outbox, |out| {
+            out.extend((number as u32).to_be_bytes());
+            out.extend_from_slice(symbol);
+        });
+    }
+
+    /// Sends the equation that `write` appends.
+    pub fn send_repair(
+        &mut self,
+        counter: u16,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.send(Kind::Repair, counter, outbox, write);
+    }
+
+    /// Checks a datagram from the relay, and takes note of it.
+    pub fn receive(&mut self, now: Time, datagram: &[u8]) -> Result<(), Refusal> {
+        let kind = Header::parse(datagram)?.kind;
+        self.dialer.handle(now, &mut self.caller, kind, datagram).map(drop)
+    }
+
+    fn send(
+        &mut self,
+        kind: Kind,
+        counter: u16,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.dialer.send(self.caller.header.with(kind), outbox, |out| {
+            out.extend(EPOCH.0);
+            out.extend(counter.to_be_bytes());
+            write(out);
+            out.extend([0; SHORT_TAG_LEN]);
+        });
+    }
+}
+
+impl<'a> Cargo<'a> {
+    /// Reads a datagram without checking it, so that one which is to be lost can still be counted.
+    pub fn peek(datagram: &'a [u8]) -> Result<Option<Self>, Refusal> {
+        let tagged = split_tag::<SHORT_TAG_LEN>(datagram)?.0;
+        let body = tagged.get(hop::OVERHEAD - SHORT_TAG_LEN..).ok_or(Refusal::Malformed);
+        Ok(match Header::parse(datagram)?.kind {
+            Kind::Source => {
+                let Data { counter, content, .. } = Data::parse(body?)?;
+                let (number, symbol) = split_source(content, FIRST_NUMBER)?;
+                Some(Self::Source { counter, number: number as u32, symbol })
+            }
+            Kind::Repair => {
+                let Data { counter, content, .. } = Data::parse(body?)?;
+                Some(Self::Repair { counter, equation: content })
+            }
+            Kind::Recoded => Some(Self::Recoded { equation: EpochTag::split(body?)?.1 }),
+            _ => None,
+        })
+    }
+}
