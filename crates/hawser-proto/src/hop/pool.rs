@@ -128,7 +128,7 @@ impl Pool {
         let mut bytes = 0;
         if tick {
             if self.caller.header.towards == Role::Receiver {
-                self.choose(now);
+                self.choose(now, report.in_touch);
             }
             self.court(now);
             for (index, member) in self.members.iter_mut().enumerate() {
@@ -168,7 +168,7 @@ impl Pool {
         }
     }
 
-    fn choose(&mut self, now: Time) {
+    fn choose(&mut self, now: Time, in_touch: bool) {
         let asked = self.moving_to.take();
         let faults = |(index, member): (usize, &Member)| Some((member.faults(now)?, index));
         let best = self.members.iter().enumerate().filter_map(faults).min();
@@ -178,8 +178,10 @@ impl Pool {
             return;
         };
         // A relay that does not hear the receiver may still reach it, and will be shunned if not.
-        // That is no reason to go back to one that has failed, and may be lying about it.
+        // That is no reason to go back to one that has failed, and may be lying about it. But a
+        // sender that is out of touch altogether may have no epoch to shun by, and nothing to lose.
         let ours = self.members.get(self.in_use).and_then(|member| member.faults(now));
+        let ours = ours.filter(|it| in_touch || !it.lonely);
         if ours.is_some_and(|it| !it.silent && !it.unwilling && it.shunned < theirs.shunned) {
             return;
         }

@@ -1,0 +1,54 @@
+# The swarm: what random scenarios found
+
+## The problem
+The first protocol passed fifteen of the sixteen scenarios in `promises/` and `faults/` at its first try. They
+all use the same three paths, and mostly one fault at a time, so that said little about the rest.
+`hawser sim --swarm` draws everything else ([`docs/scenarios.md`](../docs/scenarios.md)). A run costs about
+14 ms of processor, so 100,000 take under two minutes on 20 free cores.
+
+## What it found in the protocol
+No run ever broke a safety promise. Every find is a stream that did not come back, or a late report, or a
+false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
+
+| file | how often | cause | fix |
+| --- | --- | --- | --- |
+| `dropped-epoch-in-hello` | 1 in 40,000 | A refused sender dropped its unconfirmed epoch but kept a hello that named it. A slow path then confirmed that epoch at the receiver, which ignored the hello for ever. | A new hello whenever the epoch is dropped |
+| `repairs-keep-a-queue` | 1 in 40,000 | A queue shortened the horizon, which quickened the timed repairs, which kept the queue full: 11% on time, long after the cause was gone. | A floor under their interval |
+| `slow-return-from-congestion` | 2 in 40,000 | A throttled path's rate grew by a tenth each 100 ms, so it could take 4 s to return. | The growth doubles while there is no queue |
+| `heartbeats-behind-repairs` | 1 in 40,000 | Heartbeats were not paced, so a thin path's own queue dropped them. | They wait for room, and go first |
+| `overtaken-heartbeats` | 1 in 100,000 | When a quick path returned, its heartbeats made the slow path's older ones be ignored, though only those dated the losses in between. | Marks are kept in order, whenever they come |
+| `slow-clocks-true-claim` | 1 in 100,000 | With both clocks 100 ppm slow, a true `min_delay` measured a few microseconds short, and was dropped with an alarm. | Claims are discounted by the drift limit |
+| `full-queue-never-drains` | 1 in 100,000 | Backing off needed loss as well as a queue. A sender at its full rate kept a 50 ms queue that lost nothing. | Seven eighths of the rate at most, while there is a queue |
+| `new-address-in-a-pool` | 1 in 100,000 | Not diagnosed: a second's gap after two address changes in a pool of three. | It passes since cc076f0, which changed how a pool chooses |
+| `stranded-at-the-third-relay` | up to 9 in 30,000 | From cc076f0: while the receiver was dead the sender shunned two relays, and then would not leave the third, where the receiver never comes. | Out of touch, a sender goes to where the receiver is |
+
+## What it found in itself
+Three times the check was wrong, and was changed.
+
+- The judge took a path to work from the first instant. But a stream starts when its quickest path is up, and a
+  path with a round trip of half a second has not been joined by then. A path now gets two round trips.
+- It took a path to work whose far hop was full and had a queue shorter than one datagram (26 ms against 10).
+  There a short datagram always catches up with a long one and is dropped, however the sender paces. The judge
+  no longer counts on such a path. The relay had the same limit of its own, and now leaves room for a heartbeat.
+- The generator demanded delivery of 64 KiB messages in 150 pieces at 2.6% loss under `copies`, which has no repairs.
+
+## Planted bugs
+Each was put into 6bd54cf by hand, and given the 400 runs that the tests play.
+
+| bug | runs that failed | as |
+| --- | --- | --- |
+| No epoch check: every epoch has the same keys and tag | 45 | wrong bytes, missing and invented numbers, mixed epochs |
+| No check after decoding, under a relay that spoils one recoded datagram in 50 | 10 | wrong bytes in 2, alarms in 8; with the check kept, an earlier trial gave alarms only |
+| No check after decoding, alone | **0** | honest relays never give it anything to catch |
+| No deadline check at hand-over, as after a pause | 57 | silently late |
+| An expired unknown taken as zero | 1 | an honest relay is blamed; the check after decoding stops the wrong bytes |
+| A lost tail is not reported | 5 | overdue losses |
+| No allowance for drift | 117 | a false `valid_until`, false alarms |
+| A full ingress socket's drops get no numbers | 10 | messages under the wrong numbers |
+
+The lost tail and the ingress overflow went **uncaught** at first. Every run healed long before its traffic
+stopped, so no tail was ever lost; and no run sent enough to fill a socket of 1 MiB. Now some runs cut every path
+just before a long silence, and sockets come in three sizes. A demand for one delivery after healing was also too
+weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` and `blaming_alarms`.
+
+The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-proto/tests/adversity` has those.
