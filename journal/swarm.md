@@ -52,3 +52,14 @@ just before a long silence, and sockets come in three sizes. A demand for one de
 weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` and `blaming_alarms`.
 
 The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-proto/tests/adversity` has those.
+
+## Still open
+At 9c9b707, 99,998 of seeds 0 to 99,999 pass. Both failures are overdue loss reports, with no breach of safety.
+
+- Seed 57691: the only path left is thin and 59 ms long, and one loss is reported 3.5 ms too late.
+- Seed 93489: in a pool of three, two relays restart while the way back from the receiver takes 600 ms. Losses go
+  unreported for 1.2 s; the relays' counters suggest that the two ends are at different relays meanwhile.
+
+## Endurance
+Six simulated hours of one crane at 6bd54cf, with the fibre cut for 5 s in each minute: 43 million messages, 417
+missed, no breach. The whole simulator, judge included, stayed between 9.6 and 10.3 MB.
