@@ -32,6 +32,21 @@ fn eight_paths_work_and_any_one_of_them_is_enough() {
 }
 
 #[test]
+fn a_path_that_only_one_end_has_is_silent_and_does_no_harm() {
+    for lacking in [CONSOLE, CRANE] {
+        let mut plan = Plan::kestrel(4).losing(0.0);
+        // The narrowest path decides the longest symbol, which both ends must agree on.
+        (plan.paths[MICROWAVE].near.mtu, plan.paths[MICROWAVE].far.mtu) = (1_000, 1_000);
+        let mut harbour = plan.streams(1, 500).build();
+        harbour.ends[lacking].config.paths.pop();
+        let mut harbour = harbour.open();
+        let since = harbour.now;
+        harbour.run(SECOND);
+        harbour.expect_no_miss(since);
+    }
+}
+
+#[test]
 fn messages_of_every_length_arrive_and_no_datagram_is_over_its_mtu() {
     let cases = [
         (576, 1400, true, Recode::Fitted),
