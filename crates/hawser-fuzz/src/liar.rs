@@ -8,7 +8,7 @@ use hawser_proto::{Epoch, MAX_MESSAGE, Notice, Receiver, Sender, Span, StreamCon
 
 use crate::forge::{self, FIRST, KINDS, RECODED, REPAIR, SOURCE};
 use crate::scene::{Application, End, START, Scene, mirror, redundancy, stream};
-use crate::tape::Tape;
+use crate::tape::{Tape, assert_in_step};
 
 /// How far the receiver's clock is ahead of the sender's.
 const OFFSET: Span = Span::from_secs(1_000);
@@ -38,6 +38,7 @@ pub fn liar(input: &[u8]) {
     while !tape.is_over() {
         world.play(tape);
     }
+    assert_in_step(input, world.receiver.end.stats().clock_uncertainty.is_some());
 }
 
 struct World {

@@ -6,7 +6,7 @@ use hawser_proto::{Receiver, Role, Span, WallOffset};
 
 use crate::forge::{self, FIRST, HELLO, NOTE, RECODED, REPAIR, SOURCE, WELCOME};
 use crate::scene::{Application, START, Scene, mirror, stream};
-use crate::tape::Tape;
+use crate::tape::{Tape, assert_in_step};
 
 /// Longer than any MTU allows.
 const LONGEST: usize = 9_100;
@@ -31,7 +31,7 @@ pub fn receiver(input: &[u8]) {
         application.drain(end, *now, |_, _, _, _| {});
         end.next_wakeup();
     }
-    sender.scene.end.stats();
+    assert_in_step(input, sender.scene.end.stats().clock_uncertainty.is_some());
 }
 
 /// Its clock is the receiver's, unless the script says otherwise.

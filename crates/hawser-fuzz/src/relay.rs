@@ -8,7 +8,7 @@ use hawser_proto::*;
 
 use crate::forge::{self, CHALLENGE, FIRST, JOIN, KINDS, KNOCK, RECODED, REPAIR, SOURCE, STATUS};
 use crate::scene::{START, address, routed, stream};
-use crate::tape::Tape;
+use crate::tape::{Tape, assert_in_step};
 
 /// Both ends of one stream, a rival for each, and both ends of another stream.
 const CALLERS: [(u32, Role); 6] = [
@@ -43,6 +43,7 @@ pub fn relay(input: &[u8]) {
     while !tape.is_over() {
         world.play(tape);
     }
+    assert_in_step(input, world.relay.stats().streams == 1);
     world.relay.sweep(world.now + Span::from_secs(3_600));
     let stats = world.relay.stats();
     assert_eq!((stats.streams, stats.active_streams), (0, 0));

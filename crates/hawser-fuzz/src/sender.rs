@@ -5,7 +5,7 @@ use hawser_proto::{MAX_MESSAGE, Notice, Role, SendError, Sender, Seq, Span, Wall
 
 use crate::forge::{self, FIRST, HELLO, NOTE, REPAIR, SOURCE, WELCOME};
 use crate::scene::{START, Scene, mirror, redundancy, stream};
-use crate::tape::Tape;
+use crate::tape::{Tape, assert_in_step};
 
 /// The most bytes of messages for one input, which keeps it quick.
 const ALLOWANCE: usize = 400_000;
@@ -34,7 +34,7 @@ pub fn sender(input: &[u8]) {
     while !tape.is_over() {
         receiver.play(tape);
     }
-    receiver.scene.end.stats();
+    assert_in_step(input, receiver.scene.end.stats().epoch.is_some());
 }
 
 struct HostileReceiver {
@@ -154,7 +154,7 @@ impl HostileReceiver {
             let (next, missing) =
                 if losing == u8::MAX { (arrived, 0) } else { (next, next - arrived) };
             report.extend([(8, FIRST + next), (8, arrived), (8, missing), (8, missing / 2)]);
-            report.extend([(4, delay.as_micros()), (1, 0)]);
+            report.extend([(8, missing * 2), (8, 0), (4, delay.as_micros()), (1, 0)]);
         }
         let report = forge::fields(tape, &report);
         self.scene.send(NOTE, path, self.voice.body(NOTE, path, &report));

@@ -3,6 +3,12 @@
 
 use hawser_proto::Span;
 
+/// The empty input is all honest, so it must get in. Otherwise a change to the wire format could
+/// leave a target knocking at the door for ever, and finding nothing.
+pub fn assert_in_step(input: &[u8], got_in: bool) {
+    assert!(got_in || !input.is_empty(), "this target no longer speaks the protocol");
+}
+
 pub struct Tape<'a>(pub &'a [u8]);
 
 impl<'a> Tape<'a> {

@@ -12,6 +12,7 @@ fn replay(name: &str, target: fn(&[u8])) {
     let inputs =
         read("corpus").expect("every target has a corpus") + &read("found").unwrap_or_default();
     assert!(!inputs.is_empty());
+    target(&[]);
     for line in inputs.lines() {
         let input = BASE64.decode(line).expect(line);
         assert!(std::panic::catch_unwind(|| target(&input)).is_ok(), "{name} fails on {line}");
