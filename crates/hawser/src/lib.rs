@@ -8,6 +8,7 @@
 //! - a [`Relay`], which is what `hawser relay` runs.
 //!
 //! Each is started from its [`config`], works on threads of its own, and stops when it is dropped.
+//! The feature `tokio` adds the module `tokio`, whose handles can be awaited.
 //!
 //! A console:
 //!
@@ -41,5 +42,7 @@ pub use engine::EndpointControl;
 pub use error::Error;
 pub use gateway::Gateway;
 pub use hawser_proto::{Alarm, Epoch, MAX_MESSAGE, Notice, Route, Seq, Span, Time};
+#[cfg(feature = "tokio")]
+pub use library::tokio;
 pub use library::{Endpoint, Event, Message, Receiver, RecvError, SendError, Sender, Sent};
 pub use relay::{Relay, RelayControl};

@@ -8,6 +8,7 @@ use crate::site::Site;
 
 const README: &str = include_str!("../../../../README.md");
 const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
+const LIBRARY: &str = include_str!("../../../../docs/library.md");
 
 /// A page's fenced blocks in this language.
 fn blocks(page: &'static str, language: &str) -> Vec<&'static str> {
@@ -48,4 +49,14 @@ fn the_readmes_programs_are_the_examples_that_are_compiled() {
     ];
     let without_headings = examples.map(|example| example.split_once("\n\n").unwrap().1);
     assert_eq!(blocks(README, "rust"), without_headings);
+}
+
+#[test]
+fn the_library_pages_programs_are_the_examples_that_are_compiled() {
+    for (language, example) in [
+        ("rust", include_str!("../../../hawser/examples/echo.rs")),
+        ("c", include_str!("../../../hawser-c/examples/crane.c")),
+    ] {
+        assert_eq!(blocks(LIBRARY, language), [example.split_once("\n\n").unwrap().1]);
+    }
 }

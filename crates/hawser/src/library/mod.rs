@@ -3,6 +3,8 @@
 mod mailbox;
 mod receiver;
 mod sender;
+#[cfg(feature = "tokio")]
+pub mod tokio;
 
 use std::collections::HashMap;
 

@@ -112,9 +112,6 @@ impl Receiver {
     }
 
     fn recv_until(&mut self, until: Option<Time>) -> Result<Event<'_>, RecvError> {
-        if let Some(seq) = self.late.take() {
-            return Ok(Event::Late(seq));
-        }
         let item = loop {
             match self.pop() {
                 Err(RecvError::Empty) if until.is_none_or(|until| now() < until) => {
@@ -123,7 +120,13 @@ impl Receiver {
                 result => break result?,
             }
         };
-        Ok(match item {
+        Ok(self.hand_over(item))
+    }
+
+    /// Turns what [`pop`](Self::pop) gave into an event. Nothing may wait between this and the
+    /// return to the application.
+    pub(super) fn hand_over(&mut self, item: Item) -> Event<'_> {
+        match item {
             // The last check, after the lock and the copy.
             Item::Message { seq, valid_until, .. } if is_too_late(now(), valid_until) => {
                 self.shared.state.lock().mailbox.expired += 1;
@@ -136,18 +139,37 @@ impl Receiver {
             Item::News(News::Lost { among, .. }) => Event::Lost(among),
             Item::News(News::Notice(notice)) => Event::Notice(notice),
             Item::News(News::Dropped(count)) => Event::Skipped(count),
-            Item::News(News::Late(_) | News::Refused { .. }) => unreachable!("a gateway's news"),
-        })
+            Item::News(News::Late(range)) => Event::Late(range.start),
+            Item::News(News::Refused { .. }) => unreachable!("a gateway's news"),
+        }
     }
 
-    fn pop(&mut self) -> Result<Item, RecvError> {
-        let mut state = self.shared.state.lock();
-        match state.mailbox.pop(now(), &mut self.payload) {
+    pub(super) fn pop(&mut self) -> Result<Item, RecvError> {
+        match self.late.take() {
+            Some(seq) => Ok(Item::News(News::Late(only(seq)))),
+            None => self.shared.pop(&mut self.payload),
+        }
+    }
+
+    /// The next notice, for a receiver that is posted nothing else.
+    pub(super) fn pop_notice(&self) -> Result<Notice, RecvError> {
+        loop {
+            if let Item::News(News::Notice(notice)) = self.shared.pop(&mut Vec::new())? {
+                return Ok(notice);
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn pop(&self, payload: &mut Vec<u8>) -> Result<Item, RecvError> {
+        let mut state = self.state.lock();
+        match state.mailbox.pop(now(), payload) {
             Some(item) => Ok(item),
             None if state.closed => Err(RecvError::Closed),
             None => {
                 state.announced = false;
-                self.shared.waker.clear();
+                self.waker.clear();
                 Err(RecvError::Empty)
             }
         }
@@ -197,14 +219,20 @@ impl fmt::Debug for Message<'_> {
 }
 
 impl Postman {
-    pub fn post(&mut self, event: hawser_proto::Event<'_>) {
+    fn post(&mut self, event: hawser_proto::Event<'_>) {
         let mut state = self.shared.state.lock();
         state.mailbox.push(now(), event);
         self.must_wake |= !std::mem::replace(&mut state.announced, true);
     }
 
+    /// Posts a notice and wakes the application, even if it has left earlier ones unread.
+    pub fn announce(&mut self, notice: Notice) {
+        self.post(hawser_proto::Event::Notice(notice));
+        self.shared.waker.wake();
+    }
+
     /// Wakes the application, once for all that has been posted.
-    pub fn ring(&mut self) {
+    fn ring(&mut self) {
         if std::mem::take(&mut self.must_wake) {
             self.shared.waker.wake();
         }
@@ -234,12 +262,12 @@ impl Drop for Postman {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use hawser_proto::Span;
 
     use super::*;
 
-    fn post(postman: &mut Postman, seq: u64, valid_until: Time) {
+    pub fn post(postman: &mut Postman, seq: u64, valid_until: Time) {
         postman.post(hawser_proto::Event::Delivered { seq: Seq(seq), payload: b"hi", valid_until });
         postman.ring();
     }

@@ -12,7 +12,7 @@ use hawser_io::Inbox;
 use hawser_proto::{Epoch, MAX_MESSAGE, Notice, Seq, Time};
 use parking_lot::{Condvar, Mutex};
 
-use super::receiver::{Event, Postman, Receiver};
+use super::receiver::{Postman, Receiver};
 use crate::engine::Inlet;
 use crate::now;
 use crate::packed::{Chute, Packed};
@@ -27,7 +27,7 @@ const CAPACITY: usize = 1 << 20;
 #[derive(Debug)]
 pub struct Sender {
     shared: Arc<Shared>,
-    notices: Receiver,
+    pub(super) notices: Receiver,
 }
 
 /// What the receiver will know a message as, whether it is delivered or lost.
@@ -118,12 +118,8 @@ impl Sender {
 
     /// The next notice, if one is waiting. If over a thousand are left unread, the oldest and the
     /// newest are kept.
-    pub fn try_notice(&mut self) -> Option<Notice> {
-        loop {
-            if let Event::Notice(notice) = self.notices.try_recv().ok()? {
-                return Some(notice);
-            }
-        }
+    pub fn try_notice(&self) -> Option<Notice> {
+        self.notices.pop_notice().ok()
     }
 }
 
@@ -147,8 +143,7 @@ impl Inlet for Collector {
     fn notify(&mut self, notice: Notice) {
         // Under one lock, so that whoever sees the notice or its effect sees the other too.
         let mut state = self.shared.state.lock();
-        self.notices.post(hawser_proto::Event::Notice(notice));
-        self.notices.ring();
+        self.notices.announce(notice);
         self.epoch = match notice {
             Notice::NewEpoch(epoch) => Some(epoch),
             Notice::EpochEnded { .. } => None,

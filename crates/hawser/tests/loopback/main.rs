@@ -5,3 +5,5 @@ mod gateway;
 mod harbour;
 mod library;
 mod relay;
+#[cfg(feature = "tokio")]
+mod tasks;

@@ -1,0 +1,154 @@
+//! What every call goes through: pointers are checked on the way in, and errors and panics become
+//! a status on the way out.
+
+use std::any::Any;
+use std::borrow::Cow;
+use std::cell::RefCell;
+use std::ffi::{CStr, CString, c_char, c_int};
+use std::mem::MaybeUninit;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::ptr;
+use std::time::Duration;
+
+use hawser::{RecvError, SendError};
+
+use self::hawser_status::*;
+
+/// How a call went. After any but HAWSER_OK and HAWSER_EMPTY, `hawser_error` has the reason in words.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum hawser_status {
+    /// It worked.
+    HAWSER_OK = 0,
+    /// No event came in the time given.
+    HAWSER_EMPTY = 1,
+    /// The receiver has not answered, so nothing can be sent yet.
+    HAWSER_NO_EPOCH = 2,
+    /// The message is longer than HAWSER_MAX_MESSAGE.
+    HAWSER_TOO_LONG = 3,
+    /// The endpoint's thread has not kept up with the sends.
+    HAWSER_TOO_FAST = 4,
+    /// The stream has ended for good.
+    HAWSER_CLOSED = 5,
+    /// The file is wrong, there is no such stream, or the system refused something.
+    HAWSER_FAILED = 6,
+    /// A pointer is null, or a string is not UTF-8.
+    HAWSER_INVALID = 7,
+    /// Hawser has a bug. Free the handle; nothing else can be asked of it.
+    HAWSER_PANICKED = 8,
+}
+
+/// A status other than `HAWSER_OK`, and its reason.
+pub(crate) struct Failure(hawser_status, Cow<'static, str>);
+
+pub(crate) type Result<T> = std::result::Result<T, Failure>;
+
+thread_local!(static REASON: RefCell<CString> = RefCell::default());
+
+/// Why this thread's last failed call failed. The string lasts until another of its calls fails.
+#[unsafe(no_mangle)]
+pub extern "C" fn hawser_error() -> *const c_char {
+    REASON.try_with(|reason| reason.borrow().as_ptr()).unwrap_or(c"".as_ptr())
+}
+
+/// Runs a call's body, so that nothing unwinds into C.
+pub(crate) fn guard(body: impl FnOnce() -> Result<()>) -> hawser_status {
+    match catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|panic| Err(panicked(&*panic))) {
+        Ok(()) => HAWSER_OK,
+        Err(Failure(HAWSER_EMPTY, _)) => HAWSER_EMPTY,
+        Err(Failure(status, reason)) => {
+            // This fails only in a thread's last moments, as from a C++ destructor.
+            REASON.try_with(|last| last.replace(c_string(&reason))).ok();
+            status
+        }
+    }
+}
+
+/// Makes a handle and writes it to `place`, which is left null on failure.
+pub(crate) fn create<T>(
+    place: Result<&mut MaybeUninit<*mut T>>,
+    make: impl FnOnce() -> Result<T>,
+) -> hawser_status {
+    guard(|| {
+        let place = place?.write(ptr::null_mut());
+        *place = Box::into_raw(Box::new(make()?));
+        Ok(())
+    })
+}
+
+pub(crate) fn free<T>(handle: T) {
+    guard(move || {
+        drop(handle);
+        Ok(())
+    });
+}
+
+pub(crate) fn given<T>(argument: Option<T>, name: &str) -> Result<T> {
+    argument.ok_or_else(|| Failure(HAWSER_INVALID, format!("`{name}` is null").into()))
+}
+
+/// # Safety
+/// `pointer` is null, or may be written for `'a`.
+pub(crate) unsafe fn place<'a, T>(pointer: *mut T, name: &str) -> Result<&'a mut MaybeUninit<T>> {
+    // SAFETY: it may be written, and nothing is assumed of what it holds.
+    given(unsafe { pointer.cast::<MaybeUninit<T>>().as_mut() }, name)
+}
+
+/// # Safety
+/// `pointer` is null, or a C string that lasts for `'a`.
+pub(crate) unsafe fn text<'a>(pointer: *const c_char, name: &str) -> Result<&'a str> {
+    // SAFETY: it is not null, so it is a string.
+    let text = given((!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }), name)?;
+    text.to_str().map_err(|_| Failure(HAWSER_INVALID, format!("`{name}` is not UTF-8").into()))
+}
+
+/// A timeout as `poll` takes it: a negative one never ends.
+pub(crate) fn timeout(millis: c_int) -> Option<Duration> {
+    millis.try_into().ok().map(Duration::from_millis)
+}
+
+pub(crate) fn c_string(text: &str) -> CString {
+    CString::new(text.replace('\0', "")).unwrap_or_default()
+}
+
+pub(crate) fn failed(error: impl ToString) -> Failure {
+    Failure(HAWSER_FAILED, error.to_string().into())
+}
+
+fn panicked(panic: &dyn Any) -> Failure {
+    let owned = panic.downcast_ref::<String>().map(String::as_str);
+    let message = owned.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+    Failure(HAWSER_PANICKED, format!("a bug in Hawser: {message}").into())
+}
+
+impl From<SendError> for Failure {
+    fn from(error: SendError) -> Self {
+        let status = match error {
+            SendError::NoEpoch => HAWSER_NO_EPOCH,
+            SendError::TooLong => HAWSER_TOO_LONG,
+            SendError::TooFast => HAWSER_TOO_FAST,
+            SendError::Closed => HAWSER_CLOSED,
+        };
+        Self(status, error.to_string().into())
+    }
+}
+
+impl From<RecvError> for Failure {
+    fn from(error: RecvError) -> Self {
+        match error {
+            RecvError::Empty => Self(HAWSER_EMPTY, "".into()),
+            RecvError::Closed => Self(HAWSER_CLOSED, error.to_string().into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_becomes_a_status_with_its_message() {
+        assert_eq!(guard(|| panic!("number {} slipped", 3 + 4)), HAWSER_PANICKED);
+        assert_eq!(REASON.take().to_str(), Ok("a bug in Hawser: number 7 slipped"));
+    }
+}

@@ -1,0 +1,84 @@
+//! The library as a C programmer meets it: installed, found by pkg-config, compiled against and run.
+
+use std::net::UdpSocket;
+use std::process::Command;
+use std::{env, fs};
+
+use hawser_proto::PrivateKey;
+use tempfile::TempDir;
+
+const HERE: &str = env!("CARGO_MANIFEST_DIR");
+/// Long, so that no message misses it on however busy a machine.
+const DEADLINE_MS: u32 = 1500;
+
+/// Runs a script where the library is installed, beside the files of a stream's two ends.
+fn run(script: &str) -> String {
+    let site = TempDir::new().unwrap();
+    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let [sender, receiver] = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
+    for (role, key, peer, route) in [
+        ("sender", &sender, receiver.public(), "connect"),
+        ("receiver", &receiver, sender.public(), "listen"),
+    ] {
+        let key = key.reveal();
+        let file = format!(
+            r#"[[stream]]
+            name = "crane"
+            role = "{role}"
+            id = 1
+            key = "{key}"
+            peer = "{peer}"
+            deadline = "{DEADLINE_MS}ms"
+            path = [{{ name = "direct", rate = "50Mbit/s", {route} = "{address}" }}]"#
+        );
+        fs::write(site.path().join(format!("{role}.toml")), file).unwrap();
+    }
+
+    let library = env::current_exe().unwrap().with_file_name("libhawser_c.so");
+    let output = Command::new("sh")
+        .args(["-ec", &format!("\"$HERE/install\" \"$PWD\" \"$LIBRARY\"\n{script}")])
+        .envs([("HERE", HERE), ("STRICT", "-Wall -Wextra -Wpedantic -Werror")])
+        .env("LIBRARY", library)
+        .env("PKG_CONFIG_PATH", site.path().join("lib/pkgconfig"))
+        .env("LD_LIBRARY_PATH", site.path().join("lib"))
+        .current_dir(&site)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+fn the_examples_carry_a_stream() {
+    let printed = run(r#"
+        pkg-config --modversion hawser
+        for program in console crane; do
+            cc -std=c99 $STRICT "$HERE/examples/$program.c" -o $program $(pkg-config --cflags --libs hawser)
+        done
+        timeout 60 ./crane &
+        printf 'hoist\n\nstop\n' | ./console
+        wait $!"#);
+    assert_eq!(printed, concat!(env!("CARGO_PKG_VERSION"), "\n0: hoist\n1: \n2: stop\n"));
+}
+
+#[test]
+fn misuse_lateness_and_closing_are_all_reported() {
+    run(&format!(
+        r#"c++ -std=c++11 -pthread $STRICT -DDEADLINE_MS={DEADLINE_MS} "$HERE/tests/edges.cpp" \
+            $(pkg-config --cflags --libs hawser)
+        timeout 60 ./a.out"#
+    ));
+}
+
+#[test]
+fn the_header_is_current() {
+    let config = cbindgen::Config::from_file(format!("{HERE}/cbindgen.toml")).unwrap();
+    let source =
+        cbindgen::Builder::new().with_config(config).with_src(format!("{HERE}/src/lib.rs"));
+    let (header, mut generated) = (format!("{HERE}/include/hawser.h"), Vec::new());
+    source.generate().unwrap().write(&mut generated);
+    if env::var_os("UPDATE_HEADER").is_some() {
+        fs::write(&header, &generated).unwrap();
+    }
+    assert!(fs::read(header).unwrap() == generated, "run this with UPDATE_HEADER=1");
+}
