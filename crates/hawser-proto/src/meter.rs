@@ -31,7 +31,7 @@ impl Meter {
     const WORDS: usize = 16;
     const WINDOW: u64 = 64 * Self::WORDS as u64;
     /// A longer gap is a cut, which says nothing of how the path loses while it works.
-    const OUTAGE: u64 = 256;
+    const OUTAGE: u64 = 768;
 
     pub fn new(first: u64) -> Self {
         let tally = Tally { next: first, ..Tally::default() };

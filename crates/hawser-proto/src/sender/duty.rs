@@ -92,15 +92,18 @@ pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS
         duties[path.index].carries = stripe;
     }
 
-    let mut has_leader = false;
+    let mut stagger = false;
     for (path, &load) in paths.iter().zip(loads) {
         let duty = &mut duties[path.index];
         let whole = duty.carries == Stripe::ALL;
-        // A staggered repair is of use only beside a path that brings most of its partners.
-        duty.staggered = whole && has_leader;
-        has_leader |= path.working && duty.sources == Stripe::ALL;
-
         let spare = (load - duty.carries.share()).max(0.0);
+        duty.staggered = whole && stagger;
+        // A staggered repair needs a path that brings most of its partners. Once that path has
+        // late repairs for long fades, plain copies do better: they depend on nothing.
+        stagger |= path.working
+            && duty.sources == Stripe::ALL
+            && (spare < 0.4 || path.bursts_in_reach() > 4.5);
+
         duty.dense =
             spare * if whole || !sharers.is_empty() { dense_share(path, spare) } else { 1.0 };
         duty.dealt = spare - duty.dense;

@@ -110,12 +110,21 @@ impl Outflow {
             (self.next_seq(), self.scheduler.has_room(now - sent_at, &self.pacers));
         if carried {
             self.window.push(sent_at, message);
-            let sources = self.scheduler.book(&self.window, &self.pacers);
-            self.steering.spending.add_message(message.len(), sources);
+            // Fewer datagrams make a burst that is counted in datagrams last longer, and miss more.
+            // So messages share a symbol only to save bytes that matter, or when they would queue.
+            if !self.steering.is_thrifty() && !self.scheduler.is_backed_up(&self.pacers, BURST) {
+                self.window.flush();
+            }
+            self.book(message.len());
         } else {
             self.window.skip(1);
         }
         (seq, carried)
+    }
+
+    fn book(&mut self, message_bytes: usize) {
+        let sources = self.scheduler.book(&self.window, &self.pacers);
+        self.steering.spending.add_message(message_bytes, sources);
     }
 
     pub fn skip(&mut self, count: u64) {
@@ -182,6 +191,8 @@ impl Outflow {
         outbox: &mut Outbox,
         stats: &mut [SenderPathStats],
     ) {
+        self.window.flush();
+        self.book(0);
         self.window.expire(now, self.deadline);
         if self.steering.judge(now) {
             self.replan(now);

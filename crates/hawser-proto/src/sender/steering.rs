@@ -62,6 +62,11 @@ impl Steering {
         self.spending.tick(now, self.redundancy.budget);
     }
 
+    /// Whether the operator has said that bytes matter.
+    pub fn is_thrifty(&self) -> bool {
+        self.redundancy.budget.is_some()
+    }
+
     /// Returns whether any path's state has changed.
     pub fn judge(&mut self, now: Time) -> bool {
         let working = self.working().count();

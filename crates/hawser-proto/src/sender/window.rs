@@ -26,6 +26,9 @@ pub struct Window {
     /// The most bytes of a message that fit in one symbol.
     max_piece: usize,
     next_seq: Seq,
+    /// Small messages that have not been sealed yet, as pieces, and what their symbol will say.
+    bundle: Vec<u8>,
+    bundled: Option<Label>,
 }
 
 impl Window {
@@ -37,6 +40,8 @@ impl Window {
             births: VecDeque::new(),
             max_piece: max_symbol - symbol::OVERHEAD - Piece::OVERHEAD,
             next_seq: Seq(0),
+            bundle: Vec::new(),
+            bundled: None,
         }
     }
 
@@ -46,20 +51,43 @@ impl Window {
 
     /// Uses up numbers without making symbols. The receiver sees the gap.
     pub fn skip(&mut self, count: u64) {
+        self.flush();
         self.next_seq.0 += count;
     }
 
-    /// Seals the next message. A long one is cut evenly, so that no repair is mostly padding.
+    /// Takes the next message. Small ones that are sent together share a symbol, up to the next
+    /// [`flush`](Self::flush); none is ever held back to wait for company.
     pub fn push(&mut self, sent_at: Time, message: &[u8]) {
         let label = Label { seq: self.next_seq, sent_at };
-        let pieces = message.len().div_ceil(self.max_piece).max(1);
-        let mut chunks = message.chunks(message.len().div_ceil(pieces).max(1));
-        for index in 0..pieces {
-            let bytes = chunks.next().unwrap_or_default();
-            let piece = Piece { begins: index == 0, ends: index + 1 == pieces, bytes };
+        self.next_seq.0 += 1;
+        let small = message.len() <= self.max_piece / 4;
+        if !small || self.bundle.len() + message.len() > self.max_piece {
+            self.flush();
+        }
+        if small {
+            let first = self.bundled.get_or_insert(label);
+            first.sent_at = first.sent_at.min(sent_at);
+            self.bundle.extend(Piece { begins: true, ends: true, bytes: message }.head());
+            self.bundle.extend_from_slice(message);
+            return;
+        }
+        // A long message is cut evenly, so that no repair is mostly padding.
+        let chunks = message.chunks(message.len().div_ceil(message.len().div_ceil(self.max_piece)));
+        let last = chunks.len() - 1;
+        for (index, bytes) in chunks.enumerate() {
+            let piece = Piece { begins: index == 0, ends: index == last, bytes };
             self.seal(label, [&piece.head(), bytes]);
         }
-        self.next_seq.0 += 1;
+    }
+
+    /// Seals the small messages that are waiting.
+    pub fn flush(&mut self) {
+        if let Some(label) = self.bundled.take() {
+            let mut bundle = std::mem::take(&mut self.bundle);
+            self.seal(label, [&bundle, &[]]);
+            bundle.clear();
+            self.bundle = bundle;
+        }
     }
 
     fn seal(&mut self, label: Label, parts: [&[u8]; 2]) {
@@ -107,6 +135,7 @@ impl Window {
     }
 
     pub fn mark(&self, now: Time) -> Mark {
+        debug_assert!(self.bundled.is_none(), "a mark would declare the bundle lost");
         Mark { at: now, symbol: self.numbers().end, seq: self.next_seq }
     }
 }
