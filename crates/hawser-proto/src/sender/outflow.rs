@@ -111,8 +111,8 @@ impl Outflow {
         if carried {
             self.window.push(sent_at, message);
             // Fewer datagrams make a burst that is counted in datagrams last longer, and miss more.
-            // So messages share a symbol only to save bytes that matter, or when they would queue.
-            if !self.steering.is_thrifty() && !self.scheduler.is_backed_up(&self.pacers, BURST) {
+            // So messages share a symbol only when bytes are what the operator is short of.
+            if !self.steering.is_thrifty() {
                 self.window.flush();
             }
             self.book(message.len());

@@ -110,11 +110,6 @@ impl Scheduler {
         })
     }
 
-    /// Whether any path has sources queued for longer than `span`.
-    pub fn is_backed_up(&self, pacers: &[Pacer], span: Span) -> bool {
-        self.paths.iter().zip(pacers).any(|(path, pacer)| path.wait(pacer) > span)
-    }
-
     /// Books the window's new symbols, and returns what one copy of them costs on the wire.
     pub fn book(&mut self, window: &Window, pacers: &[Pacer]) -> usize {
         let mut bytes = 0;
