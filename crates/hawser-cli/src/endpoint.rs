@@ -2,16 +2,25 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use anyhow::Context;
-use hawser::Gateway;
-use hawser::config::EndpointSettings;
+use hawser::config::{ConfigError, EndpointSettings, EndpointSource};
+use hawser::notice::Event;
+use hawser::{Changes, Gateway};
+use parking_lot::Mutex;
 
-use crate::service::{Stop, warn};
+use crate::service::{self, Orders, warn};
+
+/// Names are looked up at least this often while one is not found, as just after a boot.
+const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 /// Carry the datagrams of programs that speak UDP, as one end of one stream or of thousands
 ///
-/// Losses, epochs and alarms come out as JSON lines. SIGTERM or SIGINT ends each epoch cleanly.
+/// Losses, epochs and alarms come out as JSON lines. SIGHUP reads the file again, and starts, stops
+/// and reroutes streams without disturbing the others; a bad file changes nothing. SIGTERM or SIGINT
+/// ends each epoch cleanly, with its last number.
 #[derive(clap::Args)]
 pub struct Args {
     /// The endpoint's file, as `hawser init` or `hawser fleet` writes it
@@ -19,13 +28,82 @@ pub struct Args {
 }
 
 pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
-    let settings = EndpointSettings::load(&config)?;
+    let Orders { stops, reloads } = Orders::catch()?;
+    let mut source = EndpointSource::read(&config)?;
+    let settings = source.resolve()?;
     settings.require_gateways().map_err(|error| error.in_file(&config))?;
-    warn(&settings.warnings);
-    let mut stop = Stop::catch()?;
+    let warnings = settings.warnings.clone();
+    warn(&warnings);
     let gateway = Gateway::start(settings, std::io::stdout())
         .with_context(|| config.display().to_string())?;
-    stop.wait();
-    gateway.shutdown();
+    let control = gateway.control();
+    service::ready(move || control.ping())?;
+
+    let gateway = Arc::new(Mutex::new(Some(gateway)));
+    let keeper = Keeper { config, source, warnings, gateway: gateway.clone() };
+    service::spawn("keeper", move || keeper.run(&reloads))?;
+    service::wait_for_stop(&stops);
+    gateway.lock().take().into_iter().for_each(Gateway::shutdown);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Keeps the gateway in line with its file and the DNS. It has a thread of its own, so that a slow
+/// DNS holds up neither a packet nor a stop.
+struct Keeper {
+    config: PathBuf,
+    /// The file that is in force, and what was last said of it.
+    source: EndpointSource,
+    warnings: Vec<ConfigError>,
+    /// Taken away when the service stops.
+    gateway: Arc<Mutex<Option<Gateway>>>,
+}
+
+impl Keeper {
+    fn run(mut self, reloads: &mpsc::Receiver<()>) {
+        loop {
+            let mut wait = Duration::from(self.source.look_up_every());
+            if self.warnings.iter().any(ConfigError::is_outage) {
+                wait = wait.min(RETRY_EVERY);
+            }
+            if service::came(reloads, wait) {
+                let outcome = service::reload(|| self.reload());
+                self.announce(outcome);
+            } else if let Err(error) = self.look_up_again() {
+                service::complain("warning", format_args!("{error:#}"));
+            }
+        }
+    }
+
+    fn reload(&mut self) -> anyhow::Result<Changes> {
+        let mut source = self.source.read_again()?;
+        let settings = source.resolve()?;
+        let changes = self.apply(&settings)?;
+        warn(&settings.warnings);
+        (self.source, self.warnings) = (source, settings.warnings);
+        Ok(changes)
+    }
+
+    /// This is also how a pass that nears its end comes to draw a warning.
+    fn look_up_again(&mut self) -> anyhow::Result<()> {
+        let settings = self.source.resolve()?;
+        let Changes { rerouted, .. } = self.apply(&settings)?;
+        warn(settings.warnings.iter().filter(|warning| !self.warnings.contains(warning)));
+        self.warnings = settings.warnings;
+        if rerouted > 0 {
+            self.announce(Event::Rerouted { streams: rerouted });
+        }
+        Ok(())
+    }
+
+    fn apply(&self, settings: &EndpointSettings) -> anyhow::Result<Changes> {
+        let mut gateway = self.gateway.lock();
+        let changes = gateway.as_mut().ok_or(hawser::Error::Stopped)?.reload(settings);
+        changes.with_context(|| self.config.display().to_string())
+    }
+
+    fn announce(&self, event: Event) {
+        if let Some(gateway) = &*self.gateway.lock() {
+            gateway.announce(event);
+        }
+    }
 }

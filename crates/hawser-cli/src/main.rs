@@ -8,6 +8,7 @@ mod fleet;
 mod init;
 mod keygen;
 mod lab;
+mod manuals;
 mod pass;
 mod play;
 mod relay;
@@ -34,6 +35,7 @@ enum Command {
     Sim(sim::Args),
     Lab(lab::Args),
     Bench(bench::Args),
+    Manuals(manuals::Args),
 }
 
 fn main() -> ExitCode {
@@ -49,6 +51,7 @@ fn main() -> ExitCode {
         Command::Sim(args) => sim::run(args),
         Command::Lab(args) => lab::run(args),
         Command::Bench(args) => bench::run(args),
+        Command::Manuals(args) => manuals::run(args),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -1,18 +1,27 @@
 //! `hawser relay`
 
-use std::path::PathBuf;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use hawser::Relay;
 use hawser::config::RelaySettings;
 use hawser::notice::{Event, Line};
+use hawser::{Changes, Relay};
+use parking_lot::Mutex;
 
-use crate::service::{Stop, warn};
+use crate::service::{self, Orders, Stop, warn};
+
+/// How often a draining relay counts its streams.
+const COUNT_EVERY: Duration = Duration::from_millis(50);
 
 /// Forward and recode the streams of one path, for whichever ends show a pass
 ///
-/// It prints one JSON line when it is ready, and runs until SIGTERM or SIGINT.
+/// SIGHUP reads the secrets and limits again; a bad file changes nothing. SIGTERM asks the streams
+/// to move to other relays, and stops once they have or the file's `drain` is over. SIGINT, or a
+/// second SIGTERM, stops at once.
 #[derive(clap::Args)]
 pub struct Args {
     /// The relay's file, as `hawser init` or `hawser fleet` writes it
@@ -20,12 +29,49 @@ pub struct Args {
 }
 
 pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
+    let Orders { stops, reloads } = Orders::catch()?;
     let settings = RelaySettings::load(&config)?;
     warn(&settings.warnings);
-    let mut stop = Stop::catch()?;
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
-    println!("{}", Line::new(hawser::now(), None, Event::Ready { address: relay.local_addr() }));
-    stop.wait();
-    relay.shutdown();
+    announce(Event::Ready { address: relay.local_addr() });
+    let control = relay.control();
+    service::ready(move || control.ping())?;
+
+    let relay = Arc::new(Mutex::new(relay));
+    let kept = relay.clone();
+    service::spawn("keeper", move || {
+        for () in reloads {
+            announce(service::reload(|| reload(&kept, &config)));
+        }
+    })?;
+    if service::wait_for_stop(&stops) == Stop::Terminate {
+        drain(&relay.lock(), &stops)?;
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+fn reload(relay: &Mutex<Relay>, config: &Path) -> anyhow::Result<Changes> {
+    let settings = RelaySettings::load(config)?;
+    warn(&settings.warnings);
+    relay.lock().reload(settings).with_context(|| config.display().to_string())?;
+    Ok(Changes::default())
+}
+
+/// Goes on forwarding until the streams have moved, the time is up, or another stop comes.
+fn drain(relay: &Relay, stops: &mpsc::Receiver<Stop>) -> Result<(), hawser::Error> {
+    let (control, give_up) = (relay.control(), Instant::now() + relay.settings().drain.into());
+    let count = || control.snapshot().map(|snapshot| snapshot.protocol.active_streams);
+    control.set_draining(true)?;
+    let mut streams = count()?;
+    announce(Event::Draining { streams });
+    while streams > 0 && Instant::now() < give_up && !service::came(stops, COUNT_EVERY) {
+        streams = count()?;
+    }
+    announce(Event::Drained { streams });
+    Ok(())
+}
+
+/// An output that has been closed loses its lines, but is no reason to stop.
+fn announce(event: Event) {
+    writeln!(std::io::stdout(), "{}", Line::new(hawser::now(), None, event)).ok();
 }

@@ -47,7 +47,7 @@ impl Role {
 pub struct Rate(pub u64);
 
 /// One end of one stream.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct StreamConfig {
     /// The same at both ends.
     pub id: StreamId,
@@ -77,7 +77,7 @@ impl StreamConfig {
 }
 
 /// One path, as one end sees it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct PathConfig {
     /// What this stream may send on this end's hop.
     pub rate: Rate,
@@ -92,7 +92,7 @@ pub struct PathConfig {
 }
 
 /// How one end of a path reaches the other.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Route {
     /// Through one of a pool of relays.
     Relays {

@@ -26,7 +26,7 @@ fn from_base64<const N: usize>(text: &str, what: &'static str) -> Result<[u8; N]
 }
 
 /// One end's X25519 key. It has no `Display`, and `Debug` hides it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct PrivateKey(pub(crate) Secret);
 
 impl PrivateKey {
@@ -141,7 +141,7 @@ impl Terms {
 
 /// Admits one end of one stream to a pool. The terms are shown to the relay; the key, which the
 /// relay can work out from them, never travels.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Pass {
     terms: Terms,
     pub(crate) key: Secret,

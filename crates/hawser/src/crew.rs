@@ -113,6 +113,11 @@ impl<W> Remote<W> {
         result.recv().map_err(|_| Error::Stopped)
     }
 
+    /// Returns once the worker has finished a turn, so never while it is stuck.
+    pub fn ping(&self) -> Result<(), Error> {
+        self.call(|_| ())
+    }
+
     fn send(&self, order: Order<W>) {
         if self.orders.send(order).is_ok() {
             self.waker.wake();

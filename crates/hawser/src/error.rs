@@ -40,6 +40,9 @@ pub enum Error {
         /// "sender" or "receiver".
         role: &'static str,
     },
+    /// A reload asked for a change that only a restart can make.
+    #[error("`{0}` cannot change while the service runs; put it back, or restart the service")]
+    NeedsRestart(&'static str),
     /// The service has been shut down.
     #[error("the service has stopped")]
     Stopped,

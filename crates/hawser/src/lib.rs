@@ -40,7 +40,7 @@ mod relay;
 pub use clock::now;
 pub use engine::EndpointControl;
 pub use error::Error;
-pub use gateway::Gateway;
+pub use gateway::{Changes, Gateway};
 pub use hawser_proto::{Alarm, Epoch, MAX_MESSAGE, Notice, Route, Seq, Span, Time};
 #[cfg(feature = "tokio")]
 pub use library::tokio;

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use hawser_proto::{Alarm, Epoch, Notice, Seq, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::Changes;
 use crate::config::text;
 
 /// One line. `Display` gives its JSON, without the newline, and `FromStr` reads it.
@@ -81,6 +82,28 @@ pub enum Event {
         path: Option<String>,
         /// What is wrong and what to do, for people.
         message: String,
+    },
+    /// The file was read again, and is in force. A relay has no streams of its own to count.
+    Reloaded(Changes),
+    /// The file was read again and refused. The old configuration goes on running.
+    ReloadFailed {
+        /// What is wrong and what to do.
+        message: String,
+    },
+    /// The DNS gave new addresses, which are now in use.
+    Rerouted {
+        /// How many streams dial them.
+        streams: usize,
+    },
+    /// A relay is about to stop, and has asked its streams to move.
+    Draining {
+        /// How many it carries.
+        streams: usize,
+    },
+    /// It has stopped waiting for them.
+    Drained {
+        /// How many it still carries, which now lose this path.
+        streams: usize,
     },
     /// The output was not read quickly enough, so some lines were never written.
     LinesDropped {

@@ -107,13 +107,14 @@ impl<'a> Fleet<'a> {
             threads: pool.threads,
             max_streams: pool.max_streams,
             max_rate: pool.max_rate,
+            dscp: pool.dscp,
             ..RelayFile::new(listen, versions.into_iter().map(secret).collect())
         })
     }
 
     fn endpoint(&self, side: Side, cranes: impl Iterator<Item = u16>) -> EndpointFile {
         let streams = cranes.flat_map(|crane| self.ends(side, crane)).collect();
-        EndpointFile { threads: None, pools: self.pools[&side].clone(), streams }
+        EndpointFile { pools: self.pools[&side].clone(), streams, ..EndpointFile::default() }
     }
 
     /// One side's end of each of a crane's streams. Nothing here depends on the other cranes.

@@ -11,7 +11,7 @@ const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
 const LIBRARY: &str = include_str!("../../../../docs/library.md");
 
 /// A page's fenced blocks in this language.
-fn blocks(page: &'static str, language: &str) -> Vec<&'static str> {
+pub fn blocks(page: &'static str, language: &str) -> Vec<&'static str> {
     let fenced = page.split("```").skip(1).step_by(2);
     fenced.filter_map(|block| block.strip_prefix(language)?.strip_prefix('\n')).collect()
 }

@@ -1,7 +1,7 @@
 //! Runs the real program in a directory of its own.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::net::UdpSocket;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -10,6 +10,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hawser::Changes;
 use hawser::notice::{Event, Line};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -71,22 +72,14 @@ impl Site {
 
     /// Starts a service and waits until it is ready.
     pub fn start(&self, arguments: &str) -> Service {
-        let mut child = self.command(arguments).stdout(Stdio::piped()).spawn().unwrap();
-        let output = BufReader::new(child.stdout.take().unwrap());
-        let (sender, lines) = mpsc::channel();
-        thread::spawn(move || {
-            output.lines().map_while(Result::ok).try_for_each(|l| sender.send(l))
-        });
-        let service = Service { child, lines };
-        service.wait_for(|event| matches!(event, Event::Ready { .. }));
-        service
+        Service::start(&mut self.command(arguments))
     }
 
     /// Starts a service that appends all that it prints to a file, and so has no events to wait for.
     pub fn start_logging(&self, arguments: &str, log: &str) -> Service {
         let log = || fs::File::options().create(true).append(true).open(self.path(log)).unwrap();
         let child = self.command(arguments).stdout(log()).stderr(log()).spawn().unwrap();
-        Service { child, lines: mpsc::channel().1 }
+        Service { child, lines: mpsc::channel().1, complaints: mpsc::channel().1 }
     }
 }
 
@@ -94,9 +87,44 @@ impl Site {
 pub struct Service {
     child: Child,
     lines: mpsc::Receiver<String>,
+    complaints: mpsc::Receiver<String>,
 }
 
 impl Service {
+    /// Starts it and waits until it is ready.
+    pub fn start(command: &mut Command) -> Self {
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let lines = follow(child.stdout.take().unwrap(), |_| ());
+        let complaints = follow(child.stderr.take().unwrap(), |line| eprintln!("{line}"));
+        let service = Self { child, lines, complaints };
+        service.wait_for(|event| matches!(event, Event::Ready { .. }));
+        service
+    }
+
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Waits for a line of standard error that says all of `words`.
+    pub fn complains(&self, words: &[&str]) {
+        let mut complaints = std::iter::from_fn(|| self.complaints.recv_timeout(PATIENCE).ok());
+        assert!(complaints.any(|line| words.iter().all(|words| line.contains(words))), "{words:?}");
+    }
+
+    /// Has it read its file again, and gives what it changed or why it would not.
+    pub fn reload(&self) -> Result<Changes, String> {
+        self.signal(Signal::HUP);
+        match self.wait_for(|it| matches!(it, Event::Reloaded(_) | Event::ReloadFailed { .. })) {
+            Event::Reloaded(changes) => Ok(changes),
+            Event::ReloadFailed { message } => Err(message),
+            _ => unreachable!(),
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
     /// The next event that is wanted. Every line before it must be well formed too.
     pub fn wait_for(&self, wanted: impl Fn(&Event) -> bool) -> Event {
         let give_up = Instant::now() + PATIENCE;
@@ -111,12 +139,8 @@ impl Service {
 
     /// Sends the signal, after which it must end by itself, with success.
     pub fn stop(&mut self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
-        let give_up = Instant::now() + PATIENCE;
-        while self.child.try_wait().unwrap().is_none() {
-            assert!(Instant::now() < give_up, "it did not stop");
-            thread::sleep(Duration::from_millis(10));
-        }
+        self.signal(signal);
+        eventually("it stops", || self.child.try_wait().unwrap().is_some());
         let status = self.child.wait().unwrap();
         assert!(status.success(), "{status}");
     }
@@ -128,6 +152,35 @@ impl Drop for Service {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+/// The lines of a pipe, as they come.
+fn follow(pipe: impl Read + Send + 'static, show: fn(&str)) -> mpsc::Receiver<String> {
+    let (sender, lines) = mpsc::channel();
+    thread::spawn(move || {
+        let lines = BufReader::new(pipe).lines().map_while(Result::ok);
+        lines.inspect(|line| show(line)).try_for_each(|line| sender.send(line))
+    });
+    lines
+}
+
+/// Waits until it is so.
+#[track_caller]
+pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
+    let give_up = Instant::now() + PATIENCE;
+    while !is_so() {
+        assert!(Instant::now() < give_up, "never so: {what}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Runs a command that must succeed, and gives what it printed.
+#[track_caller]
+pub fn output(command: &mut Command) -> String {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    let [printed, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{command:?}: {}\n{printed}{errors}", output.status);
+    printed.into_owned()
 }
 
 /// The first of ten free ports. They are below those that the kernel hands out by itself.

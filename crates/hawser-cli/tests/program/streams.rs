@@ -73,7 +73,7 @@ fn what_init_writes_carries_datagrams_and_stops_cleanly() {
     assert_eq!(new_epoch(&sender), new_epoch(&receiver));
     applications.assert_messages_come_through();
 
-    relays[0].stop(Signal::TERM);
+    relays[0].stop(Signal::INT);
     applications.assert_messages_come_through();
 
     sender.stop(Signal::TERM);

@@ -15,6 +15,7 @@ use super::{
 
 /// A stream keeps its messages for its deadline, and may wait as long to stop.
 const LONGEST_DEADLINE: Span = Span::from_secs(60);
+const SHORTEST_LOOK_UP: Span = Span::from_millis(100);
 
 /// An endpoint's file, checked and ready to run.
 #[derive(Clone, Debug)]
@@ -23,12 +24,13 @@ pub struct EndpointSettings {
     pub threads: Option<NonZeroUsize>,
     /// At least one. Names differ, and so do ids within a role.
     pub streams: Vec<StreamSettings>,
-    /// What will work, but probably not as meant, or not for long.
+    /// What will work, but probably not as meant, or not for long; and the
+    /// [outages](ConfigError::is_outage).
     pub warnings: Vec<ConfigError>,
 }
 
 /// One end of one stream.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct StreamSettings {
     /// What this endpoint calls it.
     pub name: String,
@@ -68,12 +70,27 @@ impl EndpointFile {
             return Err(ConfigError::new("stream", message));
         }
         let threads = check_threads(self.threads)?;
+        if self.look_up_every.is_some_and(|span| span < SHORTEST_LOOK_UP) {
+            let message = format!("too often; give at least {}", SHORTEST_LOOK_UP.to_text());
+            return Err(ConfigError::new("look_up_every", message));
+        }
         check_identities(&self.streams)?;
+        host.prepare(&self.addresses());
         let mut resolver = Resolver { host, pools: &self.pools, warnings: Vec::new() };
         let streams = self.streams.iter().map(|entry| resolver.stream(entry));
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
         check_ports(&streams)?;
         Ok(EndpointSettings { threads, streams, warnings: resolver.warnings })
+    }
+
+    /// Each relay and peer that it dials, as written.
+    fn addresses(&self) -> Vec<&str> {
+        let paths = || self.streams.iter().flat_map(|stream| &stream.paths);
+        let pools = self.pools.values().map(|pool| &pool.relays);
+        let relays = pools.chain(paths().filter_map(|path| path.relays.as_ref())).flatten();
+        let peers = paths().filter_map(|path| path.connect.as_deref());
+        let all: HashSet<_> = relays.map(|relay| &*relay.address).chain(peers).collect();
+        all.into_iter().collect()
     }
 }
 
@@ -90,10 +107,11 @@ impl EndpointSettings {
 
 impl<H: Host> Resolver<'_, H> {
     /// What holds for one stream of thousands usually holds for all, so only the first few warnings
-    /// are kept.
+    /// of each gravity are kept.
     pub fn warn(&mut self, warning: ConfigError) {
         const MOST: usize = 20;
-        if self.warnings.len() < MOST && !self.warnings.contains(&warning) {
+        let like = self.warnings.iter().filter(|kept| kept.is_outage() == warning.is_outage());
+        if like.count() < MOST && !self.warnings.contains(&warning) {
             self.warnings.push(warning);
         }
     }

@@ -10,6 +10,7 @@ pub struct ConfigError {
     line: Option<usize>,
     key: String,
     message: String,
+    outage: bool,
 }
 
 impl ConfigError {
@@ -17,7 +18,7 @@ impl ConfigError {
     /// if the fault is the whole file's.
     pub fn new(key: impl fmt::Display, message: impl AsRef<str>) -> Self {
         let (key, message) = (redact(&key.to_string()), redact(message.as_ref()));
-        Self { file: None, line: None, key, message }
+        Self { file: None, line: None, key, message, outage: false }
     }
 
     /// Names the file.
@@ -30,6 +31,17 @@ impl ConfigError {
         let before = error.span().and_then(|span| text.as_bytes().get(..span.start));
         let line = before.map(|bytes| 1 + bytes.iter().filter(|&&byte| byte == b'\n').count());
         Self { line, ..Self::new(key, error.message()) }
+    }
+
+    /// Marks a warning as an [outage](Self::is_outage).
+    pub(super) fn outage(self) -> Self {
+        Self { outage: true, ..self }
+    }
+
+    /// Whether this warning is of a relay or a path that cannot be used today, as when a name is not
+    /// in the DNS or a pass has expired. The rest of the file can run.
+    pub fn is_outage(&self) -> bool {
+        self.outage
     }
 
     /// The key at fault, such as `stream[video].path[5g].rate`.

@@ -18,6 +18,10 @@ pub const DEFAULT_DEADLINE: Span = Span::from_millis(60);
 pub const DEFAULT_MTU: u16 = 1400;
 /// The streams that a relay takes unless its file says otherwise.
 pub const DEFAULT_MAX_STREAMS: usize = 8192;
+/// How often an endpoint looks its names up again unless its file says otherwise.
+pub const DEFAULT_LOOK_UP_EVERY: Span = Span::from_secs(30);
+/// How long a stopping relay waits for its streams to move unless its file says otherwise.
+pub const DEFAULT_DRAIN: Span = Span::from_secs(5);
 
 /// An endpoint's file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,6 +29,9 @@ pub const DEFAULT_MAX_STREAMS: usize = 8192;
 pub struct EndpointFile {
     /// Worker threads; by default derived from the cores and the streams.
     pub threads: Option<NonZeroUsize>,
+    /// How often names are looked up again; by default [`DEFAULT_LOOK_UP_EVERY`].
+    #[serde(default, with = "text::optional")]
+    pub look_up_every: Option<Span>,
     /// Pools that paths refer to by name.
     #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, PoolEntry>,
@@ -171,6 +178,12 @@ pub struct RelayEntry {
     pub address: String,
 }
 
+impl RelayEntry {
+    pub(super) fn name(&self) -> &str {
+        self.name.as_ref().unwrap_or(&self.address)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NamedRelay {
@@ -215,12 +228,27 @@ pub struct RelayFile {
     pub max_rate: Option<Rate>,
     /// What the relay adds; by default `"fitted"`.
     pub recode: Option<RecodeEntry>,
+    /// The DSCP to mark datagrams with, 0 to 63.
+    pub dscp: Option<u8>,
+    /// The longest that it waits for its streams to move before it stops; by default
+    /// [`DEFAULT_DRAIN`].
+    #[serde(default, with = "text::optional")]
+    pub drain: Option<Span>,
 }
 
 impl RelayFile {
     /// A relay with the default of every key that has one.
     pub fn new(listen: SocketAddr, secrets: Vec<Secret<PoolSecret>>) -> Self {
-        Self { listen, threads: None, secrets, max_streams: None, max_rate: None, recode: None }
+        Self {
+            listen,
+            threads: None,
+            secrets,
+            max_streams: None,
+            max_rate: None,
+            recode: None,
+            dscp: None,
+            drain: None,
+        }
     }
 }
 

@@ -54,7 +54,7 @@ impl Host for System {
         answer.clone().map_err(io::Error::other)
     }
 
-    /// A silent DNS server then costs a pool one time-out, not one for each relay.
+    /// A silent DNS server then costs a file one time-out, not one for each relay.
     fn prepare(&self, names: &[&str]) {
         const AT_ONCE: usize = 64;
         let mut answers = self.answers.borrow_mut();

@@ -11,6 +11,7 @@ mod file;
 mod host;
 mod path;
 mod relay;
+mod source;
 #[cfg(test)]
 mod tests;
 pub mod text;
@@ -25,12 +26,13 @@ use zeroize::Zeroizing;
 pub use endpoint::{EndpointSettings, Gateway, StreamSettings};
 pub use error::ConfigError;
 pub use file::{
-    DEFAULT_DEADLINE, DEFAULT_MAX_STREAMS, DEFAULT_MTU, EndpointFile, PathEntry, PoolEntry,
-    RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry,
+    DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_STREAMS, DEFAULT_MTU,
+    EndpointFile, PathEntry, PoolEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry,
 };
 pub use host::{Host, Isolated, System};
 pub use path::PathSocket;
 pub use relay::RelaySettings;
+pub use source::EndpointSource;
 
 /// What a configuration file of either kind resolves to.
 #[derive(Clone, Debug)]
@@ -56,8 +58,7 @@ impl Settings {
     /// Resolves text of either kind. With [`Isolated`] it touches neither disk nor network.
     pub fn parse(text: &str, host: &impl Host) -> Result<Self, ConfigError> {
         let document = parse_document(text)?;
-        let has = |key| document.get_ref().contains_key(key);
-        if !has("stream") && (has("listen") || has("secrets")) {
+        if is_a_relays(&document) {
             deserialize::<RelayFile>(document, text)?.resolve(host).map(Self::Relay)
         } else {
             deserialize::<EndpointFile>(document, text)?.resolve(host).map(Self::Endpoint)
@@ -68,13 +69,7 @@ impl Settings {
 impl EndpointSettings {
     /// Reads and resolves an endpoint's file.
     pub fn load(file: impl AsRef<Path>) -> Result<Self, ConfigError> {
-        match Settings::load(&file)? {
-            Settings::Endpoint(settings) => Ok(settings),
-            Settings::Relay(_) => {
-                Err(ConfigError::new("", "this is a relay's file; run it with `hawser relay`")
-                    .in_file(file))
-            }
-        }
+        EndpointSource::read(file)?.resolve()
     }
 }
 
@@ -120,7 +115,19 @@ fn check_threads(threads: Option<NonZeroUsize>) -> Result<Option<NonZeroUsize>, 
     Ok(threads)
 }
 
+fn check_dscp(table: &error::Table, dscp: Option<u8>) -> Result<Option<u8>, ConfigError> {
+    if dscp.is_some_and(|dscp| dscp >= 64) {
+        return Err(table.error("dscp", "out of range; use 0 to 63 (expedited forwarding is 46)"));
+    }
+    Ok(dscp)
+}
+
 type Document<'a> = toml::Spanned<toml::de::DeTable<'a>>;
+
+fn is_a_relays(document: &Document<'_>) -> bool {
+    let has = |key| document.get_ref().contains_key(key);
+    !has("stream") && (has("listen") || has("secrets"))
+}
 
 fn parse_document(text: &str) -> Result<Document<'_>, ConfigError> {
     toml::de::DeTable::parse(text).map_err(|error| ConfigError::from_toml("", &error, text))

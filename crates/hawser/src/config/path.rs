@@ -8,7 +8,7 @@ use hawser_proto::{MTU_RANGE, Pass, PathConfig, RelayAddress, Route};
 use super::endpoint::Resolver;
 use super::error::Table;
 use super::text::Text;
-use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
+use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry, check_dscp};
 
 /// A pass that expires within this many seconds draws a warning.
 const EXPIRY_NOTICE: u64 = 30 * 24 * 3600;
@@ -39,10 +39,7 @@ impl<H: Host> Resolver<'_, H> {
             let (least, most) = MTU_RANGE.into_inner();
             return Err(table.error("mtu", format!("{mtu} is out of range; use {least} to {most}")));
         }
-        if path.dscp.is_some_and(|dscp| dscp >= 64) {
-            let message = "out of range; use 0 to 63 (expedited forwarding is 46)";
-            return Err(table.error("dscp", message));
-        }
+        let dscp = check_dscp(table, path.dscp)?;
         // Linux keeps an interface's name, and a zero after it, in 16 bytes.
         if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
             return Err(table.error("interface", "no interface's name; use one from `ip link`"));
@@ -53,7 +50,7 @@ impl<H: Host> Resolver<'_, H> {
         let (name, interface) = (path.name.clone(), path.interface.clone());
         Ok((
             PathConfig { rate: path.rate, mtu, min_delay, min_delay_back, route },
-            PathSocket { name, bind, interface, dscp: path.dscp },
+            PathSocket { name, bind, interface, dscp },
         ))
     }
 
@@ -78,9 +75,9 @@ impl<H: Host> Resolver<'_, H> {
             }
             (None, Some(relays), None, None) => self.relays(table, relays, path.bind)?,
             (None, None, Some(peer), None) => {
-                let peer = self.address(peer, path.bind);
-                let peer = peer.map_err(|fault| table.error("connect", fault.message()))?;
-                return Ok((Route::Connect(peer), local(path.bind, peer)));
+                let peer = self.address(table, "connect", peer, path.bind)?;
+                // With nobody to call yet, the path waits on a port that nobody knows.
+                return Ok((peer.map_or(Route::Listen, Route::Connect), local(path.bind, peer)));
             }
             (None, None, None, Some(_)) if path.bind.is_some() => {
                 return Err(table.error("bind", "`listen` gives the local address; remove this"));
@@ -91,67 +88,77 @@ impl<H: Host> Resolver<'_, H> {
                 return Err(table.error("relays", message));
             }
         };
-        let bind = local(path.bind, pool[0].address);
+        let bind = local(path.bind, pool.first().map(|relay| relay.address));
         Ok((Route::Relays { pool, pass: self.pass(table, stream, path)? }, bind))
     }
 
-    /// A pool with at least one relay. A relay whose name is not in the DNS is left out with a
-    /// warning: one retired relay must not keep a whole centre from starting.
+    /// Those of a pool's relays that can be found today, which may be none: a retired relay or a
+    /// silent DNS must not keep a whole centre from starting.
     fn relays(
         &mut self,
         table: &Table,
         entries: &[RelayEntry],
         bind: Option<IpAddr>,
     ) -> Result<Vec<RelayAddress>, ConfigError> {
-        self.host.prepare(&entries.iter().map(|entry| &*entry.address).collect::<Vec<_>>());
-        let literal = entries.iter().find_map(|entry| entry.address.parse::<SocketAddr>().ok());
-        let mut family = bind.or(literal.map(|address| address.ip()));
+        if entries.is_empty() {
+            return Err(table.error("relays", "the list is empty; add a \"host:port\""));
+        }
+        let literal = |entry: &RelayEntry| entry.address.parse::<SocketAddr>().ok();
+        let mut family = bind.or(entries.iter().find_map(literal).map(|address| address.ip()));
         let mut pool = Vec::<RelayAddress>::new();
-        let mut unknown = None;
-        for entry in entries {
-            let address = match self.address(&entry.address, family) {
-                Ok(address) => address,
-                Err(Unusable::Wrong(message)) => return Err(table.error("relays", message)),
-                Err(Unusable::Unknown(message)) => {
-                    self.warn(unknown.insert(table.error("relays", message)).clone());
-                    continue;
-                }
-            };
-            let name = entry.name.as_ref().unwrap_or(&entry.address).clone();
-            if pool.iter().any(|other| other.name == name || other.address == address) {
+        for (place, entry) in entries.iter().enumerate() {
+            let name = entry.name();
+            let repeats =
+                |other: &RelayEntry| other.name() == name || other.address == entry.address;
+            if entries[..place].iter().any(repeats) {
                 let message = format!("`{name}` repeats a name or an address; list a relay once");
                 return Err(table.error("relays", message));
             }
+            let Some(address) = self.address(table, "relays", &entry.address, family)? else {
+                continue;
+            };
+            if let Some(other) = pool.iter().find(|other| other.address == address) {
+                let problem = format!("`{name}` and `{}` are both at {address}", other.name);
+                self.warn(table.error("relays", problem + "; list a relay once").outage());
+                continue;
+            }
             family = Some(address.ip());
-            pool.push(RelayAddress { name, address });
-        }
-        if pool.is_empty() {
-            let none = || table.error("relays", "the list is empty; add a \"host:port\"");
-            return Err(unknown.unwrap_or_else(none));
+            pool.push(RelayAddress { name: name.to_owned(), address });
         }
         Ok(pool)
     }
 
-    /// The address that `text` gives or names, of the same family as `family` if there is one.
-    fn address(&self, text: &str, family: Option<IpAddr>) -> Result<SocketAddr, Unusable> {
+    /// The address that `text` gives or names, of the same family as `family` if there is one. What
+    /// is wrong with the text is an error; what is wrong in the DNS is an outage, and gives none.
+    fn address(
+        &mut self,
+        table: &Table,
+        key: &str,
+        text: &str,
+        family: Option<IpAddr>,
+    ) -> Result<Option<SocketAddr>, ConfigError> {
         let port = text.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok());
         if port.is_none_or(|port| port == 0) {
             let remedy = "write \"host:port\", with an IPv6 address in brackets";
-            return Err(Unusable::Wrong(format!("`{text}` has no port; {remedy}")));
+            return Err(table.error(key, format!("`{text}` has no port; {remedy}")));
         }
-        let candidates = match text.parse() {
-            Ok(address) => vec![address],
-            Err(_) => self.host.look_up(text).map_err(|error| {
-                let remedy = "correct the name, or give an address";
-                Unusable::Unknown(format!("cannot look up `{text}`: {error}; {remedy}"))
-            })?,
-        };
         let fits = |address: &SocketAddr| family.is_none_or(|ip| ip.is_ipv4() == address.is_ipv4());
-        // The least, so that the choice does not depend on the order of the DNS's answer.
-        candidates.into_iter().filter(fits).min().ok_or_else(|| {
+        let misfit = || {
             let remedy = "a path's `bind` and addresses must be all IPv4 or all IPv6";
-            Unusable::Wrong(format!("`{text}` is of another address family; {remedy}"))
-        })
+            table.error(key, format!("`{text}` is of another address family; {remedy}"))
+        };
+        if let Ok(address) = text.parse() {
+            return if fits(&address) { Ok(Some(address)) } else { Err(misfit()) };
+        }
+        let found = match self.host.look_up(text) {
+            // The least, so that the choice does not depend on the order of the DNS's answer.
+            Ok(candidates) => candidates.into_iter().filter(fits).min().ok_or_else(misfit),
+            Err(error) => {
+                let remedy = "correct the name, or give an address";
+                Err(table.error(key, format!("cannot look up `{text}`: {error}; {remedy}")))
+            }
+        };
+        Ok(found.map_err(|warning| self.warn(warning.outage())).ok())
     }
 
     fn pass(
@@ -179,35 +186,20 @@ impl<H: Host> Resolver<'_, H> {
             return Err(refuse(&format!("this allows {allowed}, less than the path's rate")));
         }
         if terms.expires <= now {
-            return Err(refuse(&format!("this expired at {}", date(terms.expires))));
-        }
-        if terms.expires - now < EXPIRY_NOTICE {
+            // It is shown all the same: the relays go by their own calendars, and ours may be wrong.
+            self.warn(refuse(&format!("this expired at {}", date(terms.expires))).outage());
+        } else if terms.expires - now < EXPIRY_NOTICE {
             self.warn(refuse(&format!("this expires at {}", date(terms.expires))));
         }
         Ok(pass)
     }
 }
 
-/// Why some text gives no address.
-enum Unusable {
-    /// It never could.
-    Wrong(String),
-    /// The DNS does not know it today.
-    Unknown(String),
-}
-
-impl Unusable {
-    fn message(self) -> String {
-        let (Self::Wrong(message) | Self::Unknown(message)) = self;
-        message
-    }
-}
-
 /// Where to bind a socket that talks to `remote`.
-fn local(bind: Option<IpAddr>, remote: SocketAddr) -> SocketAddr {
+fn local(bind: Option<IpAddr>, remote: Option<SocketAddr>) -> SocketAddr {
     let any = match remote {
-        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        Some(SocketAddr::V4(_)) | None => Ipv4Addr::UNSPECIFIED.into(),
+        Some(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
     };
     SocketAddr::new(bind.unwrap_or(any), 0)
 }

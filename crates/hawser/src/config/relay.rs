@@ -3,13 +3,19 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Recode, RelayConfig};
+use hawser_proto::{Recode, RelayConfig, Span};
 
 use super::error::Table;
-use super::{ConfigError, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile, check_threads};
+use super::text::Text;
+use super::{
+    ConfigError, DEFAULT_DRAIN, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile, check_dscp,
+    check_threads,
+};
 
 /// The widest window that `recode = { all = ... }` may ask for.
 const WIDEST_WINDOW: u16 = 256;
+/// The packaged unit waits only a little longer for a relay to stop.
+const LONGEST_DRAIN: Span = Span::from_secs(60);
 
 /// A relay's file, checked and ready to run.
 #[derive(Clone, Debug)]
@@ -18,6 +24,10 @@ pub struct RelaySettings {
     pub listen: SocketAddr,
     /// Worker threads, if the operator says.
     pub threads: Option<NonZeroUsize>,
+    /// The DSCP to mark datagrams with, below 64.
+    pub dscp: Option<u8>,
+    /// The longest to wait for its streams to move before it stops.
+    pub drain: Span,
     /// Its limits are for the whole process, not for each thread.
     pub config: RelayConfig,
     /// What will work, but probably not as meant.
@@ -54,6 +64,12 @@ impl RelayFile {
             recode,
         };
         let threads = check_threads(self.threads)?;
-        Ok(RelaySettings { listen: self.listen, threads, config, warnings })
+        let dscp = check_dscp(&table, self.dscp)?;
+        let drain = self.drain.unwrap_or(DEFAULT_DRAIN);
+        if drain > LONGEST_DRAIN {
+            let message = format!("too long; give at most {}", LONGEST_DRAIN.to_text());
+            return Err(table.error("drain", message));
+        }
+        Ok(RelaySettings { listen: self.listen, threads, dscp, drain, config, warnings })
     }
 }

@@ -252,8 +252,7 @@ fn paths_that_cannot_work_are_refused() {
             ("pool = \"fibre\"", "", "stream[video].path[fibre].relays", "exactly one of"),
             ("pool = \"fibre\"", "relays = []", "stream[video].path[fibre].relays", "empty"),
             ("pool = \"fibre\"", "connect = \"a:1\"", "stream[video].path[fibre].pass", "remove"),
-            ("six.example", "gone.example", "stream[video].path[5g].connect", "cannot look up"),
-            ("mtu = 1280", "bind = \"10.0.0.9\"", "stream[video].path[5g].connect", "all IPv4"),
+            ("dscp = 46", "bind = \"fd00::9\"", "pool[fibre].relays", "all IPv4"),
             ("both.example", "[fd00::1]", "pool[fibre].relays", "all IPv4 or all IPv6"),
             ("both.example", "10.0.0.1", "pool[fibre].relays", "list a relay once"),
             ("10.0.0.1:7400", "10.0.0.1", "pool[fibre].relays", "has no port"),
@@ -268,8 +267,7 @@ fn a_pass_must_fit_its_end() {
         (Terms { stream: StreamId(8), ..TERMS }, "for stream 8, not 7"),
         (Terms { role: Role::Receiver, ..TERMS }, "the receiver's"),
         (Terms { rate: Rate(40_000_000), ..TERMS }, "allows 40Mbit/s"),
-        (Terms { expires: NOW, ..TERMS }, "expired at 2027-01-15"),
-        (Terms { expires: 0, ..TERMS }, "--id 7 --role sender --rate 45Mbit/s"),
+        (Terms { rate: Rate(1), ..TERMS }, "--id 7 --role sender --rate 45Mbit/s"),
     ] {
         let key = "stream[video].path[fibre].pass";
         assert_refused(endpoint_text, &[(&good, &pass(terms), key, words)]);
@@ -282,10 +280,31 @@ fn what_still_works_only_draws_a_warning() {
     for (from, to, key) in [
         (&*good, &*ageing, "stream[video].path[fibre].pass"),
         ("80ms", "20ms", "stream[video].path[5g].min_delay"),
-        ("both.example", "retired.example", "pool[fibre].relays"),
     ] {
         let warnings = endpoint(&edited(endpoint_text(), from, to)).warnings;
         assert_eq!(warnings.iter().map(ConfigError::key).collect::<Vec<_>>(), [key]);
+        assert!(!warnings[0].is_outage());
+    }
+}
+
+#[test]
+fn what_is_out_of_service_today_is_an_outage_and_spoils_nothing_else() {
+    let (good, expired) = (pass(TERMS), pass(Terms { expires: NOW, ..TERMS }));
+    let whole = endpoint(&endpoint_text());
+    for (from, to, key, words) in [
+        (&*good, &*expired, "stream[video].path[fibre].pass", "expired at 2027-01-15"),
+        ("both.example", "retired.example", "pool[fibre].relays", "cannot look up"),
+        ("10.0.0.1", "10.0.0.2", "pool[fibre].relays", "both at 10.0.0.2:7400"),
+        ("six.example", "gone.example", "stream[video].path[5g].connect", "cannot look up"),
+        ("mtu = 1280", "bind = \"10.0.0.9\"", "stream[video].path[5g].connect", "all IPv4"),
+    ] {
+        let settings = endpoint(&edited(endpoint_text(), from, to));
+        let [outage] = &settings.warnings[..] else { panic!("{:?}", settings.warnings) };
+        assert!(outage.is_outage() && outage.to_string().contains(words), "{outage}");
+        assert_eq!(outage.key(), key);
+        let paths = settings.streams[0].config.paths.iter().zip(&whole.streams[0].config.paths);
+        assert_eq!(paths.filter(|(path, whole)| path == whole).count(), 1, "{outage}");
+        assert_eq!(settings.streams[1], whole.streams[1]);
     }
 }
 

@@ -4,6 +4,7 @@
 //! straight to the right thread. All that differs between the library and the gateway is how
 //! messages come in and go out, which is an [`Inlet`] or an [`Outlet`].
 
+mod reroute;
 mod sockets;
 mod stream;
 mod timers;
@@ -13,13 +14,14 @@ use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, mpsc};
 
-use hawser_proto::{Role, Route, StreamId};
+use hawser_proto::{Role, StreamId};
 use parking_lot::Mutex;
 
 use crate::Error;
 use crate::config::StreamSettings;
 use crate::crew::{Crew, OnPanic, Remote, owner};
 use crate::stats::EndpointSnapshot;
+pub(crate) use sockets::open_socket;
 pub(crate) use stream::{Deliveries, Inlet, Outlet, Port};
 use worker::Worker;
 
@@ -38,11 +40,16 @@ pub(crate) struct Engine {
 #[derive(Clone)]
 pub struct EndpointControl {
     workers: Arc<[Remote<Worker>]>,
-    names: Arc<Mutex<HashMap<String, Key>>>,
+    /// What is running, by name.
+    streams: Arc<Mutex<HashMap<String, StreamSettings>>>,
 }
 
 /// What a datagram says of the end that it is for.
 type Key = (StreamId, Role);
+
+fn key(stream: &StreamSettings) -> Key {
+    (stream.config.id, stream.role)
+}
 
 impl Engine {
     pub fn start(
@@ -54,27 +61,27 @@ impl Engine {
         let wanted = streams.len().div_ceil(STREAMS_PER_THREAD);
         let threads = threads.map_or_else(|| wanted.clamp(1, cores()), NonZeroUsize::get);
         let mut workers = (0..threads).map(|_| Worker::new()).collect::<Result<Vec<_>, _>>()?;
-        let mut names = HashMap::new();
+        let mut running = HashMap::new();
         for (settings, port) in streams {
-            let key = (settings.config.id, settings.role);
-            if names.insert(settings.name.clone(), key).is_some() {
+            if running.insert(settings.name.clone(), settings.clone()).is_some() {
                 return Err(Error::Duplicate(settings.name));
             }
-            workers[owner(key.0, threads)].add(settings, port)?;
+            workers[owner(settings.config.id, threads)].add(settings, port)?;
         }
         let crew = Crew::start("hawser", workers, on_panic)?;
-        let control = EndpointControl { workers: crew.remotes(), names: Arc::new(names.into()) };
+        let control =
+            EndpointControl { workers: crew.remotes(), streams: Arc::new(running.into()) };
         Ok(Self { control, _crew: crew })
     }
 
     pub fn add(&self, settings: StreamSettings, port: Port) -> Result<(), Error> {
-        let (name, key) = (settings.name.clone(), (settings.config.id, settings.role));
-        let mut names = self.control.names.lock();
-        if names.contains_key(&name) {
-            return Err(Error::Duplicate(name));
+        let mut running = self.control.streams.lock();
+        if running.contains_key(&settings.name) {
+            return Err(Error::Duplicate(settings.name));
         }
-        self.control.worker(key).call(move |worker| worker.add(settings, port))??;
-        names.insert(name, key);
+        let copy = settings.clone();
+        self.control.worker(key(&settings)).call(move |worker| worker.add(copy, port))??;
+        running.insert(settings.name.clone(), settings);
         Ok(())
     }
 }
@@ -98,27 +105,37 @@ impl EndpointControl {
         Ok(whole)
     }
 
-    /// Gives a path other relays, another pass or another peer, and keeps the epoch. The path keeps
-    /// its socket, so the addresses must be of the same family as before.
-    pub fn reroute(&self, stream: &str, path: &str, route: Route) -> Result<(), Error> {
-        let names = self.names.lock();
-        let &key = names.get(stream).ok_or_else(|| Error::NoStream(stream.to_owned()))?;
-        let path = path.to_owned();
-        self.worker(key).call(move |worker| worker.reroute(key, path, route))?
-    }
-
     /// Closes a stream, and waits until it has gone. A sender first ends its epoch with its last
     /// number, which takes at most its deadline and half a second.
     pub fn remove(&self, stream: &str) -> Result<(), Error> {
-        let key = self.names.lock().remove(stream);
-        self.close(vec![key.ok_or_else(|| Error::NoStream(stream.to_owned()))?]);
+        let removed = self.streams.lock().remove(stream);
+        self.close(vec![key(&removed.ok_or_else(|| Error::NoStream(stream.to_owned()))?)]);
         Ok(())
     }
 
     /// Does as [`remove`](Self::remove) does, for every stream at once.
     pub fn drain(&self) {
-        let keys = self.names.lock().drain().map(|(_, key)| key).collect();
+        self.retain(|_| false);
+    }
+
+    /// Returns once every worker has finished a turn, so never while one is stuck.
+    pub fn ping(&self) -> Result<(), Error> {
+        self.workers.iter().try_for_each(Remote::ping)
+    }
+
+    /// Closes, all at once, the streams that are not to be kept, and says how many they were.
+    pub(crate) fn retain(&self, keep: impl Fn(&StreamSettings) -> bool) -> usize {
+        let mut streams = self.streams.lock();
+        let keys: Vec<_> = streams.extract_if(|_, it| !keep(it)).map(|(_, it)| key(&it)).collect();
+        drop(streams);
+        let count = keys.len();
         self.close(keys);
+        count
+    }
+
+    /// The streams that are running, by name.
+    pub(crate) fn running(&self) -> HashMap<String, StreamSettings> {
+        self.streams.lock().clone()
     }
 
     fn close(&self, keys: Vec<Key>) {

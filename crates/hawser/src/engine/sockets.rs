@@ -1,6 +1,5 @@
 //! The sockets of a worker's paths, and what is waiting to go out on them.
 
-use std::io;
 use std::net::SocketAddr;
 
 use hawser_io::{Inbox, Options, Poller, Socket};
@@ -9,7 +8,8 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::worker::Token;
-use crate::config::PathSocket;
+use crate::Error;
+use crate::config::{PathSocket, StreamSettings};
 use crate::stats::Datagrams;
 
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
@@ -46,14 +46,20 @@ struct Shared {
 
 impl Sockets {
     /// Finds or opens the socket for the path at this place in a stream, and returns its slot.
-    pub fn acquire(&mut self, path: usize, of: &PathSocket, poller: &Poller) -> io::Result<usize> {
-        let (address, interface, dscp) = (of.bind, of.interface.clone(), of.dscp);
-        let binding = Binding { path, address, interface: interface.clone(), dscp };
+    pub fn acquire(
+        &mut self,
+        stream: &StreamSettings,
+        path: usize,
+        poller: &Poller,
+    ) -> Result<usize, Error> {
+        let of = &stream.sockets[path];
+        let binding =
+            Binding { path, address: of.bind, interface: of.interface.clone(), dscp: of.dscp };
         if let Some(&slot) = self.by_binding.get(&binding) {
             self.open[slot].users += 1;
             return Ok(slot);
         }
-        let socket = Socket::bind(address, &Options { interface, dscp, ..Options::default() })?;
+        let socket = open_socket(&stream.name, of)?;
         let slot = self.open.vacant_key();
         poller.add(&socket, Token::Socket(slot).into())?;
         self.by_binding.insert(binding.clone(), slot);
@@ -103,4 +109,14 @@ impl Sockets {
         }
         self.outbox.clear();
     }
+}
+
+/// Opens the socket of one of a stream's paths.
+pub(crate) fn open_socket(stream: &str, path: &PathSocket) -> Result<Socket, Error> {
+    let options =
+        Options { interface: path.interface.clone(), dscp: path.dscp, ..Options::default() };
+    Socket::bind(path.bind, &options).map_err(|cause| {
+        let place = format!("stream `{stream}`, path `{}`", path.name);
+        Error::Bind { place, address: path.bind, cause }
+    })
 }

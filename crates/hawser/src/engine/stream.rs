@@ -9,13 +9,13 @@ use std::sync::mpsc;
 use hawser_io::Inbox;
 use hawser_proto::{Event, Notice, Receiver, Refusal, Route, Sender, Seq, Time, WallOffset};
 
-use super::Key;
 use super::sockets::Sockets;
+use super::{Key, key};
 use crate::clock::entropy;
 use crate::config::StreamSettings;
+use crate::now;
 use crate::packed::Packed;
 use crate::stats::{Handover, ProtocolStats, StreamSnapshot};
-use crate::{Error, now};
 
 /// Where a sender's messages come from. Its descriptor is readable when some are waiting.
 pub(crate) trait Inlet: AsFd + Send {
@@ -90,7 +90,7 @@ impl Stream {
             }
         };
         Ok(Self {
-            key: (settings.config.id, settings.role),
+            key: key(settings),
             sockets: Vec::new(),
             listed: false,
             end,
@@ -162,13 +162,11 @@ impl Stream {
         }
     }
 
-    pub fn reroute(&mut self, path: String, route: Route) -> Result<(), Error> {
-        let path = self.paths.iter().position(|name| *name == path).ok_or(Error::NoPath(path))?;
+    pub fn reroute(&mut self, path: usize, route: Route) {
         match &mut self.end {
             End::Sending(sender, _) => sender.set_route(now(), path, route),
             End::Receiving(receiver, _) => receiver.set_route(now(), path, route),
         }
-        Ok(())
     }
 
     /// Starts to close. What the application has sent by now still goes.

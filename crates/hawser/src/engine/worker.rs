@@ -4,14 +4,14 @@
 use std::io;
 
 use hawser_io::{Inbox, Poller};
-use hawser_proto::{Refusal, Route, Span, Time, addressee};
+use hawser_proto::{Refusal, Span, Time, addressee};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::Key;
 use super::sockets::Sockets;
 use super::stream::{Deliveries, Farewell, Port, Stream};
 use super::timers::Timers;
+use super::{Key, key};
 use crate::clock::{Every, WallClock};
 use crate::config::StreamSettings;
 use crate::crew::Work;
@@ -112,8 +112,13 @@ impl Worker {
         Ok(())
     }
 
-    pub fn reroute(&mut self, key: Key, path: String, route: Route) -> Result<(), Error> {
-        self.streams.find(key).ok_or(Error::Stopped)?.reroute(path, route)
+    /// Gives the path at `place` the socket and the route that it has in `settings`.
+    pub fn reroute(&mut self, settings: &StreamSettings, place: usize) -> Result<(), Error> {
+        let stream = self.streams.find(key(settings)).ok_or(Error::Stopped)?;
+        let socket = self.sockets.acquire(settings, place, &self.poller)?;
+        self.sockets.release(&[std::mem::replace(&mut stream.sockets[place], socket)]);
+        stream.reroute(place, settings.config.paths[place].route.clone());
+        Ok(())
     }
 
     /// Starts to close these streams. Each keeps a `farewell` until it has gone.
@@ -136,12 +141,8 @@ impl Worker {
         slot: usize,
         settings: &StreamSettings,
     ) -> Result<(), Error> {
-        for (place, path) in settings.sockets.iter().enumerate() {
-            let socket = self.sockets.acquire(place, path, &self.poller).map_err(|cause| {
-                let place = format!("stream `{}`, path `{}`", settings.name, path.name);
-                Error::Bind { place, address: path.bind, cause }
-            })?;
-            stream.sockets.push(socket);
+        for place in 0..settings.sockets.len() {
+            stream.sockets.push(self.sockets.acquire(settings, place, &self.poller)?);
         }
         if let Some(inlet) = stream.inlet() {
             self.poller.add(&inlet, Token::Inlet(slot).into())?;

@@ -61,7 +61,11 @@ impl Log {
     }
 
     pub fn ready(&self, stream: &str, address: SocketAddr) {
-        self.jobs.send(Job::Line(Line::new(now(), Some(stream), Event::Ready { address }))).ok();
+        self.line(Some(stream), Event::Ready { address });
+    }
+
+    pub fn line(&self, stream: Option<&str>, event: Event) {
+        self.jobs.send(Job::Line(Line::new(now(), stream, event))).ok();
     }
 }
 

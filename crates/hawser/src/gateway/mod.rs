@@ -4,19 +4,23 @@
 mod egress;
 mod ingress;
 mod log;
+mod reload;
 
 use std::io::Write;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 
 use hawser_proto::Role;
 
 use crate::config::{EndpointSettings, StreamSettings};
 use crate::crew::OnPanic;
 use crate::engine::{Engine, Port};
+use crate::notice::Event;
 use crate::{EndpointControl, Error};
 use egress::Egress;
 use ingress::Ingress;
 use log::Log;
+pub use reload::Changes;
 
 /// Any mix of sending and receiving streams, each joined to a UDP address.
 ///
@@ -26,6 +30,7 @@ pub struct Gateway {
     // Dropped in this order, so that the streams' last lines are written.
     engine: Engine,
     log: Log,
+    threads: Option<NonZeroUsize>,
 }
 
 impl Gateway {
@@ -48,7 +53,7 @@ impl Gateway {
         ready.into_iter().for_each(|(name, address)| log.ready(&name, address));
         let engine = Engine::start(settings.threads, streams, OnPanic::Abort)?;
         writer.start(out)?;
-        Ok(Self { engine, log })
+        Ok(Self { engine, log, threads: settings.threads })
     }
 
     /// Starts one more stream, without disturbing the others.
@@ -57,6 +62,11 @@ impl Gateway {
         self.engine.add(stream, port)?;
         self.log.ready(&name, address);
         Ok(())
+    }
+
+    /// Writes a line about the whole process among those of the streams.
+    pub fn announce(&self, event: Event) {
+        self.log.line(None, event);
     }
 
     /// A handle for watching and changing the streams.
@@ -82,8 +92,9 @@ fn open(stream: &StreamSettings, log: &Log) -> Result<(Port, SocketAddr), Error>
         Role::Receiver => Egress::open(stream.config.id, gateway, log)
             .map(|egress| (Port::Outlet(Box::new(egress)), gateway.address)),
     };
-    opened.map_err(|cause| {
-        let place = format!("stream `{}`, gateway", stream.name);
-        Error::Bind { place, address: gateway.address, cause }
-    })
+    opened.map_err(|cause| cannot_open(stream, gateway.address, cause))
+}
+
+fn cannot_open(stream: &StreamSettings, address: SocketAddr, cause: std::io::Error) -> Error {
+    Error::Bind { place: format!("stream `{}`, gateway", stream.name), address, cause }
 }

@@ -24,6 +24,7 @@ const USUAL_THREADS: usize = 8;
 /// process, so that a supervisor starts it again.
 pub struct Relay {
     address: SocketAddr,
+    settings: RelaySettings,
     crew: Crew<Worker>,
 }
 
@@ -41,17 +42,38 @@ impl Relay {
         let threads =
             settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
         let address = settings.listen;
-        let sockets =
-            Socket::bind_group(address, &Options::default(), threads, STREAM_ID_OFFSET)
-                .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
+        let options = Options { dscp: settings.dscp, ..Options::default() };
+        let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
+            .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
         let address = sockets[0].local_addr();
         let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
-        Ok(Self { address, crew: Crew::start("relay", workers, OnPanic::Abort)? })
+        Ok(Self { address, settings, crew: Crew::start("relay", workers, OnPanic::Abort)? })
     }
 
     /// Where it listens.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+
+    /// What it was last started or reloaded with.
+    pub fn settings(&self) -> &RelaySettings {
+        &self.settings
+    }
+
+    /// Takes new settings while the streams go on. After an error nothing has changed.
+    pub fn reload(&mut self, new: RelaySettings) -> Result<(), Error> {
+        let old = &self.settings;
+        let fixed = [
+            ("listen", old.listen == new.listen),
+            ("threads", old.threads == new.threads),
+            ("dscp", old.dscp == new.dscp),
+        ];
+        if let Some((key, _)) = fixed.into_iter().find(|(_, same)| !same) {
+            return Err(Error::NeedsRestart(key));
+        }
+        self.control().reconfigure(&new.config)?;
+        self.settings = new;
+        Ok(())
     }
 
     /// A handle for watching and changing it.
@@ -72,6 +94,11 @@ impl RelayControl {
             whole += worker.call(|worker| worker.snapshot())?;
         }
         Ok(whole)
+    }
+
+    /// Returns once every worker has finished a turn, so never while one is stuck.
+    pub fn ping(&self) -> Result<(), Error> {
+        self.workers.iter().try_for_each(Remote::ping)
     }
 
     /// Changes the secrets, the limits or the recoding, while the streams go on.

@@ -32,7 +32,8 @@ pub fn relay_config() -> RelayConfig {
 
 pub fn start_relay(listen: impl Into<SocketAddr>, threads: usize) -> Relay {
     let (listen, threads) = (listen.into(), NonZeroUsize::new(threads));
-    Relay::start(RelaySettings { listen, threads, config: relay_config(), warnings: vec![] })
+    let (config, drain) = (relay_config(), hawser::config::DEFAULT_DRAIN);
+    Relay::start(RelaySettings { listen, threads, dscp: None, drain, config, warnings: vec![] })
         .unwrap()
 }
 

@@ -1,0 +1,57 @@
+# Installs the package under $ROOT, or in the system if that is empty; tries what it brings; purges it.
+
+package=$(scripts/package)
+dpkg --install "$package"
+hawser=$ROOT/usr/bin/hawser
+share=$ROOT/usr/share
+test -z "$(dpkg --verify hawser | grep -v /usr/share/)"
+
+# The units are sound, and hardened to an exposure of at most 1.5 out of 10.
+for kind in endpoint relay; do
+    sed "s|/usr/bin/hawser|$hawser|" "$ROOT/lib/systemd/system/hawser-$kind@.service" >hawser-$kind@.service
+    complaints=$(systemd-analyze verify --man=no --recursive-errors=no ./hawser-$kind@main.service 2>&1)
+    test -z "$complaints"
+    systemd-analyze security --offline=yes --threshold=15 ./hawser-$kind@main.service >/dev/null
+done
+
+# Every command has a page that renders. They come from the package's file, since a small system may
+# have told dpkg to leave them out.
+dpkg-deb --extract "$package" unpacked
+for command in $("$hawser" --help | sed -n '/^Commands:/,/^$/s/^  \([a-z][a-z]*\) .*/\1/p' | grep -vx help); do
+    MANPATH=$PWD/unpacked/usr/share/man man --warnings "hawser-$command" 2>warnings | grep -q "hawser  *$command"
+    test ! -s warnings
+done
+test -n "$command"
+
+completed=$(bash -c ". $share/bash-completion/completions/hawser
+    COMP_WORDS=(hawser endp) COMP_CWORD=1
+    _hawser hawser endp hawser
+    echo \${COMPREPLY[*]}")
+test "$completed" = endpoint
+zsh -n "$share/zsh/vendor-completions/_hawser"
+grep -q endpoint "$share/fish/vendor_completions.d/hawser.fish"
+
+# A relay runs from /etc/hawser: in the system, as the unit's user and with no capability.
+grep -q '^hawser:' "$ROOT/etc/passwd"
+"$hawser" keygen --pool "$ROOT/etc/hawser/pool.secret"
+chmod 640 "$ROOT/etc/hawser/pool.secret"
+printf 'listen = "127.0.0.1:0"\nsecrets = [{ file = "pool.secret" }]\n' |
+    install -m 640 /dev/stdin "$ROOT/etc/hawser/main.toml"
+as_service=
+if [ -z "$ROOT" ]; then
+    as_service="setpriv --reuid=hawser --regid=hawser --clear-groups --no-new-privs --bounding-set=-all"
+    if setpriv --reuid=nobody --regid=nogroup --clear-groups cat /etc/hawser/pool.secret; then exit 1; fi
+fi
+timeout 60 $as_service "$hawser" relay "$ROOT/etc/hawser/main.toml" >lines &
+until grep -q '"event":"ready"' lines; do
+    kill -0 $!
+    sleep 0.02
+done
+kill $!
+wait $!
+
+# A purge takes all but the operator's own files.
+dpkg --purge hawser
+test ! -e "$hawser"
+test ! -e "$ROOT/lib/systemd/system/hawser-relay@.service"
+test -e "$ROOT/etc/hawser/pool.secret"

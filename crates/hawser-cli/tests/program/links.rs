@@ -1,0 +1,127 @@
+//! Three real links between two networks: each path keeps to its own, with its own marks.
+
+use std::collections::BTreeSet;
+use std::io::Read;
+use std::net::{Ipv4Addr, UdpSocket};
+
+use hawser::config::text::Text;
+use hawser_proto::Role;
+use socket2::{Domain, Protocol, Socket, Type};
+
+use crate::load::Load;
+use crate::namespace::{isolate, run, within};
+use crate::quay::{changes, key};
+use crate::site::{PATIENCE, Site};
+
+const LINKS: [&str; 3] = ["fibre", "radio", "microwave"];
+
+/// The crane is 10.9.0.1 over the fibre and the radio alike, and left to itself the console would use
+/// only the fibre. The microwave link ends at a relay, where the console has two addresses.
+const NETWORK: &str = "
+    for host in console relay crane; do
+        ip netns add $host
+        ip -n $host link set lo up
+        ip netns exec $host sh -c 'for of in all default; do
+            echo 0 >/proc/sys/net/ipv4/conf/$of/rp_filter; done'
+    done
+    link() {
+        ip link add name $1 netns $3 type veth peer name $1 netns $4
+        ip -n $3 address add 10.$2.0.1/24 dev $1
+        ip -n $4 address add 10.$2.0.2/24 dev $1
+        for host in $3 $4; do ip -n $host link set $1 up; done
+    }
+    link fibre 1 console crane
+    link radio 2 console crane
+    link microwave 3 console relay
+    link yard 4 relay crane
+    ip -n crane address add 10.9.0.1 dev lo
+    for n in 1 2; do ip -n console route add 10.9.0.1 via 10.$n.0.2 metric $n; done
+    ip -n crane route add 10.3.0.2 via 10.4.0.1
+    ip -n console address add 10.3.0.77/24 dev microwave";
+
+fn end(site: &Site, role: Role, gateway: &str, ways: [&str; 3]) -> String {
+    let (own, peer, role) = (key(role).reveal(), key(role.peer()).public(), role.to_text());
+    site.run(&format!("pass secret --id 1 --role {role} --rate 9Mbit/s --out {role}.pass"));
+    let path = |(name, way)| format!("[[stream.path]]\nname = '{name}'\nrate = '9Mbit/s'\n{way}\n");
+    let paths: String = LINKS.into_iter().zip(ways).map(path).collect();
+    format!(
+        "[[stream]]\nname = 'a'\nid = 1\nrole = '{role}'\nkey = '{own}'\npeer = '{peer}'\n\
+         {gateway}\n{paths}pass.file = '{role}.pass'\n"
+    )
+}
+
+/// The source and DSCP of the next UDP datagrams that come to `host` over `link`.
+fn overhear(host: &str, link: &str) -> BTreeSet<(String, u8)> {
+    let tap = within(host, || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::UDP)).unwrap());
+    tap.bind_device(Some(link.as_bytes())).unwrap();
+    // Until it was bound, it heard every link.
+    let mut header = [0; 20];
+    tap.set_nonblocking(true).unwrap();
+    while (&tap).read(&mut header).is_ok() {}
+    tap.set_nonblocking(false).unwrap();
+    tap.set_read_timeout(Some(PATIENCE)).unwrap();
+    let next = |_| {
+        (&tap).read_exact(&mut header).unwrap_or_else(|_| panic!("{link} brings {host} nothing"));
+        let source = Ipv4Addr::new(header[12], header[13], header[14], header[15]);
+        (source.to_string(), header[1] >> 2)
+    };
+    (0..20).map(next).collect()
+}
+
+#[track_caller]
+fn assert_only(host: &str, link: &str, source: &str, dscp: u8) {
+    assert_eq!(overhear(host, link), [(source.to_owned(), dscp)].into(), "{link} at {host}");
+}
+
+#[test]
+fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
+    let Some(()) = isolate() else { return };
+    run(NETWORK);
+    let site = Site::new();
+    site.run("keygen --pool secret");
+    site.write(
+        "relay.toml",
+        "listen = '10.3.0.2:7400'\nsecrets = [{ file = 'secret' }]\ndscp = 12",
+    );
+    let from_console = [
+        "connect = '10.9.0.1:7001'\ninterface = 'fibre'\ndscp = 46",
+        "connect = '10.9.0.1:7002'\ninterface = 'radio'\ndscp = 34",
+        "relays = ['10.3.0.2:7400']\nbind = '10.3.0.77'\ndscp = 10",
+    ];
+    let from_crane = [
+        "listen = '10.9.0.1:7001'\ninterface = 'fibre'\ndscp = 40",
+        "listen = '10.9.0.1:7002'\ninterface = 'radio'",
+        "relays = ['10.3.0.2:7400']",
+    ];
+    let gateway = "gateway = '127.0.0.1:7000'";
+    site.write("console.toml", &end(&site, Role::Sender, gateway, from_console));
+    let framed = format!("{gateway}\nframed = true");
+    site.write("crane.toml", &end(&site, Role::Receiver, &framed, from_crane));
+
+    let source = within("console", || UdpSocket::bind("127.0.0.1:0").unwrap());
+    let sink = within("crane", || UdpSocket::bind("127.0.0.1:7000").unwrap());
+    let load = Load::start(source, sink.local_addr().unwrap(), sink, 200);
+    let _relay = within("relay", || site.start("relay relay.toml"));
+    let _crane = within("crane", || site.start("endpoint crane.toml"));
+    let console = within("console", || site.start("endpoint console.toml"));
+    load.flows_in(1);
+
+    assert_only("crane", "fibre", "10.1.0.1", 46);
+    assert_only("crane", "radio", "10.2.0.1", 34);
+    assert_only("relay", "microwave", "10.3.0.77", 10);
+    assert_only("crane", "yard", "10.3.0.2", 12);
+    assert_only("console", "fibre", "10.9.0.1", 40);
+    assert_only("console", "radio", "10.9.0.1", 0);
+    assert_only("console", "microwave", "10.3.0.2", 12);
+
+    // The fibre's path must not fall back on the radio's link, as the routing table now would.
+    run("ip -n console link set fibre down");
+    load.flows_in(1);
+    assert_only("crane", "radio", "10.2.0.1", 34);
+
+    site.edit("console.toml", "dscp = 34", "dscp = 26");
+    assert_eq!(console.reload(), Ok(changes(0, 0, 1)));
+    run("ip -n console link set microwave down");
+    load.flows_in(1);
+    assert_only("crane", "radio", "10.2.0.1", 26);
+}

@@ -1,0 +1,71 @@
+//! Networks and mounts of a test's own, which go when it ends.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsFd;
+use std::process::Command;
+use std::{env, thread};
+
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
+
+use crate::site::output;
+
+const INSIDE: &str = "HAWSER_TEST_IS_ISOLATED";
+/// With processes of its own too, so that none outlives the test.
+const UNSHARE: [&str; 6] =
+    ["--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"];
+
+/// Runs the calling test again, as root of namespaces that have only a loopback and an empty `/run`.
+/// That run gets `Some`, and the first gets `None` once it has passed.
+#[must_use]
+pub fn isolate() -> Option<()> {
+    if env::var_os(INSIDE).is_some() {
+        run("mount -t tmpfs none /run && ip link set lo up");
+        return Some(());
+    }
+    let probe = "ip link add name x0 type veth peer name x1";
+    if is_permitted(shell(&format!("unshare {} {probe}", UNSHARE.join(" ")))) {
+        let mut again = Command::new("unshare");
+        again.args(UNSHARE).arg(env::current_exe().unwrap()).env(INSIDE, "1");
+        let report = output(again.args(["--exact", thread::current().name().unwrap()]));
+        assert!(report.contains("1 passed"), "{report}");
+    }
+    None
+}
+
+/// Whether this system lets `probe` run. If not, it says that the test is skipped. A tool that is
+/// missing is no reason to skip.
+pub fn is_permitted(mut probe: Command) -> bool {
+    let outcome = probe.output().unwrap();
+    let why = String::from_utf8_lossy(&outcome.stderr);
+    assert!(outcome.status.code() != Some(127), "{why}run scripts/test, which installs it");
+    if !outcome.status.success() {
+        let test = thread::current().name().unwrap().to_owned();
+        // Written so that the test harness does not keep it back.
+        writeln!(std::io::stderr(), "SKIPPED {test}: not permitted here: {}", why.trim()).ok();
+    }
+    outcome.status.success()
+}
+
+/// A shell that stops at the first failure, and finds the administrator's tools.
+pub fn shell(script: &str) -> Command {
+    let mut shell = Command::new("sh");
+    shell.args(["-euc", script]).env("PATH", env::var("PATH").unwrap() + ":/usr/sbin:/sbin");
+    shell
+}
+
+/// Runs a script that must succeed.
+#[track_caller]
+pub fn run(script: &str) -> String {
+    output(&mut shell(script))
+}
+
+/// Does something in the network that `ip netns` knows by this name. Sockets and children stay there.
+pub fn within<T: Send>(network: &str, work: impl FnOnce() -> T + Send) -> T {
+    let network = File::open(format!("/run/netns/{network}")).unwrap();
+    let visit = || {
+        move_into_link_name_space(network.as_fd(), Some(LinkNameSpaceType::Network)).unwrap();
+        work()
+    };
+    thread::scope(|scope| scope.spawn(visit).join().unwrap())
+}

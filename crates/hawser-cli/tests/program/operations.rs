@@ -1,0 +1,107 @@
+//! `docs/operations.md`, command for command, with a stream flowing.
+//!
+//! Each host is a network namespace with the real package in a private root. `tests/stand-ins` has
+//! the `ssh` and the `systemctl` that go with that.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::UdpSocket;
+use std::process::{ChildStdin, ChildStdout, Stdio};
+
+use crate::docs::blocks;
+use crate::load::Load;
+use crate::namespace::{isolate, run, within};
+use crate::package::workshop;
+use crate::site::{Site, eventually};
+
+const PAGE: &str = include_str!("../../../../docs/operations.md");
+
+/// The test's own network routes between the hosts.
+const NETWORK: &str = "
+    ip address add 10.255.0.1 dev lo
+    echo 1 >/proc/sys/net/ipv4/ip_forward
+    host() {
+        name=$1
+        shift
+        ip netns add $name
+        ip link add name $name up type veth peer name eth0 netns $name
+        for link in lo eth0; do ip -n $name link set $link up; done
+        for address; do
+            ip -n $name address add $address dev eth0
+            ip route add $address dev $name
+        done
+        ip -n $name route add default via 10.255.0.1 dev eth0 onlink
+    }
+    host north-1 10.4.0.1
+    host south-1 10.5.0.1
+    host crane-0001 10.1.0.100 10.3.0.100
+    for n in 1 2 3; do host fibre-$n 10.1.0.$n; done";
+
+/// One shell, into which the page's sections are typed in turn.
+struct Operator {
+    sections: Vec<&'static str>,
+    keyboard: ChildStdin,
+    screen: BufReader<ChildStdout>,
+}
+
+impl Operator {
+    #[expect(clippy::zombie_processes, reason = "it ends with the test's namespace")]
+    fn new(site: &Site) -> Self {
+        let mut shell = workshop(site, "exec timeout 300 sh -eu");
+        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let (keyboard, screen) = (shell.stdin.take().unwrap(), shell.stdout.take().unwrap());
+        Self {
+            sections: PAGE.split("\n## ").skip(1).collect(),
+            keyboard,
+            screen: BufReader::new(screen),
+        }
+    }
+
+    fn follow(&mut self, heading: &str) {
+        let section = self.sections.remove(0);
+        assert!(section.starts_with(heading));
+        let commands = blocks(section, "sh").concat();
+        writeln!(self.keyboard, "{{\n{commands}}} </dev/null >&2; echo done").unwrap();
+        let mut answer = String::new();
+        self.screen.read_line(&mut answer).unwrap();
+        assert_eq!(answer, "done\n", "{heading}");
+    }
+}
+
+#[test]
+fn the_operations_guide_does_what_it_says() {
+    let Some(()) = isolate() else { return };
+    run(NETWORK);
+    let site = Site::new();
+    let journal =
+        |host: &str| fs::read_to_string(site.path(&format!("hosts/{host}/journal"))).unwrap();
+    let socket = |host, address| within(host, || UdpSocket::bind(address).unwrap());
+    let (levers, winch) =
+        (socket("north-1", "127.0.0.1:0"), socket("crane-0001", "127.0.0.1:7401"));
+    let load = Load::start(levers, "127.0.0.1:20001".parse().unwrap(), winch, 200);
+    let mut operator = Operator::new(&site);
+
+    operator.follow("Install");
+    operator.follow("A first stream");
+    load.flows_in(1);
+    operator.follow("Reload");
+    eventually("video starts", || journal("north-1").contains(r#""video","event":"new_epoch""#));
+    load.flows_in(1);
+
+    for heading in ["Relays and a fleet", "Add a relay", "Upgrade a relay", "Rotate a secret"] {
+        operator.follow(heading);
+        load.flows_in(2);
+    }
+    for relay in ["fibre-1", "fibre-2", "fibre-3"].map(journal) {
+        let count = |event| relay.matches(&format!(r#""event":"{event}""#)).count();
+        assert_eq!(["ready", "drained", "reloaded"].map(count), [2, 1, 2], "{relay}");
+    }
+
+    operator.follow("Hand a crane over");
+    load.send_from(socket("south-1", "127.0.0.1:0"));
+    load.flows_in(3);
+    assert_eq!(operator.sections, [""; 0]);
+    for journal in ["north-1", "south-1", "crane-0001"].map(journal) {
+        assert!(!journal.contains("reload_failed") && !journal.contains("warning"), "{journal}");
+    }
+}

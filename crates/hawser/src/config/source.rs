@@ -1,0 +1,111 @@
+//! An endpoint's file as it was when it was read, which can be resolved again as the DNS changes.
+
+use std::cell::RefCell;
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use hawser_proto::Span;
+use zeroize::Zeroizing;
+
+use super::{
+    ConfigError, DEFAULT_LOOK_UP_EVERY, EndpointFile, EndpointSettings, Host, System, deserialize,
+    is_a_relays, parse_document, read,
+};
+
+/// An endpoint's file, and what has been learnt in resolving it.
+///
+/// Each [`resolve`](Self::resolve) asks the DNS and the calendar again, but not the disk: a file
+/// that an operator is half way through changing has no effect until it is [read
+/// again](Self::read_again).
+pub struct EndpointSource {
+    name: PathBuf,
+    file: EndpointFile,
+    secrets: RefCell<HashMap<PathBuf, Zeroizing<String>>>,
+    last_found: Addresses,
+}
+
+type Addresses = HashMap<String, Vec<SocketAddr>>;
+
+/// This machine, for one resolving of a source.
+struct Remembering<'a> {
+    system: System,
+    source: &'a EndpointSource,
+    found: RefCell<Addresses>,
+    /// The names that go by their last addresses, and why.
+    stale: RefCell<BTreeSet<String>>,
+}
+
+impl EndpointSource {
+    /// Reads and parses a file.
+    pub fn read(name: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let name = name.as_ref().to_owned();
+        let text = read(&name)?;
+        let parse = || match parse_document(&text)? {
+            document if is_a_relays(&document) => {
+                Err(ConfigError::new("", "this is a relay's file; run it with `hawser relay`"))
+            }
+            document => deserialize(document, &text),
+        };
+        let file = parse().map_err(|error| error.in_file(&name))?;
+        Ok(Self { name, file, secrets: RefCell::default(), last_found: Addresses::new() })
+    }
+
+    /// The file as it is now. Where its names were last found is not forgotten.
+    pub fn read_again(&self) -> Result<Self, ConfigError> {
+        Ok(Self { last_found: self.last_found.clone(), ..Self::read(&self.name)? })
+    }
+
+    /// How often it asks to be resolved again.
+    pub fn look_up_every(&self) -> Span {
+        self.file.look_up_every.unwrap_or(DEFAULT_LOOK_UP_EVERY)
+    }
+
+    /// The settings that it gives now. This blocks for as long as the DNS takes. A name that is no
+    /// longer found keeps its last addresses, since it is more often the DNS that has gone than the
+    /// relay.
+    pub fn resolve(&mut self) -> Result<EndpointSettings, ConfigError> {
+        let (system, found, stale) =
+            (System::beside(&self.name), Default::default(), Default::default());
+        let host = Remembering { system, source: self, found, stale };
+        let mut settings = self.file.resolve(&host).map_err(|error| error.in_file(&self.name))?;
+        let stale = host.stale.take().into_iter().map(|why| ConfigError::new("", why).outage());
+        let warnings = settings.warnings.into_iter().chain(stale);
+        settings.warnings = warnings.map(|warning| warning.in_file(&self.name)).collect();
+        self.last_found = host.found.take();
+        Ok(settings)
+    }
+}
+
+impl Host for Remembering<'_> {
+    fn read(&self, file: &Path) -> io::Result<Zeroizing<String>> {
+        let mut secrets = self.source.secrets.borrow_mut();
+        if !secrets.contains_key(file) {
+            secrets.insert(file.to_owned(), self.system.read(file)?);
+        }
+        Ok(secrets[file].clone())
+    }
+
+    fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
+        if let Some(addresses) = self.found.borrow().get(name) {
+            return Ok(addresses.clone());
+        }
+        let addresses = self.system.look_up(name).or_else(|error| {
+            let Some(last) = self.source.last_found.get(name) else { return Err(error) };
+            let why = format!("cannot look up `{name}`: {error}; its last address stays in use");
+            self.stale.borrow_mut().insert(why);
+            Ok(last.clone())
+        })?;
+        self.found.borrow_mut().insert(name.to_owned(), addresses.clone());
+        Ok(addresses)
+    }
+
+    fn prepare(&self, names: &[&str]) {
+        self.system.prepare(names);
+    }
+
+    fn unix_seconds(&self) -> u64 {
+        self.system.unix_seconds()
+    }
+}
