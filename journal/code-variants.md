@@ -40,7 +40,7 @@ At 2,000 messages a second, only 36 to 100 are ever worth repairing.
 | --- | --- | --- |
 | Recode everything | Each arrival is replaced by a fresh mix. | Built only to size a relay (`recode = { all = N }`). It takes 2 to 18 cores for 500,000 a second ([measured](decode-and-recode-cost.md)), turns every source into an unknown, and leaves nothing that a receiver can check before decoding (reasoned). |
 | Systematic two-hop | Forward what comes, and add mixes. | Taken. |
-| The sliding-window recoder; AC-RLNC | Each hop has its own rate, and the relay drops what is not innovative. | The rate is taken, from the loss that the receiver reports. Our relay does not eliminate: it would cost as much as decoding, to save a few dependent terms (reasoned). |
+| The sliding-window recoder; AC-RLNC | Each hop has its own rate, and the relay drops what is not innovative. | The rate is taken, from the loss that the receiver reports. Our relay leaves out what names only sources that it has seen, but does not eliminate: that would cost as much as decoding (reasoned). |
 | Blank Space | No new input, no output. | Taken. It is also why a [woken relay](relay-crash.md) sends no flood. |
 | The RLNC symbol draft | Packets are uncoded, seeded or carry explicit vectors. | One form does both of the last two. Sources that a relay mixes stay seeded, so 256 take 8 bytes, and only mixed repairs are spelt out. |
 | BATS (RFC 9426) | Recode within small batches. | Left. It is made for many hops, and waits for each batch (reasoned). |
@@ -49,18 +49,19 @@ At 2,000 messages a second, only 36 to 100 are ever worth repairing.
 
 ## Is recoding worth it?
 
-In `hawser sim` at e1b9ffd, with dense windows; 16 streams, 30 s, seeds 101 to 103, about 960,000 messages each (measured).
+In `hawser sim`: 16 streams, 30 s, seeds 101 to 103, about 960,000 messages each (measured). The dense sender is e1b9ffd's, and the sparse one 2129e7e's.
 
-| scenario | relays | messages missed | wire ratio |
-| --- | --- | --- | --- |
-| `thin-backhaul` | forward only | 137, 89, 166 | 2.35 |
-| | recode | 0, 7, 1 | 2.81 |
-| `fibre-cut` | forward only | 29, 32, 36 | 2.92 |
-| | recode | 33, 1, 0 | 3.52 |
+| scenario | relays | dense: messages missed | wire ratio | sparse: messages missed | wire ratio |
+| --- | --- | --- | --- | --- | --- |
+| `thin-backhaul` | forward only | 137, 89, 166 | 2.35 | 130, 130, 106 | 2.34 |
+| | recode | 0, 7, 1 | 2.81 | 0, 0, 21 | 2.79 |
+| `fibre-cut` | forward only | 29, 32, 36 | 2.92 | 32, 32, 9 | 2.83 |
+| | recode | 33, 1, 0 | 3.52 | 50, 12, 7 | 2.85 |
 
-Behind a thin first hop it is, since only the relay has room to add anything. With room at the sender it is doubtful: a fifth more bytes
-helped on two seeds of three, where the promise was kept thirty times over anyway. In the model, a relay's dense mix is worth just what a sender's
-dense repair is, and less than a well-aimed sparse one ([measured](repair-shape.md)). So what recoding saves is the first hop's bytes. It is not a better code.
+Behind a thin first hop it is, since only the relay has room to add anything. With room at the sender it hardly is. The dense sender's relays added a fifth to
+the bytes, where the promise was kept nearly thirty times over without them; the sparse one asks for almost nothing, and misses about as much either way. In the model, a relay's
+dense mix is worth just what a sender's dense repair is, and less than a well-aimed sparse one ([measured](repair-shape.md)). So what recoding saves is the
+first hop's bytes. It is not a better code.
 
 ## Patents
 

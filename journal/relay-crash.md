@@ -29,7 +29,7 @@ stale mixes, but they are true, and now and then useful.
 
 ## Measured
 
-All in virtual time, at e1b9ffd, whose sender mixes dense windows. The simulator gives a relay unlimited CPU, so none of this shows
+All in virtual time: the tests at 4c2c2f8, and the scenarios at 2129e7e. The simulator gives a relay unlimited CPU, so none of this shows
 how long a real one takes to admit thousands of streams together.
 
 **Carrying again.** From the relay's return until it forwards a stream's data, for 16 streams; the range is over outages of 40 ms,
@@ -37,30 +37,29 @@ how long a real one takes to admit thousands of streams together.
 
 | path | restarted: half | all | woken: half | all |
 | --- | --- | --- | --- | --- |
-| fibre | 20–85 ms | 25–85 ms | 5–75 ms | 5–80 ms |
-| 5G, 5% loss | 65–110 | 145–350 | 5–45 | 5–165 |
-| microwave, 10% loss | 75–140 | 320–660 | 5–70 | 5–280 |
+| fibre | 20–75 ms | 20–80 ms | 5–60 ms | 5–80 ms |
+| 5G, 5% loss | 60–105 | 115–795 | 5–45 | 5–145 |
+| microwave, 10% loss | 80–140 | 315–540 | 5–80 | 10–245 |
 
 The stragglers are on the lossy hops. We take them to be joins caught in a burst: with only knocks crossing, 20 datagrams last a long time.
 
-**No flood.** Woken after 3 s to a full socket of 8,192 datagrams, a relay sent none of them on. After 30 or 100 ms it sent 10.2 ms' worth of its hop.
+**No flood.** Woken after 3 s to a full socket of 8,192 datagrams, a relay sent none of them on. After 30 or 100 ms it sent about 10 ms' worth of its hop.
 
-**Leaving a dead relay** for the spare took 122 to 161 ms, over 37 streams on the three paths, and no epoch ended.
+**Leaving a dead relay** for the spare took 134 to 153 ms, over 37 streams on the three paths, and no epoch ended.
 
 **Whole scenarios**, in `hawser sim`. `relay-crash` kills or pauses a path's only relay seven times in 30 s. `relay-pool` cuts the fibre and then
 takes a relay from each of the other two paths in turn.
 
 | scenario | streams | seeds | messages | missed | worst stream | longest gap | breaches | epochs lost |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `relay-crash` | 16 | 101–103 | 2.9 million | 0.003–0.006% | 0.045% | 58 ms | 0 | 0 |
-| `relay-crash` | 250 | 101 | 15.0 million | 0.005% | 0.090% | 80 ms | 0 | 0 |
-| `relay-pool` | 16 | 101–103 | 2.9 million | 0.087–0.111% | 0.40% | 134 ms | 0 | 0 |
-| `relay-pool` | 100 | 101 | 6.0 million | 0.098% | 0.37% | 132 ms | 0 | 0 |
+| `relay-crash` | 16 | 101–103 | 2.9 million | 0.004–0.005% | 0.022% | 53 ms | 0 | 0 |
+| `relay-crash` | 250 | 101 | 15.0 million | 0.003% | 0.033% | 53 ms | 0 | 0 |
+| `relay-pool` | 16 | 101–103 | 2.9 million | 0.007–0.033% | 0.17% | 40 ms | 0 | 0 |
 
 A breach is a wrong, repeated, reordered, silently late or unreported message. No honest relay was shut out in any run.
 
 ## What it does not do
 
-- With the fibre already cut, a relay's death is a second failure. For the 140 ms of the move, a stream is on one lossy path. `relay-pool` passes its
-  own limit of 0.2%, but its worst streams miss four times what the promise for one failure allows.
-- At 250 streams the worst one is close to that promise, at 0.090%. Among 4,000, some would be over it in such a half minute.
+- With the fibre already cut, a relay's death is a second failure. For the 140 ms of the move, a stream is on one lossy path, and the worst streams
+  of `relay-pool` miss more than the 0.1% that is promised for one failure. (With the dense windows of e1b9ffd they missed 0.40%, with gaps of 134 ms.)
+- The slowest of 16 streams took 795 ms to return to a restarted relay. Among thousands, we would expect some to take over the second.
