@@ -5,19 +5,23 @@ use std::process::ExitCode;
 
 use hawser_lab::lab::{self, Settings, Summary, demo};
 
-use crate::play;
+use crate::{page, play};
 
 /// Watch two cranes ride out a dead relay, a restart and a cut fibre, in twenty seconds
 ///
 /// It runs real senders, relays and receivers on this machine, and ends with a verdict on each promise.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(flatten)]
+    page: page::Args,
+}
 
-pub fn run(Args {}: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { page }: Args) -> anyhow::Result<ExitCode> {
     let (plan, settings) = (demo::plan(), Settings::new(env::current_exe()?));
     println!("{}", demo::PROLOGUE);
     let mut comment = |progress| println!("{}", demo::commentary(&plan.scenario, progress));
     let summary = Summary::new(&[lab::play(&plan, None, &settings, &mut comment)?])?;
     println!("\n{}", demo::Promises(&plan.scenario, &summary));
+    page.write(&plan.scenario, &summary.report, &summary.driver())?;
     Ok(play::exit_code(summary.report.pass))
 }

@@ -14,7 +14,7 @@ use hawser_lab::lab::{
 use hawser_lab::time::SECOND;
 use indicatif::ProgressBar;
 
-use crate::play;
+use crate::{network, page, play};
 
 /// A host's first port, unless its address gives one.
 const FIRST_PORT: u16 = 8000;
@@ -33,10 +33,13 @@ pub struct Args {
     scenario: Option<PathBuf>,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    page: page::Args,
 }
 
 #[derive(clap::Subcommand)]
 enum Part {
+    Network(network::Args),
     Host(Box<Host>),
     /// Merge the records of a lab's hosts into one verdict
     Merge {
@@ -46,6 +49,8 @@ enum Part {
         /// Print the report as one JSON object
         #[arg(long)]
         json: bool,
+        #[command(flatten)]
+        page: page::Args,
     },
     #[command(hide = true)]
     Proxy,
@@ -126,21 +131,20 @@ struct Options {
     pps_per_thread: f64,
 }
 
-pub fn run(Args { part, scenario, options }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitCode> {
     match part {
         None => {
             let record = options.play(&scenario.context("name a scenario file")?, None)?;
-            let summary = Summary::new(&[record])?;
-            return options.play.print(&summary, summary.report.pass);
+            return conclude(&[record], options.play.json, &page);
         }
-        Some(Part::Merge { folders, json }) => {
+        Some(Part::Merge { folders, json, page }) => {
             let mut records = Vec::new();
             for folder in &folders {
                 records.extend(Record::load_all(folder)?);
             }
-            let summary = Summary::new(&records)?;
-            return play::print(json, &summary, summary.report.pass);
+            return conclude(&records, json, &page);
         }
+        Some(Part::Network(args)) => network::run(args)?,
         Some(Part::Host(host)) => host.run()?,
         Some(Part::Proxy) => lab::serve_proxy()?,
         Some(Part::Tether { parent, clock_ahead_s, arguments }) => {
@@ -148,6 +152,14 @@ pub fn run(Args { part, scenario, options }: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// Merges a run's records, and reports on it.
+fn conclude(records: &[Record], json: bool, page: &page::Args) -> anyhow::Result<ExitCode> {
+    let summary = Summary::new(records)?;
+    let code = play::print(json, &summary, summary.report.pass)?;
+    page.write(records[0].scenario(), &summary.report, &summary.driver())?;
+    Ok(code)
 }
 
 impl Host {

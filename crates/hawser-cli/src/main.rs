@@ -9,6 +9,8 @@ mod init;
 mod keygen;
 mod lab;
 mod manuals;
+mod network;
+mod page;
 mod pass;
 mod play;
 mod relay;

@@ -16,7 +16,7 @@ use serde::Serialize;
 pub struct Args {
     /// Print the report as one JSON object
     #[arg(long)]
-    json: bool,
+    pub json: bool,
     /// Use this seed in place of the scenario's
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,

@@ -7,7 +7,7 @@ use anyhow::Context;
 use hawser_lab::{sim, swarm};
 use indicatif::ProgressBar;
 
-use crate::play;
+use crate::{page, play};
 
 /// Play a scenario in virtual time, and judge it
 ///
@@ -20,17 +20,22 @@ pub struct Args {
     scenario: Option<PathBuf>,
     /// Play N random scenarios, from --seed or 0 on, and print a failing one as a file
     #[arg(long, value_name = "N", conflicts_with_all = [
-        "scenario", "seconds", "streams", "policy", "recode", "budget", "target_miss",
+        "scenario", "seconds", "streams", "policy", "recode", "budget", "target_miss", "report",
     ])]
     swarm: Option<u32>,
     #[command(flatten)]
     play: play::Args,
+    #[command(flatten)]
+    page: page::Args,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = &args.scenario {
-        let outcome = sim::run(&args.play.load(file)?);
-        return args.play.print(&outcome, outcome.report.pass);
+        let scenario = args.play.load(file)?;
+        let outcome = sim::run(&scenario);
+        let code = args.play.print(&outcome, outcome.report.pass)?;
+        args.page.write(&scenario, &outcome.report, "Simulated, in virtual time.")?;
+        return Ok(code);
     }
     let (first, runs) = (args.play.seed.unwrap_or(0), args.swarm.unwrap_or(0).into());
     let end = first.checked_add(runs).context("`--seed` is too large; the seeds would wrap")?;

@@ -6,7 +6,7 @@ use hawser::notice::Line;
 
 use crate::site::Site;
 
-const README: &str = include_str!("../../../../README.md");
+pub const README: &str = include_str!("../../../../README.md");
 const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
 const LIBRARY: &str = include_str!("../../../../docs/library.md");
 

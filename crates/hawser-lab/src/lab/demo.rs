@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::{Plan, Progress, Summary};
-use crate::judge::Offence;
+use crate::report::Promise;
 use crate::scenario::{Action, Fault, Scenario};
 use crate::time::{self, SECOND};
 
@@ -49,53 +49,11 @@ pub struct Promises<'a>(pub &'a Scenario, pub &'a Summary);
 
 impl fmt::Display for Promises<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        use Offence::*;
         let Self(scenario, summary) = self;
         let report = &summary.report;
-        let count = |offences: &[Offence]| -> u64 {
-            offences.iter().filter_map(|offence| report.offences.get(offence)).sum()
-        };
-        let mut verdict = |kept: bool, promise: &str, evidence: String| {
-            writeln!(f, "{:<7} {promise}\n        {evidence}", if kept { "kept" } else { "BROKEN" })
-        };
-
-        let (wrong, muddled) = (count(&[WrongBytes]), count(&[Duplicate, OutOfOrder]));
-        verdict(
-            wrong + muddled == 0,
-            "Packets arrive exactly as sent, in order, once.",
-            format!("{} sent; {wrong} wrong, {muddled} repeated or out of order.", report.sent),
-        )?;
-        let (late, silent) = (count(&[SilentlyLate, FalseValidUntil]), count(&[Missing, Invented]));
-        verdict(
-            late + silent == 0,
-            "A packet is delivered within 60 ms, or its loss is reported by number.",
-            format!(
-                "{} reported lost; {late} silently late, {silent} unaccounted for.",
-                report.lost
-            ),
-        )?;
-        let (sent, missed) = self.during(|action| matches!(action, Action::Cut { .. }));
-        let on_time = 1.0 - missed as f64 / sent.max(1) as f64;
-        verdict(
-            scenario.expect.on_time.is_none_or(|least| on_time >= least),
-            "With one path cut, at least 99.9% meet the deadline.",
-            format!(
-                "Without the fibre, {:.3}% did: {missed} of {sent} missed it.",
-                on_time * 100.0
-            ),
-        )?;
-        let (sent, missed) = self.during(|action| matches!(action, Action::KillRelay { .. }));
-        verdict(
-            wrong == 0,
-            "A relay's crash costs redundancy, and never causes wrong data.",
-            format!("While it was dead, {missed} of {sent} missed the deadline."),
-        )?;
-        let (mixed, resume) = (count(&[MixedEpochs, FalseEpochEnd]), report.resume_ms);
-        verdict(
-            mixed == 0 && scenario.expect.resume_ms.is_none_or(|most| resume <= most),
-            "After a restart the stream resumes, and old and new packets are never mixed.",
-            format!("It resumed in {resume:.0} ms; {mixed} mixed."),
-        )?;
+        for Promise { words, standing, evidence } in report.promises(scenario) {
+            writeln!(f, "{standing:<7} {words}\n        {evidence}")?;
+        }
 
         let (median, ratio) = (report.p50_ms, report.wire_ratio);
         write!(
@@ -110,17 +68,5 @@ impl fmt::Display for Promises<'_> {
             )?;
         }
         report.write_outcome(f)
-    }
-}
-
-impl Promises<'_> {
-    /// The packets sent, and those missed, while such a fault was in force.
-    fn during(&self, wanted: impl Fn(&Action) -> bool) -> (u64, u64) {
-        let Self(scenario, summary) = self;
-        let faults = scenario.faults.iter().filter(|fault| wanted(&fault.action));
-        let spells: Vec<_> = faults.map(|fault| scenario.spells(fault)).collect();
-        let moments = summary.report.timeline.iter();
-        let moments = moments.filter(|m| spells.iter().any(|s| s.contains(time::seconds(m.at_s))));
-        moments.fold((0, 0), |(sent, missed), m| (sent + m.sent, missed + m.missed))
     }
 }

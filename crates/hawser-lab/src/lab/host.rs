@@ -173,20 +173,10 @@ impl<'a> Host<'a> {
         let Self { plan, site, settings, .. } = self;
         let (mut members, mut proxies) = (crew::relays(plan, site, settings)?, Vec::new());
         for (end, hop) in [(End::Receiver, Hop::Far), (End::Sender, Hop::Near)] {
-            let streams = site.streams(end);
-            if streams.is_empty() {
+            if site.streams(end).is_empty() {
                 continue;
             }
-            let setup = Setup {
-                scenario: plan.scenario.clone(),
-                hop,
-                threads: settings.threads(plan.work(streams.clone())).get(),
-                streams,
-                home: site.home,
-                pools: site.pools.clone(),
-                first_port: site.proxy_port,
-            };
-            let proxy = Proxy::start(&settings.program, &setup)?;
+            let proxy = Proxy::start(&settings.program, &Setup::new(plan, site, settings, hop))?;
             members.extend(crew::endpoints(plan, site, settings, end, &proxy, cranes)?);
             proxies.push(proxy);
         }

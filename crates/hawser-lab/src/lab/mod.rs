@@ -12,6 +12,7 @@ mod console;
 mod crane;
 mod crew;
 pub mod demo;
+pub mod guest;
 mod hearsay;
 mod host;
 mod network;

@@ -11,8 +11,9 @@ use hawser::config::{
 };
 use hawser_proto::{PoolSecret, PrivateKey, Recode, Role, Route, Span, StreamId, Terms};
 
+use super::guest::Guest;
 use super::proxy::Proxy;
-use crate::scenario::{End, Scenario};
+use crate::scenario::{Direction, End, Scenario};
 use crate::transport;
 
 /// Writes the files for a scenario.
@@ -38,7 +39,7 @@ impl Operator<'_> {
     ) -> Result<String> {
         let streams = streams.iter().map(|&(stream, gateway)| {
             let paths =
-                (0..self.0.paths.len()).map(|path| self.path(stream, path, end, home, proxy));
+                (0..self.0.paths.len()).map(|path| self.path(stream, path, [end; 2], home, proxy));
             StreamEntry {
                 gateway: Some(gateway),
                 paths: paths.collect(),
@@ -47,6 +48,31 @@ impl Operator<'_> {
         });
         let (threads, streams) = (Some(threads), streams.collect());
         Ok(to_toml(&EndpointFile { threads, streams, ..EndpointFile::default() })?)
+    }
+
+    /// The file of the endpoint that holds every guest at one `side`, which is named for the end
+    /// that a forward stream has there.
+    pub fn guesthouse(
+        &self,
+        side: End,
+        guests: &[Guest],
+        home: Ipv4Addr,
+        proxy: &Proxy,
+    ) -> Result<String> {
+        let streams = guests.iter().enumerate().map(|(stream, guest)| {
+            let sends = (side == End::Sender) == (guest.direction == Direction::Forward);
+            let (end, gateway) =
+                if sends { (End::Sender, guest.entry) } else { (End::Receiver, guest.exit) };
+            let path = |path| self.path(stream, path, [side, end], home, proxy);
+            StreamEntry {
+                name: guest.name.clone(),
+                gateway: Some(gateway),
+                framed: false,
+                paths: (0..self.0.paths.len()).map(path).collect(),
+                ..self.stream(stream, end)
+            }
+        });
+        Ok(to_toml(&EndpointFile { streams: streams.collect(), ..EndpointFile::default() })?)
     }
 
     /// A stream is named by its number.
@@ -63,16 +89,20 @@ impl Operator<'_> {
         }
     }
 
+    /// An `end` is at the other's `side` if its stream runs backwards.
     fn path(
         &self,
         stream: usize,
         path: usize,
-        end: End,
+        [side, end]: [End; 2],
         home: Ipv4Addr,
         proxy: &Proxy,
     ) -> PathEntry {
         // A file gives the route in its own way, below.
-        let told = transport::path_config(self.0, stream, path, end, Route::Listen);
+        let mut told = transport::path_config(self.0, stream, path, side, Route::Listen);
+        if side != end {
+            std::mem::swap(&mut told.min_delay, &mut told.min_delay_back);
+        }
         let (id, rate) = (StreamId(stream as u32), told.rate);
         let terms = Terms { stream: id, role: role(end), rate, expires: u32::MAX.into() };
         let relays = (0..self.0.paths[path].relays).map(|relay| RelayEntry {

@@ -17,6 +17,7 @@ use super::probe::Probes;
 use super::proxy::Tally;
 use super::usage::{Machine, Usage};
 use crate::judge::Verdict;
+use crate::scenario::Scenario;
 
 const SUFFIX: &str = ".record.json.gz";
 
@@ -41,6 +42,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// What was played.
+    pub fn scenario(&self) -> &Scenario {
+        &self.plan.scenario
+    }
+
     pub(super) fn new(plan: Plan, seat: Option<Seat>) -> Self {
         let (
             verdict,

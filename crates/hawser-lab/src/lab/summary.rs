@@ -151,6 +151,12 @@ impl Summary {
             report,
         })
     }
+
+    /// A sentence on how the run was played, and how faithfully.
+    pub fn driver(&self) -> String {
+        let (late, drops) = (self.emulator_late_p99_ms, self.emulator_drops);
+        format!("Real processes; the emulator ran {late:.1} ms late (p99) and dropped {drops}.")
+    }
 }
 
 fn missed_by_second(report: &Report) -> BTreeMap<u64, u64> {

@@ -1,6 +1,7 @@
 //! What breaks, and when.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -215,6 +216,33 @@ impl Action {
             | Self::StepClock { stream, .. }
             | Self::ChangeAddress { stream, .. } => Some(stream),
             _ => None,
+        }
+    }
+}
+
+/// A few words, for a chart or a commentary.
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = |end: &End| ["sender", "receiver"][*end as usize];
+        match self {
+            Self::Cut { path, direction, .. } => {
+                write!(f, "{path} cut{}", ["", " forwards", " backwards"][*direction as usize])
+            }
+            Self::Degrade { path, .. } => write!(f, "{path} degraded"),
+            Self::Replay { path, .. } => write!(f, "replays on {path}"),
+            Self::Garbage { path, .. } => write!(f, "forgeries on {path}"),
+            Self::KillRelay { path, relay } => write!(f, "{path} relay {relay} killed"),
+            Self::PauseRelay { path, relay } => write!(f, "{path} relay {relay} paused"),
+            Self::KillSender { stream } => write!(f, "sender {stream} killed"),
+            Self::PauseSender { stream } => write!(f, "sender {stream} paused"),
+            Self::KillReceiver { stream } => write!(f, "receiver {stream} killed"),
+            Self::PauseReceiver { stream } => write!(f, "receiver {stream} paused"),
+            Self::StepClock { end, stream, by_ms } => {
+                write!(f, "clock of {} {stream} stepped by {by_ms} ms", name(end))
+            }
+            Self::ChangeAddress { end, stream, path } => {
+                write!(f, "{} {stream} changes address on {path}", name(end))
+            }
         }
     }
 }

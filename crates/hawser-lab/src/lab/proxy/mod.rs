@@ -19,12 +19,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::lane::{Departures, Lane};
+use super::Settings;
+use super::plan::Plan;
 use super::probe::STALL;
 use super::process::Process;
+use super::site::Site;
 use super::stage::{self, Stage};
 use crate::histogram::{Histogram, slot};
 use crate::link::Wire;
-use crate::scenario::{Hop, Scenario};
+use crate::scenario::{End, Hop, Scenario};
 use crate::time::Nanos;
 
 /// A thread goes round its lanes at most this often, so that a busy one works in batches. Datagrams
@@ -48,6 +51,22 @@ pub struct Setup {
     pub first_port: Option<u16>,
     /// How many threads share the lanes.
     pub threads: usize,
+}
+
+impl Setup {
+    /// For the streams whose end beside `hop` is at `site`.
+    pub fn new(plan: &Plan, site: &Site, settings: &Settings, hop: Hop) -> Self {
+        let streams = site.streams(if hop == Hop::Near { End::Sender } else { End::Receiver });
+        Self {
+            scenario: plan.scenario.clone(),
+            hop,
+            threads: settings.threads(plan.work(streams.clone())).get(),
+            streams,
+            home: site.home,
+            pools: site.pools.clone(),
+            first_port: site.proxy_port,
+        }
+    }
 }
 
 /// What the lab tells a running proxy.

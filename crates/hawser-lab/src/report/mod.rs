@@ -1,10 +1,16 @@
-//! The outcome of a run, held against what its scenario expects: as JSON, and as text to read.
+//! The outcome of a run, held against what its scenario expects: as JSON, as text and as a page.
+
+mod chart;
+mod page;
+mod promise;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 
+pub use self::page::Page;
+pub use self::promise::{Promise, Standing};
 use crate::judge::{Offence, Verdict};
 use crate::link::Wire;
 use crate::scenario::{Hop, Scenario};

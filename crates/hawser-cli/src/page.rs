@@ -1,0 +1,25 @@
+//! The `--report` option of the commands that play a scenario.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use hawser_lab::report::{Page, Report};
+use hawser_lab::scenario::Scenario;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Also write the report as one self-contained page, with charts
+    #[arg(long, value_name = "FILE.html")]
+    report: Option<PathBuf>,
+}
+
+impl Args {
+    /// Writes the page, if one was asked for. `driver` says how the run was played.
+    pub fn write(&self, scenario: &Scenario, report: &Report, driver: &str) -> anyhow::Result<()> {
+        let Some(file) = &self.report else { return Ok(()) };
+        fs::write(file, Page { scenario, report, driver }.to_string())
+            .with_context(|| format!("cannot write {}", file.display()))
+    }
+}

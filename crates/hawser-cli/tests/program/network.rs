@@ -1,0 +1,111 @@
+//! Runs `hawser lab network` on the example harbour, for tests that bring traffic of their own.
+
+use std::fs::{self, File};
+use std::process::{Child, Command, Stdio};
+
+use hawser::notice::{Event, Line};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::docs::{README, blocks};
+use crate::site::{Site, eventually, free_ports};
+
+const HARBOUR: &str = include_str!("../../../../examples/harbour.toml");
+
+/// A running network.
+pub struct Network {
+    pub site: Site,
+    /// Stands for the README's 7400.
+    pub port: u16,
+    lab: Program,
+}
+
+/// A command of a shell's. It is killed when dropped.
+pub struct Program(Child);
+
+/// The README's command that holds these words.
+pub fn readme(words: &str) -> &'static str {
+    let mut commands = blocks(README, "sh").into_iter().flat_map(str::lines);
+    commands.find(|command| command.contains(words)).expect("the README has the command")
+}
+
+impl Network {
+    /// Starts the README's `command`, with this deadline and these faults, and waits until it is up.
+    pub fn start(command: &str, deadline_ms: u32, faults: &[&str]) -> Self {
+        let (site, port) = (Site::new(), free_ports());
+        let faults = String::from_iter(faults.iter().map(|keys| format!("{{ {keys} }},\n")));
+        let paths = HARBOUR.split_once("[[faults]]").unwrap().0;
+        fs::create_dir(site.path("examples")).unwrap();
+        site.write("examples/harbour.toml", &format!("faults = [{faults}]\n{paths}"));
+        let deadline = format!("deadline_ms = {deadline_ms}");
+        site.edit("examples/harbour.toml", "deadline_ms = 60", &deadline);
+
+        let mut lab = site.command(moved(command, port).strip_prefix("hawser ").unwrap());
+        let [lines, news] = ["lines", "news"].map(|name| File::create(site.path(name)).unwrap());
+        let lab = Program(lab.stdout(lines).stderr(news).spawn().unwrap());
+        let mut network = Self { site, port, lab };
+        eventually("the streams are up", || {
+            let news = network.site.read("news");
+            assert!(!network.lab.has_ended(), "{news}");
+            news.contains("send to")
+        });
+        network
+    }
+
+    /// Starts a command that has the README's ports.
+    pub fn spawn(&self, command: &str) -> Program {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("exec {}", moved(command, self.port))]).stdin(Stdio::null());
+        Program(shell.current_dir(self.site.path("")).spawn().unwrap())
+    }
+
+    /// Waits until something listens at the port that stands for the README's `port`.
+    pub fn await_listener(&self, port: u16) {
+        let port = format!(":{:04X} 00000000:0000", self.port + port - 7400);
+        eventually("it listens", || fs::read_to_string("/proc/net/udp").unwrap().contains(&port));
+    }
+
+    /// The numbers that have been reported lost so far.
+    pub fn lost(&self, stream: &str) -> Vec<u64> {
+        let text = self.site.read("lines");
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let lines = whole.map(|line| line.parse::<Line>().unwrap());
+        let losses = lines.filter_map(|line| match line.event {
+            Event::Lost(lost) if line.stream.as_deref() == Some(stream) => Some(lost),
+            _ => None,
+        });
+        losses.flat_map(|lost| lost.first..lost.first + lost.count).collect()
+    }
+
+    /// Interrupts it, and returns all that it told its user.
+    pub fn stop(mut self) -> String {
+        kill_process(Pid::from_child(&self.lab.0), Signal::INT).unwrap();
+        self.lab.finish();
+        self.site.read("news")
+    }
+}
+
+fn moved(command: &str, port: u16) -> String {
+    let mut pieces = command.split("740");
+    let start = pieces.next().unwrap().to_owned();
+    // `port` is a multiple of ten, so each keeps its last digit.
+    pieces.fold(start, |command, piece| format!("{command}{}{piece}", port / 10))
+}
+
+impl Program {
+    pub fn has_ended(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+
+    /// Waits for it to end by itself, with success.
+    pub fn finish(&mut self) {
+        eventually("it ends", || self.has_ended());
+        assert!(self.0.wait().unwrap().success());
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        // It may have ended already.
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}

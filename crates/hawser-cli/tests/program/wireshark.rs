@@ -1,0 +1,144 @@
+//! The dissector, in tshark: on a capture of the lab, and on the specification's vectors.
+
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
+use std::process::Command;
+use std::{env, thread};
+
+use crate::docs::blocks;
+use crate::network::{Network, readme};
+use crate::site::{Site, eventually};
+
+const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
+const GUIDE: &str = include_str!("../../../../docs/wireshark.md");
+const PROTOCOL: &str = include_str!("../../../../docs/protocol.md");
+const CODING: &str = include_str!("../../../../docs/coding.md");
+
+/// A line for each frame of the site's capture, of these fields.
+fn tshark(site: &Site, options: &[&str], fields: &[&str]) -> Vec<String> {
+    let mut tshark = Command::new("tshark");
+    tshark.args(["-X", &format!("lua_script:{DISSECTOR}"), "-n2r", "capture", "-Tfields"]);
+    tshark.args(options).args(fields.iter().flat_map(|field| ["-e", field]));
+    let output = tshark.current_dir(site.path("")).output().unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success() && !errors.contains("Lua"), "{errors}");
+    String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned).collect()
+}
+
+#[test]
+fn every_datagram_of_a_lab_is_recognised_and_read() {
+    if !Command::new("dumpcap").args(["-i", "lo", "-L"]).output().unwrap().status.success() {
+        return rerun_in_a_network_of_its_own();
+    }
+    // The restarts bring handshakes into the capture, whenever that starts.
+    let restarts = r#"do = "kill_sender", at_s = 0.5, for_s = 0.05, every_s = 1"#;
+    let network = Network::start(readme("--back"), 500, &[restarts]);
+    let news = network.site.read("news");
+    let host = news.split_once("a relay at ").unwrap().1.split_once(':').unwrap().0;
+    let mut capture = network.spawn(&format!("dumpcap -q -i lo -f 'host {host}' -c 25000 -w capture"));
+    let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
+    eventually("the capture is full", || {
+        for _ in 0..10 {
+            camera.send_to(&[7; 1_000], ("127.0.0.1", network.port)).unwrap();
+        }
+        capture.has_ended()
+    });
+    capture.finish();
+
+    let names = ["hawser.kind", "hawser.stream", "hawser.path", "hawser.symbol.length"];
+    let frames = tshark(&network.site, &["-Y", "udp"], &names);
+    let values = |column| {
+        let cells = frames.iter().map(|frame| frame.split('\t').nth(column).unwrap());
+        let values = cells.flat_map(|cell| cell.split(',')).filter_map(|value| value.parse().ok());
+        Vec::from_iter(values.collect::<BTreeSet<u32>>())
+    };
+    assert_eq!(values(0), Vec::from_iter(0..10), "every kind");
+    assert_eq!((values(1), values(2)), (vec![0, 1], vec![0, 1, 2]));
+    assert!(values(3).contains(&1_028), "a symbol adds 28 bytes to its message");
+    // A flow that the capture ends too soon after may not have said enough to be recognised.
+    let wrong = "hawser.malformed || _ws.lua.error || len(hawser.payload) > 1400 \
+        || (udp && !hawser && frame.number > 5000 && frame.number < 20000)";
+    assert_eq!(tshark(&network.site, &["-Y", wrong], &["frame.number", "_ws.col.Info"]), [""; 0]);
+}
+
+/// For a user who may not capture on the machine's own.
+fn rerun_in_a_network_of_its_own() {
+    assert!(env::var_os("OWN_NETWORK").is_none(), "dumpcap cannot capture here either");
+    let mut unshare = Command::new("unshare");
+    unshare.args(["-rn", "sh", "-c", r#"ip link set lo up && exec "$0" --exact "$1""#]);
+    unshare.arg(env::current_exe().unwrap()).args(thread::current().name());
+    assert!(unshare.env("OWN_NETWORK", "1").status().unwrap().success());
+}
+
+/// The hexadecimal of one of the protocol's vectors.
+fn vector(name: &str) -> String {
+    let text = PROTOCOL.split_once(&format!("\n{name}   ")).unwrap().1;
+    let lines = text.lines().take_while(|line| line.starts_with(' '));
+    lines.flat_map(str::split_whitespace).collect()
+}
+
+/// A datagram of this kind, in a session of the vectors' stream and path.
+fn in_session(kind: u8, counter: u8, body: &str) -> String {
+    format!("{kind}900000fa70000{counter:02x}{body}{}", "ee".repeat(8))
+}
+
+/// What tshark shows of these datagrams, under each of `fields`.
+fn dissect(datagrams: &[String], options: &[&str], fields: &[&str]) -> Vec<String> {
+    let site = Site::new();
+    site.write("hex", &(datagrams.join("\n") + "\n"));
+    let mut convert = Command::new("text2pcap");
+    convert.args(["-q", "-u", "5000,7402", "-r", "^(?<data>[0-9a-f]+)$", "hex", "capture"]);
+    assert!(convert.current_dir(site.path("")).output().unwrap().status.success());
+    tshark(&site, &[&["-d", "udp.port==7402,hawser"], options].concat(), fields)
+}
+
+#[test]
+fn the_specifications_datagrams_read_as_it_says() {
+    let whole = |name, summary| (vector(name), summary);
+    let body = |kind, name, summary| (in_session(kind, 0, &vector(name)), summary);
+    let recoded = |name, summary| {
+        let line = blocks(CODING, "text").into_iter().flat_map(str::lines).find(|l| l.contains(name));
+        let equation = String::from_iter(line.unwrap().split_whitespace().skip(2));
+        (in_session(9, 0, &format!("d3c3{equation}")), summary)
+    };
+    let run = [(8, 1, "repair"), (7, 2, "source"), (6, 3, "heartbeat")];
+    let run = run.map(|(kind, counter, name)| in_session(kind, counter, &vector(name))).concat();
+    let (datagrams, summaries): (Vec<_>, Vec<_>) = [
+        whole("knock", "Knock, stream 4007, path 1"),
+        whole("challenge", "Challenge, stream 4007, path 1"),
+        whole("taken", "path 1: taken"),
+        whole("join", "Join, stream 4007, path 1"),
+        whole("standing", "standing, peer present, carrying"),
+        whole("hop-report", "hop report, loss 0.0%"),
+        body(4, "hello", "Hello, stream 4007, path 1"),
+        body(5, "welcome", "Welcome, stream 4007, path 1"),
+        body(5, "busy", "path 1: busy"),
+        body(6, "heartbeat", "path 1: heartbeat"),
+        body(7, "source", "symbol 4294966796"),
+        body(8, "repair", "mixes 2 of 2 from 4294966796"),
+        recoded("5..6,37..38,40..43", "mixes 5 of 38 from 5"),
+        recoded("0..2,300..301,302..402", "mixes 103 of 402 from 0"),
+        recoded("16:fa,18:a9", "mixes 4 of 10 from 16"),
+        recoded("64:01,66:02", "mixes 0 of 0 from 64 and 3 of 8 from 64"),
+        recoded("Truncated beef 000003e8 8004", "Malformed: it ends too soon"),
+        ("f900000fa7".into(), "Malformed: there is no such kind"),
+        (run, "mixes 2 of 2 from 4294966796 (and 2 more)"),
+    ]
+    .into_iter()
+    .unzip();
+
+    let fields = ["pass.rate", "issued", "generation", "hop.mtu", "hop.horizon", "hop.appetite"];
+    let fields = fields.map(|field| format!("hawser.{field}"));
+    let columns = Vec::from_iter(fields.iter().map(String::as_str).chain(["_ws.col.Info"]));
+    let shown = dissect(&datagrams, &[], &columns);
+    assert_eq!(shown.len(), summaries.len());
+    for (shown, summary) in shown.iter().zip(summaries) {
+        assert!(shown.ends_with(summary), "{shown} is not {summary}");
+    }
+    assert!(shown[3].starts_with("40000000\t5000000000\t3\t1400\t33000\t2\t"), "{}", shown[3]);
+
+    let filters = GUIDE.lines().filter_map(|line| line.strip_prefix("| `")?.split_once('`'));
+    let any = Vec::from_iter(filters.map(|(filter, _)| format!("({filter})"))).join(" || ");
+    let found = dissect(&datagrams, &["-Y", &any], &["frame.number"]);
+    assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19");
+}

@@ -1,0 +1,183 @@
+//! The verdict on each of the five promises, in words that need no knowledge of the transport.
+
+use std::fmt;
+
+use super::Report;
+use super::page::Grouped;
+use crate::judge::Offence::{self, *};
+use crate::scenario::{Action, Direction, Fault, Hop, Scenario};
+use crate::time::{self, MILLI, Nanos};
+
+/// The share that must meet the deadline with one path cut.
+const ON_TIME: f64 = 0.999;
+/// That is promised only while the other paths lose no more than this.
+const MOST_LOSS: f64 = 0.05;
+/// How long after its end a fault may still cost messages: the time that a restart is allowed.
+const AFTERMATH: Nanos = 500 * MILLI;
+
+/// One promise, and how it fared.
+#[derive(Clone, Debug)]
+pub struct Promise {
+    /// What was promised.
+    pub words: String,
+    /// Whether it was kept.
+    pub standing: Standing,
+    /// The figures that say so.
+    pub evidence: String,
+}
+
+/// Whether a promise was kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It was.
+    Kept,
+    /// It was not.
+    Broken,
+    /// Nothing in the run put it to the test.
+    Untested,
+}
+
+impl Standing {
+    fn of(kept: bool) -> Self {
+        if kept { Self::Kept } else { Self::Broken }
+    }
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(["kept", "BROKEN", "untested"][*self as usize])
+    }
+}
+
+impl Report {
+    /// How each promise fared in this run of `scenario`.
+    pub fn promises(&self, scenario: &Scenario) -> [Promise; 5] {
+        let timely = format!(
+            "A packet is delivered within {} ms, or its loss is reported by number.",
+            scenario.deadline_ms
+        );
+        [
+            ("Packets arrive exactly as sent, in order, once.", self.intact()),
+            (&timely, self.timely()),
+            ("With one path cut, at least 99.9% meet the deadline.", self.one_cut(scenario)),
+            (
+                "A relay's crash or pause costs redundancy, and never causes wrong data.",
+                self.relay_down(scenario),
+            ),
+            (
+                "After a restart the stream resumes, and old and new packets are never mixed.",
+                self.restart(scenario),
+            ),
+        ]
+        .map(|(words, (standing, evidence))| Promise {
+            words: words.into(),
+            standing,
+            evidence,
+        })
+    }
+
+    fn intact(&self) -> (Standing, String) {
+        let (wrong, muddled) = (self.count(&[WrongBytes]), self.count(&[Duplicate, OutOfOrder]));
+        let evidence = format!(
+            "{} sent; {wrong} wrong, {muddled} repeated or out of order.",
+            Grouped(self.sent)
+        );
+        (Standing::of(wrong + muddled == 0), evidence)
+    }
+
+    fn timely(&self) -> (Standing, String) {
+        let late = self.count(&[SilentlyLate, FalseValidUntil]);
+        let silent = self.count(&[Missing, Invented]);
+        let evidence = format!(
+            "{} reported lost; {late} silently late, {silent} unaccounted for.",
+            Grouped(self.lost)
+        );
+        (Standing::of(late + silent == 0), evidence)
+    }
+
+    /// Judges the times when one path was cut and nothing else was amiss.
+    fn one_cut(&self, scenario: &Scenario) -> (Standing, String) {
+        let (mut sent, mut missed, mut within_terms) = (0, 0, true);
+        for path in &scenario.paths {
+            let cuts = |fault: &Fault| matches!(&fault.action, Action::Cut { path: name, .. } if *name == path.name);
+            let cuts_forward = |fault: &Fault| matches!(fault.action, Action::Cut { direction, .. } if direction.stops(Direction::Forward));
+            let elsewhere = |fault: &Fault| fault.action.path() != Some(&path.name);
+            let during = self.during(scenario, |f| cuts(f) && cuts_forward(f), elsewhere);
+            let others = scenario.paths.iter().filter(|other| other.name != path.name);
+            let mut losses = others.map(|other| {
+                let [near, far] = Hop::BOTH.map(|hop| other.hop(hop).loss.unwrap_or(0.0));
+                super::either(near, far)
+            });
+            within_terms &= during.0 == 0 || losses.all(|loss| loss <= MOST_LOSS);
+            (sent, missed) = (sent + during.0, missed + during.1);
+        }
+        if sent == 0 {
+            return (Standing::Untested, "At no time was a cut path the only fault.".into());
+        }
+        let on_time = 1.0 - missed as f64 / sent as f64;
+        let evidence = format!(
+            "{:.3}% of all streams' packets did: {} of {} missed it.",
+            on_time * 100.0,
+            Grouped(missed),
+            Grouped(sent)
+        );
+        if on_time < ON_TIME && !within_terms {
+            return (Standing::Untested, evidence + " Another path was set to lose over 5%.");
+        }
+        (Standing::of(on_time >= ON_TIME), evidence)
+    }
+
+    fn relay_down(&self, scenario: &Scenario) -> (Standing, String) {
+        let strikes =
+            |f: &Fault| matches!(f.action, Action::KillRelay { .. } | Action::PauseRelay { .. });
+        match self.during(scenario, strikes, |_| false) {
+            (0, _) => (Standing::Untested, "No relay was killed or paused.".into()),
+            (sent, missed) => (
+                Standing::of(self.count(&[WrongBytes]) == 0),
+                format!(
+                    "While one was down, {} of {} missed the deadline.",
+                    Grouped(missed),
+                    Grouped(sent)
+                ),
+            ),
+        }
+    }
+
+    fn restart(&self, scenario: &Scenario) -> (Standing, String) {
+        let (mixed, resume) = (self.count(&[MixedEpochs, FalseEpochEnd]), self.resume_ms);
+        let kills =
+            |f: &Fault| matches!(f.action, Action::KillSender { .. } | Action::KillReceiver { .. });
+        if mixed == 0 && self.during(scenario, kills, |_| false).0 == 0 {
+            return (Standing::Untested, "Neither end was restarted.".into());
+        }
+        let in_time = scenario.expect.resume_ms.is_none_or(|most| resume <= most);
+        (
+            Standing::of(mixed == 0 && in_time),
+            format!("It resumed in {resume:.0} ms; {mixed} mixed."),
+        )
+    }
+
+    fn count(&self, offences: &[Offence]) -> u64 {
+        offences.iter().filter_map(|offence| self.offences.get(offence)).sum()
+    }
+
+    /// The messages sent, and those missed, in the slots that a `wanted` fault touches and that no
+    /// `spoiling` one can have affected.
+    fn during(
+        &self,
+        scenario: &Scenario,
+        wanted: impl Fn(&Fault) -> bool,
+        spoiling: impl Fn(&Fault) -> bool,
+    ) -> (u64, u64) {
+        let moments = self.timeline.iter().filter(|moment| {
+            let start = time::seconds(moment.at_s);
+            let end = start + scenario.slot();
+            let wider = start.saturating_sub(AFTERMATH)..end + scenario.deadline();
+            let faults = || scenario.faults.iter().map(|fault| (fault, scenario.spells(fault)));
+            faults().any(|(fault, spells)| wanted(fault) && spells.overlaps(start..end))
+                && !faults()
+                    .any(|(fault, spells)| spoiling(fault) && spells.overlaps(wider.clone()))
+        });
+        moments.fold((0, 0), |(sent, missed), m| (sent + m.sent, missed + m.missed))
+    }
+}
