@@ -13,7 +13,7 @@ local ROLES = { [0] = "sender", "receiver" }
 local RECEIVER = 1
 
 local HEADER, COUNTER, TAG, MAC = 5, 3, 8, 16
-local KNOCK_LEN, JOIN_LEN, STANDING_LEN, HOP_REPORT_LEN = 59, 105, 17, 38
+local KNOCK_LEN, JOIN_LEN, STANDING_LEN, HOP_REPORT_LEN, SHORTEST_NOTE = 59, 105, 17, 38, 68
 -- Where a Source's symbol starts, and all that a Source adds to it.
 local SYMBOL_AT = HEADER + COUNTER + 8
 local AROUND_SYMBOL = SYMBOL_AT + 2 * TAG
@@ -328,6 +328,10 @@ local function is_hawser(tvb)
     elseif kind == STATUS and length == HOP_REPORT_LEN then
         local flags, high_rate, mtu = tvb(12, 1):uint(), tvb(13, 2):uint(), tvb(21, 2):uint()
         return flags < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
+    elseif kind == NOTE and length >= SHORTEST_NOTE then
+        -- A path's counter starts just short of 2³², and takes years to reach 2⁴⁰.
+        local high, low = tvb(10, 4):uint(), tvb(14, 4):uint()
+        return high < 256 and high * 2 ^ 32 + low >= 2 ^ 32 - 500
     end
     return kind == SOURCE and towards == RECEIVER and length > AROUND_SYMBOL
         and tvb(SYMBOL_AT, 2):uint() == length - AROUND_SYMBOL

@@ -4,13 +4,12 @@
 use std::fs;
 use std::net::UdpSocket;
 use std::process::{Child, Stdio};
-use std::thread::sleep;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::site::{PATIENCE, Site};
+use crate::site::{Site, eventually};
 
 const HARBOUR: &str = r#"
 about = "Three light streams on two paths."
@@ -155,14 +154,6 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     fs::remove_file(site.path("out/crane-0.record.json.gz")).unwrap();
     let failures = safe_report(&site, "lab merge out --json")["failures"].to_string();
     assert!(failures.contains("crane host 0 left no record"), "{failures}");
-}
-
-fn eventually(what: &str, holds: impl Fn() -> bool) {
-    let give_up = Instant::now() + PATIENCE;
-    while !holds() {
-        assert!(Instant::now() < give_up, "it never came about that {what}");
-        sleep(Duration::from_millis(20));
-    }
 }
 
 fn children(parent: &Child) -> Vec<u32> {

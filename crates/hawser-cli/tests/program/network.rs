@@ -11,6 +11,9 @@ use crate::site::{Site, eventually, free_ports};
 
 const HARBOUR: &str = include_str!("../../../../examples/harbour.toml");
 
+/// A deadline that is longer than any stall of a busy machine.
+pub const PATIENT: [&str; 2] = ["deadline_ms = 60", "deadline_ms = 2000"];
+
 /// A running network.
 pub struct Network {
     pub site: Site,
@@ -29,15 +32,15 @@ pub fn readme(words: &str) -> &'static str {
 }
 
 impl Network {
-    /// Starts the README's `command`, with this deadline and these faults, and waits until it is up.
-    pub fn start(command: &str, deadline_ms: u32, faults: &[&str]) -> Self {
+    /// Starts the README's `command`, with these changes to the harbour's text and these faults in
+    /// place of its own, and waits until it is up.
+    pub fn start(command: &str, changes: &[[&str; 2]], faults: &[&str]) -> Self {
         let (site, port) = (Site::new(), free_ports());
         let faults = String::from_iter(faults.iter().map(|keys| format!("{{ {keys} }},\n")));
         let paths = HARBOUR.split_once("[[faults]]").unwrap().0;
         fs::create_dir(site.path("examples")).unwrap();
         site.write("examples/harbour.toml", &format!("faults = [{faults}]\n{paths}"));
-        let deadline = format!("deadline_ms = {deadline_ms}");
-        site.edit("examples/harbour.toml", "deadline_ms = 60", &deadline);
+        changes.iter().for_each(|[from, to]| site.edit("examples/harbour.toml", from, to));
 
         let mut lab = site.command(moved(command, port).strip_prefix("hawser ").unwrap());
         let [lines, news] = ["lines", "news"].map(|name| File::create(site.path(name)).unwrap());

@@ -22,7 +22,9 @@ fn a_promise_is_kept_broken_or_untested_as_the_run_had_it() {
     site.write("demo.toml", DEMO);
     let (text, standings) = page(&site, "sim demo.toml");
     assert_eq!(standings, "kept kept kept kept kept");
-    for words in [">PASS<", ">fibre cut<", ">5G relay 0 killed<", ">deadline, 60 ms<", ">microwave<"] {
+    for words in
+        [">PASS<", ">fibre cut<", ">5G relay 0 killed<", ">deadline, 60 ms<", ">microwave<"]
+    {
         assert!(text.contains(words), "{words}");
     }
     assert_eq!(page(&site, "sim demo.toml --seconds 1").1, "kept kept untested untested untested");

@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 
-use crate::network::{Network, readme};
+use crate::network::{Network, PATIENT, readme};
 use crate::site::eventually;
 
 const CUT_FIBRE: &str = r#"do = "cut", path = "fibre", at_s = 1"#;
@@ -21,11 +21,11 @@ fn checksums(input: &str, output: &str) -> String {
     format!("ffmpeg -v error {input} -frames:v {FRAMES} -f framemd5 {output}")
 }
 
-/// The deadline is longer than any stall of a busy machine, so not one frame may differ. Nothing is
-/// ever sent again on request, so it is still the repairs that must make up for the radios' losses.
+/// With so long a deadline, not one frame may differ. Nothing is ever sent again on request, so it
+/// is still the redundancy that must make up for the cut and for the radios' losses.
 #[test]
 fn every_frame_arrives_intact_while_the_fibre_is_cut() {
-    let network = Network::start(readme("--forward video"), 2_000, &[CUT_FIBRE]);
+    let network = Network::start(readme("--forward video"), &[PATIENT], &[CUT_FIBRE]);
     let screen = readme("ffplay").strip_prefix("ffplay -fflags nobuffer ").unwrap();
     let mut screen = network.spawn(&checksums(&screen.replace("udp:", "-i udp:"), "received"));
     network.await_listener(7401);
@@ -57,9 +57,10 @@ fn every_frame_arrives_intact_while_the_fibre_is_cut() {
 /// At the real deadline, and through blackouts, so that there are losses to account for.
 #[test]
 fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
-    let blackout = ["5g", "microwave"]
-        .map(|path| format!(r#"do = "cut", path = "{path}", at_s = 1.5, for_s = 0.3, every_s = 1.5"#));
-    let network = Network::start(readme("--back"), 60, &[CUT_FIBRE, &blackout[0], &blackout[1]]);
+    let blackout = ["5g", "microwave"].map(|path| {
+        format!(r#"do = "cut", path = "{path}", at_s = 1.5, for_s = 0.3, every_s = 1.5"#)
+    });
+    let network = Network::start(readme("--back"), &[], &[CUT_FIBRE, &blackout[0], &blackout[1]]);
     let address = |place| ("127.0.0.1", network.port + place);
     let [screen, crane, tap] = [1, 3, 4].map(|place| {
         let socket = UdpSocket::bind(address(place)).unwrap();
@@ -103,7 +104,7 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
 
 #[test]
 fn the_readmes_stop_reaches_the_crane() {
-    let network = Network::start(readme("--back"), 2_000, &[]);
+    let network = Network::start(readme("--back"), &[PATIENT], &[]);
     let _crane = network.spawn(&format!("{} >heard", readme("udp-recv")));
     network.await_listener(7403);
     network.spawn(&format!("sh -c '{}'", readme("echo stop"))).finish();

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::{env, thread};
 
 use crate::docs::blocks;
-use crate::network::{Network, readme};
+use crate::network::{Network, PATIENT, readme};
 use crate::site::{Site, eventually};
 
 const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
@@ -32,10 +32,14 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     }
     // The restarts bring handshakes into the capture, whenever that starts.
     let restarts = r#"do = "kill_sender", at_s = 0.5, for_s = 0.05, every_s = 1"#;
-    let network = Network::start(readme("--back"), 500, &[restarts]);
+    // With no fibre, and so little room before them, the relays have cause to recode.
+    let cut = r#"do = "cut", path = "fibre", at_s = 0"#;
+    let thin = [["= 5 }", "= 5, rate_mbit = 2 }"], ["= 10 }", "= 10, rate_mbit = 2 }"]];
+    let network = Network::start(readme("--back"), &[PATIENT, thin[0], thin[1]], &[restarts, cut]);
     let news = network.site.read("news");
     let host = news.split_once("a relay at ").unwrap().1.split_once(':').unwrap().0;
-    let mut capture = network.spawn(&format!("dumpcap -q -i lo -f 'host {host}' -c 25000 -w capture"));
+    let mut capture =
+        network.spawn(&format!("dumpcap -q -i lo -f 'host {host}' -c 15000 -w capture"));
     let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
     eventually("the capture is full", || {
         for _ in 0..10 {
@@ -57,7 +61,7 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     assert!(values(3).contains(&1_028), "a symbol adds 28 bytes to its message");
     // A flow that the capture ends too soon after may not have said enough to be recognised.
     let wrong = "hawser.malformed || _ws.lua.error || len(hawser.payload) > 1400 \
-        || (udp && !hawser && frame.number > 5000 && frame.number < 20000)";
+        || (udp && !hawser && frame.number > 3000 && frame.number < 12000)";
     assert_eq!(tshark(&network.site, &["-Y", wrong], &["frame.number", "_ws.col.Info"]), [""; 0]);
 }
 
@@ -97,7 +101,8 @@ fn the_specifications_datagrams_read_as_it_says() {
     let whole = |name, summary| (vector(name), summary);
     let body = |kind, name, summary| (in_session(kind, 0, &vector(name)), summary);
     let recoded = |name, summary| {
-        let line = blocks(CODING, "text").into_iter().flat_map(str::lines).find(|l| l.contains(name));
+        let line =
+            blocks(CODING, "text").into_iter().flat_map(str::lines).find(|l| l.contains(name));
         let equation = String::from_iter(line.unwrap().split_whitespace().skip(2));
         (in_session(9, 0, &format!("d3c3{equation}")), summary)
     };
