@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use rustix::net::sockopt::set_socket_recv_buffer_size;
+use socket2::SockRef;
 
 use crate::network::{Network, PATIENT, readme};
 use crate::site::eventually;
@@ -64,7 +64,7 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
     let address = |place| ("127.0.0.1", network.port + place);
     let [screen, crane, tap] = [1, 3, 4].map(|place| {
         let socket = UdpSocket::bind(address(place)).unwrap();
-        set_socket_recv_buffer_size(&socket, 4 << 20).unwrap();
+        SockRef::from(&socket).set_recv_buffer_size(4 << 20).unwrap();
         socket.set_nonblocking(true).unwrap();
         socket
     });

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::net::UdpSocket;
 use std::process::Command;
-use std::{env, thread};
 
 use crate::docs::blocks;
+use crate::namespace::isolate;
 use crate::network::{Network, PATIENT, readme};
-use crate::site::{Site, eventually};
+use crate::site::{Site, eventually, output};
 
 const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
 const GUIDE: &str = include_str!("../../../../docs/wireshark.md");
@@ -27,9 +27,7 @@ fn tshark(site: &Site, options: &[&str], fields: &[&str]) -> Vec<String> {
 
 #[test]
 fn every_datagram_of_a_lab_is_recognised_and_read() {
-    if !Command::new("dumpcap").args(["-i", "lo", "-L"]).output().unwrap().status.success() {
-        return rerun_in_a_network_of_its_own();
-    }
+    let Some(()) = isolate() else { return };
     // The restarts bring handshakes into the capture, whenever that starts.
     let restarts = r#"do = "kill_sender", at_s = 0.5, for_s = 0.05, every_s = 1"#;
     // With no fibre, and so little room before them, the relays have cause to recode.
@@ -42,7 +40,7 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
         network.spawn(&format!("dumpcap -q -i lo -f 'host {host}' -c 15000 -w capture"));
     let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
     eventually("the capture is full", || {
-        for _ in 0..10 {
+        for _ in 0..5 {
             camera.send_to(&[7; 1_000], ("127.0.0.1", network.port)).unwrap();
         }
         capture.has_ended()
@@ -65,15 +63,6 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     assert_eq!(tshark(&network.site, &["-Y", wrong], &["frame.number", "_ws.col.Info"]), [""; 0]);
 }
 
-/// For a user who may not capture on the machine's own.
-fn rerun_in_a_network_of_its_own() {
-    assert!(env::var_os("OWN_NETWORK").is_none(), "dumpcap cannot capture here either");
-    let mut unshare = Command::new("unshare");
-    unshare.args(["-rn", "sh", "-c", r#"ip link set lo up && exec "$0" --exact "$1""#]);
-    unshare.arg(env::current_exe().unwrap()).args(thread::current().name());
-    assert!(unshare.env("OWN_NETWORK", "1").status().unwrap().success());
-}
-
 /// The hexadecimal of one of the protocol's vectors.
 fn vector(name: &str) -> String {
     let text = PROTOCOL.split_once(&format!("\n{name}   ")).unwrap().1;
@@ -92,7 +81,7 @@ fn dissect(datagrams: &[String], options: &[&str], fields: &[&str]) -> Vec<Strin
     site.write("hex", &(datagrams.join("\n") + "\n"));
     let mut convert = Command::new("text2pcap");
     convert.args(["-q", "-u", "5000,7402", "-r", "^(?<data>[0-9a-f]+)$", "hex", "capture"]);
-    assert!(convert.current_dir(site.path("")).output().unwrap().status.success());
+    output(convert.current_dir(site.path("")));
     tshark(&site, &[&["-d", "udp.port==7402,hawser"], options].concat(), fields)
 }
 
