@@ -31,6 +31,10 @@ test "$completed" = endpoint
 zsh -n "$share/zsh/vendor-completions/_hawser"
 grep -q endpoint "$share/fish/vendor_completions.d/hawser.fish"
 
+flags=$(PKG_CONFIG_SYSROOT_DIR=$ROOT PKG_CONFIG_PATH=$ROOT/usr/lib/pkgconfig pkg-config --cflags --libs hawser)
+printf '#include <hawser.h>\nint main(void) { return 0; }\n' | cc -x c - -Wl,--no-as-needed $flags -o linked
+LD_LIBRARY_PATH=${ROOT:+$ROOT/usr/lib} ./linked
+
 # A relay runs from /etc/hawser: in the system, as the unit's user and with no capability.
 grep -q '^hawser:' "$ROOT/etc/passwd"
 "$hawser" keygen --pool "$ROOT/etc/hawser/pool.secret"

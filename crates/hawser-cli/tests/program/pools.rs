@@ -62,7 +62,7 @@ fn relays_are_added_drained_and_replaced_and_their_secret_rotated_within_one_epo
 }
 
 #[test]
-#[ignore = "a measurement, which needs a quiet machine and --release"]
+#[ignore = "a measurement, which needs a quiet machine"]
 fn operating_a_pool_costs_no_deadline() {
     let mut quay = Quay { per_second: 2_000, ..Quay::new() };
     let totals = |quay: &Quay| {

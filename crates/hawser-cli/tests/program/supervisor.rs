@@ -1,7 +1,9 @@
-//! What systemd is told, through a real notification socket.
+//! What systemd is told, through a real notification socket, and what its unit allows.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::net::UnixDatagram;
+use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::ptrace;
@@ -9,10 +11,11 @@ use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use rustix::process::Signal;
 
-use crate::namespace::{is_permitted, shell};
-use crate::quay::Quay;
-use crate::site::{PATIENCE, Service};
+use crate::namespace::{is_permitted, run, shell};
+use crate::quay::{Quay, free_address};
+use crate::site::{PATIENCE, Service, eventually};
 
+const UNIT: &str = include_str!("../../../../packaging/hawser.service.in");
 const WATCHDOG: Duration = Duration::from_millis(100);
 
 /// Stands where systemd would.
@@ -108,5 +111,64 @@ fn the_watchdog_goes_hungry_while_any_one_worker_is_stuck() {
         ptrace::detach(worker, None).unwrap();
         assert!(fed < 2, "{kind}");
         systemd.is_fed();
+    }
+}
+
+/// The system calls that a word of a `SystemCallFilter` stands for.
+fn system_calls(word: &str) -> BTreeSet<String> {
+    if !word.starts_with('@') {
+        return [word.to_owned()].into();
+    }
+    let group = run(&format!("systemd-analyze syscall-filter {word}"));
+    let members = group.lines().skip(1).map(str::trim).filter(|line| !line.starts_with('#'));
+    members.flat_map(system_calls).collect()
+}
+
+#[test]
+fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
+    if !is_permitted(shell("strace -o /dev/null true")) {
+        return;
+    }
+    let setting = |key| UNIT.lines().filter_map(move |line| line.strip_prefix(key));
+    let mut allowed = BTreeSet::new();
+    for filter in setting("SystemCallFilter=") {
+        let calls = filter.trim_start_matches('~').split(' ').flat_map(system_calls).collect();
+        allowed = if filter.starts_with('~') { &allowed - &calls } else { &allowed | &calls };
+    }
+    let families: Vec<_> =
+        setting("RestrictAddressFamilies=").flat_map(|it| it.split(' ')).collect();
+
+    let mut quay = Quay::new();
+    let address = free_address();
+    quay.write_relay("a", &address.to_string(), &[0]);
+    quay.site.edit("a.toml", "'25s'", "'100ms'");
+    quay.pool.insert("a", format!("localhost:{}", address.port()));
+    let stream = quay.add_stream(1);
+    // Being traced is slow.
+    (stream.keys, stream.more) = ("deadline = '1s'".into(), "interface = 'lo'".into());
+    quay.write_ends();
+    let kinds = [("relay", "a"), ("endpoint", "crane"), ("endpoint", "console")];
+    let mut services = kinds.map(|(kind, name)| {
+        let mut strace = Command::new("strace");
+        strace.args(["-Dfo", name, env!("CARGO_BIN_EXE_hawser"), kind, &format!("{name}.toml")]);
+        Service::start(strace.current_dir(quay.site.path("")))
+    });
+    quay.all_flow();
+    for service in services.iter_mut().rev() {
+        service.reload().unwrap();
+        service.stop(Signal::TERM);
+    }
+
+    for (_, name) in kinds {
+        eventually("the trace is whole", || quay.site.read(name).contains("exit_group("));
+        let trace = quay.site.read(name);
+        // Each line is a thread's id and then a call, a signal, or the rest of an earlier call.
+        let lines = trace.lines().filter_map(|line| line.split_once(' ')?.1.trim().split_once('('));
+        for (call, arguments) in lines.filter(|(call, _)| !call.contains(' ')) {
+            assert!(allowed.contains(call), "{name}: {call}({arguments}");
+            let is_allowed = |family: &&str| arguments.starts_with(&format!("{family},"));
+            assert!(call != "socket" || families.iter().any(is_allowed), "{name}: {arguments}");
+            assert!(call != "openat" || arguments.contains("O_RDONLY"), "{name}: {arguments}");
+        }
     }
 }
