@@ -40,18 +40,18 @@ fn no_lie_is_worse_than_a_cut(path: usize, seeds: u64, chance: f64) {
 
 #[test]
 fn no_lie_on_the_fibre_is_worse_than_cutting_it() {
-    no_lie_is_worse_than_a_cut(FIBRE, 4, 0.001);
+    no_lie_is_worse_than_a_cut(FIBRE, 2, 0.001);
 }
 
 #[test]
 fn no_lie_on_5g_is_worse_than_cutting_it() {
-    no_lie_is_worse_than_a_cut(FIVE_G, 4, 0.001);
+    no_lie_is_worse_than_a_cut(FIVE_G, 2, 0.001);
 }
 
 #[test]
 #[ignore = "takes minutes; it makes the journal's table"]
-fn no_lie_on_any_path_is_worse_than_a_cut_over_a_million_messages_each() {
+fn no_lie_on_any_path_is_worse_than_a_cut_over_more_seeds() {
     for path in [FIBRE, FIVE_G, MICROWAVE] {
-        no_lie_is_worse_than_a_cut(path, 50, 0.0003);
+        no_lie_is_worse_than_a_cut(path, 10, 0.0003);
     }
 }

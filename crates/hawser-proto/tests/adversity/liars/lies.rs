@@ -107,6 +107,20 @@ fn withhold_and_falsify() -> Lie {
     })
 }
 
+/// Withholds one run of sources, and may send a false mix of them in place of the last.
+pub fn withhold_once(run: usize, falsify: bool) -> Lie {
+    let (mut rng, mut withheld) = (Rng::with_seed(7), 0);
+    Box::new(move |truth| {
+        if truth.kind != SOURCE || withheld == run {
+            return vec![truth];
+        }
+        withheld += 1;
+        Vec::from_iter(
+            (falsify && withheld == run).then(|| false_mix(&truth, run as u64, 0, &mut rng)),
+        )
+    })
+}
+
 /// Heartbeats and reports pass.
 fn drop_data(share: f64, kinds: &'static [u8]) -> Lie {
     let mut rng = Rng::with_seed(6);

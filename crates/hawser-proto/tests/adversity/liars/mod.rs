@@ -3,7 +3,7 @@
 mod against_a_cut;
 mod lies;
 
-use hawser_proto::Alarm;
+use hawser_proto::{Alarm, Recode};
 
 use crate::harbour::*;
 
@@ -25,14 +25,30 @@ fn storm(seed: u64) -> Plan {
     plan
 }
 
+/// A liar's first lie cannot be foreseen. Here it comes at the worst moment: the only path has just
+/// lost a run of sources, and the repairs are few.
 #[test]
 fn a_false_mix_costs_not_one_message_that_the_senders_own_repairs_could_save() {
-    for name in ["false mixes, 5 a second", "a source withheld, and a false one to solve it"] {
-        let mut harbour = with_liar(Plan::kestrel(1).losing(0.0), FIBRE);
-        turn(&mut harbour, FIBRE, lies::named(name));
-        harbour.run(10 * SECOND);
-        harbour.expect_no_miss(0);
-    }
+    let missed = |run: usize, falsify: bool| {
+        let mut plan = Plan { recode: Recode::Off, ..Plan::one_clean_path(run as u64) };
+        (plan.paths[FIBRE].far.loss, plan.paths[FIBRE].far.fade) = (0.03, Some(MS / 2));
+        let mut harbour = with_liar(plan, FIBRE);
+        harbour.run(2 * SECOND);
+        let since = harbour.now;
+        turn(&mut harbour, FIBRE, lies::withhold_once(run, falsify));
+        harbour.run(100 * MS);
+        harbour.settle();
+        (harbour.missed(since..since + 40 * MS).0, harbour.ends[CRANE].alarms().len())
+    };
+    let total = |falsify| {
+        (10..60)
+            .step_by(3)
+            .map(|run| missed(run, falsify))
+            .fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1))
+    };
+    let ((without, _), (with, caught)) = (total(false), total(true));
+    println!("{without} missed without the false mixes, {with} with them; {caught} were caught");
+    assert!(with <= without && caught > 0);
 }
 
 #[test]
