@@ -131,7 +131,7 @@ impl Inflow {
         let added = self.add_equation(now, &equation, Origins(0), stats);
         // One that seems to follow from the rows may only follow from a lie among them.
         if !matches!(added, Added::Redundant | Added::Stale) {
-            self.reserve.keep(equation.span().start, content);
+            self.reserve.keep(equation.span(), content);
             self.solve(now, notices);
         }
         Ok(())
@@ -249,7 +249,7 @@ impl Inflow {
         while let Some((_, head)) =
             self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.deadline)
         {
-            self.decoder.forget_before(head);
+            self.decoder.forget_before(head.min(self.reserve.needs_from(self.order.head())));
         }
         self.paths.iter_mut().for_each(|path| path.channel.meter.settle());
     }
