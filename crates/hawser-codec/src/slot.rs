@@ -14,6 +14,12 @@ pub(crate) struct Slot {
 }
 
 impl Slot {
+    /// As the slice's, without checking its bounds.
+    #[inline]
+    pub fn len(&self) -> usize {
+        (self.end - self.start) as usize
+    }
+
     /// Adds zeros at the end until the slot is at least `len` long.
     pub fn pad_to(&mut self, len: usize) {
         let old = self.len();
@@ -96,6 +102,11 @@ impl Spares {
         let mut slot = self.take();
         slot.pad_to(len);
         slot
+    }
+
+    /// Starts fetching the top of the pile.
+    pub fn prefetch(&self) {
+        crate::field::prefetch_line(self.0.as_ptr_range().end.cast());
     }
 
     /// Keeps `slot` for reuse.

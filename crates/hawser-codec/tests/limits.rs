@@ -154,3 +154,21 @@ fn recoding_twice_loses_no_rank() {
     (200..242).for_each(|seed| _ = add(&mut decoder, &recoded(&mut second, seed)));
     assert_eq!(solve(&mut decoder, &sent), Vec::from_iter(0..40));
 }
+
+#[test]
+fn each_mix_of_an_eager_recoder_is_new_true_and_of_the_whole_window() {
+    for window in [1, 2, 16, 64, 100, 256] {
+        let (sent, mut relay) = (sender(0..600), Recoder::eager(window as usize));
+        let (mut decoder, mut seeds) = (Decoder::new(0, LEN), BTreeSet::new());
+        for number in sent.window() {
+            relay.hold_source(number, sent.symbol(number), 0);
+            let mut mix = Vec::new();
+            assert!(relay.write_recoded(100 * number as u16, 2 * LEN, &mut mix));
+            assert!(seeds.insert([mix[0], mix[1]]), "a seed was used twice");
+            let named = Equation::parse(&mix, 0).unwrap().terms().map(|(number, _)| number);
+            assert!(named.eq((number + 1).saturating_sub(window)..=number));
+            add(&mut decoder, &mix);
+            assert_eq!(solve(&mut decoder, &sent), [number], "window {window}");
+        }
+    }
+}

@@ -1,7 +1,7 @@
 //! Receiving a batch in one system call, with each datagram's age and the drops before it.
 
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::{mem, ptr};
 
@@ -16,8 +16,8 @@ const BATCH: usize = 32;
 /// Room for any run. The odd part keeps the slots' first bytes out of one another's cache sets.
 const SLOT: usize = (64 << 10) + 25 * 64;
 
-/// Room for a stamp (64 bytes), a drop count (24), a segment size (24) and a destination (32).
-type Control = [u64; 18];
+/// Room for a stamp (64 bytes), a drop count (24), a segment size (24) and a destination (40).
+type Control = [u64; 19];
 
 /// The last batch that a thread read. One serves all of the thread's sockets.
 pub struct Inbox {
@@ -38,7 +38,7 @@ pub struct Datagram<'a> {
     /// Who sent it.
     pub from: SocketAddr,
     /// The address that it was sent to, if the socket was opened with `destinations`.
-    pub to: Option<Ipv4Addr>,
+    pub to: Option<IpAddr>,
     /// When the kernel got it. If the wall clock was stepped this is too early, never too late.
     pub arrived: u64,
     /// The same, but erring late: for whoever must not take a datagram for older than it is.
@@ -52,7 +52,7 @@ struct Run {
     len: usize,
     segment: usize,
     from: SocketAddr,
-    to: Option<Ipv4Addr>,
+    to: Option<IpAddr>,
     arrived: u64,
     arrived_by: u64,
     dropped_before: u32,
@@ -121,6 +121,17 @@ impl Inbox {
                 dropped_before: if start == 0 { run.dropped_before } else { 0 },
             })
         })
+    }
+
+    /// The first datagram of each run.
+    pub fn firsts(&self) -> impl Iterator<Item = &[u8]> {
+        let runs = self.runs.iter().zip(self.bytes.chunks(SLOT));
+        runs.map(|(run, slot)| &slot[..run.len.min(run.segment)])
+    }
+
+    /// When the last datagram arrived.
+    pub fn last_arrived(&self) -> Option<u64> {
+        self.runs.last().map(|run| run.arrived)
     }
 
     /// A reading of the clock taken after the batch was read.
@@ -228,7 +239,7 @@ struct Notes {
     stamp: Option<i64>,
     drops: Option<u32>,
     segment: Option<usize>,
-    destination: Option<Ipv4Addr>,
+    destination: Option<IpAddr>,
 }
 
 impl Notes {
@@ -256,6 +267,11 @@ impl Notes {
                     (libc::IPPROTO_IP, libc::IP_PKTINFO) => {
                         let info = data.cast::<libc::in_pktinfo>().read_unaligned();
                         notes.destination = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
+                    }
+                    (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
+                        let info = data.cast::<libc::in6_pktinfo>().read_unaligned();
+                        notes.destination =
+                            Some(IpAddr::from(info.ipi6_addr.s6_addr).to_canonical());
                     }
                     _ => {}
                 }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::marker::PhantomData;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,7 +30,7 @@ impl Socket {
     /// Neighbours with the same address and length travel as one run, which may end with a shorter
     /// one. They need not be neighbours in memory.
     pub fn send<'a>(&self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> usize {
-        Batch::new(self, None, OnRefusal::GoOn).send(datagrams).dropped
+        self.send_each_from(datagrams.into_iter().map(|(to, bytes)| (None, to, bytes)))
     }
 
     /// Like [`send`](Self::send), but nothing goes after a datagram that was dropped. Returns how
@@ -39,24 +39,33 @@ impl Socket {
         &self,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
     ) -> usize {
-        Batch::new(self, None, OnRefusal::Stop).send(datagrams).sent
+        let datagrams = datagrams.into_iter().map(|(to, bytes)| (None, to, bytes));
+        Batch::new(self, OnRefusal::Stop).send(datagrams).sent
     }
 
     /// Like [`send`](Self::send), from this one of the host's addresses. It lets a socket that is
     /// bound to `0.0.0.0` answer from the address at which it was reached.
     pub fn send_from<'a>(
         &self,
-        source: Ipv4Addr,
+        source: impl Into<IpAddr>,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
     ) -> usize {
-        Batch::new(self, Some(source), OnRefusal::GoOn).send(datagrams).dropped
+        let source = Some(source.into());
+        self.send_each_from(datagrams.into_iter().map(|(to, bytes)| (source, to, bytes)))
+    }
+
+    /// Like [`send_from`](Self::send_from), with a source for each datagram, or the usual one.
+    pub fn send_each_from<'a>(
+        &self,
+        datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
+    ) -> usize {
+        Batch::new(self, OnRefusal::GoOn).send(datagrams).dropped
     }
 }
 
 /// What goes into one call. It lives on the stack.
 struct Batch<'s, 'a> {
     socket: &'s Socket,
-    source: Option<Ipv4Addr>,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
     on_refusal: OnRefusal,
@@ -78,6 +87,7 @@ struct Tally {
 }
 
 struct Run {
+    from: Option<IpAddr>,
     to: SocketAddr,
     address: RawAddress,
     datagrams: Range<usize>,
@@ -88,15 +98,21 @@ struct Run {
 /// A run's control messages. A send gives the kernel either, both or neither.
 #[repr(C)]
 struct Control {
-    source: Source,
     segment: Segment,
+    source: Source,
 }
 
 /// The control message that gives the address to send from.
 #[repr(C)]
 struct Source {
     header: libc::cmsghdr,
-    info: libc::in_pktinfo,
+    info: SourceInfo,
+}
+
+#[repr(C)]
+union SourceInfo {
+    v4: libc::in_pktinfo,
+    v6: libc::in6_pktinfo,
 }
 
 /// The control message that gives the length of a run's datagrams.
@@ -107,10 +123,9 @@ struct Segment {
 }
 
 impl<'s, 'a> Batch<'s, 'a> {
-    fn new(socket: &'s Socket, source: Option<Ipv4Addr>, on_refusal: OnRefusal) -> Self {
+    fn new(socket: &'s Socket, on_refusal: OnRefusal) -> Self {
         Self {
             socket,
-            source,
             datagrams: ArrayVec::new(),
             runs: ArrayVec::new(),
             on_refusal,
@@ -119,35 +134,36 @@ impl<'s, 'a> Batch<'s, 'a> {
         }
     }
 
-    fn send(&mut self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> Tally {
-        for (to, bytes) in datagrams {
+    fn send(
+        &mut self,
+        datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
+    ) -> Tally {
+        for (from, to, bytes) in datagrams {
             if self.runs.is_full() || self.datagrams.is_full() {
                 self.flush();
             }
-            self.push(to, bytes);
+            self.push(from, to, bytes);
         }
         self.flush();
         self.tally
     }
 
-    fn push(&mut self, to: SocketAddr, bytes: &'a [u8]) {
+    fn push(&mut self, from: Option<IpAddr>, to: SocketAddr, bytes: &'a [u8]) {
         let (place, len) = (self.datagrams.len(), bytes.len());
         let iov_base = bytes.as_ptr().cast_mut().cast();
         self.datagrams.push(libc::iovec { iov_base, iov_len: len });
         match self.runs.last_mut() {
-            Some(run) if run.takes(to, len) && self.socket.segments.load(Relaxed) => {
+            Some(run) if run.takes(from, to, len) && self.socket.segments.load(Relaxed) => {
                 run.datagrams.end += 1;
                 run.len += len;
             }
             _ => self.runs.push(Run {
+                from,
                 to,
                 address: RawAddress::new(to),
                 datagrams: place..place + 1,
                 len,
-                control: Control {
-                    source: Source::new(self.source.unwrap_or(Ipv4Addr::UNSPECIFIED)),
-                    segment: Segment::new(len as u16),
-                },
+                control: Control { source: Source::new(from), segment: Segment::new(len as u16) },
             }),
         }
     }
@@ -164,6 +180,9 @@ impl<'s, 'a> Batch<'s, 'a> {
                     tally.sent += sent.sum::<usize>();
                     next += runs;
                 }
+                Err(error)
+                    if error.raw_os_error() == Some(libc::EMSGSIZE)
+                        && self.socket.allow_fragments() => {}
                 Err(error) => {
                     self.salvage(&self.runs[next], &error, &mut tally);
                     next += 1;
@@ -183,6 +202,8 @@ impl<'s, 'a> Batch<'s, 'a> {
             && run.datagrams.len() > 1;
         if as_a_run && code == Some(libc::EIO) {
             self.socket.segments.store(false, Relaxed);
+        } else if as_a_run {
+            self.socket.allow_fragments();
         }
         for place in run.datagrams.clone() {
             let send_singly = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
@@ -204,8 +225,8 @@ impl<'s, 'a> Batch<'s, 'a> {
         header.msg_name = ptr::from_ref(&run.address).cast_mut().cast();
         header.msg_namelen = RawAddress::LEN;
         header.msg_iovlen = places.len() as _;
-        let start = if self.source.is_some() { 0 } else { size_of::<Source>() };
-        let end = if places.len() > 1 { size_of::<Control>() } else { size_of::<Source>() };
+        let start = if places.len() > 1 { 0 } else { size_of::<Segment>() };
+        let end = if run.from.is_some() { size_of::<Control>() } else { size_of::<Segment>() };
         header.msg_control = ptr::from_ref(&run.control).wrapping_byte_add(start).cast_mut().cast();
         header.msg_controllen = (end - start) as _;
         header.msg_iov = self.datagrams[places].as_ptr().cast_mut();
@@ -221,24 +242,35 @@ impl<'s, 'a> Batch<'s, 'a> {
 }
 
 impl Run {
-    fn takes(&self, to: SocketAddr, len: usize) -> bool {
+    fn takes(&self, from: Option<IpAddr>, to: SocketAddr, len: usize) -> bool {
         let (size, count) = (usize::from(self.control.segment.size), self.datagrams.len());
         let all_full = self.len == size * count;
         all_full
             && (1..=size).contains(&len)
             && count < RUN_DATAGRAMS
             && self.len + len <= RUN_BYTES
-            && self.to == to
+            && (self.from, self.to) == (from, to)
     }
 }
 
 impl Source {
-    fn new(address: Ipv4Addr) -> Self {
+    fn new(address: Option<IpAddr>) -> Self {
         // SAFETY: it is all integers.
         let mut source: Self = unsafe { mem::zeroed() };
-        source.header.cmsg_len = (mem::offset_of!(Self, info) + size_of::<libc::in_pktinfo>()) as _;
-        (source.header.cmsg_level, source.header.cmsg_type) = (libc::IPPROTO_IP, libc::IP_PKTINFO);
-        source.info.ipi_spec_dst.s_addr = address.to_bits().to_be();
+        let Self { header, info } = &mut source;
+        let len;
+        (header.cmsg_level, header.cmsg_type, len) = match address {
+            Some(IpAddr::V4(address)) => {
+                info.v4.ipi_spec_dst.s_addr = address.to_bits().to_be();
+                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+            }
+            Some(IpAddr::V6(address)) => {
+                info.v6.ipi6_addr.s6_addr = address.octets();
+                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+            }
+            None => return source,
+        };
+        header.cmsg_len = (mem::offset_of!(Self, info) + len) as _;
         source
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use libc::{SOL_SOCKET, c_int};
 use socket2::{Domain, Type};
@@ -22,6 +23,8 @@ pub struct Socket {
     pub(crate) drops: Drops,
     /// Whether the kernel will cut a run of datagrams up for us (GSO).
     pub(crate) segments: AtomicBool,
+    /// Whether the kernel has been told never to fragment what is sent over IPv4.
+    whole: AtomicBool,
 }
 
 /// How to open a [`Socket`].
@@ -37,7 +40,7 @@ pub struct Options {
     /// Let the kernel hand over a run of datagrams in one piece (GRO). It is much cheaper, but a
     /// run that overflows the buffer is counted as one drop.
     pub coalesce: bool,
-    /// Tell which of the host's IPv4 addresses each datagram was sent to.
+    /// Tell which of the host's addresses each datagram was sent to.
     pub destinations: bool,
 }
 
@@ -80,6 +83,12 @@ impl Socket {
         self.local
     }
 
+    /// Lets the kernel fragment from now on, as it does by default. False if it could already.
+    pub(crate) fn allow_fragments(&self) -> bool {
+        self.whole.swap(false, Relaxed)
+            && set_mtu_discovery(&self.inner, libc::IP_PMTUDISC_WANT).is_ok()
+    }
+
     fn open(address: SocketAddr, options: &Options, join_group: bool) -> io::Result<Self> {
         let inner =
             socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
@@ -110,7 +119,10 @@ impl Socket {
         let stamps = libc::SOF_TIMESTAMPING_RX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE;
         set_option(&inner, SOL_SOCKET, libc::SO_TIMESTAMPING, stamps)?;
         set_option(&inner, SOL_SOCKET, libc::SO_RXQ_OVFL, 1)?;
-        if options.destinations {
+        if options.destinations && address.is_ipv6() {
+            // This tells of IPv4 destinations too, as mapped addresses.
+            set_option(&inner, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1)?;
+        } else if options.destinations {
             set_option(&inner, libc::IPPROTO_IP, libc::IP_PKTINFO, 1)?;
         }
         // A kernel without GRO or GSO is only slower.
@@ -118,11 +130,13 @@ impl Socket {
             set_option(&inner, libc::SOL_UDP, libc::UDP_GRO, 1).ok();
         }
         let segments = set_option(&inner, libc::SOL_UDP, libc::UDP_SEGMENT, 0).is_ok().into();
+        // A datagram that might be fragmented needs an id, from a table that all cores contend for.
+        let whole = set_mtu_discovery(&inner, libc::IP_PMTUDISC_DO).is_ok().into();
 
         let arrivals = Arrivals::new(clock::first_reading());
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().unwrap_or(address);
-        Ok(Self { inner, local, arrivals, drops: Drops::default(), segments })
+        Ok(Self { inner, local, arrivals, drops: Drops::default(), segments, whole })
     }
 
     /// Gives the group a classic BPF program, which needs no privilege.
@@ -136,6 +150,10 @@ impl Socket {
         let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
         set_option(&self.inner, SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
     }
+}
+
+fn set_mtu_discovery(socket: &socket2::Socket, mode: c_int) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, mode)
 }
 
 impl AsFd for Socket {

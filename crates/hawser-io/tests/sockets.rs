@@ -144,8 +144,6 @@ fn a_group_steers_by_key_and_admits_no_stranger() {
 
 #[test]
 fn a_wildcard_socket_answers_from_the_address_at_which_it_was_reached() {
-    let mut server = bind("0.0.0.0:0", &Options { destinations: true, ..Options::default() });
-    let mut client = bind("127.0.0.1:0", &Options::default());
     let mut inbox = Inbox::new().unwrap();
     let mut next = |socket: &mut Socket| {
         let give_up = now() + 10_000_000_000;
@@ -157,13 +155,20 @@ fn a_wildcard_socket_answers_from_the_address_at_which_it_was_reached() {
             }
         }
     };
-    for count in [1, 3] {
-        let alias = std::net::Ipv4Addr::new(127, 0, 1, count as u8);
-        let address = SocketAddr::from((alias, server.local_addr().port()));
-        client.send([(address, &b"ping"[..])]);
-        let (from, to) = next(&mut server);
-        assert_eq!(to, Some(alias));
-        assert_eq!(server.send_from(alias, vec![(from, &b"pong"[..]); count]), 0);
-        assert_eq!(next(&mut client), (address, None));
+    for (wildcard, caller, alias) in [
+        ("0.0.0.0:0", "127.0.0.1:0", "127.0.1.1"),
+        ("[::]:0", "127.0.0.1:0", "127.0.1.2"),
+        ("[::]:0", "[::1]:0", "::1"),
+    ] {
+        let mut server = bind(wildcard, &Options { destinations: true, ..Options::default() });
+        let mut client = bind(caller, &Options::default());
+        let address = SocketAddr::new(alias.parse().unwrap(), server.local_addr().port());
+        for count in [1, 3] {
+            client.send([(address, &b"ping"[..])]);
+            let (from, to) = next(&mut server);
+            assert_eq!(to, Some(address.ip()));
+            assert_eq!(server.send_from(address.ip(), vec![(from, &b"pong"[..]); count]), 0);
+            assert_eq!(next(&mut client), (address, None));
+        }
     }
 }

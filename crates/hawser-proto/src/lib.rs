@@ -55,7 +55,7 @@ pub use event::*;
 pub use keys::*;
 pub use outbox::*;
 pub use receiver::{HANDOVER_MARGIN, Receiver};
-pub use relay::Relay;
+pub use relay::{Envelope, Relay};
 pub use sender::Sender;
 pub use stats::*;
 pub use time::*;

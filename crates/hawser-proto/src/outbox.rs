@@ -1,6 +1,6 @@
 //! Where the protocol leaves its datagrams for the driver to send.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 /// Datagrams waiting to be sent, end to end in one buffer, so that a run of them to one address can
@@ -18,6 +18,8 @@ pub struct Transmit {
     pub path: usize,
     /// Where to send it.
     pub to: SocketAddr,
+    /// Which of the host's addresses to send it from, if a relay was told where it was called.
+    pub from: Option<IpAddr>,
     /// Where it lies in [`Outbox::bytes`].
     pub range: Range<usize>,
 }
@@ -53,8 +55,13 @@ impl Outbox {
     ) -> usize {
         let start = self.bytes.len();
         write(&mut self.bytes);
-        self.transmits.push(Transmit { path, to, range: start..self.bytes.len() });
+        self.transmits.push(Transmit { path, to, from: None, range: start..self.bytes.len() });
         self.bytes.len() - start
+    }
+
+    /// Has the datagrams from the `first` on sent from this address.
+    pub(crate) fn set_from(&mut self, first: usize, from: Option<IpAddr>) {
+        self.transmits[first..].iter_mut().for_each(|transmit| transmit.from = from);
     }
 
     /// Removes the last datagram.

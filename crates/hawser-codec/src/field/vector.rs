@@ -31,10 +31,7 @@ pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
     // SAFETY: the caller vouches for the instruction set.
     unsafe {
         // These go first because they touch every term, which starts all the fetches at once.
-        for &(factor, bytes) in terms {
-            let len = bytes.len().min(sum.len());
-            add_ragged_end::<V, W>(&mut sum[..len], factor, &bytes[..len]);
-        }
+        add_ragged_ends::<V, W>(sum, terms);
         let (vectors, _) = sum.as_chunks_mut::<W>();
         if let &[(factor, bytes)] = terms {
             let factor = V::factor(factor);
@@ -78,20 +75,40 @@ unsafe fn add_stretch<V: Vector<W>, const W: usize, const N: usize>(
     }
 }
 
-/// Adds what follows a term's last whole vector, by loading its last `W` bytes and masking off
-/// those already added. `sum` and `bytes` are equally long.
+/// Adds what follows each term's last whole vector, by loading its last `W` bytes and masking off
+/// those already added.
 #[inline(always)]
-unsafe fn add_ragged_end<V: Vector<W>, const W: usize>(sum: &mut [u8], factor: u8, bytes: &[u8]) {
+unsafe fn add_ragged_ends<V: Vector<W>, const W: usize>(sum: &mut [u8], terms: &[Term<'_>]) {
+    // SAFETY: the caller vouches for the instruction set.
+    unsafe {
+        // Most terms end where the sum does. Theirs stay in a register, since adding each to the
+        // sum would make it wait for the one before to be stored.
+        let mut shared = V::load(&[0; W]);
+        for &(factor, bytes) in terms {
+            let len = bytes.len().min(sum.len());
+            let Some(end) = bytes[..len].last_chunk() else {
+                scalar(sum, &[(factor, bytes)]);
+                continue;
+            };
+            let product = V::load(end).mul(V::factor(factor));
+            if len == sum.len() {
+                shared = shared.add(product);
+            } else {
+                add_ragged_end(&mut sum[..len], product);
+            }
+        }
+        add_ragged_end(sum, shared);
+    }
+}
+
+/// Adds `end`, which lines up with the last `W` bytes of `sum`, past its last whole vector.
+#[inline(always)]
+unsafe fn add_ragged_end<V: Vector<W>, const W: usize>(sum: &mut [u8], end: V) {
     static MASKS: [[u8; 64]; 2] = [[0; 64], [0xFF; 64]];
-    let ragged = bytes.len() % W;
+    let ragged = sum.len() % W;
     let mask = MASKS.as_flattened()[..64 + ragged].last_chunk();
-    match (sum.last_chunk_mut(), bytes.last_chunk(), mask) {
-        _ if ragged == 0 => {}
+    if let (Some(sum), Some(mask), 1..) = (sum.last_chunk_mut(), mask, ragged) {
         // SAFETY: the caller vouches for the instruction set.
-        (Some(sum), Some(bytes), Some(mask)) => unsafe {
-            let product = V::load(bytes).and(V::load(mask)).mul(V::factor(factor));
-            V::load(sum).add(product).store(sum);
-        },
-        _ => scalar(sum, &[(factor, bytes)]),
+        unsafe { V::load(sum).add(end.and(V::load(mask))).store(sum) }
     }
 }

@@ -5,11 +5,13 @@
 //! coefficients, which are then listed.
 
 mod selection;
+mod stock;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use self::selection::Selection;
+use self::stock::Stock;
 use crate::equation::SEED_LEN;
 use crate::slot::{LINE, Slot, Spares};
 use crate::{Equation, MAX_NAMED, coefficient, field, max_header_len, names};
@@ -22,6 +24,7 @@ use crate::{Equation, MAX_NAMED, coefficient, field, max_header_len, names};
 pub struct Recoder {
     capacity: usize,
     held: VecDeque<Held>,
+    stock: Stock,
     spares: Spares,
 }
 
@@ -38,12 +41,22 @@ struct Held {
     width: u16,
     /// Whether it is in the mix that is being written.
     chosen: bool,
+    /// Whether it is in the sums of the stock.
+    stocked: bool,
 }
 
 impl Recoder {
     /// Holds up to `capacity` entries, after which the oldest goes. Allocates only as they come.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, held: VecDeque::new(), spares: Spares::default() }
+        Self { capacity, held: VecDeque::new(), stock: Stock::default(), spares: Spares::default() }
+    }
+
+    /// Like [`new`](Self::new), for a caller that writes a mix for every entry that it adds.
+    ///
+    /// It begins several mixes in each pass over the window, so it picks their seeds itself, from
+    /// one of those that it is given. Each is still a combination of everything held.
+    pub fn eager(capacity: usize) -> Self {
+        Self { stock: Stock::for_capacity(capacity), ..Self::new(capacity) }
     }
 
     /// The entries held.
@@ -61,8 +74,7 @@ impl Recoder {
         // An equation can neither have an empty payload nor name the very last number.
         if !symbol.is_empty() && number < u64::MAX && self.make_room() {
             let bytes = self.spares.copy_of(symbol);
-            let (first, header_len, width) = (number, 0, 0);
-            self.held.push_back(Held { stamp, first, bytes, header_len, width, chosen: false });
+            self.held.push_back(Held::new(stamp, number, bytes));
         }
     }
 
@@ -76,8 +88,8 @@ impl Recoder {
             equation.add_coefficients(&mut bytes);
             bytes.append(header);
             bytes.append(payload);
-            let (first, header_len, width) = (span.start, header.len() as u16, width as u16);
-            self.held.push_back(Held { stamp, first, bytes, header_len, width, chosen: false });
+            let (header_len, width) = (header.len() as u16, width as u16);
+            self.held.push_back(Held { header_len, width, ..Held::new(stamp, span.start, bytes) });
         }
     }
 
@@ -86,6 +98,12 @@ impl Recoder {
         while let Some(oldest) = self.held.pop_front_if(|oldest| oldest.stamp < stamp) {
             self.spares.give(oldest.bytes);
         }
+    }
+
+    /// Starts fetching what retiring and holding will touch first.
+    pub fn prefetch(&self) {
+        self.held.front().into_iter().chain(self.held.back()).for_each(field::prefetch);
+        self.spares.prefetch();
     }
 
     /// Drops everything.
@@ -103,10 +121,13 @@ impl Recoder {
         if longest == 0 {
             return false;
         }
+        let begun = self.stock.draw(seed, &mut self.held, &mut self.spares);
+        let seed = begun.as_ref().map_or(seed, |&(seed, _)| seed);
+        let is_owed = |held: &Held| held.chosen && !(held.stocked && begun.is_some());
         // An equation's weight comes from its place in the queue, by a seed that its sources do
         // not use.
-        let chosen = || {
-            self.held.iter().zip(0..).filter(|(held, _)| held.chosen).map(|(held, place)| {
+        let owed = || {
+            self.held.iter().zip(0..).filter(|(held, _)| is_owed(held)).map(|(held, place)| {
                 let (seed, key) =
                     if held.is_source() { (seed, held.first) } else { (!seed, place) };
                 (coefficient(seed, key), held)
@@ -118,7 +139,7 @@ impl Recoder {
         seeded.write(first, !listed.is_empty(), out);
         if !listed.is_empty() {
             let mut sum = [0; MAX_NAMED];
-            for (weight, held) in chosen().filter(|(_, held)| !held.is_source()) {
+            for (weight, held) in owed().filter(|(_, held)| !held.is_source()) {
                 let from = (held.first - first) as usize;
                 field::add_multiple(&mut sum[from..], weight, held.coefficients());
             }
@@ -127,24 +148,41 @@ impl Recoder {
                 out.extend(&sum[(run.start - first) as usize..(run.end - first) as usize]);
             }
         }
-        let terms = chosen().map(|(weight, held)| (weight, held.payload()));
-        field::add_terms(names::append_zeros(out, longest), terms);
+        let terms = owed().map(|(weight, held)| (weight, held.payload()));
+        let start = out.len();
+        out.extend_from_slice(begun.as_ref().map_or(&[], |(_, sum)| sum));
+        out.resize(start + longest, 0);
+        field::add_terms(&mut out[start..], terms);
+        if let Some((_, sum)) = begun {
+            self.spares.give(sum);
+        }
         true
     }
 
     /// Marks one copy of each source that fits. Returns their numbers and the longest's length.
     fn choose_sources(&mut self, room: usize) -> (Selection, usize) {
         let (mut seeded, mut longest) = (Selection::default(), 0);
+        // Sources mostly come in order, so those just before all that are selected are gathered
+        // here and inserted together.
+        let mut run = 0..0;
         for held in self.held.iter_mut().rev() {
-            held.chosen = held.is_source()
-                && max_header_len(1) + held.bytes.len() <= room
-                && seeded.reaches(held.span())
-                && !seeded.contains(held.first);
-            if held.chosen {
-                seeded.insert(held.first);
-                longest = longest.max(held.bytes.len());
+            held.chosen = held.is_source() && max_header_len(1) + held.bytes.len() <= room;
+            if !held.chosen {
+                continue;
             }
+            if held.first + 1 == run.start && seeded.span().end - held.first <= MAX_NAMED as u64 {
+                run.start -= 1;
+            } else {
+                seeded.insert_all(run);
+                held.chosen = seeded.reaches(held.span()) && !seeded.contains(held.first);
+                if held.chosen {
+                    seeded.insert_all(held.span());
+                }
+                run = seeded.span().start..seeded.span().start;
+            }
+            longest = longest.max(if held.chosen { held.bytes.len() } else { 0 });
         }
+        seeded.insert_all(run);
         if SEED_LEN + seeded.wire_len() + longest > room && !seeded.is_empty() {
             // A single run always fits, so some remain.
             seeded.shrink_to(room - SEED_LEN - longest);
@@ -196,6 +234,10 @@ impl Recoder {
 }
 
 impl Held {
+    fn new(stamp: u64, first: u64, bytes: Slot) -> Self {
+        Self { stamp, first, bytes, header_len: 0, width: 0, chosen: false, stocked: false }
+    }
+
     fn is_source(&self) -> bool {
         self.header_len == 0
     }

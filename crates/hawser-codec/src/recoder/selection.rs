@@ -41,10 +41,10 @@ impl Selection {
         span.end - span.start <= MAX_NAMED as u64
     }
 
-    /// Adds a number that the selection [reaches](Self::reaches).
-    pub fn insert(&mut self, number: u64) {
-        self.span = hull(self.span(), number..number + 1);
-        self.members.insert(number);
+    /// Adds a run that the selection [reaches](Self::reaches).
+    pub fn insert_all(&mut self, run: Range<u64>) {
+        self.span = hull(self.span(), run.clone());
+        self.members.insert_all(run);
     }
 
     /// Adds the symbols of an equation that the selection [reaches](Self::reaches), if the set and

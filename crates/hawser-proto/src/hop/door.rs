@@ -100,6 +100,7 @@ impl Door {
             sessions: Sessions::new(Session::new(&key, nonce, cookie, header.towards), None),
             header,
             address: from,
+            called: None,
             heard: now,
             inflow: Pacer::new(terms.rate),
             outflow: Pacer::new(terms.rate.min(report.rate)),
@@ -140,6 +141,8 @@ pub struct Seat {
     header: Header,
     /// Only a join moves it, so a copied datagram cannot redirect the stream.
     pub address: SocketAddr,
+    /// Which of this host's addresses the caller joined at. Its NAT admits no other.
+    pub called: Option<IpAddr>,
     pub heard: Time,
     /// What the caller sends, against its pass's rate.
     pub inflow: Pacer,
@@ -186,6 +189,7 @@ impl Seat {
     ) -> usize {
         let (header, session) = (self.header.with(kind), &mut self.sessions.current);
         let len = outbox.push(header.path, self.address, |out| session.seal(header, out, write));
+        outbox.set_from(outbox.transmits().len() - 1, self.called);
         wire_len(self.address, len)
     }
 

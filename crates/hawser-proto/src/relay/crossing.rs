@@ -36,6 +36,8 @@ pub struct Crossing {
 /// the window gets, a mix of it is true too.
 struct Window {
     epoch: EpochTag,
+    /// What the recoder was made for.
+    recode: Recode,
     recoder: Recoder,
     /// A recent symbol number. Only its low 32 bits are right, and only they are sent on.
     near: u64,
@@ -105,18 +107,20 @@ impl Crossing {
     ) -> Result<(), Refusal> {
         let (Some(sender), Some(receiver)) = (&self.sender, &self.receiver) else { return Ok(()) };
         let fitted = receiver.report.loss * f64::from(sender.report.appetite);
-        let (rate, capacity) = match recode {
-            Recode::All { window } => (1.0, window.into()),
-            Recode::Fitted if fitted >= *RECODE_RATE.start() => {
-                (fitted.min(*RECODE_RATE.end()), WINDOW)
-            }
+        let rate = match recode {
+            Recode::All { .. } => 1.0,
+            Recode::Fitted if fitted >= *RECODE_RATE.start() => fitted.min(*RECODE_RATE.end()),
             Recode::Fitted | Recode::Off => return Ok(()),
         };
         let Data { epoch, content, .. } = Data::parse(body)?;
-        self.window.take_if(|window| window.epoch != epoch);
+        self.window.take_if(|window| window.epoch != epoch || window.recode != recode);
         let window = self.window.get_or_insert_with(|| Window {
             epoch,
-            recoder: Recoder::new(capacity),
+            recode,
+            recoder: match recode {
+                Recode::All { window } => Recoder::eager(window.into()),
+                Recode::Fitted | Recode::Off => Recoder::new(WINDOW),
+            },
             near: 2 * FIRST_NUMBER,
             seen: Meter::new(0),
         });
@@ -139,6 +143,10 @@ impl Crossing {
         }
         self.credit = (self.credit + rate).min(MAX_CREDIT);
         Ok(())
+    }
+
+    pub fn prefetch_window(&self) {
+        self.window.iter().for_each(|window| window.recoder.prefetch());
     }
 
     pub fn has_earned(&self) -> bool {

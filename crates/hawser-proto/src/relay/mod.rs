@@ -3,8 +3,10 @@
 
 mod crossing;
 
-use std::collections::HashMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
+
+use foldhash::HashMap;
+use hawser_codec::field::prefetch;
 
 use self::crossing::Crossing;
 use crate::crypto::Entropy;
@@ -25,6 +27,22 @@ const SPARE_PLACES: usize = 16_384;
 
 /// A stream, and which of its paths this is.
 type Place = (StreamId, u8);
+
+/// The addresses on a datagram that came to a relay.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope {
+    /// Who sent it.
+    pub from: SocketAddr,
+    /// Which of the host's addresses it came to, if the relay listens on several. What goes to that
+    /// end then leaves from the same one.
+    pub to: Option<IpAddr>,
+}
+
+impl From<SocketAddr> for Envelope {
+    fn from(from: SocketAddr) -> Self {
+        Self { from, to: None }
+    }
+}
 
 /// A relay, or one thread's share of one. Both ends of a stream must reach the same value.
 ///
@@ -56,7 +74,7 @@ impl Relay {
         let mut entropy = Entropy::new(entropy);
         Self {
             door: Door::new(config.secrets.clone(), entropy.secret()),
-            crossings: HashMap::new(),
+            crossings: HashMap::default(),
             earned: Vec::new(),
             load: Load { config, draining: false, streams: 0, rate: 0 },
             wall,
@@ -65,13 +83,23 @@ impl Relay {
         }
     }
 
+    /// Starts fetching what these datagrams will need. Among thousands of streams none of it is in
+    /// the cache, and a batch's fetches can overlap only if they are asked for together.
+    pub fn expect<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
+        const AT_ONCE: usize = 32;
+        let places = datagrams.filter_map(|datagram| Header::parse(datagram).ok());
+        let mut found = places.filter_map(|it| self.crossings.get(&(it.stream, it.path as u8)));
+        let found = [(); AT_ONCE].map(|()| found.next().inspect(|&it| prefetch::<Crossing>(it)));
+        found.iter().flatten().for_each(|crossing| crossing.prefetch_window());
+    }
+
     /// Answers or forwards a datagram, at once. `arrived` is the kernel's timestamp: what waited
     /// too long is dropped, so that a relay that wakes to a full socket sends no flood.
     pub fn handle_datagram(
         &mut self,
         now: Time,
         arrived: Time,
-        from: SocketAddr,
+        envelope: impl Into<Envelope>,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
@@ -82,7 +110,7 @@ impl Relay {
                 return Err(Refusal::Stale);
             }
             (Kind::Knock | Kind::Join, _) => {
-                return self.answer(now, from, place, author, datagram, outbox);
+                return self.answer(now, envelope.into(), place, author, datagram, outbox);
             }
             (Kind::Status | Kind::Note, _) | (Kind::Welcome, Role::Receiver) => {}
             (Kind::Hello | Kind::Source | Kind::Repair, Role::Sender) => {}
@@ -125,7 +153,7 @@ impl Relay {
     fn answer(
         &mut self,
         now: Time,
-        from: SocketAddr,
+        Envelope { from, to }: Envelope,
         place: Place,
         caller: Role,
         datagram: &[u8],
@@ -134,14 +162,18 @@ impl Relay {
         let room = self.crossings.len() < self.load.config.max_streams.saturating_add(SPARE_PLACES);
         let seat =
             self.crossings.get_mut(&place).and_then(|crossing| crossing.seat(caller).as_ref());
-        match self.door.answer(now, self.wall.unix_seconds(now), from, datagram, seat, outbox)? {
+        let (date, first) = (self.wall.unix_seconds(now), outbox.transmits().len());
+        let answer = self.door.answer(now, date, from, datagram, seat, outbox);
+        outbox.set_from(first, to);
+        match answer? {
             Answer::Challenged => return Ok(()),
             Answer::Seated => {}
             Answer::Admit(_) if !room && !self.crossings.contains_key(&place) => {
                 return Err(Refusal::NoRoom);
             }
-            Answer::Admit(seat) => {
-                seat.occupy(self.crossings.entry(place).or_default().seat(caller))
+            Answer::Admit(mut seat) => {
+                seat.called = to;
+                seat.occupy(self.crossings.entry(place).or_default().seat(caller));
             }
         }
         let crossing = self.crossings.get_mut(&place).ok_or(Refusal::UnknownStream)?;

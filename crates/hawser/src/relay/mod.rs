@@ -42,7 +42,8 @@ impl Relay {
         let threads =
             settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
         let address = settings.listen;
-        let options = Options { dscp: settings.dscp, ..Options::default() };
+        let destinations = address.ip().is_unspecified();
+        let options = Options { dscp: settings.dscp, destinations, ..Options::default() };
         let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
         let address = sockets[0].local_addr();

@@ -1,11 +1,12 @@
-//! One thread of a relay. For each batch it forwards first, and then recodes if it has the time.
+//! One thread of a relay. It forwards each stream's packets, and recodes them if it has the time.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
-use hawser_proto::{Outbox, Relay, RelayConfig, Span, Time, addressee};
+use hawser_proto::{
+    Envelope, Outbox, Refusal, Relay, RelayConfig, Span, StreamId, Time, addressee,
+};
 
 use crate::clock::{Every, WallClock, entropy};
 use crate::crew::{Work, owner};
@@ -26,7 +27,7 @@ const BEHIND: Span = Span::from_millis(4);
 const SWEEP_EVERY: Span = Span::from_millis(100);
 
 /// Where a datagram came from, and when.
-type Origin = (SocketAddr, Time);
+type Origin = (Envelope, Time);
 
 pub(super) struct Worker {
     pub relay: Relay,
@@ -108,17 +109,21 @@ impl Worker {
         self.socket.recv(&mut self.inbox).ok();
         let (now, datagrams) = (Time::from_nanos(self.inbox.read_at()), &mut self.counts.datagrams);
         datagrams.overflowed += self.inbox.dropped();
-        let mut newest = now;
+        self.relay.expect(self.inbox.firsts());
+        let newest = self.inbox.last_arrived().map_or(now, Time::from_nanos);
+        // If that was the last of it, the thread has caught up, however late it is.
+        let behind = !self.inbox.is_drained() && now - newest > BEHIND;
+        let mut batch = Batch::new(&mut self.relay, &mut self.outbox, now, behind);
         for datagram in self.inbox.iter() {
-            let (from, bytes) = (datagram.from, datagram.bytes);
-            newest = Time::from_nanos(datagram.arrived);
+            let envelope = Envelope { from: datagram.from, to: datagram.to };
+            let (origin, bytes) = ((envelope, Time::from_nanos(datagram.arrived)), datagram.bytes);
             datagrams.received += 1;
             let outcome = addressee(bytes).and_then(|(stream, _)| {
                 let owner = owner(stream, self.chutes.len());
                 if owner == self.place {
-                    return self.relay.handle_datagram(now, newest, from, bytes, &mut self.outbox);
+                    return batch.take(stream, origin, bytes);
                 }
-                if self.chutes[owner].push((from, newest), bytes) {
+                if self.chutes[owner].push(origin, bytes) {
                     self.counts.redirected += 1;
                 } else {
                     datagrams.overflowed += 1;
@@ -127,38 +132,66 @@ impl Worker {
             });
             datagrams.note_outcome(outcome);
         }
-        // If that was the last of it, the thread has caught up, however late it is.
-        self.finish_batch(!self.inbox.is_drained() && now - newest > BEHIND);
+        batch.recode();
+        self.flush(behind);
     }
 
     fn read_chute(&mut self) {
         self.chutes[self.place].take(&mut self.redirected);
-        let (now, mut oldest) = (now(), None);
-        for ((from, arrived), bytes) in self.redirected.iter() {
-            oldest.get_or_insert(arrived);
-            let outcome = self.relay.handle_datagram(now, arrived, from, bytes, &mut self.outbox);
+        // The chute is always taken whole, so only its oldest datagram shows a backlog.
+        let (now, oldest) = (now(), self.redirected.iter().next());
+        let behind = oldest.is_some_and(|((_, arrived), _)| now - arrived > BEHIND);
+        let mut batch = Batch::new(&mut self.relay, &mut self.outbox, now, behind);
+        for (origin, bytes) in self.redirected.iter() {
+            let outcome =
+                addressee(bytes).and_then(|(stream, _)| batch.take(stream, origin, bytes));
             self.counts.datagrams.note_outcome(outcome);
         }
-        // The chute is always taken whole, so only its oldest datagram shows a backlog.
-        self.finish_batch(oldest.is_some_and(|oldest| now - oldest > BEHIND));
+        batch.recode();
+        self.flush(behind);
     }
 
-    fn finish_batch(&mut self, behind: bool) {
-        self.flush();
-        if behind {
-            self.relay.shed_recoding();
-            self.counts.shed_batches += 1;
-        } else {
-            self.relay.poll_recoded(now(), &mut self.outbox);
-            self.flush();
-        }
-    }
-
-    fn flush(&mut self) {
-        let dropped =
-            self.socket.send(self.outbox.iter().map(|(transmit, bytes)| (transmit.to, bytes)));
+    fn flush(&mut self, behind: bool) {
+        let datagrams = self.outbox.iter().map(|(it, bytes)| (it.from, it.to, bytes));
+        let dropped = self.socket.send_each_from(datagrams);
         self.counts.datagrams.note_sent(self.outbox.transmits().len(), dropped);
+        self.counts.shed_batches += u64::from(behind);
         self.outbox.clear();
+    }
+}
+
+/// Datagrams that were read together.
+///
+/// A stream's mixes are made as soon as another stream's datagram comes up. Its window is then
+/// still in the cache, and they leave in the same run as what was forwarded, which saves a trip
+/// through the network stack.
+struct Batch<'a> {
+    relay: &'a mut Relay,
+    outbox: &'a mut Outbox,
+    now: Time,
+    behind: bool,
+    stream: Option<StreamId>,
+}
+
+impl<'a> Batch<'a> {
+    fn new(relay: &'a mut Relay, outbox: &'a mut Outbox, now: Time, behind: bool) -> Self {
+        Self { relay, outbox, now, behind, stream: None }
+    }
+
+    fn take(&mut self, stream: StreamId, origin: Origin, bytes: &[u8]) -> Result<(), Refusal> {
+        if self.stream.replace(stream) != Some(stream) {
+            self.recode();
+        }
+        let (envelope, arrived) = origin;
+        self.relay.handle_datagram(self.now, arrived, envelope, bytes, self.outbox)
+    }
+
+    fn recode(&mut self) {
+        if self.behind {
+            self.relay.shed_recoding();
+        } else {
+            self.relay.poll_recoded(self.now, self.outbox);
+        }
     }
 }
 

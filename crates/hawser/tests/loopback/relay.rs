@@ -1,6 +1,6 @@
 //! The relay service, under streams that are in use.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 
 use hawser_proto::Role::{Receiver, Sender};
 use hawser_proto::{Recode, RelayConfig};
@@ -72,4 +72,43 @@ fn a_run_of_mixed_streams_reaches_their_threads_and_junk_is_counted() {
     let refused = || snapshot().datagrams.refused().map(|(_, count)| count).sum::<u64>();
     eventually("all six are refused", || refused() == 6);
     assert_eq!((snapshot().redirected, snapshot().datagrams.sent), (4, 0));
+}
+
+#[test]
+fn a_relay_on_a_wildcard_answers_each_end_from_the_address_that_it_called() {
+    for wildcard in ["0.0.0.0:0", "[::]:0"] {
+        let relay = start_relay(wildcard.parse::<SocketAddr>().unwrap(), 2);
+        let through_nat = |host| {
+            let (inside, outside) =
+                (UdpSocket::bind((V4, 0)).unwrap(), UdpSocket::bind((V4, 0)).unwrap());
+            // Being connected, it hears nothing from any other of the relay's addresses.
+            outside
+                .connect(SocketAddr::from(([127, 0, 0, host], relay.local_addr().port())))
+                .unwrap();
+            let path = Path::Pool(vec![inside.local_addr().unwrap()]);
+            std::thread::spawn(move || translate(&inside, &outside));
+            [path]
+        };
+        let mut crane = open(Receiver, &through_nat(2));
+        let mut console = open(Sender, &through_nat(3));
+        exercise(&mut [Line::new(1, &mut console, &mut crane)]);
+    }
+}
+
+/// Passes datagrams both ways between one end and whatever `outside` is connected to, until either
+/// has gone.
+fn translate(inside: &UdpSocket, outside: &UdpSocket) -> std::io::Result<()> {
+    let pass = |from: &UdpSocket, to: &UdpSocket| -> std::io::Result<()> {
+        let mut datagram = [0; 2000];
+        from.set_read_timeout(Some(PATIENCE))?;
+        loop {
+            let len = from.recv(&mut datagram)?;
+            to.send(&datagram[..len])?;
+        }
+    };
+    inside.connect(inside.peek_from(&mut [])?.1)?;
+    std::thread::scope(|scope| {
+        scope.spawn(|| pass(outside, inside));
+        pass(inside, outside)
+    })
 }

@@ -153,7 +153,10 @@ impl<'a> Lane<'a> {
     /// Puts a datagram on its link, unless it is from a stranger.
     fn admit(&mut self, datagram: Datagram<'_>) {
         let pool = &self.setup.pools[self.path];
-        let aliased = datagram.to.map(|to| to.to_bits().wrapping_sub(FIRST_ALIAS) as usize);
+        let aliased = match datagram.to {
+            Some(std::net::IpAddr::V4(to)) => Some(to.to_bits().wrapping_sub(FIRST_ALIAS) as usize),
+            _ => None,
+        };
         let (way, relay) = match aliased.filter(|&relay| relay < pool.len()) {
             Some(relay) if datagram.from.ip() == self.setup.home => {
                 self.end = Some(datagram.from);
