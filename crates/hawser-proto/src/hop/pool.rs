@@ -24,6 +24,9 @@ const KNOCK_SPARE: Span = Span::from_millis(110);
 const LEAVE_AFTER: Span = Span::from_millis(130);
 /// Silent for longer, it no longer counts as a spare.
 const REPLACE_AFTER: Span = Span::from_millis(400);
+/// A relay that is no longer wanted is told nothing, but still listened to for this long: until it
+/// notices, it tells the sender that the receiver is there, and the sender may move to it.
+const LINGER: Span = Span::from_secs(1);
 /// How long a relay that answers but does not deliver is the last choice. It doubles each time.
 const FIRST_SHUN: Span = Span::from_secs(30);
 const LONGEST_SHUN: Span = Span::from_secs(1_000);
@@ -46,7 +49,8 @@ pub struct Pool {
 
 struct Member {
     relay: RelayAddress,
-    /// Present while this relay is wanted, with the time since when.
+    wanted: bool,
+    /// Present while this relay is wanted and a little longer, with the time since when.
     dialer: Option<(Box<Dialer>, Time)>,
     /// One that is no longer listed is kept for as long as the stream still goes through it.
     listed: bool,
@@ -92,6 +96,7 @@ impl Pool {
                 Some(index) => old.swap_remove(index),
                 None => Member {
                     relay,
+                    wanted: false,
                     dialer: None,
                     listed: true,
                     shunned_until: Time::default(),
@@ -132,7 +137,9 @@ impl Pool {
             }
             self.court(now);
             for (index, member) in self.members.iter_mut().enumerate() {
-                let Some((dialer, _)) = &mut member.dialer else { continue };
+                let Some((dialer, _)) = member.dialer.as_mut().filter(|_| member.wanted) else {
+                    continue;
+                };
                 let patience = if index == self.in_use { KNOCK_IN_USE } else { KNOCK_SPARE };
                 let report = HopReport { moving_in: self.moving_to == Some(index), ..report };
                 bytes += dialer.tick(now, &mut self.caller, report, patience, outbox);
@@ -153,9 +160,13 @@ impl Pool {
         let (mut good, mut live) = (0, 0);
         for (index, member) in self.members.iter_mut().enumerate() {
             if good >= WANTED || live >= SEARCH || !member.listed {
-                member.dialer.take_if(|_| index != self.in_use);
+                member.wanted = index == self.in_use;
+                member
+                    .dialer
+                    .take_if(|(dialer, _)| !member.wanted && !dialer.heard_within(now, LINGER));
                 continue;
             }
+            member.wanted = true;
             let trusted = member.shunned_until <= now;
             let (dialer, since) = member.dialer.get_or_insert_with(|| {
                 (Box::new(Dialer::new(member.relay.address, &mut self.caller)), now)

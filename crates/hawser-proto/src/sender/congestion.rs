@@ -49,6 +49,11 @@ impl Congestion {
         }
     }
 
+    /// The path's delay with no queue: the least in the last ten seconds or more.
+    pub fn floor(&self) -> Option<Span> {
+        self.floors.into_iter().flatten().min()
+    }
+
     pub fn sent(&mut self, counter: u64, bytes: usize) {
         self.counter = counter;
         self.period.bytes += bytes;
@@ -64,7 +69,7 @@ impl Congestion {
             (self.floors, self.floor_since) = ([None, self.floors[0]], now);
         }
         self.floors[0] = self.floors[0].into_iter().chain(delay).min();
-        let floor = self.floors.into_iter().flatten().min();
+        let floor = self.floor();
         let queued =
             delay.zip(floor).is_some_and(|(delay, floor)| delay > floor + Self::STANDING_QUEUE);
         let sent = self.counter - period.counter;

@@ -54,7 +54,8 @@ struct Path {
     echo: BestEcho,
     /// Whose echo this path's last heartbeat carried. Each carries all in turn.
     echoed: usize,
-    /// A heartbeat waits for room like anything else, or a thin path's own queue would drop them all.
+    /// A heartbeat waits for room like anything else, or a thin path's own queue would drop them
+    /// all. But it waits no longer than the next, since losses are waiting to be numbered.
     owes_heartbeat: bool,
     shunned_at: Time,
 }
@@ -201,8 +202,10 @@ impl Outflow {
         self.wakeup = self.heartbeat_at;
         for (index, (link, stats)) in links.iter_mut().zip(stats).enumerate() {
             let mut bytes = 0;
+            let overdue = beat && self.paths[index].owes_heartbeat;
             self.paths[index].owes_heartbeat |= beat;
-            if self.paths[index].owes_heartbeat && self.pacers[index].backlog(now) <= BURST {
+            let room = self.pacers[index].backlog(now) <= BURST;
+            if overdue || (self.paths[index].owes_heartbeat && room) {
                 self.paths[index].owes_heartbeat = false;
                 bytes += self.send_heartbeat(now, index, link, outbox);
                 self.pacers[index].spend(now, bytes);

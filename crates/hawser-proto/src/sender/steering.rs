@@ -83,8 +83,11 @@ impl Steering {
         let any_works = self.working().next().is_some();
         let outlook = |&index: &usize| {
             let path = &self.paths[index];
-            let (working, given_up) =
-                (path.state() == PathState::Working, path.state() == PathState::GivenUp);
+            let working = path.state() == PathState::Working;
+            // Even as the last path left, one that is never in time would only crowd its heartbeats.
+            let hopeless =
+                path.congestion.floor().is_some_and(|floor| floor > self.time_allowed + GUARD);
+            let given_up = path.state() == PathState::GivenUp || (hopeless && !working);
             let Rate(rate) = path.congestion.rate;
             let datagram = Span::from_secs(8 * symbol_bytes as u64) / rate.max(1);
             Outlook {
