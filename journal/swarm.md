@@ -21,6 +21,8 @@ false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
 | `full-queue-never-drains` | 1 in 100,000 | Backing off needed loss as well as a queue. A sender at its full rate kept a 50 ms queue that lost nothing. | Seven eighths of the rate at most, while there is a queue |
 | `new-address-in-a-pool` | 1 in 100,000 | Not diagnosed: a second's gap after two address changes in a pool of three. | It passes since cc076f0, which changed how a pool chooses |
 | `stranded-at-the-third-relay` | up to 9 in 30,000 | From cc076f0: while the receiver was dead the sender shunned two relays, and then would not leave the third, where the receiver never comes. | Out of touch, a sender goes to where the receiver is |
+| `ends-pass-in-a-pool` | 1 in 100,000 | The receiver dropped a third relay just as the sender moved to it, on the relay's word that the receiver was there. | A relay that is left is still listened to for a second |
+| `hopeless-last-path` | 1 in 100,000 | With every other path paused, a 59 ms one was filled with repairs that could never be in time, and its queue dropped the heartbeats. Our first guess, that they were waiting on the pacer, changed nothing here. | No data on a path whose least delay is past the deadline; a heartbeat waits one tick at most |
 
 ## What it found in itself
 Three times the check was wrong, and was changed.
@@ -52,13 +54,6 @@ just before a long silence, and sockets come in three sizes. A demand for one de
 weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` and `blaming_alarms`.
 
 The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-proto/tests/adversity` has those.
-
-## Still open
-At 9c9b707, 99,998 of seeds 0 to 99,999 pass. Both failures are overdue loss reports, with no breach of safety.
-
-- Seed 57691: the only path left is thin and 59 ms long, and one loss is reported 3.5 ms too late.
-- Seed 93489: in a pool of three, two relays restart while the way back from the receiver takes 600 ms. Losses go
-  unreported for 1.2 s; the relays' counters suggest that the two ends are at different relays meanwhile.
 
 ## Endurance
 Six simulated hours of one crane at 6bd54cf, with the fibre cut for 5 s in each minute: 43 million messages, 417
