@@ -52,7 +52,7 @@ deadline: 16 ms for the fibre's round trip, 8 to notice, 27 on 5G, of 58.
 - The receiver reports on a *watched* path every 4 ms. A datagram that no report has covered 8 ms after the measured round trip makes
   the path silent, whichever direction was cut. So does a report of three losses at once.
 - A path that is now to carry everything starts with the live window, oldest first. It is chosen by age: the sender never learns
-  which symbols are missing. The default policy does the same, which halved its misses in `flapping-fibre` (0.017% to 0.009%).
+  which symbols are missing. The default policy does the same.
 - The sender leans only if the round trip that it measures leaves the second path time. If 5G is down, microwave is too slow to take
   over, and carries a copy all along.
 
@@ -63,7 +63,7 @@ deadline: 16 ms for the fibre's round trip, 8 to notice, 27 on 5G, of 58.
 | `no-feedback` | 0.003% (3.10) | 0.003% (2.22) |
 | `relay-crash` | 0.001% (2.84) | 0.003% (2.19) |
 
-What lean costs is 200 more reports a second on the fibre, and a burst's worth of messages at about one cut in twenty-five, when
+What lean costs is 200 more reports a second on the fibre, and, by reasoning, a burst's worth of messages at about one cut in twenty-five, when
 5G happens to be in a burst as it takes over.
 
 The first version missed 4.7% of `flapping-fibre`. Whether a path was watched followed from the plan, and the plan from whether it was
