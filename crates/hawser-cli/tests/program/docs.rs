@@ -60,3 +60,13 @@ fn the_library_pages_programs_are_the_examples_that_are_compiled() {
         assert_eq!(blocks(LIBRARY, language), [example.split_once("\n\n").unwrap().1]);
     }
 }
+
+#[test]
+fn the_files_that_the_architecture_names_are_there() {
+    let crates = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let quoted = include_str!("../../../../docs/architecture.md").split('`').skip(1).step_by(2);
+    for file in quoted.filter(|text| text.ends_with(".rs")) {
+        let folder = if file.contains('/') { "" } else { "hawser-proto/src/sender" };
+        assert!(crates.join(folder).join(file).is_file(), "{file}");
+    }
+}
