@@ -29,7 +29,8 @@ pub struct Args {
     /// Where to write them; no file is ever overwritten
     #[arg(default_value = ".")]
     directory: PathBuf,
-    /// The first of five UDP ports: in at the sender, out at the receiver, and the relays'
+    /// The first of five ports: in at the sender, out at the receiver, and the relays'. Each serves
+    /// its metrics on the TCP port of the same number
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65531))]
     port: u16,
 }
@@ -99,6 +100,9 @@ fn relay_text(path: &str, port: u16) -> String {
 # Both ends dial this. To serve other machines, give an address that they can reach.
 listen = "127.0.0.1:{port}"
 
+# For Prometheus and health checks, over TCP.
+metrics = "127.0.0.1:{port}"
+
 # Every relay of the pool has the same secret. List the old and the new while you change it.
 secrets = [{{ file = "keys/{path}.secret" }}]
 
@@ -135,6 +139,9 @@ gateway = "127.0.0.1:{port}"
     format!(
         r#"# The {end} of one stream. Run it with `hawser endpoint`.
 # Add a [[stream]] for each further one, in either direction. File names start from this directory.
+
+# For Prometheus and health checks, over TCP.
+metrics = "127.0.0.1:{port}"
 
 [[stream]]
 name = "crane"

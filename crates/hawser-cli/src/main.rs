@@ -17,6 +17,7 @@ mod relay;
 mod secrets;
 mod service;
 mod sim;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,9 @@ enum Command {
     Check(check::Args),
     Endpoint(endpoint::Args),
     Relay(relay::Args),
+    Status(watch::status::Args),
+    Top(watch::top::Args),
+    Drain(watch::drain::Args),
     Fleet(fleet::Args),
     Keygen(keygen::Args),
     Pass(pass::Args),
@@ -47,6 +51,9 @@ fn main() -> ExitCode {
         Command::Check(args) => check::run(args),
         Command::Endpoint(args) => endpoint::run(args),
         Command::Relay(args) => relay::run(args),
+        Command::Status(args) => watch::status::run(args),
+        Command::Top(args) => watch::top::run(args),
+        Command::Drain(args) => watch::drain::run(args),
         Command::Fleet(args) => fleet::run(args),
         Command::Keygen(args) => keygen::run(args),
         Command::Pass(args) => pass::run(args),

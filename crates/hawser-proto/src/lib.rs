@@ -26,6 +26,7 @@
 mod clock;
 mod config;
 mod crypto;
+mod delays;
 mod epoch;
 mod event;
 mod handshake;
@@ -51,6 +52,7 @@ mod wire;
 
 pub use clock::MAX_DRIFT_PPM;
 pub use config::*;
+pub use delays::Delays;
 pub use event::*;
 pub use keys::*;
 pub use outbox::*;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Epoch, Span};
+use crate::{Delays, Epoch, Span};
 
 /// What a sender has done and what it believes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -68,6 +68,8 @@ pub struct ReceiverStats {
     pub repaired: u64,
     /// Messages reported lost.
     pub lost: u64,
+    /// The bound on each delivered message's age.
+    pub delays: Delays,
     /// How far the bound on a message's age may be above its true age.
     pub clock_uncertainty: Option<Span>,
     /// Whether the samples have contradicted a `min_delay` or a `clock_error`.
@@ -83,6 +85,8 @@ pub struct ReceiverPathStats {
     pub heard: bool,
     /// Whether its relay's recoded datagrams are being ignored.
     pub shut_out: bool,
+    /// How often a relay of it has been shut out.
+    pub shut_outs: u64,
     /// Bytes of every kind, with IP and UDP headers.
     pub bytes: u64,
     /// The sender's datagrams that came.
@@ -108,6 +112,8 @@ pub struct RelayStats {
     pub streams: usize,
     /// Those of them whose sender is using this relay.
     pub active_streams: usize,
+    /// Whether it is asking them to move.
+    pub draining: bool,
     /// Datagrams forwarded, either way.
     pub forwarded: u64,
     /// Recoded datagrams added.

@@ -24,6 +24,7 @@
 
 pub mod config;
 pub mod frame;
+pub mod monitor;
 pub mod notice;
 pub mod stats;
 

@@ -2,7 +2,7 @@
 
 use std::ops::AddAssign;
 
-use hawser_proto::{ReceiverStats, Refusal, RelayStats, SenderStats, StreamId};
+use hawser_proto::{ReceiverStats, Refusal, RelayStats, Role, SenderStats, StreamId, Time};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -20,12 +20,26 @@ pub struct StreamSnapshot {
     pub name: String,
     /// What both ends call it.
     pub id: StreamId,
+    /// When it was started, and its counters with it.
+    pub opened: Time,
+    /// When the first of its passes expires, in seconds since 1970.
+    pub passes_expire: Option<u64>,
     /// The names of its paths, in the order of the protocol's figures.
     pub paths: Vec<String>,
     /// The protocol's figures.
     pub protocol: ProtocolStats,
     /// What went wrong between the protocol and the application.
     pub handover: Handover,
+}
+
+impl StreamSnapshot {
+    /// Which end it is.
+    pub fn role(&self) -> Role {
+        match self.protocol {
+            ProtocolStats::Sender(_) => Role::Sender,
+            ProtocolStats::Receiver(_) => Role::Receiver,
+        }
+    }
 }
 
 /// The protocol's figures for one end.
@@ -108,6 +122,7 @@ impl AddAssign for RelaySnapshot {
     fn add_assign(&mut self, other: Self) {
         self.protocol.streams += other.protocol.streams;
         self.protocol.active_streams += other.protocol.active_streams;
+        self.protocol.draining |= other.protocol.draining;
         self.protocol.forwarded += other.protocol.forwarded;
         self.protocol.recoded += other.protocol.recoded;
         self.protocol.bytes += other.protocol.bytes;

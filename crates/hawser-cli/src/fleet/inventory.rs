@@ -21,6 +21,8 @@ pub struct Inventory {
     pub passes_expire: Date,
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<Span>,
+    #[serde(default, with = "text::optional")]
+    pub metrics: Option<SocketAddr>,
     #[serde(rename = "pool")]
     pub pools: Vec<Pool>,
     #[serde(rename = "stream")]

@@ -105,6 +105,7 @@ impl<'a> Fleet<'a> {
         let secret = |version| Secret::Inline(self.key.pool(&pool.name, version));
         Ok(RelayFile {
             threads: pool.threads,
+            metrics: self.inventory.metrics,
             max_streams: pool.max_streams,
             max_rate: pool.max_rate,
             dscp: pool.dscp,
@@ -114,7 +115,8 @@ impl<'a> Fleet<'a> {
 
     fn endpoint(&self, side: Side, cranes: impl Iterator<Item = u16>) -> EndpointFile {
         let streams = cranes.flat_map(|crane| self.ends(side, crane)).collect();
-        EndpointFile { pools: self.pools[&side].clone(), streams, ..EndpointFile::default() }
+        let (metrics, pools) = (self.inventory.metrics, self.pools[&side].clone());
+        EndpointFile { metrics, pools, streams, ..EndpointFile::default() }
     }
 
     /// One side's end of each of a crane's streams. Nothing here depends on the other cranes.

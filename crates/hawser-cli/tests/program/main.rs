@@ -20,3 +20,4 @@ mod streams;
 mod supervisor;
 mod video;
 mod wireshark;
+mod watch;

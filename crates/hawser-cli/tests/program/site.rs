@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -185,7 +185,10 @@ pub fn output(command: &mut Command) -> String {
 
 /// The first of ten free ports. They are below those that the kernel hands out by itself.
 pub fn free_ports() -> u16 {
-    let is_free = |port| UdpSocket::bind(("127.0.0.1", port)).is_ok();
+    let is_free = |port| {
+        let address = ("127.0.0.1", port);
+        UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok()
+    };
     let candidates = std::iter::repeat_with(|| fastrand::u16(1_000..3_200) * 10);
     candidates.take(1_000).find(|&first| (first..first + 10).all(is_free)).unwrap()
 }

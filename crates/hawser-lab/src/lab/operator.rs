@@ -2,7 +2,7 @@
 //!
 //! Keys come from the scenario's seed, so that all hosts agree on them. They protect nothing.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
 
 use anyhow::Result;
@@ -16,6 +16,9 @@ use super::proxy::Proxy;
 use crate::scenario::{Direction, End, Scenario};
 use crate::transport;
 
+/// Any free port, so that a run leaves the usual one to a real service on the same machine.
+const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));
+
 /// Writes the files for a scenario.
 pub struct Operator<'a>(pub &'a Scenario);
 
@@ -24,6 +27,7 @@ impl Operator<'_> {
     pub fn relay(&self, path: usize, listen: SocketAddr, threads: NonZeroUsize) -> Result<String> {
         let mut file = RelayFile::new(listen, vec![Secret::Inline(self.pool_secret(path))]);
         file.threads = Some(threads);
+        file.metrics = METRICS;
         file.recode = (self.0.transport.recode() == Recode::Off).then_some(RecodeEntry::Off);
         Ok(to_toml(&file)?)
     }
@@ -47,7 +51,12 @@ impl Operator<'_> {
             }
         });
         let (threads, streams) = (Some(threads), streams.collect());
-        Ok(to_toml(&EndpointFile { threads, streams, ..EndpointFile::default() })?)
+        Ok(to_toml(&EndpointFile {
+            threads,
+            metrics: METRICS,
+            streams,
+            ..EndpointFile::default()
+        })?)
     }
 
     /// The file of the endpoint that holds every guest at one `side`, which is named for the end

@@ -27,7 +27,7 @@ const RECODED_WIDTH: u64 = 1024;
 pub struct Inflow {
     pub epoch: Epoch,
     tag: EpochTag,
-    deadline: Span,
+    pub deadline: Span,
     paths: Vec<Path>,
     decoder: Decoder,
     reserve: Reserve,

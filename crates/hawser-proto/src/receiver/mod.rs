@@ -17,8 +17,8 @@ use crate::notices::Notices;
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    Event, Notice, Outbox, ReceiverStats, Refusal, Role, Route, Span, StreamConfig, TAKEOVER_AFTER,
-    TICK, Time, WallOffset,
+    Alarm, Event, Notice, Outbox, ReceiverStats, Refusal, Role, Route, Span, StreamConfig,
+    TAKEOVER_AFTER, TICK, Time, WallOffset,
 };
 
 /// A message is delivered only while at least this much of its deadline is left for the hand-over.
@@ -167,12 +167,17 @@ impl Receiver {
     /// more after handing a message over: if its `valid_until` has passed, report it as late.
     pub fn poll_event(&mut self, now: Time) -> Option<Event<'_>> {
         if let Some(notice) = self.notices.pop() {
+            if let Notice::Alarm(Alarm::RelayShutOut { path }) = notice {
+                self.stats.paths[path].shut_outs += 1;
+            }
             return Some(Event::Notice(notice));
         }
         match self.live.as_mut()?.step(now) {
             Step::Deliver { seq, valid_until, repaired } => {
                 *(if repaired { &mut self.stats.repaired } else { &mut self.stats.received }) += 1;
-                Some(Event::Delivered { seq, payload: self.live.as_ref()?.payload(), valid_until })
+                let live = self.live.as_ref()?;
+                self.stats.delays.record(live.deadline - (valid_until - now));
+                Some(Event::Delivered { seq, payload: live.payload(), valid_until })
             }
             Step::Lose(lost) => {
                 self.stats.lost += lost.end.0 - lost.start.0;

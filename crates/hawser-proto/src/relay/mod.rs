@@ -243,6 +243,7 @@ impl Relay {
         RelayStats {
             streams: self.crossings.len(),
             active_streams: self.load.streams,
+            draining: self.load.draining,
             ..self.stats
         }
     }

@@ -22,6 +22,8 @@ const SHORTEST_LOOK_UP: Span = Span::from_millis(100);
 pub struct EndpointSettings {
     /// Worker threads, if the operator says.
     pub threads: Option<NonZeroUsize>,
+    /// Where metrics are served, if the operator says.
+    pub metrics: Option<SocketAddr>,
     /// At least one. Names differ, and so do ids within a role.
     pub streams: Vec<StreamSettings>,
     /// What will work, but probably not as meant, or not for long; and the
@@ -80,7 +82,12 @@ impl EndpointFile {
         let streams = self.streams.iter().map(|entry| resolver.stream(entry));
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
         check_ports(&streams)?;
-        Ok(EndpointSettings { threads, streams, warnings: resolver.warnings })
+        Ok(EndpointSettings {
+            threads,
+            metrics: self.metrics,
+            streams,
+            warnings: resolver.warnings,
+        })
     }
 
     /// Each relay and peer that it dials, as written.

@@ -32,6 +32,10 @@ pub struct EndpointFile {
     /// How often names are looked up again; by default [`DEFAULT_LOOK_UP_EVERY`].
     #[serde(default, with = "text::optional")]
     pub look_up_every: Option<Span>,
+    /// Where metrics and the health check are served; by default
+    /// [on loopback](crate::monitor::DEFAULT_ADDRESS).
+    #[serde(default, with = "text::optional")]
+    pub metrics: Option<SocketAddr>,
     /// Pools that paths refer to by name.
     #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, PoolEntry>,
@@ -219,6 +223,10 @@ pub struct RelayFile {
     pub listen: SocketAddr,
     /// Worker threads; by default derived from the cores.
     pub threads: Option<NonZeroUsize>,
+    /// Where metrics and the health check are served; by default
+    /// [on loopback](crate::monitor::DEFAULT_ADDRESS).
+    #[serde(default, with = "text::optional")]
+    pub metrics: Option<SocketAddr>,
     /// The pool's secret, or two while it is being rotated.
     pub secrets: Vec<Secret<PoolSecret>>,
     /// Beyond this many streams, new ones are refused; by default [`DEFAULT_MAX_STREAMS`].
@@ -242,6 +250,7 @@ impl RelayFile {
         Self {
             listen,
             threads: None,
+            metrics: None,
             secrets,
             max_streams: None,
             max_rate: None,

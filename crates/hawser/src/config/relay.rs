@@ -28,6 +28,8 @@ pub struct RelaySettings {
     pub dscp: Option<u8>,
     /// The longest to wait for its streams to move before it stops.
     pub drain: Span,
+    /// Where metrics are served, if the operator says.
+    pub metrics: Option<SocketAddr>,
     /// Its limits are for the whole process, not for each thread.
     pub config: RelayConfig,
     /// What will work, but probably not as meant.
@@ -70,6 +72,7 @@ impl RelayFile {
             let message = format!("too long; give at most {}", LONGEST_DRAIN.to_text());
             return Err(table.error("drain", message));
         }
-        Ok(RelaySettings { listen: self.listen, threads, dscp, drain, config, warnings })
+        let (listen, metrics) = (self.listen, self.metrics);
+        Ok(RelaySettings { listen, threads, metrics, dscp, drain, config, warnings })
     }
 }

@@ -28,6 +28,8 @@ use worker::Worker;
 /// Unless the operator says, there is a thread for each so many streams. Fewer and busier threads
 /// wake less for each packet.
 const STREAMS_PER_THREAD: usize = 16;
+/// Packets wait while a worker copies counters, so it copies those of only so many streams at once.
+const SNAPSHOTS_AT_ONCE: usize = 64;
 
 /// Running streams. Dropping it closes them.
 pub(crate) struct Engine {
@@ -97,9 +99,12 @@ impl EndpointControl {
     pub fn snapshot(&self) -> Result<EndpointSnapshot, Error> {
         let mut whole = EndpointSnapshot::default();
         for worker in self.workers.iter() {
-            let part = worker.call(|worker| worker.snapshot())?;
-            whole.datagrams += part.datagrams;
-            whole.streams.extend(part.streams);
+            let (datagrams, slots) = worker.call(|worker| worker.overview())?;
+            whole.datagrams += datagrams;
+            for first in (0..slots).step_by(SNAPSHOTS_AT_ONCE) {
+                let slots = first..first + SNAPSHOTS_AT_ONCE;
+                whole.streams.extend(worker.call(|worker| worker.snapshots(slots))?);
+            }
         }
         whole.streams.sort_unstable_by(|one, other| one.name.cmp(&other.name));
         Ok(whole)

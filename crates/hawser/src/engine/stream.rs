@@ -69,6 +69,9 @@ pub(super) struct Stream {
     end: End,
     name: String,
     paths: Vec<String>,
+    /// When each path's pass expires, if it has one.
+    expiries: Vec<Option<u64>>,
+    opened: Time,
     closing: Option<Farewell>,
 }
 
@@ -96,6 +99,8 @@ impl Stream {
             end,
             name: settings.name.clone(),
             paths: settings.sockets.iter().map(|socket| socket.name.clone()).collect(),
+            expiries: settings.config.paths.iter().map(|path| expiry(&path.route)).collect(),
+            opened: now(),
             closing: None,
         })
     }
@@ -163,6 +168,7 @@ impl Stream {
     }
 
     pub fn reroute(&mut self, path: usize, route: Route) {
+        self.expiries[path] = expiry(&route);
         match &mut self.end {
             End::Sending(sender, _) => sender.set_route(now(), path, route),
             End::Receiving(receiver, _) => receiver.set_route(now(), path, route),
@@ -196,7 +202,15 @@ impl Stream {
             }
         };
         let (name, paths) = (self.name.clone(), self.paths.clone());
-        StreamSnapshot { name, id: self.key.0, paths, protocol, handover }
+        let (opened, passes_expire) = (self.opened, self.expiries.iter().flatten().copied().min());
+        StreamSnapshot { name, id: self.key.0, opened, passes_expire, paths, protocol, handover }
+    }
+}
+
+fn expiry(route: &Route) -> Option<u64> {
+    match route {
+        Route::Relays { pass, .. } => Some(pass.terms().expires),
+        Route::Connect(_) | Route::Listen => None,
     }
 }
 

@@ -2,6 +2,7 @@
 //! whose timer is due, and sends the outcome together.
 
 use std::io;
+use std::ops::Range;
 
 use hawser_io::{Inbox, Poller};
 use hawser_proto::{Refusal, Span, Time, addressee};
@@ -15,7 +16,7 @@ use super::{Key, key};
 use crate::clock::{Every, WallClock};
 use crate::config::StreamSettings;
 use crate::crew::Work;
-use crate::stats::EndpointSnapshot;
+use crate::stats::{Datagrams, StreamSnapshot};
 use crate::{Error, now};
 
 /// The most batches that a turn reads from one socket, so that a flood cannot starve the others.
@@ -130,9 +131,13 @@ impl Worker {
         }
     }
 
-    pub fn snapshot(&self) -> EndpointSnapshot {
-        let streams = self.streams.slots.iter().map(|(_, stream)| stream.snapshot()).collect();
-        EndpointSnapshot { datagrams: self.sockets.counts.clone(), streams }
+    /// The datagrams, and the number of slots that streams may be in.
+    pub fn overview(&self) -> (Datagrams, usize) {
+        (self.sockets.counts.clone(), self.streams.slots.capacity())
+    }
+
+    pub fn snapshots(&self, slots: Range<usize>) -> Vec<StreamSnapshot> {
+        slots.filter_map(|slot| self.streams.slots.get(slot)).map(Stream::snapshot).collect()
     }
 
     fn connect(

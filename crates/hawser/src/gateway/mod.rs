@@ -15,6 +15,7 @@ use hawser_proto::Role;
 use crate::config::{EndpointSettings, StreamSettings};
 use crate::crew::OnPanic;
 use crate::engine::{Engine, Port};
+use crate::monitor::{Monitor, Post, Subject};
 use crate::notice::Event;
 use crate::{EndpointControl, Error};
 use egress::Egress;
@@ -31,6 +32,8 @@ pub struct Gateway {
     engine: Engine,
     log: Log,
     threads: Option<NonZeroUsize>,
+    metrics: Option<SocketAddr>,
+    _monitor: Monitor,
 }
 
 impl Gateway {
@@ -42,6 +45,7 @@ impl Gateway {
     ) -> Result<Self, Error> {
         // If this fails and it matters, opening a socket will say so.
         hawser_io::raise_file_limit().ok();
+        let post = Post::take(settings.metrics)?;
         let (log, writer) = Log::new();
         let (mut streams, mut ready) = (Vec::new(), Vec::new());
         for stream in settings.streams {
@@ -52,8 +56,10 @@ impl Gateway {
         // These go first, but are written only once all is well and the writer has started.
         ready.into_iter().for_each(|(name, address)| log.ready(&name, address));
         let engine = Engine::start(settings.threads, streams, OnPanic::Abort)?;
+        let monitor = post.watch(Subject::Endpoint(engine.control.clone()))?;
         writer.start(out)?;
-        Ok(Self { engine, log, threads: settings.threads })
+        let (threads, metrics) = (settings.threads, settings.metrics);
+        Ok(Self { engine, log, threads, metrics, _monitor: monitor })
     }
 
     /// Starts one more stream, without disturbing the others.

@@ -29,6 +29,9 @@ impl Gateway {
         if settings.threads != self.threads {
             return Err(Error::NeedsRestart("threads"));
         }
+        if settings.metrics != self.metrics {
+            return Err(Error::NeedsRestart("metrics"));
+        }
         let old = self.engine.control.running();
         rehearse(&old, &settings.streams)?;
         self.change_to(&settings.streams).inspect_err(|_| {

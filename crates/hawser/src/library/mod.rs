@@ -13,6 +13,7 @@ use hawser_proto::Role;
 use crate::config::{EndpointSettings, StreamSettings};
 use crate::crew::OnPanic;
 use crate::engine::{Engine, Port};
+use crate::monitor::{Monitor, Post, Subject};
 use crate::{EndpointControl, Error};
 pub use receiver::{Event, Message, Receiver, RecvError};
 pub use sender::{SendError, Sender, Sent};
@@ -24,6 +25,7 @@ pub use sender::{SendError, Sender, Sent};
 pub struct Endpoint {
     engine: Engine,
     handles: Handles,
+    _monitor: Option<Monitor>,
 }
 
 /// The handles that have not been taken.
@@ -34,15 +36,19 @@ struct Handles {
 }
 
 impl Endpoint {
-    /// Opens the sockets and starts every stream. It does not wait for the other ends.
+    /// Opens the sockets and starts every stream. It does not wait for the other ends. It can be
+    /// [watched](crate::monitor) only if the settings give an address for `metrics`.
     pub fn open(settings: EndpointSettings) -> Result<Self, Error> {
+        let post = settings.metrics.map(|address| Post::take(Some(address))).transpose()?;
         let mut handles = Handles::default();
         let streams = settings.streams.into_iter().map(|stream| {
             let port = handles.open(&stream)?;
             Ok((stream, port))
         });
         let streams = streams.collect::<Result<_, Error>>()?;
-        Ok(Self { engine: Engine::start(settings.threads, streams, OnPanic::Unwind)?, handles })
+        let engine = Engine::start(settings.threads, streams, OnPanic::Unwind)?;
+        let monitor = post.map(|post| post.watch(Subject::Endpoint(engine.control.clone())));
+        Ok(Self { engine, handles, _monitor: monitor.transpose()? })
     }
 
     /// Takes the handle of the sending stream of this name.

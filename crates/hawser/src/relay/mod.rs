@@ -12,6 +12,7 @@ use hawser_proto::{Rate, RelayConfig, STREAM_ID_OFFSET};
 use crate::Error;
 use crate::config::RelaySettings;
 use crate::crew::{Crew, OnPanic, Remote};
+use crate::monitor::{Monitor, Post, Subject};
 use crate::stats::RelaySnapshot;
 use worker::Worker;
 
@@ -26,6 +27,7 @@ pub struct Relay {
     address: SocketAddr,
     settings: RelaySettings,
     crew: Crew<Worker>,
+    _monitor: Monitor,
 }
 
 /// Watches and changes a running [`Relay`], from any thread. Each call waits for the workers, which
@@ -46,9 +48,12 @@ impl Relay {
         let options = Options { dscp: settings.dscp, destinations, ..Options::default() };
         let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
-        let address = sockets[0].local_addr();
+        let (address, post) = (sockets[0].local_addr(), Post::take(settings.metrics)?);
         let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
-        Ok(Self { address, settings, crew: Crew::start("relay", workers, OnPanic::Abort)? })
+        let crew = Crew::start("relay", workers, OnPanic::Abort)?;
+        let monitor =
+            post.watch(Subject::Relay(RelayControl { workers: crew.remotes() }, address))?;
+        Ok(Self { address, settings, crew, _monitor: monitor })
     }
 
     /// Where it listens.
@@ -67,6 +72,7 @@ impl Relay {
         let fixed = [
             ("listen", old.listen == new.listen),
             ("threads", old.threads == new.threads),
+            ("metrics", old.metrics == new.metrics),
             ("dscp", old.dscp == new.dscp),
         ];
         if let Some((key, _)) = fixed.into_iter().find(|(_, same)| !same) {
@@ -125,5 +131,37 @@ fn share(config: &RelayConfig, threads: usize) -> RelayConfig {
         max_streams: config.max_streams.div_ceil(threads),
         max_rate: config.max_rate.map(|rate| Rate(rate.0.div_ceil(threads as u64))),
         ..config.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use hawser_proto::PoolSecret;
+
+    use super::*;
+    use crate::config::{RelayFile, Secret, System};
+    use crate::monitor::Target;
+
+    #[test]
+    fn the_health_check_fails_while_a_worker_is_stuck() {
+        let secrets = vec![Secret::Inline(PoolSecret::from_bytes([1; 32]))];
+        let mut file = RelayFile::new("127.0.0.1:0".parse().unwrap(), secrets);
+        file.threads = NonZeroUsize::new(2);
+        let relay = Relay::start(file.resolve(&System::beside("".as_ref())).unwrap()).unwrap();
+        let is_this = |target: &Target| target.pid() == Some(std::process::id());
+        let target = Target::local().unwrap().into_iter().find(is_this).unwrap();
+
+        let ((stuck, is_stuck), (release, held)) = (mpsc::channel(), mpsc::channel::<()>());
+        let control = relay.control();
+        let hold = move |_: &mut Worker| (stuck.send(()), held.recv());
+        let holder = std::thread::spawn(move || control.workers[1].call(hold).is_ok());
+        is_stuck.recv().unwrap();
+        let health = target.get("/health");
+        drop(release);
+        assert!(holder.join().unwrap());
+        assert_eq!(health.unwrap_err().to_string(), "a worker is not answering");
+        assert_eq!(target.get("/health").unwrap(), "ok\n");
     }
 }

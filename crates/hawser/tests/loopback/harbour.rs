@@ -33,8 +33,16 @@ pub fn relay_config() -> RelayConfig {
 pub fn start_relay(listen: impl Into<SocketAddr>, threads: usize) -> Relay {
     let (listen, threads) = (listen.into(), NonZeroUsize::new(threads));
     let (config, drain) = (relay_config(), hawser::config::DEFAULT_DRAIN);
-    Relay::start(RelaySettings { listen, threads, dscp: None, drain, config, warnings: vec![] })
-        .unwrap()
+    Relay::start(RelaySettings {
+        listen,
+        threads,
+        metrics: None,
+        dscp: None,
+        drain,
+        config,
+        warnings: vec![],
+    })
+    .unwrap()
 }
 
 /// An address at which nothing listened a moment ago.
@@ -123,7 +131,12 @@ pub fn settings(
     streams: impl IntoIterator<Item = StreamSettings>,
 ) -> EndpointSettings {
     let streams = streams.into_iter().collect();
-    EndpointSettings { threads: NonZeroUsize::new(threads), streams, warnings: vec![] }
+    EndpointSettings {
+        threads: NonZeroUsize::new(threads),
+        metrics: None,
+        streams,
+        warnings: vec![],
+    }
 }
 
 /// An endpoint with one end of stream 1.

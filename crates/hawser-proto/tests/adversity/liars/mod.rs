@@ -61,8 +61,8 @@ fn a_false_mix_is_traced_to_its_relay_within_a_second_and_nobody_else_stays_shut
             for _ in 0..100 {
                 let Process::Receiver(receiver) = &harbour.ends[CRANE].process else { panic!() };
                 let shut_out: Vec<_> =
-                    receiver.stats().paths.iter().map(|it| it.shut_out).collect();
-                assert_eq!(shut_out, [true, false, false], "{name}, seed {seed}");
+                    receiver.stats().paths.iter().map(|it| (it.shut_out, it.shut_outs)).collect();
+                assert_eq!(shut_out, [(true, 1), (false, 0), (false, 0)], "{name}, seed {seed}");
                 harbour.run(100 * MS);
             }
             assert_eq!(harbour.ends[CRANE].alarms(), [Alarm::RelayShutOut { path: FIBRE }]);

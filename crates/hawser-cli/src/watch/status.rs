@@ -1,0 +1,54 @@
+//! `hawser status`
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::bail;
+
+use super::{Answer, Targets, ask, table, view};
+
+/// The streams in a table, unless the operator says.
+const USUAL_STREAMS: usize = 20;
+
+/// Show how running endpoints and relays are doing, worst streams first
+///
+/// It fails if a process does not answer. docs/monitoring.md explains the figures.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    targets: Targets,
+    /// Print one JSON object a line, for each process
+    #[arg(long)]
+    json: bool,
+    /// The most streams to show of each process [default: 20, or all with --json]
+    #[arg(long, value_name = "N")]
+    streams: Option<usize>,
+}
+
+pub fn run(Args { targets, json, streams }: Args) -> anyhow::Result<ExitCode> {
+    let targets = targets.find()?;
+    if targets.is_empty() {
+        bail!("no endpoint or relay is running on this machine; start one, or give an address");
+    }
+    let answers = ask(targets, streams.unwrap_or(if json { usize::MAX } else { USUAL_STREAMS }));
+    let (answered, silent): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.1.is_ok());
+    match print(&answered, json) {
+        // Whoever reads it, such as `head`, has had enough.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {}
+        outcome => outcome?,
+    }
+    for (target, error) in silent.iter().filter_map(|it| Some((&it.0, it.1.as_ref().err()?))) {
+        eprintln!("error: {target}: {}", error.to_string().escape_debug());
+    }
+    Ok(if silent.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn print(answers: &[Answer], json: bool) -> io::Result<()> {
+    let mut out = io::stdout().lock();
+    if json {
+        let mut statuses = answers.iter().flat_map(|(_, status)| status);
+        return statuses.try_for_each(|it| writeln!(out, "{}", serde_json::to_string(it)?));
+    }
+    let lines = table::stack(&view::tables(answers), usize::MAX);
+    lines.iter().try_for_each(|line| writeln!(out, "{}", line.to_string().trim_end()))
+}

@@ -1,0 +1,103 @@
+//! Tables as lines of styled text, which `status` prints and `top` draws.
+
+use ratatui::style::{Color, Style};
+use ratatui::text::{Line, Span};
+
+/// How a cell should strike the reader, worst first. The text says the same, for those without colour.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tone {
+    Bad,
+    Doubtful,
+    Good,
+    Plain,
+}
+
+pub struct Cell {
+    text: String,
+    pub tone: Tone,
+}
+
+pub struct Table {
+    /// A heading that starts with `>` is of a column that is set to the right.
+    headings: Vec<String>,
+    pub rows: Vec<Vec<Cell>>,
+    /// The rows that there would be, had none been left out.
+    pub whole: usize,
+}
+
+impl Cell {
+    pub fn new(text: impl ToString, tone: Tone) -> Self {
+        // The text comes from another process, which must not get to steer the terminal.
+        Self { text: text.to_string().replace(char::is_control, " "), tone }
+    }
+}
+
+impl Table {
+    pub fn new<'a>(headings: impl IntoIterator<Item = &'a str>, rows: Vec<Vec<Cell>>) -> Self {
+        let headings = headings.into_iter().map(|it| it.replace(char::is_control, " ")).collect();
+        Self { headings, whole: rows.len(), rows }
+    }
+
+    fn lines(&self, room: usize) -> Vec<Line<'static>> {
+        let heading = |heading: &String| Cell::new(heading.trim_start_matches('>'), Tone::Plain);
+        let headings: Vec<_> = self.headings.iter().map(heading).collect();
+        let all = || [&headings].into_iter().chain(&self.rows);
+        let width = |column: usize| all().map(|row| row[column].text.chars().count()).max();
+        let widths: Vec<_> = (0..headings.len()).filter_map(width).collect();
+        let roomy = widths.iter().map(|width| width + 2).sum::<usize>() <= room;
+        let gap = if roomy { "  " } else { " " };
+        let line = |row: &Vec<Cell>| {
+            let cells = row.iter().zip(&widths).zip(&self.headings);
+            Line::from_iter(cells.map(|((Cell { text, tone }, &width), heading)| {
+                let text = match heading.starts_with('>') {
+                    true => format!("{text:>width$}{gap}"),
+                    false => format!("{text:<width$}{gap}"),
+                };
+                Span::styled(text, tone.style())
+            }))
+        };
+        let mut lines: Vec<_> = all().map(line).collect();
+        lines[0].style = Style::new().reversed();
+        if self.whole > self.rows.len() {
+            lines.push(format!("and {} more", self.whole - self.rows.len()).into());
+        }
+        lines
+    }
+}
+
+impl Tone {
+    fn style(self) -> Style {
+        match self {
+            Self::Bad => Style::new().fg(Color::Red).bold(),
+            Self::Doubtful => Style::new().fg(Color::Yellow),
+            Self::Good => Style::new().fg(Color::Green),
+            Self::Plain => Style::new(),
+        }
+    }
+}
+
+/// Those of the tables that have anything to show, with a blank line between them. Columns
+/// close up if they would be wider than `room`.
+pub fn stack(tables: &[Table], room: usize) -> Vec<Line<'static>> {
+    let shown = tables.iter().filter(|table| table.whole > 0);
+    shown.map(|table| table.lines(room)).collect::<Vec<_>>().join(&Line::default())
+}
+
+/// Leaves rows out until the stack is at most `height` lines. The last table keeps the most.
+pub fn fit(tables: &mut [Table], height: usize) {
+    const LAST_TABLES_SHARE: usize = 3;
+    let lines = |table: &Table| match table.whole {
+        0 => 0,
+        whole => table.rows.len() + 2 + usize::from(whole > table.rows.len()),
+    };
+    while tables.iter().map(lines).sum::<usize>() > height + 1 {
+        let last = tables.len() - 1;
+        let excess = |(place, table): &(usize, &mut Table)| {
+            table.rows.len() * if *place == last { 1 } else { LAST_TABLES_SHARE }
+        };
+        if tables.iter_mut().enumerate().max_by_key(excess).and_then(|it| it.1.rows.pop()).is_none()
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! `hawser status`, `hawser top` and `hawser drain`.
+
+use std::fs::File;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use hawser::monitor::{Service, Status, Target};
+
+use super::{FIBRE, Harbour, RECEIVER, SENDER, eventually, output};
+use crate::site::{Site, free_ports};
+
+fn has_line(text: &str, words: &[&str]) -> Option<()> {
+    text.lines().any(|line| words.iter().all(|word| line.contains(word))).then_some(())
+}
+
+#[test]
+fn status_finds_this_machines_processes_and_shows_a_cut() {
+    let mut harbour = Harbour::start();
+    // Other tests' processes are found too, and may stop while they are asked.
+    let all = harbour.site.command("status --json").output().unwrap().stdout;
+    let found = serde_json::Deserializer::from_slice(&all).into_iter::<Status>();
+    let found: Vec<_> = found.map(|status| status.unwrap().metrics.to_string()).collect();
+    assert!((0..5).all(|place| found.contains(&harbour.address(place))), "{found:?}");
+
+    harbour.relays.remove(0);
+    let ask = format!("status {} {}", harbour.address(RECEIVER), harbour.address(FIBRE + 1));
+    let table = eventually("the cut shows", || {
+        let table = harbour.site.run(&ask);
+        has_line(&table, &["crane", "recv", "degraded", "silent"]).map(|()| table)
+    });
+    has_line(&table, &["fibre", "0/1"]).expect(&table);
+    has_line(&table, &["relay", &harbour.address(FIBRE + 1)]).expect(&table);
+    let gone = harbour.address(FIBRE);
+    harbour.site.refuses(&format!("{ask} {gone}"), &[&gone, "refused"]);
+}
+
+/// A tmux of its own, which ends when this is dropped.
+struct Terminal<'a>(&'a Site);
+
+impl Terminal<'_> {
+    fn tmux(&self) -> Command {
+        let mut tmux = Command::new("tmux");
+        tmux.args(["-f", "/dev/null", "-S"]).arg(self.0.path("tmux"));
+        tmux
+    }
+
+    fn shows(&self, words: &[&str]) {
+        let screen = || output(self.tmux().args(["capture-pane", "-p"]));
+        eventually(&words.join(" "), || has_line(&screen(), words));
+    }
+}
+
+impl Drop for Terminal<'_> {
+    fn drop(&mut self) {
+        // It may have ended already.
+        let _ = self.tmux().arg("kill-server").output();
+    }
+}
+
+#[test]
+fn top_follows_a_cut_in_a_real_terminal_and_gives_it_back() {
+    let mut harbour = Harbour::start();
+    let (program, address) = (env!("CARGO_BIN_EXE_hawser"), harbour.address(RECEIVER));
+    let script = format!("echo before; '{program}' top {address}; echo left with $?; sleep 60");
+    let terminal = Terminal(&harbour.site);
+    output(terminal.tmux().args(["new-session", "-d", "-x100", "-y24", "sh", "-c", &script]));
+    terminal.shows(&["crane", "recv", "ok"]);
+    harbour.relays.truncate(1);
+    terminal.shows(&["crane", "exposed", "silent"]);
+    output(terminal.tmux().args(["send-keys", "q"]));
+    terminal.shows(&["left with 0"]);
+    terminal.shows(&["before"]);
+    harbour.site.refuses("top", &["hawser status"]);
+}
+
+fn carried(relay: &Target) -> usize {
+    match relay.status(0).unwrap().service {
+        Service::Relay(relay) => relay.active_streams,
+        endpoint => panic!("{endpoint:?}"),
+    }
+}
+
+#[test]
+fn drain_moves_a_stream_to_the_rest_of_its_pool_within_its_epoch() {
+    const SPARE: u16 = 5;
+    let harbour = Harbour::start_after(|site, port| {
+        let [fibre, spare] = [FIBRE, SPARE].map(|place| format!("\"127.0.0.1:{}\"", port + place));
+        site.write("spare.toml", &site.read("relay-fibre.toml").replace(&fibre, &spare));
+        for end in ["sender.toml", "receiver.toml"] {
+            site.edit(end, &fibre, &format!("{fibre}, {spare}"));
+        }
+    });
+    let _traffic = harbour.traffic();
+    let [fibre, spare] = [FIBRE, SPARE].map(|place| harbour.target(place));
+    eventually("the only relay carries it", || (carried(&fibre) == 1).then_some(()));
+    let epoch = || harbour.endpoint(SENDER).streams.remove(0).epoch.unwrap();
+    let (first_epoch, drain) = (epoch(), format!("drain {}", harbour.address(FIBRE)));
+    harbour.site.refuses("drain", &["give the address", &harbour.address(FIBRE)]);
+
+    let _spare = harbour.site.start("relay spare.toml");
+    assert!(harbour.site.run(&drain).contains("can be stopped"));
+    assert_eq!(carried(&fibre), 0);
+    eventually("the other carries it", || (carried(&spare) == 1).then_some(()));
+    assert!(fibre.get("/health").is_ok() && fibre.get("/ready").is_err());
+    assert_eq!(epoch(), first_epoch);
+
+    // Now there is nowhere to go, so it stays.
+    let stuck = format!("drain {} --wait 1s", harbour.address(SPARE));
+    harbour.site.refuses(&stuck, &["still carries streams (1)", "--undo"]);
+    harbour.site.run(&format!("{drain} --undo"));
+    eventually("it comes back", || {
+        (carried(&fibre) == 1 && fibre.get("/ready").is_ok()).then_some(())
+    });
+}
+
+#[test]
+fn another_user_may_not_drain_a_relay() {
+    const NOBODY: u32 = 65_534;
+    if !rustix::process::geteuid().is_root() {
+        return eprintln!("skipped: only root can act as another user");
+    }
+    let (site, port) = (Site::new(), free_ports());
+    site.run(&format!("init --port {port}"));
+    let _relay = site.start("relay relay-fibre.toml");
+    // By its descriptor, since the program may lie where that user cannot look.
+    let mut drain = Command::new("/proc/self/fd/0");
+    drain.stdin(File::open(env!("CARGO_BIN_EXE_hawser")).unwrap()).uid(NOBODY);
+    let refusal = drain.args(["drain", &format!("127.0.0.1:{}", port + FIBRE)]).output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("only root"), "{refusal:?}");
+}

@@ -1,0 +1,136 @@
+//! What the processes serve.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::process::Command;
+
+use hawser::monitor::Target;
+
+use super::{FIBRE, GUIDE, Harbour, RECEIVER, SENDER, eventually, metric_names, output};
+use crate::site::{PATIENCE, Site, free_ports};
+
+fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
+    let samples = page.lines().filter(|line| !line.starts_with('#'));
+    samples.map(|line| line.rsplit_once(' ').unwrap()).map(|it| (it.0, it.1.parse().unwrap()))
+}
+
+/// The sum of the series that start so.
+fn sum(target: &Target, start: &str) -> f64 {
+    let page = target.get("/metrics").unwrap();
+    samples(&page).filter(|(series, _)| series.starts_with(start)).map(|(_, value)| value).sum()
+}
+
+#[test]
+fn received_repaired_and_lost_add_up_to_sent_across_a_blackout() {
+    let mut harbour = Harbour::start();
+    let [sender, receiver] = [SENDER, RECEIVER].map(|end| harbour.target(end));
+    let sent = || sum(&sender, "hawser_stream_sent_messages_total");
+    let outcome = |outcome| sum(&receiver, &format!("hawser_messages_total{{outcome=\"{outcome}"));
+    let traffic = harbour.traffic();
+    eventually("messages come", || (outcome("received") > 100.0).then_some(()));
+
+    harbour.relays.clear();
+    let before = sent();
+    eventually("messages are sent into the dark", || (sent() > before + 100.0).then_some(()));
+    harbour.relays.push(harbour.site.start("relay relay-5g.toml"));
+    eventually("they are reported lost", || (outcome("lost") > 0.0).then_some(()));
+    drop(traffic);
+
+    let delivered = || outcome("received") + outcome("repaired");
+    eventually("every message is accounted for", || {
+        let accounted =
+            [sum(&receiver, "hawser_stream_messages_total"), delivered() + outcome("lost")];
+        let timed = sum(&receiver, "hawser_delay_seconds_bucket{le=\"0.06\"}");
+        (accounted == [sent(); 2] && timed == delivered()).then_some(())
+    });
+}
+
+#[test]
+fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
+    let harbour = Harbour::start();
+    let _traffic = harbour.traffic();
+    eventually("messages come", || {
+        (harbour.endpoint(RECEIVER).messages.received > 0).then_some(())
+    });
+    let mut served = BTreeSet::new();
+    for place in [SENDER, RECEIVER, FIBRE] {
+        let page = harbour.target(place).get("/metrics").unwrap();
+        harbour.site.write("page", &page);
+        let input = File::open(harbour.site.path("page")).unwrap();
+        output(Command::new("promtool").args(["check", "metrics"]).stdin(input));
+        let headings = page.lines().filter(|line| line.starts_with("# TYPE"));
+        served.extend(headings.flat_map(metric_names).map(str::to_owned));
+    }
+    let listed: BTreeSet<_> = metric_names(GUIDE).collect();
+    for name in &served {
+        let whole = name.replacen("hawser_stream_", "hawser_", 1);
+        assert!(listed.contains(&**name) || listed.contains(&*whole), "{name} is not in the guide");
+    }
+}
+
+#[test]
+fn four_thousand_streams_have_no_more_series_than_forty() {
+    let (site, port) = (Site::new(), free_ports());
+    site.run("keygen own.key");
+    let (key, peer) = (site.read("own.key"), site.run("keygen other.key"));
+    let (key, peer) = (key.trim(), peer.trim());
+    // It swallows their calls.
+    let _far_end = UdpSocket::bind(("127.0.0.1", port)).unwrap();
+    let path =
+        |name| format!(r#"{{ name = "{name}", rate = "1Mbit/s", connect = "127.0.0.1:{port}" }}"#);
+    let paths = ["fibre", "5g", "microwave"].map(path).join(", ");
+    let stream = |id| {
+        format!(
+            "[[stream]]\nname = 'crane-{id}'\nrole = 'receiver'\nid = {id}\nkey = '{key}'\n\
+             peer = '{peer}'\ngateway = '127.0.0.1:{port}'\nframed = true\npath = [{paths}]\n"
+        )
+    };
+    let [few, many] = [40, 4_000].map(|count| {
+        let streams: String = (0..count).map(stream).collect();
+        site.write("centre.toml", &format!("threads = 2\nmetrics = '127.0.0.1:{port}'\n{streams}"));
+        let _centre = site.start("endpoint centre.toml");
+        let target: Target = format!("127.0.0.1:{port}").parse().unwrap();
+        let every = eventually("it answers", || target.get("/metrics?streams=9999").ok());
+        assert_eq!(every.matches("\nhawser_stream_miss_ratio").count(), count);
+        let page = eventually("it answers", || target.get("/metrics").ok());
+        assert!(page.contains(&format!("hawser_troubled_streams{{trouble=\"down\"}} {count}\n")));
+        samples(&page).count()
+    });
+    assert!(many == few && many < 1_500, "{few} series, and then {many}");
+}
+
+#[test]
+fn a_given_port_must_be_had_but_the_default_gives_way() {
+    let (site, port) = (Site::new(), free_ports());
+    site.run(&format!("init --port {port}"));
+    let _taken = TcpListener::bind(("127.0.0.1", port + FIBRE)).unwrap();
+    site.refuses("relay relay-fibre.toml", &["metrics", "choose another port"]);
+    let _both = ["fibre", "5g"].map(|path| {
+        site.edit(&format!("relay-{path}.toml"), "\nmetrics", "\n#metrics");
+        site.start(&format!("relay relay-{path}.toml"))
+    });
+}
+
+#[test]
+fn the_network_can_neither_drain_a_relay_nor_hold_its_door() {
+    let (site, port) = (Site::new(), free_ports());
+    site.run(&format!("init --port {port}"));
+    let _relay = site.start("relay relay-fibre.toml");
+    let call = || TcpStream::connect(("127.0.0.1", port + FIBRE)).unwrap();
+    let target: Target = format!("127.0.0.1:{}", port + FIBRE).parse().unwrap();
+    assert!(target.set_draining(true).unwrap_err().to_string().starts_with("only root"));
+
+    for junk in
+        [&b"\xff\x00\r\n\r\n"[..], &[b'a'; 20_000], b"GET /metrics?streams=-1 HTTP/1.1\r\n\r\n"]
+    {
+        // It may hang up before it has all of it.
+        call().write_all(junk).ok();
+    }
+    for mut idler in [(); 40].map(|()| call()) {
+        idler.set_read_timeout(Some(PATIENCE)).unwrap();
+        assert_eq!(idler.read(&mut [0]).unwrap(), 0);
+    }
+    assert_eq!(eventually("it answers again", || target.get("/ready").ok()), "ok\n");
+}

@@ -1,0 +1,78 @@
+//! How old messages were when they were delivered.
+
+use crate::Span;
+
+/// The top of each bucket but the last. They are finest up to the usual deadline.
+const BOUNDS_MS: [u16; 19] =
+    [1, 2, 5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 55, 60, 80, 120, 250, 500, 1000];
+
+/// A histogram of ages. Every stream has the same buckets, so they can be added up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delays {
+    total_micros: u64,
+    counts: [u64; BOUNDS_MS.len() + 1],
+}
+
+impl Delays {
+    /// Counts one message.
+    pub fn record(&mut self, age: Span) {
+        let millis = u16::try_from(age.as_nanos().div_ceil(1_000_000)).unwrap_or(u16::MAX);
+        // Counting them all takes a few vector instructions, and no branch.
+        self.counts[BOUNDS_MS.iter().filter(|&&bound| bound < millis).count()] += 1;
+        self.total_micros = self.total_micros.wrapping_add(age.as_micros());
+    }
+
+    /// Each bucket's top, if it has one, and the messages in it, youngest first.
+    pub fn buckets(&self) -> impl Iterator<Item = (Option<Span>, u64)> {
+        let bounds = BOUNDS_MS.into_iter().map(|bound| Some(Span::from_millis(bound.into())));
+        bounds.chain([None]).zip(self.counts)
+    }
+
+    /// The sum of the ages.
+    pub fn total_seconds(&self) -> f64 {
+        self.total_micros as f64 / 1e6
+    }
+
+    /// The lowest top that `share` of the messages are within, if there are messages and there is one.
+    pub fn quantile(&self, share: f64) -> Option<Span> {
+        let (wanted, mut seen) = (share * self.counts.iter().sum::<u64>() as f64, 0);
+        let enough = self.buckets().find(|(_, count)| {
+            seen += count;
+            seen > 0 && seen as f64 >= wanted
+        });
+        enough?.0
+    }
+
+    /// What has been recorded since this was `earlier`.
+    pub fn since(&self, earlier: &Self) -> Self {
+        Self {
+            total_micros: self.total_micros.wrapping_sub(earlier.total_micros),
+            counts: std::array::from_fn(|at| self.counts[at].saturating_sub(earlier.counts[at])),
+        }
+    }
+
+    /// Counts all of another's messages.
+    pub fn add(&mut self, more: &Self) {
+        self.total_micros = self.total_micros.wrapping_add(more.total_micros);
+        self.counts.iter_mut().zip(more.counts).for_each(|(count, more)| *count += more);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_holds_its_top_and_nothing_above() {
+        let top_for = |age| {
+            let mut delays = Delays::default();
+            delays.record(age);
+            delays.quantile(1.0)
+        };
+        assert_eq!(top_for(Span::ZERO), Some(Span::from_millis(1)));
+        assert_eq!(top_for(Span::from_millis(60)), Some(Span::from_millis(60)));
+        assert_eq!(top_for(Span::from_nanos(60_000_001)), Some(Span::from_millis(80)));
+        assert_eq!(top_for(Span::from_secs(100)), None);
+        assert_eq!(Delays::default().quantile(0.5), None);
+    }
+}

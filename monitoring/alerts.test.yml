@@ -1,0 +1,195 @@
+# promtool test rules monitoring/alerts.test.yml
+#
+# A check with no `exp_alerts` says that the alert does not fire.
+
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: A miss fires at once, and names only the streams that missed there
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="deadline_missed"}'
+        values: 0 0 2 2 0
+      - series: 'hawser_stream_trouble{instance="north", stream="crane-2", trouble="deadline_missed"}'
+        values: _ _ 1 1 stale
+      - series: 'hawser_stream_trouble{instance="north", stream="crane-1", trouble="deadline_missed"}'
+        values: _ _ 1 1 stale
+      - series: 'hawser_stream_trouble{instance="north", stream="crane-3", trouble="down"}'
+        values: 1x4
+      - series: 'hawser_stream_trouble{instance="south", stream="crane-4", trouble="deadline_missed"}'
+        values: 1x4
+    alert_rule_test:
+      - { eval_time: 15s, alertname: HawserDeadlineMissed }
+      - eval_time: 30s
+        alertname: HawserDeadlineMissed
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: deadline_missed, severity: critical }
+            exp_annotations:
+              summary: Over 0.1% of messages missed the deadline, on 2 of the streams of north
+              streams: "Among them: crane-1 crane-2"
+      - { eval_time: 1m, alertname: HawserDeadlineMissed }
+
+  - name: A restart is not a stream down
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="down"}'
+        values: 0 9 0 1 1 1
+      - series: 'hawser_stream_trouble{instance="north", stream="crane-3", trouble="down"}'
+        values: 1x5
+    alert_rule_test:
+      - { eval_time: 15s, alertname: HawserStreamDown }
+      - { eval_time: 1m, alertname: HawserStreamDown }
+      - eval_time: 75s
+        alertname: HawserStreamDown
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: down, severity: critical }
+            exp_annotations:
+              summary: The other end is not heard, on 1 of the streams of north
+              streams: "Among them: crane-3"
+
+  - name: A fade is not exposure, but a cut is
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="exposed"}'
+        values: 0 3 0 250 250 250 0
+      - series: 'hawser_troubled_streams{instance="north", trouble="degraded"}'
+        values: 250x6
+      - series: 'hawser_stream_trouble{instance="north", stream="crane-1", trouble="exposed"}'
+        values: 1x6
+    alert_rule_test:
+      - { eval_time: 1m, alertname: HawserOneCutFromFailure }
+      - eval_time: 75s
+        alertname: HawserOneCutFromFailure
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: exposed, severity: warning }
+            exp_annotations:
+              summary: One more cut would break the promise, for 250 of the streams of north
+              streams: "Among them: crane-1"
+      - { eval_time: 90s, alertname: HawserOneCutFromFailure }
+
+  - name: A false clock claim fires at once
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="north", trouble="clock_claim"}'
+        values: 0 1
+      - series: 'hawser_stream_trouble{instance="north", stream="crane-1", trouble="clock_claim"}'
+        values: _ 1
+    alert_rule_test:
+      - { eval_time: 0s, alertname: HawserClockClaimContradicted }
+      - eval_time: 15s
+        alertname: HawserClockClaimContradicted
+        exp_alerts:
+          - exp_labels: { instance: north, trouble: clock_claim, severity: warning }
+            exp_annotations:
+              summary: A min_delay or a clock_error has proved false, for 1 of the streams of north
+              streams: "Among them: crane-1"
+
+  - name: A path is down for many streams, not for one
+    interval: 15s
+    input_series:
+      - series: 'hawser_path_streams{instance="north", role="receiver", path="fibre", state="working"}'
+        values: 100 50x5
+      - series: 'hawser_path_streams{instance="north", role="receiver", path="fibre", state="silent"}'
+        values: 0 50x5
+      - series: 'hawser_path_streams{instance="north", role="receiver", path="5g", state="working"}'
+        values: 99x6
+      - series: 'hawser_path_streams{instance="north", role="receiver", path="5g", state="silent"}'
+        values: 1x6
+    alert_rule_test:
+      - { eval_time: 1m, alertname: HawserPathDown }
+      - eval_time: 75s
+        alertname: HawserPathDown
+        exp_alerts:
+          - exp_labels: { instance: north, role: receiver, path: fibre, severity: warning }
+            exp_annotations:
+              summary: fibre is not working for 50% of the receivers of north
+
+  - name: One lie is enough, and is remembered for ten minutes
+    interval: 15s
+    input_series:
+      - series: 'hawser_path_shut_outs_total{instance="north", path="5g"}'
+        values: 0 0 1x60
+      - series: 'hawser_stream_path_shut_outs_total{instance="north", stream="crane-7"}'
+        values: 0 0 1x60
+      - series: 'hawser_stream_path_shut_outs_total{instance="north", stream="crane-8"}'
+        values: 0x60
+    alert_rule_test:
+      - { eval_time: 15s, alertname: HawserRelayShutOut }
+      - eval_time: 30s
+        alertname: HawserRelayShutOut
+        exp_alerts:
+          - exp_labels: { instance: north, path: 5g, severity: critical }
+            exp_annotations:
+              summary: A relay of 5g has sent false equations to north
+              streams: "Among them: crane-7"
+      - { eval_time: 11m, alertname: HawserRelayShutOut }
+
+  - name: Overload lasts, unlike a hiccup, and is not a flood of junk
+    interval: 15s
+    input_series:
+      - series: 'hawser_dropped_datagrams_total{instance="north", reason="overflowed"}'
+        values: 0+10x20
+      - series: 'hawser_dropped_datagrams_total{instance="hiccup", reason="overflowed"}'
+        values: 0 0 500x18
+      - series: 'hawser_dropped_datagrams_total{instance="flooded", reason="forged"}'
+        values: 0+9000x20
+      - series: 'hawser_relay_shed_batches_total{instance="fibre-1"}'
+        values: 0+5x20
+    alert_rule_test:
+      - { eval_time: 3m, alertname: HawserOverloaded }
+      - eval_time: 4m
+        alertname: HawserOverloaded
+        exp_alerts:
+          - exp_labels: { instance: north, severity: warning }
+            exp_annotations:
+              summary: north is not keeping up with its datagrams
+          - exp_labels: { instance: fibre-1, severity: warning }
+            exp_annotations:
+              summary: fibre-1 is not keeping up with its datagrams
+
+  - name: A drained relay is forgotten after an hour
+    interval: 1m
+    input_series:
+      - series: 'hawser_relay_draining{instance="fibre-1"}'
+        values: 1x70
+      - series: 'hawser_relay_draining{instance="fibre-2"}'
+        values: 0x70
+    alert_rule_test:
+      - { eval_time: 59m, alertname: HawserRelayLeftDraining }
+      - eval_time: 61m
+        alertname: HawserRelayLeftDraining
+        exp_alerts:
+          - exp_labels: { instance: fibre-1, severity: warning }
+            exp_annotations:
+              summary: fibre-1 has taken no streams for an hour
+
+  - name: A pass that expires 14 days and 40 seconds from the start
+    interval: 15s
+    input_series:
+      - series: 'hawser_pass_expiry_timestamp_seconds{instance="north"}'
+        values: 1209640x4
+    alert_rule_test:
+      - { eval_time: 30s, alertname: HawserPassExpiring }
+      - eval_time: 45s
+        alertname: HawserPassExpiring
+        exp_alerts:
+          - exp_labels: { instance: north, severity: warning }
+            exp_annotations:
+              summary: A pass of north expires within 14 days, or has expired
+
+  - name: Only Hawser is watched
+    interval: 15s
+    input_series:
+      - series: 'up{job="hawser", instance="north"}'
+        values: 1 0 0 0
+      - series: 'up{job="node", instance="north"}'
+        values: 0x3
+    alert_rule_test:
+      - { eval_time: 30s, alertname: HawserNotAnswering }
+      - eval_time: 45s
+        alertname: HawserNotAnswering
+        exp_alerts:
+          - exp_labels: { job: hawser, instance: north, severity: critical }
+            exp_annotations:
+              summary: north is stopped, stuck or out of reach

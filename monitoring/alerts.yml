@@ -1,0 +1,84 @@
+# Prometheus alert rules for Hawser. docs/monitoring.md has a runbook for each, under its name.
+#
+# Each fires once for a process, not once for a stream, so a cut that touches 4,000 cranes is a few
+# alerts. The `streams` annotation names the worst.
+
+groups:
+  - name: hawser
+    rules:
+      # The process itself remembers a miss for a minute, so there is nothing to wait for.
+      - alert: HawserDeadlineMissed
+        expr: hawser_troubled_streams{trouble="deadline_missed"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 0.1% of messages missed the deadline, on {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="deadline_missed"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+
+      - alert: HawserStreamDown
+        expr: hawser_troubled_streams{trouble="down"} > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The other end is not heard, on {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="down"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+
+      - alert: HawserOneCutFromFailure
+        expr: hawser_troubled_streams{trouble="exposed"} > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "One more cut would break the promise, for {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="exposed"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+
+      - alert: HawserClockClaimContradicted
+        expr: hawser_troubled_streams{trouble="clock_claim"} > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A min_delay or a clock_error has proved false, for {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="clock_claim"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+
+      - alert: HawserPathDown
+        expr: |
+          sum without (state) (hawser_path_streams{state=~"silent|given_up"})
+            / sum without (state) (hawser_path_streams) > 0.1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.path }} is not working for {{ $value | humanizePercentage }} of the {{ $labels.role }}s of {{ $labels.instance }}"
+
+      # A count, since the first sentence may be over between two scrapes.
+      - alert: HawserRelayShutOut
+        expr: increase(hawser_path_shut_outs_total[10m]) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A relay of {{ $labels.path }} has sent false equations to {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_path_shut_outs_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+
+      - alert: HawserOverloaded
+        expr: |
+          sum without (reason) (rate(hawser_dropped_datagrams_total{reason="overflowed"}[1m])) > 0
+            or rate(hawser_relay_shed_batches_total[1m]) > 0
+        for: 3m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not keeping up with its datagrams"
+
+      - alert: HawserRelayLeftDraining
+        expr: hawser_relay_draining == 1
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has taken no streams for an hour"
+
+      - alert: HawserPassExpiring
+        expr: hawser_pass_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A pass of {{ $labels.instance }} expires within 14 days, or has expired"
+
+      - alert: HawserNotAnswering
+        expr: up{job="hawser"} == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is stopped, stuck or out of reach"
