@@ -19,5 +19,5 @@ mod site;
 mod streams;
 mod supervisor;
 mod video;
-mod wireshark;
 mod watch;
+mod wireshark;

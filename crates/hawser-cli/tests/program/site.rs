@@ -3,7 +3,9 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
 use std::net::{TcpListener, UdpSocket};
+use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
@@ -190,5 +192,10 @@ pub fn free_ports() -> u16 {
         UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok()
     };
     let candidates = std::iter::repeat_with(|| fastrand::u16(1_000..3_200) * 10);
-    candidates.take(1_000).find(|&first| (first..first + 10).all(is_free)).unwrap()
+    // A test binds them only later, and by then another, of any process, could have chosen them too.
+    let claim = |first| {
+        let name = SocketAddr::from_abstract_name(format!("hawser-test-ports-{first}")).unwrap();
+        UnixDatagram::bind_addr(&name).map(std::mem::forget).is_ok()
+    };
+    candidates.take(1_000).find(|&first| claim(first) && (first..first + 10).all(is_free)).unwrap()
 }
