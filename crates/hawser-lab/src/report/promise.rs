@@ -5,7 +5,7 @@ use std::fmt;
 use super::Report;
 use super::page::Grouped;
 use crate::judge::Offence::{self, *};
-use crate::scenario::{Action, Direction, Fault, Hop, Scenario};
+use crate::scenario::{Action, Fault, Hop, Scenario};
 use crate::time::{self, MILLI, Nanos};
 
 /// The share that must meet the deadline with one path cut.
@@ -99,10 +99,9 @@ impl Report {
     fn one_cut(&self, scenario: &Scenario) -> (Standing, String) {
         let (mut sent, mut missed, mut within_terms) = (0, 0, true);
         for path in &scenario.paths {
-            let cuts = |fault: &Fault| matches!(&fault.action, Action::Cut { path: name, .. } if *name == path.name);
-            let cuts_forward = |fault: &Fault| matches!(fault.action, Action::Cut { direction, .. } if direction.stops(Direction::Forward));
-            let elsewhere = |fault: &Fault| fault.action.path() != Some(&path.name);
-            let during = self.during(scenario, |f| cuts(f) && cuts_forward(f), elsewhere);
+            let elsewhere = |f: &Fault| f.action.path() != Some(&path.name);
+            let cuts = |f: &Fault| matches!(f.action, Action::Cut { .. }) && !elsewhere(f);
+            let during = self.during(scenario, cuts, elsewhere);
             let others = scenario.paths.iter().filter(|other| other.name != path.name);
             let mut losses = others.map(|other| {
                 let [near, far] = Hop::BOTH.map(|hop| other.hop(hop).loss.unwrap_or(0.0));
