@@ -6,14 +6,14 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
-use hawser::config::{ConfigError, EndpointSettings, EndpointSource};
+use hawser::config::{ConfigError, EndpointSource};
 use hawser::notice::Event;
-use hawser::{Changes, Gateway};
+use hawser::{Changes, Error, Gateway};
 use parking_lot::Mutex;
 
 use crate::service::{self, Orders, warn};
 
-/// Names are looked up at least this often while one is not found, as just after a boot.
+/// The file is resolved at least this often during an outage, as just after a boot.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 /// Carry the datagrams of programs that speak UDP, as one end of one stream or of thousands
@@ -47,7 +47,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Keeps the gateway in line with its file and the DNS. It has a thread of its own, so that a slow
+/// Keeps the gateway in line with its file, the DNS and the interfaces. It has a thread of its own, so that a slow
 /// DNS holds up neither a packet nor a stop.
 struct Keeper {
     config: PathBuf,
@@ -77,7 +77,7 @@ impl Keeper {
     fn reload(&mut self) -> anyhow::Result<Changes> {
         let mut source = self.source.read_again()?;
         let settings = source.resolve()?;
-        let changes = self.apply(&settings)?;
+        let changes = self.with_gateway(|gateway| gateway.reload(&settings))?;
         warn(&settings.warnings);
         (self.source, self.warnings) = (source, settings.warnings);
         Ok(changes)
@@ -86,7 +86,7 @@ impl Keeper {
     /// This is also how a pass that nears its end comes to draw a warning.
     fn look_up_again(&mut self) -> anyhow::Result<()> {
         let settings = self.source.resolve()?;
-        let Changes { rerouted, .. } = self.apply(&settings)?;
+        let rerouted = self.with_gateway(|it| it.control().reroute_all(&settings.streams))?;
         warn(settings.warnings.iter().filter(|warning| !self.warnings.contains(warning)));
         self.warnings = settings.warnings;
         if rerouted > 0 {
@@ -95,10 +95,12 @@ impl Keeper {
         Ok(())
     }
 
-    fn apply(&self, settings: &EndpointSettings) -> anyhow::Result<Changes> {
-        let mut gateway = self.gateway.lock();
-        let changes = gateway.as_mut().ok_or(hawser::Error::Stopped)?.reload(settings);
-        changes.with_context(|| self.config.display().to_string())
+    fn with_gateway<T>(
+        &self,
+        act: impl FnOnce(&mut Gateway) -> Result<T, Error>,
+    ) -> anyhow::Result<T> {
+        let outcome = self.gateway.lock().as_mut().map_or(Err(Error::Stopped), act);
+        outcome.with_context(|| self.config.display().to_string())
     }
 
     fn announce(&self, event: Event) {

@@ -90,9 +90,9 @@ pub enum Event {
         /// What is wrong and what to do.
         message: String,
     },
-    /// The DNS gave new addresses, which are now in use.
+    /// A name has a new address, or an interface has come or gone.
     Rerouted {
-        /// How many streams dial them.
+        /// How many streams have followed.
         streams: usize,
     },
     /// A relay is about to stop, and has asked its streams to move.

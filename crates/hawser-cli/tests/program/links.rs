@@ -6,11 +6,12 @@ use std::net::{Ipv4Addr, UdpSocket};
 
 use hawser::config::text::Text;
 use hawser_proto::Role;
+use rustix::process::Signal;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::load::Load;
 use crate::namespace::{isolate, run, within};
-use crate::quay::{changes, key};
+use crate::quay::{Quay, changes, key};
 use crate::site::{PATIENCE, Site};
 
 const LINKS: [&str; 3] = ["fibre", "radio", "microwave"];
@@ -24,12 +25,6 @@ const NETWORK: &str = "
         ip netns exec $host sh -c 'for of in all default; do
             echo 0 >/proc/sys/net/ipv4/conf/$of/rp_filter; done'
     done
-    link() {
-        ip link add name $1 netns $3 type veth peer name $1 netns $4
-        ip -n $3 address add 10.$2.0.1/24 dev $1
-        ip -n $4 address add 10.$2.0.2/24 dev $1
-        for host in $3 $4; do ip -n $host link set $1 up; done
-    }
     link fibre 1 console crane
     link radio 2 console crane
     link microwave 3 console relay
@@ -38,6 +33,17 @@ const NETWORK: &str = "
     for n in 1 2; do ip -n console route add 10.9.0.1 via 10.$n.0.2 metric $n; done
     ip -n crane route add 10.3.0.2 via 10.4.0.1
     ip -n console address add 10.3.0.77/24 dev microwave";
+
+/// Runs a script in which `link NAME NUMBER HOST HOST` joins two hosts.
+fn wire(script: &str) {
+    let link = "link() {
+        ip link add name $1 netns $3 type veth peer name $1 netns $4
+        ip -n $3 address add 10.$2.0.1/24 dev $1
+        ip -n $4 address add 10.$2.0.2/24 dev $1
+        for host in $3 $4; do ip -n $host link set $1 up; done
+    }";
+    run(&format!("{link}\n{script}"));
+}
 
 fn end(site: &Site, role: Role, gateway: &str, ways: [&str; 3]) -> String {
     let (own, peer, role) = (key(role).reveal(), key(role.peer()).public(), role.to_text());
@@ -76,7 +82,7 @@ fn assert_only(host: &str, link: &str, source: &str, dscp: u8) {
 #[test]
 fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
     let Some(()) = isolate() else { return };
-    run(NETWORK);
+    wire(NETWORK);
     let site = Site::new();
     site.run("keygen --pool secret");
     site.write(
@@ -124,4 +130,31 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
     run("ip -n console link set microwave down");
     load.flows_in(1);
     assert_only("crane", "radio", "10.2.0.1", 26);
+}
+
+#[test]
+fn a_path_waits_for_its_interface_and_follows_it_when_it_is_made_again() {
+    let Some(()) = isolate() else { return };
+    let plug_in = "ip netns add tower; link modem 2 here tower; ip -n tower link set lo up";
+    run("ip netns attach here $PPID");
+    let mut quay = Quay { preamble: "look_up_every = '100ms'".into(), ..Quay::new() };
+    quay.pool.insert("a", "10.2.0.2:7400".into());
+    quay.write_relay("a", "10.2.0.2:7400", &[0]);
+    quay.add_stream(1).more = "interface = 'modem'".into();
+    let ends = quay.start_ends();
+    ends.crane.complains(&["warning", "path[fibre].interface", "there is no `modem`"]);
+    quay.deploy(&ends, changes(0, 0, 0));
+
+    wire(plug_in);
+    let relay = within("tower", || quay.start_relay("a"));
+    quay.all_flow();
+
+    // The ends are stopped meanwhile, so that they never see it missing.
+    drop(relay);
+    let signal_ends = |signal| [&ends.console, &ends.crane].map(|end| end.signal(signal));
+    signal_ends(Signal::STOP);
+    wire(&format!("ip link delete modem; ip netns delete tower; {plug_in}"));
+    let _relay = within("tower", || quay.start_relay("a"));
+    signal_ends(Signal::CONT);
+    quay.all_flow();
 }

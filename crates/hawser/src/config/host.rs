@@ -21,6 +21,11 @@ pub trait Host {
     fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>>;
     /// Told of names that it is about to be asked, so that it can look them up together.
     fn prepare(&self, _names: &[&str]) {}
+    /// The [index](super::Interface::index) of a network interface, or none if paths are to do
+    /// without it for now. By default it is taken to be there.
+    fn interface_index(&self, _name: &str) -> Option<u32> {
+        Some(0)
+    }
     /// Seconds since 1970.
     fn unix_seconds(&self) -> u64;
 }

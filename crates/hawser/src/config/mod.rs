@@ -30,7 +30,7 @@ pub use file::{
     EndpointFile, PathEntry, PoolEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry,
 };
 pub use host::{Host, Isolated, System};
-pub use path::PathSocket;
+pub use path::{Interface, PathSocket};
 pub use relay::RelaySettings;
 pub use source::EndpointSource;
 

@@ -13,6 +13,9 @@ use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry, 
 /// A pass that expires within this many seconds draws a warning.
 const EXPIRY_NOTICE: u64 = 30 * 24 * 3600;
 
+/// The route of a path that cannot call anybody yet: it waits on a port that nobody knows.
+const IDLE: Route = Route::Listen;
+
 /// What a path needs of its socket.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PathSocket {
@@ -22,9 +25,19 @@ pub struct PathSocket {
     /// the path listens.
     pub bind: SocketAddr,
     /// The network interface to send through.
-    pub interface: Option<String>,
+    pub interface: Option<Interface>,
     /// The DSCP to mark datagrams with, below 64.
     pub dscp: Option<u8>,
+}
+
+/// A network interface.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Interface {
+    /// As `ip link` shows it.
+    pub name: String,
+    /// The kernel's number for it, or zero if that was not asked. One that is deleted and made again,
+    /// as a modem is when it resets, has a new number and needs a new socket.
+    pub index: u32,
 }
 
 impl<H: Host> Resolver<'_, H> {
@@ -44,13 +57,24 @@ impl<H: Host> Resolver<'_, H> {
         if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
             return Err(table.error("interface", "no interface's name; use one from `ip link`"));
         }
-        let (route, bind) = self.route(table, stream, path)?;
+        let (mut route, mut bind) = self.route(table, stream, path)?;
+        let mut interface = None;
+        if let Some(name) = &path.interface {
+            // A path that listens could not take its port later without a new epoch, so cannot wait.
+            let index =
+                if path.listen.is_some() { Some(0) } else { self.host.interface_index(name) };
+            interface = index.map(|index| Interface { name: name.clone(), index });
+            if interface.is_none() {
+                let message = format!("there is no `{name}` now; use one from `ip link`");
+                self.warn(table.error("interface", message).outage());
+                (route, bind) = (IDLE, local(None, None));
+            }
+        }
         let min_delay = path.min_delay.unwrap_or_default();
         let min_delay_back = path.min_delay_back.unwrap_or(min_delay);
-        let (name, interface) = (path.name.clone(), path.interface.clone());
         Ok((
             PathConfig { rate: path.rate, mtu, min_delay, min_delay_back, route },
-            PathSocket { name, bind, interface, dscp },
+            PathSocket { name: path.name.clone(), bind, interface, dscp },
         ))
     }
 
@@ -76,8 +100,7 @@ impl<H: Host> Resolver<'_, H> {
             (None, Some(relays), None, None) => self.relays(table, relays, path.bind)?,
             (None, None, Some(peer), None) => {
                 let peer = self.address(table, "connect", peer, path.bind)?;
-                // With nobody to call yet, the path waits on a port that nobody knows.
-                return Ok((peer.map_or(Route::Listen, Route::Connect), local(path.bind, peer)));
+                return Ok((peer.map_or(IDLE, Route::Connect), local(path.bind, peer)));
             }
             (None, None, None, Some(_)) if path.bind.is_some() => {
                 return Err(table.error("bind", "`listen` gives the local address; remove this"));

@@ -1,11 +1,12 @@
 //! An endpoint's file as it was when it was read, which can be resolved again as the DNS changes.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use hawser_io::interface_index;
 use hawser_proto::Span;
 use zeroize::Zeroizing;
 
@@ -16,7 +17,7 @@ use super::{
 
 /// An endpoint's file, and what has been learnt in resolving it.
 ///
-/// Each [`resolve`](Self::resolve) asks the DNS and the calendar again, but not the disk: a file
+/// Each [`resolve`](Self::resolve) asks again for names, interfaces and the date, but not the disk: a file
 /// that an operator is half way through changing has no effect until it is [read
 /// again](Self::read_again).
 pub struct EndpointSource {
@@ -24,6 +25,9 @@ pub struct EndpointSource {
     file: EndpointFile,
     secrets: RefCell<HashMap<PathBuf, Zeroizing<String>>>,
     last_found: Addresses,
+    /// Interfaces that a reload names for the first time. One that is not there is more likely
+    /// misspelt than away, and must not take the place of one that works.
+    new_interfaces: HashSet<String>,
 }
 
 type Addresses = HashMap<String, Vec<SocketAddr>>;
@@ -33,6 +37,7 @@ struct Remembering<'a> {
     system: System,
     source: &'a EndpointSource,
     found: RefCell<Addresses>,
+    interfaces: RefCell<HashMap<String, Option<u32>>>,
     /// The names that go by their last addresses, and why.
     stale: RefCell<BTreeSet<String>>,
 }
@@ -49,12 +54,15 @@ impl EndpointSource {
             document => deserialize(document, &text),
         };
         let file = parse().map_err(|error| error.in_file(&name))?;
-        Ok(Self { name, file, secrets: RefCell::default(), last_found: Addresses::new() })
+        let (secrets, last_found, new_interfaces) = Default::default();
+        Ok(Self { name, file, secrets, last_found, new_interfaces })
     }
 
     /// The file as it is now. Where its names were last found is not forgotten.
     pub fn read_again(&self) -> Result<Self, ConfigError> {
-        Ok(Self { last_found: self.last_found.clone(), ..Self::read(&self.name)? })
+        let new = Self::read(&self.name)?;
+        let new_interfaces = &new.interfaces() - &self.interfaces();
+        Ok(Self { last_found: self.last_found.clone(), new_interfaces, ..new })
     }
 
     /// How often it asks to be resolved again.
@@ -66,15 +74,21 @@ impl EndpointSource {
     /// longer found keeps its last addresses, since it is more often the DNS that has gone than the
     /// relay.
     pub fn resolve(&mut self) -> Result<EndpointSettings, ConfigError> {
-        let (system, found, stale) =
-            (System::beside(&self.name), Default::default(), Default::default());
-        let host = Remembering { system, source: self, found, stale };
+        let (found, interfaces, stale) = Default::default();
+        let system = System::beside(&self.name);
+        let host = Remembering { system, source: self, found, interfaces, stale };
         let mut settings = self.file.resolve(&host).map_err(|error| error.in_file(&self.name))?;
         let stale = host.stale.take().into_iter().map(|why| ConfigError::new("", why).outage());
         let warnings = settings.warnings.into_iter().chain(stale);
         settings.warnings = warnings.map(|warning| warning.in_file(&self.name)).collect();
         self.last_found = host.found.take();
+        self.new_interfaces.clear();
         Ok(settings)
+    }
+
+    fn interfaces(&self) -> HashSet<String> {
+        let paths = self.file.streams.iter().flat_map(|stream| &stream.paths);
+        paths.filter_map(|path| path.interface.clone()).collect()
     }
 }
 
@@ -103,6 +117,13 @@ impl Host for Remembering<'_> {
 
     fn prepare(&self, names: &[&str]) {
         self.system.prepare(names);
+    }
+
+    fn interface_index(&self, name: &str) -> Option<u32> {
+        let mut interfaces = self.interfaces.borrow_mut();
+        let index = interfaces.entry(name.to_owned()).or_insert_with(|| interface_index(name));
+        // Opening its socket will then fail, and the reload with it.
+        index.or(self.source.new_interfaces.contains(name).then_some(0))
     }
 
     fn unix_seconds(&self) -> u64 {

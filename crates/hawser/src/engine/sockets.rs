@@ -9,7 +9,7 @@ use slab::Slab;
 
 use super::worker::Token;
 use crate::Error;
-use crate::config::{PathSocket, StreamSettings};
+use crate::config::{Interface, PathSocket, StreamSettings};
 use crate::stats::Datagrams;
 
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
@@ -32,7 +32,7 @@ struct Binding {
     /// only one of them.
     path: usize,
     address: SocketAddr,
-    interface: Option<String>,
+    interface: Option<Interface>,
     dscp: Option<u8>,
 }
 
@@ -113,8 +113,8 @@ impl Sockets {
 
 /// Opens the socket of one of a stream's paths.
 pub(crate) fn open_socket(stream: &str, path: &PathSocket) -> Result<Socket, Error> {
-    let options =
-        Options { interface: path.interface.clone(), dscp: path.dscp, ..Options::default() };
+    let interface = path.interface.as_ref().map(|interface| interface.name.clone());
+    let options = Options { interface, dscp: path.dscp, ..Options::default() };
     Socket::bind(path.bind, &options).map_err(|cause| {
         let place = format!("stream `{stream}`, path `{}`", path.name);
         Error::Bind { place, address: path.bind, cause }

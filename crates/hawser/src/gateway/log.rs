@@ -4,6 +4,7 @@
 use std::convert::Infallible;
 use std::io::{self, BufWriter, Write};
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -16,11 +17,17 @@ use crate::now;
 
 /// How long a shutdown waits for a blocked output.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The lines that may wait outside the streams' backlogs: enough for every stream's `ready`.
+const MOST_LINES: usize = 1 << 16;
 
 /// Dropping it waits for the lines so far to be written.
 pub(super) struct Log {
     /// A stream is here only when its backlog has something, and only once, which bounds the queue.
     jobs: mpsc::Sender<Job>,
+    /// Each [`Job::Line`] holds a copy, so its count is theirs.
+    ticket: Arc<()>,
+    /// Lines for which there was no room, and that have not been owned up to.
+    dropped: AtomicU64,
     finished: Mutex<mpsc::Receiver<Infallible>>,
 }
 
@@ -44,7 +51,7 @@ struct Shared {
 }
 
 enum Job {
-    Line(Line),
+    Line(Line, Arc<()>),
     Stream(Arc<Shared>),
     Finish,
 }
@@ -52,7 +59,11 @@ enum Job {
 impl Log {
     pub fn new() -> (Self, Writer) {
         let ((jobs, queue), (running, finished)) = (mpsc::channel(), mpsc::channel());
-        (Self { jobs, finished: finished.into() }, Writer { jobs: queue, _running: running })
+        let (ticket, dropped) = Default::default();
+        (
+            Self { jobs, ticket, dropped, finished: finished.into() },
+            Writer { jobs: queue, _running: running },
+        )
     }
 
     pub fn stream(&self, name: &str, paths: Vec<String>) -> StreamLog {
@@ -65,7 +76,15 @@ impl Log {
     }
 
     pub fn line(&self, stream: Option<&str>, event: Event) {
-        self.jobs.send(Job::Line(Line::new(now(), stream, event))).ok();
+        if Arc::strong_count(&self.ticket) > MOST_LINES {
+            self.dropped.fetch_add(1, Relaxed);
+            return;
+        }
+        let count = self.dropped.swap(0, Relaxed);
+        let confession = (count > 0).then_some((None, Event::LinesDropped { count }));
+        for (stream, event) in confession.into_iter().chain([(stream, event)]) {
+            self.jobs.send(Job::Line(Line::new(now(), stream, event), self.ticket.clone())).ok();
+        }
     }
 }
 
@@ -112,7 +131,7 @@ impl Writer {
             self.jobs.recv()
         }) {
             match job {
-                Job::Line(line) => drop(writeln!(out, "{line}")),
+                Job::Line(line, _ticket) => drop(writeln!(out, "{line}")),
                 Job::Stream(stream) => {
                     let mut backlog = std::mem::take(&mut *stream.backlog.lock());
                     while let Some(report) = backlog.pop() {
