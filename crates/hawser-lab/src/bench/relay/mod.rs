@@ -33,8 +33,9 @@ use self::report::{Outcome, Spent};
 use crate::lab::process::Process;
 use crate::time::{MILLI, Nanos};
 
-/// The packets a second that one load process is trusted with. It could do twice as many.
-const PPS_PER_LOAD: f64 = 125_000.0;
+/// The packets a second that one load process is trusted with. Sent singly, they take it up to
+/// two thirds of a core.
+const PPS_PER_LOAD: f64 = 62_500.0;
 
 /// Runs the benchmark. `program` is `hawser`.
 pub fn run(program: &Path, options: &Options) -> Result<Report> {
