@@ -104,11 +104,6 @@ impl Spares {
         slot
     }
 
-    /// Starts fetching the top of the pile.
-    pub fn prefetch(&self) {
-        crate::field::prefetch_line(self.0.as_ptr_range().end.cast());
-    }
-
     /// Keeps `slot` for reuse.
     pub fn give(&mut self, slot: Slot) {
         self.0.push(slot);

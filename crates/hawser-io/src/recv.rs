@@ -123,12 +123,6 @@ impl Inbox {
         })
     }
 
-    /// The first datagram of each run.
-    pub fn firsts(&self) -> impl Iterator<Item = &[u8]> {
-        let runs = self.runs.iter().zip(self.bytes.chunks(SLOT));
-        runs.map(|(run, slot)| &slot[..run.len.min(run.segment)])
-    }
-
     /// When the last datagram arrived.
     pub fn last_arrived(&self) -> Option<u64> {
         self.runs.last().map(|run| run.arrived)

@@ -43,24 +43,6 @@ pub fn add_multiple(sum: &mut [u8], factor: u8, bytes: &[u8]) {
     Kernel::best().add_terms(sum, &[(factor, bytes)]);
 }
 
-/// Starts fetching `value` into the cache, and does not wait for it.
-#[inline]
-pub fn prefetch<T>(value: &T) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let offsets = (0..size_of::<T>()).step_by(crate::slot::LINE).chain([size_of::<T>() - 1]);
-    offsets.for_each(|offset| prefetch_line(start.wrapping_add(offset)));
-}
-
-#[inline]
-pub(crate) fn prefetch_line(_address: *const u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 processor has the instruction, and it faults on no address.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(_address.cast());
-    }
-}
-
 /// The product of two elements.
 #[inline]
 pub fn mul(a: u8, b: u8) -> u8 {

@@ -100,12 +100,6 @@ impl Recoder {
         }
     }
 
-    /// Starts fetching what retiring and holding will touch first.
-    pub fn prefetch(&self) {
-        self.held.front().into_iter().chain(self.held.back()).for_each(field::prefetch);
-        self.spares.prefetch();
-    }
-
     /// Drops everything.
     pub fn clear(&mut self) {
         self.held.drain(..).for_each(|held| self.spares.give(held.bytes));

@@ -145,10 +145,6 @@ impl Crossing {
         Ok(())
     }
 
-    pub fn prefetch_window(&self) {
-        self.window.iter().for_each(|window| window.recoder.prefetch());
-    }
-
     pub fn has_earned(&self) -> bool {
         self.credit >= 1.0
     }

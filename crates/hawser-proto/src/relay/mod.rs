@@ -3,10 +3,8 @@
 
 mod crossing;
 
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
-
-use foldhash::HashMap;
-use hawser_codec::field::prefetch;
 
 use self::crossing::Crossing;
 use crate::crypto::Entropy;
@@ -74,23 +72,13 @@ impl Relay {
         let mut entropy = Entropy::new(entropy);
         Self {
             door: Door::new(config.secrets.clone(), entropy.secret()),
-            crossings: HashMap::default(),
+            crossings: HashMap::new(),
             earned: Vec::new(),
             load: Load { config, draining: false, streams: 0, rate: 0 },
             wall,
             rng: fastrand::Rng::with_seed(entropy.u64()),
             stats: RelayStats::default(),
         }
-    }
-
-    /// Starts fetching what these datagrams will need. Among thousands of streams none of it is in
-    /// the cache, and a batch's fetches can overlap only if they are asked for together.
-    pub fn expect<'a>(&self, datagrams: impl Iterator<Item = &'a [u8]>) {
-        const AT_ONCE: usize = 32;
-        let places = datagrams.filter_map(|datagram| Header::parse(datagram).ok());
-        let mut found = places.filter_map(|it| self.crossings.get(&(it.stream, it.path as u8)));
-        let found = [(); AT_ONCE].map(|()| found.next().inspect(|&it| prefetch::<Crossing>(it)));
-        found.iter().flatten().for_each(|crossing| crossing.prefetch_window());
     }
 
     /// Answers or forwards a datagram, at once. `arrived` is the kernel's timestamp: what waited

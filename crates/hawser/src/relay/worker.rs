@@ -109,7 +109,6 @@ impl Worker {
         self.socket.recv(&mut self.inbox).ok();
         let (now, datagrams) = (Time::from_nanos(self.inbox.read_at()), &mut self.counts.datagrams);
         datagrams.overflowed += self.inbox.dropped();
-        self.relay.expect(self.inbox.firsts());
         let newest = self.inbox.last_arrived().map_or(now, Time::from_nanos);
         // If that was the last of it, the thread has caught up, however late it is.
         let behind = !self.inbox.is_drained() && now - newest > BEHIND;
