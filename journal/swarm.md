@@ -34,6 +34,19 @@ Three times the check was wrong, and was changed.
   no longer counts on such a path. The relay had the same limit of its own, and now leaves room for a heartbeat.
 - The generator demanded delivery of 64 KiB messages in 150 pieces at 2.6% loss under `copies`, which has no repairs.
 
+A second developer then checked those changes, and one more, against the promises.
+
+- **Joining: right, but too generous.** Without it 4 runs in 10,000 fail; in the one that we read, the path could not have been
+  joined yet. But both ends join a relay at once, and the time had also been added to the half second after every fault. It is now
+  two round trips of the longer hop, or the half second, whichever is more.
+- **The full far hop: wrong, and undone.** The transport is told that hop's rate and fills it by itself, so it could leave a gap
+  before a heartbeat. Promise 2 has no such exception. It hid two failures: seed 26005, below, and the next
+  file's with a thin far hop and seed 21, which failed at 0602e98 and passes by 34f9122.
+- **Long messages under `copies`: right.** Nothing promises them. At the new limit 61% arrive whole and half are demanded, so it can
+  hardly be stricter.
+- **`heartbeats-behind-repairs`**, whose far hop was widened and seed changed so that it fails without its fix. It does, but only on
+  3 seeds of 41, and not on its first; a test now plays all 41, with the far hop wide and thin.
+
 ## Planted bugs
 Each was put into 6bd54cf by hand, and given the 400 runs that the tests play.
 
@@ -54,6 +67,10 @@ just before a long silence, and sockets come in three sizes. A demand for one de
 weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` and `blaming_alarms`.
 
 The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-proto/tests/adversity` has those.
+
+## Still open
+Under the stricter judge, 29,999 of seeds 0 to 29,999 pass at 0602e98. In seed 26005, which is not diagnosed, the deadline is 824 ms
+and the one path left has fades of 57 ms; a loss is reported 103 ms too late.
 
 ## Endurance
 Six simulated hours of one crane at 6bd54cf, with the fibre cut for 5 s in each minute: 43 million messages, 417

@@ -15,20 +15,35 @@ fn shipped(name: &str) -> Scenario {
     Scenario::load(&in_crate(&format!("../../scenarios/{name}.toml"))).unwrap()
 }
 
+fn lean(name: &str) -> Scenario {
+    let mut scenario = shipped(name);
+    scenario.transport.policy = Some(Policy::Lean);
+    scenario
+}
+
 fn assert_passes(scenario: &Scenario) -> Report {
     let outcome = sim::run(scenario);
     assert!(outcome.report.pass, "{outcome}");
     outcome.report
 }
 
-/// A test for each scenario, at its own seed and full size.
+/// Two tests for each scenario, at its own seed and full size: by default, and under `lean`.
 macro_rules! scenarios {
     ($folder:ident: $($name:ident = $file:literal),* $(,)?) => {
         mod $folder {
             $(
-                #[test]
-                fn $name() {
-                    super::assert_passes(&super::shipped(concat!(stringify!($folder), "/", $file)));
+                mod $name {
+                    const FILE: &str = concat!(stringify!($folder), "/", $file);
+
+                    #[test]
+                    fn by_default() {
+                        crate::assert_passes(&crate::shipped(FILE));
+                    }
+
+                    #[test]
+                    fn lean() {
+                        crate::assert_passes(&crate::lean(FILE));
+                    }
                 }
             )*
         }
@@ -56,6 +71,18 @@ scenarios!(faults:
     restarts = "restarts",
     sick_path = "sick-path",
 );
+
+#[test]
+fn the_default_reaches_the_frontier() {
+    for name in ["everyday", "fibre-cut", "long-fades"] {
+        assert_passes(&shipped(&format!("frontier/{name}")));
+    }
+}
+
+#[test]
+fn lean_spares_the_radios() {
+    assert_passes(&lean("frontier/everyday-lean"));
+}
 
 #[test]
 fn each_path_carries_its_share_of_the_rates() {
@@ -109,6 +136,18 @@ fn a_stream_that_cannot_come_up_fails() {
 fn what_the_swarm_once_found_stays_fixed() {
     for file in in_crate("tests/found").read_dir().unwrap() {
         assert_passes(&Scenario::load(&file.unwrap().path()).unwrap());
+    }
+}
+
+/// Unpaced heartbeats fail on about one seed in fourteen, and which ones changes with the scheduler.
+#[test]
+fn heartbeats_get_through_on_many_seeds() {
+    let found = Scenario::load(&in_crate("tests/found/heartbeats-behind-repairs.toml")).unwrap();
+    let mut thin_all_the_way = found.clone();
+    thin_all_the_way.paths[1].far.rate_mbit = None;
+    for seed in (1..=40).chain([4395]) {
+        assert_passes(&Scenario { seed, ..found.clone() });
+        assert_passes(&Scenario { seed, ..thin_all_the_way.clone() });
     }
 }
 

@@ -6,7 +6,7 @@ use super::outage::Outages;
 use crate::scenario::{Action, BurstShape, Direction, Hop, HopKeys, Scenario, Spells};
 use crate::time::{self, MILLI, Nanos};
 
-/// How long a path is given to come back into use after a fault, besides the time to join it.
+/// How long a path is given to come back into use after a fault, unless joining it takes longer.
 const SETTLING: Nanos = 500 * MILLI;
 /// Even a silent stream must send about this often, to number its last losses in time.
 const IDLE_DATAGRAMS_PER_SECOND: f64 = 40.0;
@@ -29,14 +29,13 @@ struct PathWeather {
     hops: [HopKeys; 2],
     /// With full queues and the worst jitter.
     longest_delay: Nanos,
-    /// How long it takes to come into use, at the start or after a fault.
+    /// How long it takes to come into use: two round trips, which both ends make to a relay at once.
     joining: Nanos,
 }
 
 impl Weather {
     pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
-        let sound = (0..scenario.paths.len()).filter(|&path| !chokes(scenario, stream, path));
-        let paths = sound.map(|path| &scenario.paths[path]).map(|path| {
+        let paths = scenario.paths.iter().map(|path| {
             let harmful = scenario.faults.iter().filter(|fault| {
                 let harmless =
                     matches!(fault.action, Action::Replay { .. } | Action::Garbage { .. });
@@ -47,9 +46,10 @@ impl Weather {
                 hop.delay(Direction::Forward)
                     + time::millis(hop.jitter_ms.unwrap_or(0.0) + path.queue_ms)
             };
-            let ways = hops.iter().flat_map(|hop| Direction::BOTH.map(|way| hop.delay(way)));
+            let [near, far] =
+                hops.map(|hop| hop.delay(Direction::Forward) + hop.delay(Direction::Back));
             PathWeather {
-                joining: 2 * ways.sum::<Nanos>(),
+                joining: 2 * if path.relays == 0 { near + far } else { near.max(far) },
                 faults: harmful.map(|fault| scenario.spells(fault)).collect(),
                 longest_delay: hops.iter().map(longest).sum(),
                 hops,
@@ -66,7 +66,7 @@ impl Weather {
 
     /// How long ago an outage can have ended and still matter here.
     pub(super) fn memory(&self) -> Nanos {
-        SETTLING + self.paths.iter().map(|path| path.joining).max().unwrap_or(0)
+        self.paths.iter().map(|path| path.joining).fold(SETTLING, Nanos::max)
     }
 
     /// Whether something that the sender sent within `times` surely reached the receiver within them.
@@ -74,7 +74,7 @@ impl Weather {
         let pps = if times.end < self.traffic_end { self.pps } else { 0.0 };
         let pps = pps.max(IDLE_DATAGRAMS_PER_SECOND);
         let whole = |path: &&PathWeather| {
-            let since = times.start.saturating_sub(SETTLING + path.joining);
+            let since = times.start.saturating_sub(SETTLING.max(path.joining));
             times.start >= path.joining
                 && !outages.overlap(since..times.end)
                 && !path.faults.iter().any(|fault| fault.overlaps(since..times.end))
@@ -90,18 +90,6 @@ impl Weather {
         });
         alone * together < DOUBT
     }
-}
-
-/// Whether the stream may fill a far hop whose queue is shorter than one datagram. However well the
-/// sender paces, a short datagram then catches up with a long one there, and is dropped.
-fn chokes(scenario: &Scenario, stream: usize, path: usize) -> bool {
-    const HEADERS: usize = 150;
-    const MOST_REDUNDANCY: f64 = 4.0;
-    let (group, keys) = (scenario.group(stream), &scenario.paths[path]);
-    let seconds_for = |bytes: usize| bytes as f64 * 8.0 / scenario.rate(stream, path, Hop::Far);
-    let message = group.bytes + HEADERS;
-    seconds_for(message.min(keys.mtu.into())) * 1e3 > keys.queue_ms
-        && seconds_for(message) * group.pps * MOST_REDUNDANCY > 1.0
 }
 
 /// Roughly, and erring high, the chance that a hop spoils every datagram of `window`.
