@@ -108,9 +108,25 @@ impl<W> Remote<W> {
         &self,
         call: impl FnOnce(&mut W) -> R + Send + 'static,
     ) -> Result<R, Error> {
+        self.begin(call).recv().map_err(|_| Error::Stopped)
+    }
+
+    /// Runs `call` on all the workers at once, and waits for their results.
+    pub fn call_all<R: Send + 'static>(
+        workers: &[Self],
+        call: impl FnOnce(&mut W) -> R + Clone + Send + 'static,
+    ) -> Result<Vec<R>, Error> {
+        let results: Vec<_> = workers.iter().map(|worker| worker.begin(call.clone())).collect();
+        results.iter().map(|result| result.recv().map_err(|_| Error::Stopped)).collect()
+    }
+
+    fn begin<R: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut W) -> R + Send + 'static,
+    ) -> mpsc::Receiver<R> {
         let (reply, result) = mpsc::sync_channel(1);
         self.send(Order::Call(Box::new(move |worker| drop(reply.send(call(worker))))));
-        result.recv().map_err(|_| Error::Stopped)
+        result
     }
 
     /// Returns once the worker has finished a turn, so never while it is stuck.

@@ -14,13 +14,13 @@ use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, mpsc};
 
-use hawser_proto::{Role, StreamId};
+use hawser_proto::{Role, Span, StreamId};
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::config::StreamSettings;
 use crate::crew::{Crew, OnPanic, Remote, owner};
 use crate::stats::EndpointSnapshot;
+use crate::{Error, now};
 pub(crate) use sockets::open_socket;
 pub(crate) use stream::{Deliveries, Inlet, Outlet, Port};
 use worker::Worker;
@@ -30,6 +30,9 @@ use worker::Worker;
 const STREAMS_PER_THREAD: usize = 16;
 /// Packets wait while a worker copies counters, so it copies those of only so many streams at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
+/// Or of more, if its turns take this long for each, which is some twenty times the copying. An
+/// overloaded endpoint would otherwise answer too slowly just when its figures are wanted.
+const TURN_FOR_EACH_SNAPSHOT: Span = Span::from_micros(40);
 
 /// Running streams. Dropping it closes them.
 pub(crate) struct Engine {
@@ -98,13 +101,18 @@ impl EndpointControl {
     /// What the endpoint has done.
     pub fn snapshot(&self) -> Result<EndpointSnapshot, Error> {
         let mut whole = EndpointSnapshot::default();
-        for worker in self.workers.iter() {
-            let (datagrams, slots) = worker.call(|worker| worker.overview())?;
+        let (mut first, mut end, mut asked) = (0, 0, now());
+        for (datagrams, slots) in Remote::call_all(&self.workers, |worker| worker.overview())? {
             whole.datagrams += datagrams;
-            for first in (0..slots).step_by(SNAPSHOTS_AT_ONCE) {
-                let slots = first..first + SNAPSHOTS_AT_ONCE;
-                whole.streams.extend(worker.call(|worker| worker.snapshots(slots))?);
-            }
+            end = end.max(slots);
+        }
+        while first < end {
+            let turn = now() - std::mem::replace(&mut asked, now());
+            let affordable = (turn.as_nanos() / TURN_FOR_EACH_SNAPSHOT.as_nanos()) as usize;
+            let slots = first..end.min(first + affordable.max(SNAPSHOTS_AT_ONCE));
+            first = slots.end;
+            let parts = Remote::call_all(&self.workers, |worker| worker.snapshots(slots))?;
+            whole.streams.extend(parts.into_iter().flatten());
         }
         whole.streams.sort_unstable_by(|one, other| one.name.cmp(&other.name));
         Ok(whole)
