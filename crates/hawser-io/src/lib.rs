@@ -33,9 +33,11 @@ mod recv;
 mod send;
 mod socket;
 mod sys;
+mod tempo;
 
 pub use clock::{now, wall_offset};
 pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};
 pub use socket::{Options, Socket};
 pub use sys::{interface_index, raise_file_limit};
+pub use tempo::Tempo;

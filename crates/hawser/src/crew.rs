@@ -8,21 +8,30 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use hawser_io::{Poller, Waker};
+use hawser_io::{Poller, Tempo, Waker};
 use hawser_proto::{Span, StreamId, Time};
 
 use crate::{Error, now};
 
-/// A busy worker takes a turn no more often than this, and so adds at most this much delay. Waking
-/// costs more than a packet does, and what gathers meanwhile is sent in runs. The figures are in
-/// `journal/wake-ups.md`.
-const TURN: Span = Span::from_micros(250);
+/// A worker takes a turn no more often than this, unless it is behind. Waking costs more than a
+/// packet does, and what gathers meanwhile is sent in runs. The figures are in
+/// `journal/wake-ups.md` and `journal/endpoint-speed.md`.
+const SHORTEST_TURN: Span = Span::from_micros(250);
+/// However busy a worker is, its pause makes no timer later than this. The protocol's margins
+/// before a deadline are three times as long.
+const TIMER_SLACK: Span = Span::from_micros(500);
+
+/// What a turn returns if it has left work waiting.
+pub(crate) const AT_ONCE: Time = Time::from_nanos(0);
 
 /// The token of a thread's own waker. A worker must not use it.
 const CALLED: u64 = u64::MAX;
 
 /// What one thread does.
 pub(crate) trait Work: Send + 'static {
+    /// How long its turns get when it is busy, which is the most delay that it adds.
+    const LONGEST_TURN: Span;
+
     /// What it waits on.
     fn poller(&mut self) -> &mut Poller;
 
@@ -142,7 +151,8 @@ impl<W> Remote<W> {
 }
 
 fn run<W: Work>(mut worker: W, waker: &Waker, orders: &mpsc::Receiver<Order<W>>) {
-    let (mut ready, mut next_turn) = (Vec::new(), Time::default());
+    let (mut ready, mut next_turn) = (Vec::new(), AT_ONCE);
+    let mut tempo = Tempo::new(SHORTEST_TURN.as_nanos()..=W::LONGEST_TURN.as_nanos());
     loop {
         let lay_down = now();
         let tokens = worker.poller().wait(Some(next_turn.as_nanos()));
@@ -151,6 +161,9 @@ fn run<W: Work>(mut worker: W, waker: &Waker, orders: &mpsc::Receiver<Order<W>>)
         ready.clear();
         ready.extend(tokens.iter().filter(|&&token| token != CALLED));
         next_turn = worker.turn(&ready);
+        let done = now();
+        tempo.worked((done - woke).as_nanos());
+        let turn = Span::from_nanos(tempo.turn());
 
         if called {
             waker.clear();
@@ -158,10 +171,10 @@ fn run<W: Work>(mut worker: W, waker: &Waker, orders: &mpsc::Receiver<Order<W>>)
                 let Order::Call(call) = order else { return };
                 call(&mut worker);
             }
-            next_turn = Time::default();
-        } else if woke - lay_down < TURN {
+            next_turn = AT_ONCE;
+        } else if woke - lay_down < turn && next_turn != AT_ONCE {
             // Work came soon after the last turn, so more will. A quiet worker never gets here.
-            thread::sleep((woke + TURN - now()).into());
+            thread::sleep(((woke + turn).min(next_turn + TIMER_SLACK) - done).into());
         }
     }
 }

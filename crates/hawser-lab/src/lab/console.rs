@@ -20,7 +20,7 @@ use crate::time::{MILLI, Nanos};
 use crate::traffic::Traffic;
 
 /// A thread wakes at most this often, so a send may be this much later than planned.
-const SLOT: Nanos = 100_000;
+const SLOT: Nanos = 250_000;
 /// A thread looks at least this often whether the run is over.
 const LONGEST_SLEEP: Nanos = 100 * MILLI;
 

@@ -54,7 +54,8 @@ pub fn relays(plan: &Plan, site: &Site, settings: &Settings) -> Result<Vec<Membe
         let config = Operator(&plan.scenario).relay(
             path,
             listen,
-            settings.threads(all / pool.relays as f64),
+            // A relay does about half of what an end does for each message.
+            settings.threads(all / pool.relays as f64 / 2.0),
         )?;
         let name = format!("relay {relay} of {}", pool.name);
         let process = Process::service(&settings.program, name, "relay", &config, None)?;

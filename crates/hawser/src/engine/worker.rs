@@ -50,6 +50,8 @@ pub(super) enum Token {
 }
 
 impl Work for Worker {
+    const LONGEST_TURN: Span = Span::from_millis(1);
+
     fn poller(&mut self) -> &mut Poller {
         &mut self.poller
     }

@@ -9,7 +9,7 @@ use hawser_proto::{
 };
 
 use crate::clock::{Every, WallClock, entropy};
-use crate::crew::{Work, owner};
+use crate::crew::{AT_ONCE, Work, owner};
 use crate::now;
 use crate::packed::{Chute, Packed};
 use crate::stats::RelaySnapshot;
@@ -46,6 +46,8 @@ pub(super) struct Worker {
 }
 
 impl Work for Worker {
+    const LONGEST_TURN: Span = Span::from_micros(700);
+
     fn poller(&mut self) -> &mut Poller {
         &mut self.poller
     }
@@ -66,9 +68,10 @@ impl Work for Worker {
             for _ in 0..BATCHES {
                 self.read_socket();
                 if self.inbox.is_drained() {
-                    break;
+                    return self.sweeping.next();
                 }
             }
+            return AT_ONCE;
         }
         self.sweeping.next()
     }

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 use anyhow::{Context, Result};
-use hawser_io::{Inbox, Poller, now};
+use hawser_io::{Inbox, Poller, Tempo, now};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -30,9 +30,11 @@ use crate::link::Wire;
 use crate::scenario::{End, Hop, Scenario};
 use crate::time::Nanos;
 
-/// A thread goes round its lanes at most this often, so that a busy one works in batches. Datagrams
-/// leave up to this much late, and never early.
+/// A thread goes round its lanes at most this often, so that it works in batches. Datagrams leave
+/// up to this much late, and never early.
 const SLOT: Nanos = 250_000;
+/// The same for a busy thread. Otherwise the proxies cost more than all that they are there to test.
+const BUSY_SLOT: Nanos = 750_000;
 
 /// What a proxy is to emulate.
 #[derive(Debug, Serialize, Deserialize)]
@@ -206,7 +208,7 @@ fn carry(mut lanes: Vec<Lane<'_>>, stage: &Stage, end: Nanos) -> Result<Tally> {
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
     let (mut departures, mut tally) = (Departures::default(), Tally::default());
     let mut wakeups: Vec<_> = lanes.iter().map(Lane::next_wakeup).collect();
-    let mut started = false;
+    let (mut started, mut tempo) = (false, Tempo::new(SLOT..=BUSY_SLOT));
     while !stage.is_over() {
         if let Some(&origin) = stage.origin.get().filter(|_| !started) {
             lanes.iter_mut().for_each(|lane| lane.start(origin..origin + end));
@@ -221,7 +223,8 @@ fn carry(mut lanes: Vec<Lane<'_>>, stage: &Stage, end: Nanos) -> Result<Tally> {
             }
         }
         let earliest = wakeups.iter().copied().min().unwrap_or(0);
-        timer.wait(Some(earliest.max(began + SLOT)))?;
+        tempo.worked(time - began);
+        timer.wait(Some(earliest.max(began + tempo.turn())))?;
     }
     lanes.iter().for_each(|lane| lane.add_to(&mut tally.wire));
     Ok(tally)
