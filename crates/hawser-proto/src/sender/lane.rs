@@ -20,6 +20,8 @@ pub struct Reach {
     pub horizon: Span,
     /// The age to plan a last chance for, which leaves room to queue behind a frame.
     pub aim: Span,
+    /// How early a repair may go, to leave in one system call with whatever is leaving anyway.
+    pub haste: Span,
     /// How long a repair takes to leave, allowing for the sources that go before it.
     slot: Span,
 }
@@ -30,7 +32,8 @@ impl Reach {
         // A path that seems too slow may only be so by the clock bound; leave it something to send.
         let horizon = (time_allowed - delay - datagram * 2).max(time_allowed / 8);
         let margin = (horizon / 16).max(Span::from_micros(1_500)).min(horizon / 4);
-        Self { horizon, aim: horizon - margin, slot: datagram * 2 }
+        let haste = (horizon / 8).min(Span::from_millis(2));
+        Self { horizon, aim: horizon - margin, haste, slot: datagram * 2 }
     }
 
     fn at(self, share: f32) -> Span {

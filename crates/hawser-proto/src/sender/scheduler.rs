@@ -59,6 +59,8 @@ struct Path {
     dense_credit: f64,
     /// The birth of the oldest symbol that has earned a dense repair and been in none.
     unmixed: Option<Time>,
+    /// When it last had something to send.
+    sent_at: Time,
 }
 
 impl Scheduler {
@@ -72,6 +74,7 @@ impl Scheduler {
             dealt_credit: 0.0,
             dense_credit: 0.0,
             unmixed: None,
+            sent_at: Time::default(),
         };
         Self { paths: (0..paths).map(path).collect(), next: window.numbers().end, usual_len: 0.0 }
     }
@@ -178,16 +181,19 @@ impl Scheduler {
             path.source_bytes -= bytes;
             if window.numbers().contains(&number) {
                 mix.push(number..number + 1);
+                path.sent_at = now;
                 return true;
             }
         }
         self.expire(now, index, window, backlog);
         let path = &mut self.paths[index];
         let reach = path.duty.reach;
+        let soon = if path.sent_at == now { now + reach.haste } else { now };
         if let Some(lane) =
-            path.lanes.iter_mut().find(|lane| lane.due(reach).is_some_and(|due| due <= now))
+            path.lanes.iter_mut().find(|lane| lane.due(reach).is_some_and(|due| due <= soon))
         {
-            lane.take(now, reach, mix);
+            path.sent_at = now;
+            lane.take(soon, reach, mix);
         } else if path.dense_due().is_some_and(|due| due <= now) {
             let live = window.born_since(now + backlog - reach.horizon);
             path.dense_credit = (path.dense_credit - 1.0)
