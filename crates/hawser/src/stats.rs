@@ -85,7 +85,8 @@ pub struct Datagrams {
     pub sent: u64,
     /// Not taken by the kernel, for want of room or of a route.
     pub unsent: u64,
-    /// Dropped from a full socket or queue. The kernel counts a coalesced run as one.
+    /// Dropped from a full socket or queue, or unopened by an overloaded endpoint. The kernel counts
+    /// a coalesced run as one.
     pub overflowed: u64,
     refused: [u64; Refusal::ALL.len()],
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hawser_io::{Inbox, Options, Poller, Socket};
-use hawser_proto::Outbox;
+use hawser_proto::{Outbox, Span, Time};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -14,6 +14,11 @@ use crate::stats::Datagrams;
 
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
 const FLUSH_BYTES: usize = 128 << 10;
+/// A socket that has not been emptied for this long is no hiccup: more comes than the thread can do.
+const OVERLOADED_AFTER: Span = Span::from_millis(100);
+/// Then what has waited this long is dropped unopened. A standing queue would make everything
+/// late, where the other paths may make up for a loss.
+const OVERLOADED_PATIENCE: Span = Span::from_millis(5);
 
 /// Streams share a socket wherever their paths are bound alike, so that one call serves many.
 #[derive(Default)]
@@ -42,6 +47,8 @@ struct Shared {
     users: usize,
     /// The places of its datagrams in the outbox.
     waiting: Vec<usize>,
+    /// Since when every read has left more to read.
+    backlog_since: Option<Time>,
 }
 
 impl Sockets {
@@ -63,7 +70,13 @@ impl Sockets {
         let slot = self.open.vacant_key();
         poller.add(&socket, Token::Socket(slot).into())?;
         self.by_binding.insert(binding.clone(), slot);
-        Ok(self.open.insert(Shared { socket, binding, users: 1, waiting: Vec::new() }))
+        Ok(self.open.insert(Shared {
+            socket,
+            binding,
+            users: 1,
+            waiting: Vec::new(),
+            backlog_since: None,
+        }))
     }
 
     /// Gives up a stream's sockets, and closes those that no other uses.
@@ -77,10 +90,16 @@ impl Sockets {
         }
     }
 
-    pub fn recv(&mut self, slot: usize, inbox: &mut Inbox) {
+    /// Reads a batch, and returns the time before which a datagram of it is not worth opening.
+    pub fn recv(&mut self, slot: usize, inbox: &mut Inbox) -> Time {
+        let Shared { socket, backlog_since, .. } = &mut self.open[slot];
         // After an error the inbox is empty, and to the protocol that is a silent path.
-        self.open[slot].socket.recv(inbox).ok();
+        socket.recv(inbox).ok();
         self.counts.overflowed += inbox.dropped();
+        let now = Time::from_nanos(inbox.read_at());
+        *backlog_since = (!inbox.is_drained()).then(|| backlog_since.unwrap_or(now));
+        let overloaded = backlog_since.is_some_and(|since| now - since > OVERLOADED_AFTER);
+        if overloaded { now - OVERLOADED_PATIENCE } else { Time::default() }
     }
 
     /// Lets a stream whose paths have the sockets `slots` add to what is waiting.

@@ -15,7 +15,7 @@ use super::timers::Timers;
 use super::{Key, key};
 use crate::clock::{Every, WallClock};
 use crate::config::StreamSettings;
-use crate::crew::Work;
+use crate::crew::{AT_ONCE, Work};
 use crate::stats::{Datagrams, StreamSnapshot};
 use crate::{Error, now};
 
@@ -61,9 +61,10 @@ impl Work for Worker {
             self.streams.slots.iter_mut().for_each(|(_, stream)| stream.set_wall_offset(offset));
         }
         // The paths first, so that after a pause a sender knows how they are before it uses them.
+        let mut caught_up = true;
         for &token in ready {
             if let Token::Socket(slot) = token.into() {
-                self.read(slot);
+                caught_up &= self.read(slot);
             }
         }
         for &token in ready {
@@ -82,6 +83,9 @@ impl Work for Worker {
         }
         self.serve_listed();
         self.sockets.flush();
+        if !caught_up {
+            return AT_ONCE;
+        }
         self.timers.earliest().map_or(self.tending.next(), |time| time.min(self.tending.next()))
     }
 }
@@ -157,11 +161,16 @@ impl Worker {
         Ok(())
     }
 
-    fn read(&mut self, socket: usize) {
+    /// Returns whether it has emptied the socket.
+    fn read(&mut self, socket: usize) -> bool {
         for _ in 0..BATCHES {
-            self.sockets.recv(socket, &mut self.inbox);
+            let stale_before = self.sockets.recv(socket, &mut self.inbox);
             let now = Time::from_nanos(self.inbox.read_at());
             for datagram in self.inbox.iter() {
+                if Time::from_nanos(datagram.arrived) < stale_before {
+                    self.sockets.counts.overflowed += 1;
+                    continue;
+                }
                 let outcome = addressee(datagram.bytes).and_then(|key| {
                     let stream = self.streams.find(key).ok_or(Refusal::UnknownStream)?;
                     stream.handle(now, datagram.from, datagram.bytes)
@@ -170,9 +179,10 @@ impl Worker {
                 self.sockets.counts.note_outcome(outcome);
             }
             if self.inbox.is_drained() {
-                break;
+                return true;
             }
         }
+        false
     }
 
     fn tend(&mut self) {
