@@ -126,9 +126,10 @@ struct Options {
     /// Give each endpoint a monotonic clock of its own, in a time namespace
     #[arg(long)]
     own_clocks: bool,
-    /// Give a process a thread for each so many messages a second of its streams
-    #[arg(long, value_name = "N", default_value_t = Settings::DEFAULT_PPS_PER_THREAD)]
-    pps_per_thread: f64,
+    /// Give a process a thread for each so many messages a second of its streams, and a relay
+    /// half as many [default: 16,000 to 50,000, by the cores to spare]
+    #[arg(long, value_name = "N")]
+    pps_per_thread: Option<f64>,
 }
 
 pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitCode> {
@@ -177,7 +178,7 @@ impl Host {
 impl Options {
     fn play(&self, file: &Path, seat: Option<&Seat>) -> anyhow::Result<Record> {
         let Self { bytes, pps, relays, centres, own_clocks, pps_per_thread, .. } = *self;
-        ensure!(pps_per_thread >= 1.0, "--pps-per-thread must be at least 1");
+        ensure!(pps_per_thread.is_none_or(|pps| pps >= 1.0), "--pps-per-thread must be at least 1");
         let scenario = Resize { bytes, pps, relays }.apply(self.play.load(file)?)?;
         let restart = |(centre, at_s)| CentreRestart { centre, at_s, for_s: self.restart_after };
         let centre_restart = self.restart_centre.zip(self.restart_at).map(restart);

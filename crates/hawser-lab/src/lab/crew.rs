@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufReader;
+use std::num::NonZeroUsize;
 use std::process::ChildStdout;
 
 use anyhow::Result;
@@ -55,7 +56,9 @@ pub fn relays(plan: &Plan, site: &Site, settings: &Settings) -> Result<Vec<Membe
             path,
             listen,
             // A relay does about half of what an end does for each message.
-            settings.threads(all / pool.relays as f64 / 2.0),
+            settings
+                .threads(all / pool.relays as f64)
+                .div_ceil(NonZeroUsize::MIN.saturating_add(1)),
         )?;
         let name = format!("relay {relay} of {}", pool.name);
         let process = Process::service(&settings.program, name, "relay", &config, None)?;

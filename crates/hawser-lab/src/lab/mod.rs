@@ -31,6 +31,7 @@ mod usage;
 mod witness;
 
 use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::thread;
 
@@ -49,25 +50,30 @@ pub struct Settings {
     /// The `hawser` program.
     pub program: PathBuf,
     /// A process gets a thread for each so many messages a second of the streams that it carries.
-    pub pps_per_thread: f64,
+    /// With none, that follows from how many cores there are to spare.
+    pub pps_per_thread: Option<f64>,
     /// Each endpoint runs in a time namespace of its own, with its own monotonic clock.
     pub own_clocks: bool,
 }
 
 impl Settings {
-    /// Keeps a thread at well under a core, so that it has room for bursts.
-    pub const DEFAULT_PPS_PER_THREAD: f64 = 50_000.0;
+    /// At the least, a thread takes short turns and adds next to no delay. At the most it is cheaper
+    /// for each message, and still well under a core, so that it has room for bursts.
+    const PPS_PER_THREAD: RangeInclusive<f64> = 16_000.0..=50_000.0;
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {
-        Self { program, pps_per_thread: Self::DEFAULT_PPS_PER_THREAD, own_clocks: false }
+        Self { program, pps_per_thread: None, own_clocks: false }
     }
 
     /// The threads for a process that carries `pps` messages a second.
     fn threads(&self, pps: f64) -> NonZeroUsize {
-        let wanted = NonZeroUsize::new((pps / self.pps_per_thread).ceil() as usize);
-        let cores = thread::available_parallelism().ok();
-        wanted.min(cores).unwrap_or(NonZeroUsize::MIN)
+        let cores = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        // No process takes over a third of the cores, unless it has to.
+        let (least, most) = Self::PPS_PER_THREAD.into_inner();
+        let fitting = (3.0 * pps / cores.get() as f64).clamp(least, most);
+        let wanted = (pps / self.pps_per_thread.unwrap_or(fitting)).ceil() as usize;
+        NonZeroUsize::new(wanted).map_or(NonZeroUsize::MIN, |wanted| wanted.min(cores))
     }
 }
 

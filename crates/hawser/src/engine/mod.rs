@@ -26,8 +26,8 @@ pub(crate) use stream::{Deliveries, Inlet, Outlet, Port};
 use worker::Worker;
 
 /// Unless the operator says, there is a thread for each so many streams. Fewer and busier threads
-/// wake less for each packet.
-const STREAMS_PER_THREAD: usize = 16;
+/// would cost less for each packet, but take longer turns.
+const STREAMS_PER_THREAD: usize = 8;
 /// Packets wait while a worker copies counters, so it copies those of only so many streams at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
 /// Or of more, if its turns take this long for each, which is some twenty times the copying. An
