@@ -25,7 +25,7 @@ pub struct Transmit {
 }
 
 impl Outbox {
-    /// The datagrams, oldest first.
+    /// The datagrams, oldest first unless they have been sorted.
     pub fn transmits(&self) -> &[Transmit] {
         &self.transmits
     }
@@ -38,6 +38,11 @@ impl Outbox {
     /// Each datagram with its bytes.
     pub fn iter(&self) -> impl Iterator<Item = (&Transmit, &[u8])> {
         self.transmits.iter().map(|transmit| (transmit, &self.bytes[transmit.range.clone()]))
+    }
+
+    /// Brings the datagrams for each destination together, in their order, to make longer runs.
+    pub fn sort_by_destination(&mut self) {
+        self.transmits.sort_unstable_by_key(|transmit| (transmit.to, transmit.range.start));
     }
 
     /// Empties it, and keeps the memory.

@@ -46,7 +46,8 @@ pub(super) struct Worker {
 }
 
 impl Work for Worker {
-    const LONGEST_TURN: Span = Span::from_micros(700);
+    /// With the work of a turn on top, this keeps the delay under a millisecond.
+    const LONGEST_TURN: Span = Span::from_micros(600);
 
     fn poller(&mut self) -> &mut Poller {
         &mut self.poller
@@ -154,6 +155,7 @@ impl Worker {
     }
 
     fn flush(&mut self, behind: bool) {
+        self.outbox.sort_by_destination();
         let datagrams = self.outbox.iter().map(|(it, bytes)| (it.from, it.to, bytes));
         let dropped = self.socket.send_each_from(datagrams);
         self.counts.datagrams.note_sent(self.outbox.transmits().len(), dropped);
