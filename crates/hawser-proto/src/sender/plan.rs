@@ -123,7 +123,7 @@ pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty;
 /// also carry what they would without the lossiest, so that a sick path is no worse than a dead one.
 fn doubted(paths: &[Outlook]) -> Option<usize> {
     let alive = || paths.iter().filter(|path| !path.given_up);
-    let sick = alive().next()?.proven_loss? > SICK_LOSS && alive().count() == 3;
+    let sick = alive().next()?.proven_loss? > SICK_LOSS && alive().count() >= 3;
     alive().filter(|_| sick).max_by(|a, b| a.loss.total_cmp(&b.loss)).map(|path| path.index)
 }
 
