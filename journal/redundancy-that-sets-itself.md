@@ -39,8 +39,12 @@ At first it did not climb in long fades: 0.124% (3.21) at 20 ms and 0.226% (3.05
 not as loss, and those hold most of what long fades lose. The line is now 768. The price is that a cut of under a third of a second
 raises redundancy for some seconds.
 
+Reordering looked like long bursts, since each datagram that overtook others opened a gap. Gaps are now measured two ticks later: with 6 ms of
+jitter, 0.021% (3.12) became 0.006% (2.87).
+
 **A budget** is kept by counting: bytes on the wire, the relays' included, against bytes of messages, with any excess paid back over
-two seconds. `--budget 2.6` in 10 ms fades gives 0.094% at 2.606, the first two seconds with all paths up included.
+two seconds. `--budget 2.6` in 10 ms fades gives 0.094% at 2.606, the first two seconds with all paths up included. At first a silent path's load came on
+top, and `flapping-fibre` spent 1.83 of a budget of 1.3. Silent paths now give way first, and it spends 1.32.
 
 **Backing off** needs a standing queue, not loss, since these paths lose anyway. `faults/sick-path` misses nothing.
 

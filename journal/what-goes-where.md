@@ -50,8 +50,19 @@ all. About 0.001% of each cell is the instant of the cut. A path that cannot hol
 Three cameras at 50 frames/s went from 0.102% to 0.076% in fades, two at 30 from 0.022% to 0.014% in bursts, and the scenarios' own
 four at 60 did not move. The scenarios alone would never have shown it.
 
-**Pacing.** A path may get 2 ms ahead of its rate. At 1 ms nothing changed but the number of wake-ups. Keyframes of six times a
-frame still miss 0.08% in bursts: microwave cannot send its copies of one in time.
+**Bigger frames broke the whole rule**, and there it was far worse than the baseline. Microwave can send about 50 datagrams within its
+horizon. Copies of a longer frame cover its start and leave its end bare, where as many dense repairs cover all of it. The scheduler now
+keeps count of the symbols that would expire if a path carried them all. Past 0.5% the path is *crowded*, and the stream goes back to dense repairs,
+with half a repair more for each symbol if bursts are long. We found this only by running twenty workloads that no scenario has.
+
+| | baseline | lanes only | with crowding |
+| --- | --- | --- | --- |
+| one camera at 30 frames/s, bursts | 0.018% (2.86) | 0.72% (2.62) | 0.022% (2.42) |
+| the same, fades of 5 ms | 0.21% (2.85) | 0.98% (2.56) | 0.23% (2.72) |
+| keyframes of six frames, bursts | 0.009% (3.39) | 0.078% (2.79) | 0.013% (2.76) |
+| the same, fades of 5 ms | 0.098% (3.38) | 0.105% (2.76) | 0.086% (3.05) |
+
+**Pacing.** A path may get 2 ms ahead of its rate. At 1 ms the misses were the same.
 
 **Staggering is for short bursts.** A plain copy on microwave doubles the misses in bursts (0.014% against 0.0076%), but in long
 fades a staggered repair's partner is lost too. With late repairs on 5G and long fades measured, we now copy:

@@ -21,7 +21,7 @@ pub struct Tally {
     pub arrived: u64,
     /// Counters skipped, outages apart.
     pub missing: u64,
-    /// The runs in which they were skipped.
+    /// The runs in which they were skipped, once [settled](Meter::settle).
     pub bursts: u64,
     /// The sum of the squares of those runs' lengths, which shows how long the long ones are.
     pub squares: u64,
@@ -60,8 +60,6 @@ impl Meter {
             }
             if (1..=Self::OUTAGE).contains(&gap) && tally.arrived > 0 {
                 tally.missing += gap;
-                tally.bursts += 1;
-                tally.squares += gap * gap;
             }
             tally.next = counter.saturating_add(1);
             tally.arrived += 1;
@@ -76,7 +74,19 @@ impl Meter {
     /// Stops waiting for what was overtaken before the previous call. Otherwise a relay could hold
     /// data back, pass the heartbeats on, and have its path look perfect.
     pub fn settle(&mut self) {
-        self.settled = std::mem::replace(&mut self.settling, self.tally.next);
+        let settled = std::mem::replace(&mut self.settling, self.tally.next);
+        // Runs are measured only now, or each datagram that overtook others would count as one.
+        let from = self.settled.max(self.tally.next.saturating_sub(Self::WINDOW));
+        let mut run = from - self.settled;
+        for counter in from..settled {
+            if self.is_fresh(counter) {
+                run += 1;
+            } else if let gap @ 1..=Self::OUTAGE = std::mem::take(&mut run) {
+                self.tally.bursts += 1;
+                self.tally.squares += gap * gap;
+            }
+        }
+        self.settled = settled;
     }
 
     fn place(counter: u64) -> (usize, u64) {
@@ -168,6 +178,6 @@ mod tests {
         meter.settle();
         meter.settle();
         meter.record(2);
-        assert_eq!(meter.tally(), Tally { next: 4, arrived: 3, missing: 1, bursts: 1, squares: 4 });
+        assert_eq!(meter.tally(), Tally { next: 4, arrived: 3, missing: 1, bursts: 1, squares: 1 });
     }
 }

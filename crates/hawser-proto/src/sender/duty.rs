@@ -77,12 +77,19 @@ pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS
             stripe = stripe.then(load * stretch);
             duty.sources = stripe;
         }
-        duty.carries = if load >= 1.0 { Stripe::ALL } else { duty.sources };
+        duty.carries = if load >= 1.0 && !path.crowded { Stripe::ALL } else { duty.sources };
     }
+    // Copies and sparse repairs of a frame that does not fit would leave its end bare. Dense ones
+    // cover all of it, however few get through.
+    let crowded = trusted().any(|(path, &load)| path.crowded && load >= 1.0);
 
     // If no other path can cover the first by itself, they may be able to between them.
-    let whole = trusted().filter(|(_, load)| **load >= 1.0).count();
-    let partial = || trusted().filter(|(path, _)| duties[path.index].carries.share() == 0.0);
+    let whole = trusted().filter(|(path, _)| duties[path.index].carries == Stripe::ALL).count();
+    let partial = || {
+        trusted()
+            .filter(|(_, load)| **load < 1.0)
+            .filter(|(path, _)| duties[path.index].carries.share() == 0.0)
+    };
     let cover = partial().map(|(_, load)| load).sum::<f64>();
     let sharers: ArrayVec<_, MAX_PATHS> =
         partial().filter(|_| whole == 1 && cover >= 1.0).collect();
@@ -104,8 +111,12 @@ pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS
             && duty.sources == Stripe::ALL
             && (spare < 0.4 || path.bursts_in_reach() > 4.5);
 
-        duty.dense =
-            spare * if whole || !sharers.is_empty() { dense_share(path, spare) } else { 1.0 };
+        duty.dense = spare
+            * if (whole && !crowded) || !sharers.is_empty() {
+                dense_share(path, spare)
+            } else {
+                1.0
+            };
         duty.dealt = spare - duty.dense;
         if whole && !duty.staggered {
             // A relay that holds every source can mix them as well as the sender, and spares the
@@ -120,10 +131,11 @@ pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS
 /// The part of a `spare` load that is best spent on dense repairs. When bursts are short beside the
 /// window they mend everything; when bursts are long they often mend nothing.
 fn dense_share(path: &Outlook, spare: f64) -> f64 {
-    match path.bursts_in_reach() {
-        _ if spare < 0.1 => 1.0,
-        ..6.5 => 0.0,
-        ..12.0 => 1.0 / 3.0,
-        _ => 1.0,
+    if spare < 0.1 || path.bursts_in_reach() >= 12.0 {
+        1.0
+    } else if path.has_short_bursts() {
+        1.0 / 3.0
+    } else {
+        0.0
     }
 }

@@ -181,7 +181,7 @@ impl Outflow {
     }
 
     fn replan(&mut self, now: Time) {
-        let duties = self.steering.plan(now, self.scheduler.usual_bytes());
+        let duties = self.steering.plan(now, &self.scheduler);
         self.scheduler.set_duties(now, &duties, &self.window);
     }
 

@@ -48,6 +48,8 @@ pub struct Outlook {
     pub trusted: bool,
     /// Its rate, in times the stream.
     pub room: f64,
+    /// Whatever its room, some frames are more than it can send within its horizon.
+    pub crowded: bool,
     pub delay: Span,
     /// From sending a datagram on it to reading a report of that.
     pub round: Span,
@@ -66,6 +68,11 @@ impl Outlook {
     /// How many times over that would fit in the ages at which the path can save a symbol.
     pub fn bursts_in_reach(&self) -> f64 {
         self.reach.aim.as_secs_f64() / self.burst_left.as_secs_f64().max(1e-6)
+    }
+
+    /// Whether dense repairs are worth any of its bytes.
+    pub fn has_short_bursts(&self) -> bool {
+        self.bursts_in_reach() >= 6.5
     }
 }
 
@@ -108,6 +115,8 @@ pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty;
             .for_each(|cut| cover(planner.loads(|path| !path.given_up && path.index != cut.index)));
     }
 
+    keep_within(allowance, paths, &mut wanted);
+
     let mut loads = [0.0; MAX_PATHS];
     for (place, path) in paths.iter().enumerate() {
         loads[place] = wanted[path.index].min(path.room);
@@ -125,6 +134,21 @@ fn doubted(paths: &[Outlook]) -> Option<usize> {
     let alive = || paths.iter().filter(|path| !path.given_up);
     let sick = alive().next()?.proven_loss? > SICK_LOSS && alive().count() >= 3;
     alive().filter(|_| sick).max_by(|a, b| a.loss.total_cmp(&b.loss)).map(|path| path.index)
+}
+
+/// Being ready for several cases can cost more than any one. Silent paths give way first, down to
+/// a tenth, which is enough to show whether they work.
+fn keep_within(allowance: f64, paths: &[Outlook], wanted: &mut Loads) {
+    for (trusted, least) in [(false, 0.1), (true, 0.0)] {
+        let group = || paths.iter().filter(|path| path.trusted == trusted).map(|path| path.index);
+        let (all, own): (f64, f64) =
+            (wanted.iter().sum(), group().map(|index| wanted[index]).sum());
+        // The quickest path's leeway is let through, and paid back later like any other excess.
+        if all > allowance * LEEWAY {
+            let share = (1.0 - (all - allowance * LEEWAY) / own).max(least);
+            group().for_each(|index| wanted[index] *= share);
+        }
+    }
 }
 
 /// Moves what one path has no room for onto the quickest that have.
@@ -158,7 +182,12 @@ impl Planner<'_> {
             return self.in_proportion(&paths, EVERYDAY_LOAD, &[SOURCE_LOAD]);
         }
         let chances = paths.len() as f64;
-        let repairs = self.repairs(&paths).max(SOURCE_LOAD - 1.0).min(self.allowance - chances);
+        // A crowded stream gets only dense repairs, and in long bursts it takes more of those.
+        let dense_in_long_bursts =
+            paths.iter().any(|path| path.crowded) && !first.has_short_bursts();
+        let make_up = if dense_in_long_bursts { THRIFTY_REPAIRS } else { 0.0 };
+        let repairs =
+            (self.repairs(&paths) + make_up).max(SOURCE_LOAD - 1.0).min(self.allowance - chances);
         let on_first = if paths.len() == 1 { repairs } else { repairs.clamp(0.0, 1.0) };
         let needs = [1.0 + on_first, 1.0 + (repairs - on_first)];
         if paths.len() == self.paths.len() {

@@ -7,6 +7,7 @@ use super::duty::Duty;
 use super::health::Health;
 use super::lane::Reach;
 use super::plan::{Outlook, plan};
+use super::scheduler::Scheduler;
 use super::spending::Spending;
 use crate::wire::note::Report;
 use crate::{GUARD, MAX_PATHS, PathState, Rate, Redundancy, SenderStats, Span, Time};
@@ -78,8 +79,7 @@ impl Steering {
         changed
     }
 
-    /// `symbol_bytes` is what a full datagram costs on the wire.
-    pub fn plan(&mut self, now: Time, symbol_bytes: usize) -> [Duty; MAX_PATHS] {
+    pub fn plan(&mut self, now: Time, scheduler: &Scheduler) -> [Duty; MAX_PATHS] {
         let any_works = self.working().next().is_some();
         let outlook = |&index: &usize| {
             let path = &self.paths[index];
@@ -89,13 +89,14 @@ impl Steering {
                 path.congestion.floor().is_some_and(|floor| floor > self.time_allowed + GUARD);
             let given_up = path.state() == PathState::GivenUp || (hopeless && !working);
             let Rate(rate) = path.congestion.rate;
-            let datagram = Span::from_secs(8 * symbol_bytes as u64) / rate.max(1);
+            let datagram = Span::from_secs(8 * scheduler.usual_bytes() as u64) / rate.max(1);
             Outlook {
                 index,
                 working,
                 given_up,
                 trusted: working || !(any_works || given_up),
                 room: rate as f64 * (1.0 - HEADROOM) / self.spending.stream_rate(),
+                crowded: scheduler.is_crowded(index),
                 delay: path.delay(),
                 round: path.round().unwrap_or(self.time_allowed),
                 reach: Reach::new(self.time_allowed, path.delay(), datagram),
