@@ -85,6 +85,36 @@ fn lean_spares_the_radios() {
 }
 
 #[test]
+fn a_budget_is_kept_through_cuts_and_fades() {
+    for (name, budget) in [("promises/flapping-fibre", 1.5), ("frontier/long-fades", 2.6)] {
+        let mut scenario =
+            shipped(name).with(Overrides { streams: Some(4), ..Overrides::default() }).unwrap();
+        scenario.transport.budget = Some(budget);
+        let report = sim::run(&scenario).report;
+        assert!((0.95..1.05).contains(&(report.wire_ratio / budget)), "{report}");
+    }
+}
+
+#[test]
+fn kinder_paths_are_sent_less() {
+    let mut scenario = shipped("frontier/fibre-cut");
+    scenario.paths[1..]
+        .iter_mut()
+        .for_each(|path| (path.far.burst_packets, path.far.burst_shape) = (None, None));
+    let report = assert_passes(&scenario);
+    assert!(report.wire_ratio < 2.6, "{report}");
+}
+
+#[test]
+fn frames_too_big_for_the_slowest_path_are_still_covered() {
+    let file =
+        std::fs::read_to_string(in_crate("../../scenarios/promises/fibre-cut.toml")).unwrap();
+    let one_camera = file.replace("bytes = 1200", "bytes = 1200\ncameras = 1\nfps = 30");
+    let report = sim::run(&one_camera.parse().unwrap()).report;
+    assert!(report.breaches == 0 && report.on_time >= 0.999, "{report}");
+}
+
+#[test]
 fn each_path_carries_its_share_of_the_rates() {
     let few = Overrides { streams: Some(4), seconds: Some(10.0), ..Overrides::default() };
     for path in assert_passes(&shipped("promises/everyday").with(few).unwrap()).paths {

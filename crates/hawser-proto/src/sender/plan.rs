@@ -8,6 +8,7 @@ use arrayvec::ArrayVec;
 use super::duty::{Duty, Stripe, share_out};
 use super::forecast::repairs_for;
 use super::lane::Reach;
+use super::spending::Allowance;
 use crate::{MAX_PATHS, Policy, Redundancy, Span};
 
 /// With no target given, this one is pursued for as long as that is cheaper than three copies...
@@ -78,9 +79,8 @@ impl Outlook {
 
 type Loads = [f64; MAX_PATHS];
 
-/// Each path's duty, by its place in the configuration. `paths` are quickest first, and
-/// `allowance` is the most that they may carry between them.
-pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty; MAX_PATHS] {
+/// Each path's duty, by its place in the configuration. `paths` are quickest first.
+pub fn plan(redundancy: Redundancy, allowance: Allowance, paths: &[Outlook]) -> [Duty; MAX_PATHS] {
     let mut duties = [Duty::default(); MAX_PATHS];
     for &Outlook { index, trusted, delay, reach, .. } in paths {
         duties[index] = Duty { trusted, delay, reach, ..Duty::default() };
@@ -92,7 +92,7 @@ pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty;
 
     // A silent path may be cut or may be fine, so each path carries enough for either. With all of
     // them silent, any one may be cut.
-    let planner = Planner { redundancy, allowance, paths };
+    let planner = Planner { redundancy, allowance: allowance.load, paths };
     let mut wanted = planner.loads(|path| !path.given_up);
     let mut alive = paths.iter().filter(|path| !path.given_up);
     if let Some(first) = alive.next() {
@@ -115,7 +115,9 @@ pub fn plan(redundancy: Redundancy, allowance: f64, paths: &[Outlook]) -> [Duty;
             .for_each(|cut| cover(planner.loads(|path| !path.given_up && path.index != cut.index)));
     }
 
-    keep_within(allowance, paths, &mut wanted);
+    if allowance.overdrawn {
+        keep_within(allowance.load, paths, &mut wanted);
+    }
 
     let mut loads = [0.0; MAX_PATHS];
     for (place, path) in paths.iter().enumerate() {

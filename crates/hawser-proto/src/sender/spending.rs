@@ -4,8 +4,10 @@ use crate::{Span, Time};
 
 /// Long enough to even out frames, and short enough to follow a camera that is switched on.
 const RATE_MEMORY: Span = Span::from_millis(250);
-/// Overspending is paid back over this many seconds, and no more than this much is remembered.
+/// Overspending is paid back over this many seconds.
 const REPAY_SECONDS: f64 = 2.0;
+/// No more of it is remembered than so many seconds of the stream.
+const MAX_DEBT_SECONDS: f64 = 0.5;
 
 #[derive(Debug, Default)]
 pub struct Spending {
@@ -43,7 +45,7 @@ impl Spending {
         self.source_rate = (self.source_rate * memory + sources) / (memory + elapsed);
         if let Some(budget) = budget {
             // Thrift earns no credit: the budget is a rate, not an allowance.
-            let most = self.source_rate * REPAY_SECONDS / 4.0;
+            let most = self.source_rate * MAX_DEBT_SECONDS;
             self.debt = (self.debt + wire - budget * messages).clamp(0.0, most);
         }
     }
@@ -53,14 +55,21 @@ impl Spending {
         (self.source_rate * 8.0).max(1.0)
     }
 
-    /// How many times the stream the budget allows.
-    pub fn allowance(&self, budget: Option<f64>) -> f64 {
-        match budget {
-            Some(budget) if self.source_rate > 1.0 => {
-                ((budget * self.message_rate - self.debt / REPAY_SECONDS) / self.source_rate)
-                    .max(1.0)
-            }
-            _ => f64::INFINITY,
-        }
+    pub fn allowance(&self, budget: Option<f64>) -> Allowance {
+        let Some(budget) = budget.filter(|_| self.source_rate > 1.0) else {
+            return Allowance { load: f64::INFINITY, overdrawn: false };
+        };
+        let bytes = budget * self.message_rate - self.debt / REPAY_SECONDS;
+        let overdrawn = self.debt > self.source_rate * MAX_DEBT_SECONDS * 0.8;
+        Allowance { load: (bytes / self.source_rate).max(1.0), overdrawn }
     }
+}
+
+/// What the budget leaves for the paths.
+#[derive(Clone, Copy, Debug)]
+pub struct Allowance {
+    /// In times the stream.
+    pub load: f64,
+    /// It cannot be exceeded even for a moment, as it otherwise may while a path is silent.
+    pub overdrawn: bool,
 }
