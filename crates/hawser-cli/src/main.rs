@@ -1,22 +1,12 @@
 //! The `hawser` program: arguments, output and exit codes. Each command has a file of its own.
 
-mod bench;
 mod check;
-mod demo;
-mod endpoint;
 mod fleet;
 mod init;
-mod keygen;
-mod lab;
 mod manuals;
-mod network;
-mod page;
-mod pass;
-mod play;
-mod relay;
 mod secrets;
 mod service;
-mod sim;
+mod trial;
 mod watch;
 
 use std::process::ExitCode;
@@ -27,39 +17,39 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "hawser", version)]
 enum Command {
-    Demo(demo::Args),
+    Demo(trial::demo::Args),
     Init(init::Args),
     Check(check::Args),
-    Endpoint(endpoint::Args),
-    Relay(relay::Args),
+    Endpoint(service::endpoint::Args),
+    Relay(service::relay::Args),
     Status(watch::status::Args),
     Top(watch::top::Args),
     Drain(watch::drain::Args),
     Fleet(fleet::Args),
-    Keygen(keygen::Args),
-    Pass(pass::Args),
-    Sim(sim::Args),
-    Lab(lab::Args),
-    Bench(bench::Args),
+    Keygen(secrets::keygen::Args),
+    Pass(secrets::pass::Args),
+    Sim(trial::sim::Args),
+    Lab(trial::lab::Args),
+    Bench(trial::bench::Args),
     Manuals(manuals::Args),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
-        Command::Demo(args) => demo::run(args),
+        Command::Demo(args) => trial::demo::run(args),
         Command::Init(args) => init::run(args),
         Command::Check(args) => check::run(args),
-        Command::Endpoint(args) => endpoint::run(args),
-        Command::Relay(args) => relay::run(args),
+        Command::Endpoint(args) => service::endpoint::run(args),
+        Command::Relay(args) => service::relay::run(args),
         Command::Status(args) => watch::status::run(args),
         Command::Top(args) => watch::top::run(args),
         Command::Drain(args) => watch::drain::run(args),
         Command::Fleet(args) => fleet::run(args),
-        Command::Keygen(args) => keygen::run(args),
-        Command::Pass(args) => pass::run(args),
-        Command::Sim(args) => sim::run(args),
-        Command::Lab(args) => lab::run(args),
-        Command::Bench(args) => bench::run(args),
+        Command::Keygen(args) => secrets::keygen::run(args),
+        Command::Pass(args) => secrets::pass::run(args),
+        Command::Sim(args) => trial::sim::run(args),
+        Command::Lab(args) => trial::lab::run(args),
+        Command::Bench(args) => trial::bench::run(args),
         Command::Manuals(args) => manuals::run(args),
     };
     outcome.unwrap_or_else(|error| {

@@ -7,7 +7,7 @@ use anyhow::Context;
 use hawser_lab::{sim, swarm};
 use indicatif::ProgressBar;
 
-use crate::{page, play};
+use super::{page, play, print};
 
 /// Play a scenario in virtual time, and judge it
 ///
@@ -33,7 +33,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = &args.scenario {
         let scenario = args.play.load(file)?;
         let outcome = sim::run(&scenario);
-        let code = args.play.print(&outcome, outcome.report.pass)?;
+        let code = print(args.play.json, &outcome, outcome.report.pass)?;
         args.page.write(&scenario, &outcome.report, "Simulated, in virtual time.")?;
         return Ok(code);
     }
@@ -42,5 +42,5 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let progress = ProgressBar::new(runs);
     let swarm = swarm::run(first..end, || progress.inc(1));
     progress.finish_and_clear();
-    args.play.print(&swarm, swarm.pass)
+    print(args.play.json, &swarm, swarm.pass)
 }

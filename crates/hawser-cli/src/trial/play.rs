@@ -1,15 +1,11 @@
-//! What the commands that play a scenario share: their options, and how they report.
+//! The options of every command that plays a scenario.
 
-use std::fmt::Display;
-use std::io::{self, Write};
 use std::path::Path;
-use std::process::ExitCode;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hawser_lab::scenario::{Overrides, Scenario};
 use hawser_lab::transport::Options;
 use hawser_proto::Policy;
-use serde::Serialize;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -47,29 +43,4 @@ impl Args {
         let transport = Options { policy, recode, budget, target_miss };
         Ok(Scenario::load(file)?.with(Overrides { seed, seconds, streams, transport })?)
     }
-
-    /// Prints a report in the form that was asked for, and gives the exit code for it.
-    pub fn print(
-        &self,
-        report: &(impl Display + Serialize),
-        pass: bool,
-    ) -> anyhow::Result<ExitCode> {
-        print(self.json, report, pass)
-    }
-}
-
-/// Prints a report, as JSON or as text, and gives the exit code for it.
-pub fn print(
-    json: bool,
-    report: &(impl Display + Serialize),
-    pass: bool,
-) -> anyhow::Result<ExitCode> {
-    let text = if json { serde_json::to_string(report)? } else { report.to_string() };
-    writeln!(io::stdout(), "{text}")?;
-    Ok(exit_code(pass))
-}
-
-/// Zero only for a run that passed.
-pub fn exit_code(pass: bool) -> ExitCode {
-    if pass { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

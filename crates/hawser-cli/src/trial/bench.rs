@@ -8,7 +8,7 @@ use clap::builder::RangedU64ValueParser as Within;
 use hawser_lab::bench::{codec, relay};
 use indicatif::ProgressBar;
 
-use crate::play::print;
+use super::print;
 
 /// Measure what a relay or the codec costs on this machine
 #[derive(clap::Args)]

@@ -47,8 +47,8 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Keeps the gateway in line with its file, the DNS and the interfaces. It has a thread of its own, so that a slow
-/// DNS holds up neither a packet nor a stop.
+/// Keeps the gateway in line with its file, the DNS and the interfaces. It has a thread of its
+/// own, so that a slow DNS holds up neither a packet nor a stop.
 struct Keeper {
     config: PathBuf,
     /// The file that is in force, and what was last said of it.

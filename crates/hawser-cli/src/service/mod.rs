@@ -1,5 +1,8 @@
 //! What the commands that run until they are stopped have in common: signals, and systemd.
 
+pub mod endpoint;
+pub mod relay;
+
 use std::fmt::Display;
 use std::io::Write;
 use std::sync::mpsc;

@@ -14,7 +14,7 @@ use hawser_lab::lab::{
 use hawser_lab::time::SECOND;
 use indicatif::ProgressBar;
 
-use crate::{network, page, play};
+use super::{network, page, play, print};
 
 /// A host's first port, unless its address gives one.
 const FIRST_PORT: u16 = 8000;
@@ -158,7 +158,7 @@ pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitC
 /// Merges a run's records, and reports on it.
 fn conclude(records: &[Record], json: bool, page: &page::Args) -> anyhow::Result<ExitCode> {
     let summary = Summary::new(records)?;
-    let code = play::print(json, &summary, summary.report.pass)?;
+    let code = print(json, &summary, summary.report.pass)?;
     page.write(records[0].scenario(), &summary.report, &summary.driver())?;
     Ok(code)
 }

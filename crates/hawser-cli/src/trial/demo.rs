@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use hawser_lab::lab::{self, Settings, Summary, demo};
 
-use crate::{page, play};
+use super::{exit_code, page};
 
 /// Watch two cranes ride out a dead relay, a restart and a cut fibre, in twenty seconds
 ///
@@ -23,5 +23,5 @@ pub fn run(Args { page }: Args) -> anyhow::Result<ExitCode> {
     let summary = Summary::new(&[lab::play(&plan, None, &settings, &mut comment)?])?;
     println!("\n{}", demo::Promises(&plan.scenario, &summary));
     page.write(&plan.scenario, &summary.report, &summary.driver())?;
-    Ok(play::exit_code(summary.report.pass))
+    Ok(exit_code(summary.report.pass))
 }

@@ -1,5 +1,8 @@
 //! Making secrets, and keeping them in files that only their owner can read.
 
+pub mod keygen;
+pub mod pass;
+
 use std::fs::{DirBuilder, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
