@@ -78,21 +78,31 @@ impl BestEcho {
 /// for the life of the receiver.
 #[derive(Clone, Debug)]
 pub struct Claims {
-    /// Each path's least delay forwards and back.
-    min_delays: Vec<(Span, Span)>,
+    min_delays: Vec<MinDelay>,
     synchronised: bool,
     pub any_dropped: bool,
+}
+
+/// One path's least delay, each way.
+#[derive(Clone, Copy, Debug, Default)]
+struct MinDelay {
+    forth: Span,
+    back: Span,
 }
 
 impl Claims {
     pub fn new(paths: &[PathConfig]) -> Self {
         // A true claim measures short on clocks that both run slow.
         let measured = |claim: Span| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
-        let min_delays = paths
-            .iter()
-            .map(|path| (measured(path.min_delay), measured(path.min_delay_back)))
-            .collect();
-        Self { min_delays, synchronised: true, any_dropped: false }
+        let min_delay = |path: &PathConfig| MinDelay {
+            forth: measured(path.min_delay),
+            back: measured(path.min_delay_back),
+        };
+        Self {
+            min_delays: paths.iter().map(min_delay).collect(),
+            synchronised: true,
+            any_dropped: false,
+        }
     }
 }
 
@@ -116,6 +126,16 @@ pub struct ClockBound {
 struct Samples {
     floor: Option<Limit>,
     ceiling: Option<Limit>,
+}
+
+/// A floor or a ceiling that one path gives.
+#[derive(Clone, Copy)]
+struct Evidence {
+    path: usize,
+    /// By its samples alone.
+    sampled: Offset,
+    /// Tightened by its least delay, if the operator's claim is true.
+    claimed: Offset,
 }
 
 impl ClockBound {
@@ -157,7 +177,7 @@ impl ClockBound {
     /// How far the bound on an age may be above the truth.
     pub fn uncertainty(&self) -> Option<Span> {
         let floor = self.floor?;
-        let ceiling = self.ceilings(floor.at).map(|(_, ceiling, claim)| ceiling - claim).min()?;
+        let ceiling = self.ceilings(floor.at).map(|ceiling| ceiling.claimed).min()?;
         let sampled = Span::from_nanos((ceiling - floor.offset).try_into().unwrap_or(0));
         Some(self.wall.and(self.wall_error).map_or(sampled, |error| sampled.min(error * 2)))
     }
@@ -185,8 +205,8 @@ impl ClockBound {
             }
         }
 
-        let floor = self.floors(now).map(|(_, floor, _)| floor).max();
-        let ceiling = self.ceilings(now).map(|(_, ceiling, _)| ceiling).min();
+        let floor = self.floors(now).map(|floor| floor.sampled).max();
+        let ceiling = self.ceilings(now).map(|ceiling| ceiling.sampled).min();
         if floor > ceiling {
             self.paths.fill(Samples::default());
             (self.wall, self.since) = (None, now);
@@ -196,44 +216,42 @@ impl ClockBound {
             self.follow_wall(now, offset, &mut alarm);
         }
         while let Some(path) = self.contradicted_path(now) {
-            self.claims.min_delays[path] = Default::default();
+            self.claims.min_delays[path] = MinDelay::default();
             self.claims.any_dropped = true;
             alarm(Alarm::MinDelayContradicted { path });
         }
         let wall = self.checked_wall_floor(now, &mut alarm);
-        let claimed = |claim| if self.clashing_since.is_none() { claim } else { 0 };
-        let sampled = self.floors(now).map(|(_, floor, claim)| floor + claimed(claim)).max();
-        self.floor = sampled.max(wall).map(|offset| Limit { offset, at: now });
+        let clashing = self.clashing_since.is_some();
+        let floors = self.floors(now).map(|it| if clashing { it.sampled } else { it.claimed });
+        self.floor = floors.max().max(wall).map(|offset| Limit { offset, at: now });
     }
 
-    /// Each path's floor, and what its claim would add.
-    fn floors(&self, now: Time) -> impl Iterator<Item = (usize, Offset, Offset)> {
-        self.paths.iter().zip(&self.claims.min_delays).enumerate().filter_map(
-            move |(path, (samples, &(_, back)))| {
-                Some((path, samples.floor?.as_floor(now), nanos(back)))
-            },
-        )
+    fn floors(&self, now: Time) -> impl Iterator<Item = Evidence> {
+        self.paths.iter().enumerate().filter_map(move |(path, samples)| {
+            let sampled = samples.floor?.as_floor(now);
+            let claimed = sampled + nanos(self.claims.min_delays[path].back);
+            Some(Evidence { path, sampled, claimed })
+        })
     }
 
-    /// Each path's ceiling, and what its claim would take off.
-    fn ceilings(&self, now: Time) -> impl Iterator<Item = (usize, Offset, Offset)> {
-        self.paths.iter().zip(&self.claims.min_delays).enumerate().filter_map(
-            move |(path, (samples, &(forth, _)))| {
-                Some((path, samples.ceiling?.as_ceiling(now), nanos(forth)))
-            },
-        )
+    fn ceilings(&self, now: Time) -> impl Iterator<Item = Evidence> {
+        self.paths.iter().enumerate().filter_map(move |(path, samples)| {
+            let sampled = samples.ceiling?.as_ceiling(now);
+            let claimed = sampled - nanos(self.claims.min_delays[path].forth);
+            Some(Evidence { path, sampled, claimed })
+        })
     }
 
     /// A path whose claim puts a floor above a ceiling. One that contradicts itself goes first, so
     /// that it does not take an honest path's claim with it. Between two, the floor's goes, since
     /// that is the one that could make a message late.
     fn contradicted_path(&mut self, now: Time) -> Option<usize> {
-        let clashes = self.floors(now).flat_map(|(back, floor, raise)| {
-            self.ceilings(now)
-                .filter(move |(_, ceiling, lower)| floor + raise > ceiling - lower)
-                .map(move |(forth, ceiling, lower)| {
-                    (back != forth, if floor > ceiling - lower { forth } else { back })
-                })
+        let clashes = self.floors(now).flat_map(|floor| {
+            let below = self.ceilings(now).filter(move |ceiling| floor.claimed > ceiling.claimed);
+            below.map(move |ceiling| {
+                let culprit = if floor.sampled > ceiling.claimed { ceiling } else { floor };
+                (floor.path != ceiling.path, culprit.path)
+            })
         });
         let clash = clashes.min();
         self.clashing_since = clash.map(|_| self.clashing_since.unwrap_or(now));
@@ -258,8 +276,8 @@ impl ClockBound {
     fn checked_wall_floor(&mut self, now: Time, alarm: &mut impl FnMut(Alarm)) -> Option<Offset> {
         let (wall, error) = (self.wall?, self.wall_slack()?);
         let (low, high) = (wall.as_floor(now) - error, wall.as_ceiling(now) + error);
-        if self.floors(now).any(|(_, floor, claim)| floor + claim > high)
-            || self.ceilings(now).any(|(_, ceiling, claim)| ceiling - claim < low)
+        if self.floors(now).any(|floor| floor.claimed > high)
+            || self.ceilings(now).any(|ceiling| ceiling.claimed < low)
         {
             self.drop_wall_claim(alarm);
             return None;
