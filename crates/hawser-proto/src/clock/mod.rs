@@ -5,6 +5,9 @@
 //! reaches the receiver a ceiling over it. The floor gives the earliest that a message can have been
 //! sent, and so its deadline. The ceiling only checks what the operator claims, to raise the floor.
 
+#[cfg(test)]
+mod tests;
+
 use crate::wire::note::{Echo, Heartbeat};
 use crate::{Alarm, PathConfig, Span, Time, WallOffset};
 

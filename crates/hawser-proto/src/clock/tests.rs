@@ -1,0 +1,96 @@
+//! The receiver's clock is five seconds ahead of the sender's here, and the deadline is 60 ms.
+
+use super::*;
+use crate::wire::FIRST_NUMBER;
+use crate::wire::note::Mark;
+use crate::{Seq, TICK};
+
+const AHEAD: Span = Span::from_secs(5);
+
+const fn ms(millis: u64) -> Span {
+    Span::from_millis(millis)
+}
+
+/// One path that takes 10 ms each way.
+struct Scene {
+    bound: ClockBound,
+    /// On the receiver's clock.
+    now: Time,
+    ahead: Span,
+    alarms: Vec<Alarm>,
+}
+
+impl Scene {
+    fn claiming(min_delay_back: Span) -> Self {
+        let min_delays = vec![MinDelay { forth: Span::ZERO, back: min_delay_back }];
+        let claims = Claims { min_delays, synchronised: true, any_dropped: false };
+        let (bound, now) = (ClockBound::new(claims, ms(60), None), Time::default() + AHEAD * 2);
+        Self { bound, now, ahead: AHEAD, alarms: Vec::new() }
+    }
+
+    /// A report crosses, held up for `queued`, and a heartbeat brings its echo back.
+    fn round_trip(&mut self, queued: Span) {
+        let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
+        let heartbeat = Heartbeat {
+            mark: Mark { at: arrived, symbol: FIRST_NUMBER, seq: Seq(0) },
+            closing: false,
+            report_every: TICK,
+            echo: Some(Echo { path: 0, left, arrived }),
+            wall: None,
+        };
+        self.now += ms(20) + queued;
+        self.bound.sample(self.now, 0, &heartbeat, None, |alarm| self.alarms.push(alarm));
+    }
+
+    /// How much of its deadline a message sent now is denied, in whole milliseconds.
+    fn caution_ms(&self) -> u64 {
+        // Asked a little later, since no message is ever taken to be from the future.
+        let until = self.bound.valid_until(self.now + ms(30), self.now - self.ahead).unwrap();
+        assert!(until <= self.now + ms(60), "it could be delivered late");
+        (self.now + ms(60) - until).as_micros() / 1_000
+    }
+}
+
+#[test]
+fn nothing_is_promised_before_the_first_echo() {
+    let scene = Scene::claiming(Span::ZERO);
+    assert_eq!(scene.bound.valid_until(scene.now, scene.now - AHEAD), None);
+}
+
+#[test]
+fn the_bound_costs_the_quickest_way_back_and_loosens_by_drift() {
+    let mut scene = Scene::claiming(Span::ZERO);
+    for (queued, caution) in [(30, 40), (0, 10), (30, 10)] {
+        scene.round_trip(ms(queued));
+        assert_eq!(scene.caution_ms(), caution);
+    }
+    scene.now += Span::from_secs(60);
+    assert_eq!(scene.caution_ms(), 10 + 12);
+}
+
+#[test]
+fn a_true_least_delay_buys_that_time_back() {
+    let mut scene = Scene::claiming(ms(8));
+    scene.round_trip(Span::ZERO);
+    assert_eq!((scene.caution_ms(), &scene.alarms[..]), (2, &[][..]));
+}
+
+#[test]
+fn a_least_delay_over_the_round_trip_is_dropped_before_it_is_used() {
+    let mut scene = Scene::claiming(ms(25));
+    scene.round_trip(Span::ZERO);
+    assert_eq!(scene.alarms, [Alarm::MinDelayContradicted { path: 0 }]);
+    assert_eq!(scene.caution_ms(), 10);
+}
+
+#[test]
+fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
+    let mut scene = Scene::claiming(Span::ZERO);
+    scene.round_trip(Span::ZERO);
+    scene.ahead = AHEAD - ms(100);
+    scene.round_trip(Span::ZERO);
+    assert_eq!(scene.alarms, [Alarm::DriftExceeded]);
+    assert!(!scene.bound.is_known());
+    scene.round_trip(Span::ZERO);
+    assert_eq!(scene.caution_ms(), 10);
+}
