@@ -35,7 +35,8 @@ const EQUATION_ROOM: usize = 72;
 pub struct Agreement {
     pub epoch: Epoch,
     pub secret: Secret,
-    pub terms: Offer,
+    /// What both ends allow.
+    pub offer: Offer,
 }
 
 /// What one end's configuration allows or, once both are known, what both do.
@@ -44,19 +45,26 @@ pub struct Offer {
     pub deadline: Span,
     /// In an agreement, the sum of the two ends' claims.
     pub clock_error: Option<Span>,
-    /// Each path's rate and MTU.
-    pub paths: Vec<(Rate, u16)>,
+    pub paths: Vec<PathOffer>,
+}
+
+/// One path's part of an [`Offer`].
+#[derive(Clone, Copy, Debug)]
+pub struct PathOffer {
+    pub rate: Rate,
+    pub mtu: u16,
 }
 
 impl Offer {
     pub fn of(config: &StreamConfig) -> Self {
-        let paths = config.paths.iter().map(|path| (path.rate, path.mtu)).collect();
+        let paths =
+            config.paths.iter().map(|path| PathOffer { rate: path.rate, mtu: path.mtu }).collect();
         Self { deadline: config.deadline, clock_error: config.clock_error, paths }
     }
 
     /// The longest symbol: one whose repairs fit every path, over IPv6 too.
     pub fn max_symbol(&self) -> usize {
-        let mtu = self.paths.iter().map(|&(_, mtu)| usize::from(mtu)).min().unwrap_or_default();
+        let mtu = self.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
         mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
     }
 
@@ -65,7 +73,7 @@ impl Offer {
         out.push(self.clock_error.is_some().into());
         // Rounded up, since a claim must not get stronger on the way.
         out.extend(span_bytes(self.clock_error.unwrap_or_default() + Span::from_nanos(999)));
-        for (rate, mtu) in &self.paths {
+        for PathOffer { rate, mtu } in &self.paths {
             out.extend(rate.0.to_be_bytes());
             out.extend(mtu.to_be_bytes());
         }
@@ -82,14 +90,14 @@ impl Offer {
         let mut path = 0;
         while !reader.is_empty() {
             let (their_rate, their_mtu) = (Rate(reader.u64()?), reader.u16()?);
-            if let Some((rate, _)) = self.paths.get_mut(path) {
+            if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
                 *rate = their_rate.min(*rate);
             }
             // Both ends must arrive at the same longest symbol, so even a path that this end lacks
             // counts. If it has the path, only that one's MTU is concerned.
             let concerned =
                 if path < self.paths.len() { path..path + 1 } else { 0..self.paths.len() };
-            for (_, mtu) in &mut self.paths[concerned] {
+            for PathOffer { mtu, .. } in &mut self.paths[concerned] {
                 *mtu = their_mtu.clamp(*MTU_RANGE.start(), *mtu);
             }
             path += 1;
@@ -145,8 +153,8 @@ impl Initiator {
         if reader.is_empty() {
             return Ok(Reply::Busy);
         }
-        let terms = read_offer(&mut self.noise, config, reader.rest())?;
-        Ok(Reply::Welcome(agree(&mut self.noise, terms)))
+        let offer = read_offer(&mut self.noise, config, reader.rest())?;
+        Ok(Reply::Welcome(agree(&mut self.noise, offer)))
     }
 }
 
@@ -179,11 +187,11 @@ impl<'a> Hello<'a> {
     ) -> Result<(Agreement, Vec<u8>), Refusal> {
         let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
         let mut noise = noise(config, self.head, ephemeral, |builder| builder.build_responder());
-        let terms = read_offer(&mut noise, config, self.message)?;
+        let offer = read_offer(&mut noise, config, self.message)?;
         let mut welcome = self.id.to_vec();
         append_offer(&mut noise, config, &mut welcome);
         welcome.extend(pair.mac("welcome", &[&welcome]));
-        Ok((agree(&mut noise, terms), welcome))
+        Ok((agree(&mut noise, offer), welcome))
     }
 
     /// The body of a refusal.
@@ -229,11 +237,11 @@ fn read_offer(
     Offer::of(config).meet(&offer[..len])
 }
 
-pub fn agree(noise: &mut HandshakeState, terms: Offer) -> Agreement {
+pub fn agree(noise: &mut HandshakeState, offer: Offer) -> Agreement {
     let secret = Secret::new(noise.dangerously_get_raw_split().0);
     // Zero stands for "no epoch" in a hello.
     let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));
-    Agreement { epoch, secret, terms }
+    Agreement { epoch, secret, offer }
 }
 
 /// snow's own primitives, with a given ephemeral key in place of the operating system's entropy.

@@ -192,8 +192,8 @@ pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
     if let Ok(sealed) = Sealed::parse(bytes, near) {
         assert!(sealed.unpadded_len() <= bytes.len());
     }
-    if let Ok(terms) = Offer::of(config).meet(bytes) {
-        assert!(terms.deadline <= config.deadline && terms.max_symbol() >= 428);
+    if let Ok(offer) = Offer::of(config).meet(bytes) {
+        assert!(offer.deadline <= config.deadline && offer.max_symbol() >= 428);
     }
     _ = Data::parse(bytes);
 }

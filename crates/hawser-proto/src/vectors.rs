@@ -156,11 +156,11 @@ fn an_epoch() {
     let Ok(Reply::Welcome(ours)) = initiator.read(&sender, &pair, &welcome) else {
         panic!("the welcome is refused")
     };
-    for Agreement { epoch, secret, terms } in [ours, theirs] {
+    for Agreement { epoch, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("epoch-secret"));
         assert_eq!(epoch.0.to_be_bytes()[..], vector("epoch"));
-        assert_eq!((terms.max_symbol() as u16).to_be_bytes()[..], vector("longest-symbol"));
-        assert_eq!((terms.deadline, terms.clock_error), (Span::from_millis(50), None));
+        assert_eq!((offer.max_symbol() as u16).to_be_bytes()[..], vector("longest-symbol"));
+        assert_eq!((offer.deadline, offer.clock_error), (Span::from_millis(50), None));
     }
 }
 

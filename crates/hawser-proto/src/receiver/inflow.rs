@@ -54,7 +54,7 @@ struct Path {
 
 impl Inflow {
     pub fn new(now: Time, agreement: &Agreement, claims: Claims) -> Self {
-        let terms = &agreement.terms;
+        let offer = &agreement.offer;
         let path = |path| Path {
             channel: Channel::new(agreement, Role::Receiver, path),
             trust: Trust::default(),
@@ -68,14 +68,14 @@ impl Inflow {
         Self {
             epoch: agreement.epoch,
             tag: EpochTag::of(agreement),
-            deadline: terms.deadline,
-            paths: (0..terms.paths.len()).map(path).collect(),
-            decoder: Decoder::new(FIRST_NUMBER, terms.max_symbol()),
+            deadline: offer.deadline,
+            paths: (0..offer.paths.len()).map(path).collect(),
+            decoder: Decoder::new(FIRST_NUMBER, offer.max_symbol()),
             reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
             order: Order::new(agreement),
-            clock: ClockBound::new(claims, terms.deadline, terms.clock_error),
+            clock: ClockBound::new(claims, offer.deadline, offer.clock_error),
             note: Vec::new(),
         }
     }

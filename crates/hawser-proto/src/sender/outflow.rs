@@ -68,8 +68,8 @@ impl Outflow {
         redundancy: Redundancy,
         seed: u64,
     ) -> Self {
-        let rates = || agreement.terms.paths.iter().map(|&(rate, _)| rate);
-        let deadline = agreement.terms.deadline;
+        let rates = || agreement.offer.paths.iter().map(|path| path.rate);
+        let deadline = agreement.offer.deadline;
         let health = |(rate, path): (Rate, &PathConfig)| Health::new(now, rate, path.min_delay);
         let path = |index| Path {
             channel: Channel::new(agreement, Role::Sender, index),

@@ -33,7 +33,7 @@ pub struct Window {
 
 impl Window {
     pub fn new(agreement: &Agreement) -> Self {
-        let max_symbol = agreement.terms.max_symbol();
+        let max_symbol = agreement.offer.max_symbol();
         Self {
             encoder: Encoder::new(FIRST_NUMBER, max_symbol),
             keys: symbol_keys(agreement),
