@@ -1,6 +1,6 @@
 //! What the ends say to each other within an epoch, sealed from end to end.
 
-use super::{Reader, span_bytes};
+use super::{Reader, flags, span_bytes};
 use crate::meter::Tally;
 use crate::{MAX_PATHS, Refusal, Seq, Span, Time, WallOffset};
 
@@ -38,17 +38,8 @@ pub struct Echo {
 }
 
 impl Heartbeat {
-    const CLOSING: u8 = 1;
-    const ECHO: u8 = 2;
-    const WALL: u8 = 4;
-
     pub fn write(&self, out: &mut Vec<u8>) {
-        let flag = |set: bool, flag: u8| if set { flag } else { 0 };
-        out.push(
-            flag(self.closing, Self::CLOSING)
-                | flag(self.echo.is_some(), Self::ECHO)
-                | flag(self.wall.is_some(), Self::WALL),
-        );
+        out.push(flags([self.closing, self.echo.is_some(), self.wall.is_some()]));
         out.push((self.report_every.as_micros() / 1_000) as u8);
         for number in [self.mark.at.as_nanos(), self.mark.symbol, self.mark.seq.0] {
             out.extend(number.to_be_bytes());
@@ -65,18 +56,18 @@ impl Heartbeat {
 
     pub fn parse(text: &[u8]) -> Result<Self, Refusal> {
         let mut reader = Reader::new(text);
-        let flags = reader.u8()?;
+        let [closing, has_echo, has_wall] = reader.flags()?;
         let report_every = Span::from_millis(reader.u8()?.max(1).into());
         let mark = Mark { at: reader.time()?, symbol: reader.u62()?, seq: Seq(reader.u62()?) };
         let (mut echo, mut wall) = (None, None);
-        if flags & Self::ECHO != 0 {
+        if has_echo {
             let path = reader.u8()?.into();
             echo = Some(Echo { path, left: reader.time()?, arrived: reader.time()? });
         }
-        if flags & Self::WALL != 0 {
+        if has_wall {
             wall = Some(WallOffset(reader.u64()? as i64));
         }
-        Ok(Self { mark, closing: flags & Self::CLOSING != 0, report_every, echo, wall })
+        Ok(Self { mark, closing, report_every, echo, wall })
     }
 }
 
