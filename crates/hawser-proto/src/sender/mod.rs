@@ -45,13 +45,19 @@ pub struct Sender {
     outflow: Option<Box<Outflow>>,
     /// When the receiver was last heard in this epoch, or else when the epoch was agreed.
     heard: Time,
-    /// Since when another sender has been in the way, and whether the operator has been told.
-    taken: Option<(Time, bool)>,
+    rival: Option<Rival>,
     life: Life,
     wall: Option<WallOffset>,
     tick_at: Time,
     notices: Notices,
     stats: SenderStats,
+}
+
+/// Another sender, which is in the way.
+struct Rival {
+    since: Time,
+    /// The operator has been told.
+    alarmed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +82,7 @@ impl Sender {
             handshake: None,
             outflow: None,
             heard: now,
-            taken: None,
+            rival: None,
             life: Life::Running,
             wall: None,
             tick_at: now,
@@ -111,6 +117,12 @@ impl Sender {
         Ok(())
     }
 
+    /// The epoch that the application has been told of.
+    fn confirmed_outflow(&self) -> Option<&Outflow> {
+        self.outflow.as_deref().filter(|outflow| outflow.confirmed)
+    }
+
+    /// The same, while it takes messages.
     fn open_outflow(&mut self) -> Result<&mut Outflow, SendError> {
         let running = self.life == Life::Running;
         self.outflow
@@ -144,7 +156,7 @@ impl Sender {
             self.notices.push(Notice::NewEpoch(outflow.epoch));
             self.tick_at = now;
         }
-        (self.heard, self.handshake, self.taken) = (now, None, None);
+        (self.heard, self.handshake, self.rival) = (now, None, None);
         self.notices.watch_link(now, now);
         Ok(())
     }
@@ -160,7 +172,7 @@ impl Sender {
         }
         self.end_epoch(false);
         match reply {
-            Reply::Busy => _ = self.taken.get_or_insert((now, false)),
+            Reply::Busy => self.meet_rival(now),
             Reply::Welcome(agreement) => {
                 let outflow = Outflow::new(
                     now,
@@ -174,6 +186,10 @@ impl Sender {
             }
         }
         Ok(())
+    }
+
+    fn meet_rival(&mut self, now: Time) {
+        self.rival.get_or_insert(Rival { since: now, alarmed: false });
     }
 
     fn end_epoch(&mut self, clean: bool) {
@@ -196,8 +212,7 @@ impl Sender {
         if self.life == Life::Closed {
             return;
         }
-        let in_touch =
-            self.outflow.as_ref().is_some_and(|it| it.confirmed) && !self.notices.link_is_down();
+        let in_touch = self.confirmed_outflow().is_some() && !self.notices.link_is_down();
         for (path, link) in self.links.iter_mut().enumerate() {
             let mut report = HopReport::new(&self.config, &self.config.paths[path], in_touch);
             if let Some(outflow) = &self.outflow {
@@ -233,7 +248,7 @@ impl Sender {
                 return self.end_epoch(true);
             }
         }
-        if self.outflow.as_ref().is_some_and(|outflow| outflow.confirmed) {
+        if self.confirmed_outflow().is_some() {
             self.notices.watch_link(now, self.heard);
         }
         let unheard = self.outflow.is_none() || now - self.heard > LINK_DOWN_AFTER;
@@ -244,12 +259,12 @@ impl Sender {
             self.handshake = Some(Box::new(handshake));
         }
         if unheard && self.links.iter().any(Link::is_taken) {
-            self.taken.get_or_insert((now, false));
+            self.meet_rival(now);
         }
-        if let Some((since, told @ false)) = &mut self.taken
+        if let Some(Rival { since, alarmed: alarmed @ false }) = &mut self.rival
             && now - *since >= TAKEN_ALARM_AFTER
         {
-            *told = true;
+            *alarmed = true;
             self.notices.alarm(Alarm::ReceiverTaken);
         }
     }
@@ -298,7 +313,7 @@ impl Sender {
         for (stats, link) in stats.paths.iter_mut().zip(&self.links) {
             stats.next_hop = link.next_hop();
         }
-        if let Some(outflow) = self.outflow.as_ref().filter(|outflow| outflow.confirmed) {
+        if let Some(outflow) = self.confirmed_outflow() {
             outflow.add_readings(&mut stats);
         }
         stats
