@@ -50,8 +50,9 @@ pub struct Pool {
 struct Member {
     relay: RelayAddress,
     wanted: bool,
-    /// Present while this relay is wanted and a little longer, with the time since when.
-    dialer: Option<(Box<Dialer>, Time)>,
+    /// Present while this relay is wanted and a little longer.
+    dialer: Option<Box<Dialer>>,
+    dialled_at: Time,
     /// One that is no longer listed is kept for as long as the stream still goes through it.
     listed: bool,
     shunned_until: Time,
@@ -98,6 +99,7 @@ impl Pool {
                     relay,
                     wanted: false,
                     dialer: None,
+                    dialled_at: Time::default(),
                     listed: true,
                     shunned_until: Time::default(),
                     shunned_for: Span::ZERO,
@@ -126,7 +128,7 @@ impl Pool {
         self.last = known.unwrap_or(self.in_use);
         self.challenged |= kind == Kind::Challenge;
         let dialer = self.members.get_mut(self.last).and_then(|member| member.dialer.as_mut());
-        dialer.ok_or(Refusal::UnknownStream)?.0.handle(now, &mut self.caller, kind, datagram)
+        dialer.ok_or(Refusal::UnknownStream)?.handle(now, &mut self.caller, kind, datagram)
     }
 
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
@@ -137,7 +139,7 @@ impl Pool {
             }
             self.court(now);
             for (index, member) in self.members.iter_mut().enumerate() {
-                let Some((dialer, _)) = member.dialer.as_mut().filter(|_| member.wanted) else {
+                let Some(dialer) = member.dialer.as_mut().filter(|_| member.wanted) else {
                     continue;
                 };
                 let patience = if index == self.in_use { KNOCK_IN_USE } else { KNOCK_SPARE };
@@ -161,17 +163,16 @@ impl Pool {
         for (index, member) in self.members.iter_mut().enumerate() {
             if good >= WANTED || live >= SEARCH || !member.listed {
                 member.wanted = index == self.in_use;
-                member
-                    .dialer
-                    .take_if(|(dialer, _)| !member.wanted && !dialer.heard_within(now, LINGER));
+                member.dialer.take_if(|dialer| !member.wanted && !dialer.heard_within(now, LINGER));
                 continue;
             }
             member.wanted = true;
             let trusted = member.shunned_until <= now;
-            let (dialer, since) = member.dialer.get_or_insert_with(|| {
-                (Box::new(Dialer::new(member.relay.address, &mut self.caller)), now)
+            let dialer = member.dialer.get_or_insert_with(|| {
+                member.dialled_at = now;
+                Box::new(Dialer::new(member.relay.address, &mut self.caller))
             });
-            let new = now - *since < REPLACE_AFTER && !dialer.standing.refusing;
+            let new = now - member.dialled_at < REPLACE_AFTER && !dialer.standing.refusing;
             let open = dialer.heard_within(now, REPLACE_AFTER) && !dialer.standing.refusing;
             live += usize::from(new || open);
             let fit = new || (open && (dialer.standing.peer_present || !seeks_receiver));
@@ -200,7 +201,7 @@ impl Pool {
             let Standing { peer_present, refusing, carrying } = dialer.standing;
             dialer.heard_within(now, LEAVE_AFTER) && peer_present && (carrying || !refusing)
         });
-        let Some((next, _)) = &mut self.members[best].dialer else { return };
+        let Some(next) = &mut self.members[best].dialer else { return };
         if !serving || (asked == Some(best) && next.standing.carrying) {
             (self.in_use, self.moved_at) = (best, now);
         } else {
@@ -234,7 +235,7 @@ impl Pool {
     }
 
     pub fn in_use(&self) -> Option<&Dialer> {
-        Some(&self.members.get(self.in_use)?.dialer.as_ref()?.0)
+        self.members.get(self.in_use)?.dialer.as_deref()
     }
 
     pub fn send(
@@ -245,7 +246,7 @@ impl Pool {
     ) -> usize {
         let header = self.header(kind);
         let dialer = self.members.get_mut(self.in_use).and_then(|member| member.dialer.as_mut());
-        dialer.map_or(0, |(dialer, _)| dialer.send(header, outbox, write))
+        dialer.map_or(0, |dialer| dialer.send(header, outbox, write))
     }
 
     /// Sends through every relay that is joined.
@@ -262,7 +263,7 @@ impl Pool {
 
 impl Member {
     fn faults(&self, now: Time) -> Option<Faults> {
-        let (dialer, _) = self.dialer.as_ref()?;
+        let dialer = self.dialer.as_ref()?;
         Some(Faults {
             silent: !dialer.heard_within(now, LEAVE_AFTER),
             lonely: !dialer.standing.peer_present,
@@ -273,7 +274,7 @@ impl Member {
 }
 
 fn dialers(members: &mut [Member]) -> impl Iterator<Item = &mut Dialer> {
-    members.iter_mut().filter_map(|member| Some(&mut *member.dialer.as_mut()?.0))
+    members.iter_mut().filter_map(|member| member.dialer.as_deref_mut())
 }
 
 /// A relay's place in a stream's order, lowest first. Adding or removing a relay moves only the
