@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins};
 
 use super::order::{Order, Step};
-use super::trust::{Reserve, Trust};
+use super::reserve::Reserve;
+use super::trust::{SENDERS_OWN, Trust};
 use crate::clock::{Claims, ClockBound};
 use crate::epoch::{Channel, EpochTag, split_source};
 use crate::handshake::Agreement;
@@ -20,7 +21,7 @@ use crate::{
 
 /// How far past the sender's own word a recoded datagram may reach. Further, and a relay could
 /// fill the decoder with equations that nothing would contradict.
-const RECODED_REACH: u64 = 256;
+const RECODED_LEAD: u64 = 256;
 /// No relay has cause to mix more widely, and wide rows are dear to eliminate.
 const RECODED_WIDTH: u64 = 1024;
 
@@ -91,7 +92,7 @@ impl Inflow {
         self.paths[path].channel.open_note(body, &mut self.note)?;
         let heartbeat = Heartbeat::parse(&self.note)?;
         self.clock.sample(now, path, &heartbeat, wall, |alarm| notices.alarm(alarm));
-        self.reach(heartbeat.mark.symbol);
+        self.make_room(heartbeat.mark.symbol);
         self.order.mark(heartbeat.mark, heartbeat.closing);
         let path = &mut self.paths[path];
         path.heard = Some(now);
@@ -110,7 +111,7 @@ impl Inflow {
     ) -> Result<(), Refusal> {
         let content = self.paths[path].channel.check_data(Kind::Source, body)?;
         let (number, symbol) = split_source(content, self.named)?;
-        self.reach(number + 1);
+        self.make_room(number + 1);
         if self.decoder.add_source(number, symbol) {
             self.solve(now, notices);
         }
@@ -127,8 +128,8 @@ impl Inflow {
     ) -> Result<(), Refusal> {
         let content = self.paths[path].channel.check_data(Kind::Repair, body)?;
         let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
-        self.reach(equation.span().end);
-        let added = self.add_equation(now, &equation, Origins(0), stats);
+        self.make_room(equation.span().end);
+        let added = self.add_equation(now, &equation, SENDERS_OWN, stats);
         // One that seems to follow from the rows may only follow from a lie among them.
         if !matches!(added, Added::Redundant | Added::Stale) {
             self.reserve.keep(equation.span(), content);
@@ -151,11 +152,11 @@ impl Inflow {
         }
         let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
         let span = equation.span();
-        if span.end > self.named + RECODED_REACH || span.end - span.start > RECODED_WIDTH {
+        if span.end > self.named + RECODED_LEAD || span.end - span.start > RECODED_WIDTH {
             return Err(Refusal::Stale);
         }
         let trust = &mut self.paths[path].trust;
-        trust.note(now, content);
+        trust.sample(now, content);
         if trust.is_shut_out(now) {
             return Err(Refusal::Tampered);
         }
@@ -196,7 +197,7 @@ impl Inflow {
                 }
             }
             // With no suspect it is the sender that is at fault, and its repairs would fail again.
-            if suspects != Origins(0) {
+            if suspects != SENDERS_OWN {
                 self.reserve.restore(&mut self.decoder);
             }
         }
@@ -216,9 +217,9 @@ impl Inflow {
 
     /// Makes room for symbols up to `end`, after a gap longer than any window. The sender keeps
     /// half of `MAX_SPAN` at most, so what goes here could not have been repaired.
-    fn reach(&mut self, end: u64) {
+    fn make_room(&mut self, end: u64) {
         self.named = self.named.max(end);
-        if end + RECODED_REACH >= self.decoder.window().start + MAX_SPAN {
+        if end + RECODED_LEAD >= self.decoder.window().start + MAX_SPAN {
             let start = end - MAX_SPAN * 3 / 4;
             self.decoder.forget_before(start);
             self.order.skip_to(start);

@@ -3,6 +3,7 @@
 mod greeter;
 mod inflow;
 mod order;
+mod reserve;
 mod trust;
 
 use std::net::SocketAddr;
