@@ -48,7 +48,8 @@ pub enum Notice {
     EpochEnded {
         /// Which.
         epoch: Epoch,
-        /// Every message before this number was delivered or reported lost.
+        /// At the receiver, every message before this number was delivered or reported lost. At the
+        /// sender it is only how many were sent; what became of them is for the receiver to say.
         next: Seq,
         /// The sender closed the epoch and sent nothing from `next` on. Otherwise the fate of the
         /// rest is unknown.

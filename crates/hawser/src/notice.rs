@@ -44,7 +44,7 @@ pub enum Event {
         /// Which.
         #[serde(with = "text")]
         epoch: Epoch,
-        /// Every message before this number is accounted for.
+        /// A receiver has accounted for every message before this number; a sender has sent them.
         next: u64,
         /// The sender closed the epoch and sent no more. Otherwise the rest is unknown.
         clean: bool,
