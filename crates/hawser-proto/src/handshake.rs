@@ -272,3 +272,13 @@ impl Random for Ephemeral {
         Ok(())
     }
 }
+
+#[cfg(test)]
+impl Agreement {
+    /// One for a deadline of 60 ms and no particular paths.
+    pub fn example() -> Self {
+        let paths = vec![PathOffer { rate: Rate(45_000_000), mtu: 1400 }];
+        let offer = Offer { deadline: Span::from_millis(60), clock_error: None, paths };
+        Self { epoch: Epoch(1), secret: Secret::new([7; 32]), offer }
+    }
+}

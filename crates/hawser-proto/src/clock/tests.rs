@@ -94,3 +94,11 @@ fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
     scene.round_trip(Span::ZERO);
     assert_eq!(scene.caution_ms(), 10);
 }
+
+impl ClockBound {
+    /// One for a sender whose clock is known to be this very one.
+    pub fn exact(deadline: Span) -> Self {
+        let floor = Some(Limit { offset: 0, at: Time::default() });
+        Self { floor, ..Self::new(Claims::new(&[]), deadline, None) }
+    }
+}

@@ -4,6 +4,9 @@
 //! Only two things declare a loss, and the sender sealed both: a later message's number, and a
 //! heartbeat's [`Mark`].
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
