@@ -132,7 +132,7 @@ impl<'a> Host<'a> {
         let mut cranes = cranes.collect::<Result<Vec<_>>>()?;
         let mut processes = self.prepare(&mut cranes)?;
         // An application does a third of the work of a transport's end, or less.
-        let threads = |end| settings.threads(plan.work(site.streams(end)) / 3.0).get();
+        let threads = |end| settings.threads(plan.work(site.streams(end))).get().div_ceil(3);
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, stage, score));
         let listeners =
             Vec::from_iter(stage::deal(cranes, threads(End::Receiver)).into_iter().map(listen));

@@ -1,27 +1,34 @@
 //! Datagrams waiting for their time, in buffers that are used again.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use crate::time::Nanos;
+
+thread_local! {
+    /// All of a thread's queues share their spare buffers. The one on top has then only just been
+    /// read and is in the cache, where a queue's own would have been evicted by its next arrival.
+    static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
 
 /// Datagrams in the order in which they are due, and otherwise in the order in which they came.
 #[derive(Debug)]
 pub(super) struct Queue<Tag> {
     waiting: VecDeque<(Nanos, Tag, Vec<u8>)>,
-    /// The most recently used is on top, since it is likeliest to be in the cache.
-    spare: Vec<Vec<u8>>,
+    /// The last one taken out.
+    lent: Vec<u8>,
 }
 
 impl<Tag> Default for Queue<Tag> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), spare: Vec::new() }
+        Self { waiting: VecDeque::new(), lent: Vec::new() }
     }
 }
 
 impl<Tag: Copy> Queue<Tag> {
     /// Queues a copy of `datagram`, and returns it.
     pub(super) fn push(&mut self, due: Nanos, tag: Tag, datagram: &[u8]) -> &mut [u8] {
-        let mut buffer = self.spare.pop().unwrap_or_default();
+        let mut buffer = SPARE.with_borrow_mut(Vec::pop).unwrap_or_default();
         buffer.clear();
         buffer.extend_from_slice(datagram);
         let place = self.waiting.iter().rposition(|other| other.0 <= due).map_or(0, |i| i + 1);
@@ -35,8 +42,11 @@ impl<Tag: Copy> Queue<Tag> {
 
     /// The first datagram, if it is due by `now`.
     pub(super) fn pop(&mut self, now: Nanos) -> Option<(Nanos, Tag, &[u8])> {
+        if self.lent.capacity() > 0 {
+            SPARE.with_borrow_mut(|spare| spare.push(std::mem::take(&mut self.lent)));
+        }
         let (due, tag, buffer) = self.waiting.pop_front_if(|first| first.0 <= now)?;
-        self.spare.push(buffer);
-        Some((due, tag, self.spare.last()?))
+        self.lent = buffer;
+        Some((due, tag, &self.lent))
     }
 }

@@ -20,7 +20,7 @@ use crate::time::{MILLI, Nanos, SECOND};
 
 const FIRST_ALIAS: u32 = Ipv4Addr::new(127, 0, 1, 1).to_bits();
 /// The longest that a socket goes unread, which the smallest usual buffer can bear.
-const LONGEST_UNREAD: Nanos = 4 * MILLI;
+const LONGEST_UNREAD: Nanos = 8 * MILLI;
 
 /// The address at which an end reaches this relay of a pool.
 pub fn alias(relay: usize) -> Ipv4Addr {
@@ -119,11 +119,12 @@ impl<'a> Lane<'a> {
         tally: &mut Tally,
     ) -> Result<Nanos> {
         if self.next_read <= now {
+            let next_read = now + self.unread_for();
             self.socket.recv(inbox)?;
             now = inbox.read_at();
             tally.drops += inbox.dropped();
             inbox.iter().for_each(|datagram| self.admit(datagram));
-            self.next_read = if inbox.is_drained() { now + self.unread_for() } else { now };
+            self.next_read = if inbox.is_drained() { next_read } else { now };
         }
 
         let second = self.counted.contains(&now).then(|| (now - self.counted.start) / SECOND);
@@ -172,10 +173,10 @@ impl<'a> Lane<'a> {
         way.link.offer(way.last_entry, relay, datagram.bytes);
     }
 
-    /// Half of the least time that a datagram can have to wait here.
+    /// The least time that a datagram can have to wait here, so that none is read after it is due.
     fn unread_for(&self) -> Nanos {
         let discount = self.discounts.iter().map(|discount| discount.load(Relaxed)).max();
-        (self.least_delay.saturating_sub(discount.unwrap_or(0)) / 2).clamp(SLOT, LONGEST_UNREAD)
+        self.least_delay.saturating_sub(discount.unwrap_or(0)).clamp(SLOT, LONGEST_UNREAD)
     }
 }
 
