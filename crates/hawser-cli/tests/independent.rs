@@ -1,0 +1,169 @@
+//! A small run of the independent checker, and proof that it can fail: its record, doctored in each way.
+//!
+//! This is a program of its own so that no other test shares the processors with it.
+
+use std::sync::LazyLock;
+
+use hawser_independent::record::{Crane, DEADLINE, Got, Kind, MS, Node, What};
+use hawser_independent::{Options, Promise, Record, check, play};
+
+/// The crane with a plain gateway, and one with frames.
+const PLAIN: usize = 0;
+const FRAMED: usize = 1;
+
+static RECORD: LazyLock<Record> = LazyLock::new(|| {
+    let hawser = env!("CARGO_BIN_EXE_hawser").into();
+    play(&Options { hawser, cranes: 4, busy: Some(2), seconds: 0, seed: 1, keep: None }).unwrap()
+});
+
+#[test]
+fn every_promise_is_kept_through_every_kind_of_fault() {
+    let verdict = check(&RECORD);
+    println!("{verdict}");
+    assert_eq!(verdict.broken(), []);
+}
+
+#[track_caller]
+fn expect_breach(promise: Promise, doctor: impl FnOnce(&mut Record)) {
+    let mut record = RECORD.clone();
+    // Otherwise, on a machine so slow that a crane's own socket overflowed, omissions are excused.
+    record.cranes.iter_mut().for_each(|crane| crane.overflowed = false);
+    doctor(&mut record);
+    let verdict = check(&record);
+    assert!(verdict.broken().contains(&promise), "{verdict}");
+}
+
+fn is_message(got: &Got) -> bool {
+    matches!(got.what, What::Message { .. })
+}
+
+/// Where a crane's last two messages are.
+fn last_messages(crane: &Crane) -> [usize; 2] {
+    let mut places = (0..crane.got.len()).rev().filter(|&place| is_message(&crane.got[place]));
+    [places.next().unwrap(), places.next().unwrap()]
+}
+
+/// Doctors the plain crane's record, and then the framed one's.
+#[track_caller]
+fn expect_breach_at_both(promise: Promise, doctor: impl Fn(&mut Vec<Got>, [usize; 2])) {
+    for id in [PLAIN, FRAMED] {
+        let places = last_messages(&RECORD.cranes[id]);
+        expect_breach(promise, |record| doctor(&mut record.cranes[id].got, places));
+    }
+}
+
+fn drop_frames(record: &mut Record, is_dropped: impl Fn(What) -> bool) {
+    record.cranes[FRAMED].got.retain(|got| !is_dropped(got.what));
+}
+
+fn drop_lines(record: &mut Record, event: &str) {
+    record.lives.iter_mut().for_each(|life| life.lines.retain(|line| line.event != event));
+}
+
+#[test]
+fn a_wrong_or_shortened_message_is_caught() {
+    expect_breach_at_both(Promise::Bytes, |got, [last, _]| got[last].what = What::Garbled);
+    expect_breach_at_both(Promise::Bytes, |got, [last, _]| {
+        if let What::Message { label, .. } = &mut got[last].what {
+            label.len -= 1;
+        }
+    });
+}
+
+#[test]
+fn a_repeated_reordered_or_missing_message_is_caught() {
+    expect_breach_at_both(Promise::Numbers, |got, [_, other]| got.insert(other, got[other]));
+    expect_breach_at_both(Promise::Numbers, |got, [last, other]| got.swap(last, other));
+    expect_breach_at_both(Promise::Numbers, |got, [_, other]| _ = got.remove(other));
+}
+
+#[test]
+fn an_unreported_loss_is_caught_even_at_the_very_end() {
+    expect_breach(Promise::Numbers, |record| drop_lines(record, "lost"));
+    expect_breach(Promise::Numbers, |record| {
+        drop_frames(record, |what| matches!(what, What::Lost { .. }))
+    });
+    expect_breach(Promise::Numbers, |record| {
+        let sent = record.cranes[FRAMED].sent.iter_mut();
+        sent.for_each(|sent| sent.extend(sent.last().copied()));
+    });
+}
+
+#[test]
+fn a_silently_late_message_or_a_false_validity_is_caught() {
+    expect_breach(Promise::Deadline, |record| {
+        drop_lines(record, "late");
+        record.cranes[PLAIN].got.iter_mut().for_each(|got| got.at += DEADLINE);
+    });
+    let revalidate = |change: fn(u64, u64) -> u64| {
+        move |record: &mut Record| {
+            drop_frames(record, |what| matches!(what, What::Late { .. }));
+            for got in &mut record.cranes[FRAMED].got {
+                if let What::Message { valid_until: Some(until), .. } = &mut got.what {
+                    *until = change(*until, got.at);
+                }
+            }
+        }
+    };
+    expect_breach(Promise::Deadline, revalidate(|_, arrival| arrival - MS));
+    expect_breach(Promise::Deadline, revalidate(|until, _| until + 10 * MS));
+}
+
+#[test]
+fn mixed_unannounced_or_needless_epochs_are_caught() {
+    expect_breach(Promise::Epochs, |record| {
+        let got = &mut record.cranes[FRAMED].got;
+        got.insert(got.len() - 1, *got.iter().find(|got| is_message(got)).unwrap());
+    });
+    expect_breach(Promise::Epochs, |record| {
+        drop_frames(record, |what| matches!(what, What::NewEpoch))
+    });
+    expect_breach(Promise::Epochs, |record| {
+        drop_frames(record, |what| matches!(what, What::Ended { clean: false, .. }))
+    });
+    expect_breach(Promise::Epochs, |record| {
+        let senders = record.lives.iter_mut().filter(|life| matches!(life.node, Node::Sender(..)));
+        senders.for_each(|life| life.lines.clear());
+    });
+    expect_breach(Promise::Epochs, |record| {
+        record.acts.iter_mut().for_each(|act| act.kind = Kind::Stall)
+    });
+}
+
+#[test]
+fn a_silent_blackout_or_refusal_is_caught() {
+    expect_breach(Promise::Blackout, |record| {
+        drop_frames(record, |what| matches!(what, What::LinkDown))
+    });
+    expect_breach(Promise::Refusals, |record| drop_lines(record, "refused"));
+}
+
+#[test]
+fn a_takeover_by_a_lower_generation_is_caught() {
+    expect_breach(Promise::Generations, |record| {
+        record.lives.iter_mut().for_each(|life| life.generation = u32::MAX - life.generation);
+    });
+}
+
+#[test]
+fn a_stuck_stream_a_crash_or_a_bad_datagram_is_caught() {
+    expect_breach(Promise::Progress, |record| {
+        let from = record.acts[record.acts.len() - 2].from;
+        record.cranes[FRAMED].got.retain(|got| got.at < from);
+    });
+    expect_breach(Promise::Progress, |record| record.lives[0].crash = Some("aborted".into()));
+    expect_breach(Promise::Wire, |record| record.wire.oversize = 1);
+    expect_breach(Promise::Wire, |record| record.wire.readable = 1);
+}
+
+#[test]
+fn a_missed_rate_is_caught_when_limits_count() {
+    let mut record = RECORD.clone();
+    record
+        .cranes
+        .iter_mut()
+        .flat_map(|crane| &mut crane.got)
+        .step_by(400)
+        .for_each(|got| got.at += DEADLINE);
+    assert!(check(&record).to_string().contains("MISSED 99.9% on time with a path cut"));
+}

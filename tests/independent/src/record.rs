@@ -1,0 +1,212 @@
+//! What happened in a run. Times are nanoseconds of `CLOCK_MONOTONIC`, which all the processes share.
+
+/// A millisecond.
+pub const MS: u64 = 1_000_000;
+/// Every stream's deadline.
+pub const DEADLINE: u64 = 60 * MS;
+
+/// All that a verdict is drawn from.
+#[derive(Clone, Default)]
+pub struct Record {
+    /// Each stream, by its id.
+    pub cranes: Vec<Crane>,
+    /// Each process that was started, in that order.
+    pub lives: Vec<Life>,
+    /// The faults, in order.
+    pub acts: Vec<Act>,
+    /// What the proxies saw.
+    pub wire: Wire,
+}
+
+/// One stream, as its clients saw it.
+#[derive(Clone, Default)]
+pub struct Crane {
+    /// The group of streams with which it shares its processes.
+    pub berth: usize,
+    /// Whether its gateway sends frames, or bare messages.
+    pub framed: bool,
+    /// Whether it sends at the full rate.
+    pub busy: bool,
+    /// What each of its two consoles sent, by index.
+    pub sent: [Vec<Sent>; 2],
+    /// What came to the crane's socket.
+    pub got: Vec<Got>,
+    /// Whether the crane's own socket overflowed, so that `got` has holes that are not Hawser's.
+    pub overflowed: bool,
+}
+
+/// One send, which took place at some moment from `before` to `after`.
+#[derive(Clone, Copy)]
+pub struct Sent {
+    /// The clock before the call.
+    pub before: u64,
+    /// The clock after it.
+    pub after: u64,
+    /// The message's length.
+    pub len: u32,
+}
+
+/// One datagram from a receiver's gateway.
+#[derive(Clone, Copy, Debug)]
+pub struct Got {
+    /// The kernel's timestamp.
+    pub at: u64,
+    /// The frame's epoch; zero if bare.
+    pub epoch: u64,
+    /// What it said.
+    pub what: What,
+}
+
+/// The kinds of frame in `docs/configuration.md`. A bare message has number zero and no `valid_until`.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the names are those of the document")]
+pub enum What {
+    Message {
+        number: u64,
+        valid_until: Option<u64>,
+        label: Label,
+    },
+    Lost {
+        first: u64,
+        count: u64,
+    },
+    Late {
+        first: u64,
+        count: u64,
+    },
+    NewEpoch,
+    Ended {
+        next: u64,
+        clean: bool,
+    },
+    LinkDown,
+    LinkUp,
+    /// No frame of this stream, or bytes that none of its consoles would send.
+    Garbled,
+}
+
+/// Which send a message's bytes are those of.
+#[derive(Clone, Copy, Debug)]
+pub struct Label {
+    /// Which of the crane's two consoles.
+    pub console: u8,
+    /// Its place among that console's sends.
+    pub index: u32,
+    /// The length that arrived.
+    pub len: u32,
+}
+
+/// A process's place on the quay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Node {
+    /// The relay of a path.
+    Relay(usize),
+    /// The sending endpoint of a berth, and which of its two consoles.
+    Sender(usize, usize),
+    /// The receiving endpoint of a berth.
+    Receiver(usize),
+}
+
+/// One process, from its start to its end.
+#[derive(Clone)]
+pub struct Life {
+    /// Its place.
+    pub node: Node,
+    /// A sender's generation.
+    pub generation: u32,
+    /// Just before it was started.
+    pub born: u64,
+    /// Just before it was sent SIGKILL, if it was.
+    pub killed: Option<u64>,
+    /// How it ended, if that was unasked for or a failure.
+    pub crash: Option<String>,
+    /// Its standard output.
+    pub lines: Vec<Line>,
+}
+
+/// One JSON line, with zero for the keys that it lacks.
+#[derive(Clone, Default, serde::Deserialize)]
+#[serde(default)]
+#[expect(missing_docs, reason = "the names are those of the document")]
+pub struct Line {
+    pub time_ns: u64,
+    pub stream: String,
+    pub event: String,
+    pub epoch: String,
+    pub first: u64,
+    pub count: u64,
+    pub next: u64,
+    pub clean: bool,
+    pub alarm: String,
+}
+
+impl Line {
+    /// The epoch, as a frame has it.
+    pub fn epoch(&self) -> u64 {
+        u64::from_str_radix(&self.epoch, 16).unwrap_or(0)
+    }
+}
+
+/// A fault, or several that overlap.
+#[derive(Clone)]
+pub struct Act {
+    /// What was done.
+    pub name: String,
+    /// What is promised meanwhile.
+    pub kind: Kind,
+    /// The berth that it struck, if it spared the others.
+    pub berth: Option<usize>,
+    /// When it began.
+    pub from: u64,
+    /// When the last fault was undone.
+    pub healed: u64,
+    /// When every crane had got a message again, or the script gave up waiting.
+    pub until: u64,
+}
+
+/// The classes of fault that the promises tell apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// One path is cut.
+    Cut,
+    /// One relay is killed or paused.
+    Relay,
+    /// Two paths are cut, so misses are expected, but not slow reports of them.
+    LastPath,
+    /// No path works for seconds.
+    Blackout,
+    /// An end is held up or out of reach, but keeps its epoch.
+    Stall,
+    /// An end restarts.
+    Restart,
+    /// Every sender restarts.
+    Centre,
+    /// A second sender of the same generation calls.
+    Rival,
+    /// A sender of a higher generation calls.
+    Handover,
+    /// Anything, all at once.
+    Storm,
+}
+
+impl Kind {
+    /// Whether both ends, and a path between them, work throughout.
+    pub fn spares_a_path(self) -> bool {
+        matches!(self, Self::Cut | Self::Relay | Self::LastPath)
+    }
+}
+
+/// Counts from the proxies.
+#[derive(Clone, Copy, Default)]
+pub struct Wire {
+    /// Datagrams that came to a proxy.
+    pub datagrams: u64,
+    /// Those over the MTU.
+    pub oversize: u64,
+    /// Those, of a sample, in which a message could be read.
+    pub readable: u64,
+    /// Those that a proxy passed on over 2 ms late, for want of a processor.
+    pub held_up: u64,
+    /// The latest that any was passed on.
+    pub longest_hold: u64,
+}

@@ -1,0 +1,181 @@
+//! The faults: a deck with every kind in it, shuffled by the seed.
+
+use fastrand::Rng;
+
+use crate::proxy::{FAR, NEAR, PATHS, cut};
+use crate::record::Kind;
+
+/// More messages than an ingress socket holds.
+const FLOOD: u32 = 10_000;
+
+/// A process, whichever console holds the berth at the time.
+#[derive(Clone, Copy, Debug)]
+pub enum Who {
+    Relay(usize),
+    Sender(usize),
+    /// The berth's other console.
+    Rival(usize),
+    Receiver(usize),
+}
+
+#[derive(Clone, Copy)]
+pub enum Step {
+    Kill(Who),
+    Start(Who),
+    Pause(Who),
+    Wake(Who),
+    /// Cuts these hops of one berth, or of all.
+    Cut(Option<usize>, u16),
+    Mend(Option<usize>, u16),
+    /// The berth's other console gets a higher generation, and becomes its sender.
+    Promote(usize),
+    Burst(usize, u32),
+    /// The berth's consoles fall silent, and stay so until a while after the last step.
+    Hush(usize),
+}
+
+/// Steps, each at so many milliseconds from the start.
+type Steps = Vec<(u64, Step)>;
+
+pub struct Scene {
+    pub name: String,
+    pub kind: Kind,
+    pub berth: Option<usize>,
+    pub steps: Steps,
+}
+
+fn restart(who: Who, ms: u64) -> Steps {
+    vec![(0, Step::Kill(who)), (ms, Step::Start(who))]
+}
+
+fn pause(who: Who, ms: u64) -> Steps {
+    vec![(0, Step::Pause(who)), (ms, Step::Wake(who))]
+}
+
+fn sever(berth: Option<usize>, hops: u16, ms: u64) -> Steps {
+    vec![(0, Step::Cut(berth, hops)), (ms, Step::Mend(berth, hops))]
+}
+
+fn after(ms: u64, steps: Steps) -> Steps {
+    steps.into_iter().map(|(at, step)| (at + ms, step)).collect()
+}
+
+fn both_ways(path: usize, side: usize) -> u16 {
+    cut(path, side, true) | cut(path, side, false)
+}
+
+fn every_path(side: usize) -> u16 {
+    (0..PATHS.len()).map(|path| both_ways(path, side)).sum()
+}
+
+/// Stops a process again and again for about a deadline, to catch it between a check and a hand-over.
+fn stutter(who: Who, ms: u64, rng: &mut Rng) -> Steps {
+    (0..ms / 90).flat_map(|turn| after(turn * 90, pause(who, rng.u64(20..80)))).collect()
+}
+
+/// Sends a stopped sender more than its ingress socket holds, and then nothing.
+pub fn overflow(berth: usize) -> Scene {
+    let sender = Who::Sender(berth);
+    let steps =
+        [Step::Pause(sender), Step::Hush(berth), Step::Burst(berth, FLOOD), Step::Wake(sender)];
+    let steps = steps.map(|step| (0, step)).into();
+    Scene {
+        name: "ingress overflows, then silence".into(),
+        kind: Kind::Stall,
+        berth: Some(berth),
+        steps,
+    }
+}
+
+/// Faults last about `hold` milliseconds. Only odd berths have their receivers killed, since bare messages can
+/// be numbered only from their gateway's lines, of which a kill may lose the last.
+pub fn deck(berths: usize, hold: u64, rng: &mut Rng) -> Vec<Scene> {
+    let mut deck = vec![overflow(rng.usize(..berths))];
+    let mut add = |name: &str, kind, berth, mut steps: Steps| {
+        steps.sort_by_key(|&(at, _)| at);
+        deck.push(Scene { name: name.into(), kind, berth, steps });
+    };
+    for (path, name) in PATHS.iter().map(|path| path.name).enumerate() {
+        add(
+            &format!("{name} cut"),
+            Kind::Cut,
+            None,
+            sever(None, both_ways(path, rng.usize(..2)), hold),
+        );
+    }
+    add("fibre cut forward", Kind::Cut, None, sever(None, cut(0, rng.usize(..2), true), hold));
+    add("fibre cut back", Kind::Cut, None, sever(None, cut(0, rng.usize(..2), false), hold));
+    for (name, fault) in [("killed", restart as fn(_, _) -> _), ("paused", pause)] {
+        for path in [0, rng.usize(1..3)] {
+            add(
+                &format!("{} relay {name}", PATHS[path].name),
+                Kind::Relay,
+                None,
+                fault(Who::Relay(path), hold),
+            );
+        }
+    }
+    let quick_paths = both_ways(0, FAR) | both_ways(1, FAR);
+    add("only the microwave", Kind::LastPath, None, sever(None, quick_paths, hold));
+    add("blackout", Kind::Blackout, None, sever(None, every_path(FAR), 2000 + 2 * hold));
+
+    let any = rng.usize(..berths);
+    let (sender, receiver) = (Who::Sender(any), Who::Receiver(any));
+    let mut stall = |name, steps| add(name, Kind::Stall, Some(any), steps);
+    stall("sender cut off", sever(Some(any), every_path(NEAR), hold));
+    stall(
+        "tail lost, then silence",
+        [sever(Some(any), every_path(NEAR), 90), vec![(30, Step::Hush(any))]].concat(),
+    );
+    stall(
+        "sender paused in mid-burst",
+        [vec![(0, Step::Burst(any, 100))], pause(sender, hold)].concat(),
+    );
+    stall(
+        "receiver paused in mid-burst",
+        [vec![(0, Step::Burst(any, 100))], after(12, pause(receiver, hold))].concat(),
+    );
+    stall("sender stutters", stutter(sender, hold, rng));
+    stall("receiver stutters", stutter(receiver, 2 * hold, rng));
+
+    let (any, odd) = (rng.usize(..berths), rng.usize(..berths / 2) * 2 + 1);
+    let down = [0, hold][rng.usize(..2)];
+    add("sender restarts", Kind::Restart, Some(any), restart(Who::Sender(any), down));
+    add("receiver restarts", Kind::Restart, Some(odd), restart(Who::Receiver(odd), hold - down));
+    let both =
+        [restart(Who::Sender(odd), rng.u64(..hold)), restart(Who::Receiver(odd), rng.u64(..hold))];
+    add("both ends restart", Kind::Restart, Some(odd), both.concat());
+    add(
+        "centre restarts",
+        Kind::Centre,
+        None,
+        (0..berths).flat_map(|all| restart(Who::Sender(all), 100)).collect(),
+    );
+    let leaves = (1000 + hold, Step::Kill(Who::Rival(any)));
+    add("second sender", Kind::Rival, Some(any), vec![(0, Step::Start(Who::Rival(any))), leaves]);
+    let rival = Who::Rival(any);
+    let flood = [Step::Pause(rival), Step::Burst(any, FLOOD), Step::Wake(rival)];
+    let flood = after(1000, flood.map(|step| (0, step)).into());
+    let visit = vec![(0, Step::Start(rival)), (4000, Step::Kill(rival))];
+    add("second sender overflows", Kind::Rival, Some(any), [visit, flood].concat());
+    let takes_over = vec![(0, Step::Promote(any)), (0, Step::Start(Who::Sender(any))), leaves];
+    add("higher generation", Kind::Handover, Some(any), takes_over);
+
+    for _ in 0..2 {
+        let mut storm = Steps::new();
+        for _ in 0..12 {
+            let (path, ms) = (rng.usize(..3), rng.u64(..hold));
+            let who = [Who::Relay(path), Who::Sender(any), Who::Sender(odd), Who::Receiver(odd)]
+                [rng.usize(..4)];
+            let fault = match rng.u8(..4) {
+                0 => sever(None, rng.u16(..1 << 12), ms),
+                1 => pause(who, ms),
+                _ => restart(who, ms),
+            };
+            storm.extend(after(rng.u64(..2 * hold), fault));
+        }
+        add("storm", Kind::Storm, None, storm);
+    }
+    rng.shuffle(&mut deck);
+    deck
+}

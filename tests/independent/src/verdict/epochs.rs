@@ -1,0 +1,166 @@
+//! What is promised of whole epochs: how they begin and end, whose they are, and what lies between them.
+
+use super::stream::{Epoch, Stream};
+use super::{Promise, Verdict, act_at};
+use crate::record::{DEADLINE, Kind, Life, MS, Node, What};
+
+/// A process that is killed may not have written the lines of its last moments.
+const UNWRITTEN: u64 = 2000 * MS;
+
+pub fn check(stream: &Stream, verdict: &mut Verdict) {
+    progress(stream, verdict);
+    senders(stream, verdict);
+    if stream.is_whole {
+        endings(stream, verdict);
+        for console in 0..2 {
+            for life in stream.lives(Node::Sender(stream.crane.berth, console)) {
+                refusals(stream, console, life, verdict);
+            }
+        }
+    }
+}
+
+fn progress(stream: &Stream, verdict: &mut Verdict) {
+    let (_, acts) = stream.record.acts.split_last().expect("a run ends on an act of silence");
+    for act in acts {
+        let fresh = act.healed + DEADLINE..=act.until;
+        let mut messages =
+            stream.frames.iter().filter(|got| matches!(got.what, What::Message { .. }));
+        let resumed = messages.any(|got| fresh.contains(&got.at));
+        verdict
+            .demand(Promise::Progress, resumed, || stream.evidence(act.healed, "it never resumed"));
+        if act.kind == Kind::Blackout && stream.is_whole {
+            let news = stream
+                .frames
+                .iter()
+                .filter(|got| matches!(got.what, What::LinkDown | What::LinkUp));
+            let mut news = news
+                .filter(|got| got.at > act.from)
+                .map(|got| (got.at, matches!(got.what, What::LinkUp)));
+            let is_reported =
+                news.any(|(at, is_up)| at <= act.until && !is_up) && news.any(|(_, is_up)| is_up);
+            verdict.demand(Promise::Blackout, is_reported, || {
+                stream.evidence(act.from, "no link_down and link_up")
+            });
+        }
+    }
+}
+
+/// Each epoch carries the sends of one process, which knows of it, and which had the right to the crane.
+fn senders(stream: &Stream, verdict: &mut Verdict) {
+    let berth = stream.crane.berth;
+    let mut taken = [0, 0];
+    let mut before: Option<(&Epoch, &Life)> = None;
+    for epoch in &stream.epochs {
+        let Some((console, zero)) = epoch.origin else { continue };
+        let evidence = |what| move || stream.evidence(epoch.began, what);
+        verdict.demand(
+            Promise::Epochs,
+            zero >= taken[console],
+            evidence("it numbers sends of an earlier epoch"),
+        );
+        taken[console] = zero + epoch.next;
+        let life = |index| {
+            stream.life_at(Node::Sender(berth, console), stream.sent(console, index)?.after)
+        };
+        let sender = life(zero)
+            .filter(|first| life(taken[console] - 1).is_some_and(|last| last.born == first.born));
+        verdict.demand(
+            Promise::Epochs,
+            sender.is_some(),
+            evidence("it numbers more than one process was sent"),
+        );
+        let Some(sender) = sender else { continue };
+        let is_known =
+            stream.lines(sender).any(|line| line.event == "new_epoch" && line.epoch() == epoch.id);
+        let died_young = sender.killed.is_some_and(|killed| killed < epoch.began + UNWRITTEN);
+        verdict.demand(
+            Promise::Epochs,
+            is_known || died_young,
+            evidence("its sender never announced it"),
+        );
+
+        if let Some((old, holder)) = before.filter(|(_, holder)| holder.node != sender.node) {
+            let was_heard = old.messages.is_some_and(|(_, last)| last + 100 * MS > epoch.began);
+            let may = sender.generation > holder.generation
+                || sender.generation == holder.generation && !was_heard;
+            verdict.demand(Promise::Generations, may, evidence("a second sender took the crane"));
+        }
+        before = Some((epoch, sender));
+    }
+}
+
+fn endings(stream: &Stream, verdict: &mut Verdict) {
+    let receiver =
+        |time| stream.life_at(Node::Receiver(stream.crane.berth), time).map(|life| life.born);
+    for (old, new) in stream.epochs.iter().zip(stream.epochs.iter().skip(1)) {
+        let evidence = |what| move || stream.evidence(new.began, what);
+        let is_told = old.ended.is_some() || receiver(old.began) != receiver(new.began);
+        verdict.demand(Promise::Epochs, is_told, evidence("the last epoch's end went untold"));
+        verdict.demand(
+            Promise::Epochs,
+            !matches!(old.ended, Some((_, true))),
+            evidence("a false clean end"),
+        );
+        // The rest of an epoch that ends is never numbered, so a cut or a pause must not end one.
+        let act = act_at(stream.record, new.began);
+        let keeps_epochs =
+            act.kind.spares_a_path() || matches!(act.kind, Kind::Blackout | Kind::Stall);
+        let has_cause = !keeps_epochs && act.berth.is_none_or(|berth| berth == stream.crane.berth);
+        verdict.demand(
+            Promise::Epochs,
+            has_cause,
+            evidence("a new epoch, though neither end restarted"),
+        );
+    }
+    let Some(last) = stream.epochs.last() else { return };
+    let unaccounted = last
+        .origin
+        .map(|(console, zero)| stream.crane.sent[console].len() as i64 - (zero + last.next) as i64);
+    verdict.demand(Promise::Numbers, unaccounted == Some(0), || {
+        stream.evidence(
+            last.began,
+            format!("the last epoch leaves {unaccounted:?} sends unaccounted for"),
+        )
+    });
+    let is_clean = matches!(last.ended, Some((_, true)));
+    verdict.demand(Promise::Epochs, is_clean, || {
+        stream.evidence(last.began, "no clean end on SIGTERM")
+    });
+}
+
+/// A sender's lines tell when it had no epoch. All that it was sent meanwhile and did not number must be refused.
+fn refusals(stream: &Stream, console: usize, life: &Life, verdict: &mut Verdict) {
+    let sent = &stream.crane.sent[console];
+    let sent_by = |time| sent.partition_point(|sent| sent.before <= time) as u64;
+    let written = life.killed.map_or(u64::MAX, |killed| killed.saturating_sub(UNWRITTEN));
+    let (mut since, mut owed, mut refused, mut is_open) = (None, 0, 0, false);
+    for line in stream.lines(life) {
+        match line.event.as_str() {
+            "ready" | "epoch_ended" => (since, is_open) = (Some(sent_by(line.time_ns)), false),
+            "new_epoch" => {
+                verdict.demand(Promise::Epochs, !is_open, || {
+                    stream.evidence(line.time_ns, "a sender's end untold")
+                });
+                is_open = true;
+                let origin = stream
+                    .epochs
+                    .iter()
+                    .find(|epoch| epoch.id == line.epoch())
+                    .and_then(|epoch| epoch.origin);
+                if let Some((since, (_, zero))) = since.take().zip(origin) {
+                    owed += zero.min(sent_by(written)).saturating_sub(since);
+                }
+            }
+            "refused" => refused += line.count,
+            _ => {}
+        }
+    }
+    owed += since.map_or(0, |since| sent_by(written).saturating_sub(since));
+    verdict.demand(Promise::Refusals, refused >= owed, || {
+        stream.evidence(
+            life.born,
+            format!("{owed} sends got no number, but only {refused} were refused"),
+        )
+    });
+}

@@ -1,0 +1,181 @@
+//! The rates and times, against their limits.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use super::stream::Stream;
+use super::{act_at, when};
+use crate::record::{Act, DEADLINE, Kind, MS, Wire};
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    sent: u64,
+    missed: u64,
+}
+
+impl Share {
+    fn add(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.missed += other.missed;
+    }
+
+    fn percent(self) -> f64 {
+        100.0 - 100.0 * self.missed as f64 / self.sent.max(1) as f64
+    }
+
+    fn line(self, what: &str) -> (bool, String) {
+        let (percent, sent) = (self.percent(), self.sent);
+        (
+            sent > 0 && self.missed * 1000 <= sent,
+            format!("99.9% on time {what}: {percent:.4}% of {sent}"),
+        )
+    }
+}
+
+/// The longest of some times, and where it was.
+#[derive(Default)]
+struct Longest {
+    count: u64,
+    time: u64,
+    place: String,
+}
+
+impl Longest {
+    fn add(&mut self, time: u64, place: impl FnOnce() -> String) {
+        self.count += 1;
+        if time > self.time {
+            (self.time, self.place) = (time, place());
+        }
+    }
+
+    fn line(&self, limit_ms: u64, what: &str) -> (bool, String) {
+        let Self { count, time, place } = self;
+        (
+            *time <= limit_ms * MS,
+            format!("{limit_ms} ms {what}: longest of {count} is {} ms ({place})", time / MS),
+        )
+    }
+}
+
+#[derive(Default)]
+pub struct Figures {
+    by_act: BTreeMap<String, Share>,
+    cut: Share,
+    relay: Share,
+    bystanders: Share,
+    worst: Option<Share>,
+    loss_report: Longest,
+    loss_report_after: Longest,
+    resume: Longest,
+    resume_centre: Longest,
+    handover: Longest,
+    pub reported_late: usize,
+    pub partial_records: usize,
+    pub wire: Wire,
+}
+
+impl Figures {
+    pub fn add(&mut self, stream: &Stream) {
+        self.partial_records += usize::from(!stream.is_whole);
+        let strikes = |act: &Act| act.berth.is_none_or(|berth| berth == stream.crane.berth);
+        let mut one_path_out = Share::default();
+        for (place, act) in stream.record.acts.iter().enumerate() {
+            // The first act starts every process at once, which is not a restart.
+            if strikes(act) && place > 0 {
+                self.add_resume(stream, act);
+            }
+            let total = match act.kind {
+                _ if !stream.crane.busy => continue,
+                Kind::Cut => &mut self.cut,
+                Kind::Relay => &mut self.relay,
+                _ if !strikes(act) => &mut self.bystanders,
+                _ => continue,
+            };
+            let share = share(stream, act);
+            total.add(share);
+            if strikes(act) {
+                one_path_out.add(share);
+                self.by_act.entry(act.name.clone()).or_default().add(share);
+            }
+        }
+        if stream.crane.busy
+            && self.worst.is_none_or(|worst| one_path_out.percent() < worst.percent())
+        {
+            self.worst = Some(one_path_out);
+        }
+        for epoch in &stream.epochs {
+            let Some((console, zero)) = epoch.origin else { continue };
+            for &(number, at) in &epoch.losses {
+                let Some(sent) = stream.sent(console, zero + number) else { continue };
+                let (due, act) = (sent.after + DEADLINE, act_at(stream.record, at));
+                let place = || stream.evidence(at, number);
+                if strikes(act) && sent.before < act.until && !act.kind.spares_a_path() {
+                    self.loss_report_after.add(at.saturating_sub(due.max(act.healed)), place);
+                } else {
+                    self.loss_report.add(at.saturating_sub(due), place);
+                }
+            }
+        }
+    }
+
+    fn add_resume(&mut self, stream: &Stream, act: &Act) {
+        let (longest, start) = match act.kind {
+            Kind::Restart => (&mut self.resume, act.healed),
+            Kind::Centre => (&mut self.resume_centre, act.healed),
+            Kind::Handover => (&mut self.handover, act.from),
+            _ => return,
+        };
+        let fresh = stream
+            .epochs
+            .iter()
+            .filter(|epoch| epoch.began > act.from)
+            .find_map(|epoch| epoch.messages);
+        let time = fresh.map_or(u64::MAX, |(first, _)| first.saturating_sub(start));
+        longest.add(time, || format!("crane {} {}", stream.id, when(stream.record, start)));
+    }
+
+    pub fn write_acts(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.by_act.iter().try_for_each(|(name, Share { sent, missed })| {
+            writeln!(f, "{name}: {missed} of {sent} missed")
+        })
+    }
+
+    /// Whether each limit was met, and its line.
+    pub fn lines(&self) -> Vec<(bool, String)> {
+        let (partial, late, Wire { datagrams, held_up, longest_hold, .. }) =
+            (self.partial_records, self.reported_late, self.wire);
+        let held_up = 100.0 * held_up as f64 / datagrams.max(1) as f64;
+        vec![
+            self.cut.line("with a path cut"),
+            self.relay.line("with a relay killed or paused"),
+            self.worst.unwrap_or_default().line("for the worst stream in those two"),
+            self.bystanders.line("while another stream's end fails"),
+            self.loss_report.line(100, "from a deadline to its loss report"),
+            self.loss_report_after
+                .line(1000, "from the end of a blackout or a pause to its loss reports"),
+            self.resume.line(500, "from a restart to a message"),
+            self.resume_centre.line(2000, "from a centre's restart to a message"),
+            self.handover.line(500, "from a higher generation's start to its message"),
+            (
+                partial == 0,
+                format!(
+                    "a whole record: {partial} streams have holes; {late} messages were reported late; \
+                     the proxies held up {held_up:.2}% of {datagrams} datagrams by over 2 ms, and one by {} ms",
+                    longest_hold / MS
+                ),
+            ),
+        ]
+    }
+}
+
+/// Of the messages that were sent, or still on their way, during `act`.
+fn share(stream: &Stream, act: &Act) -> Share {
+    let mut share = Share::default();
+    for (sent, on_time) in stream.crane.sent.iter().zip(&stream.on_time) {
+        let [first, end] = [act.from - DEADLINE, act.until]
+            .map(|time| sent.partition_point(|sent| sent.before < time));
+        let missed = on_time[first..end].iter().filter(|on_time| !**on_time).count();
+        share.add(Share { sent: (end - first) as u64, missed: missed as u64 });
+    }
+    share
+}

@@ -1,0 +1,213 @@
+//! One stream's frames, read in order against what its consoles sent.
+
+use std::collections::HashSet;
+
+use super::{Promise, Verdict, bare, epochs, when};
+use crate::record::{Crane, DEADLINE, Got, Label, Life, Line, MS, Node, Record, Sent, What};
+
+/// For the error of turning wall time into monotonic time, here and in Hawser.
+const CLOCK_ERROR: u64 = 20_000;
+
+/// One epoch, as the crane saw it.
+pub struct Epoch {
+    pub id: u64,
+    pub began: u64,
+    /// The first number not accounted for.
+    pub next: u64,
+    /// The console, and the index of its send that has number zero. The first message tells.
+    pub origin: Option<(usize, u64)>,
+    /// When the first and the last message came.
+    pub messages: Option<(u64, u64)>,
+    pub ended: Option<(u64, bool)>,
+    /// The first number of each loss, and when it was reported.
+    pub losses: Vec<(u64, u64)>,
+}
+
+pub struct Stream<'a> {
+    pub record: &'a Record,
+    pub id: usize,
+    pub crane: &'a Crane,
+    pub frames: &'a [Got],
+    /// Whether the crane kept all that it was sent. If not, nothing can be made of what is missing.
+    pub is_whole: bool,
+    pub epochs: Vec<Epoch>,
+    /// Whether each send of each console came in time.
+    pub on_time: [Vec<bool>; 2],
+}
+
+pub fn check(record: &Record, id: usize, verdict: &mut Verdict) {
+    let crane = &record.cranes[id];
+    let on_time = crane.sent.each_ref().map(|sent| vec![false; sent.len()]);
+    let is_whole = !crane.overflowed;
+    let mut stream =
+        Stream { record, id, crane, frames: &crane.got, is_whole, epochs: Vec::new(), on_time };
+    let numbered;
+    if !crane.framed {
+        let lines =
+            || stream.lives(Node::Receiver(crane.berth)).flat_map(|life| stream.lines(life));
+        if !is_whole
+            || lines().any(|line| ["lost_among", "lines_dropped"].contains(&line.event.as_str()))
+        {
+            verdict.figures.partial_records += 1;
+            return;
+        }
+        numbered = bare::frames(&crane.got, lines());
+        stream.frames = &numbered;
+    }
+    stream.read(verdict);
+    epochs::check(&stream, verdict);
+    verdict.figures.add(&stream);
+}
+
+impl<'a> Stream<'a> {
+    pub fn lives(&self, node: Node) -> impl Iterator<Item = &'a Life> + use<'a> {
+        self.record.lives.iter().filter(move |life| life.node == node)
+    }
+
+    pub fn life_at(&self, node: Node, time: u64) -> Option<&'a Life> {
+        self.lives(node).take_while(|life| life.born <= time).last()
+    }
+
+    pub fn lines(&self, life: &'a Life) -> impl Iterator<Item = &'a Line> + use<'a> {
+        let name = self.id.to_string();
+        life.lines.iter().filter(move |line| line.stream == name || line.stream.is_empty())
+    }
+
+    pub fn sent(&self, console: usize, index: u64) -> Option<&'a Sent> {
+        self.crane.sent[console].get(index as usize)
+    }
+
+    pub fn evidence(&self, time: u64, what: impl std::fmt::Display) -> String {
+        format!("crane {} {}: {what}", self.id, when(self.record, time))
+    }
+
+    fn read(&mut self, verdict: &mut Verdict) {
+        let mut reported_late = HashSet::new();
+        for got in self.frames {
+            if let What::Late { first, count } = got.what {
+                reported_late.extend((first..first + count).map(|number| (got.epoch, number)));
+            }
+        }
+        verdict.figures.reported_late += reported_late.len();
+        for got in self.frames {
+            let (first, count) = match got.what {
+                What::Message { number, .. } => (number, 1),
+                What::Lost { first, count } => (first, count),
+                What::Ended { next, .. } => (next, 0),
+                What::NewEpoch => {
+                    self.begin(got, verdict);
+                    continue;
+                }
+                What::Garbled => {
+                    verdict.demand(Promise::Bytes, false, || {
+                        self.evidence(got.at, "bytes that were never sent")
+                    });
+                    continue;
+                }
+                What::Late { .. } | What::LinkDown | What::LinkUp => continue,
+            };
+            if !self.is_whole && self.epochs.last().is_none_or(|epoch| epoch.id != got.epoch) {
+                self.begin(got, verdict);
+            }
+            let open =
+                self.epochs.last().filter(|epoch| epoch.id == got.epoch && epoch.ended.is_none());
+            verdict.demand(Promise::Epochs, open.is_some(), || {
+                self.evidence(got.at, format!("stray {got:?}"))
+            });
+            let Some(&Epoch { next, origin, .. }) = open else { continue };
+            let follows = first == next || !self.is_whole && first > next;
+            verdict.demand(Promise::Numbers, follows, || {
+                self.evidence(got.at, format!("{got:?}, not {next}"))
+            });
+            if let What::Message { number, valid_until, label } = got.what {
+                let is_excused = reported_late.contains(&(got.epoch, number)) || !self.is_whole;
+                self.message(got, label, valid_until, is_excused, verdict);
+                let place = u64::from(label.index)
+                    .checked_sub(number)
+                    .map(|zero| (label.console.into(), zero));
+                verdict.demand(
+                    Promise::Numbers,
+                    place.is_some() && origin.is_none_or(|_| origin == place),
+                    || {
+                        self.evidence(
+                            got.at,
+                            format!("{got:?} is out of its place, as number 0 was {origin:?}"),
+                        )
+                    },
+                );
+                let epoch = self.epochs.last_mut().expect("one is open");
+                epoch.origin = place;
+                epoch.messages = Some((epoch.messages.map_or(got.at, |(first, _)| first), got.at));
+            }
+            let epoch = self.epochs.last_mut().expect("one is open");
+            epoch.next = first + count;
+            match got.what {
+                What::Lost { .. } => {
+                    epoch.losses.extend((first..first + count).map(|number| (number, got.at)))
+                }
+                What::Ended { clean, .. } => epoch.ended = Some((got.at, clean)),
+                _ => {}
+            }
+        }
+    }
+
+    fn begin(&mut self, got: &Got, verdict: &mut Verdict) {
+        let (id, began) = (got.epoch, got.at);
+        let is_new = self.epochs.iter().all(|epoch| epoch.id != id);
+        verdict.demand(Promise::Epochs, is_new, || self.evidence(began, "an epoch came back"));
+        self.epochs.push(Epoch {
+            id,
+            began,
+            next: 0,
+            origin: None,
+            messages: None,
+            ended: None,
+            losses: Vec::new(),
+        });
+    }
+
+    fn message(
+        &mut self,
+        got: &Got,
+        label: Label,
+        valid_until: Option<u64>,
+        is_excused: bool,
+        verdict: &mut Verdict,
+    ) {
+        let console = usize::from(label.console);
+        let sent = self
+            .sent(console, label.index.into())
+            .filter(|sent| sent.len == label.len && sent.before <= got.at);
+        verdict.demand(Promise::Bytes, sent.is_some(), || {
+            self.evidence(got.at, format!("{label:?} was not sent"))
+        });
+        let Some(sent) = sent else { return };
+        let latest = sent.after + DEADLINE + CLOCK_ERROR;
+        verdict.demand(Promise::Deadline, valid_until.is_none_or(|until| until <= latest), || {
+            self.evidence(
+                got.at,
+                format!("{got:?} is valid for too long, as it was sent by {}", sent.after),
+            )
+        });
+        let is_late = got.at > valid_until.map_or(latest, |until| latest.min(until + CLOCK_ERROR));
+        verdict.demand(
+            Promise::Deadline,
+            !is_late || is_excused || self.were_last_words(got.at),
+            || {
+                self.evidence(
+                    got.at,
+                    format!("{got:?} came silently after {} us", (got.at - sent.before) / 1000),
+                )
+            },
+        );
+        self.on_time[console][label.index as usize] = got.at <= sent.before + DEADLINE;
+    }
+
+    /// Whether the receiver was killed with nothing said after the hand-over at `time`, and so could not take it back.
+    fn were_last_words(&self, time: u64) -> bool {
+        let receiver = self.life_at(Node::Receiver(self.crane.berth), time);
+        let spoke_until =
+            |killed| self.frames.iter().any(|got| (time + MS..killed).contains(&got.at));
+        receiver.and_then(|life| life.killed).is_some_and(|killed| !spoke_until(killed))
+    }
+}
