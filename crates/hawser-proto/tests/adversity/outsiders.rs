@@ -195,7 +195,7 @@ fn nothing_that_an_outsider_sends_draws_as_many_bytes_in_answer() {
     for mut harbour in scenes(7) {
         let history = history(&mut harbour);
         let mut answered = 0;
-        for datagram in history.iter().filter(|it| it.kind() != kind::REPAIR) {
+        for datagram in &history {
             for from in [datagram.from, elsewhere(1)] {
                 harbour.overhear(0);
                 _ = harbour.hand_over(&Datagram { from, ..datagram.clone() });
@@ -209,6 +209,8 @@ fn nothing_that_an_outsider_sends_draws_as_many_bytes_in_answer() {
             }
         }
         assert!(answered > 0);
+        // Nor is an answer put off until later.
+        assert!(harbour.overhear(10 * SECOND).iter().all(|it| it.to != elsewhere(1)));
     }
 }
 

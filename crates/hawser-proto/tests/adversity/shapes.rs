@@ -68,17 +68,26 @@ fn messages_of_every_length_arrive_and_no_datagram_is_over_its_mtu() {
     }
 }
 
-/// That mode is for sizing a relay, and makes no promise of delivery.
+/// That mode is for sizing a relay. Its window is a count and not a time, so a stream with few
+/// symbols is mixed with some that the receiver has forgotten, and then only safety is promised.
 #[test]
-fn a_relay_that_recodes_everything_keeps_to_the_mtu_and_tells_no_lie() {
-    let mut plan = Plan::kestrel(3).streams(1, 1_000);
-    plan.traffic.lengths = 0..=2_000;
-    let mut harbour = Plan { recode: Recode::All { window: 32 }, ..plan }.open();
-    harbour.run(2 * SECOND);
-    harbour.settle();
-    let (missed, sent) = harbour.missed(0..harbour.now);
-    assert!(missed < sent / 2, "{missed} of {sent} missed");
-    assert_eq!(harbour.ends[CRANE].alarms(), []);
+fn a_relay_that_recodes_everything_keeps_to_the_mtu_and_loses_nothing_of_a_busy_stream() {
+    let cases = [(576, 1400, true), (1400, 1280, true), (1400, 1400, false), (9000, 9000, false)];
+    for (near_mtu, far_mtu, ipv6) in cases {
+        for (per_second, longest) in [(300, 4_000), (1_000, 2_000)] {
+            let mut plan = Plan::kestrel(3).streams(1, per_second);
+            plan.traffic.lengths = 0..=longest;
+            (plan.paths.iter_mut()).for_each(|it| (it.near.mtu, it.far.mtu) = (near_mtu, far_mtu));
+            let mut harbour = Plan { ipv6, recode: Recode::All { window: 32 }, ..plan }.open();
+            harbour.run(2 * SECOND);
+            harbour.settle();
+            let (missed, sent) = harbour.missed(0..harbour.now);
+            let is_busy = per_second == 1_000 && near_mtu <= 1400;
+            let most = if is_busy { 0 } else { sent - 1 };
+            assert!(missed <= most, "{missed} of {sent} missed at MTU {near_mtu}");
+            assert_eq!(harbour.ends[CRANE].alarms(), []);
+        }
+    }
 }
 
 #[test]

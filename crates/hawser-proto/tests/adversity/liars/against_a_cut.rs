@@ -40,12 +40,12 @@ fn no_lie_is_worse_than_a_cut(path: usize, seeds: u64, chance: f64) {
 
 #[test]
 fn no_lie_on_the_fibre_is_worse_than_cutting_it() {
-    no_lie_is_worse_than_a_cut(FIBRE, 2, 0.001);
+    no_lie_is_worse_than_a_cut(FIBRE, 4, 0.0003);
 }
 
 #[test]
 fn no_lie_on_5g_is_worse_than_cutting_it() {
-    no_lie_is_worse_than_a_cut(FIVE_G, 2, 0.001);
+    no_lie_is_worse_than_a_cut(FIVE_G, 4, 0.0003);
 }
 
 #[test]

@@ -40,15 +40,23 @@ fn a_false_mix_costs_not_one_message_that_the_senders_own_repairs_could_save() {
         harbour.settle();
         (harbour.missed(since..since + 40 * MS).0, harbour.ends[CRANE].alarms().len())
     };
-    let total = |falsify| {
-        (10..60)
-            .step_by(3)
-            .map(|run| missed(run, falsify))
-            .fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1))
-    };
-    let ((without, _), (with, caught)) = (total(false), total(true));
-    println!("{without} missed without the false mixes, {with} with them; {caught} were caught");
-    assert!(with <= without && caught > 0);
+    let mut caught = 0;
+    for run in (10..60).step_by(3) {
+        let ((without, _), (with, alarms)) = (missed(run, false), missed(run, true));
+        assert!(with <= without, "after {run} sources, {with} missed and not {without}");
+        caught += alarms;
+    }
+    assert!(caught > 0);
+}
+
+#[test]
+fn false_mixes_cost_nothing_on_clean_paths() {
+    for name in ["false mixes, 5 a second", "a source withheld, and a false one to solve it"] {
+        let mut harbour = with_liar(Plan::kestrel(1).losing(0.0), FIBRE);
+        turn(&mut harbour, FIBRE, lies::named(name));
+        harbour.run(10 * SECOND);
+        harbour.expect_no_miss(0);
+    }
 }
 
 #[test]
