@@ -9,9 +9,27 @@ use std::ops::Range;
 
 use crate::{Span, Time};
 
-/// When one queue's symbols are taken, as shares of the path's [`Reach::aim`]: from the first age
-/// on if the others have one ready too, and at the second whatever they have.
-pub type Lags = (f32, f32);
+/// When one queue's symbols are taken, as shares of the path's [`Reach::aim`].
+#[derive(Clone, Copy)]
+pub struct Lags {
+    /// From this age on, if the other queues have one ready too.
+    ready: f32,
+    /// At this one, whatever they have.
+    forced: Option<f32>,
+}
+
+impl Lags {
+    pub const AT_ONCE: Self = Self::between(0.0, 0.0);
+
+    pub const fn between(ready: f32, forced: f32) -> Self {
+        Self { ready, forced: Some(forced) }
+    }
+
+    /// The symbol only rides along with another queue's, and never costs a datagram of its own.
+    pub const fn riding_from(ready: f32) -> Self {
+        Self { ready, forced: None }
+    }
+}
 
 /// The ages at which a path can still save a symbol.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -61,7 +79,7 @@ impl Tap {
 
     fn push(&mut self, booking: Booking, reach: Reach) {
         let mut behind = booking.born;
-        let waits = self.lags.0 > 0.0 && self.lags.1.is_finite();
+        let waits = self.lags.ready > 0.0 && self.lags.forced.is_some();
         for (_, from) in self.queue.iter_mut().rev().take(if waits { Self::LOOK_BACK } else { 0 }) {
             behind = behind - reach.slot;
             if *from <= behind {
@@ -101,13 +119,10 @@ impl Lane {
     /// When the next repair is due: once every queue has a symbol ready, or any cannot wait.
     pub fn due(&self, reach: Reach) -> Option<Time> {
         let (mut all_ready, mut forced) = (Some(Time::default()), None::<Time>);
-        for Tap { lags: (least, most), queue } in &self.taps {
-            let born = queue.front().map(|&(_, from)| from);
-            all_ready =
-                all_ready.zip(born).map(|(others, born)| others.max(born + reach.at(*least)));
-            if let Some(born) = born.filter(|_| most.is_finite()) {
-                forced = forced.into_iter().chain([born + reach.at(*most)]).min();
-            }
+        for Tap { lags, queue } in &self.taps {
+            let age = |share| queue.front().map(|&(_, from)| from + reach.at(share));
+            all_ready = all_ready.zip(age(lags.ready)).map(|(others, own)| others.max(own));
+            forced = forced.into_iter().chain(lags.forced.and_then(age)).min();
         }
         all_ready.into_iter().chain(forced).min()
     }
@@ -124,11 +139,64 @@ impl Lane {
 
     /// Takes the symbols of a repair that is due, into `mix`, ascending.
     pub fn take(&mut self, now: Time, reach: Reach, mix: &mut Vec<Range<u64>>) {
-        for Tap { lags: (least, _), queue } in &mut self.taps {
-            let ready = queue.pop_front_if(|(_, from)| *from + reach.at(*least) <= now);
+        for Tap { lags, queue } in &mut self.taps {
+            let ready = queue.pop_front_if(|(_, from)| *from + reach.at(lags.ready) <= now);
             mix.extend(ready.map(|(booking, _)| booking.number..booking.number + 1));
         }
         mix.sort_unstable_by_key(|run| run.start);
         mix.dedup();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So that a share of the aim reads as milliseconds in a hundred.
+    const REACH: Reach = Reach {
+        horizon: Span::from_millis(110),
+        aim: Span::from_millis(100),
+        haste: Span::ZERO,
+        slot: Span::from_millis(1),
+    };
+
+    fn at(millis: u64) -> Time {
+        Time::default() + Span::from_millis(1_000 + millis)
+    }
+
+    /// A symbol that is numbered by the millisecond of its birth.
+    fn born(millis: u64) -> Booking {
+        Booking { number: millis, born: at(millis) }
+    }
+
+    /// Every repair, when it is due: the millisecond, and its symbols.
+    fn repairs(lane: &mut Lane) -> Vec<(u64, Vec<u64>)> {
+        let next = || {
+            let (due, mut mix) = (lane.due(REACH)?, Vec::new());
+            lane.take(due, REACH, &mut mix);
+            Some(((due - at(0)).as_micros() / 1_000, mix.into_iter().flatten().collect()))
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn two_hands_share_a_repair_and_a_symbol_with_no_partner_goes_alone() {
+        let mut lane = Lane::new(&[Lags::between(0.25, 0.5), Lags::between(0.75, 1.0)]);
+        [0, 40, 60].into_iter().for_each(|millis| lane.deal(born(millis), REACH));
+        assert_eq!(repairs(&mut lane), [(75, vec![0, 40]), (160, vec![60])]);
+    }
+
+    #[test]
+    fn an_old_symbol_rides_with_a_new_one_and_never_alone() {
+        let mut lane = Lane::new(&[Lags::AT_ONCE, Lags::riding_from(0.5)]);
+        [0, 30, 60].into_iter().for_each(|millis| lane.book(born(millis), REACH));
+        assert_eq!(repairs(&mut lane), [(0, vec![0]), (30, vec![30]), (60, vec![0, 60])]);
+    }
+
+    #[test]
+    fn a_frame_starts_early_enough_for_its_last_symbol_to_leave_in_time() {
+        let mut lane = Lane::new(&[Lags::between(1.0, 1.0)]);
+        (0..3).for_each(|number| lane.book(Booking { number, born: at(0) }, REACH));
+        assert_eq!(repairs(&mut lane), [(98, vec![0]), (99, vec![1]), (100, vec![2])]);
     }
 }

@@ -30,15 +30,14 @@ const DEALT: usize = 2;
 
 /// The lags are from a search, in `journal/repair-shape.md`.
 fn lanes() -> [Lane; 5] {
-    const LAST_CHANCE: Lags = (0.98, 1.0);
+    const LAST_CHANCE: Lags = Lags::between(0.98, 1.0);
     [
-        Lane::new(&[(0.0, 0.0)]),
-        // The old symbol rides along with a new one, and never costs a datagram of its own.
-        Lane::new(&[(0.0, 0.0), (0.72, f32::INFINITY)]),
-        Lane::new(&[(0.95, 0.97)]),
+        Lane::new(&[Lags::AT_ONCE]),
+        Lane::new(&[Lags::AT_ONCE, Lags::riding_from(0.72)]),
+        Lane::new(&[Lags::between(0.95, 0.97)]),
         // If the early hand could wait much longer, it would drift up to the late one's neighbours.
-        Lane::new(&[(0.29, 0.7), LAST_CHANCE]),
-        Lane::new(&[(0.13, 0.55), (0.45, 0.86), LAST_CHANCE]),
+        Lane::new(&[Lags::between(0.29, 0.7), LAST_CHANCE]),
+        Lane::new(&[Lags::between(0.13, 0.55), Lags::between(0.45, 0.86), LAST_CHANCE]),
     ]
 }
 
