@@ -1,6 +1,7 @@
 //! The sending end. This file gets an epoch and keeps it; [`outflow`] is one epoch's work.
 
 mod congestion;
+mod crowding;
 mod duty;
 mod forecast;
 mod health;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::crowding::Crowding;
 use super::duty::{Duty, Stripe};
 use super::lane::{Booking, Lags, Lane};
 use super::window::Window;
@@ -15,10 +16,6 @@ use crate::{Span, Time};
 
 /// What a source costs on the wire beside its symbol.
 const SOURCE_OVERHEAD: usize = 60;
-/// A path is crowded if, carrying every symbol, it would let more than this share expire.
-const CROWDED: f64 = 0.005;
-/// In symbols: long enough to hold a few keyframes.
-const OVERFLOW_MEMORY: f64 = 4_000.0;
 /// The widest dense repair.
 const MAX_WIDTH: u64 = 256;
 
@@ -57,9 +54,7 @@ struct Path {
     lanes: [Lane; 5],
     /// Where the path last stopped carrying the whole stream.
     whole_until: u64,
-    /// When the path would be idle if it carried every symbol, and the share that would expire.
-    clear_at: Time,
-    overflow: f64,
+    crowding: Crowding,
     /// Repairs that have been earned, and not yet booked or sent.
     dealt_credit: f64,
     dense_credit: f64,
@@ -77,8 +72,7 @@ impl Scheduler {
             source_bytes: 0,
             lanes: lanes(),
             whole_until: 0,
-            clear_at: Time::default(),
-            overflow: 0.0,
+            crowding: Crowding::default(),
             dealt_credit: 0.0,
             dense_credit: 0.0,
             unmixed: None,
@@ -94,7 +88,7 @@ impl Scheduler {
 
     /// Whether the stream comes in clumps too big for this path to carry within its horizon.
     pub fn is_crowded(&self, path: usize) -> bool {
-        self.paths[path].overflow > CROWDED
+        self.paths[path].crowding.is_crowded()
     }
 
     pub fn duty(&self, path: usize) -> &Duty {
@@ -137,7 +131,8 @@ impl Scheduler {
             let small = len as f64 <= self.usual_len / 4.0;
             let first = self.first_way(booking.number, small, pacers);
             for (index, path) in self.paths.iter_mut().enumerate() {
-                path.note_arrival(booking.born, pacers[index].time_for(len + SOURCE_OVERHEAD));
+                let takes = pacers[index].time_for(len + SOURCE_OVERHEAD);
+                path.crowding.add_symbol(booking.born, takes, path.duty.reach.horizon);
                 if first == Some(index) {
                     path.queue_source(booking, window);
                 }
@@ -233,14 +228,6 @@ impl Scheduler {
 impl Path {
     fn wait(&self, pacer: &Pacer) -> Span {
         pacer.time_for(self.source_bytes)
-    }
-
-    fn note_arrival(&mut self, born: Time, takes: Span) {
-        let fits = self.clear_at - born <= self.duty.reach.horizon;
-        if fits {
-            self.clear_at = self.clear_at.max(born) + takes;
-        }
-        self.overflow += (f64::from(u8::from(!fits)) - self.overflow) / OVERFLOW_MEMORY;
     }
 
     fn queue_source(&mut self, booking: Booking, window: &Window) {
