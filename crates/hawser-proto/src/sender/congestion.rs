@@ -31,6 +31,13 @@ impl Congestion {
     const FLOOR_MEMORY: Span = Span::from_secs(10);
     /// More than the sender's and the relay's own bursts can build.
     const STANDING_QUEUE: Span = Span::from_millis(5);
+    /// A period is congested if it has a queue, and delivers less than this share of at least so
+    /// many datagrams. With fewer it may be chance.
+    const CHOKED: f64 = 0.8;
+    const LEAST_SENT: u64 = 20;
+    /// After so many of them in a row, the rate falls to this share of what got through.
+    const PATIENCE: u32 = 3;
+    const BACK_OFF: f64 = 0.9;
     const GROWTH: std::ops::RangeInclusive<f64> = 0.1..=1.0;
 
     pub fn new(now: Time, rate: Rate) -> Self {
@@ -74,18 +81,18 @@ impl Congestion {
             delay.zip(floor).is_some_and(|(delay, floor)| delay > floor + Self::STANDING_QUEUE);
         let sent = self.counter - period.counter;
         let delivered = arrived.saturating_sub(period.arrived) as f64 / sent.max(1) as f64;
-        // With nothing delivered it is a cut, and with little sent it is chance.
-        self.streak = if queued && sent >= 20 && delivered > 0.0 && delivered < 0.8 {
-            self.streak + 1
-        } else {
-            0
-        };
+        // With nothing delivered it is a cut.
+        let choked = sent >= Self::LEAST_SENT && delivered > 0.0 && delivered < Self::CHOKED;
+        self.streak = if queued && choked { self.streak + 1 } else { 0 };
         let growth = if queued { *Self::GROWTH.start() } else { self.growth };
         self.growth = if queued { growth } else { (growth * 2.0).min(*Self::GROWTH.end()) };
         let rate = match self.streak {
             0 => self.rate.0 as f64 * (1.0 + growth),
-            1 | 2 => return,
-            _ => period.bytes as f64 * 8.0 / (now - period.since).as_secs_f64() * delivered * 0.9,
+            1..Self::PATIENCE => return,
+            _ => {
+                let offered = period.bytes as f64 * 8.0 / (now - period.since).as_secs_f64();
+                offered * delivered * Self::BACK_OFF
+            }
         };
         // At the full rate, a queue that loses nothing would stand for ever.
         let most = if queued { self.configured.0 / 8 * 7 } else { self.configured.0 };

@@ -10,6 +10,17 @@ use super::lane::Reach;
 use super::plan::Outlook;
 use crate::{MAX_PATHS, Span};
 
+// These are fitted: see `journal/what-goes-where.md`. A fade's length is given by how many such
+// would fit in the path's reach.
+
+/// Staggering gives way to plain copies once the first path has this much spare load, and fades
+/// as long as this.
+const LATE_REPAIRS_FROM: f64 = 0.4;
+const LONG_FADES: f64 = 4.5;
+/// A spare load goes wholly on dense repairs if it is below this, or fades are as short as this.
+const LEAST_DEALT: f64 = 0.1;
+const BRIEF_FADES: f64 = 12.0;
+
 /// One path's part in the plan. Rates are datagrams for each symbol.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Duty {
@@ -109,14 +120,10 @@ pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS
         // late repairs for long fades, plain copies do better: they depend on nothing.
         stagger |= path.working
             && duty.sources == Stripe::ALL
-            && (spare < 0.4 || path.bursts_in_reach() > 4.5);
+            && (spare < LATE_REPAIRS_FROM || path.bursts_in_reach() > LONG_FADES);
 
-        duty.dense = spare
-            * if (whole && !crowded) || !sharers.is_empty() {
-                dense_share(path, spare)
-            } else {
-                1.0
-            };
+        let may_deal = (whole && !crowded) || !sharers.is_empty();
+        duty.dense = if may_deal { spare * dense_share(path, spare) } else { spare };
         duty.dealt = spare - duty.dense;
         if whole && !duty.staggered {
             // A relay that holds every source can mix them as well as the sender, and spares the
@@ -131,7 +138,7 @@ pub fn share_out(paths: &[Outlook], loads: &[f64], duties: &mut [Duty; MAX_PATHS
 /// The part of a `spare` load that is best spent on dense repairs. When bursts are short beside the
 /// window they mend everything; when bursts are long they often mend nothing.
 fn dense_share(path: &Outlook, spare: f64) -> f64 {
-    if spare < 0.1 || path.bursts_in_reach() >= 12.0 {
+    if spare < LEAST_DEALT || path.bursts_in_reach() >= BRIEF_FADES {
         1.0
     } else if path.has_short_bursts() {
         1.0 / 3.0

@@ -32,9 +32,12 @@ const MAX_LOAD: f64 = 3.0;
 /// Past this loss on the quickest path, the everyday load misses more than two paths would.
 const SICK_LOSS: f64 = 0.005;
 
-/// The `lean` policy leans on a path only if it loses less than this.
-const CLEAN_LOSS: f64 = 0.001;
+/// A path that loses less than this needs no help. The `lean` policy leans on no other.
+pub const CLEAN_LOSS: f64 = 0.001;
 const LEAN_LOAD: f64 = 1.05;
+/// The room that the path leant on needs, and the one that would have to catch up after a cut.
+const LEAN_ROOM: f64 = LEAN_LOAD * 1.1;
+const TAKEOVER_ROOM: f64 = 1.25;
 /// How often a watched path is reported on. Two such periods past its round trip, it is silent.
 pub const WATCH_EVERY: Span = Span::from_millis(4);
 
@@ -235,7 +238,7 @@ fn can_lean(paths: &[&Outlook]) -> bool {
     let [first, second, ..] = paths else { return false };
     let noticed_after = first.round + WATCH_EVERY * 2;
     first.proven_loss.is_some_and(|loss| loss < CLEAN_LOSS)
-        && first.room > LEAN_LOAD * 1.1
-        && second.room > 1.25
+        && first.room > LEAN_ROOM
+        && second.room > TAKEOVER_ROOM
         && noticed_after <= second.reach.aim
 }

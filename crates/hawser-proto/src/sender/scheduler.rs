@@ -16,6 +16,12 @@ use crate::{Span, Time};
 
 /// What a source costs on the wire beside its symbol.
 const SOURCE_OVERHEAD: usize = 60;
+/// A symbol is small if it is at most this share of the usual length, which fades by this factor
+/// with each symbol.
+const SMALL: f64 = 0.25;
+const USUAL_LEN_FADE: f64 = 0.99;
+/// A path with at least this load gets a copy of every small symbol.
+const COPIES_SMALL_FROM: f64 = 0.25;
 /// The widest dense repair.
 const MAX_WIDTH: u64 = 256;
 
@@ -24,9 +30,11 @@ const COPIES: usize = 0;
 const STAGGERED: usize = 1;
 /// Then those that deal each symbol into one of one, two and three hands.
 const DEALT: usize = 2;
+const MOST_HANDS: usize = 3;
+type Lanes = [Lane; DEALT + MOST_HANDS];
 
 /// The lags are from a search, in `journal/repair-shape.md`.
-fn lanes() -> [Lane; 5] {
+fn lanes() -> Lanes {
     const LAST_CHANCE: Lags = Lags::between(0.98, 1.0);
     [
         Lane::new(&[Lags::AT_ONCE]),
@@ -51,7 +59,7 @@ struct Path {
     /// The symbols for which this is the first way, and their bytes on the wire.
     sources: VecDeque<(Booking, usize)>,
     source_bytes: usize,
-    lanes: [Lane; 5],
+    lanes: Lanes,
     /// Where the path last stopped carrying the whole stream.
     whole_until: u64,
     crowding: Crowding,
@@ -127,8 +135,8 @@ impl Scheduler {
         {
             let len = window.symbol(booking.number).len();
             bytes += len + SOURCE_OVERHEAD;
-            self.usual_len = (self.usual_len * 0.99).max(len as f64);
-            let small = len as f64 <= self.usual_len / 4.0;
+            self.usual_len = (self.usual_len * USUAL_LEN_FADE).max(len as f64);
+            let small = len as f64 <= self.usual_len * SMALL;
             let first = self.first_way(booking.number, small, pacers);
             for (index, path) in self.paths.iter_mut().enumerate() {
                 let takes = pacers[index].time_for(len + SOURCE_OVERHEAD);
@@ -238,7 +246,7 @@ impl Path {
 
     /// In a repair, a small symbol would cost as much as a large one. Plain repeats are cheaper.
     fn book_small(&mut self, booking: Booking, queued: bool) {
-        if !queued && self.duty.load() >= 0.25 {
+        if !queued && self.duty.load() >= COPIES_SMALL_FROM {
             self.lanes[COPIES].book(booking, self.duty.reach);
         }
         if self.duty.carries == Stripe::ALL && self.duty.dealt > 0.0 {
@@ -256,8 +264,9 @@ impl Path {
         self.dealt_credit = (self.dealt_credit + self.duty.dealt).min(most);
         let mut rate = self.duty.dealt;
         while rate > 0.0 {
-            let fewest = (1.0 / rate).floor().clamp(1.0, 3.0) as usize;
-            let Some(hands) = (fewest..=3).find(|&hands| self.dealt_credit * hands as f64 >= 1.0)
+            let fewest = ((1.0 / rate) as usize).clamp(1, MOST_HANDS);
+            let Some(hands) =
+                (fewest..=MOST_HANDS).find(|&hands| self.dealt_credit * hands as f64 >= 1.0)
             else {
                 break;
             };

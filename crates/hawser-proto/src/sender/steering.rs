@@ -6,7 +6,7 @@ use arrayvec::ArrayVec;
 use super::duty::Duty;
 use super::health::Health;
 use super::lane::Reach;
-use super::plan::{Outlook, plan};
+use super::plan::{CLEAN_LOSS, Outlook, plan};
 use super::scheduler::Scheduler;
 use super::spending::Spending;
 use crate::wire::note::Report;
@@ -125,7 +125,7 @@ impl Steering {
             stats.delay = path.delay();
         }
         // The promise is made for two paths that lose up to 5%; one that hardly loses will do.
-        let clean = self.working().filter(|path| path.record.lately.loss() < 0.001).count();
+        let clean = self.working().filter(|path| path.record.lately.loss() < CLEAN_LOSS).count();
         stats.survives_a_cut = self.working().count() >= 3 || clean >= 2;
     }
 }
