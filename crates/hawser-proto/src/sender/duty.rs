@@ -146,3 +146,30 @@ fn dense_share(path: &Outlook, spare: f64) -> f64 {
         0.0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::plan::tests::path;
+    use super::*;
+
+    fn shared(loads: [f64; 2]) -> [Duty; MAX_PATHS] {
+        let mut duties = [Duty::default(); MAX_PATHS];
+        share_out(&[path(0, 25, 0.05), path(1, 40, 0.05)], &loads, &mut duties);
+        duties
+    }
+
+    #[test]
+    fn every_symbol_has_one_source_however_short_of_room_the_paths_are() {
+        for loads in [[1.5, 1.0], [0.7, 0.7], [0.2, 0.1]] {
+            let [one, other, ..] = shared(loads);
+            assert!((0..1_000).all(|n| one.sources.contains(n) != other.sources.contains(n)));
+        }
+    }
+
+    #[test]
+    fn second_chances_are_staggered_until_the_first_path_has_late_repairs() {
+        assert!(shared([1.2, 1.0])[1].staggered);
+        let [first, second, ..] = shared([1.5, 1.0]);
+        assert_eq!((first.dealt, second.carries, second.staggered), (0.5, Stripe::ALL, false));
+    }
+}

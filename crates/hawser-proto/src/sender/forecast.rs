@@ -38,3 +38,27 @@ fn persistence(path: &Outlook) -> f64 {
 fn lost_again(path: &Outlook) -> f64 {
     path.loss + (1.0 - path.loss) * persistence(path)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::plan::tests::path;
+    use super::*;
+    use crate::Span;
+
+    #[test]
+    fn more_loss_longer_fades_fewer_paths_and_a_harder_target_each_cost_more() {
+        let (radio, microwave) = (path(0, 25, 0.03), path(1, 40, 0.03));
+        let usual = repairs_for(&[&radio, &microwave], 2e-4);
+        let fading = Outlook { burst_left: Span::from_millis(15), ..radio };
+        assert!(repairs_for(&[&path(0, 25, 0.05), &microwave], 2e-4) > usual);
+        assert!(repairs_for(&[&fading, &microwave], 2e-4) > usual);
+        assert!(repairs_for(&[&radio], 2e-4) > usual);
+        assert!(repairs_for(&[&radio, &microwave], 2e-5) > usual);
+    }
+
+    #[test]
+    fn a_clean_path_needs_none_and_a_hopeless_one_gets_no_more_than_two() {
+        assert_eq!(repairs_for(&[&path(0, 8, 0.0)], 1e-4), 0.0);
+        assert_eq!(repairs_for(&[&path(0, 50, 0.4)], 1e-4), 2.0);
+    }
+}

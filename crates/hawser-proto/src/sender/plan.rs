@@ -242,3 +242,70 @@ fn can_lean(paths: &[&Outlook]) -> bool {
         && second.room > TAKEOVER_ROOM
         && noticed_after <= second.reach.aim
 }
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// A working path, with room for three times the stream, that loses in fades of 10 ms.
+    pub fn path(index: usize, delay_ms: u64, loss: f64) -> Outlook {
+        let delay = Span::from_millis(delay_ms);
+        Outlook {
+            index,
+            working: true,
+            given_up: false,
+            trusted: true,
+            room: 3.0,
+            crowded: false,
+            delay,
+            round: delay * 2,
+            reach: Reach::new(Span::from_millis(58), delay, Span::from_micros(250)),
+            loss,
+            proven_loss: Some(loss),
+            burst_left: Span::from_millis(10),
+            recoded: 0.0,
+        }
+    }
+
+    /// Fibre, 5G and microwave.
+    fn harbour() -> [Outlook; 3] {
+        [path(0, 8, 0.0001), path(1, 25, 0.05), path(2, 40, 0.05)]
+    }
+
+    fn duties(policy: Policy, paths: &[Outlook]) -> [Duty; MAX_PATHS] {
+        let no_budget = Allowance { load: f64::INFINITY, overdrawn: false };
+        plan(Redundancy { policy, ..Redundancy::default() }, no_budget, paths)
+    }
+
+    #[test]
+    fn sources_take_the_quickest_path_and_the_others_cover_it_between_them() {
+        let [fibre, radio, microwave, ..] = duties(Policy::Proportional, &harbour());
+        assert_eq!((fibre.sources, fibre.watched), (Stripe::ALL, false));
+        assert!((0..1_000).all(|n| radio.carries.contains(n) != microwave.carries.contains(n)));
+        assert!(fibre.load() + radio.load() + microwave.load() < 3.0);
+    }
+
+    #[test]
+    fn a_silent_path_is_still_used_but_nothing_depends_on_it() {
+        let mut paths = harbour();
+        (paths[0].working, paths[0].trusted) = (false, false);
+        let [fibre, radio, microwave, ..] = duties(Policy::Proportional, &paths);
+        assert!(fibre.load() >= 1.0 && fibre.sources.share() == 0.0);
+        assert_eq!((radio.sources, microwave.carries), (Stripe::ALL, Stripe::ALL));
+
+        paths[0].given_up = true;
+        assert_eq!(duties(Policy::Proportional, &paths)[0].load(), 0.0);
+    }
+
+    #[test]
+    fn lean_uses_one_watched_path_while_that_is_clean_and_can_be_replaced_in_time() {
+        let others_load = |paths: [Outlook; 3]| {
+            let [fibre, radio, microwave, ..] = duties(Policy::Lean, &paths);
+            (fibre.watched, radio.load() + microwave.load() >= 1.0)
+        };
+        let [fibre, radio, microwave] = harbour();
+        assert_eq!(others_load([fibre, radio, microwave]), (true, false));
+        assert_eq!(others_load([path(0, 8, 0.002), radio, microwave]), (false, true));
+        assert_eq!(others_load([fibre, path(1, 39, 0.05), microwave]), (false, true));
+    }
+}
