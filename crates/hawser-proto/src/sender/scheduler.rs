@@ -290,3 +290,62 @@ impl Path {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::lane::Reach;
+    use super::*;
+    use crate::Rate;
+    use crate::handshake::Agreement;
+    use crate::wire::FIRST_NUMBER;
+
+    fn at(millis: u64) -> Time {
+        Time::default() + Span::from_millis(1_000 + millis)
+    }
+
+    /// A path with a horizon of 40 ms, and nothing to do.
+    fn idle() -> Duty {
+        let reach = Reach::new(Span::from_millis(40), Span::ZERO, Span::ZERO);
+        Duty { trusted: true, reach, ..Duty::default() }
+    }
+
+    fn first() -> Duty {
+        Duty { sources: Stripe::ALL, carries: Stripe::ALL, ..idle() }
+    }
+
+    /// Books a message at each of these times.
+    fn booked(duties: &[Duty], times: &[u64]) -> (Scheduler, Window) {
+        let mut window = Window::new(&Agreement::example());
+        let mut scheduler = Scheduler::new(duties.len(), &window);
+        scheduler.set_duties(at(0), duties, &window);
+        times.iter().for_each(|&time| window.push(at(time), &[0; 1_000]));
+        scheduler.book(&window, &vec![Pacer::new(Rate(45_000_000)); duties.len()]);
+        (scheduler, window)
+    }
+
+    /// The symbols of each datagram that a path has for this time.
+    fn sent((scheduler, window): &mut (Scheduler, Window), path: usize, now: u64) -> Vec<Vec<u64>> {
+        let (mut sent, mut mix) = (Vec::new(), Vec::new());
+        while scheduler.next_mix(at(now), path, window, Span::ZERO, &mut mix) {
+            sent.push(mix.drain(..).flatten().map(|number| number - FIRST_NUMBER).collect());
+        }
+        sent
+    }
+
+    #[test]
+    fn sources_go_before_repairs_and_no_repair_goes_that_would_be_late() {
+        let mut stream = booked(&[Duty { dense: 0.5, ..first() }], &[0, 1]);
+        assert_eq!(sent(&mut stream, 0, 1), [vec![0], vec![1], vec![0, 1]]);
+
+        let mut held_up = booked(&[Duty { dense: 0.5, dealt: 1.0, ..first() }], &[0, 1]);
+        assert_eq!(sent(&mut held_up, 0, 42), [[0], [1]]);
+    }
+
+    #[test]
+    fn a_path_that_takes_over_starts_with_all_that_it_can_still_save() {
+        let mut stream = booked(&[first(), idle()], &[0, 20, 45]);
+        assert!(sent(&mut stream, 1, 50).is_empty());
+        stream.0.set_duties(at(50), &[idle(), first()], &stream.1);
+        assert_eq!(sent(&mut stream, 1, 50), [[1], [2]]);
+    }
+}
