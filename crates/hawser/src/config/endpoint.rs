@@ -45,12 +45,12 @@ pub struct StreamSettings {
     /// The name and socket of each of `config.paths`.
     pub sockets: Vec<PathSocket>,
     /// Where the application is. A program that links the library needs none.
-    pub gateway: Option<Gateway>,
+    pub gateway: Option<GatewaySettings>,
 }
 
 /// Where a stream meets an application that speaks UDP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Gateway {
+pub struct GatewaySettings {
     /// A sender listens here; a receiver sends here.
     pub address: SocketAddr,
     /// A receiver sends [frames](crate::frame), not bare messages.
@@ -215,7 +215,7 @@ fn redundancy(table: &Table, entry: &StreamEntry) -> Result<Redundancy, ConfigEr
     Ok(Redundancy { policy: policy.unwrap_or_default(), target_miss, budget })
 }
 
-fn gateway(table: &Table, entry: &StreamEntry) -> Result<Option<Gateway>, ConfigError> {
+fn gateway(table: &Table, entry: &StreamEntry) -> Result<Option<GatewaySettings>, ConfigError> {
     let &StreamEntry { role, gateway, framed, .. } = entry;
     if framed && role == Role::Sender {
         let message = "only a receiver frames its output; move it to the receiver's file";
@@ -225,7 +225,7 @@ fn gateway(table: &Table, entry: &StreamEntry) -> Result<Option<Gateway>, Config
         let message = "nothing can be sent to port 0; give the port that the application reads";
         return Err(table.error("gateway", message));
     }
-    Ok(gateway.map(|address| Gateway { address, framed }))
+    Ok(gateway.map(|address| GatewaySettings { address, framed }))
 }
 
 fn check_identities(streams: &[StreamEntry]) -> Result<(), ConfigError> {
@@ -265,7 +265,7 @@ fn check_ports(streams: &[StreamSettings]) -> Result<(), ConfigError> {
         for socket in &stream.sockets {
             claim(socket.bind, &table.entry("path", &socket.name), "listen")?;
         }
-        let Some(Gateway { address, framed }) = stream.gateway else { continue };
+        let Some(GatewaySettings { address, framed }) = stream.gateway else { continue };
         if stream.role == Role::Sender {
             claim(address, &table, "gateway")?;
         } else if let Some((other, other_framed)) = outputs.insert(address, (&stream.name, framed))

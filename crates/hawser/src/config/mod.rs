@@ -23,7 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use endpoint::{EndpointSettings, Gateway, StreamSettings};
+pub use endpoint::{EndpointSettings, GatewaySettings, StreamSettings};
 pub use error::ConfigError;
 pub use file::{
     DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_STREAMS, DEFAULT_MTU,

@@ -155,7 +155,7 @@ fn an_endpoint_resolves_to_what_its_file_says() {
     assert_eq!(commands.sockets[0].bind, address("0.0.0.0:7002"));
     assert_eq!(
         commands.gateway,
-        Some(Gateway { address: address("127.0.0.1:7001"), framed: true })
+        Some(GatewaySettings { address: address("127.0.0.1:7001"), framed: true })
     );
 }
 

@@ -13,7 +13,7 @@ use hawser_proto::{Epoch, Event, Notice, StreamId};
 
 use super::log::StreamLog;
 use crate::backlog::{Backlog, News, only};
-use crate::config::Gateway;
+use crate::config::GatewaySettings;
 use crate::engine::{Deliveries, Outlet};
 use crate::frame::{Body, Frame, HEADER_LEN};
 use crate::now;
@@ -27,7 +27,7 @@ const FLUSH_BYTES: usize = 32 << 10;
 
 pub(super) struct Egress {
     stream: StreamId,
-    gateway: Gateway,
+    gateway: GatewaySettings,
     socket: Socket,
     log: StreamLog,
     /// The frames, other than messages, that must go before the next message can.
@@ -36,7 +36,7 @@ pub(super) struct Egress {
 }
 
 impl Egress {
-    pub fn open(stream: StreamId, gateway: Gateway, log: StreamLog) -> io::Result<Self> {
+    pub fn open(stream: StreamId, gateway: GatewaySettings, log: StreamLog) -> io::Result<Self> {
         let from: IpAddr = match gateway.address.ip() {
             IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
             IpAddr::V6(ip) if ip.is_loopback() => Ipv6Addr::LOCALHOST.into(),
@@ -170,7 +170,8 @@ mod tests {
         fn new() -> Self {
             let application = UdpSocket::bind("127.0.0.1:0").unwrap();
             application.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-            let gateway = Gateway { address: application.local_addr().unwrap(), framed: true };
+            let gateway =
+                GatewaySettings { address: application.local_addr().unwrap(), framed: true };
             let log = Log::new().0.stream("crane", Vec::new());
             let egress = Egress::open(StreamId(1), gateway, log).unwrap();
             let mut bench = Self { application, egress, batch: Deliveries::default() };

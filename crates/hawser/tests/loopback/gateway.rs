@@ -24,7 +24,7 @@ struct End {
 
 impl End {
     fn start(role: Role, paths: &[Path], address: SocketAddr, framed: bool) -> Self {
-        let gateway = Some(config::Gateway { address, framed });
+        let gateway = Some(config::GatewaySettings { address, framed });
         let ((output, out), (events, lines)) = (std::io::pipe().unwrap(), mpsc::channel());
         std::thread::spawn(move || {
             let parse =
