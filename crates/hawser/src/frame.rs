@@ -30,6 +30,9 @@ use hawser_proto::{Epoch, Seq, StreamId, Time};
 /// The length of every frame's header.
 pub const HEADER_LEN: usize = 32;
 
+/// The longest datagram that IPv4 carries. A longer frame or bare message is reported lost.
+pub const MAX_DATAGRAM: usize = 65_507;
+
 const VERSION: u8 = 1;
 
 const MESSAGE: u8 = 1;

@@ -6,13 +6,14 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
+use hawser::frame;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Action, Change, End, Incident, Overrides, Process, Scenario};
 use crate::time;
 
 /// The longest message that fits, with a frame's header, in one UDP datagram.
-const LONGEST_MESSAGE: usize = 65_507 - hawser::frame::HEADER_LEN;
+const LONGEST_MESSAGE: usize = frame::MAX_DATAGRAM - frame::HEADER_LEN;
 
 /// However little a stream sends, its reports and heartbeats cost about this many messages a second.
 const LEAST_WORK: f64 = 600.0;

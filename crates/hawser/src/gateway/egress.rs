@@ -15,12 +15,10 @@ use super::log::StreamLog;
 use crate::backlog::{Backlog, News, only};
 use crate::config::GatewaySettings;
 use crate::engine::{Deliveries, Outlet};
-use crate::frame::{Body, Frame, HEADER_LEN};
+use crate::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
 use crate::now;
 use crate::stats::Handover;
 
-/// The longest datagram that IPv4 carries.
-const MAX_DATAGRAM: usize = 65_507;
 /// Once this many bytes are waiting they are sent. It keeps the time from the receiver's check to
 /// the hand-over well within the receiver's margin.
 const FLUSH_BYTES: usize = 32 << 10;
