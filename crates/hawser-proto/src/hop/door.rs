@@ -102,8 +102,8 @@ impl Door {
             address: from,
             called: None,
             heard: now,
-            inflow: Pacer::new(terms.rate),
-            outflow: Pacer::new(terms.rate.min(report.rate)),
+            from_caller: Pacer::new(terms.rate),
+            to_caller: Pacer::new(terms.rate.min(report.rate)),
             report,
             terms,
             instance,
@@ -145,9 +145,9 @@ pub struct Seat {
     pub called: Option<IpAddr>,
     pub heard: Time,
     /// What the caller sends, against its pass's rate.
-    pub inflow: Pacer,
+    pub from_caller: Pacer,
     /// What it is sent, against its hop's.
-    pub outflow: Pacer,
+    pub to_caller: Pacer,
     pub report: HopReport,
     pub terms: Terms,
     instance: u64,
@@ -158,7 +158,7 @@ impl Seat {
     /// Moves into `place`, still accepting what the same caller sent under its last session.
     pub fn occupy(mut self, place: &mut Option<Self>) {
         if let Some(old) = place.take() {
-            self.inflow.spend_like(&old.inflow);
+            self.from_caller.spend_like(&old.from_caller);
             if old.instance == self.instance {
                 self.sessions = Sessions::new(self.sessions.current, Some(old.sessions));
             }
@@ -176,7 +176,7 @@ impl Seat {
     /// Takes in the body of the caller's status datagram.
     pub fn hear_report(&mut self, body: &[u8]) -> Result<(), Refusal> {
         self.report = HopReport::read(&mut Reader::new(body))?;
-        self.outflow.set_rate(self.terms.rate.min(self.report.rate));
+        self.to_caller.set_rate(self.terms.rate.min(self.report.rate));
         Ok(())
     }
 
@@ -199,7 +199,7 @@ impl Seat {
         if now >= self.tell_at {
             self.tell_at = now + TICK / 4;
             let bytes = self.send(Kind::Status, outbox, |out| standing.write(out));
-            self.outflow.spend(now, bytes);
+            self.to_caller.spend(now, bytes);
         }
     }
 

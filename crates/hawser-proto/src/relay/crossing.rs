@@ -9,7 +9,7 @@ use crate::wire::{FIRST_NUMBER, Header, Kind, wire_len};
 use crate::{Outbox, Rate, Recode, Refusal, RelayStats, Role, Span, Time};
 
 /// How far ahead of its pass's rate an end may get, as it does when the network bunches it up.
-const INFLOW_BURST: Span = Span::from_millis(50);
+const CALLER_BURST: Span = Span::from_millis(50);
 /// The longest queue that forwarding may build in front of the next hop.
 const FORWARD_BACKLOG: Span = Span::from_millis(10);
 /// Recoding only uses room that is going spare, so it delays what is forwarded by this at most.
@@ -73,7 +73,10 @@ impl Crossing {
         }
         let body = seat.open(now, datagram)?;
         let bytes = wire_len(seat.address, datagram.len());
-        seat.inflow.admit(arrived, bytes, INFLOW_BURST).then_some(body).ok_or(Refusal::OverRate)
+        seat.from_caller
+            .admit(arrived, bytes, CALLER_BURST)
+            .then_some(body)
+            .ok_or(Refusal::OverRate)
     }
 
     /// Sends a body on unchanged, and returns what that costs on the wire.
@@ -91,7 +94,7 @@ impl Crossing {
         }
         // On a thin hop one long datagram is all the backlog allowed, and notes number the losses.
         let slack = if header.kind == Kind::Note { seat.report.mtu.into() } else { 0 };
-        if !seat.outflow.admit(now, bytes, FORWARD_BACKLOG + seat.outflow.time_for(slack)) {
+        if !seat.to_caller.admit(now, bytes, FORWARD_BACKLOG + seat.to_caller.time_for(slack)) {
             return Err(Refusal::OverRate);
         }
         Ok(seat.send(header.kind, outbox, |out| out.extend_from_slice(body)))
@@ -162,7 +165,7 @@ impl Crossing {
         let backlog = if recode == Recode::Fitted { RECODE_BACKLOG } else { FORWARD_BACKLOG };
         let overhead = wire_len(seat.address, hop::OVERHEAD + window.epoch.0.len());
         let room = usize::from(seat.report.mtu).saturating_sub(overhead);
-        while self.credit >= 1.0 && seat.outflow.backlog(now) <= backlog {
+        while self.credit >= 1.0 && seat.to_caller.backlog(now) <= backlog {
             self.credit -= 1.0;
             let mut mixed = false;
             let bytes = seat.send(Kind::Recoded, outbox, |out| {
@@ -170,7 +173,7 @@ impl Crossing {
                 mixed = window.recoder.write_recoded(rng.u16(..), room, out);
             });
             if mixed {
-                seat.outflow.spend(now, bytes);
+                seat.to_caller.spend(now, bytes);
                 stats.recoded += 1;
                 stats.bytes += bytes as u64;
             } else {
