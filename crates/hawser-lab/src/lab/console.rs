@@ -10,8 +10,8 @@ use anyhow::Result;
 use hawser_io::{Options, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
+use super::cluster::stamp::Stamp;
 use super::stage::Stage;
-use super::stamp::Stamp;
 use super::witness::Witness;
 use crate::histogram::Histogram;
 use crate::payload::Payloads;

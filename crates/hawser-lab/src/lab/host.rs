@@ -12,11 +12,11 @@ use hawser::notice::{Event, Line};
 use hawser_io::{Poller, now};
 use nix::unistd::Pid;
 
+use super::cluster::hearsay::Hearsay;
+use super::cluster::network::Network;
 use super::console::{self, Console};
 use super::crane::{self, Crane, Score};
 use super::crew::{self, Member};
-use super::hearsay::Hearsay;
-use super::network::Network;
 use super::plan::{Plan, Seat};
 use super::proxy::{Order, Proxy, Setup};
 use super::record::Record;

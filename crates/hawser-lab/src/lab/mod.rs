@@ -8,23 +8,20 @@
 //! Each host plays its share and writes a [`Record`], and the records add up to a [`Summary`]. A
 //! lab on one machine is one host with every role. `docs/lab.md` says how to run both kinds.
 
+mod cluster;
 mod console;
 mod crane;
 mod crew;
 pub mod demo;
 pub mod guest;
-mod hearsay;
 mod host;
-mod network;
 mod operator;
 mod plan;
-mod probe;
 pub(crate) mod process;
 mod proxy;
 mod record;
 mod site;
 mod stage;
-mod stamp;
 mod summary;
 mod tether;
 mod usage;

@@ -11,9 +11,9 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
+use super::cluster::probe::Probes;
 use super::console::Load;
 use super::plan::{Plan, Role, Seat};
-use super::probe::Probes;
 use super::proxy::Tally;
 use super::usage::{Machine, Usage};
 use crate::judge::Verdict;

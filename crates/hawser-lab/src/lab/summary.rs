@@ -6,9 +6,9 @@ use std::fmt;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
+use super::cluster::probe::{Probes, STALL};
 use super::console::Load;
 use super::plan::{Cluster, Plan, Role};
-use super::probe::{Probes, STALL};
 use super::proxy::Tally;
 use super::record::Record;
 use super::usage::{Job, Machine, Usage};

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
-use super::hearsay::Hearsay;
-use super::probe::Peer;
+use super::cluster::hearsay::Hearsay;
+use super::cluster::probe::Peer;
 use super::stage::Stage;
 use crate::judge::{Judge, Seen, Verdict};
 use crate::scenario::{Change, End};
@@ -106,7 +106,7 @@ impl Evidence<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::lab::stamp::Stamp;
+    use crate::lab::cluster::stamp::Stamp;
     use crate::payload::Payloads;
     use crate::scenario::Overrides;
     use crate::time::{MILLI, SECOND};

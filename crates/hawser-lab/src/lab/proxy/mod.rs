@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use self::lane::{Departures, Lane};
 use super::Settings;
+use super::cluster::probe::STALL;
 use super::plan::Plan;
-use super::probe::STALL;
 use super::process::Process;
 use super::site::Site;
 use super::stage::{self, Stage};

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use hawser_io::{Options, Socket, now, wall_offset};
 
-use super::plan::{Plan, Role, Seat};
 use super::probe::{Peer, Prober, Probes};
-use super::site::anywhere;
+use crate::lab::plan::{Plan, Role, Seat};
+use crate::lab::site::anywhere;
 use crate::time::{Nanos, SECOND};
 
 /// One host's view of the real network.

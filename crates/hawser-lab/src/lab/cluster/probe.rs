@@ -8,7 +8,7 @@ use anyhow::Result;
 use hawser_io::{Inbox, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
-use super::stage::Stage;
+use crate::lab::stage::Stage;
 use crate::time::{MILLI, Nanos, SECOND};
 
 /// The time between one host's probes, which go to its peers in turn.
@@ -38,7 +38,7 @@ impl Peer {
     /// A peer whose clock is known exactly.
     #[cfg(test)]
     pub fn ahead_by(ahead: i64) -> Self {
-        Self { ahead: ahead.into(), ..Self::new(super::site::anywhere(0)) }
+        Self { ahead: ahead.into(), ..Self::new(crate::lab::site::anywhere(0)) }
     }
 
     /// The quickest round trip, once there has been one.
