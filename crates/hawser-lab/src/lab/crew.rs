@@ -1,11 +1,12 @@
 //! The endpoints and relays that one host runs, and the faults that strike them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::BufReader;
+use std::io::{BufRead, BufReader};
 use std::num::NonZeroUsize;
 use std::process::ChildStdout;
 
 use anyhow::Result;
+use hawser::notice::Line;
 use nix::sys::signal::Signal;
 
 use super::Settings;
@@ -16,7 +17,7 @@ use super::process::Process;
 use super::proxy::Proxy;
 use super::site::Site;
 use super::usage::Job;
-use crate::scenario::{self, Change, End};
+use crate::scenario::{self, Change, End, Incident};
 use crate::time::SECOND;
 
 /// One endpoint or relay.
@@ -29,12 +30,19 @@ pub struct Member {
     pub holds: Vec<scenario::Process>,
 }
 
-impl Member {
-    /// Whether `change` is still to be made. A fault may name many streams of one process.
-    pub fn awaits(&self, change: Change) -> bool {
-        self.process.is_alive() != (change == Change::Restart)
-    }
+/// The member that `incident` strikes, if it is one of these and has not been struck already. A
+/// fault may name many streams of one process.
+pub fn victim<'a>(members: &'a mut [Member], incident: &Incident) -> Option<&'a mut Member> {
+    let member = members.iter_mut().find(|member| member.holds.contains(&incident.process))?;
+    (member.process.is_alive() != (incident.change == Change::Restart)).then_some(member)
+}
 
+/// What a member says in one life. A kill may cut the last line short.
+pub fn lines(output: BufReader<ChildStdout>) -> impl Iterator<Item = Line> {
+    output.lines().map_while(Result::ok).filter_map(|line| line.parse().ok())
+}
+
+impl Member {
     /// Makes the change, and returns the output of a new life.
     pub fn undergo(&mut self, change: Change) -> Result<Option<BufReader<ChildStdout>>> {
         match change {

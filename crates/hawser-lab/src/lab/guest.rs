@@ -1,7 +1,7 @@
 //! A lab for traffic that is not its own. It plays a scenario's paths and faults, with real
 //! gateways and relays, and leaves the sending and the judging to its guests.
 
-use std::io::{BufRead, BufReader};
+use std::io::BufReader;
 use std::net::SocketAddr;
 use std::process::ChildStdout;
 use std::sync::mpsc::{self, SyncSender};
@@ -103,8 +103,7 @@ pub fn carry(
             break;
         }
         while let Some(incident) = incidents.next_if(|incident| incident.at <= at) {
-            let member = lab.members.iter_mut().find(|m| m.holds.contains(&incident.process));
-            if let Some(member) = member.filter(|member| member.awaits(incident.change))
+            if let Some(member) = crew::victim(&mut lab.members, &incident)
                 && let Some(output) = member.undergo(incident.change)?
             {
                 follow(member.job, output, &speaker);
@@ -159,8 +158,8 @@ fn faults(scenario: &Scenario) -> Vec<(Nanos, News<'_>)> {
 
 /// Reads one life of a member's output, on a thread that ends with it.
 fn follow(job: Job, output: BufReader<ChildStdout>, speaker: &SyncSender<Line>) {
-    let lines = output.lines().map_while(Result::ok).filter_map(|line| line.parse().ok());
-    let (mut lines, speaker) = (lines.filter(move |_| job != Job::Relay), speaker.clone());
+    let (mut lines, speaker) =
+        (crew::lines(output).filter(move |_| job != Job::Relay), speaker.clone());
     thread::spawn(move || lines.try_for_each(|line| speaker.send(line)).is_ok());
 }
 

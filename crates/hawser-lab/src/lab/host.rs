@@ -1,7 +1,7 @@
 //! Plays one host's share of a plan, from the first process to the record.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, BufReader};
+use std::io::BufReader;
 use std::process::ChildStdout;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
@@ -236,19 +236,18 @@ impl<'a> Host<'a> {
         scope: &'scope Scope<'scope, '_>,
         processes: &mut Processes,
         origin: Nanos,
-        Incident { at, process, change }: Incident,
+        incident: Incident,
     ) -> Result<()> {
-        self.wait_until(processes, origin + at)?;
-        let member = processes.members.iter_mut().find(|member| member.holds.contains(&process));
-        let Some(member) = member.filter(|member| member.awaits(change)) else { return Ok(()) };
+        self.wait_until(processes, origin + incident.at)?;
+        let Some(member) = crew::victim(&mut processes.members, &incident) else { return Ok(()) };
         for &held in &member.holds {
             if let Process::End { stream, end } = held
                 && let Some(witness) = self.witness(stream)
             {
-                witness.lock().incident(now(), end, change);
+                witness.lock().incident(now(), end, incident.change);
             }
         }
-        if let Some(output) = member.undergo(change)? {
+        if let Some(output) = member.undergo(incident.change)? {
             self.follow(scope, member.job, output);
         }
         Ok(())
@@ -288,9 +287,7 @@ impl<'a> Host<'a> {
         job: Job,
         output: BufReader<ChildStdout>,
     ) {
-        // A kill may cut the last line short.
-        let lines = output.lines().map_while(Result::ok).filter_map(|line| line.parse().ok());
-        scope.spawn(move || lines.for_each(|line| self.hear(job, line)));
+        scope.spawn(move || crew::lines(output).for_each(|line| self.hear(job, line)));
     }
 
     fn hear(&self, job: Job, line: Line) {
