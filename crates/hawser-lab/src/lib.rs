@@ -6,7 +6,8 @@
 //! None of these parts does I/O or knows the protocol, so every driver is held to one standard.
 //!
 //! [`transport`] holds what a driver may tell the protocol. [`sim`] is the driver in virtual time,
-//! and [`swarm`] gives it random scenarios. [`bench`](mod@bench) times a relay and the codec by themselves.
+//! and [`swarm`] gives it random scenarios. [`lab`] is the driver with real processes and sockets.
+//! [`bench`](mod@bench) times a relay and the codec by themselves.
 
 pub mod bench;
 pub mod histogram;

@@ -48,29 +48,18 @@ impl Record {
     }
 
     pub(super) fn new(plan: Plan, seat: Option<Seat>) -> Self {
-        let (
-            verdict,
-            stream_missed,
-            load,
-            tally,
-            usage,
-            machine,
-            probes,
-            alarms,
-            ends_down_at_start,
-        ) = Default::default();
         Self {
             plan,
             seat,
-            verdict,
-            stream_missed,
-            load,
-            tally,
-            usage,
-            machine,
-            probes,
-            alarms,
-            ends_down_at_start,
+            verdict: Verdict::default(),
+            stream_missed: BTreeMap::new(),
+            load: Load::default(),
+            tally: Tally::default(),
+            usage: Vec::new(),
+            machine: Machine::default(),
+            probes: Vec::new(),
+            alarms: BTreeMap::new(),
+            ends_down_at_start: 0,
         }
     }
 

@@ -23,6 +23,8 @@ use crate::traffic::{Message, Traffic};
 const SWEEP: Nanos = 100 * MILLI;
 /// How soon an end is woken if it asks for a time that has already come.
 const SPIN: Nanos = 10_000;
+/// The datagrams that a process reads at once.
+const BATCH: usize = 64;
 const NEVER: Nanos = Nanos::MAX;
 
 /// Everything that one stream touches. Times are true, and count from when its processes started.
@@ -47,8 +49,9 @@ pub(super) struct World<'a> {
     payloads: Payloads,
     judge: Judge,
     diagnostics: Diagnostics,
-    /// The sender's, the receiver's and the relays'.
-    refusals: [Refusals; 3],
+    sender_refusals: Refusals,
+    receiver_refusals: Refusals,
+    relay_refusals: Refusals,
     rng: Rng,
     outbox: Outbox,
     arrivals: Arrivals,
@@ -79,7 +82,9 @@ impl<'a> World<'a> {
             payloads: Payloads::new(scenario, stream),
             judge: Judge::new(scenario, stream),
             diagnostics: Diagnostics::default(),
-            refusals: Default::default(),
+            sender_refusals: Refusals::default(),
+            receiver_refusals: Refusals::default(),
+            relay_refusals: Refusals::default(),
             rng,
             outbox: Outbox::default(),
             arrivals: Arrivals::default(),
@@ -120,9 +125,9 @@ impl<'a> World<'a> {
 
     fn finish(mut self) -> Played {
         self.change_everything(Change::Kill);
-        for (who, refusals) in ["sender", "receiver", "relay"].iter().zip(&self.refusals) {
-            self.diagnostics.add_refusals(who, refusals);
-        }
+        self.diagnostics.add_refusals("sender", &self.sender_refusals);
+        self.diagnostics.add_refusals("receiver", &self.receiver_refusals);
+        self.diagnostics.add_refusals("relay", &self.relay_refusals);
         let (elapsed, wire) = (self.elapsed(), self.network.wire());
         let verdict = self.judge.finish(elapsed);
         Played { verdict, wire, diagnostics: self.diagnostics, ..Played::default() }
@@ -178,24 +183,19 @@ impl<'a> World<'a> {
             Addressee::End(End::Sender) => {
                 let now = self.sender.clock.read(self.now);
                 let Some(sender) = self.sender.takes(arrived, from, datagram) else { return };
-                self.refusals[0].note(sender.handle_datagram(now, from, datagram));
+                self.sender_refusals.note(sender.handle_datagram(now, from, datagram));
             }
             Addressee::End(End::Receiver) => {
                 let now = self.receiver.clock.read(self.now);
                 let Some(receiver) = self.receiver.takes(arrived, from, datagram) else { return };
-                self.refusals[1].note(receiver.handle_datagram(now, from, datagram));
+                self.receiver_refusals.note(receiver.handle_datagram(now, from, datagram));
             }
             Addressee::Relay { path, relay } => {
                 let host = &mut self.relays[path][relay];
                 let (now, stamp) = (host.clock.read(self.now), host.clock.read(arrived));
                 let Some(relay) = host.takes(arrived, from, datagram) else { return };
-                self.refusals[2].note(relay.handle_datagram(
-                    now,
-                    stamp,
-                    from,
-                    datagram,
-                    &mut self.outbox,
-                ));
+                let outcome = relay.handle_datagram(now, stamp, from, datagram, &mut self.outbox);
+                self.relay_refusals.note(outcome);
             }
         }
     }
@@ -277,9 +277,10 @@ impl<'a> World<'a> {
         let Some(sender) = self.sender.running() else { return };
         let message = &mut self.message[..len];
         self.payloads.fill(index, message);
-        match (sender.send(clock.read(self.now), clock.read(at), message), self.epochs[0]) {
-            (Ok(seq), epoch) => self.judge.numbered(index, epoch.map_or(0, |e| e.0), seq.0),
-            (Err(_), _) => self.judge.refused(elapsed, 1),
+        let epoch = self.epochs[End::Sender as usize].map_or(0, |epoch| epoch.0);
+        match sender.send(clock.read(self.now), clock.read(at), message) {
+            Ok(seq) => self.judge.numbered(index, epoch, seq.0),
+            Err(_) => self.judge.refused(elapsed, 1),
         }
     }
 
@@ -370,7 +371,7 @@ impl<'a> World<'a> {
 
     /// A process that has woken reads its socket, in batches as a real one would.
     fn catch_up(&mut self, who: Addressee, waiting: Vec<Waiting>) {
-        for batch in waiting.chunks(64) {
+        for batch in waiting.chunks(BATCH) {
             batch.iter().for_each(|old| self.receive(who, old.arrived, old.from, &old.datagram));
             self.drive(who);
         }
@@ -389,10 +390,11 @@ impl<'a> World<'a> {
     }
 
     fn tell_wall_offset(&mut self, end: End) {
-        let offsets = [self.sender.clock.wall_offset(), self.receiver.clock.wall_offset()];
+        let [senders, receivers] =
+            [self.sender.clock.wall_offset(), self.receiver.clock.wall_offset()];
         match (end, self.sender.running(), self.receiver.running()) {
-            (End::Sender, Some(sender), _) => sender.set_wall_offset(offsets[0]),
-            (End::Receiver, _, Some(receiver)) => receiver.set_wall_offset(offsets[1]),
+            (End::Sender, Some(sender), _) => sender.set_wall_offset(senders),
+            (End::Receiver, _, Some(receiver)) => receiver.set_wall_offset(receivers),
             _ => {}
         }
     }
