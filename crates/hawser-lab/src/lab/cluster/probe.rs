@@ -2,7 +2,8 @@
 //! the distance between their clocks. Probes carry times and nothing else.
 
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use anyhow::Result;
 use hawser_io::{Inbox, Poller, Socket, now};
@@ -19,11 +20,15 @@ pub const STALL: Nanos = 5 * MILLI;
 const PATIENCE: Nanos = SECOND;
 /// Two clocks are taken to drift apart by at most one part in this many.
 const DRIFT: u64 = 10_000;
+/// The quickest round trip means little until this many have been seen, for a route's first packets
+/// are often slow.
+const SETTLED_AFTER: u64 = 16;
 
 /// What is known of one peer so far. The prober writes it, and any thread may read it.
 #[derive(Debug)]
 pub struct Peer {
     address: SocketAddr,
+    answers: AtomicU64,
     least_round_trip: AtomicU64,
     ahead: AtomicI64,
     clock_error: AtomicU64,
@@ -32,7 +37,8 @@ pub struct Peer {
 impl Peer {
     /// A peer that answers probes at `address`.
     pub fn new(address: SocketAddr) -> Self {
-        Self { address, least_round_trip: u64::MAX.into(), ahead: 0.into(), clock_error: 0.into() }
+        let (answers, ahead, clock_error) = Default::default();
+        Self { address, answers, least_round_trip: u64::MAX.into(), ahead, clock_error }
     }
 
     /// A peer whose clock is known exactly.
@@ -41,9 +47,9 @@ impl Peer {
         Self { ahead: ahead.into(), ..Self::new(crate::lab::site::anywhere(0)) }
     }
 
-    /// The quickest round trip, once there has been one.
+    /// The quickest round trip, once there have been enough to go by.
     pub fn least_round_trip(&self) -> Option<Nanos> {
-        Some(self.least_round_trip.load(Relaxed)).filter(|&least| least != u64::MAX)
+        (self.answers.load(Acquire) >= SETTLED_AFTER).then(|| self.least_round_trip.load(Relaxed))
     }
 
     /// How far the scenario's time on the peer is ahead of that on this host.
@@ -187,6 +193,7 @@ impl<'a> Prober<'a> {
             return;
         }
         let least = peer.least_round_trip.fetch_min(round_trip, Relaxed).min(round_trip);
+        peer.answers.fetch_add(1, Release);
         if best.is_none_or(|best| round_trip / 2 < best.error_at(arrived)) {
             *best = Some(Comparison { at: arrived, error: round_trip / 2 });
             peer.clock_error.fetch_max(round_trip / 2, Relaxed);
