@@ -68,6 +68,12 @@ weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` an
 
 The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-proto/tests/adversity` has those.
 
+## What it missed
+Reading the receiver found a bug that no run had shown. Once a deadline held more than the decoder's 16,384 symbols, making room
+threw away the oldest quarter, with all that had come and was waiting behind a hole. At 5,000 messages a second, 0.02% loss and no repairs,
+14 of 100,000 were lost under a deadline of 1 s, and 20,347 under one of 5 s. Each was reported, so no promise was broken. Now such a hole is
+given up first, and 14 are lost under either (`more-than-a-decoder-spans.toml`).
+
 ## Still open
 Under the stricter judge, 29,999 of seeds 0 to 29,999 pass at 0602e98. In seed 26005, which is not diagnosed, the deadline is 824 ms
 and the one path left has fades of 57 ms; a loss is reported 103 ms too late.

@@ -24,6 +24,11 @@ use crate::{
 const RECODED_LEAD: u64 = 256;
 /// No relay has cause to mix more widely, and wide rows are dear to eliminate.
 const RECODED_WIDTH: u64 = 1024;
+/// A missing symbol is not waited for once this many have followed it. The sender's window holds
+/// half of [`MAX_SPAN`], so no repair of it is still to be sent, and a slow path has had some grace.
+const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
+/// What a full decoder keeps. It is more, so that what was waiting has had its turn by then.
+const KEPT: u64 = MAX_SPAN * 3 / 4;
 
 pub struct Inflow {
     pub epoch: Epoch,
@@ -215,14 +220,14 @@ impl Inflow {
         self.paths[path].trust = Trust::default();
     }
 
-    /// Makes room for symbols up to `end`, after a gap longer than any window. The sender keeps
-    /// half of `MAX_SPAN` at most, so what goes here could not have been repaired.
+    /// Makes room for symbols up to `end`, in a stream so busy or after a gap so long that the
+    /// decoder cannot span a deadline. What has come and waits for its turn is never given up for it.
     fn make_room(&mut self, end: u64) {
         self.named = self.named.max(end);
+        self.order.abandon_before(self.named - LONGEST_WAIT);
         if end + RECODED_LEAD >= self.decoder.window().start + MAX_SPAN {
-            let start = end - MAX_SPAN * 3 / 4;
-            self.decoder.forget_before(start);
-            self.order.skip_to(start);
+            let waiting = self.decoder.next_known(self.order.head());
+            self.decoder.forget_before(waiting.unwrap_or(u64::MAX).min(end - KEPT));
         }
     }
 

@@ -43,6 +43,8 @@ pub struct Order {
     keys: Keyring,
     /// The next symbol to open.
     head: u64,
+    /// Missing symbols before this one are not waited for.
+    abandoned: u64,
     /// The next number to tell the application of.
     next: Seq,
     /// Numbers from `next` up to this one are lost. They are told as one range.
@@ -93,6 +95,7 @@ impl Order {
         Self {
             keys: symbol_keys(agreement),
             head: FIRST_NUMBER,
+            abandoned: 0,
             next: Seq(0),
             lost_until: Seq(0),
             opened: Opened { text: Vec::new(), at: 0, label, repaired: false },
@@ -140,8 +143,9 @@ impl Order {
         }
     }
 
-    pub fn skip_to(&mut self, symbol: u64) {
-        self.head = self.head.max(symbol);
+    /// Waits no longer for any missing symbol before this one, whatever its deadline.
+    pub fn abandon_before(&mut self, symbol: u64) {
+        self.abandoned = symbol;
     }
 
     /// The true length of a symbol that the decoder has solved, if it is authentic.
@@ -261,6 +265,10 @@ impl Order {
     fn pass_hole(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> bool {
         if let Some(mark) = self.marks.pop_front_if(|mark| mark.symbol <= self.head) {
             self.lost_until = self.lost_until.max(mark.seq);
+            return true;
+        }
+        if self.head < self.abandoned {
+            self.head = decoder.next_known(self.head).unwrap_or(u64::MAX).min(self.abandoned);
             return true;
         }
         let mark = self.marks.front();

@@ -98,3 +98,14 @@ fn a_heartbeat_numbers_the_last_losses_once_they_are_past_saving() {
     assert_eq!(scene.told(20), ["0 up"]);
     assert_eq!(scene.told(68), ["lost 1..3", "finished"]);
 }
+
+#[test]
+fn what_waits_behind_an_abandoned_hole_is_delivered_at_once() {
+    let mut scene = Scene::new();
+    scene.arrive(1, 1, 0, WHOLE, "up");
+    scene.arrive(4, 4, 0, WHOLE, "down");
+    scene.order.abandon_before(FIRST_NUMBER + 3);
+    assert_eq!(scene.told(1), ["lost 0..1", "1 up"]);
+    scene.arrive(3, 3, 0, WHOLE, "stop");
+    assert_eq!(scene.told(2), ["lost 2..3", "3 stop", "4 down"]);
+}
