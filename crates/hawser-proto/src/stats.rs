@@ -26,6 +26,8 @@ pub struct SenderStats {
 pub struct SenderPathStats {
     /// How it is doing.
     pub state: PathState,
+    /// What keeps it from working, if this end can tell.
+    pub obstacle: Option<Obstacle>,
     /// The relay or peer in use.
     pub next_hop: Option<SocketAddr>,
     /// Bytes of every kind, with IP and UDP headers.
@@ -52,6 +54,29 @@ pub enum PathState {
     /// It has been silent or too slow for long, and carries only probes.
     #[default]
     GivenUp,
+}
+
+/// What keeps a path from working, as far as one end can tell. The nearest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Obstacle {
+    /// Its pool is empty.
+    NoAddress,
+    /// No relay answers. One that refuses the pass is silent too.
+    NoRelay,
+    /// It has no relay, and the other end is not heard. One with the wrong keys is silent too.
+    NoContact,
+    /// Every relay that answers is full or draining.
+    NoRoom,
+    /// A relay answers, but the other end has not joined it for this stream and path.
+    NoPeer,
+    /// Another process holds this end's place.
+    Taken,
+    /// Sender: the receiver is there, but does not answer its hellos.
+    NoWelcome,
+    /// Receiver: hellos come, but are not under the keys that this end has.
+    BadHello,
+    /// Its delay, by the receiver's clock bound, leaves nothing of the deadline.
+    TooSlow,
 }
 
 /// What a receiver has done and what it believes. Every number that it has accounted for is in
@@ -83,6 +108,8 @@ pub struct ReceiverStats {
 pub struct ReceiverPathStats {
     /// Whether the sender is heard over it.
     pub heard: bool,
+    /// What keeps it from working, if this end can tell.
+    pub obstacle: Option<Obstacle>,
     /// Whether its relay's recoded datagrams are being ignored.
     pub shut_out: bool,
     /// How often a relay of it has been shut out.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Changes;
 use crate::config::text;
+use crate::monitor::Advice;
 
 /// One line. `Display` gives its JSON, without the newline, and `FromStr` reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,6 +83,15 @@ pub enum Event {
         path: Option<String>,
         /// What is wrong and what to do, for people.
         message: String,
+    },
+    /// Something has been in the way for a few seconds.
+    Obstacle(Advice),
+    /// It is no longer in the way of just these paths.
+    ObstacleGone {
+        /// As in its [`Advice`].
+        obstacle: String,
+        /// As in its [`Advice`].
+        paths: Vec<String>,
     },
     /// The file was read again, and is in force. A relay has no streams of its own to count.
     Reloaded(Changes),

@@ -11,14 +11,14 @@ use hawser::notice::Event;
 use hawser::{Changes, Error, Gateway};
 use parking_lot::Mutex;
 
-use crate::service::{self, Orders, warn};
+use crate::service::{self, Orders, adviser, warn};
 
 /// The file is resolved at least this often during an outage, as just after a boot.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 /// Carry the datagrams of programs that speak UDP, as one end of one stream or of thousands
 ///
-/// Losses, epochs and alarms come out as JSON lines. SIGHUP reads the file again, and starts, stops
+/// Losses, epochs, alarms and obstacles come out as JSON lines. SIGHUP reads the file again, and starts, stops
 /// and reroutes streams without disturbing the others; a bad file changes nothing. SIGTERM or SIGINT
 /// ends each epoch cleanly, with its last number.
 #[derive(clap::Args)]
@@ -36,10 +36,12 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     warn(&warnings);
     let gateway = Gateway::start(settings, std::io::stdout())
         .with_context(|| config.display().to_string())?;
-    let control = gateway.control();
+    let (control, watched) = (gateway.control(), gateway.control());
     service::ready(move || control.ping())?;
 
     let gateway = Arc::new(Mutex::new(Some(gateway)));
+    let shared = gateway.clone();
+    adviser::of_endpoint(watched, move |event| announce(&shared, event))?;
     let keeper = Keeper { config, source, warnings, gateway: gateway.clone() };
     service::spawn("keeper", move || keeper.run(&reloads))?;
     service::wait_for_stop(&stops);
@@ -67,7 +69,7 @@ impl Keeper {
             }
             if service::came(reloads, wait) {
                 let outcome = service::reload(|| self.reload());
-                self.announce(outcome);
+                announce(&self.gateway, outcome);
             } else if let Err(error) = self.look_up_again() {
                 service::complain("warning", format_args!("{error:#}"));
             }
@@ -90,7 +92,7 @@ impl Keeper {
         warn(settings.warnings.iter().filter(|warning| !self.warnings.contains(warning)));
         self.warnings = settings.warnings;
         if rerouted > 0 {
-            self.announce(Event::Rerouted { streams: rerouted });
+            announce(&self.gateway, Event::Rerouted { streams: rerouted });
         }
         Ok(())
     }
@@ -102,10 +104,10 @@ impl Keeper {
         let outcome = self.gateway.lock().as_mut().map_or(Err(Error::Stopped), act);
         outcome.with_context(|| self.config.display().to_string())
     }
+}
 
-    fn announce(&self, event: Event) {
-        if let Some(gateway) = &*self.gateway.lock() {
-            gateway.announce(event);
-        }
+fn announce(gateway: &Mutex<Option<Gateway>>, event: Event) {
+    if let Some(gateway) = &*gateway.lock() {
+        gateway.announce(event);
     }
 }

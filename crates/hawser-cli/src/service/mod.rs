@@ -1,5 +1,6 @@
 //! What the commands that run until they are stopped have in common: signals, and systemd.
 
+mod adviser;
 pub mod endpoint;
 pub mod relay;
 

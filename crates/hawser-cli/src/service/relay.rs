@@ -12,7 +12,7 @@ use hawser::notice::{Event, Line};
 use hawser::{Changes, Relay};
 use parking_lot::Mutex;
 
-use crate::service::{self, Orders, Stop, warn};
+use crate::service::{self, Orders, Stop, adviser, warn};
 
 /// How often a draining relay counts its streams.
 const COUNT_EVERY: Duration = Duration::from_millis(50);
@@ -36,6 +36,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     announce(Event::Ready { address: relay.local_addr() });
     let control = relay.control();
     service::ready(move || control.ping())?;
+    adviser::of_relay(relay.control(), announce)?;
 
     let relay = Arc::new(Mutex::new(relay));
     let kept = relay.clone();

@@ -38,7 +38,11 @@ pub fn run(Args { targets, json, streams }: Args) -> anyhow::Result<ExitCode> {
         outcome => outcome?,
     }
     for (target, error) in silent.iter().filter_map(|it| Some((&it.0, it.1.as_ref().err()?))) {
-        eprintln!("error: {target}: {}", error.to_string().escape_debug());
+        let remedy = match error.kind() {
+            io::ErrorKind::ConnectionRefused => "; start it, or give its file's `metrics` address",
+            _ => "",
+        };
+        eprintln!("error: {target}: {}{remedy}", error.to_string().escape_debug());
     }
     Ok(if silent.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -50,5 +54,6 @@ fn print(answers: &[Answer], json: bool) -> io::Result<()> {
         return statuses.try_for_each(|it| writeln!(out, "{}", serde_json::to_string(it)?));
     }
     let lines = table::stack(&view::tables(answers), usize::MAX);
-    lines.iter().try_for_each(|line| writeln!(out, "{}", line.to_string().trim_end()))
+    lines.iter().try_for_each(|line| writeln!(out, "{}", line.to_string().trim_end()))?;
+    view::advice(answers).try_for_each(|advice| writeln!(out, "\n{advice}"))
 }

@@ -12,13 +12,23 @@ use super::Answer;
 use super::table::{Cell, Table, Tone};
 
 pub fn tables(answers: &[Answer]) -> [Table; 3] {
-    let endpoints: Vec<_> = (answers.iter().flat_map(|(_, status)| status))
-        .filter_map(|status| match &status.service {
-            Service::Endpoint(endpoint) => Some((status.pid, &**endpoint)),
-            Service::Relay(_) => None,
-        })
-        .collect();
+    let endpoints: Vec<_> = endpoints(answers).collect();
     [processes(answers), paths(&endpoints), streams(&endpoints)]
+}
+
+/// What to do about each obstacle. These are sentences, and too long for a table.
+pub fn advice(answers: &[Answer]) -> impl Iterator<Item = String> {
+    endpoints(answers).flat_map(|(pid, endpoint)| {
+        let messages = endpoint.advice.iter().map(|it| it.message.replace(char::is_control, " "));
+        messages.map(move |message| format!("{pid}: {message}"))
+    })
+}
+
+fn endpoints(answers: &[Answer]) -> impl Iterator<Item = (u32, &EndpointStatus)> {
+    answers.iter().flat_map(|(_, status)| status).filter_map(|status| match &status.service {
+        Service::Endpoint(endpoint) => Some((status.pid, &**endpoint)),
+        Service::Relay(_) => None,
+    })
 }
 
 fn processes(answers: &[Answer]) -> Table {

@@ -6,6 +6,7 @@ mod fleet;
 mod lab;
 mod links;
 mod load;
+mod mistakes;
 mod namespace;
 mod network;
 mod operations;

@@ -105,7 +105,7 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
 #[test]
 fn the_readmes_stop_reaches_the_crane() {
     let network = Network::start(readme("--back"), &[PATIENT], &[]);
-    let _crane = network.spawn(&format!("{} >heard", readme("udp-recv")));
+    let _crane = network.spawn(&format!("{} >heard", readme("udp-recv:7403")));
     network.await_listener(7403);
     network.spawn(&format!("sh -c '{}'", readme("echo stop"))).finish();
     eventually("it is heard", || network.site.read("heard") == "stop\n");

@@ -150,7 +150,7 @@ pub struct Overrides {
 #[derive(Debug, thiserror::Error)]
 pub enum ScenarioError {
     /// The file could not be read.
-    #[error("{0}")]
+    #[error("cannot be read: {0}; check its name, which starts from the current directory")]
     Unreadable(io::Error),
     /// It is not TOML, or has a key that is unknown, missing or of the wrong type.
     #[error("{0}")]

@@ -10,7 +10,8 @@ use crate::pacer::Pacer;
 use crate::wire::hop::{HopReport, Standing};
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    Outbox, PoolSecret, Rate, Refusal, RelayAddress, Role, Route, Span, StreamConfig, Terms, Time,
+    Obstacle, Outbox, PoolSecret, Rate, Refusal, RelayAddress, Role, Route, Span, StreamConfig,
+    Terms, Time,
 };
 
 /// The first hop of one path. Whatever sends returns the cost on the wire, zero if the hop is down.
@@ -22,6 +23,7 @@ pub struct Link {
     instance: u64,
     entropy: Entropy,
     way: Way,
+    relayed: bool,
 }
 
 enum Way {
@@ -44,7 +46,8 @@ impl Link {
                 Header { kind: Kind::Status, towards: role.peer(), path, stream: config.id };
             let direct = PoolSecret(pair.derive("direct", &[]));
             let way = Way::Listen(Listener::new(&direct, entropy));
-            let mut link = Self { header, direct, instance, entropy: entropy.fork(), way };
+            let mut link =
+                Self { header, direct, instance, entropy: entropy.fork(), way, relayed: false };
             link.set_route(route.clone());
             link
         };
@@ -53,6 +56,7 @@ impl Link {
 
     pub fn set_route(&mut self, route: Route) {
         let Header { stream, towards, .. } = self.header;
+        self.relayed = matches!(route, Route::Relays { .. });
         let (relays, pass) = match route {
             Route::Relays { pool, pass } => (pool, pass),
             Route::Connect(address) => {
@@ -147,6 +151,18 @@ impl Link {
         matches!(&self.way, Way::Dial(pool) if pool.in_use().is_some_and(|dialer| dialer.taken))
     }
 
+    /// What keeps this end from the other, as far as the first hop shows.
+    pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
+        let silence = if self.relayed { Obstacle::NoRelay } else { Obstacle::NoContact };
+        match &self.way {
+            Way::Dial(pool) => pool.obstacle(now, silence),
+            Way::Listen(listener) => {
+                let heard = |seat: &Seat| now - seat.heard <= Listener::GONE_AFTER;
+                (!listener.seat.as_ref().is_some_and(heard)).then_some(silence)
+            }
+        }
+    }
+
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.way {
             Way::Dial(pool) => pool.in_use().map(|dialer| dialer.address),
@@ -166,6 +182,8 @@ struct Listener {
 }
 
 impl Listener {
+    /// Four of a caller's reports.
+    const GONE_AFTER: Span = Span::from_millis(400);
     const MAX_ANSWERS: usize = 256;
     const CHALLENGE_RATE: Rate = Rate(1_000_000);
     const CHALLENGE_BURST: Span = Span::from_millis(10);

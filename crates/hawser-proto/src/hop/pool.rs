@@ -10,7 +10,7 @@ use std::net::SocketAddr;
 use super::dialer::{Caller, Dialer};
 use crate::wire::hop::{HopReport, Standing};
 use crate::wire::{Header, Kind};
-use crate::{Outbox, Pass, Refusal, RelayAddress, Role, Span, StreamId, Time};
+use crate::{Obstacle, Outbox, Pass, Refusal, RelayAddress, Role, Span, StreamId, Time};
 
 /// The relay in use and a warm spare.
 const WANTED: usize = 2;
@@ -232,6 +232,21 @@ impl Pool {
             }
             member.shunned_until = now + member.shunned_for;
         }
+    }
+
+    /// Why no door leads to the other end, if none does. `silence` is what it means if none answers.
+    pub fn obstacle(&self, now: Time, silence: Obstacle) -> Option<Obstacle> {
+        let judge = |member: &Member| match &member.dialer {
+            Some(dialer) if dialer.heard_within(now, REPLACE_AFTER) => match dialer.standing {
+                Standing { refusing: true, carrying: false, .. } => Some(Obstacle::NoRoom),
+                Standing { peer_present, .. } => (!peer_present).then_some(Obstacle::NoPeer),
+            },
+            Some(dialer) if dialer.taken => Some(Obstacle::Taken),
+            _ => Some(silence),
+        };
+        // What counts is the door by which this end gets furthest.
+        let mut doors = self.members.iter().map(judge);
+        doors.try_fold(Obstacle::NoAddress, |furthest, obstacle| Some(furthest.max(obstacle?)))
     }
 
     pub fn in_use(&self) -> Option<&Dialer> {

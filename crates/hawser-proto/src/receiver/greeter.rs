@@ -12,6 +12,8 @@ use crate::{Refusal, Role, Span, StreamConfig, Time};
 /// A path's hellos are answered at most this often, which is twice as often as a sender writes
 /// them. A new one costs four curve multiplications, and every answer goes out on all paths.
 const ANSWER_EVERY: Span = Span::from_millis(10);
+/// A sender with the wrong keys goes on writing hellos, and is suspected between them.
+const SUSPECT_FOR: Span = Span::from_millis(500);
 
 pub struct Greeter {
     pair: Secret,
@@ -27,6 +29,8 @@ pub struct Greeter {
 struct Path {
     offered: Option<Offered>,
     answer_at: Time,
+    /// Until when a hello that failed to verify is remembered.
+    suspect_until: Time,
 }
 
 /// An epoch that was offered. Nothing changes until the sender is heard under its keys.
@@ -44,8 +48,19 @@ impl Greeter {
         Self { pair, entropy, seed, paths, replies: Vec::new() }
     }
 
-    pub fn read<'a>(&self, body: &'a [u8]) -> Result<Hello<'a>, Refusal> {
+    pub fn read<'a>(
+        &mut self,
+        now: Time,
+        path: usize,
+        body: &'a [u8],
+    ) -> Result<Hello<'a>, Refusal> {
         Hello::parse(&self.pair, body)
+            .inspect_err(|_| self.paths[path].suspect_until = now + SUSPECT_FOR)
+    }
+
+    /// Whether this path brings hellos that fail to verify.
+    pub fn suspects(&self, now: Time, path: usize) -> bool {
+        now < self.paths[path].suspect_until
     }
 
     /// Offers the hello's writer an epoch.

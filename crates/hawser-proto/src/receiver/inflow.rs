@@ -15,8 +15,8 @@ use crate::notices::Notices;
 use crate::wire::note::{Heartbeat, PathReport, Report};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    Alarm, Epoch, GUARD, LINK_DOWN_AFTER, Outbox, ReceiverPathStats, ReceiverStats, Refusal, Role,
-    Seq, Span, TICK, Time, WallOffset,
+    Alarm, Epoch, GUARD, LINK_DOWN_AFTER, Obstacle, Outbox, ReceiverPathStats, ReceiverStats,
+    Refusal, Role, Seq, Span, TICK, Time, WallOffset,
 };
 
 /// How far past the sender's own word a recoded datagram may reach. Further, and a relay could
@@ -302,6 +302,7 @@ impl Inflow {
             stats.heard = path.is_heard(now);
             stats.shut_out = path.trust.is_shut_out(now);
             stats.delay = path.delay;
+            stats.obstacle = (path.delay + GUARD >= self.deadline).then_some(Obstacle::TooSlow);
         }
     }
 }

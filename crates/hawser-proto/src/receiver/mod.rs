@@ -18,8 +18,8 @@ use crate::notices::Notices;
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    Alarm, Event, Notice, Outbox, ReceiverStats, Refusal, Role, Route, Span, StreamConfig,
-    TAKEOVER_AFTER, TICK, Time, WallOffset,
+    Alarm, Event, Notice, Obstacle, Outbox, ReceiverStats, Refusal, Role, Route, Span,
+    StreamConfig, TAKEOVER_AFTER, TICK, Time, WallOffset,
 };
 
 /// A message is delivered only while at least this much of its deadline is left for the hand-over.
@@ -106,7 +106,7 @@ impl Receiver {
     }
 
     fn greet(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), Refusal> {
-        let hello = self.greeter.read(body)?;
+        let hello = self.greeter.read(now, path, body)?;
         if self.live.as_ref().is_some_and(|live| live.epoch == hello.current) {
             Ok(())
         } else if u64::from(hello.generation) >= self.least_welcome(now) {
@@ -213,12 +213,16 @@ impl Receiver {
 
     /// What it has done, and what it believes.
     pub fn stats(&self) -> ReceiverStats {
-        let mut stats = self.stats.clone();
+        let (now, mut stats) = (self.tick_at - TICK, self.stats.clone());
         stats.clock_claim_dropped = self.claims.any_dropped;
         if let Some(live) = &self.live {
             stats.link_up = !self.notices.link_is_down();
             live.add_tallies(&mut stats);
-            live.add_readings(self.tick_at - TICK, &mut stats);
+            live.add_readings(now, &mut stats);
+        }
+        for (path, stats) in stats.paths.iter_mut().enumerate().filter(|(_, stats)| !stats.heard) {
+            let bad_hello = self.greeter.suspects(now, path).then_some(Obstacle::BadHello);
+            stats.obstacle = self.links[path].obstacle(now).or(bad_hello);
         }
         stats
     }

@@ -24,8 +24,8 @@ use crate::notices::Notices;
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind};
 use crate::{
-    Alarm, LINK_DOWN_AFTER, MAX_MESSAGE, Notice, Outbox, Redundancy, Refusal, Role, Route,
-    SendError, SenderStats, Seq, Span, StreamConfig, TICK, Time, WallOffset,
+    Alarm, LINK_DOWN_AFTER, MAX_MESSAGE, Notice, Obstacle, Outbox, Redundancy, Refusal, Role,
+    Route, SendError, SenderStats, Seq, Span, StreamConfig, TICK, Time, WallOffset,
 };
 
 /// A restarted sender is refused for a moment too, so only a longer refusal is worth an alarm.
@@ -311,11 +311,14 @@ impl Sender {
     /// What it has done, and what it believes.
     pub fn stats(&self) -> SenderStats {
         let mut stats = self.stats.clone();
-        for (stats, link) in stats.paths.iter_mut().zip(&self.links) {
-            stats.next_hop = link.next_hop();
-        }
         if let Some(outflow) = self.confirmed_outflow() {
             outflow.add_readings(&mut stats);
+        }
+        let unwelcome = if self.rival.is_some() { Obstacle::Taken } else { Obstacle::NoWelcome };
+        let unwelcome = self.handshake.as_ref().map(|_| unwelcome);
+        for (stats, link) in stats.paths.iter_mut().zip(&self.links) {
+            stats.next_hop = link.next_hop();
+            stats.obstacle = link.obstacle(self.tick_at - TICK).or(unwelcome).or(stats.obstacle);
         }
         stats
     }

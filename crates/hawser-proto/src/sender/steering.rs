@@ -10,7 +10,7 @@ use super::plan::{CLEAN_LOSS, Outlook, plan};
 use super::scheduler::Scheduler;
 use super::spending::Spending;
 use crate::wire::note::Report;
-use crate::{GUARD, MAX_PATHS, PathState, Rate, Redundancy, SenderStats, Span, Time};
+use crate::{GUARD, MAX_PATHS, Obstacle, PathState, Rate, Redundancy, SenderStats, Span, Time};
 
 /// Paths this close in delay keep their order, or their duties would swap at every tick.
 const SAME_DELAY: Span = Span::from_millis(3);
@@ -123,6 +123,7 @@ impl Steering {
             stats.loss = path.record.lately.loss();
             stats.burst = path.record.lately.burst();
             stats.delay = path.delay();
+            stats.obstacle = (stats.delay >= self.time_allowed).then_some(Obstacle::TooSlow);
         }
         // The promise is made for two paths that lose up to 5%; one that hardly loses will do.
         let clean = self.working().filter(|path| path.record.lately.loss() < CLEAN_LOSS).count();

@@ -108,7 +108,8 @@ impl Sender {
         outcome
     }
 
-    /// Waits until there is an epoch, and so messages can be sent, for at most `timeout`.
+    /// Waits until there is an epoch, and so messages can be sent, for at most `timeout`. If there
+    /// is none, [`Advice::on`](crate::monitor::Advice::on) says why.
     pub fn wait_for_epoch(&self, timeout: Duration) -> Result<Epoch, SendError> {
         let mut state = self.shared.state.lock();
         let waiting = |state: &mut State| state.next == Err(SendError::NoEpoch);

@@ -7,7 +7,7 @@ use hawser_proto::{Delays, Role, Span, Time};
 
 use super::counts::Counts;
 use super::{
-    EndpointStatus, Messages, PathCounts, PathFigures, PathState, PathStatus, PathSummary,
+    Advice, EndpointStatus, Messages, PathCounts, PathFigures, PathState, PathStatus, PathSummary,
     StreamStatus, Trouble,
 };
 use crate::stats::{ProtocolStats, StreamSnapshot};
@@ -90,6 +90,7 @@ impl Ledger {
             senders: with_role(Role::Sender),
             receivers: with_role(Role::Receiver),
             troubles: census(streams.iter().flat_map(|stream| stream.troubles.iter().copied())),
+            advice: Advice::on(snapshots),
             messages: self.messages,
             delays: self.delays,
             clock_uncertainty_ms: streams

@@ -6,6 +6,7 @@
 //!
 //! Nothing here runs on a worker's thread, except the copying of its counters.
 
+mod advice;
 mod client;
 mod counts;
 mod ledger;
@@ -20,6 +21,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
 
 use crate::{EndpointControl, Error, RelayControl};
+pub use advice::Advice;
 pub use client::Target;
 pub use counts::{Messages, PathCounts};
 use server::Server;

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use hawser_proto::{Delays, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{Messages, PathCounts};
+use super::{Advice, Messages, PathCounts};
 use crate::config::text;
 
 /// One process.
@@ -80,6 +80,9 @@ pub struct EndpointStatus {
     pub receivers: usize,
     /// How many streams have each trouble.
     pub troubles: BTreeMap<Trouble, usize>,
+    /// What is in the way of their paths, and what to do.
+    #[serde(default)]
+    pub advice: Vec<Advice>,
     /// What became of their messages.
     pub messages: Messages,
     /// How old the delivered ones were. Only the metrics show it whole.

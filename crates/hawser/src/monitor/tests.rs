@@ -1,6 +1,6 @@
 //! The ledger, on made-up snapshots in made-up time.
 
-use hawser_proto::{Epoch, ReceiverPathStats, ReceiverStats, Span, StreamId, Time};
+use hawser_proto::{Epoch, Obstacle, ReceiverPathStats, ReceiverStats, Span, StreamId, Time};
 
 use super::ledger::Ledger;
 use super::{EndpointStatus, PathState, Trouble};
@@ -125,4 +125,18 @@ fn paths_with_names_of_their_own_are_not_summarised_without_end() {
     let endpoint = Ledger::default().update(at(1), &Vec::from_iter((0..4_000).map(stream)));
     assert_eq!(endpoint.paths.len(), 33);
     assert_eq!(endpoint.paths.iter().map(|path| path.figures.counts.bytes).sum::<u64>(), 4_000);
+}
+
+#[test]
+fn an_obstacle_draws_one_piece_of_advice_however_many_streams_it_hinders() {
+    let stream = |number| {
+        receiver(&format!("crane-{number}"), |it| {
+            it.paths[0].obstacle = (number > 0).then_some(Obstacle::NoRelay);
+            it.paths[2].obstacle = (number > 9).then_some(Obstacle::NoRelay);
+        })
+    };
+    let endpoint = Ledger::default().update(at(1), &Vec::from_iter((0..4_000).map(stream)));
+    let [advice] = &endpoint.advice[..] else { panic!("{:?}", endpoint.advice) };
+    let start = "the receiver of crane-1 and 3998 more, on fibre, microwave: no relay answers";
+    assert!(advice.message.starts_with(start), "{}", advice.message);
 }
