@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use hawser::config::{
-    EndpointFile, PathEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry, to_toml,
+    EndpointFile, PathEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry, text, to_toml,
 };
 use hawser_proto::{PoolSecret, PrivateKey, Recode, Role, Route, Span, StreamId, Terms};
 
@@ -125,9 +125,15 @@ impl Operator<'_> {
             relays: Some(relays.collect()),
             pass: Some(Secret::Inline(self.pool_secret(path).issue(terms))),
             bind: Some(home.into()),
-            // A scenario allows names that a configuration does not.
-            ..PathEntry::new(&format!("path-{path}"), rate)
+            ..PathEntry::new(&self.path_name(path), rate)
         }
+    }
+
+    /// A scenario allows names that a configuration does not. If it has one, its paths are numbered.
+    fn path_name(&self, path: usize) -> String {
+        let paths = &self.0.paths;
+        let usable = paths.iter().all(|path| text::check_name(&path.name).is_ok());
+        if usable { paths[path].name.clone() } else { format!("path-{path}") }
     }
 
     fn pool_secret(&self, path: usize) -> PoolSecret {

@@ -75,8 +75,8 @@ fn explain(obstacle: Obstacle, peer: &str) -> (&'static str, String) {
         ),
         Obstacle::NoRelay => (
             "no_relay",
-            "no relay answers. Check that one runs at the path's address, that UDP gets there and \
-             back, and that the `pass` was issued from that relay's secret"
+            "no relay answers. Check that the link is up and passes UDP, that a relay runs at the \
+             path's address, and that the `pass` was issued from that relay's secret"
                 .into(),
         ),
         Obstacle::NoContact => (
