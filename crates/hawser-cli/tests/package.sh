@@ -18,7 +18,8 @@ done
 # have told dpkg to leave them out.
 dpkg-deb --extract "$package" unpacked
 for command in $("$hawser" --help | sed -n '/^Commands:/,/^$/s/^  \([a-z][a-z]*\) .*/\1/p' | grep -vx help); do
-    MANPATH=$PWD/unpacked/usr/share/man man --warnings "hawser-$command" 2>warnings | grep -q "hawser  *$command"
+    MANPATH=$PWD/unpacked/usr/share/man man --warnings --no-justification "hawser-$command" >page 2>warnings
+    grep -qw "hawser $command" page
     test ! -s warnings
 done
 test -n "$command"

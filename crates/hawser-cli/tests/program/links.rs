@@ -56,8 +56,8 @@ fn end(site: &Site, role: Role, gateway: &str, ways: [&str; 3]) -> String {
     )
 }
 
-/// The source and DSCP of the next UDP datagrams that come to `host` over `link`.
-fn overhear(host: &str, link: &str) -> BTreeSet<(String, u8)> {
+/// The source and DSCP of the next `count` UDP datagrams that come to `host` over `link`.
+fn overhear(host: &str, link: &str, count: usize) -> BTreeSet<(String, u8)> {
     let tap = within(host, || Socket::new(Domain::IPV4, Type::RAW, Some(Protocol::UDP)).unwrap());
     tap.bind_device(Some(link.as_bytes())).unwrap();
     // Until it was bound, it heard every link.
@@ -71,12 +71,12 @@ fn overhear(host: &str, link: &str) -> BTreeSet<(String, u8)> {
         let source = Ipv4Addr::new(header[12], header[13], header[14], header[15]);
         (source.to_string(), header[1] >> 2)
     };
-    (0..20).map(next).collect()
+    (0..count).map(next).collect()
 }
 
 #[track_caller]
 fn assert_only(host: &str, link: &str, source: &str, dscp: u8) {
-    assert_eq!(overhear(host, link), [(source.to_owned(), dscp)].into(), "{link} at {host}");
+    assert_eq!(overhear(host, link, 20), [(source.to_owned(), dscp)].into(), "{link} at {host}");
 }
 
 #[test]
@@ -116,6 +116,7 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
     assert_only("crane", "radio", "10.2.0.1", 34);
     assert_only("relay", "microwave", "10.3.0.77", 10);
     assert_only("crane", "yard", "10.3.0.2", 12);
+    assert_only("relay", "yard", "10.4.0.2", 0);
     assert_only("console", "fibre", "10.9.0.1", 40);
     assert_only("console", "radio", "10.9.0.1", 0);
     assert_only("console", "microwave", "10.3.0.2", 12);
@@ -123,7 +124,8 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
     // The fibre's path must not fall back on the radio's link, as the routing table now would.
     run("ip -n console link set fibre down");
     load.flows_in(1);
-    assert_only("crane", "radio", "10.2.0.1", 34);
+    // A dead path sends little, and a few of the radio's datagrams could all fall between.
+    assert_eq!(overhear("crane", "radio", 500), [("10.2.0.1".to_owned(), 34)].into());
 
     site.edit("console.toml", "dscp = 34", "dscp = 26");
     assert_eq!(console.reload(), Ok(changes(0, 0, 1)));

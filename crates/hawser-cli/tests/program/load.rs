@@ -33,6 +33,8 @@ pub struct Account {
     pub delivered: u64,
     /// Reported lost or late.
     pub missed: u64,
+    /// Tells this load's messages from those of another test that strays onto the same gateway.
+    mark: u64,
     next: u64,
     /// The index of the last message, which unlike its number runs on across epochs.
     last_index: Option<u64>,
@@ -47,13 +49,14 @@ impl Load {
         output: UdpSocket,
         per_second: u32,
     ) -> Self {
-        let shared =
-            Arc::new(Shared { input: input.into(), account: Mutex::default(), over: false.into() });
+        let mark = fastrand::u64(..);
+        let account = Account { mark, ..Account::default() }.into();
+        let shared = Arc::new(Shared { input: input.into(), account, over: false.into() });
         let (sending, reading) = (shared.clone(), shared.clone());
         let send = move || {
             let mut due = Instant::now();
             for index in (0..).take_while(|_| !sending.over.load(Ordering::Relaxed)) {
-                sending.input.lock().send_to(&message(index), gateway).ok();
+                sending.input.lock().send_to(&message(index, mark), gateway).ok();
                 // A thread that was held up does not make up for it, or the reader would overflow.
                 due = Instant::now().max(due + Duration::from_secs(1) / per_second);
                 thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -114,7 +117,8 @@ impl Account {
             }
             Body::Message { seq, payload, .. } => {
                 let index = payload.first_chunk().map(|&bytes| u64::from_be_bytes(bytes));
-                self.require(index.is_some_and(|it| payload == message(it)), "wrong bytes");
+                let intact = index.is_some_and(|index| payload == message(index, self.mark));
+                self.require(intact, "wrong bytes, or another test's");
                 self.require(index > self.last_index, "out of order");
                 (self.last_index, self.delivered) = (index, self.delivered + 1);
                 seq.0..seq.0 + 1
@@ -142,9 +146,9 @@ impl Account {
     }
 }
 
-/// Each message says which it is, and the rest of it follows from that.
-fn message(index: u64) -> Vec<u8> {
+/// Each message says which and whose it is, and the rest of it follows from that.
+fn message(index: u64, mark: u64) -> Vec<u8> {
     let mut random = fastrand::Rng::with_seed(index);
     let filling = (0..random.usize(..1_200)).map(|_| random.u8(..));
-    index.to_be_bytes().into_iter().chain(filling).collect()
+    [index, mark].into_iter().flat_map(u64::to_be_bytes).chain(filling).collect()
 }

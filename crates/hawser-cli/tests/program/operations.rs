@@ -88,10 +88,24 @@ fn the_operations_guide_does_what_it_says() {
     eventually("video starts", || journal("north-1").contains(r#""video","event":"new_epoch""#));
     load.flows_in(1);
 
-    for heading in ["Relays and a fleet", "Add a relay", "Upgrade a relay", "Rotate a secret"] {
+    for heading in ["Relays and a fleet", "Add a relay", "Upgrade a relay"] {
         operator.follow(heading);
         load.flows_in(2);
     }
+    let secrets = || {
+        ["fibre-1", "fibre-2", "fibre-3"].map(|host| {
+            let file = site.read(&format!("hosts/{host}/etc/hawser/main.toml"));
+            let list = file.split_once("secrets = [").unwrap().1.split_once(']').unwrap().0;
+            Vec::from_iter(list.split('"').skip(1).step_by(2).map(str::to_owned))
+        })
+    };
+    let old = secrets();
+    operator.follow("Rotate a secret");
+    load.flows_in(2);
+    for (old, new) in old.iter().zip(secrets()) {
+        assert!(old.len() == 1 && new.len() == 1 && *old != new, "the old secret must be gone");
+    }
+    // Of the three steps, the second leaves a relay with the same two secrets, and so the same file.
     for relay in ["fibre-1", "fibre-2", "fibre-3"].map(journal) {
         let count = |event| relay.matches(&format!(r#""event":"{event}""#)).count();
         assert_eq!(["ready", "drained", "reloaded"].map(count), [2, 1, 2], "{relay}");

@@ -82,6 +82,8 @@ fn what_init_writes_carries_datagrams_and_stops_cleanly() {
     assert!((200..=applications.sent).contains(&next), "{next} of {}", applications.sent);
     receiver.stop(Signal::INT);
     relays[1].stop(Signal::INT);
+    relays[2].stop(Signal::TERM);
+    relays[2].wait_for(|event| *event == Event::Drained { streams: 0 });
 }
 
 #[test]

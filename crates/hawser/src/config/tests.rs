@@ -293,6 +293,7 @@ fn what_is_out_of_service_today_is_an_outage_and_spoils_nothing_else() {
     let whole = endpoint(&endpoint_text());
     for (from, to, key, words) in [
         (&*good, &*expired, "stream[video].path[fibre].pass", "expired at 2027-01-15"),
+        (&good, &expired, "stream[video].path[fibre].pass", "--id 7 --role sender --rate 45Mbit/s"),
         ("both.example", "retired.example", "pool[fibre].relays", "cannot look up"),
         ("10.0.0.1", "10.0.0.2", "pool[fibre].relays", "both at 10.0.0.2:7400"),
         ("six.example", "gone.example", "stream[video].path[5g].connect", "cannot look up"),
