@@ -11,12 +11,15 @@ use crate::record::{Act, DEADLINE, Kind, MS, Wire};
 struct Share {
     sent: u64,
     missed: u64,
+    /// Of those missed, the ones sent within a deadline of the fault's beginning.
+    missed_at_onset: u64,
 }
 
 impl Share {
     fn add(&mut self, other: Self) {
         self.sent += other.sent;
         self.missed += other.missed;
+        self.missed_at_onset += other.missed_at_onset;
     }
 
     fn percent(self) -> f64 {
@@ -135,8 +138,8 @@ impl Figures {
     }
 
     pub fn write_acts(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        self.by_act.iter().try_for_each(|(name, Share { sent, missed })| {
-            writeln!(f, "{name}: {missed} of {sent} missed")
+        self.by_act.iter().try_for_each(|(name, Share { sent, missed, missed_at_onset })| {
+            writeln!(f, "{name}: {missed} of {sent} missed, {missed_at_onset} of them at its onset")
         })
     }
 
@@ -172,10 +175,15 @@ impl Figures {
 fn share(stream: &Stream, act: &Act) -> Share {
     let mut share = Share::default();
     for (sent, on_time) in stream.crane.sent.iter().zip(&stream.on_time) {
-        let [first, end] = [act.from - DEADLINE, act.until]
+        let [first, onset, end] = [act.from - DEADLINE, act.from + DEADLINE, act.until]
             .map(|time| sent.partition_point(|sent| sent.before < time));
-        let missed = on_time[first..end].iter().filter(|on_time| !**on_time).count();
-        share.add(Share { sent: (end - first) as u64, missed: missed as u64 });
+        let missed_before =
+            |end| on_time[first..end].iter().filter(|on_time| !**on_time).count() as u64;
+        share.add(Share {
+            sent: (end - first) as u64,
+            missed: missed_before(end),
+            missed_at_onset: missed_before(onset),
+        });
     }
     share
 }
