@@ -1,0 +1,101 @@
+# An independent check of the promises
+
+The lab's judge was written beside the protocol, and could share its blind spots. So [a second checker](../tests/independent)
+was written from the brief, the design and `docs/` alone, without reading the protocol, the judge or this journal. It
+links none of Hawser's crates, and knows only the program's files, frames and JSON lines.
+
+## What is promised
+
+The last column is the line of the checker's output. Those in italics are rates and times, which fail a run only under `--strict`.
+
+| | promise | source | checked as |
+| --- | --- | --- | --- |
+| 1 | A message has exactly the bytes and length that were sent | brief; design 1; README | Bytes |
+| 2 | Messages come in order, and never twice | brief; README | Numbers |
+| 3 | Messages and losses cover every number once, the last before a silence included | design 2; configuration | Numbers |
+| 4 | What overflows the ingress socket is lost by number, in its place | design; runtime | Numbers |
+| 5 | None is silently late: a hand-over after the deadline is reported by number | brief; design 3; clocks | Deadline |
+| 6 | Until `valid_until`, a message is within its deadline | design 3; configuration | Deadline |
+| 7 | While a path works, a loss is reported within 100 ms of its deadline | design 2 | *100 ms* |
+| 8 | A blackout is reported as such, and numbered when it ends | design 2; configuration | Blackout, Epochs, *1000 ms* (our own limit) |
+| 9 | 99.9% are on time with any path cut, either way, for each stream, from the instant of the cut | brief; design 4 | *99.9%* |
+| 10 | A relay's crash, pause or restart is no worse than a cut, and never gives wrong data | brief; design 5 | Bytes, *99.9%* |
+| 11 | After a restart the stream resumes by itself, within 500 ms, or 2 s for a centre | brief; design 6 | Progress, *500 ms*, *2000 ms* |
+| 12 | Both ends see the new epoch, and the survivor reports where the old one ended | design 6; configuration | Epochs |
+| 13 | Epochs never mix, and nothing of an old one follows | brief; design 6 | Epochs |
+| 14 | A send without an epoch fails visibly | design 6; configuration | Refusals |
+| 15 | A second sender is refused while the first is heard; a higher generation takes over, and keeps the crane | design; operations | Generations, *500 ms* |
+| 16 | SIGTERM ends an epoch cleanly, at its last number | operations | Epochs, Numbers |
+| 17 | No datagram is over its MTU, and longer messages come whole or are lost | design; configuration | Wire, Bytes (up to 9,000 bytes) |
+| 18 | Relays and paths cannot read a message; a replayed or damaged datagram changes nothing | README; security | Wire, and all the rest |
+| 19 | Streams share nothing, so one's failure does not hurt another | design; runtime | *99.9%* for bystanders |
+| 20 | A lying relay never causes wrong data, and is shut out within a second | design 5; security | not checked |
+| 21 | Promise 5 holds between different clocks, under drift and steps; false claims raise alarms | clocks | only that true claims raise none |
+| 22 | Outsiders cannot inject, amplify, end an epoch or make memory grow; a pass is good for one stream | security | not checked, beyond 18 |
+| 23 | Streams leave a dead, full or draining relay for another of the pool; reloads and rotations keep the epoch | operations | not checked |
+| 24 | The library, in Rust, tokio and C, keeps the same promises | library | not checked |
+| 25 | Traffic is in proportion to the paths' rates and never above them; relays recode | brief; design | not checked |
+| 26 | 4,000 cranes, 8 million packets a second, 500,000 for each relay | brief | not checked |
+
+Those not checked need the wire format, several clocks, a link to the library or many machines, or there was no time
+(23 and 25). Only Hawser's own tests speak for them.
+
+## Method
+
+Each stream goes from a client through a real sending gateway, three real relays and a real receiving gateway to a client,
+with a proxy on each of its six hops. The paths are the brief's, with both radios losing 5% in runs of 20 datagrams each way.
+One datagram in 500 is replayed up to 3 s later, half of those with a bit flipped. Up to eight streams share a pair of
+processes, and every other pair has one plain gateway, whose messages are numbered from its JSON lines.
+
+A send is recorded with the clock before and after the call, and an arrival with the kernel's timestamp. Each message names
+the send that it is, so the checker also demands that its number and its place among the sends differ by a constant within an epoch.
+That is what shows a loss to be numbered *in its place*.
+
+The script is a shuffled deck of 27 faults: each path cut, and the fibre each way alone; two paths cut; a blackout of up to 10 s;
+relays killed and paused; a sender cut off; a lost tail and then silence; each end paused in mid-burst, and stopped again and
+again for about a deadline; an ingress overflow, with an epoch and without; each end, both, and all senders restarted; a second
+sender; a higher generation; and two storms of twelve overlapping faults. A run ends on an overflow that nothing follows, and SIGTERM.
+
+It excuses two things. A late hand-over needs no report if the receiver was killed before it said anything more. And if a
+client's own socket overflowed, gaps in that stream are let pass and `--strict` fails; that happened in no run below.
+
+The tests doctor a real record in 24 ways, from a shortened message to a take-over by a lower generation, and each is caught.
+
+## Findings
+
+**No breach of safety or progress in any run:** 18 runs, each with its own seed, and 23 million delivered messages. So the system needed no fix.
+
+Rates are another matter, because the machine was shared, with a load of about 100 on 32 cores. These are all the runs on its twelve
+quieter cores, where builds still intruded. *Held* is the share of datagrams that the proxies passed on over 2 ms late.
+
+| seed | cranes (at 2,000/s) | held | path cut | relay down | worst stream | bystanders | loss report | restart | centre | `--strict` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 | 8 (8) | 2% | 99.977% | 99.996% | 99.975% | 100% | 2 ms | 244 ms | 138 ms | passes |
+| 11 | 16 (16) | 4% | 99.973% | 99.998% | 99.957% | 99.908% | 161 ms | 212 ms | 325 ms | fails |
+| 16 | 24 (24) | 20% | 99.987% | 99.978% | 99.917% | 75% | 291 ms | 634 ms | 134 ms | fails |
+| 7 | 100 (8) | 6% | 99.36% | 99.88% | 98.9% | 97.5% | 389 ms | 317 ms | 145 ms | fails |
+| 15 | 100 (100) | 78% | 29% | 30% | 21% | 28% | 799 ms | 3.2 s | 7.8 s | fails |
+
+In each failed run the proxies themselves stalled, for 0.3 to 3.3 s, so none of them shows Hawser at fault, and none shows it
+blameless. **The rates have not been shown at 100 cranes.** The other runs were on the crowded cores, where cuts gave from 79%
+to 100%. There, one hand-over took 17.6 s to its first message: the new epoch began after 0.5 s, and then the links kept going down and up.
+Four more runs were lost to a full disk.
+
+- **Promise 9 is an average, and not true of every second.** The instant of a fibre cut can cost messages: 43 of them over 24 streams
+  and two cuts, at seed 16. Two runs with cuts of 0.2 and 0.6 s had a worst stream of 99.81% and 99.88%. With cuts of 1.6 s, and proxies
+  that kept time, every stream met 99.9%.
+- **`docs/configuration.md` gave one thread for 32 streams.** It is one for 8. Corrected.
+- **`recode = { all = N }` breaks promise 9, and no document said so** (below). Now one does.
+
+## Five tests that their author replaced
+
+| test | verdict | now |
+| --- | --- | --- |
+| amplification | The replacement is right: a copy of a datagram still in flight is no replay, and another test shows that such a copy redirects nothing. But it skipped repairs, and saw only answers given at once. | It replays repairs too, and nothing may go to the outsider in the ten seconds after. |
+| memory under a flood | Its limit was raised twice, from 1,000 bytes to 11,000, which the rule on fault tests forbids. The final form keeps the harness's queues out and is back under 1,000, with no growth over the last 100,000 datagrams. As strict as at first. No time passes in it, so it cannot see growth on a timer. | Unchanged. |
+| `Recode::All` and the MTU | **Weaker.** It went from no miss to half missed, with one pair of MTUs and other traffic. And the failure was real: on the old traffic that mode misses 20 of 880 messages at MTU 1,400 and 479 at 9,000, with no loss on any path. The likely cause is its window, a count that reaches back past what the receiver keeps. The mode only sizes a relay, for which a constant window is the point, so it stays. | Four pairs of MTUs and both kinds of traffic; no miss on a busy stream at MTUs up to 1,400. The no-miss demand on a slow stream is **not** restored, and the document says that it does not hold. |
+| the first lie | Stricter in what matters: with `Reserve::restore` taken out it fails, and the old one passes. But it compared only the sums of 17 runs, and the old scene was dropped. | Each run is compared, and the old scene is back beside it. |
+| a liar against a cut | Paired fades are a better test. But the seeds went from 3 to 4 to 2, and 0.1 points on a cut that costs 0.2 let a liar be 60% worse. | Four seeds, and 0.03 points. The worst lie is 0.006 points over the cut. |
+
+An application that stops reading is covered for the library, by `a_reader_that_stops_gets_numbered_losses_and_then_messages_again`.
+Behind a gateway it is the application's own socket that overflows, which the documents leave to it; no test plays that.
