@@ -63,7 +63,7 @@ The tests doctor a real record in 24 ways, from a shortened message to a take-ov
 
 ## Findings
 
-**No breach of safety or progress in any run:** 18 runs, each with its own seed, and 23 million delivered messages. So the system needed no fix.
+**No breach of safety or progress in any run:** 19 runs with 18 seeds, and 26 million delivered messages. So the system needed no fix.
 
 Rates are another matter, because the machine was shared, with a load of about 100 on 32 cores. These are all the runs on its twelve
 quieter cores, where builds still intruded. *Held* is the share of datagrams that the proxies passed on over 2 ms late.
@@ -73,6 +73,7 @@ quieter cores, where builds still intruded. *Held* is the share of datagrams tha
 | 4 | 8 (8) | 2% | 99.977% | 99.996% | 99.975% | 100% | 2 ms | 244 ms | 138 ms | passes |
 | 11 | 16 (16) | 4% | 99.973% | 99.998% | 99.957% | 99.908% | 161 ms | 212 ms | 325 ms | fails |
 | 16 | 24 (24) | 20% | 99.987% | 99.978% | 99.917% | 75% | 291 ms | 634 ms | 134 ms | fails |
+| 16, again | 24 (24) | 34% | 92.6% | 73% | 81% | 62% | 305 ms | 273 ms | 136 ms | fails |
 | 7 | 100 (8) | 6% | 99.36% | 99.88% | 98.9% | 97.5% | 389 ms | 317 ms | 145 ms | fails |
 | 15 | 100 (100) | 78% | 29% | 30% | 21% | 28% | 799 ms | 3.2 s | 7.8 s | fails |
 
@@ -80,6 +81,10 @@ In each failed run the proxies themselves stalled, for 0.3 to 3.3 s, so none of 
 blameless. **The rates have not been shown at 100 cranes.** The other runs were on the crowded cores, where cuts gave from 79%
 to 100%. There, one hand-over took 17.6 s to its first message: the new epoch began after 0.5 s, and then the links kept going down and up.
 Four more runs were lost to a full disk.
+
+At seed 16 the bystanders lost a quarter of their messages while the cuts went well, which looked as if one stream's fault spread to
+the others. So it was run again, with a sample each second of what else was on those cores. The losses moved to other faults, and came
+when compilers filled the cores. The run itself took 3.5 cores, so 100 busy cranes need about 15.
 
 - **Promise 9 is an average, and not true of every second.** The instant of a fibre cut can cost messages: 43 of them over 24 streams
   and two cuts, at seed 16. Two runs with cuts of 0.2 and 0.6 s had a worst stream of 99.81% and 99.88%. With cuts of 1.6 s, and proxies
