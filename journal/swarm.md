@@ -23,6 +23,7 @@ false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
 | `stranded-at-the-third-relay` | up to 9 in 30,000 | From cc076f0: while the receiver was dead the sender shunned two relays, and then would not leave the third, where the receiver never comes. | Out of touch, a sender goes to where the receiver is |
 | `ends-pass-in-a-pool` | 1 in 100,000 | The receiver dropped a third relay just as the sender moved to it, on the relay's word that the receiver was there. | A relay that is left is still listened to for a second |
 | `hopeless-last-path` | 1 in 100,000 | With every other path paused, a 59 ms one was filled with repairs that could never be in time, and its queue dropped the heartbeats. Our first guess, that they were waiting on the pacer, changed nothing here. | No data on a path whose least delay is past the deadline; a heartbeat waits one tick at most |
+| `undated-losses` | 1 in 30,000, once the judge was tightened | With a deadline of 824 ms, the losses of a 200 ms outage could only be dated by what came after it. | With a long deadline, a heartbeat repeats an earlier mark |
 
 ## What it found in itself
 Three times the check was wrong, and was changed.
@@ -40,7 +41,7 @@ A second developer then checked those changes, and one more, against the promise
   joined yet. But both ends join a relay at once, and the time had also been added to the half second after every fault. It is now
   two round trips of the longer hop, or the half second, whichever is more.
 - **The full far hop: wrong, and undone.** The transport is told that hop's rate and fills it by itself, so it could leave a gap
-  before a heartbeat. Promise 2 has no such exception. It hid two failures: seed 26005, below, and the next
+  before a heartbeat. Promise 2 has no such exception. It hid two failures: seed 26005 (`undated-losses`), and the next
   file's with a thin far hop and seed 21, which failed at 0602e98 and passes by 34f9122.
 - **Long messages under `copies`: right.** Nothing promises them. At the new limit 61% arrive whole and half are demanded, so it can
   hardly be stricter.

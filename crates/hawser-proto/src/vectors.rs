@@ -202,6 +202,7 @@ fn symbols() {
 fn the_senders_side_of_a_path() {
     let mut channel = Channel::new(&agreement(), Role::Sender, PATH);
     let heartbeat = Heartbeat {
+        earlier: None,
         mark: Mark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
         closing: true,
         report_every: Span::from_millis(20),

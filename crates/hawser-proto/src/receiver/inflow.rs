@@ -99,6 +99,11 @@ impl Inflow {
         self.clock.sample(now, path, &heartbeat, wall, |alarm| notices.alarm(alarm));
         self.make_room(heartbeat.mark.symbol);
         self.order.mark(heartbeat.mark, heartbeat.closing);
+        if let Some(earlier) =
+            heartbeat.earlier.filter(|earlier| earlier.symbol <= heartbeat.mark.symbol)
+        {
+            self.order.mark(earlier, false);
+        }
         let path = &mut self.paths[path];
         path.heard = Some(now);
         path.report_every = heartbeat.report_every;

@@ -1,5 +1,6 @@
 //! One epoch at the sender: messages go into the window, and paced datagrams come out.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::health::Health;
@@ -12,7 +13,7 @@ use crate::handshake::Agreement;
 use crate::hop::Link;
 use crate::pacer::Pacer;
 use crate::wire::Kind;
-use crate::wire::note::{Echo, Heartbeat, Report};
+use crate::wire::note::{Echo, Heartbeat, Mark, Report};
 use crate::{
     Epoch, Outbox, PathConfig, Rate, Redundancy, Refusal, Role, SenderPathStats, SenderStats, Seq,
     Span, StreamConfig, Time, WallOffset,
@@ -25,6 +26,9 @@ const BURST: Span = Span::from_millis(2);
 /// datagrams could swallow a second of them. So for a moment they come more often.
 const FLURRY: Range<Span> = Span::from_millis(25)..Span::from_millis(125);
 const FLURRY_EVERY: Span = Span::from_millis(5);
+/// A loss is to be reported this soon after its deadline. With a deadline shorter still, the first
+/// heartbeat after an outage is in time for that.
+const REPORT_LOSS_WITHIN: Span = Span::from_millis(100);
 /// A path that fails for this long, though its relay answers, tries another relay.
 const SHUN_AFTER: Span = Span::from_millis(300);
 
@@ -40,6 +44,8 @@ pub struct Outflow {
     paths: Vec<Path>,
     pacers: Vec<Pacer>,
     heartbeat_at: Option<Time>,
+    /// One from each tick of the last deadline or so, if that is long enough to need them.
+    marks: VecDeque<Mark>,
     /// The last message's number and time, as last noticed.
     last_message: (Seq, Time),
     wall: Option<WallOffset>,
@@ -94,6 +100,7 @@ impl Outflow {
             paths: (0..config.paths.len()).map(path).collect(),
             pacers: rates().map(Pacer::new).collect(),
             heartbeat_at: None,
+            marks: VecDeque::new(),
             last_message: (Seq(0), Time::default()),
             wall: None,
             wakeup: None,
@@ -167,6 +174,15 @@ impl Outflow {
     pub fn tick(&mut self, now: Time, links: &mut [Link], wall: Option<WallOffset>) {
         (self.wall, self.heartbeat_at) = (wall, Some(now));
         self.steering.tick(now);
+        if self.deadline > REPORT_LOSS_WITHIN {
+            self.window.flush();
+            self.marks.push_back(self.window.mark(now));
+            while self
+                .marks
+                .pop_front_if(|mark| now - mark.at > self.deadline + REPORT_LOSS_WITHIN)
+                .is_some()
+            {}
+        }
         for (index, (path, link)) in self.paths.iter_mut().zip(links).enumerate() {
             let health = &self.steering.paths[index];
             // Just under the rate, so that the link's clock being slow builds no queue.
@@ -250,10 +266,18 @@ impl Outflow {
         let echo = (1..=count).find_map(|step| self.paths[(last + step) % count].echo.0);
         let path = &mut self.paths[index];
         path.echoed = echo.map_or(last, |echo| echo.path);
-        let (mark, report_every) =
-            (self.window.mark(now), self.steering.paths[index].report_every());
-        let heartbeat =
-            Heartbeat { mark, closing: self.closing, report_every, echo, wall: self.wall };
+        let earlier = self
+            .marks
+            .iter()
+            .rfind(|mark| now - mark.at >= self.scheduler.duty(index).reach.horizon);
+        let heartbeat = Heartbeat {
+            mark: self.window.mark(now),
+            closing: self.closing,
+            report_every: self.steering.paths[index].report_every(),
+            echo,
+            wall: self.wall,
+            earlier: earlier.copied(),
+        };
         link.send(Kind::Note, outbox, |out| path.channel.seal_note(out, |out| heartbeat.write(out)))
     }
 

@@ -16,6 +16,9 @@ pub struct Heartbeat {
     pub echo: Option<Echo>,
     /// Present if the sender's operator claims a synchronised clock.
     pub wall: Option<WallOffset>,
+    /// A mark from nearly a deadline ago, again. If the heartbeats of that time were lost, the
+    /// losses of that time would otherwise wait for the deadline of whatever came next.
+    pub earlier: Option<Mark>,
 }
 
 /// How far the sender had got. Each message before `seq` is in a symbol before `symbol`, or was
@@ -25,6 +28,18 @@ pub struct Mark {
     pub at: Time,
     pub symbol: u64,
     pub seq: Seq,
+}
+
+impl Mark {
+    fn write(&self, out: &mut Vec<u8>) {
+        for number in [self.at.as_nanos(), self.symbol, self.seq.0] {
+            out.extend(number.to_be_bytes());
+        }
+    }
+
+    fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+        Ok(Self { at: reader.time()?, symbol: reader.u62()?, seq: Seq(reader.u62()?) })
+    }
 }
 
 /// One report's crossing, on both clocks.
@@ -39,11 +54,14 @@ pub struct Echo {
 
 impl Heartbeat {
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(flags([self.closing, self.echo.is_some(), self.wall.is_some()]));
+        out.push(flags([
+            self.closing,
+            self.echo.is_some(),
+            self.wall.is_some(),
+            self.earlier.is_some(),
+        ]));
         out.push((self.report_every.as_micros() / 1_000) as u8);
-        for number in [self.mark.at.as_nanos(), self.mark.symbol, self.mark.seq.0] {
-            out.extend(number.to_be_bytes());
-        }
+        self.mark.write(out);
         if let Some(echo) = self.echo {
             out.push(echo.path as u8);
             out.extend(echo.left.as_nanos().to_be_bytes());
@@ -52,13 +70,16 @@ impl Heartbeat {
         if let Some(wall) = self.wall {
             out.extend(wall.0.to_be_bytes());
         }
+        if let Some(earlier) = self.earlier {
+            earlier.write(out);
+        }
     }
 
     pub fn parse(text: &[u8]) -> Result<Self, Refusal> {
         let mut reader = Reader::new(text);
-        let [closing, has_echo, has_wall] = reader.flags()?;
+        let [closing, has_echo, has_wall, has_earlier] = reader.flags()?;
         let report_every = Span::from_millis(reader.u8()?.max(1).into());
-        let mark = Mark { at: reader.time()?, symbol: reader.u62()?, seq: Seq(reader.u62()?) };
+        let mark = Mark::read(&mut reader)?;
         let (mut echo, mut wall) = (None, None);
         if has_echo {
             let path = reader.u8()?.into();
@@ -67,7 +88,8 @@ impl Heartbeat {
         if has_wall {
             wall = Some(WallOffset(reader.u64()? as i64));
         }
-        Ok(Self { mark, closing, report_every, echo, wall })
+        let earlier = has_earlier.then(|| Mark::read(&mut reader)).transpose()?;
+        Ok(Self { mark, closing, report_every, echo, wall, earlier })
     }
 }
 
