@@ -24,6 +24,8 @@ false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
 | `ends-pass-in-a-pool` | 1 in 100,000 | The receiver dropped a third relay just as the sender moved to it, on the relay's word that the receiver was there. | A relay that is left is still listened to for a second |
 | `hopeless-last-path` | 1 in 100,000 | With every other path paused, a 59 ms one was filled with repairs that could never be in time, and its queue dropped the heartbeats. Our first guess, that they were waiting on the pacer, changed nothing here. | No data on a path whose least delay is past the deadline; a heartbeat waits one tick at most |
 | `undated-losses` | 1 in 30,000, once the judge was tightened | With a deadline of 824 ms, the losses of a 200 ms outage could only be dated by what came after it. | With a long deadline, a heartbeat repeats an earlier mark |
+| `heartbeat-catches-up` | 1 in 50,000 | On a thin path a heartbeat caught up with the long datagram before it at the second hop, whose queue was shorter than that. | It waits for both hops to be clear |
+| `one-datagram-is-too-slow` | 2 in 50,000 | A path of 200 kbit/s was quick for heartbeats, and took 50 ms over each repair that it was given. | A full datagram's own time counts towards a path's being hopeless |
 
 ## What it found in itself
 Three times the check was wrong, and was changed.

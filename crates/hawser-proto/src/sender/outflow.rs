@@ -63,6 +63,9 @@ struct Path {
     /// A heartbeat waits for room like anything else, or a thin path's own queue would drop them
     /// all. But it waits no longer than the next, since losses are waiting to be numbered.
     owes_heartbeat: bool,
+    /// When there is room for one on both hops: a short datagram catches up with a long one at
+    /// the second, and on a thin path overflows its queue.
+    clear_at: Time,
     shunned_at: Time,
 }
 
@@ -82,6 +85,7 @@ impl Outflow {
             echo: BestEcho::default(),
             echoed: index,
             owes_heartbeat: false,
+            clear_at: now,
             shunned_at: now,
         };
         let window = Window::new(agreement);
@@ -217,16 +221,18 @@ impl Outflow {
         let beat = self.heartbeat_is_due(now);
         self.wakeup = self.heartbeat_at;
         for (index, (link, stats)) in links.iter_mut().zip(stats).enumerate() {
+            let path = &mut self.paths[index];
+            let clear = (path.owes_heartbeat || beat) && now >= path.clear_at;
+            let forced = path.owes_heartbeat && beat;
+            path.owes_heartbeat = (path.owes_heartbeat || beat) && !clear;
             let mut bytes = 0;
-            let overdue = beat && self.paths[index].owes_heartbeat;
-            self.paths[index].owes_heartbeat |= beat;
-            let room = self.pacers[index].backlog(now) <= BURST;
-            if overdue || (self.paths[index].owes_heartbeat && room) {
-                self.paths[index].owes_heartbeat = false;
+            if clear || forced {
                 bytes += self.send_heartbeat(now, index, link, outbox);
                 self.pacers[index].spend(now, bytes);
             }
-            bytes += self.send_data(now, index, link, outbox, stats);
+            if !self.paths[index].owes_heartbeat {
+                bytes += self.send_data(now, index, link, outbox, stats);
+            }
             stats.bytes += bytes as u64;
             let (path, health) = (&self.paths[index], &mut self.steering.paths[index]);
             if bytes > 0 {
@@ -237,7 +243,7 @@ impl Outflow {
             // Waiting for the backlog to go, not just for one datagram's room, makes fewer wake-ups.
             let room = self.pacers[index].drained_to(BURST / 4);
             let data = self.scheduler.next_due(index).map(|due| due.max(room));
-            let data = path.owes_heartbeat.then_some(room).or(data);
+            let data = path.owes_heartbeat.then_some(path.clear_at).or(data);
             let overdue = health.overdue_at();
             self.wakeup =
                 [self.wakeup, data, overdue].into_iter().flatten().filter(|&at| at > now).min();
@@ -289,7 +295,8 @@ impl Outflow {
         outbox: &mut Outbox,
         stats: &mut SenderPathStats,
     ) -> usize {
-        let (channel, pacer) = (&mut self.paths[index].channel, &mut self.pacers[index]);
+        let (Path { channel, clear_at, .. }, pacer) =
+            (&mut self.paths[index], &mut self.pacers[index]);
         let (window, mix, mut total) = (&self.window, &mut self.mix, 0);
         self.scheduler.expire(now, index, window, pacer.backlog(now));
         while pacer.backlog(now) <= BURST
@@ -313,6 +320,7 @@ impl Outflow {
                 // The hop is down. What is booked on it will expire.
                 break;
             }
+            *clear_at = pacer.drained_to(BURST) + pacer.time_for(bytes);
             *count += 1;
             total += bytes;
         }

@@ -80,16 +80,23 @@ impl Steering {
     }
 
     pub fn plan(&mut self, now: Time, scheduler: &Scheduler) -> [Duty; MAX_PATHS] {
-        let any_works = self.working().next().is_some();
+        let datagram = |path: &Health| {
+            Span::from_secs(8 * scheduler.usual_bytes() as u64) / path.congestion.rate.0.max(1)
+        };
+        let too_slow = |path: &Health, beside: Span| {
+            path.congestion.floor().is_some_and(|floor| floor + beside > self.time_allowed + GUARD)
+        };
+        // Even as the last one left, a path that is never in time would only crowd out its
+        // heartbeats. But if full datagrams are too slow on every path, short ones still get a try.
+        let any_fits = self.paths.iter().any(|path| !too_slow(path, datagram(path)));
+        let hopeless =
+            |path: &Health| too_slow(path, if any_fits { datagram(path) } else { Span::ZERO });
+        let any_works = self.working().any(|path| !hopeless(path));
         let outlook = |&index: &usize| {
             let path = &self.paths[index];
-            let working = path.state() == PathState::Working;
-            // Even as the last path left, one that is never in time would only crowd its heartbeats.
-            let hopeless =
-                path.congestion.floor().is_some_and(|floor| floor > self.time_allowed + GUARD);
-            let given_up = path.state() == PathState::GivenUp || (hopeless && !working);
+            let working = path.state() == PathState::Working && !hopeless(path);
+            let given_up = path.state() == PathState::GivenUp || hopeless(path);
             let Rate(rate) = path.congestion.rate;
-            let datagram = Span::from_secs(8 * scheduler.usual_bytes() as u64) / rate.max(1);
             Outlook {
                 index,
                 working,
@@ -99,7 +106,7 @@ impl Steering {
                 crowded: scheduler.is_crowded(index),
                 delay: path.delay(),
                 round: path.round().unwrap_or(self.time_allowed),
-                reach: Reach::new(self.time_allowed, path.delay(), datagram),
+                reach: Reach::new(self.time_allowed, path.delay(), datagram(path)),
                 loss: path.record.cautious_loss(),
                 proven_loss: path.record.proven_loss(),
                 burst_left: path.record.burst_left(),
