@@ -44,7 +44,8 @@ jitter, 0.021% (3.12) became 0.006% (2.87).
 
 **A budget** is kept by counting: bytes on the wire, the relays' included, against bytes of messages, with any excess paid back over
 two seconds. `--budget 2.6` in 10 ms fades gives 0.094% at 2.606, the first two seconds with all paths up included. At first a silent path's load came on
-top, and `flapping-fibre` spent 1.83 of a budget of 1.3. Silent paths now give way first, and it spends 1.34.
+top, and `flapping-fibre` spent 1.83 of a budget of 1.3. Silent paths now give way once the budget is overdrawn. Paying a debt back also took the second path under one whole
+copy, so that a budget of 2.3 missed 0.9%, far more than copies do; it no longer may, and misses 0.18%. Two copies cost 2.23, so a budget of 2.2 is overspent.
 
 **Backing off** needs a standing queue, not loss, since these paths lose anyway. `faults/sick-path` misses nothing.
 

@@ -26,6 +26,12 @@ false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
 | `undated-losses` | 1 in 30,000, once the judge was tightened | With a deadline of 824 ms, the losses of a 200 ms outage could only be dated by what came after it. | With a long deadline, a heartbeat repeats an earlier mark |
 | `heartbeat-catches-up` | 1 in 50,000 | On a thin path a heartbeat caught up with the long datagram before it at the second hop, whose queue was shorter than that. | It waits for both hops to be clear |
 | `one-datagram-is-too-slow` | 2 in 50,000 | A path of 200 kbit/s was quick for heartbeats, and took 50 ms over each repair that it was given. | A full datagram's own time counts towards a path's being hopeless |
+| `thinner-than-its-chatter` | 1 in 100,000 | On a path of 42 kbit/s, knocks, hellos and heartbeats together were over the rate, and its queue dropped the heartbeats. | Hop traffic and hellos get an eighth of the rate, and no heartbeat goes over it |
+| `shedding-on-a-lossy-path` | 1 in 100,000 | With no data on the last path, five heartbeats in a row were lost. | They come four times as often while no path carries the stream |
+| `trial-without-relapse` | 1 in 100,000 | A dead path's trial doubled each time that the other path flickered, so it was distrusted for 2 s when it came back. | Only a path that had mended can relapse |
+
+`full-queue-never-drains` then failed again. Its fault shortens the path, so afterwards the true delay looked like a standing queue and
+the rate grew only slowly. Growth now slows only while the delay is rising or datagrams are being lost.
 
 ## What it found in itself
 Three times the check was wrong, and was changed.

@@ -10,6 +10,7 @@ pub struct Congestion {
     /// The least delay in this stretch of time and in the one before.
     floors: [Option<Span>; 2],
     floor_since: Time,
+    last_delay: Option<Span>,
     period: Period,
     counter: u64,
     /// Congested periods in a row.
@@ -49,6 +50,7 @@ impl Congestion {
             rate,
             floors,
             floor_since: now,
+            last_delay: None,
             period,
             counter,
             streak: 0,
@@ -84,8 +86,13 @@ impl Congestion {
         // With nothing delivered it is a cut.
         let choked = sent >= Self::LEAST_SENT && delivered > 0.0 && delivered < Self::CHOKED;
         self.streak = if queued && choked { self.streak + 1 } else { 0 };
-        let growth = if queued { *Self::GROWTH.start() } else { self.growth };
-        self.growth = if queued { growth } else { (growth * 2.0).min(*Self::GROWTH.end()) };
+        // A delay that is high but steady, with everything getting through, is only a longer route.
+        let last = std::mem::replace(&mut self.last_delay, delay);
+        let rising =
+            delay.zip(last).is_some_and(|(delay, last)| delay > last + Self::STANDING_QUEUE / 2);
+        let strained = queued && (rising || choked);
+        let growth = if strained { *Self::GROWTH.start() } else { self.growth };
+        self.growth = if strained { growth } else { (growth * 2.0).min(*Self::GROWTH.end()) };
         let rate = match self.streak {
             0 => self.rate.0 as f64 * (1.0 + growth),
             1..Self::PATIENCE => return,

@@ -175,6 +175,7 @@ impl Health {
             }
             (_, None) => PathState::Silent,
         };
+        let relapsed = state == PathState::GivenUp && !self.abandoned;
         self.abandoned = !sound && (self.abandoned || state == PathState::GivenUp);
         if state == self.state {
             return false;
@@ -182,7 +183,7 @@ impl Health {
         if self.state == PathState::Working && now - self.since >= FORGIVE_AFTER {
             self.trial = Span::ZERO;
         }
-        if state == PathState::GivenUp {
+        if relapsed {
             self.trial = (self.trial * 2).clamp(FIRST_TRIAL, LONGEST_TRIAL);
         }
         self.on_trial =

@@ -8,6 +8,7 @@ mod health;
 mod lane;
 mod outflow;
 mod plan;
+mod pulse;
 mod record;
 mod scheduler;
 mod spending;
@@ -216,7 +217,9 @@ impl Sender {
         let in_touch = self.confirmed_outflow().is_some() && !self.notices.link_is_down();
         for (path, link) in self.links.iter_mut().enumerate() {
             let mut report = HopReport::new(&self.config, &self.config.paths[path], in_touch);
+            let mut tick = tick;
             if let Some(outflow) = &self.outflow {
+                tick &= outflow.has_room_for_chatter(now, path);
                 (report.horizon, report.appetite) = outflow.relay_brief(path);
             }
             let mut bytes = link.poll(now, tick, report, outbox);

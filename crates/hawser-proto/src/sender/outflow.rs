@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::health::Health;
+use super::pulse::Pulse;
 use super::scheduler::Scheduler;
 use super::steering::Steering;
 use super::window::Window;
@@ -21,9 +22,10 @@ use crate::{
 
 /// How far ahead of its rate a path may get. A frame then leaves in one or two system calls, and
 /// waits no longer in the link's queue than it would have here.
-const BURST: Span = Span::from_millis(2);
+pub const BURST: Span = Span::from_millis(2);
 /// When a stream falls silent, only heartbeats can number its last losses, and a burst counted in
-/// datagrams could swallow a second of them. So for a moment they come more often.
+/// datagrams could swallow a second of them. So for a moment they come more often, as they do
+/// while no path is known to carry it.
 const FLURRY: Range<Span> = Span::from_millis(25)..Span::from_millis(125);
 const FLURRY_EVERY: Span = Span::from_millis(5);
 /// A loss is to be reported this soon after its deadline. With a deadline shorter still, the first
@@ -60,12 +62,7 @@ struct Path {
     echo: BestEcho,
     /// Whose echo this path's last heartbeat carried. Each carries all in turn.
     echoed: usize,
-    /// A heartbeat waits for room like anything else, or a thin path's own queue would drop them
-    /// all. But it waits no longer than the next, since losses are waiting to be numbered.
-    owes_heartbeat: bool,
-    /// When there is room for one on both hops: a short datagram catches up with a long one at
-    /// the second, and on a thin path overflows its queue.
-    clear_at: Time,
+    pulse: Pulse,
     shunned_at: Time,
 }
 
@@ -80,12 +77,11 @@ impl Outflow {
         let rates = || agreement.offer.paths.iter().map(|path| path.rate);
         let deadline = agreement.offer.deadline;
         let health = |(rate, path): (Rate, &PathConfig)| Health::new(now, rate, path.min_delay);
-        let path = |index| Path {
+        let path = |(index, rate)| Path {
             channel: Channel::new(agreement, Role::Sender, index),
             echo: BestEcho::default(),
             echoed: index,
-            owes_heartbeat: false,
-            clear_at: now,
+            pulse: Pulse::new(rate),
             shunned_at: now,
         };
         let window = Window::new(agreement);
@@ -101,7 +97,7 @@ impl Outflow {
                 rates().zip(&config.paths).map(health).collect(),
             ),
             window,
-            paths: (0..config.paths.len()).map(path).collect(),
+            paths: rates().enumerate().map(path).collect(),
             pacers: rates().map(Pacer::new).collect(),
             heartbeat_at: None,
             marks: VecDeque::new(),
@@ -172,7 +168,12 @@ impl Outflow {
     /// Counts the hop's own traffic against a path's rate.
     pub fn charge(&mut self, now: Time, path: usize, bytes: usize) {
         self.pacers[path].spend(now, bytes);
+        self.paths[path].pulse.chattered(now, bytes);
         self.steering.spending.add_wire(bytes as f64);
+    }
+
+    pub fn has_room_for_chatter(&self, now: Time, path: usize) -> bool {
+        self.paths[path].pulse.has_room_for_chatter(now)
     }
 
     pub fn tick(&mut self, now: Time, links: &mut [Link], wall: Option<WallOffset>) {
@@ -221,16 +222,16 @@ impl Outflow {
         let beat = self.heartbeat_is_due(now);
         self.wakeup = self.heartbeat_at;
         for (index, (link, stats)) in links.iter_mut().zip(stats).enumerate() {
-            let path = &mut self.paths[index];
-            let clear = (path.owes_heartbeat || beat) && now >= path.clear_at;
-            let forced = path.owes_heartbeat && beat;
-            path.owes_heartbeat = (path.owes_heartbeat || beat) && !clear;
+            if beat {
+                self.paths[index].pulse.beat(now);
+            }
             let mut bytes = 0;
-            if clear || forced {
+            if self.paths[index].pulse.take_due(now) {
                 bytes += self.send_heartbeat(now, index, link, outbox);
                 self.pacers[index].spend(now, bytes);
+                self.paths[index].pulse.sent(now, bytes, &self.pacers[index]);
             }
-            if !self.paths[index].owes_heartbeat {
+            if self.paths[index].pulse.due().is_none() {
                 bytes += self.send_data(now, index, link, outbox, stats);
             }
             stats.bytes += bytes as u64;
@@ -243,7 +244,7 @@ impl Outflow {
             // Waiting for the backlog to go, not just for one datagram's room, makes fewer wake-ups.
             let room = self.pacers[index].drained_to(BURST / 4);
             let data = self.scheduler.next_due(index).map(|due| due.max(room));
-            let data = path.owes_heartbeat.then_some(path.clear_at).or(data);
+            let data = path.pulse.due().or(data);
             let overdue = health.overdue_at();
             self.wakeup =
                 [self.wakeup, data, overdue].into_iter().flatten().filter(|&at| at > now).min();
@@ -255,7 +256,9 @@ impl Outflow {
             self.last_message = (self.next_seq(), now);
         }
         let due = self.heartbeat_at.take_if(|at| *at <= now).is_some();
-        if due && FLURRY.contains(&(now - self.last_message.1)) {
+        let quiet = now - self.last_message.1;
+        let shedding = || quiet < FLURRY.end && !self.steering.has_a_way;
+        if due && (FLURRY.contains(&quiet) || shedding()) {
             self.heartbeat_at = Some(now + FLURRY_EVERY);
         }
         due
@@ -295,7 +298,7 @@ impl Outflow {
         outbox: &mut Outbox,
         stats: &mut SenderPathStats,
     ) -> usize {
-        let (Path { channel, clear_at, .. }, pacer) =
+        let (Path { channel, pulse, .. }, pacer) =
             (&mut self.paths[index], &mut self.pacers[index]);
         let (window, mix, mut total) = (&self.window, &mut self.mix, 0);
         self.scheduler.expire(now, index, window, pacer.backlog(now));
@@ -320,7 +323,7 @@ impl Outflow {
                 // The hop is down. What is booked on it will expire.
                 break;
             }
-            *clear_at = pacer.drained_to(BURST) + pacer.time_for(bytes);
+            pulse.sent(now, bytes, pacer);
             *count += 1;
             total += bytes;
         }

@@ -141,18 +141,20 @@ fn doubted(paths: &[Outlook]) -> Option<usize> {
     alive().filter(|_| sick).max_by(|a, b| a.loss.total_cmp(&b.loss)).map(|path| path.index)
 }
 
-/// Being ready for several cases can cost more than any one. Silent paths give way first, down to
-/// a tenth, which is enough to show whether they work.
+/// Being ready for several cases can cost more than any one. It is the silent paths that give way,
+/// down to a tenth, which is enough to show whether they work.
 fn keep_within(allowance: f64, paths: &[Outlook], wanted: &mut Loads) {
-    for (trusted, least) in [(false, 0.1), (true, 0.0)] {
-        let group = || paths.iter().filter(|path| path.trusted == trusted).map(|path| path.index);
-        let (all, own): (f64, f64) =
-            (wanted.iter().sum(), group().map(|index| wanted[index]).sum());
-        // The quickest path's leeway is let through, and paid back later like any other excess.
-        if all > allowance * LEEWAY {
-            let share = (1.0 - (all - allowance * LEEWAY) / own).max(least);
-            group().for_each(|index| wanted[index] *= share);
-        }
+    let silent = || paths.iter().filter(|path| !path.working).map(|path| path.index);
+    let (all, theirs): (f64, f64) =
+        (wanted.iter().sum(), silent().map(|index| wanted[index]).sum());
+    if all > allowance {
+        let share = (1.0 - (all - allowance) / theirs).max(0.1);
+        silent().for_each(|index| wanted[index] *= share);
+    }
+    // With room for two whole copies, it is better to stay in debt than to cut into either.
+    let all: f64 = wanted.iter().sum();
+    if all > allowance && allowance < 2.0 {
+        wanted.iter_mut().for_each(|load| *load *= allowance / all);
     }
 }
 

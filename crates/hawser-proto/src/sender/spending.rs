@@ -59,9 +59,13 @@ impl Spending {
         let Some(budget) = budget.filter(|_| self.source_rate > 1.0) else {
             return Allowance { load: f64::INFINITY, overdrawn: false };
         };
-        let bytes = budget * self.message_rate - self.debt / REPAY_SECONDS;
+        let load = (budget * self.message_rate / self.source_rate).max(1.0);
+        // Below two, a second path stops covering the whole stream, and misses go up tenfold. That
+        // is too dear a way to pay a debt.
+        let least = load.floor().min(2.0);
+        let load = (load - self.debt / REPAY_SECONDS / self.source_rate).max(least);
         let overdrawn = self.debt > self.source_rate * MAX_DEBT_SECONDS * 0.8;
-        Allowance { load: (bytes / self.source_rate).max(1.0), overdrawn }
+        Allowance { load, overdrawn }
     }
 }
 

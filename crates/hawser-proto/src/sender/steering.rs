@@ -27,6 +27,8 @@ pub struct Steering {
     pub spending: Spending,
     /// The newest report's time, on the receiver's clock.
     reported: Time,
+    /// Some path works, and is quick enough to be given data.
+    pub has_a_way: bool,
 }
 
 impl Steering {
@@ -38,6 +40,7 @@ impl Steering {
             paths,
             spending: Spending::default(),
             reported: Time::default(),
+            has_a_way: false,
         }
     }
 
@@ -114,6 +117,7 @@ impl Steering {
             }
         };
         let outlooks: ArrayVec<_, MAX_PATHS> = self.order.iter().map(outlook).collect();
+        self.has_a_way = any_works;
         let duties =
             plan(self.redundancy, self.spending.allowance(self.redundancy.budget), &outlooks);
         self.paths.iter_mut().zip(&duties).for_each(|(path, duty)| path.watch(now, duty.watched));
