@@ -32,6 +32,7 @@ impl Scene {
     fn round_trip(&mut self, queued: Span) {
         let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
         let heartbeat = Heartbeat {
+            earlier: None,
             mark: Mark { at: arrived, symbol: FIRST_NUMBER, seq: Seq(0) },
             closing: false,
             report_every: TICK,
