@@ -16,9 +16,6 @@ use crate::stats::Datagrams;
 const FLUSH_BYTES: usize = 128 << 10;
 /// A socket that has not been emptied for this long is no hiccup: more comes than the thread can do.
 const OVERLOADED_AFTER: Span = Span::from_millis(100);
-/// Then what has waited this long is dropped unopened. A standing queue would make everything
-/// late, where the other paths may make up for a loss.
-const OVERLOADED_PATIENCE: Span = Span::from_millis(5);
 
 /// Streams share a socket wherever their paths are bound alike, so that one call serves many.
 #[derive(Default)]
@@ -90,16 +87,15 @@ impl Sockets {
         }
     }
 
-    /// Reads a batch, and returns the time before which a datagram of it is not worth opening.
-    pub fn recv(&mut self, slot: usize, inbox: &mut Inbox) -> Time {
+    /// Reads a batch, and returns whether the socket is overloaded.
+    pub fn recv(&mut self, slot: usize, inbox: &mut Inbox) -> bool {
         let Shared { socket, backlog_since, .. } = &mut self.open[slot];
         // After an error the inbox is empty, and to the protocol that is a silent path.
         socket.recv(inbox).ok();
         self.counts.overflowed += inbox.dropped();
         let now = Time::from_nanos(inbox.read_at());
         *backlog_since = (!inbox.is_drained()).then(|| backlog_since.unwrap_or(now));
-        let overloaded = backlog_since.is_some_and(|since| now - since > OVERLOADED_AFTER);
-        if overloaded { now - OVERLOADED_PATIENCE } else { Time::default() }
+        backlog_since.is_some_and(|since| now - since > OVERLOADED_AFTER)
     }
 
     /// Lets a stream whose paths have the sockets `slots` add to what is waiting.
