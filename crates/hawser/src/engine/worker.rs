@@ -23,10 +23,9 @@ use crate::{Error, now};
 const BATCHES: usize = 8;
 /// Half of the 100 ms within which a loss must be reported, since tending may find one.
 const TEND_EVERY: Span = Span::from_millis(50);
-/// How long a stream's datagrams may wait in an overloaded socket: the newest stream's, and about
-/// the oldest's. The queue settles where enough streams are shed, and the rest lose nothing. Shed
-/// evenly, they would all take it for congestion and all miss.
-const PATIENCE: Range<Span> = Span::from_millis(5)..Span::from_millis(25);
+/// What has waited this long in an overloaded socket is dropped unopened, or the queue would grow
+/// until everything was late, the news of losses included.
+const PATIENCE: Span = Span::from_millis(5);
 /// Shorter datagrams are never shed. They are mostly notes, which number the losses.
 const SHORTEST_SHED: usize = 256;
 
@@ -174,7 +173,7 @@ impl Worker {
             let now = Time::from_nanos(self.inbox.read_at());
             for datagram in self.inbox.iter() {
                 let waited = now - Time::from_nanos(datagram.arrived);
-                if overloaded && self.streams.would_shed(datagram.bytes, waited) {
+                if overloaded && waited > PATIENCE && datagram.bytes.len() >= SHORTEST_SHED {
                     self.sockets.counts.overflowed += 1;
                     continue;
                 }
@@ -237,17 +236,6 @@ impl Streams {
     fn find(&mut self, key: Key) -> Option<&mut Stream> {
         let slot = *self.by_key.get(&key)?;
         Some(self.list(slot))
-    }
-
-    /// Whether an overloaded worker drops, unopened, a datagram that has `waited` this long.
-    fn would_shed(&self, datagram: &[u8], waited: Span) -> bool {
-        let slot = addressee(datagram).ok().and_then(|key| self.by_key.get(&key));
-        datagram.len() >= SHORTEST_SHED
-            && slot.is_some_and(|&slot| {
-                let seniority = self.slots.len().saturating_sub(slot + 1) as u64;
-                let extra = (PATIENCE.end - PATIENCE.start) * seniority / self.slots.len() as u64;
-                waited > PATIENCE.start + extra
-            })
     }
 
     fn list(&mut self, slot: usize) -> &mut Stream {
