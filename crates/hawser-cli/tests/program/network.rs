@@ -1,13 +1,13 @@
 //! Runs `hawser lab network` on the example harbour, for tests that bring traffic of their own.
 
 use std::fs::{self, File};
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 
 use hawser::notice::{Event, Line};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 
 use crate::docs::{README, blocks};
-use crate::site::{Site, eventually, free_ports};
+use crate::site::{Program, Site, eventually, free_ports};
 
 const HARBOUR: &str = include_str!("../../../../examples/harbour.toml");
 
@@ -21,9 +21,6 @@ pub struct Network {
     pub port: u16,
     lab: Program,
 }
-
-/// A command of a shell's. It is killed when dropped.
-pub struct Program(Child);
 
 /// The README's command that holds these words.
 pub fn readme(words: &str) -> &'static str {
@@ -81,7 +78,7 @@ impl Network {
 
     /// Interrupts it, and returns all that it told its user.
     pub fn stop(mut self) -> String {
-        kill_process(Pid::from_child(&self.lab.0), Signal::INT).unwrap();
+        self.lab.signal(Signal::INT);
         self.lab.finish();
         self.site.read("news")
     }
@@ -92,23 +89,4 @@ fn moved(command: &str, port: u16) -> String {
     let start = pieces.next().unwrap().to_owned();
     // `port` is a multiple of ten, so each keeps its last digit.
     pieces.fold(start, |command, piece| format!("{command}{}{piece}", port / 10))
-}
-
-impl Program {
-    pub fn has_ended(&mut self) -> bool {
-        self.0.try_wait().unwrap().is_some()
-    }
-
-    /// Waits for it to end by itself, with success.
-    pub fn finish(&mut self) {
-        eventually("it ends", || self.has_ended());
-        assert!(self.0.wait().unwrap().success());
-    }
-}
-
-impl Drop for Program {
-    fn drop(&mut self) {
-        // It may have ended already.
-        self.0.kill().and_then(|()| self.0.wait()).ok();
-    }
 }

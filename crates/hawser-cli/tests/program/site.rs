@@ -81,13 +81,13 @@ impl Site {
     pub fn start_logging(&self, arguments: &str, log: &str) -> Service {
         let log = || fs::File::options().create(true).append(true).open(self.path(log)).unwrap();
         let child = self.command(arguments).stdout(log()).stderr(log()).spawn().unwrap();
-        Service { child, lines: mpsc::channel().1, complaints: mpsc::channel().1 }
+        Service { program: Program(child), lines: mpsc::channel().1, complaints: mpsc::channel().1 }
     }
 }
 
 /// A running endpoint or relay. It is killed when dropped.
 pub struct Service {
-    child: Child,
+    program: Program,
     lines: mpsc::Receiver<String>,
     complaints: mpsc::Receiver<String>,
 }
@@ -98,13 +98,13 @@ impl Service {
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let lines = follow(child.stdout.take().unwrap(), |_| ());
         let complaints = follow(child.stderr.take().unwrap(), |line| eprintln!("{line}"));
-        let service = Self { child, lines, complaints };
+        let service = Self { program: Program(child), lines, complaints };
         service.wait_for(|event| matches!(event, Event::Ready { .. }));
         service
     }
 
     pub fn pid(&self) -> u32 {
-        self.child.id()
+        self.program.0.id()
     }
 
     /// Waits for a line of standard error that says all of `words`.
@@ -124,7 +124,7 @@ impl Service {
     }
 
     pub fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.program.signal(signal);
     }
 
     /// The next event that is wanted. Every line before it must be well formed too.
@@ -142,17 +142,34 @@ impl Service {
     /// Sends the signal, after which it must end by itself, with success.
     pub fn stop(&mut self, signal: Signal) {
         self.signal(signal);
-        eventually("it stops", || self.child.try_wait().unwrap().is_some());
-        let status = self.child.wait().unwrap();
+        self.program.finish();
+    }
+}
+
+/// Any child of a test. It is killed when dropped.
+pub struct Program(pub Child);
+
+impl Program {
+    pub fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+    }
+
+    pub fn has_ended(&mut self) -> bool {
+        self.0.try_wait().unwrap().is_some()
+    }
+
+    /// Waits for it to end by itself, with success.
+    pub fn finish(&mut self) {
+        eventually("it ends", || self.has_ended());
+        let status = self.0.wait().unwrap();
         assert!(status.success(), "{status}");
     }
 }
 
-impl Drop for Service {
+impl Drop for Program {
     fn drop(&mut self) {
         // It may have ended already.
-        let _ = self.child.kill();
-        let _ = self.child.wait();
+        self.0.kill().and_then(|()| self.0.wait()).ok();
     }
 }
 

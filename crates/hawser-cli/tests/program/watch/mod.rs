@@ -5,7 +5,6 @@ mod metrics;
 mod prometheus;
 
 use std::net::UdpSocket;
-use std::process::Child;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -72,17 +71,6 @@ impl Harbour {
             }
         });
         running
-    }
-}
-
-/// Another project's program, which is killed when this is dropped.
-struct Tool(Child);
-
-impl Drop for Tool {
-    fn drop(&mut self) {
-        // It may have ended already.
-        let _ = self.0.kill();
-        let _ = self.0.wait();
     }
 }
 

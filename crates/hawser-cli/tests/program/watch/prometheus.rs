@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use super::{GUIDE, Harbour, MONITORING, Tool, eventually, metric_names, output};
+use super::{GUIDE, Harbour, MONITORING, eventually, metric_names, output};
+use crate::site::Program;
 
 fn shipped(name: &str) -> String {
     fs::read_to_string(format!("{MONITORING}/{name}")).unwrap()
@@ -30,7 +31,7 @@ fn every_alert_passes_its_test_and_has_a_runbook() {
 /// A Prometheus that is set up as the guide says, but in a hurry.
 struct Prometheus {
     address: String,
-    _process: Tool,
+    _process: Program,
 }
 
 impl Prometheus {
@@ -48,7 +49,7 @@ impl Prometheus {
             .current_dir(harbour.site.path(""))
             .stderr(Stdio::null())
             .spawn();
-        Self { address, _process: Tool(process.expect("scripts/prepare installs Prometheus")) }
+        Self { address, _process: Program(process.expect("scripts/prepare installs Prometheus")) }
     }
 
     /// The result of a query, if it has one.
