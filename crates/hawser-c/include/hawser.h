@@ -49,8 +49,8 @@ typedef enum hawser_event_kind {
   HAWSER_LATE = 3,
   // `epoch` begins. Numbering starts from zero, and nothing of an earlier epoch follows.
   HAWSER_NEW_EPOCH = 4,
-  // `epoch` is over, and all before `seq` is accounted for. If it is `clean`, the sender sent no
-  // more; otherwise the rest is unknown.
+  // `epoch` is over. A receiver has accounted for all before `seq`; a sender has sent them. If it
+  // is `clean`, the sender sent no more; otherwise the rest is unknown.
   HAWSER_EPOCH_ENDED = 5,
   // The other end is not heard on any path. Losses are numbered when it is.
   HAWSER_LINK_DOWN = 6,
