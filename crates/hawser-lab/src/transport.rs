@@ -1,7 +1,7 @@
 //! All that a driver tells the transport: what an operator would write in its configuration, and
 //! never the losses, the bursts, the faults or the seed.
 
-use hawser_proto::{MTU_RANGE, PathConfig, Policy, Rate, Recode, Redundancy, Route, Span};
+use hawser_proto::{MTU_RANGE, PathConfig, Policy, Rate, Recode, Redundancy, Role, Route, Span};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Direction, End, Hop, Scenario};
@@ -41,6 +41,14 @@ impl Options {
     /// What relays are told.
     pub fn recode(&self) -> Recode {
         if self.recode == Some(false) { Recode::Off } else { Recode::default() }
+    }
+}
+
+/// What the transport calls an end.
+pub fn role(end: End) -> Role {
+    match end {
+        End::Sender => Role::Sender,
+        End::Receiver => Role::Receiver,
     }
 }
 

@@ -9,12 +9,12 @@ use anyhow::Result;
 use hawser::config::{
     EndpointFile, PathEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry, text, to_toml,
 };
-use hawser_proto::{PoolSecret, PrivateKey, Recode, Role, Route, Span, StreamId, Terms};
+use hawser_proto::{PoolSecret, PrivateKey, Recode, Route, Span, StreamId, Terms};
 
 use super::guest::Guest;
 use super::proxy::Proxy;
 use crate::scenario::{Direction, End, Scenario};
-use crate::transport;
+use crate::transport::{self, role};
 
 /// Any free port, so that a run leaves the usual one to a real service on the same machine.
 const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));
@@ -144,12 +144,5 @@ impl Operator<'_> {
         let mut bytes = [0; 32];
         self.0.seed_for(name, number).rng().fill(&mut bytes);
         bytes
-    }
-}
-
-fn role(end: End) -> Role {
-    match end {
-        End::Sender => Role::Sender,
-        End::Receiver => Role::Receiver,
     }
 }

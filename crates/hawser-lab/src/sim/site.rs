@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Role, Route, Span};
+use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, Span};
 use hawser_proto::{StreamConfig, StreamId, Terms};
 
 use super::clock::UNIX_START;
@@ -79,20 +79,16 @@ impl Site {
 
 fn route(scenario: &Scenario, stream: usize, path: usize, end: End, secret: &PoolSecret) -> Route {
     let keys = &scenario.paths[path];
-    let role = match (end, keys.relays) {
-        (End::Sender, 0) => {
-            return Route::Connect(address(scenario, path, Node::End(End::Receiver), FIRST_PORT));
-        }
-        (End::Receiver, 0) => return Route::Listen,
-        (End::Sender, _) => Role::Sender,
-        (End::Receiver, _) => Role::Receiver,
-    };
+    if keys.relays == 0 {
+        let receiver = address(scenario, path, Node::End(End::Receiver), FIRST_PORT);
+        return if end == End::Sender { Route::Connect(receiver) } else { Route::Listen };
+    }
     let pool = (0..keys.relays as u16).map(|relay| RelayAddress {
         name: format!("{}-{relay}", keys.name),
         address: address(scenario, path, Node::Relay, FIRST_PORT + relay),
     });
     let rate = transport::rate(scenario, stream, path, end);
-    let expires = UNIX_START + PASS_LIFE_S;
+    let (role, expires) = (transport::role(end), UNIX_START + PASS_LIFE_S);
     let pass = secret.issue(Terms { stream: StreamId(stream as u32), role, rate, expires });
     Route::Relays { pool: pool.collect(), pass }
 }
