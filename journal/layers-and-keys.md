@@ -16,7 +16,7 @@ keys cannot be added later, so this was settled first, by reasoning; the numbers
 
 We took the last. Its point is that what the sender wrote is beyond doubt, so shutting a relay out costs only that relay's additions, and a
 path's health is counted from datagrams that the relay cannot have made. It costs 0.7% of the wire and one GMAC at each end.
-`design.md` has only the first two layers; this is a departure.
+The first design had only the first two layers; this is a departure.
 
 ## Smaller choices
 
