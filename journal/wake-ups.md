@@ -29,8 +29,8 @@ The guess was that any pause would save time. It was wrong: 100 µs is dearer th
 30,000 a second against 21,000), presumably because a pause that gathers nothing is followed by a second sleep.
 
 250 µs saves a tenth of the CPU for 0.3 ms. 500 µs saves three tenths for 0.7 ms, and for over a millisecond at p99. A
-millisecond costs about a tenth more misses in long fades, and misses come before cores, so it is 250 µs. The choice is
-one constant, in `crates/hawser/src/crew.rs`, and is worth measuring again once the coding is cheaper.
+millisecond costs about a tenth more misses in long fades, and misses come before cores, so it is 250 µs. A busy
+thread now stretches it (`endpoint-speed.md`).
 
 ## GRO at a gateway's ingress
 
