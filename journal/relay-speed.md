@@ -1,0 +1,80 @@
+# What a relay's time goes on
+
+## The problem
+
+A relay should take 500,000 packets a second for at most 1.5 times what a bare forwarder spends on each, and add at most a
+millisecond. The first `hawser bench relay`, on a Xeon with GFNI, gave 1.4 times with 250 streams and 2.1 with 4,000. Recoding
+every packet at window 256 took 5.9 cores when packets came in frames, and would have taken 12 when they came singly.
+
+The guess was that coding and cache misses would be the cost. For default recoding it was wrong. With 4,000 streams `perf` gave:
+
+| | share of the relay's time |
+| --- | --- |
+| sending, which on loopback includes delivery | 51% |
+| receiving | 17% |
+| sleeping and waking | 10% |
+| tags, in and out | 7% |
+| the rest of our code | 14% |
+| of which mixing | 1% |
+
+So the work went into making fewer sends and fewer wake-ups. The final figures are in `docs/performance.md`. Those here are single
+runs on the Xeon, which was shared and varied by a tenth or more, unless they name the quiet EPYC.
+
+## What was kept
+
+**Mixes leave with what they follow.** The relay used to send a whole batch, then recode, then send again. Now it recodes as it
+leaves each stream, so a mix can end the run that it follows. Forwarding waits for the batch's mixes, which did not show in the
+delay (p99 0.34 ms either way).
+
+**IPv4 datagrams need no id.** The kernel draws one for any datagram that it might fragment, from a table that all cores share:
+3 to 4% of the time. Sockets now forbid fragments, until a send is refused as too long; from then on they allow them, as before.
+That was checked by hand, with the benchmark on a loopback of MTU 1,200.
+
+The two together are small: 3.5 µs to 3.1 with 250 streams. On the EPYC, 5.7–5.9 became 5.2–6.1, which is no clear gain.
+
+**Longer turns** gave the most. With fixed turns on the EPYC, in µs for each packet, three runs each:
+
+| turn | 250 streams | 4,000 streams | delay p50, p99, ms |
+| --- | --- | --- | --- |
+| 250 µs | 5.4, 6.1, 5.2 | 10.0, 9.2, 10.6 | 0.25, 0.44 |
+| 500 µs | 4.6, 4.3, 4.2 | 8.7, 7.7, 8.9 | 0.42, 0.73 |
+| 750 µs | | 8.3, 8.1, 8.1 | 0.46, 0.90 |
+
+A relay's turn now stretches with its load, as an endpoint's does, up to 600 µs. At 700 the p99 reached a millisecond.
+
+**A batch is sorted by destination.** With packets 250 µs apart in each stream that took 5.1–5.2 µs to 4.8. Gathering a whole
+turn before sorting was no cheaper (4.9) and added 0.1 ms, so it was never committed. The lab shows no gain from either, because
+its proxy is every stream's destination.
+
+**Several mixes in one pass**, for a relay that recodes everything. Singly arriving packets each fetched a whole window from the
+third-level cache. Now 16 mixes of a window of 256 are begun together, over the part that all will share, and each is finished
+with the 15 or so oldest and newest symbols. Every one still has its own seed and names the whole window, which a test checks.
+That took 24 µs to 12.5. Gathering the ragged ends of terms in a register, and selecting sources by runs, came afterwards; the
+final runs gave 9.4 to 14.4, against 27 to 29. It needs no new kernel. Default recoding does not use it: at 0.15 for each packet,
+too much of the window changes between mixes.
+
+## What failed
+
+**Prefetching each batch's streams** (2799928, removed in 56b4a9d), with a cheaper hash. In the profile the stalls left the
+functions that had them and turned up in others, and our code's share of the time went from 28.8% to 28.1%. On the EPYC it gave
+10.0, 9.2 and 10.6 µs, against 11.5, 9.3 and 9.7 without. The AES keys, which are much of a stream's state, lie behind a pointer
+that the library does not show.
+
+**Huge pages** for the heap gave 5.8 µs with 4,000 streams, which is what it took without.
+
+**Fewer threads.** Four took 6.8–7.2 µs on the EPYC where eight took 9.2–10.6, but they were nearly full, and the p99 was 5 to 25 ms.
+
+**The benchmark's first load** had a process for each 125,000 packets a second. On the EPYC it could offer only 380,000 to 460,000
+singly, which `in_pps` showed. It now has twice as many. The load was meant to be far cheaper than the relay, and is not: on
+loopback it pays the same kernel for the same datagrams.
+
+## What is left
+
+- **4,000 slow streams miss the bar.** Each packet is its own trip through the stack, as it is for the bare forwarder, and the
+  hops' reports add 80,000 datagrams a second each way, which the forwarder is spared. Not answering a report when other traffic
+  shows that the relay is alive would save a few percent. It was not tried, since pools steer by those answers.
+- **Without GFNI, recoding everything misses its bar.** The AVX2 kernel splits each byte into halves once for every mix, where a
+  kernel for several sums would do it once for all. Walking the window to choose what goes in a mix was also a quarter of the time
+  at window 256 on the Xeon.
+- **io_uring and AF_XDP were not tried.** The calls themselves are under 1% of the profile, so io_uring has nothing to save.
+  AF_XDP would skip the stack, which is two thirds of the cost, but loopback cannot show what it gains on a real card.
