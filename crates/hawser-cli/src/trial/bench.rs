@@ -62,7 +62,7 @@ struct Relay {
 
 /// Time encoding, recoding and decoding on one core, against naive elimination
 ///
-/// With 4,000 streams it takes a minute or two, and up to 2.5 GiB.
+/// With 4,000 streams it takes a few minutes, and gigabytes of memory.
 #[derive(clap::Args)]
 struct Codec {
     /// The numbers of streams that take turns

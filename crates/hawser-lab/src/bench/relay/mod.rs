@@ -33,8 +33,8 @@ use self::report::{Outcome, Spent};
 use crate::lab::process::Process;
 use crate::time::{MILLI, Nanos};
 
-/// The packets a second that one load process is trusted with. Sent singly, they take it up to
-/// two thirds of a core.
+/// The packets a second that one load process is trusted with. Sent singly, they take it most
+/// of a core.
 const PPS_PER_LOAD: f64 = 62_500.0;
 
 /// Runs the benchmark. `program` is `hawser`.
