@@ -1,5 +1,7 @@
-//! The examples in the README and the configuration reference are real.
+//! The examples in the README and the configuration reference are real, and so are the links.
 
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use hawser::notice::Line;
@@ -63,10 +65,58 @@ fn the_library_pages_programs_are_the_examples_that_are_compiled() {
 
 #[test]
 fn the_files_that_the_architecture_names_are_there() {
-    let crates = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let quoted = include_str!("../../../../docs/architecture.md").split('`').skip(1).step_by(2);
     for file in quoted.filter(|text| text.ends_with(".rs")) {
         let folder = if file.contains('/') { "" } else { "hawser-proto/src/sender" };
         assert!(crates.join(folder).join(file).is_file(), "{file}");
     }
+}
+
+/// Every Markdown file in or below this folder, but for what a build leaves.
+fn pages(folder: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let within = |entry: PathBuf| match entry.file_name().unwrap().to_str().unwrap() {
+        "target" | ".git" => Vec::new(),
+        name if name.ends_with(".md") => vec![entry],
+        _ if entry.is_dir() && !entry.is_symlink() => pages(&entry),
+        _ => Vec::new(),
+    };
+    entries.flat_map(within).collect()
+}
+
+/// A page without its fenced blocks.
+fn prose(page: &Path) -> String {
+    fs::read_to_string(page).unwrap().split("```").step_by(2).collect()
+}
+
+/// Whether a link on this page leads to a file, and to a heading of it if it names one.
+fn leads_somewhere(page: &Path, link: &str) -> bool {
+    let (file, anchor) = link.split_once('#').unwrap_or((link, ""));
+    let target = if file.is_empty() { page.to_owned() } else { page.with_file_name(file) };
+    let is_named = |heading: &str| {
+        let words = heading.trim_start_matches('#').trim().to_lowercase().replace(' ', "-");
+        words.replace(|it: char| !it.is_alphanumeric() && !"-_".contains(it), "") == anchor
+    };
+    let has_heading = || prose(&target).lines().filter(|it| it.starts_with('#')).any(is_named);
+    target.exists() && (anchor.is_empty() || has_heading())
+}
+
+#[test]
+fn every_relative_link_leads_to_its_file_and_its_heading() {
+    let (mut checked, mut broken) = (0, Vec::new());
+    for page in pages(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")) {
+        let text: String = prose(&page).split('`').step_by(2).collect();
+        let links = [("](", ')'), ("src=\"", '"')].into_iter().flat_map(|(start, end)| {
+            text.split(start).skip(1).map(move |rest| rest.split(end).next().unwrap())
+        });
+        for link in links.filter(|link| !link.contains("://")) {
+            checked += 1;
+            if !leads_somewhere(&page, link) {
+                broken.push(format!("{}: {link}", page.display()));
+            }
+        }
+    }
+    assert_eq!(broken, [""; 0]);
+    assert!(checked > 50, "only {checked} links were found");
 }
