@@ -17,7 +17,7 @@ use crate::wire::Kind;
 use crate::wire::note::{Echo, Heartbeat, Mark, Report};
 use crate::{
     Epoch, Outbox, PathConfig, Rate, Redundancy, Refusal, Role, SenderPathStats, SenderStats, Seq,
-    Span, StreamConfig, Time, WallOffset,
+    Span, StreamConfig, TICK, Time, WallOffset,
 };
 
 /// How far ahead of its rate a path may get. A frame then leaves in one or two system calls, and
@@ -275,10 +275,9 @@ impl Outflow {
         let echo = (1..=count).find_map(|step| self.paths[(last + step) % count].echo.0);
         let path = &mut self.paths[index];
         path.echoed = echo.map_or(last, |echo| echo.path);
-        let earlier = self
-            .marks
-            .iter()
-            .rfind(|mark| now - mark.at >= self.scheduler.duty(index).reach.horizon);
+        // Young enough to come two ticks before its deadline, in case the next heartbeat is held up.
+        let age = self.scheduler.duty(index).reach.horizon - TICK * 2;
+        let earlier = self.marks.iter().rfind(|mark| now - mark.at >= age);
         let heartbeat = Heartbeat {
             mark: self.window.mark(now),
             closing: self.closing,
