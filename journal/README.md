@@ -1,0 +1,30 @@
+# The journal
+
+One file for each decision: the problem, what was tried and its numbers, what was chosen, and what we got wrong. *The brief* is the
+customer's request and our first design notes, which are not in this repository; [`docs/architecture.md`](../docs/architecture.md) has what came of them.
+Figures are of the commit that each entry names, or of the time that it was written. [`docs/performance.md`](../docs/performance.md) has the latest.
+
+| entry | decision |
+| --- | --- |
+| [baseline](baseline.md) | The textbook scheme, whole, and its figures: what the rest is measured against. |
+| [code-variants](code-variants.md) | A systematic window that closes on the deadline, and relays that forward first. |
+| [delay-asymmetry](delay-asymmetry.md) | A window for each path. One for all misses forty times as much. |
+| [decode-and-recode-cost](decode-and-recode-cost.md) | Eliminate on coefficients, over missing symbols only. |
+| [relay-crash](relay-crash.md) | Every coded datagram is a whole, true equation, so a stale one is only useless. |
+| [layers-and-keys](layers-and-keys.md) | Three tags on a datagram, and nothing on disk but configuration. |
+| [lying-relays](lying-relays.md) | Keep the sender's repairs in reserve, and shut out only a relay that is proved to lie. |
+| [outsiders](outsiders.md) | What floods, replays, rivals and bad clocks can do, and what broke. |
+| [swarm](swarm.md) | Random scenarios: what they found, the planted bugs, and endurance. |
+| [fuzzing](fuzzing.md) | Fuzz with real keys, so as to reach past authentication. |
+| [independent-check](independent-check.md) | The promises, checked from the outside by someone else. |
+| [repair-shape](repair-shape.md) | Repairs of two or three symbols far apart in time beat dense ones in fades. |
+| [what-goes-where](what-goes-where.md) | Loads, then layers; when dense is better after all; sender or relay; packing. |
+| [redundancy-that-sets-itself](redundancy-that-sets-itself.md) | Forecast from the losses, not steer by the misses; budgets; `lean`. |
+| [wake-ups](wake-ups.md) | A busy worker takes turns, and the ingress does not coalesce. |
+| [endpoint-speed](endpoint-speed.md) | Where a crane's processor time goes, and what reduced it. |
+| [relay-speed](relay-speed.md) | The same for a relay. |
+| [lab-across-machines](lab-across-machines.md) | Judge each stream where it ends. |
+| [scale](scale.md) | Why nothing coordinates, and what broke on the way to 4,000 cranes. |
+| [fleet-keys](fleet-keys.md) | A fleet's keys are derived, not stored. |
+| [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
+| [watching](watching.md) | Metrics that stay bounded and off the packet path. |
