@@ -19,6 +19,9 @@ const SEAT_LIFE: Span = Span::from_secs(5);
 /// delivers, and by then the clock bound has loosened by 12 ms anyway.
 const FED_SEAT_LIFE: Span = Span::from_secs(60);
 
+/// Standings take at most one part in so many of a hop, or on a thin one they crowd out heartbeats.
+const STANDING_PARTS: u64 = 16;
+
 /// Checks passes and hands out cookies. It keeps nothing for a caller until that has shown a good
 /// pass and proved its address.
 pub struct Door {
@@ -197,9 +200,9 @@ impl Seat {
     /// told only so often, or a flood of them would fill the caller's hop.
     pub fn tell(&mut self, now: Time, standing: Standing, outbox: &mut Outbox) {
         if now >= self.tell_at {
-            self.tell_at = now + TICK / 4;
             let bytes = self.send(Kind::Status, outbox, |out| standing.write(out));
             self.to_caller.spend(now, bytes);
+            self.tell_at = now + (self.to_caller.time_for(bytes) * STANDING_PARTS).max(TICK / 4);
         }
     }
 

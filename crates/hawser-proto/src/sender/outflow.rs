@@ -229,7 +229,7 @@ impl Outflow {
             if self.paths[index].pulse.take_due(now) {
                 bytes += self.send_heartbeat(now, index, link, outbox);
                 self.pacers[index].spend(now, bytes);
-                self.paths[index].pulse.sent(now, bytes, &self.pacers[index]);
+                self.paths[index].pulse.sent_heartbeat(now, bytes, &self.pacers[index]);
             }
             if self.paths[index].pulse.due().is_none() {
                 bytes += self.send_data(now, index, link, outbox, stats);
@@ -322,7 +322,7 @@ impl Outflow {
                 // The hop is down. What is booked on it will expire.
                 break;
             }
-            pulse.sent(now, bytes, pacer);
+            pulse.sent_data(now, bytes, pacer);
             *count += 1;
             total += bytes;
         }

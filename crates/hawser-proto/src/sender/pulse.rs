@@ -39,11 +39,20 @@ impl Pulse {
         self.owed.take_if(|_| due).is_some()
     }
 
-    /// Notes a datagram that `pacer` has been charged for.
-    /// A short one catches up with a long one at the second hop, so its time counts twice.
-    pub fn sent(&mut self, now: Time, bytes: usize, pacer: &Pacer) {
+    /// Notes a source or a repair that `pacer` has been charged for. A heartbeat would catch up
+    /// with it at the second hop, so its time counts twice.
+    pub fn sent_data(&mut self, now: Time, bytes: usize, pacer: &Pacer) {
+        self.sent(now, bytes, bytes, pacer);
+    }
+
+    /// The next heartbeat is as long and cannot catch up, so a small gap will do.
+    pub fn sent_heartbeat(&mut self, now: Time, bytes: usize, pacer: &Pacer) {
+        self.sent(now, bytes, bytes / 4, pacer);
+    }
+
+    fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize, pacer: &Pacer) {
         self.link.spend(now, bytes);
-        let clear_at = |pacer: &Pacer| pacer.drained_to(BURST) + pacer.time_for(bytes);
+        let clear_at = |pacer: &Pacer| pacer.drained_to(BURST) + pacer.time_for(gap_bytes);
         (self.paced_at, self.clear_at) = (clear_at(pacer), clear_at(&self.link));
     }
 
