@@ -26,7 +26,7 @@ false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
 | `undated-losses` | 1 in 30,000, once the judge was tightened | With a deadline of 824 ms, the losses of a 200 ms outage could only be dated by what came after it. | With a long deadline, a heartbeat repeats an earlier mark |
 | `heartbeat-catches-up` | 1 in 50,000 | On a thin path a heartbeat caught up with the long datagram before it at the second hop, whose queue was shorter than that. | It waits for both hops to be clear |
 | `one-datagram-is-too-slow` | 2 in 50,000 | A path of 200 kbit/s was quick for heartbeats, and took 50 ms over each repair that it was given. | A full datagram's own time counts towards a path's being hopeless |
-| `thinner-than-its-chatter` | 1 in 100,000 | On a path of 42 kbit/s, knocks, hellos and heartbeats together were over the rate, and its queue dropped the heartbeats. | Hop traffic and hellos get an eighth of the rate, and no heartbeat goes over it. Over IPv6 that was still 13 ms late, and sending the earlier mark two ticks sooner did not mend it: the relay's answers to the receiver's knocks were filling the far hop. They now get a sixteenth |
+| `thinner-than-its-chatter` | 1 in 100,000 | On a path of 42 kbit/s, knocks, hellos and heartbeats together were over the rate, and its queue dropped the heartbeats. | Hop traffic and hellos get an eighth of the rate, and no heartbeat goes over it. Over IPv6 that was still 13 ms late, and sending the earlier mark two ticks sooner did not mend it: the relay's answers to the receiver's knocks were filling the far hop. They now get a sixteenth, and what mended it at last was holding the receiver's knocks to an eighth as well. A receiver's reports can still exceed a hop of under 100 kbit/s |
 | `shedding-on-a-lossy-path` | 1 in 100,000 | With no data on the last path, five heartbeats in a row were lost. | They come four times as often while no path carries the stream |
 | `trial-without-relapse` | 1 in 100,000 | A dead path's trial doubled each time that the other path flickered, so it was distrusted for 2 s when it came back. | Only a path that had mended can relapse |
 

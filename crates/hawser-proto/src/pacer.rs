@@ -1,6 +1,6 @@
 //! Keeping to a rate.
 
-use crate::{Rate, Span, Time};
+use crate::{Rate, Span, TICK, Time};
 
 /// Models the queue in front of a link: how long what has been sent takes to leave at its rate.
 #[derive(Clone, Debug)]
@@ -52,5 +52,24 @@ impl Pacer {
             self.spend(now, bytes);
         }
         room
+    }
+}
+
+/// Keeps a hop's own traffic and the handshake to an eighth of its rate, by skipping ticks. Only a
+/// hop of under a megabit or so ever has to.
+#[derive(Clone, Debug)]
+pub struct Chatter(Pacer);
+
+impl Chatter {
+    pub fn new(rate: Rate) -> Self {
+        Self(Pacer::new(Rate(rate.0 / 8)))
+    }
+
+    pub fn has_room(&self, now: Time) -> bool {
+        self.0.backlog(now) <= TICK
+    }
+
+    pub fn spend(&mut self, now: Time, bytes: usize) {
+        self.0.spend(now, bytes);
     }
 }

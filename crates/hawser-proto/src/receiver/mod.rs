@@ -15,6 +15,7 @@ use crate::clock::Claims;
 use crate::crypto::Entropy;
 use crate::hop::Link;
 use crate::notices::Notices;
+use crate::pacer::Chatter;
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
@@ -29,6 +30,7 @@ pub const HANDOVER_MARGIN: Span = Span::from_micros(500);
 pub struct Receiver {
     config: StreamConfig,
     links: Vec<Link>,
+    chatter: Vec<Chatter>,
     live: Option<Box<Inflow>>,
     greeter: Greeter,
     /// The highest that has had an epoch.
@@ -55,6 +57,7 @@ impl Receiver {
         let paths = vec![Default::default(); config.paths.len()];
         Self {
             links: Link::all(&config, Role::Receiver, &pair, &mut entropy),
+            chatter: config.paths.iter().map(|path| Chatter::new(path.rate)).collect(),
             live: None,
             greeter: Greeter::new(config.paths.len(), pair, entropy),
             generation: 0,
@@ -153,8 +156,12 @@ impl Receiver {
         }
         let in_touch = self.live.is_some() && !self.notices.link_is_down();
         let replies = self.greeter.take_replies();
-        for (link, path) in self.links.iter_mut().zip(&self.config.paths) {
-            link.poll(now, tick, HopReport::new(&self.config, path, in_touch), outbox);
+        for ((link, path), chatter) in
+            self.links.iter_mut().zip(&self.config.paths).zip(&mut self.chatter)
+        {
+            let report = HopReport::new(&self.config, path, in_touch);
+            let bytes = link.poll(now, tick && chatter.has_room(now), report, outbox);
+            chatter.spend(now, bytes);
             for reply in &replies {
                 link.broadcast(Kind::Welcome, reply, outbox);
             }

@@ -173,7 +173,7 @@ impl Outflow {
     }
 
     pub fn has_room_for_chatter(&self, now: Time, path: usize) -> bool {
-        self.paths[path].pulse.has_room_for_chatter(now)
+        self.paths[path].pulse.chatter.has_room(now)
     }
 
     pub fn tick(&mut self, now: Time, links: &mut [Link], wall: Option<WallOffset>) {

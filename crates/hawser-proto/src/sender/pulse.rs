@@ -2,11 +2,8 @@
 //! they wait for room like anything else, or a thin path's own queue would drop them all.
 
 use super::outflow::BURST;
-use crate::pacer::Pacer;
+use crate::pacer::{Chatter, Pacer};
 use crate::{Rate, TICK, Time};
-
-/// The hop's own traffic and the hellos may take one part in so many of a path's rate.
-const CHATTER_PARTS: u64 = 8;
 
 pub struct Pulse {
     /// Since when a heartbeat has been waiting.
@@ -16,12 +13,12 @@ pub struct Pulse {
     /// The link at its configured rate, and when there will be room on that.
     link: Pacer,
     clear_at: Time,
-    chatter: Pacer,
+    pub chatter: Chatter,
 }
 
 impl Pulse {
     pub fn new(rate: Rate) -> Self {
-        let (link, chatter) = (Pacer::new(rate), Pacer::new(Rate(rate.0 / CHATTER_PARTS)));
+        let (link, chatter) = (Pacer::new(rate), Chatter::new(rate));
         Self { owed: None, paced_at: Time::default(), link, clear_at: Time::default(), chatter }
     }
 
@@ -60,10 +57,5 @@ impl Pulse {
         self.link.spend(now, bytes);
         self.chatter.spend(now, bytes);
         self.clear_at = self.clear_at.max(self.link.drained_to(BURST));
-    }
-
-    /// Only a path of under a megabit or so ever has to skip a tick.
-    pub fn has_room_for_chatter(&self, now: Time) -> bool {
-        self.chatter.backlog(now) <= TICK
     }
 }
