@@ -52,7 +52,13 @@ cost none that could be seen. The floor is 0.66 runs, one for each send on each 
 A proxy read each socket twice as often as its hop's delay needs, and each queue kept spare buffers of its own, which had
 left the cache by the time that they were used. Mending both took 100 cranes from 3.73 and 3.32 cores to 3.49 and 3.33,
 which is hardly outside the noise. Letting datagrams leave up to 1.5 or 3 ms late gave 3.1 and 2.8 cores, and made the
-relays and receivers look cheaper too.
+relays and receivers look cheaper too. On a 32-processor EPYC, 3 ms did not get 250 cranes through either: 51% on time, against 42 to 55%.
+
+## The first second
+
+On that machine, most of what 125 or 175 cranes miss is in their first second. glibc grows a thread's heap a page at a time, with a
+call that locks the whole address space. With `MALLOC_TOP_PAD_` at 8 MB, one run of 250 missed 94,000 in its first second, where runs
+without it missed 360,000 to 430,000. The program now sets that itself, to 32 MiB.
 
 ## An overloaded receiver: not solved
 

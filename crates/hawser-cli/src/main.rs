@@ -35,6 +35,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    hawser_io::reserve_heap();
     let outcome = match Command::parse() {
         Command::Demo(args) => trial::demo::run(args),
         Command::Init(args) => init::run(args),

@@ -39,5 +39,5 @@ pub use clock::{now, wall_offset};
 pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};
 pub use socket::{Options, Socket};
-pub use sys::{interface_index, raise_file_limit};
+pub use sys::{interface_index, raise_file_limit, reserve_heap};
 pub use tempo::Tempo;

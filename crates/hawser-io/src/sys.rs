@@ -112,3 +112,15 @@ impl RawAddress {
         }
     }
 }
+
+/// Has the allocator reserve addresses in large steps. It takes no memory until that is used.
+///
+/// glibc otherwise grows a thread's heap a page at a time, each under a lock that stalls the
+/// process's other threads. When many streams start at once, that costs them their first second.
+pub fn reserve_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes two integers. If it fails, the heap only grows as it did.
+    unsafe {
+        libc::mallopt(libc::M_TOP_PAD, 32 << 20);
+    }
+}
