@@ -90,6 +90,15 @@ fn an_unreported_loss_is_caught_even_at_the_very_end() {
 }
 
 #[test]
+fn a_gap_is_excused_only_where_a_crane_stopped_reading() {
+    let is_unread = |got: &Got| matches!(got.what, What::Unread);
+    let deaf = RECORD.cranes.iter().position(|crane| crane.got.iter().any(is_unread)).unwrap();
+    expect_breach(Promise::Numbers, |record| record.cranes[deaf].got.retain(|got| !is_unread(got)));
+    let [_, afterwards] = last_messages(&RECORD.cranes[deaf]);
+    expect_breach(Promise::Numbers, |record| _ = record.cranes[deaf].got.remove(afterwards));
+}
+
+#[test]
 fn a_silently_late_message_or_a_false_validity_is_caught() {
     expect_breach(Promise::Deadline, |record| {
         drop_lines(record, "late");
@@ -135,6 +144,9 @@ fn a_silent_blackout_or_refusal_is_caught() {
     expect_breach(Promise::Blackout, |record| {
         drop_frames(record, |what| matches!(what, What::LinkDown))
     });
+    expect_breach(Promise::Blackout, |record| {
+        drop_frames(record, |what| matches!(what, What::LinkUp))
+    });
     expect_breach(Promise::Refusals, |record| drop_lines(record, "refused"));
 }
 
@@ -165,5 +177,8 @@ fn a_missed_rate_is_caught_when_limits_count() {
         .flat_map(|crane| &mut crane.got)
         .step_by(400)
         .for_each(|got| got.at += DEADLINE);
-    assert!(check(&record).to_string().contains("MISSED 99.9% on time with a path cut"));
+    record.wire.fullest_second = 1100;
+    let verdict = check(&record).to_string();
+    assert!(verdict.contains("MISSED 99.9% on time with a path cut"), "{verdict}");
+    assert!(verdict.contains("MISSED 102% of a hop's rate"), "{verdict}");
 }

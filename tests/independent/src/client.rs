@@ -25,6 +25,8 @@ pub struct Client {
     pub busy: bool,
     pub gateways: [SocketAddrV4; 2],
     pub socket: UdpSocket,
+    /// While set, the crane does not read, and its socket holds next to nothing.
+    pub deaf: AtomicBool,
     pub last_message_at: AtomicU64,
     /// How many each console has sent, and up to which of them the frames have accounted for.
     pub sent: [AtomicU64; 2],
@@ -78,22 +80,38 @@ pub fn consoles(
     record
 }
 
-/// Reads until `over`. Gives what each crane got, and whether its socket overflowed.
+/// Reads until `over`. Gives what each crane got, and whether its socket overflowed other than on purpose.
 pub fn cranes(clients: &[Client], over: &AtomicBool) -> Vec<(Vec<Got>, bool)> {
     let mut reader = Reader::new();
     clients.iter().enumerate().for_each(|(place, client)| reader.watch(&client.socket, place));
-    let mut record = vec![(Vec::new(), false); clients.len()];
+    let mut record = vec![(Vec::<Got>::new(), false); clients.len()];
     let mut latest = vec![(0, 0); clients.len()];
+    // How many each socket has dropped, and when it was last made to.
+    let mut drops = vec![(0, 0..0); clients.len()];
     let mut scratch = Vec::new();
     loop {
         let was_over = over.load(Relaxed);
         for place in reader.ready() {
             let (client, (got, overflowed)) = (&clients[place], &mut record[place]);
-            while let Some(datagram) = reader.read(&client.socket) {
+            let (dropped, deafness) = &mut drops[place];
+            let is_deaf = client.deaf.load(Relaxed);
+            if is_deaf != (deafness.end == u64::MAX) {
+                let buffer = if is_deaf { 0 } else { net::BUFFER };
+                net::set_buffer(&client.socket, buffer).expect("it is a socket");
+                *deafness = if is_deaf { now()..u64::MAX } else { deafness.start..now() };
+            }
+            while !is_deaf && let Some(datagram) = reader.read(&client.socket) {
+                if datagram.dropped > std::mem::replace(dropped, datagram.dropped) {
+                    let at = got.last().map_or(0, |last| last.at);
+                    if at < deafness.end && datagram.at > deafness.start {
+                        got.push(Got { at, epoch: 0, what: What::Unread });
+                    } else {
+                        *overflowed = true;
+                    }
+                }
                 let (epoch, what) =
                     parse(client, datagram.bytes, &mut scratch).unwrap_or((0, What::Garbled));
                 got.push(Got { at: datagram.at, epoch, what });
-                *overflowed |= datagram.overflowed;
                 let (console, accounted) = &mut latest[place];
                 match what {
                     What::Message { label, .. } => {

@@ -39,12 +39,17 @@ pub fn wall_clock_was_stepped() -> bool {
     wall_offset().abs_diff(*WALL_OFFSET) > 10_000
 }
 
+pub const BUFFER: usize = 16 << 20;
+
+pub fn set_buffer(socket: &UdpSocket, bytes: usize) -> nix::Result<()> {
+    setsockopt(socket, sockopt::RcvBufForce, &bytes)
+        .or_else(|_| setsockopt(socket, sockopt::RcvBuf, &bytes))
+}
+
 pub fn bind(address: SocketAddrV4) -> std::io::Result<UdpSocket> {
-    const BUFFER: usize = 16 << 20;
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
-    setsockopt(&socket, sockopt::RcvBufForce, &BUFFER)
-        .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &BUFFER))?;
+    set_buffer(&socket, BUFFER)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     setsockopt(&socket, sockopt::RxqOvfl, &1)?;
     Ok(socket)
@@ -54,8 +59,8 @@ pub struct Datagram<'a> {
     pub bytes: &'a [u8],
     pub from: SocketAddr,
     pub at: u64,
-    /// Whether the socket has ever dropped one.
-    pub overflowed: bool,
+    /// How many the socket had dropped by then.
+    pub dropped: u32,
 }
 
 /// Reads any number of sockets.
@@ -90,11 +95,11 @@ impl Reader {
         let header =
             recvmsg::<SockaddrIn>(socket.as_raw_fd(), &mut parts, control, MsgFlags::empty())
                 .ok()?;
-        let (mut at, mut overflowed) = (None, false);
+        let (mut at, mut dropped) = (None, 0);
         for control in header.cmsgs().expect("there is room for both") {
             match control {
                 ControlMessageOwned::ScmTimestampns(wall) => at = Some(nanos(wall) - *WALL_OFFSET),
-                ControlMessageOwned::RxqOvfl(dropped) => overflowed = dropped > 0,
+                ControlMessageOwned::RxqOvfl(count) => dropped = count,
                 _ => {}
             }
         }
@@ -103,7 +108,7 @@ impl Reader {
             bytes: &self.bytes[..len],
             from,
             at: at.expect("timestamps are on"),
-            overflowed,
+            dropped,
         })
     }
 }

@@ -53,6 +53,24 @@ struct Lane {
     last_due: u64,
 }
 
+/// What one process sends forward on one hop.
+#[derive(Default)]
+struct Meter {
+    second: u64,
+    bits: u64,
+}
+
+impl Meter {
+    /// Counts a datagram, and tells how much has entered in its second.
+    fn add(&mut self, at: u64, bytes: usize) -> u64 {
+        if at / (1000 * MS) > self.second {
+            (self.second, self.bits) = (at / (1000 * MS), 0);
+        }
+        self.bits += 8 * bytes as u64;
+        self.bits
+    }
+}
+
 impl Lane {
     /// When a datagram that enters at `at` comes out, if it does.
     fn carry(&mut self, hop: &Hop, at: u64, rng: &mut Rng) -> Option<u64> {
@@ -84,6 +102,7 @@ pub fn run(hops: &[Hop], cuts: &AtomicU16, over: &AtomicBool, mut rng: Rng) -> W
     }
     let mut backs = HashMap::new();
     let mut lanes = vec![[Lane::default(); 2]; hops.len()];
+    let mut meters = HashMap::<_, Meter>::new();
     let mut flying = BinaryHeap::new();
     let mut wire = Wire::default();
     while !over.load(Relaxed) {
@@ -109,6 +128,11 @@ pub fn run(hops: &[Hop], cuts: &AtomicU16, over: &AtomicBool, mut rng: Rng) -> W
                     (*back, hop.relay.into())
                 });
                 let forward = caller.is_none() == (hop.side == NEAR);
+                if forward {
+                    let bits = meters.entry((key, out)).or_default().add(at, bytes.len() + 28);
+                    let share = bits / 1000 / u64::from(PATHS[hop.path].mbit);
+                    wire.fullest_second = wire.fullest_second.max(share);
+                }
                 let bit = cut(hop.path, hop.side, forward);
                 if cuts.load(Relaxed) & bit != 0 {
                     continue;

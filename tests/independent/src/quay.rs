@@ -61,6 +61,7 @@ pub fn play(options: &Options) -> Result<Record> {
             record.wire.datagrams += wire.datagrams;
             record.wire.oversize += wire.oversize;
             record.wire.readable += wire.readable;
+            record.wire.fullest_second = record.wire.fullest_second.max(wire.fullest_second);
             record.wire.held_up += wire.held_up;
             record.wire.longest_hold = record.wire.longest_hold.max(wire.longest_hold);
         }
@@ -109,6 +110,8 @@ impl Director<'_> {
                 break;
             }
         }
+
+        acts.push(self.act(script::deafness(1, 1000 + hold), rest)?);
 
         // The run ends on an overflow, so that nothing comes after it to reveal the loss.
         let Scene { name, kind, berth, steps } = script::overflow(1);
@@ -200,6 +203,10 @@ impl Director<'_> {
                 self.holders[berth] = (1 - self.holders[berth].0, self.holders[berth].1 + 1)
             }
             Step::Hush(berth) => berths[berth].orders.hushed.store(true, Relaxed),
+            Step::Deaf(berth, is_deaf) => {
+                let crane = berths[berth].clients.last().expect("a berth has cranes");
+                crane.deaf.store(is_deaf, Relaxed);
+            }
             Step::Burst(berth, count) => {
                 berths[berth].orders.burst.store(count, Relaxed);
                 while berths[berth].orders.burst.load(Relaxed) > 0 {

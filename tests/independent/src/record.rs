@@ -83,6 +83,8 @@ pub enum What {
     LinkUp,
     /// No frame of this stream, or bytes that none of its consoles would send.
     Garbled,
+    /// Not a frame: the crane had stopped reading, and its socket dropped what came next.
+    Unread,
 }
 
 /// Which send a message's bytes are those of.
@@ -173,6 +175,8 @@ pub enum Kind {
     Relay,
     /// Two paths are cut, so misses are expected, but not slow reports of them.
     LastPath,
+    /// One crane stops reading, which must not hurt those that share its gateway's process.
+    Deaf,
     /// No path works for seconds.
     Blackout,
     /// An end is held up or out of reach, but keeps its epoch.
@@ -192,7 +196,7 @@ pub enum Kind {
 impl Kind {
     /// Whether both ends, and a path between them, work throughout.
     pub fn spares_a_path(self) -> bool {
-        matches!(self, Self::Cut | Self::Relay | Self::LastPath)
+        matches!(self, Self::Cut | Self::Relay | Self::LastPath | Self::Deaf)
     }
 }
 
@@ -205,6 +209,8 @@ pub struct Wire {
     pub oversize: u64,
     /// Those, of a sample, in which a message could be read.
     pub readable: u64,
+    /// The most that a sender or a relay sent forward on one hop in one second, in thousandths of its rate.
+    pub fullest_second: u64,
     /// Those that a proxy passed on over 2 ms late, for want of a processor.
     pub held_up: u64,
     /// The latest that any was passed on.

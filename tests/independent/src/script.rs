@@ -32,6 +32,8 @@ pub enum Step {
     Burst(usize, u32),
     /// The berth's consoles fall silent, and stay so until a while after the last step.
     Hush(usize),
+    /// The berth's last crane stops reading, or starts again.
+    Deaf(usize, bool),
 }
 
 /// Steps, each at so many milliseconds from the start.
@@ -85,6 +87,12 @@ pub fn overflow(berth: usize) -> Scene {
         berth: Some(berth),
         steps,
     }
+}
+
+/// An application behind a gateway stops reading, until its socket has long overflowed.
+pub fn deafness(berth: usize, ms: u64) -> Scene {
+    let steps = vec![(0, Step::Deaf(berth, true)), (ms, Step::Deaf(berth, false))];
+    Scene { name: "a crane stops reading".into(), kind: Kind::Deaf, berth: Some(berth), steps }
 }
 
 /// Faults last about `hold` milliseconds. Only odd berths have their receivers killed, since bare messages can

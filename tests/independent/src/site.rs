@@ -117,6 +117,7 @@ impl Site {
                 busy,
                 gateways,
                 socket,
+                deaf: false.into(),
                 last_message_at,
                 sent,
                 accounted,

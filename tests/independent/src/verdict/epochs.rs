@@ -37,8 +37,9 @@ fn progress(stream: &Stream, verdict: &mut Verdict) {
             let mut news = news
                 .filter(|got| got.at > act.from)
                 .map(|got| (got.at, matches!(got.what, What::LinkUp)));
-            let is_reported =
-                news.any(|(at, is_up)| at <= act.until && !is_up) && news.any(|(_, is_up)| is_up);
+            // A later fault's `link_up` must not pass for this one's.
+            let is_reported = news.any(|(at, is_up)| at <= act.until && !is_up)
+                && news.next().is_some_and(|(_, is_up)| is_up);
             verdict.demand(Promise::Blackout, is_reported, || {
                 stream.evidence(act.from, "no link_down and link_up")
             });

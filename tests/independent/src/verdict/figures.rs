@@ -5,7 +5,7 @@ use std::fmt;
 
 use super::stream::Stream;
 use super::{act_at, when};
-use crate::record::{Act, DEADLINE, Kind, MS, Wire};
+use crate::record::{Act, DEADLINE, Kind, MS, What, Wire};
 
 #[derive(Clone, Copy, Default)]
 struct Share {
@@ -66,6 +66,7 @@ pub struct Figures {
     cut: Share,
     relay: Share,
     bystanders: Share,
+    beside_deaf: Share,
     worst: Option<Share>,
     loss_report: Longest,
     loss_report_after: Longest,
@@ -81,6 +82,7 @@ impl Figures {
     pub fn add(&mut self, stream: &Stream) {
         self.partial_records += usize::from(!stream.is_whole);
         let strikes = |act: &Act| act.berth.is_none_or(|berth| berth == stream.crane.berth);
+        let was_deaf = stream.frames.iter().any(|got| matches!(got.what, What::Unread));
         let mut one_path_out = Share::default();
         for (place, act) in stream.record.acts.iter().enumerate() {
             // The first act starts every process at once, which is not a restart.
@@ -92,13 +94,17 @@ impl Figures {
                 Kind::Cut => &mut self.cut,
                 Kind::Relay => &mut self.relay,
                 _ if !strikes(act) => &mut self.bystanders,
+                Kind::Deaf if !was_deaf => &mut self.beside_deaf,
                 _ => continue,
             };
             let share = share(stream, act);
             total.add(share);
-            if strikes(act) {
+            if matches!(act.kind, Kind::Cut | Kind::Relay) {
                 one_path_out.add(share);
                 self.by_act.entry(act.name.clone()).or_default().add(share);
+            } else if share.missed > 0 {
+                let name = format!("{}, bystanders with misses", act.name);
+                self.by_act.entry(name).or_default().add(share);
             }
         }
         if stream.crane.busy
@@ -145,7 +151,7 @@ impl Figures {
 
     /// Whether each limit was met, and its line.
     pub fn lines(&self) -> Vec<(bool, String)> {
-        let (partial, late, Wire { datagrams, held_up, longest_hold, .. }) =
+        let (partial, late, Wire { datagrams, fullest_second, held_up, longest_hold, .. }) =
             (self.partial_records, self.reported_late, self.wire);
         let held_up = 100.0 * held_up as f64 / datagrams.max(1) as f64;
         vec![
@@ -153,6 +159,15 @@ impl Figures {
             self.relay.line("with a relay killed or paused"),
             self.worst.unwrap_or_default().line("for the worst stream in those two"),
             self.bystanders.line("while another stream's end fails"),
+            self.beside_deaf.line("beside a crane that stops reading"),
+            (
+                // A second's worth, and the burst that pacing allows.
+                fullest_second <= 1020,
+                format!(
+                    "102% of a hop's rate in its fullest second: {:.1}%",
+                    fullest_second as f64 / 10.0
+                ),
+            ),
             self.loss_report.line(100, "from a deadline to its loss report"),
             self.loss_report_after
                 .line(1000, "from the end of a blackout or a pause to its loss reports"),

@@ -89,6 +89,7 @@ impl<'a> Stream<'a> {
             }
         }
         verdict.figures.reported_late += reported_late.len();
+        let mut follows_unread = false;
         for got in self.frames {
             let (first, count) = match got.what {
                 What::Message { number, .. } => (number, 1),
@@ -104,6 +105,10 @@ impl<'a> Stream<'a> {
                     });
                     continue;
                 }
+                What::Unread => {
+                    follows_unread = true;
+                    continue;
+                }
                 What::Late { .. } | What::LinkDown | What::LinkUp => continue,
             };
             if !self.is_whole && self.epochs.last().is_none_or(|epoch| epoch.id != got.epoch) {
@@ -115,7 +120,8 @@ impl<'a> Stream<'a> {
                 self.evidence(got.at, format!("stray {got:?}"))
             });
             let Some(&Epoch { next, origin, .. }) = open else { continue };
-            let follows = first == next || !self.is_whole && first > next;
+            let may_skip = std::mem::take(&mut follows_unread) || !self.is_whole;
+            let follows = first == next || may_skip && first > next;
             verdict.demand(Promise::Numbers, follows, || {
                 self.evidence(got.at, format!("{got:?}, not {next}"))
             });
@@ -192,7 +198,7 @@ impl<'a> Stream<'a> {
         let is_late = got.at > valid_until.map_or(latest, |until| latest.min(until + CLOCK_ERROR));
         verdict.demand(
             Promise::Deadline,
-            !is_late || is_excused || self.were_last_words(got.at),
+            !is_late || is_excused || self.were_last_words(got.at) || self.was_last_heard(got.at),
             || {
                 self.evidence(
                     got.at,
@@ -201,6 +207,15 @@ impl<'a> Stream<'a> {
             },
         );
         self.on_time[console][label.index as usize] = got.at <= sent.before + DEADLINE;
+    }
+
+    /// Whether the crane was deaf to what followed the hand-over at `time`, and so to its being taken back.
+    fn was_last_heard(&self, time: u64) -> bool {
+        let since = &self.frames[self.frames.partition_point(|got| got.at < time)..];
+        since
+            .iter()
+            .take_while(|got| got.at < time + MS)
+            .any(|got| matches!(got.what, What::Unread))
     }
 
     /// Whether the receiver was killed with nothing said after the hand-over at `time`, and so could not take it back.
