@@ -33,7 +33,7 @@ They share no process but the pools, which the other cranes used unharmed; their
 That points at the network. It is not proved, because the lab keeps only each pair's slowest probe and not its time. It should keep both.
 
 **Small packets are not a small load.** We expected a twentieth of the messages to be about a twentieth of the datagrams. At 100 messages a second a
-stream still sent its relays about 650 datagrams a second, a tenth of a full crane's, and at 40 about 520. Heartbeats, reports and the repairs that
+stream still sent its relays about 630 datagrams a second, a ninth of a full crane's, and at 40 about 510. Heartbeats, reports and the repairs that
 a slow stream needs set a floor. So 4,000 slow streams overloaded the network as 400 full ones had not, and going from 100 to 40 saved only 11% of the
 processor time. That floor is the thing to lower if a port has many quiet streams.
 
