@@ -87,6 +87,10 @@ given up first, and 14 are lost under either (`more-than-a-decoder-spans.toml`).
 Under the stricter judge, 29,999 of seeds 0 to 29,999 pass at 0602e98. In seed 26005, which is not diagnosed, the deadline is 824 ms
 and the one path left has fades of 57 ms; a loss is reported 103 ms too late.
 
+## Where it stands
+At 0789c85 all of seeds 0 to 99,999 pass. Those are the seeds whose failures were mended, so they flatter it: FRESH.
+
 ## Endurance
-Six simulated hours of one crane at 6bd54cf, with the fibre cut for 5 s in each minute: 43 million messages, 417
-missed, no breach. The whole simulator, judge included, stayed between 9.6 and 10.3 MB.
+`scenarios/endurance/day.toml` in the simulator, at a898407: one crane for 24 hours in one epoch, with a cut and three relay faults
+each minute. Of 173 million messages 0.0019% missed, with no breach, and the longest gap was 53 ms. The whole process, judge and
+timeline included, went from 12.1 to 13.0 MB.
