@@ -84,3 +84,8 @@ and the oldest got only 62%. What would work is probably to refuse whole streams
   the count of authentic datagrams is what keeps a lying relay from making its path look well.
 - **Fewer heartbeats and reports.** Not built: by count they are about a tenth of a busy stream's sends, and they set how soon
   a cut is noticed. For an idle stream they are all of the cost, which is unchanged.
+
+## Afterwards
+
+Stretching turns from a quarter busy cost too much at light load: `frontier/everyday` had a median of 11.7 to 12.3 ms on real processes, against the
+baseline's 10.4 and a limit of 12, and failed one run in three. Turns now stretch from half busy. The figures above are from before that.

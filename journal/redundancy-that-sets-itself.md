@@ -52,9 +52,9 @@ copy, so that a budget of 2.3 missed 0.9%, far more than copies do; it no longer
 ## Lean
 
 While the quickest path is clean it carries 1.05 and the others only heartbeats. A cut then has to be noticed and made good inside the
-deadline: 16 ms for the fibre's round trip, 8 to notice, 27 on 5G, of 58.
+deadline: 16 ms for the fibre's round trip, 6 to notice, 27 on 5G, of 58.
 
-- The receiver reports on a *watched* path every 4 ms. A datagram that no report has covered 8 ms after the measured round trip makes
+- The receiver reports on a *watched* path every 3 ms. A datagram that no report has covered 6 ms after the measured round trip makes
   the path silent, whichever direction was cut. So does a report of three losses at once.
 - A path that is now to carry everything starts with the live window, oldest first. It is chosen by age: the sender never learns
   which symbols are missing. The default policy does the same.
@@ -68,8 +68,12 @@ deadline: 16 ms for the fibre's round trip, 8 to notice, 27 on 5G, of 58.
 | `no-feedback` | 0.003% (3.10) | 0.003% (2.22) |
 | `relay-crash` | 0.001% (2.84) | 0.003% (2.19) |
 
-What lean costs is 200 more reports a second on the fibre, and, by reasoning, a burst's worth of messages at about one cut in twenty-five, when
+What lean costs is 280 more reports a second on the fibre, and, by reasoning, a burst's worth of messages at about one cut in twenty-five, when
 5G happens to be in a burst as it takes over.
 
 The first version missed 4.7% of `flapping-fibre`. Whether a path was watched followed from the plan, and the plan from whether it was
 overdue, so each switched the other. Now it follows only from the plan for when all is well.
+
+It also passed in the simulator and never leaned on real processes (2.76 to 2.79 in three runs, at 3951983). Reports came every 4 ms, the round trip with busy
+threads' turns in it was some 5 ms longer, and the sender rightly found no time to take over. Reports now come every 3 ms, the takeover may use half
+of the guard, and turns stretch later. A host whose threads are over half busy may still not lean.

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 /// A turn is stretched until it is this many times as long as the work in it. So a thread that is
-/// idle for three quarters of the time has the shortest.
-const TURN_PER_WORK: u64 = 4;
+/// idle for half of the time has the shortest.
+const TURN_PER_WORK: u64 = 2;
 /// The work is averaged over about this many turns.
 const MEMORY: u64 = 16;
 
@@ -50,7 +50,7 @@ mod tests {
         };
         assert_eq!(after(100, 10_000), 250_000);
         assert!(after(1, 5_000_000_000) < 300_000);
-        assert_eq!(after(100, 300_000), 1_000_000);
+        assert_eq!(after(100, 600_000), 1_000_000);
         assert_eq!(after(100, 10_000), 250_000);
     }
 }

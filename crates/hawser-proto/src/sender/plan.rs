@@ -9,7 +9,7 @@ use super::duty::{Duty, Stripe, share_out};
 use super::forecast::repairs_for;
 use super::lane::Reach;
 use super::spending::Allowance;
-use crate::{MAX_PATHS, Policy, Redundancy, Span};
+use crate::{GUARD, MAX_PATHS, Policy, Redundancy, Span};
 
 /// With no target given, this one is pursued for as long as that is cheaper than three copies...
 const DEFAULT_TARGET: f64 = 2e-5;
@@ -39,7 +39,7 @@ const LEAN_LOAD: f64 = 1.05;
 const LEAN_ROOM: f64 = LEAN_LOAD * 1.1;
 const TAKEOVER_ROOM: f64 = 1.25;
 /// How often a watched path is reported on. Two such periods past its round trip, it is silent.
-pub const WATCH_EVERY: Span = Span::from_millis(4);
+pub const WATCH_EVERY: Span = Span::from_millis(3);
 
 /// What the plan knows of a path.
 #[derive(Clone, Copy, Debug)]
@@ -235,14 +235,14 @@ impl Planner<'_> {
 }
 
 /// Whether the first path can carry the stream alone, with another quick enough to take over the
-/// live window when its silence is noticed.
+/// live window when its silence is noticed. The oldest symbol may use half of the guard.
 fn can_lean(paths: &[&Outlook]) -> bool {
     let [first, second, ..] = paths else { return false };
     let noticed_after = first.round + WATCH_EVERY * 2;
     first.proven_loss.is_some_and(|loss| loss < CLEAN_LOSS)
         && first.room > LEAN_ROOM
         && second.room > TAKEOVER_ROOM
-        && noticed_after <= second.reach.aim
+        && noticed_after <= second.reach.horizon + GUARD / 2
 }
 
 #[cfg(test)]

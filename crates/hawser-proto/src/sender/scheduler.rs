@@ -12,7 +12,7 @@ use super::duty::{Duty, Stripe};
 use super::lane::{Booking, Lags, Lane};
 use super::window::Window;
 use crate::pacer::Pacer;
-use crate::{Span, Time};
+use crate::{GUARD, Span, Time};
 
 /// What a source costs on the wire beside its symbol.
 const SOURCE_OVERHEAD: usize = 60;
@@ -111,7 +111,7 @@ impl Scheduler {
             if carried == Stripe::ALL {
                 path.whole_until = self.next;
             } else if duty.carries == Stripe::ALL {
-                let live = window.born_since(now - duty.reach.aim);
+                let live = window.born_since(now - duty.reach.horizon - GUARD / 2);
                 let missed = (live.start.max(path.whole_until)..live.end)
                     .filter(|&number| !carried.contains(number));
                 missed
