@@ -21,8 +21,8 @@ An input is a script of moves. Every field is honest unless the script says othe
 | `parsers` | raw bytes | limits; what is read and written again reads the same |
 | `config` | any text | a good file is good when written out again, and the protocol starts from it |
 
-The bodies are ordinary functions in `crates/hawser-fuzz`, whose test replays `fuzz/corpus` and `fuzz/found`: about 1,060 inputs
-in 370 KB, one to a line. `scripts/fuzz` runs the campaign, minimises the corpus and shows its coverage.
+The bodies are ordinary functions in `crates/hawser-fuzz`, whose test replays `fuzz/corpus` and `fuzz/found`: over a thousand
+inputs, one to a line. `scripts/fuzz` runs the campaign, minimises the corpus and shows its coverage.
 
 ## The first campaign
 
@@ -41,8 +41,17 @@ core. The times are CPU times, and leave out a few minutes of trial runs.
 
 `config` was still finding edges when it was stopped. The targets that drive real ends make only 75 to 650 runs a second.
 
-**Coverage** of the committed inputs, in lines: 99% of `hawser-proto`, with all of the receiver's ordering and inflow; 94% of the codec, with all of the
+**Coverage** of the inputs kept then, in lines: 99% of `hawser-proto`, with all of the receiver's ordering and inflow; 94% of the codec, with all of the
 decoder (the rest is mostly kernels for other processors); 71% of the configuration (the rest is mostly files, DNS and constructors).
+
+## The second campaign
+
+`scripts/fuzz` at 0789c85, with 30 core-minutes for each target. Nothing failed.
+
+| target | `receiver` | `sender` | `liar` | `relay` | `decoder` | `config` | `parsers` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| runs | 1.1 million | 122,000 | 221,000 | 2.2 million | 195,000 | 35 million | 180 million |
+| edges | 3,558 | 3,427 | 5,067 | 1,909 | 1,971 | 8,129 | 576 |
 
 ## Findings
 

@@ -88,9 +88,16 @@ Under the stricter judge, 29,999 of seeds 0 to 29,999 pass at 0602e98. In seed 2
 and the one path left has fades of 57 ms; a loss is reported 103 ms too late.
 
 ## Where it stands
-At 0789c85 all of seeds 0 to 99,999 pass. Those are the seeds whose failures were mended, so they flatter it: FRESH.
+At 0789c85 all of seeds 0 to 99,999 pass. Those are the seeds whose failures were mended, so they flatter it. Of 50,000 fresh ones
+at 6f15fb0, from 7,000,000 on, **one fails, and is still open**: `hawser sim --swarm 1 --seed 7000105`. After the receiver is paused for a second, with
+pools of three on two paths of about 1 Mbit/s, some losses are reported 0.6 s after their deadline. It is not diagnosed, and is no breach of safety.
 
 ## Endurance
 `scenarios/endurance/day.toml` in the simulator, at a898407: one crane for 24 hours in one epoch, with a cut and three relay faults
 each minute. Of 173 million messages 0.0019% missed, with no breach, and the longest gap was 53 ms. The whole process, judge and
 timeline included, went from 12.1 to 13.0 MB.
+
+`scenarios/endurance/twenty-minutes.toml` on real processes, at 05e35f2, on ten cores at real-time priority: 50 cranes, 120 million messages and 52 restarts
+of an end. It passed, with 0.0027% missed, no breach, no late hand-over, and every stream back within 257 ms. From the second minute to the last, the senders
+went from 66 to 68 MiB, the relays from 30 to 31 and the receivers from 71 to 75, which they reached soon after half-way. The lab's own proxies and load did not level
+off: 48 to 72 MiB, and 14 to 23.
