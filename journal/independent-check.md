@@ -34,11 +34,12 @@ The last column is the line of the checker's output. Those in italics are rates 
 | 22 | Outsiders cannot inject, amplify, end an epoch or make memory grow; a pass is good for one stream | security | not checked, beyond 18 |
 | 23 | Streams leave a dead, full or draining relay for another of the pool; reloads and rotations keep the epoch | operations | not checked |
 | 24 | The library, in Rust, tokio and C, keeps the same promises | library | not checked |
-| 25 | Traffic is in proportion to the paths' rates and never above them; relays recode | brief; design | not checked |
+| 25 | Traffic is in proportion to the paths' rates and never above them; relays recode | brief; design; protocol | only the rate, forwards: *102%* |
 | 26 | 4,000 cranes, 8 million packets a second, 500,000 for each relay | brief | not checked |
+| 27 | An application that stops reading sees a gap only where its own socket overflowed, and hurts no other stream | configuration; runtime | Numbers, Progress, *99.9%* beside it |
 
 Those not checked need the wire format, several clocks, a link to the library or many machines, or there was no time
-(23 and 25). Only Hawser's own tests speak for them.
+(23 and most of 25). Only Hawser's own tests speak for them.
 
 ## Method
 
@@ -54,14 +55,59 @@ That is what shows a loss to be numbered *in its place*.
 The script is a shuffled deck of 27 faults: each path cut, and the fibre each way alone; two paths cut; a blackout of up to 10 s;
 relays killed and paused; a sender cut off; a lost tail and then silence; each end paused in mid-burst, and stopped again and
 again for about a deadline; an ingress overflow, with an epoch and without; each end, both, and all senders restarted; a second
-sender; a higher generation; and two storms of twelve overlapping faults. A run ends on an overflow that nothing follows, and SIGTERM.
+sender; a higher generation; and two storms of twelve overlapping faults. A run ends on a crane that stops reading, an overflow that nothing
+follows, and SIGTERM.
 
-It excuses two things. A late hand-over needs no report if the receiver was killed before it said anything more. And if a
-client's own socket overflowed, gaps in that stream are let pass and `--strict` fails; that happened in no run below.
+It excuses two things. A late hand-over needs no report if the receiver was killed, or the crane stopped reading, before anything more
+was said. And if a client's own socket overflowed by accident, gaps in that stream are let pass and `--strict` fails; that happened in no run below.
 
-The tests doctor a real record in 24 ways, from a shortened message to a take-over by a lower generation, and each is caught.
+The tests doctor a real record in 28 ways, from a shortened message to a take-over by a lower generation, and each is caught.
 
-## Findings
+## The check repeated on the final code
+
+A second reviewer, who wrote neither the program nor the checker, repeated it with 100 cranes, each at 2,000 messages a second, on 32
+cores: `--cranes 100 --seconds 200 --seed S --strict`. The seeds were fixed beforehand. **Both runs of the final code pass, with no
+breach and every rate and time met.** *Held* is as in the next table.
+
+| commit | seed | delivered | held | path cut | relay down | worst stream | bystanders | loss report | restart | centre | hand-over | `--strict` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6f15fb0, final | 7301 | 38.7 million | 0.16% | 99.995% | 99.993% | 99.970% | 100% | 20 ms | 218 ms | 134 ms | 76 ms | passes |
+| 6f15fb0, final | 7302 | 36.3 million | 0.44% | 99.992% | 99.995% | 99.973% | 100% | 12 ms | 235 ms | 133 ms | 78 ms | passes |
+| c6b1f63, on a full machine | 7301 | 27.4 million | 37% | 69% | 84% | 70% | 64% | 1,994 ms | 341 ms | 138 ms | 3.2 s | fails |
+
+The last row came first. It was started too early by mistake, before the last fix and beside a fuzzing campaign, with no processor
+idle for much of it and the proxies up to 2.5 s late. It breached no promise of safety or progress. It overlapped the end of the endurance
+run, on that run's cores too. The passing runs took about half of the machine.
+
+Three trials of the additions below, with 8 cranes and cuts of 0.2 s on crowded cores (seeds 900, 900 and 901), breached nothing, and
+each missed a rate: at worst 95%, with 4 to 13% held. The first also showed a hop at 154% of its rate, because the new meter added two
+consoles together; it now meters each process.
+
+**Added to the checker:**
+
+- A crane stops reading until its socket has long overflowed (27). A gap is allowed only where the kernel says that it dropped
+  something then. The seven or so cranes that share its process missed nothing.
+- No sender or relay may send over 102% of a hop's rate in any second (25). The fullest was 100.2%.
+- A blackout's `link_up` must be its own. Before, a later fault's would do.
+- Bystanders' misses are listed by fault.
+
+**What a pass does not show.** The losses are bursts of 20 on one hop of each path, never fades, and rates are judged only for streams
+of 2,000 a second. By [the project's own figures](../docs/performance.md#where-the-promise-ends) the brief's 99.9% fails in long or shared
+fades and for slow streams. Only senders restart as a whole centre. Rows 20 to 24 and 26 are still unchecked, or nearly.
+
+**Claims that were not borne out.** The performance page warned of a cliff below a budget of 2.4, which the program no longer had. The
+README promised "never late" with no word of its assumptions. The operations guide said that an old console can never take a crane
+back, though by the security page a receiver's restart forgets generations. All three are corrected.
+
+**Changes to tests, reviewed:**
+
+| change | verdict |
+| --- | --- |
+| cf10ff0, six tests | By reading: each only adds a demand or narrows a match. It restores a relay's SIGTERM only once the ends have gone, but `a_relay_that_has_nowhere_to_send_its_streams_waits_only_so_long` covers a live stream. |
+| `thinner-than-its-chatter`, now over IPv6 | Stricter; seed and limits are unchanged. Before 618608d both forms fail; before 7244b00 only the new one does; at 0789c85 both pass. |
+| f405432, the lab's probes | By reading: sound. Until 16 probes are answered, about 32 ms, no real delay is taken out of a hop, which can only make it slower. No limit changed. No test shows the wait itself. |
+
+## Findings of the first check
 
 **No breach of safety or progress in any run:** 19 runs with 18 seeds, and 26 million delivered messages. So the system needed no fix.
 
@@ -78,7 +124,7 @@ quieter cores, where builds still intruded. *Held* is the share of datagrams tha
 | 15 | 100 (100) | 78% | 29% | 30% | 21% | 28% | 799 ms | 3.2 s | 7.8 s | fails |
 
 In each failed run the proxies themselves stalled, for 0.3 to 3.3 s, so none of them shows Hawser at fault, and none shows it
-blameless. **The rates have not been shown at 100 cranes.** The other runs were on the crowded cores, where cuts gave from 79%
+blameless. The rates at 100 cranes were shown only later, above. The other runs were on the crowded cores, where cuts gave from 79%
 to 100%. There, one hand-over took 17.6 s to its first message: the new epoch began after 0.5 s, and then the links kept going down and up.
 Four more runs were lost to a full disk.
 
@@ -103,4 +149,4 @@ when compilers filled the cores. The run itself took 3.5 cores, so 100 busy cran
 | a liar against a cut | Paired fades are a better test. But the seeds went from 3 to 4 to 2, and 0.1 points on a cut that costs 0.2 let a liar be 60% worse. | Four seeds, and 0.03 points. The worst lie is 0.006 points over the cut. |
 
 An application that stops reading is covered for the library, by `a_reader_that_stops_gets_numbered_losses_and_then_messages_again`.
-Behind a gateway it is the application's own socket that overflows, which the documents leave to it; no test plays that.
+Behind a gateway it is the application's own socket that overflows, which the documents leave to it; the checker now plays that (27).
