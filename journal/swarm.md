@@ -88,7 +88,7 @@ Under the stricter judge, 29,999 of seeds 0 to 29,999 pass at 0602e98. In seed 2
 and the one path left has fades of 57 ms; a loss is reported 103 ms too late.
 
 ## Where it stands
-At 0789c85 all of seeds 0 to 99,999 pass. Those are the seeds whose failures were mended, so they flatter it. Of 50,000 fresh ones
+At 0789c85, and again at 6f15fb0, all of seeds 0 to 99,999 pass. Those are the seeds whose failures were mended, so they flatter it. Of 50,000 fresh ones
 at 6f15fb0, from 7,000,000 on, **one fails, and is still open**: `hawser sim --swarm 1 --seed 7000105`. After the receiver is paused for a second, with
 pools of three on two paths of about 1 Mbit/s, some losses are reported 0.6 s after their deadline. It is not diagnosed, and is no breach of safety.
 
