@@ -3,7 +3,7 @@
 use std::ffi::{CString, c_char, c_void};
 use std::ptr;
 
-use hawser::{Event, Notice};
+use hawser::{ConnectionEvent, Event};
 
 use self::hawser_event_kind::*;
 use crate::c_string;
@@ -76,15 +76,15 @@ impl hawser_event {
             }
             Event::Late(seq) => Self { seq: seq.0, ..of(HAWSER_LATE) },
             Event::Skipped(count) => Self { count, ..of(HAWSER_SKIPPED) },
-            Event::Notice(Notice::NewEpoch(epoch)) => {
+            Event::Connection(ConnectionEvent::NewEpoch(epoch)) => {
                 Self { epoch: epoch.0, ..of(HAWSER_NEW_EPOCH) }
             }
-            Event::Notice(Notice::EpochEnded { epoch, next, clean }) => {
+            Event::Connection(ConnectionEvent::EpochEnded { epoch, next, clean }) => {
                 Self { epoch: epoch.0, seq: next.0, clean, ..of(HAWSER_EPOCH_ENDED) }
             }
-            Event::Notice(Notice::LinkDown) => of(HAWSER_LINK_DOWN),
-            Event::Notice(Notice::LinkUp) => of(HAWSER_LINK_UP),
-            Event::Notice(Notice::Alarm(alarm)) => {
+            Event::Connection(ConnectionEvent::LinkDown) => of(HAWSER_LINK_DOWN),
+            Event::Connection(ConnectionEvent::LinkUp) => of(HAWSER_LINK_UP),
+            Event::Connection(ConnectionEvent::Alarm(alarm)) => {
                 *text = c_string(&alarm.to_string());
                 Self { text: text.as_ptr(), ..of(HAWSER_ALARM) }
             }

@@ -93,7 +93,7 @@ pub unsafe extern "C" fn hawser_sender_notice(
         let hawser_sender { sender, text } = given(sender, "sender")?;
         let closed = sender.wait_for_epoch(Duration::ZERO) == Err(SendError::Closed);
         let none = if closed { RecvError::Closed } else { RecvError::Empty };
-        let notice = Event::Notice(sender.try_notice().ok_or(none)?);
+        let notice = Event::Connection(sender.try_notice().ok_or(none)?);
         let text = &mut text.lock().unwrap_or_else(PoisonError::into_inner);
         place.write(hawser_event::new(&notice, text));
         Ok(())

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use hawser::config::text::Text;
-use hawser_proto::{PoolSecret, PrivateKey, PublicKey, Rate, Role, StreamId, Terms};
+use hawser_proto::{PoolSecret, PrivateKey, PublicKey, Rate, Role, StreamId, TokenClaims};
 
 use crate::secrets::{self, PRIVATE, PUBLIC};
 
@@ -82,7 +82,7 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
         let end = role.to_text();
         let mut text = stream_text(role, peer, gateway);
         for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
-            let pass = secret.issue(Terms { stream: STREAM, role, rate: *rate, expires });
+            let pass = secret.issue(TokenClaims { stream: STREAM, role, rate: *rate, expires });
             files.push((format!("keys/{end}-{path}.pass"), secrets::line(&pass), PRIVATE));
             text += &path_text(index, &end, *port);
         }

@@ -4,14 +4,16 @@ use std::collections::HashMap;
 
 use hawser_codec::{Equation, Recoder};
 use hawser_proto::insider::Carried;
-use hawser_proto::{Epoch, MAX_MESSAGE, Notice, Receiver, Sender, Span, StreamConfig, Time};
+use hawser_proto::{
+    ConnectionEvent, Epoch, MAX_MESSAGE, Receiver, Sender, StreamConfig, Time, TimeDelta,
+};
 
 use crate::forge::{self, FIRST, KINDS, RECODED, REPAIR, SOURCE};
 use crate::scene::{Application, End, START, Scene, mirror, redundancy, stream};
 use crate::tape::{Tape, assert_in_step};
 
 /// How far the receiver's clock is ahead of the sender's.
-const OFFSET: Span = Span::from_secs(1_000);
+const OFFSET: TimeDelta = TimeDelta::from_secs(1_000);
 /// The most bytes of messages for one input, which keeps it quick.
 const ALLOWANCE: usize = 150_000;
 
@@ -34,7 +36,7 @@ pub fn liar(input: &[u8]) {
         sent: HashMap::new(),
         allowance: ALLOWANCE,
     };
-    (0..8).for_each(|_| world.wait(Span::from_millis(10)));
+    (0..8).for_each(|_| world.wait(TimeDelta::from_millis(10)));
     while !tape.is_over() {
         world.play(tape);
     }
@@ -86,10 +88,10 @@ impl World {
             0..8 => {
                 let size = tape.len(MAX_MESSAGE);
                 (0..=tape.below(24)).for_each(|_| self.send(size));
-                self.wait(Span::from_micros(500));
+                self.wait(TimeDelta::from_micros(500));
             }
             8..14 => self.wait(tape.pause()),
-            14 => (0..tape.below(16)).for_each(|_| self.wait(Span::from_millis(20))),
+            14 => (0..tape.below(16)).for_each(|_| self.wait(TimeDelta::from_millis(20))),
             15..18 => self.paths[path] = Conduct { forth: tape.byte(), back: tape.byte() },
             18 => self.paths.fill(Conduct { forth: tape.byte(), back: 0 }),
             19..22 => replay(tape, &self.forth, &mut self.receiver),
@@ -99,7 +101,7 @@ impl World {
             29 => self.receiver.meddle(tape),
             30 if tape.rarely() => self.sender.end.close(self.sender.now),
             31 if tape.rarely() => {
-                self.wait(Span::from_millis(1));
+                self.wait(TimeDelta::from_millis(1));
                 if tape.flag() {
                     self.sender = start_sender(tape, &self.config, self.sender.now);
                 } else {
@@ -107,7 +109,7 @@ impl World {
                     self.application = Application::default();
                 }
             }
-            _ => self.wait(Span::ZERO),
+            _ => self.wait(TimeDelta::ZERO),
         }
     }
 
@@ -115,7 +117,7 @@ impl World {
         let Some(left) = self.allowance.checked_sub(size + 100) else { return };
         self.allowance = left;
         while let Some(notice) = self.sender.end.poll_event() {
-            if let Notice::NewEpoch(epoch) = notice {
+            if let ConnectionEvent::NewEpoch(epoch) = notice {
                 self.epoch = epoch;
             }
         }
@@ -127,7 +129,7 @@ impl World {
         }
     }
 
-    fn wait(&mut self, pause: Span) {
+    fn wait(&mut self, pause: TimeDelta) {
         self.receiver.now += pause;
         self.sender.wait(pause);
         for carried in std::mem::take(&mut self.sender.heard) {
@@ -139,7 +141,7 @@ impl World {
                 &mut self.receiver,
             );
         }
-        self.receiver.wait(Span::ZERO);
+        self.receiver.wait(TimeDelta::ZERO);
         for carried in std::mem::take(&mut self.receiver.heard) {
             forward(carried, |it| &mut it.back, &mut self.paths, &mut self.back, &mut self.sender);
         }

@@ -2,7 +2,7 @@
 
 use hawser_codec::{Encoder, MAX_NAMED};
 use hawser_proto::insider::Voice;
-use hawser_proto::{Receiver, Role, Span, WallOffset};
+use hawser_proto::{Receiver, Role, TimeDelta, WallOffset};
 
 use crate::forge::{self, FIRST, HELLO, NOTE, RECODED, REPAIR, SOURCE, WELCOME};
 use crate::scene::{Application, START, Scene, mirror, stream};
@@ -81,7 +81,7 @@ impl HostileSender {
         let hello = self.voice.hello(tape.pick(&[0, 1, 2, u32::MAX]), current, &offer);
         (0..self.scene.config.paths.len())
             .for_each(|path| self.scene.send(HELLO, path, hello.clone()));
-        self.scene.wait(Span::ZERO);
+        self.scene.wait(TimeDelta::ZERO);
         let mut replies = self.scene.heard.iter().filter(|reply| reply.kind == WELCOME);
         if replies.any(|reply| self.voice.accept(&reply.body).is_some()) {
             (self.window, self.seq) = (Encoder::new(FIRST, LONGEST), 0);

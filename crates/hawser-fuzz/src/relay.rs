@@ -30,7 +30,7 @@ pub fn relay(input: &[u8]) {
     stream.paths.truncate(1);
     let callers = CALLERS.map(|(id, role)| {
         let terms =
-            Terms { stream: StreamId(id), role, rate: stream.paths[0].rate, expires: EXPIRY };
+            TokenClaims { stream: StreamId(id), role, rate: stream.paths[0].rate, expires: EXPIRY };
         let (pass, hops) = (secret(0).issue(terms), None);
         Caller { pass, hops, from: 0, next: FIRST }
     });
@@ -38,13 +38,13 @@ pub fn relay(input: &[u8]) {
     let mut world = World { relay, now: START, stream, callers, last_call: Vec::new() };
     for caller in [0, 1] {
         world.start(tape, caller);
-        world.say(caller, STATUS, forge::hop_report(tape), Span::ZERO);
+        world.say(caller, STATUS, forge::hop_report(tape), TimeDelta::ZERO);
     }
     while !tape.is_over() {
         world.play(tape);
     }
     assert_in_step(input, world.relay.stats().streams == 1);
-    world.relay.sweep(world.now + Span::from_secs(3_600));
+    world.relay.sweep(world.now + TimeDelta::from_secs(3_600));
     let stats = world.relay.stats();
     assert_eq!((stats.streams, stats.active_streams), (0, 0));
 }
@@ -72,7 +72,7 @@ struct World {
 }
 
 struct Caller {
-    pass: Pass,
+    pass: Token,
     hops: Option<Hops>,
     /// Which of its addresses it has now.
     from: usize,
@@ -85,7 +85,7 @@ impl World {
         let caller = tape.pick(&[0, 0, 0, 0, 0, 1, 1, 2, 3, 4, 5]);
         match tape.below(24) {
             0..10 => self.data(tape, caller),
-            10 | 11 => self.say(caller, STATUS, forge::hop_report(tape), Span::ZERO),
+            10 | 11 => self.say(caller, STATUS, forge::hop_report(tape), TimeDelta::ZERO),
             12 | 13 => {
                 self.say(caller, tape.below(KINDS) as u8, tape.bytes().to_vec(), tape.pause())
             }
@@ -116,7 +116,7 @@ impl World {
     fn start(&mut self, tape: &mut Tape<'_>, caller: usize) {
         let Caller { pass, hops, .. } = &mut self.callers[caller];
         let pool = vec![RelayAddress { name: String::new(), address: address(0) }];
-        let Terms { stream: id, role, .. } = pass.terms();
+        let TokenClaims { stream: id, role, .. } = pass.terms();
         let config = routed(&self.stream, &Route::Relays { pool, pass: pass.clone() });
         let config = StreamConfig { id, generation: tape.below(2) as u32, ..config };
         *hops = Some(Hops::new(&config, role, [tape.byte() ^ caller as u8; 32]));
@@ -135,9 +135,9 @@ impl World {
             let number = content.iter_mut().skip(if kind == REPAIR { 2 } else { 0 });
             number.zip((next as u32).to_be_bytes()).for_each(|(old, new)| *old = new);
             let body = [&[epoch, 0, 0, 0][..], &content, &[0; 8]].concat();
-            self.say(caller, kind, if crooked { tape.spoil(body) } else { body }, Span::ZERO);
+            self.say(caller, kind, if crooked { tape.spoil(body) } else { body }, TimeDelta::ZERO);
             next = next.wrapping_add(stride);
-            self.now += Span::from_micros(100);
+            self.now += TimeDelta::from_micros(100);
         }
         self.callers[caller].next = next;
         let mut outbox = Outbox::default();
@@ -150,9 +150,13 @@ impl World {
         let Some(tail) = self.last_call.get(27..self.last_call.len().saturating_sub(16)) else {
             return;
         };
-        let Terms { stream, role, rate, expires } = self.callers[caller].pass.terms();
-        let terms =
-            Terms { stream, role, rate: Rate(tape.number(rate.0)), expires: tape.number(expires) };
+        let TokenClaims { stream, role, rate, expires } = self.callers[caller].pass.terms();
+        let terms = TokenClaims {
+            stream,
+            role,
+            rate: Rate(tape.number(rate.0)),
+            expires: tape.number(expires),
+        };
         let header =
             forge::fields(tape, &[(1, self.last_call[0].into()), (4, stream.0.into()), (1, 1)]);
         let (rate, expires) = (terms.rate.0.to_be_bytes(), terms.expires.to_be_bytes());
@@ -162,16 +166,21 @@ impl World {
     }
 
     fn poll(&mut self, caller: usize) {
-        self.speak(caller, Span::ZERO, |hops, now, outbox| hops.poll(now, outbox));
+        self.speak(caller, TimeDelta::ZERO, |hops, now, outbox| hops.poll(now, outbox));
     }
 
-    fn say(&mut self, caller: usize, kind: u8, body: Vec<u8>, age: Span) {
+    fn say(&mut self, caller: usize, kind: u8, body: Vec<u8>, age: TimeDelta) {
         self.speak(caller, age, |hops, _, outbox| {
             hops.send(&Carried { kind, path: 0, body }, outbox)
         });
     }
 
-    fn speak(&mut self, caller: usize, age: Span, act: impl FnOnce(&mut Hops, Time, &mut Outbox)) {
+    fn speak(
+        &mut self,
+        caller: usize,
+        age: TimeDelta,
+        act: impl FnOnce(&mut Hops, Time, &mut Outbox),
+    ) {
         let Some(hops) = &mut self.callers[caller].hops else { return };
         let mut outbox = Outbox::default();
         act(hops, self.now, &mut outbox);
@@ -183,7 +192,7 @@ impl World {
         }
     }
 
-    fn hear(&mut self, caller: usize, datagram: &[u8], age: Span) {
+    fn hear(&mut self, caller: usize, datagram: &[u8], age: TimeDelta) {
         let (from, mut outbox) = (self.address(caller), Outbox::default());
         _ = self.relay.handle_datagram(self.now, self.now - age, from, datagram, &mut outbox);
         if let KNOCK | JOIN = datagram[0] >> 4 {

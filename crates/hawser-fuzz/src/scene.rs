@@ -22,7 +22,7 @@ pub fn address(host: usize) -> SocketAddr {
 pub fn stream(tape: &mut Tape<'_>) -> StreamConfig {
     let paths = tape.pick(&[3, 1, 2, 3, 2, 8]);
     let path = |_| {
-        let min_delay = Span::from_millis(tape.pick(&[0, 0, 1, 25]));
+        let min_delay = TimeDelta::from_millis(tape.pick(&[0, 0, 1, 25]));
         let rate = Rate(tape.pick(&[40_000_000, 1_000_000, 64_000, 10_000_000_000]));
         let mtu = tape.pick(&[1_400, 576, 9_000]);
         PathConfig { rate, mtu, min_delay, min_delay_back: min_delay, route: Route::Listen }
@@ -32,9 +32,9 @@ pub fn stream(tape: &mut Tape<'_>) -> StreamConfig {
         id: STREAM,
         key: key(Role::Sender),
         peer: key(Role::Receiver).public(),
-        deadline: Span::from_millis(tape.pick(&[60, 5, 1_000, 60_000])),
+        deadline: TimeDelta::from_millis(tape.pick(&[60, 5, 1_000, 60_000])),
         generation: 0,
-        clock_error: tape.flag().then_some(Span::from_micros(200)),
+        clock_error: tape.flag().then_some(TimeDelta::from_micros(200)),
     }
 }
 
@@ -99,7 +99,7 @@ pub struct Scene<E> {
     /// The one that the adversary sends through, and those that have gone deaf.
     door: usize,
     deaf: u8,
-    pass: Pass,
+    pass: Token,
     /// The last knock or join that the end sent.
     call: Vec<u8>,
 }
@@ -113,7 +113,7 @@ impl<E: End> Scene<E> {
         start: impl FnOnce(StreamConfig) -> E,
     ) -> Self {
         let terms =
-            Terms { stream: STREAM, role: E::ROLE, rate: Rate(u64::MAX), expires: u64::MAX };
+            TokenClaims { stream: STREAM, role: E::ROLE, rate: Rate(u64::MAX), expires: u64::MAX };
         let pass = direct_secret(ours).issue(terms);
         let (route, facing, doors) = match tape.below(4) {
             0 | 1 => (Route::Listen, Route::Connect(address(DOORS)), 1),
@@ -125,12 +125,12 @@ impl<E: End> Scene<E> {
         let (end, doors) = (start(config.clone()), (0..doors).map(door).collect());
         let (heard, call) = (Vec::new(), Vec::new());
         let mut scene = Self { end, now, heard, config, doors, door: 0, deaf: 0, pass, call };
-        (0..3).for_each(|_| scene.wait(Span::ZERO));
+        (0..3).for_each(|_| scene.wait(TimeDelta::ZERO));
         scene
     }
 
     /// Lets time pass, and then both sides say what they have to.
-    pub fn wait(&mut self, pause: Span) {
+    pub fn wait(&mut self, pause: TimeDelta) {
         self.now += pause;
         let mut outbox = Outbox::default();
         self.end.speak(self.now, &mut outbox);
@@ -185,7 +185,8 @@ impl<E: End> Scene<E> {
                     1 => Route::Connect(address(0)),
                     2 => pool(&self.pass, tape.byte()),
                     _ => {
-                        let terms = Terms { expires: tape.number(1 << 40), ..self.pass.terms() };
+                        let terms =
+                            TokenClaims { expires: tape.number(1 << 40), ..self.pass.terms() };
                         pool(&direct_secret(&self.config).issue(terms), u8::MAX)
                     }
                 };
@@ -205,7 +206,7 @@ impl<E: End> Scene<E> {
 }
 
 /// The doors that have their bit set in `members`.
-fn pool(pass: &Pass, members: u8) -> Route {
+fn pool(pass: &Token, members: u8) -> Route {
     let relay = |door: usize| RelayAddress { name: door.to_string(), address: address(door) };
     let pool = (0..DOORS).filter(|door| members & 1 << door != 0).map(relay).collect();
     Route::Relays { pool, pass: pass.clone() }
@@ -232,13 +233,13 @@ impl Application {
                     check(self.cover(seq, Seq(seq.0 + 1)), seq, payload, valid_until);
                 }
                 Event::Lost(lost) => _ = self.cover(lost.start, lost.end),
-                Event::Notice(Notice::NewEpoch(epoch)) => {
+                Event::Connection(ConnectionEvent::NewEpoch(epoch)) => {
                     assert_eq!(self.live.replace((epoch, Seq(0))), None, "two epochs at once");
                 }
-                Event::Notice(Notice::EpochEnded { epoch, next, .. }) => {
+                Event::Connection(ConnectionEvent::EpochEnded { epoch, next, .. }) => {
                     assert_eq!(self.live.take(), Some((epoch, next)));
                 }
-                Event::Notice(_) => {}
+                Event::Connection(_) => {}
             }
         }
     }

@@ -1,7 +1,9 @@
 //! A real sender, and a receiver with the right keys and no scruples.
 
 use hawser_proto::insider::Voice;
-use hawser_proto::{MAX_MESSAGE, Notice, Role, SendError, Sender, Seq, Span, WallOffset};
+use hawser_proto::{
+    ConnectionEvent, MAX_MESSAGE, Role, SendError, Sender, Seq, TimeDelta, WallOffset,
+};
 
 use crate::forge::{self, FIRST, HELLO, NOTE, REPAIR, SOURCE, WELCOME};
 use crate::scene::{START, Scene, mirror, redundancy, stream};
@@ -28,7 +30,7 @@ pub fn sender(input: &[u8]) {
         next: None,
         allowance: ALLOWANCE,
     };
-    receiver.wait(Span::from_millis(20));
+    receiver.wait(TimeDelta::from_millis(20));
     receiver.welcome(tape);
     receiver.report(tape, 0);
     while !tape.is_over() {
@@ -53,7 +55,7 @@ struct HostileReceiver {
 struct Seen {
     next: u64,
     arrived: u64,
-    delay: Span,
+    delay: TimeDelta,
     /// Of each eight datagrams, those that are lost.
     losing: u8,
 }
@@ -62,16 +64,15 @@ impl HostileReceiver {
     fn play(&mut self, tape: &mut Tape<'_>) {
         let path = self.scene.path(tape);
         match tape.below(32) {
-            0..6 => {
-                (0..=tape.len(100)).for_each(|_| self.send(tape.len(MAX_MESSAGE + 1), Span::ZERO))
-            }
+            0..6 => (0..=tape.len(100))
+                .for_each(|_| self.send(tape.len(MAX_MESSAGE + 1), TimeDelta::ZERO)),
             6..11 => self.report(tape, path),
             11..16 => self.wait(tape.pause()),
             16..22 => {
                 // A stretch of ordinary life, which the slower rules need.
                 let (step, size, burst) = (tape.pause(), tape.len(1_200), tape.below(16));
                 for _ in 0..tape.len(60) {
-                    (0..burst).for_each(|_| self.send(size, Span::ZERO));
+                    (0..burst).for_each(|_| self.send(size, TimeDelta::ZERO));
                     self.wait(step);
                     self.report(&mut Tape(&[]), path);
                 }
@@ -99,7 +100,7 @@ impl HostileReceiver {
         }
     }
 
-    fn send(&mut self, size: usize, age: Span) {
+    fn send(&mut self, size: usize, age: TimeDelta) {
         let Some(left) = self.allowance.checked_sub(size + 100) else { return };
         self.allowance = left;
         self.take_notices();
@@ -112,19 +113,21 @@ impl HostileReceiver {
     fn take_notices(&mut self) {
         while let Some(notice) = self.scene.end.poll_event() {
             match notice {
-                Notice::NewEpoch(_) => assert_eq!(self.next.replace(Seq(0)), None),
-                Notice::EpochEnded { next, .. } => assert_eq!(self.next.take(), Some(next)),
+                ConnectionEvent::NewEpoch(_) => assert_eq!(self.next.replace(Seq(0)), None),
+                ConnectionEvent::EpochEnded { next, .. } => {
+                    assert_eq!(self.next.take(), Some(next))
+                }
                 _ => {}
             }
         }
     }
 
-    fn wait(&mut self, pause: Span) {
+    fn wait(&mut self, pause: TimeDelta) {
         self.scene.wait(pause);
         self.take_notices();
         if !self.scene.end.is_closed() {
             // With nothing new in between, a second poll must leave nothing due, or a driver spins.
-            self.scene.wait(Span::ZERO);
+            self.scene.wait(TimeDelta::ZERO);
             assert!(self.scene.end.next_wakeup() > self.scene.now || self.scene.end.is_closed());
         }
         for carried in self.scene.heard.drain(..) {

@@ -1,7 +1,7 @@
 //! Reading a fuzzer's bytes as choices. Zero is always the honest one, and is what an input that has
 //! run out goes on giving.
 
-use hawser_proto::Span;
+use hawser_proto::TimeDelta;
 
 /// The empty input is all honest, so it must get in. Otherwise a change to the wire format could
 /// leave a target knocking at the door for ever, and finding nothing.
@@ -71,10 +71,10 @@ impl<'a> Tape<'a> {
     }
 
     /// Mostly under a tick or two, and at most four hours.
-    pub fn pause(&mut self) -> Span {
+    pub fn pause(&mut self) -> TimeDelta {
         match self.byte() {
-            quarters @ ..224 => Span::from_micros(250 * u64::from(quarters)),
-            _ => Span::from_millis(14 << self.below(21)),
+            quarters @ ..224 => TimeDelta::from_micros(250 * u64::from(quarters)),
+            _ => TimeDelta::from_millis(14 << self.below(21)),
         }
     }
 

@@ -1,7 +1,9 @@
 //! All that a driver tells the transport: what an operator would write in its configuration, and
 //! never the losses, the bursts, the faults or the seed.
 
-use hawser_proto::{MTU_RANGE, PathConfig, Policy, Rate, Recode, Redundancy, Role, Route, Span};
+use hawser_proto::{
+    MTU_RANGE, PathConfig, Policy, Rate, Recode, Redundancy, Role, Route, TimeDelta,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::{Direction, End, Hop, Scenario};
@@ -71,7 +73,11 @@ pub fn path_config(
 ) -> PathConfig {
     let keys = &scenario.paths[path];
     let [min_delay, min_delay_back] = Direction::BOTH.map(|direction| {
-        Span::from_nanos(if keys.unknown_delay { 0 } else { scenario.least_delay(path, direction) })
+        TimeDelta::from_nanos(if keys.unknown_delay {
+            0
+        } else {
+            scenario.least_delay(path, direction)
+        })
     });
     let mtu = keys.mtu.min(*MTU_RANGE.end());
     PathConfig { rate: rate(scenario, stream, path, end), mtu, min_delay, min_delay_back, route }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::str::FromStr;
 
-use crate::{Pass, PoolSecret, PrivateKey, PublicKey, Span};
+use crate::{PoolSecret, PrivateKey, PublicKey, TimeDelta, Token};
 
 /// The most paths that a stream may have.
 pub const MAX_PATHS: usize = 8;
@@ -56,12 +56,12 @@ pub struct StreamConfig {
     /// The other end's.
     pub peer: PublicKey,
     /// From send to hand-over. If the ends differ, the shorter holds.
-    pub deadline: Span,
+    pub deadline: TimeDelta,
     /// An end with a higher generation takes the stream over from one with a lower.
     pub generation: u32,
     /// The operator's claim that this host's wall clock is within this much of true time. It is
     /// used only if both ends make it.
-    pub clock_error: Option<Span>,
+    pub clock_error: Option<TimeDelta>,
     /// One to [`MAX_PATHS`], in the same order at both ends.
     pub paths: Vec<PathConfig>,
 }
@@ -84,9 +84,9 @@ pub struct PathConfig {
     /// The MTU of this end's hop, within [`MTU_RANGE`].
     pub mtu: u16,
     /// The operator's claim of the least time from sender to receiver; zero claims nothing.
-    pub min_delay: Span,
+    pub min_delay: TimeDelta,
     /// The same from receiver to sender. This is the one that tightens the clock bound.
-    pub min_delay_back: Span,
+    pub min_delay_back: TimeDelta,
     /// How this end reaches the other.
     pub route: Route,
 }
@@ -99,7 +99,7 @@ pub enum Route {
         /// The pool; both ends list the same relays, in any order.
         pool: Vec<RelayAddress>,
         /// Admits this end of this stream to any relay of the pool.
-        pass: Pass,
+        pass: Token,
     },
     /// With no relay, to an end that listens at this address.
     Connect(SocketAddr),

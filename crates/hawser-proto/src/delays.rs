@@ -1,6 +1,6 @@
 //! How old messages were when they were delivered.
 
-use crate::Span;
+use crate::TimeDelta;
 
 /// The top of each bucket but the last. They are finest up to the usual deadline.
 const BOUNDS_MS: [u16; 19] =
@@ -15,7 +15,7 @@ pub struct Delays {
 
 impl Delays {
     /// Counts one message.
-    pub fn record(&mut self, age: Span) {
+    pub fn record(&mut self, age: TimeDelta) {
         let millis = u16::try_from(age.as_nanos().div_ceil(1_000_000)).unwrap_or(u16::MAX);
         // Counting them all takes a few vector instructions, and no branch.
         self.counts[BOUNDS_MS.iter().filter(|&&bound| bound < millis).count()] += 1;
@@ -23,8 +23,8 @@ impl Delays {
     }
 
     /// Each bucket's top, if it has one, and the messages in it, youngest first.
-    pub fn buckets(&self) -> impl Iterator<Item = (Option<Span>, u64)> {
-        let bounds = BOUNDS_MS.into_iter().map(|bound| Some(Span::from_millis(bound.into())));
+    pub fn buckets(&self) -> impl Iterator<Item = (Option<TimeDelta>, u64)> {
+        let bounds = BOUNDS_MS.into_iter().map(|bound| Some(TimeDelta::from_millis(bound.into())));
         bounds.chain([None]).zip(self.counts)
     }
 
@@ -34,7 +34,7 @@ impl Delays {
     }
 
     /// The lowest top that `share` of the messages are within, if there are messages and there is one.
-    pub fn quantile(&self, share: f64) -> Option<Span> {
+    pub fn quantile(&self, share: f64) -> Option<TimeDelta> {
         let (wanted, mut seen) = (share * self.counts.iter().sum::<u64>() as f64, 0);
         let enough = self.buckets().find(|(_, count)| {
             seen += count;
@@ -69,10 +69,10 @@ mod tests {
             delays.record(age);
             delays.quantile(1.0)
         };
-        assert_eq!(top_for(Span::ZERO), Some(Span::from_millis(1)));
-        assert_eq!(top_for(Span::from_millis(60)), Some(Span::from_millis(60)));
-        assert_eq!(top_for(Span::from_nanos(60_000_001)), Some(Span::from_millis(80)));
-        assert_eq!(top_for(Span::from_secs(100)), None);
+        assert_eq!(top_for(TimeDelta::ZERO), Some(TimeDelta::from_millis(1)));
+        assert_eq!(top_for(TimeDelta::from_millis(60)), Some(TimeDelta::from_millis(60)));
+        assert_eq!(top_for(TimeDelta::from_nanos(60_000_001)), Some(TimeDelta::from_millis(80)));
+        assert_eq!(top_for(TimeDelta::from_secs(100)), None);
         assert_eq!(Delays::default().quantile(0.5), None);
     }
 }

@@ -35,12 +35,12 @@ pub enum Event<'a> {
     /// These messages missed their deadline and will never be delivered.
     Lost(Range<Seq>),
     /// Something happened to the stream as a whole.
-    Notice(Notice),
+    Connection(ConnectionEvent),
 }
 
 /// What either end learns of the stream as a whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Notice {
+pub enum ConnectionEvent {
     /// Numbering starts from zero, and nothing of an earlier epoch follows. Unless an
     /// [`EpochEnded`](Self::EpochEnded) came first, what went before is unknown.
     NewEpoch(Epoch),
@@ -104,7 +104,7 @@ pub enum SendError {
 
 /// Why a datagram was dropped. The driver counts these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
-pub enum Refusal {
+pub enum DropReason {
     /// It is not in the wire format.
     #[error("malformed")]
     Malformed,
@@ -143,7 +143,7 @@ pub enum Refusal {
     NoRoom,
 }
 
-impl Refusal {
+impl DropReason {
     /// Every refusal, in the order of `refusal as usize`. `Display` gives its name for metrics.
     pub const ALL: [Self; 12] = [
         Self::Malformed,

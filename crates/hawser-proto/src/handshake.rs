@@ -15,10 +15,10 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
-use crate::epoch::DATA_OVERHEAD;
 use crate::hop;
+use crate::protection::DATA_OVERHEAD;
 use crate::wire::{MAX_IP_OVERHEAD, Reader, span_bytes, split_tag};
-use crate::{Epoch, MTU_RANGE, Rate, Refusal, Span, StreamConfig};
+use crate::{DropReason, Epoch, MTU_RANGE, Rate, StreamConfig, TimeDelta};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// Room for either Noise message, with the offer for eight paths.
@@ -42,9 +42,9 @@ pub struct Agreement {
 /// What one end's configuration allows or, once both are known, what both do.
 #[derive(Clone, Debug)]
 pub struct Offer {
-    pub deadline: Span,
+    pub deadline: TimeDelta,
     /// In an agreement, the sum of the two ends' claims.
-    pub clock_error: Option<Span>,
+    pub clock_error: Option<TimeDelta>,
     pub paths: Vec<PathOffer>,
 }
 
@@ -72,7 +72,7 @@ impl Offer {
         let mut out = span_bytes(self.deadline).to_vec();
         out.push(self.clock_error.is_some().into());
         // Rounded up, since a claim must not get stronger on the way.
-        out.extend(span_bytes(self.clock_error.unwrap_or_default() + Span::from_nanos(999)));
+        out.extend(span_bytes(self.clock_error.unwrap_or_default() + TimeDelta::from_nanos(999)));
         for PathOffer { rate, mtu } in &self.paths {
             out.extend(rate.0.to_be_bytes());
             out.extend(mtu.to_be_bytes());
@@ -82,7 +82,7 @@ impl Offer {
 
     /// Narrows this offer to what the other end's allows too. Paths that only this end has keep
     /// their own values, and will simply be silent.
-    pub fn meet(mut self, theirs: &[u8]) -> Result<Self, Refusal> {
+    pub fn meet(mut self, theirs: &[u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(theirs);
         self.deadline = self.deadline.min(reader.span()?);
         let (claimed, error) = (reader.flag()?, reader.span()?);
@@ -114,7 +114,7 @@ pub struct Initiator {
 
 /// What the receiver said.
 pub enum Reply {
-    Welcome(Agreement),
+    Response(Agreement),
     /// It has another sender.
     Busy,
 }
@@ -145,21 +145,21 @@ impl Initiator {
         config: &StreamConfig,
         pair: &Secret,
         body: &[u8],
-    ) -> Result<Reply, Refusal> {
+    ) -> Result<Reply, DropReason> {
         let mut reader = verified(pair, "welcome", body)?;
         if reader.take(8)? != &self.hello[HELLO_HEAD..][..8] {
-            return Err(Refusal::WrongEpoch);
+            return Err(DropReason::WrongEpoch);
         }
         if reader.is_empty() {
             return Ok(Reply::Busy);
         }
         let offer = read_offer(&mut self.noise, config, reader.rest())?;
-        Ok(Reply::Welcome(agree(&mut self.noise, offer)))
+        Ok(Reply::Response(agree(&mut self.noise, offer)))
     }
 }
 
 /// The receiver's side: a hello that the sender wrote at some time, perhaps long ago.
-pub struct Hello<'a> {
+pub struct Initiation<'a> {
     pub generation: u32,
     pub current: Epoch,
     /// The start of the ephemeral key, which is the same in every repeat.
@@ -168,8 +168,8 @@ pub struct Hello<'a> {
     message: &'a [u8],
 }
 
-impl<'a> Hello<'a> {
-    pub fn parse(pair: &Secret, body: &'a [u8]) -> Result<Self, Refusal> {
+impl<'a> Initiation<'a> {
+    pub fn parse(pair: &Secret, body: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = verified(pair, "hello", body)?;
         let (generation, current) = (reader.u32()?, Epoch(reader.u64()?));
         let message = reader.rest();
@@ -184,7 +184,7 @@ impl<'a> Hello<'a> {
         config: &StreamConfig,
         pair: &Secret,
         seed: &Secret,
-    ) -> Result<(Agreement, Vec<u8>), Refusal> {
+    ) -> Result<(Agreement, Vec<u8>), DropReason> {
         let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
         let mut noise = noise(config, self.head, ephemeral, |builder| builder.build_responder());
         let offer = read_offer(&mut noise, config, self.message)?;
@@ -200,9 +200,9 @@ impl<'a> Hello<'a> {
     }
 }
 
-fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<Reader<'a>, Refusal> {
+fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<Reader<'a>, DropReason> {
     let (signed, mac) = split_tag(body)?;
-    pair.verifies(label, &[signed], mac).then(|| Reader::new(signed)).ok_or(Refusal::Tampered)
+    pair.verifies(label, &[signed], mac).then(|| Reader::new(signed)).ok_or(DropReason::Tampered)
 }
 
 pub fn noise(
@@ -231,9 +231,9 @@ fn read_offer(
     noise: &mut HandshakeState,
     config: &StreamConfig,
     message: &[u8],
-) -> Result<Offer, Refusal> {
+) -> Result<Offer, DropReason> {
     let mut offer = [0; NOISE_ROOM];
-    let len = noise.read_message(message, &mut offer).map_err(|_| Refusal::Tampered)?;
+    let len = noise.read_message(message, &mut offer).map_err(|_| DropReason::Tampered)?;
     Offer::of(config).meet(&offer[..len])
 }
 
@@ -278,7 +278,7 @@ impl Agreement {
     /// One for a deadline of 60 ms and no particular paths.
     pub fn example() -> Self {
         let paths = vec![PathOffer { rate: Rate(45_000_000), mtu: 1400 }];
-        let offer = Offer { deadline: Span::from_millis(60), clock_error: None, paths };
+        let offer = Offer { deadline: TimeDelta::from_millis(60), clock_error: None, paths };
         Self { epoch: Epoch(1), secret: Secret::new([7; 32]), offer }
     }
 }

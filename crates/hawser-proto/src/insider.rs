@@ -8,14 +8,14 @@ use std::net::SocketAddr;
 use snow::HandshakeState;
 
 use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
-use crate::epoch::{Channel, Data, symbol_keys};
 use crate::handshake::{Offer, agree, noise};
-use crate::hop::Link;
-use crate::wire::hop::{Challenge, HopReport, Join, Knock, Standing};
-use crate::wire::note::{Heartbeat, Report};
+use crate::hop::FirstHop;
+use crate::protection::{Data, PacketProtection, symbol_keys};
+use crate::wire::control::{Heartbeat, Report};
+use crate::wire::hop::{CookieReply, HopReport, Initial, InitialWithCookie, RelayStatus};
 use crate::wire::symbol::{Piece, Sealed};
 use crate::wire::{Header, Kind, Reader};
-use crate::{MAX_PATHS, Outbox, Pass, PoolSecret, Role, StreamConfig, Time};
+use crate::{MAX_PATHS, Outbox, PoolSecret, Role, StreamConfig, Time, Token};
 
 /// What a datagram carries across a hop.
 #[derive(Clone, Debug)]
@@ -31,19 +31,19 @@ pub struct Carried {
 /// One end's hops, which get and keep their sessions honestly and then carry anything.
 pub struct Hops {
     config: StreamConfig,
-    links: Vec<Link>,
+    links: Vec<FirstHop>,
 }
 
 impl Hops {
     /// The hops that an end with this configuration has.
     pub fn new(config: &StreamConfig, role: Role, entropy: [u8; 32]) -> Self {
-        let links = Link::all(config, role, &pair(config), &mut Entropy::new(entropy));
+        let links = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
         Self { config: config.clone(), links }
     }
 
     /// What an authentic datagram carries, unless it is the hop's own business.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Carried> {
-        let (header, body) = Link::receive(&mut self.links, now, from, datagram).ok()??;
+        let (header, body) = FirstHop::receive(&mut self.links, now, from, datagram).ok()??;
         Some(Carried { kind: header.kind as u8, path: header.path, body: body.to_vec() })
     }
 
@@ -68,7 +68,7 @@ pub struct Voice {
     entropy: Entropy,
     initiated: Option<HandshakeState>,
     epoch: u64,
-    channels: Vec<Channel>,
+    channels: Vec<PacketProtection>,
     symbols: Option<Keyring>,
 }
 
@@ -122,7 +122,7 @@ impl Voice {
 
     fn take_up(&mut self, mut noise: HandshakeState) {
         let agreement = agree(&mut noise, Offer::of(&self.config));
-        let channel = |path| Channel::new(&agreement, self.role, path);
+        let channel = |path| PacketProtection::new(&agreement, self.role, path);
         self.channels = (0..self.config.paths.len()).map(channel).collect();
         (self.epoch, self.symbols) = (agreement.epoch.0, Some(symbol_keys(&agreement)));
     }
@@ -137,7 +137,9 @@ impl Voice {
         let mut body = Vec::new();
         match (self.channels.get_mut(path), kind(number)) {
             (None, _) => {}
-            (Some(channel), Kind::Note) => channel.seal_note(&mut body, |out| out.extend(content)),
+            (Some(channel), Kind::Control) => {
+                channel.seal_note(&mut body, |out| out.extend(content))
+            }
             (Some(channel), kind) => channel.tag_data(kind, &mut body, |out| out.extend(content)),
         }
         body
@@ -164,12 +166,12 @@ pub fn direct_secret(config: &StreamConfig) -> PoolSecret {
 }
 
 /// Any bytes, with the MAC of a knock or a join.
-pub fn sign_call(pass: &Pass, bytes: &[u8]) -> Vec<u8> {
+pub fn sign_call(pass: &Token, bytes: &[u8]) -> Vec<u8> {
     [bytes, &pass.key.mac("call", &[bytes])].concat()
 }
 
 /// Any bytes, with the MAC of the answer to the call that had this nonce.
-pub fn sign_challenge(pass: &Pass, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
+pub fn sign_challenge(pass: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
     [bytes, &pass.key.mac("challenge", &[nonce, bytes])].concat()
 }
 
@@ -180,10 +182,14 @@ pub fn sign_challenge(pass: &Pass, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
 /// If something that was read and written again does not read back the same.
 pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
     rewrite(bytes, |it| Header::parse(it).ok(), |it, out| out.extend(it.bytes()));
-    rewrite(bytes, |it| Knock::read(&mut Reader::new(it)).ok(), Knock::write);
-    rewrite(bytes, |it| Challenge::read(&mut Reader::new(it)).ok(), Challenge::write);
-    rewrite(bytes, |it| Join::read(&mut Reader::new(it)).ok(), Join::write);
-    rewrite(bytes, |it| Standing::read(&mut Reader::new(it)).ok(), Standing::write);
+    rewrite(bytes, |it| Initial::read(&mut Reader::new(it)).ok(), Initial::write);
+    rewrite(bytes, |it| CookieReply::read(&mut Reader::new(it)).ok(), CookieReply::write);
+    rewrite(
+        bytes,
+        |it| InitialWithCookie::read(&mut Reader::new(it)).ok(),
+        InitialWithCookie::write,
+    );
+    rewrite(bytes, |it| RelayStatus::read(&mut Reader::new(it)).ok(), RelayStatus::write);
     rewrite(bytes, |it| Heartbeat::parse(it).ok(), Heartbeat::write);
     rewrite(bytes, |it| Report::parse(it, MAX_PATHS).ok(), |it, out| it.write(MAX_PATHS, out));
     if let Ok(piece) = Piece::parse(bytes) {

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::crypto::Secret;
 use crate::wire::Reader;
-use crate::{Rate, Refusal, Role, StreamId};
+use crate::{DropReason, Rate, Role, StreamId};
 
 /// Text that is not the key, secret or pass that was expected.
 #[derive(Debug, thiserror::Error)]
@@ -87,10 +87,10 @@ impl PoolSecret {
     }
 
     /// Issues a pass on these terms.
-    pub fn issue(&self, terms: Terms) -> Pass {
-        let mut bytes = Vec::with_capacity(Terms::LEN);
+    pub fn issue(&self, terms: TokenClaims) -> Token {
+        let mut bytes = Vec::with_capacity(TokenClaims::LEN);
         terms.write(&mut bytes);
-        Pass { terms, key: self.0.derive("pass", &[&bytes]) }
+        Token { terms, key: self.0.derive("pass", &[&bytes]) }
     }
 
     /// The secret as text, for a file that only its owner can read.
@@ -108,7 +108,7 @@ impl FromStr for PoolSecret {
 
 /// What a pass allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Terms {
+pub struct TokenClaims {
     /// The one stream that it is good for.
     pub stream: StreamId,
     /// The one end.
@@ -119,7 +119,7 @@ pub struct Terms {
     pub expires: u64,
 }
 
-impl Terms {
+impl TokenClaims {
     pub(crate) const LEN: usize = 21;
 
     pub(crate) fn write(&self, out: &mut Vec<u8>) {
@@ -129,7 +129,7 @@ impl Terms {
         out.extend(self.expires.to_be_bytes());
     }
 
-    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         Ok(Self {
             stream: StreamId(reader.u32()?),
             role: if reader.flag()? { Role::Receiver } else { Role::Sender },
@@ -142,33 +142,33 @@ impl Terms {
 /// Admits one end of one stream to a pool. The terms are shown to the relay; the key, which the
 /// relay can work out from them, never travels.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Pass {
-    terms: Terms,
+pub struct Token {
+    terms: TokenClaims,
     pub(crate) key: Secret,
 }
 
-impl Pass {
+impl Token {
     /// What it allows.
-    pub fn terms(&self) -> Terms {
+    pub fn terms(&self) -> TokenClaims {
         self.terms
     }
 
     /// The pass as text, for a file that only its owner can read.
     pub fn reveal(&self) -> String {
-        let mut bytes = Zeroizing::new(Vec::with_capacity(Terms::LEN + 32));
+        let mut bytes = Zeroizing::new(Vec::with_capacity(TokenClaims::LEN + 32));
         self.terms.write(&mut bytes);
         bytes.extend(self.key.bytes());
         BASE64.encode(&*bytes)
     }
 }
 
-impl FromStr for Pass {
+impl FromStr for Token {
     type Err = BadKey;
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        const LEN: usize = Terms::LEN + 32;
+        const LEN: usize = TokenClaims::LEN + 32;
         let bytes = Zeroizing::new(from_base64::<LEN>(text, "a pass")?);
         let mut reader = Reader::new(&*bytes);
-        Terms::read(&mut reader)
+        TokenClaims::read(&mut reader)
             .and_then(|terms| Ok(Self { terms, key: Secret::new(reader.array()?) }))
             .map_err(|_| BadKey { what: "a pass", len: LEN })
     }

@@ -27,22 +27,22 @@ mod clock;
 mod config;
 mod crypto;
 mod delays;
-mod epoch;
 mod event;
+mod event_queue;
 mod handshake;
 mod hop;
 #[cfg(feature = "insider")]
 pub mod insider;
 mod keys;
-mod meter;
-mod notices;
 mod outbox;
 mod pacer;
+mod protection;
 #[doc(hidden)]
 #[allow(missing_docs, reason = "each variant of `Cargo` says what its fields are")]
 pub mod puppet;
 mod receiver;
 mod relay;
+mod replay;
 mod sender;
 mod stats;
 mod time;
@@ -65,15 +65,15 @@ pub use wire::{STREAM_ID_OFFSET, addressee};
 
 /// The beat of everything slow: heartbeats, reports, knocks and handshake retries. Sharing one beat
 /// lets an idle stream wake once for all of them.
-const TICK: Span = Span::from_millis(20);
+const TICK: TimeDelta = TimeDelta::from_millis(20);
 
 /// An end that is not heard for this long is reported as down: five heartbeats or reports.
-const LINK_DOWN_AFTER: Span = Span::from_millis(100);
+const LINK_DOWN_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
 /// An end that is not heard for this long may be replaced by another of the same generation. It
 /// leaves most of the 500 ms that a restart may take for the handshake.
-const TAKEOVER_AFTER: Span = Span::from_millis(150);
+const TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(150);
 
 /// The receiver stops waiting for a missing symbol this long before the next one's deadline, so
 /// that a late wake-up does not cost that one too.
-const GUARD: Span = Span::from_millis(2);
+const GUARD: TimeDelta = TimeDelta::from_millis(2);

@@ -1,6 +1,6 @@
 //! Keeping to a rate.
 
-use crate::{Rate, Span, TICK, Time};
+use crate::{Rate, TICK, Time, TimeDelta};
 
 /// Models the queue in front of a link: how long what has been sent takes to leave at its rate.
 #[derive(Clone, Debug)]
@@ -22,17 +22,17 @@ impl Pacer {
         self.nanos_per_byte = 8e9 / rate.max(SLOWEST).0 as f64;
     }
 
-    pub fn time_for(&self, bytes: usize) -> Span {
-        Span::from_nanos((bytes as f64 * self.nanos_per_byte) as u64)
+    pub fn time_for(&self, bytes: usize) -> TimeDelta {
+        TimeDelta::from_nanos((bytes as f64 * self.nanos_per_byte) as u64)
     }
 
     /// How long a datagram sent now would wait.
-    pub fn backlog(&self, now: Time) -> Span {
+    pub fn backlog(&self, now: Time) -> TimeDelta {
         self.empty_at - now
     }
 
     /// When the backlog will be down to `backlog`.
-    pub fn drained_to(&self, backlog: Span) -> Time {
+    pub fn drained_to(&self, backlog: TimeDelta) -> Time {
         self.empty_at - backlog
     }
 
@@ -46,7 +46,7 @@ impl Pacer {
     }
 
     /// Spends, unless the backlog is over `limit`.
-    pub fn admit(&mut self, now: Time, bytes: usize, limit: Span) -> bool {
+    pub fn admit(&mut self, now: Time, bytes: usize, limit: TimeDelta) -> bool {
         let room = self.backlog(now) <= limit;
         if room {
             self.spend(now, bytes);
@@ -58,9 +58,9 @@ impl Pacer {
 /// Keeps a hop's own traffic and the handshake to an eighth of its rate, by skipping ticks. Only a
 /// hop of under a megabit or so ever has to.
 #[derive(Clone, Debug)]
-pub struct Chatter(Pacer);
+pub struct ControlBudget(Pacer);
 
-impl Chatter {
+impl ControlBudget {
     pub fn new(rate: Rate) -> Self {
         Self(Pacer::new(Rate(rate.0 / 8)))
     }

@@ -6,12 +6,12 @@
 use std::net::SocketAddr;
 
 use crate::crypto::{Entropy, SHORT_TAG_LEN};
-use crate::epoch::{Data, EpochTag, split_source};
-use crate::hop::{self, Caller, Dialer};
+use crate::hop::{self, Caller, HopClient};
+use crate::protection::{Data, EpochTag, split_source};
 use crate::wire::hop::HopReport;
 use crate::wire::symbol::{self, Piece};
 use crate::wire::{Header, Kind, split_tag};
-use crate::{Outbox, Pass, Refusal, Span, Terms, Time};
+use crate::{DropReason, Outbox, Time, TimeDelta, Token, TokenClaims};
 
 pub use crate::wire::FIRST_NUMBER;
 
@@ -20,12 +20,12 @@ pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
 
 const EPOCH: EpochTag = EpochTag([0; 2]);
 /// With no heartbeats, a sender hears only the answers to its reports.
-const PATIENCE: Span = Span::from_millis(300);
+const PATIENCE: TimeDelta = TimeDelta::from_millis(300);
 
 /// A sender or a receiver, as its pass says.
 pub struct Puppet {
     caller: Caller,
-    dialer: Dialer,
+    dialer: HopClient,
     report: HopReport,
 }
 
@@ -40,15 +40,16 @@ pub enum Cargo<'a> {
 }
 
 impl Puppet {
-    /// One that will tell `relay` this `horizon` and `appetite`, and the loss that it measures.
+    /// One that will tell `relay` this `horizon` and `recoding_ratio`, and the loss that it measures.
     pub fn new(
-        pass: Pass,
+        pass: Token,
         relay: SocketAddr,
-        horizon: Span,
-        appetite: u8,
+        horizon: TimeDelta,
+        recoding_ratio: u8,
         entropy: [u8; 32],
     ) -> Self {
-        let (Terms { stream, role, rate, .. }, mut entropy) = (pass.terms(), Entropy::new(entropy));
+        let (TokenClaims { stream, role, rate, .. }, mut entropy) =
+            (pass.terms(), Entropy::new(entropy));
         let header = Header { kind: Kind::Status, towards: role.peer(), path: 0, stream };
         let mut caller = Caller { header, pass, instance: entropy.u64(), entropy };
         let report = HopReport {
@@ -59,9 +60,9 @@ impl Puppet {
             mtu: 1400,
             horizon,
             loss: 0.0,
-            appetite,
+            recoding_ratio,
         };
-        Self { dialer: Dialer::new(relay, &mut caller), caller, report }
+        Self { dialer: HopClient::new(relay, &mut caller), caller, report }
     }
 
     /// Whether the relay has said that both ends are there.
@@ -93,7 +94,7 @@ impl Puppet {
     }
 
     /// Checks a datagram from the relay, and takes note of it.
-    pub fn receive(&mut self, now: Time, datagram: &[u8]) -> Result<(), Refusal> {
+    pub fn receive(&mut self, now: Time, datagram: &[u8]) -> Result<(), DropReason> {
         let kind = Header::parse(datagram)?.kind;
         self.dialer.handle(now, &mut self.caller, kind, datagram).map(drop)
     }
@@ -116,9 +117,9 @@ impl Puppet {
 
 impl<'a> Cargo<'a> {
     /// Reads a datagram without checking it, so that one which is to be lost can still be counted.
-    pub fn peek(datagram: &'a [u8]) -> Result<Option<Self>, Refusal> {
+    pub fn peek(datagram: &'a [u8]) -> Result<Option<Self>, DropReason> {
         let tagged = split_tag::<SHORT_TAG_LEN>(datagram)?.0;
-        let body = tagged.get(hop::OVERHEAD - SHORT_TAG_LEN..).ok_or(Refusal::Malformed);
+        let body = tagged.get(hop::OVERHEAD - SHORT_TAG_LEN..).ok_or(DropReason::Malformed);
         Ok(match Header::parse(datagram)?.kind {
             Kind::Source => {
                 let Data { counter, content, .. } = Data::parse(body?)?;

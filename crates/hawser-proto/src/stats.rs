@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Delays, Epoch, Span};
+use crate::{Delays, Epoch, TimeDelta};
 
 /// What a sender has done and what it believes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -41,7 +41,7 @@ pub struct SenderPathStats {
     /// The recent mean number of datagrams lost in a row.
     pub burst: f64,
     /// The one-way delay, by the receiver's clock bound.
-    pub delay: Span,
+    pub delay: TimeDelta,
 }
 
 /// How a path is doing.
@@ -96,7 +96,7 @@ pub struct ReceiverStats {
     /// The bound on each delivered message's age.
     pub delays: Delays,
     /// How far the bound on a message's age may be above its true age.
-    pub clock_uncertainty: Option<Span>,
+    pub clock_uncertainty: Option<TimeDelta>,
     /// Whether the samples have contradicted a `min_delay` or a `clock_error`.
     pub clock_claim_dropped: bool,
     /// Each path, in the order of the configuration.
@@ -123,7 +123,7 @@ pub struct ReceiverPathStats {
     /// The runs in which they went missing.
     pub bursts: u64,
     /// The one-way delay, by the clock bound.
-    pub delay: Span,
+    pub delay: TimeDelta,
     /// Repairs and recoded datagrams that came.
     pub repairs: u64,
     /// Those of them that told the decoder something new.

@@ -21,9 +21,9 @@ impl Time {
 
 /// A length of time, in nanoseconds. Arithmetic on times and spans saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Span(u64);
+pub struct TimeDelta(u64);
 
-impl Span {
+impl TimeDelta {
     /// No time at all.
     pub const ZERO: Self = Self(0);
 
@@ -68,14 +68,14 @@ impl Span {
     }
 }
 
-impl From<Duration> for Span {
+impl From<Duration> for TimeDelta {
     fn from(duration: Duration) -> Self {
         Self(duration.as_nanos().try_into().unwrap_or(u64::MAX))
     }
 }
 
-impl From<Span> for Duration {
-    fn from(span: Span) -> Self {
+impl From<TimeDelta> for Duration {
+    fn from(span: TimeDelta) -> Self {
         Self::from_nanos(span.0)
     }
 }
@@ -93,27 +93,27 @@ macro_rules! saturating {
 }
 
 saturating! {
-    Time Add add Span = Time by saturating_add;
-    Time Sub sub Span = Time by saturating_sub;
-    Time Sub sub Time = Span by saturating_sub;
-    Span Add add Span = Span by saturating_add;
-    Span Sub sub Span = Span by saturating_sub;
+    Time Add add TimeDelta = Time by saturating_add;
+    Time Sub sub TimeDelta = Time by saturating_sub;
+    Time Sub sub Time = TimeDelta by saturating_sub;
+    TimeDelta Add add TimeDelta = TimeDelta by saturating_add;
+    TimeDelta Sub sub TimeDelta = TimeDelta by saturating_sub;
 }
 
-impl AddAssign<Span> for Time {
-    fn add_assign(&mut self, span: Span) {
+impl AddAssign<TimeDelta> for Time {
+    fn add_assign(&mut self, span: TimeDelta) {
         *self = *self + span;
     }
 }
 
-impl Mul<u64> for Span {
+impl Mul<u64> for TimeDelta {
     type Output = Self;
     fn mul(self, times: u64) -> Self {
         Self(self.0.saturating_mul(times))
     }
 }
 
-impl Div<u64> for Span {
+impl Div<u64> for TimeDelta {
     type Output = Self;
     fn div(self, parts: u64) -> Self {
         Self(self.0 / parts)

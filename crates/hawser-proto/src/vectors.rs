@@ -7,20 +7,24 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_codec::Encoder;
 
 use crate::crypto::{Entropy, Secret};
-use crate::epoch::{Channel, symbol_keys};
-use crate::handshake::{Agreement, Hello, Initiator, Reply};
-use crate::hop::{Answer, Door, Link, Seat};
-use crate::meter::Tally;
-use crate::wire::hop::{HopReport, Standing};
-use crate::wire::note::{Echo, Heartbeat, Mark, PathReport, Report};
+use crate::handshake::{Agreement, Initiation, Initiator, Reply};
+use crate::hop::{Answer, FirstHop, HopServer, HopSession};
+use crate::protection::{PacketProtection, symbol_keys};
+use crate::replay::LossCounters;
+use crate::wire::control::{Echo, Heartbeat, HighWaterMark, PathReport, Report};
+use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::symbol::{self, Label, Piece};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::*;
 
 const STREAM: StreamId = StreamId(4007);
 const PATH: usize = 1;
-const TERMS: Terms =
-    Terms { stream: STREAM, role: Role::Sender, rate: Rate(40_000_000), expires: 2_000_000_000 };
+const TERMS: TokenClaims = TokenClaims {
+    stream: STREAM,
+    role: Role::Sender,
+    rate: Rate(40_000_000),
+    expires: 2_000_000_000,
+};
 
 fn vector(name: &str) -> Vec<u8> {
     let (_, page) =
@@ -38,7 +42,7 @@ fn key(name: &str) -> [u8; 32] {
 }
 
 fn secs(secs: u64) -> Time {
-    Time::default() + Span::from_secs(secs)
+    Time::default() + TimeDelta::from_secs(secs)
 }
 
 fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
@@ -50,21 +54,21 @@ fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 fn config(role: Role) -> StreamConfig {
     let keys = ["sender-key", "receiver-key"].map(|name| PrivateKey::from_bytes(key(name)));
     let (deadline, clock_error, paths) = match role {
-        Role::Sender => (60, Some(Span::from_micros(100)), [(45, 1500), (40, 1400)]),
+        Role::Sender => (60, Some(TimeDelta::from_micros(100)), [(45, 1500), (40, 1400)]),
         Role::Receiver => (50, None, [(42, 1500); 2]),
     };
     let path = |(mbit, mtu): (u64, u16)| PathConfig {
         rate: Rate(mbit * 1_000_000),
         mtu,
-        min_delay: Span::ZERO,
-        min_delay_back: Span::ZERO,
+        min_delay: TimeDelta::ZERO,
+        min_delay_back: TimeDelta::ZERO,
         route: Route::Listen,
     };
     StreamConfig {
         id: STREAM,
         key: keys[role as usize].clone(),
         peer: keys[role.peer() as usize].public(),
-        deadline: Span::from_millis(deadline),
+        deadline: TimeDelta::from_millis(deadline),
         generation: 3,
         clock_error,
         paths: paths.map(path).into(),
@@ -72,10 +76,14 @@ fn config(role: Role) -> StreamConfig {
 }
 
 /// What a door does with a call, and what it sends.
-fn call(now: Time, datagram: &[u8], seat: Option<&Seat>) -> (Result<Answer, Refusal>, Vec<u8>) {
+fn call(
+    now: Time,
+    datagram: &[u8],
+    seat: Option<&HopSession>,
+) -> (Result<Answer, DropReason>, Vec<u8>) {
     let secrets = vec![PoolSecret::from_bytes(key("pool-secret"))];
     let (door, mut outbox) =
-        (Door::new(secrets, Secret::new(key("cookie-key"))), Outbox::default());
+        (HopServer::new(secrets, Secret::new(key("cookie-key"))), Outbox::default());
     let answer = door.answer(now, 0, ([192, 0, 2, 7], 5000).into(), datagram, seat, &mut outbox);
     (answer, outbox.bytes().to_vec())
 }
@@ -92,14 +100,14 @@ fn a_hop() {
     let mut outbox = Outbox::default();
     seat.tell(
         secs(5),
-        Standing { peer_present: true, refusing: false, carrying: true },
+        RelayStatus { peer_present: true, refusing: false, carrying: true },
         &mut outbox,
     );
     assert_eq!(outbox.bytes(), vector("standing"));
 
     let config = config(Role::Sender);
     let report = HopReport::new(&config, &config.paths[PATH], true);
-    let report = HopReport { horizon: Span::from_millis(33), appetite: 2, ..report };
+    let report = HopReport { horizon: TimeDelta::from_millis(33), recoding_ratio: 2, ..report };
     let report = written(|out| report.write(out));
     assert_eq!(written(|out| seat.report.write(out)), report);
     assert_eq!(seat.open(secs(5), &vector("hop-report")), Ok(&report[..]));
@@ -108,7 +116,7 @@ fn a_hop() {
 #[test]
 fn a_taken_seat() {
     // The holder is the vectors' caller under another instance, a moment earlier.
-    let earlier = secs(5) - Span::from_millis(1);
+    let earlier = secs(5) - TimeDelta::from_millis(1);
     let (mut join, cookie) = (vector("join"), call(earlier, &vector("knock"), None).1);
     join.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
     join.truncate(join.len() - 16);
@@ -130,7 +138,7 @@ fn a_pool() {
         let pool = names.iter().map(relay).collect();
         config.paths[0].route = Route::Relays { pool, pass: pass.clone() };
         let pair = Secret::new(key("pair"));
-        let mut links = Link::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
+        let mut links = FirstHop::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
         let report = HopReport::new(&config, &config.paths[0], false);
         links[0].poll(secs(1), true, report, &mut Outbox::default());
         assert_eq!(links[0].next_hop(), Some(address(first)));
@@ -147,20 +155,20 @@ fn an_epoch() {
     let hello = vector("hello");
     assert_eq!(initiator.hello(), hello);
 
-    let hello = Hello::parse(&pair, &hello).unwrap();
+    let hello = Initiation::parse(&pair, &hello).unwrap();
     assert_eq!(hello.busy(&pair), vector("busy"));
     let seed = Secret::new(key("receiver-seed"));
     let (theirs, welcome) = hello.welcome(&receiver, &pair, &seed).unwrap();
     assert_eq!(welcome, vector("welcome"));
 
-    let Ok(Reply::Welcome(ours)) = initiator.read(&sender, &pair, &welcome) else {
+    let Ok(Reply::Response(ours)) = initiator.read(&sender, &pair, &welcome) else {
         panic!("the welcome is refused")
     };
     for Agreement { epoch, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("epoch-secret"));
         assert_eq!(epoch.0.to_be_bytes()[..], vector("epoch"));
         assert_eq!((offer.max_symbol() as u16).to_be_bytes()[..], vector("longest-symbol"));
-        assert_eq!((offer.deadline, offer.clock_error), (Span::from_millis(50), None));
+        assert_eq!((offer.deadline, offer.clock_error), (TimeDelta::from_millis(50), None));
     }
 }
 
@@ -173,7 +181,8 @@ fn a_path_with_no_relay() {
         (Sender::new(config, Redundancy::default(), [0; 32], secs(1)), Outbox::default());
     sender.poll_transmit(secs(1), &mut outbox);
 
-    let door = Door::new(vec![PoolSecret::from_bytes(key("direct-secret"))], Secret::new([0; 32]));
+    let door =
+        HopServer::new(vec![PoolSecret::from_bytes(key("direct-secret"))], Secret::new([0; 32]));
     let answer = door.answer(secs(1), 0, address, outbox.bytes(), None, &mut Outbox::default());
     assert!(matches!(answer, Ok(Answer::Challenged)));
 }
@@ -181,7 +190,11 @@ fn a_path_with_no_relay() {
 fn agreement() -> Agreement {
     let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("receiver-seed")));
     let hello = vector("hello");
-    Hello::parse(&pair, &hello).unwrap().welcome(&config(Role::Receiver), &pair, &seed).unwrap().0
+    Initiation::parse(&pair, &hello)
+        .unwrap()
+        .welcome(&config(Role::Receiver), &pair, &seed)
+        .unwrap()
+        .0
 }
 
 #[test]
@@ -200,12 +213,12 @@ fn symbols() {
 
 #[test]
 fn the_senders_side_of_a_path() {
-    let mut channel = Channel::new(&agreement(), Role::Sender, PATH);
+    let mut channel = PacketProtection::new(&agreement(), Role::Sender, PATH);
     let heartbeat = Heartbeat {
         earlier: None,
-        mark: Mark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
+        mark: HighWaterMark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
         closing: true,
-        report_every: Span::from_millis(20),
+        report_every: TimeDelta::from_millis(20),
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
         wall: Some(WallOffset(-1_000_000_000)),
     };
@@ -232,12 +245,18 @@ fn the_receivers_side_of_a_path() {
     let mut report = Report { at: secs(7), paths: Default::default() };
     report.paths[0].tally.next = FIRST_NUMBER;
     report.paths[PATH] = PathReport {
-        tally: Tally { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2, squares: 5 },
+        tally: LossCounters {
+            next: FIRST_NUMBER + 10,
+            arrived: 7,
+            missing: 3,
+            bursts: 2,
+            squares: 5,
+        },
         recoded: 1,
-        delay: Span::from_millis(25),
+        delay: TimeDelta::from_millis(25),
         shut_out: true,
     };
-    let mut channel = Channel::new(&agreement(), Role::Receiver, PATH);
+    let mut channel = PacketProtection::new(&agreement(), Role::Receiver, PATH);
     let note = written(|out| channel.seal_note(out, |out| report.write(2, out)));
     assert_eq!(note, vector("report"));
 }

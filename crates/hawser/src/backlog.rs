@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::mem::discriminant;
 use std::ops::Range;
 
-use hawser_proto::{Epoch, Notice, SendError, Seq, Time};
+use hawser_proto::{ConnectionEvent, Epoch, SendError, Seq, Time};
 
 /// Beyond this many reports, an epoch gets one more of each kind, and only the newest epoch that
 /// began beyond it is kept.
@@ -33,7 +33,7 @@ pub(crate) enum News {
     },
     /// These messages may have been handed over late.
     Late(Range<Seq>),
-    Notice(Notice),
+    Connection(ConnectionEvent),
     /// So many messages were not taken.
     Refused {
         count: u64,
@@ -129,13 +129,15 @@ impl News {
 
     fn is_like(&self, other: &Self) -> bool {
         match (self, other) {
-            (Self::Notice(one), Self::Notice(other)) => discriminant(one) == discriminant(other),
+            (Self::Connection(one), Self::Connection(other)) => {
+                discriminant(one) == discriminant(other)
+            }
             _ => discriminant(self) == discriminant(other),
         }
     }
 
     fn begins_epoch(&self) -> bool {
-        matches!(self, Self::Notice(Notice::NewEpoch(_)))
+        matches!(self, Self::Connection(ConnectionEvent::NewEpoch(_)))
     }
 
     /// How many reports are missed if this one is.
@@ -184,21 +186,28 @@ mod tests {
 
     #[test]
     fn a_flapping_link_ends_in_its_true_state_and_costs_no_loss() {
-        let flap = |seq| [News::Notice(Notice::LinkUp), lost(seq), News::Notice(Notice::LinkDown)];
+        let flap = |seq| {
+            [
+                News::Connection(ConnectionEvent::LinkUp),
+                lost(seq),
+                News::Connection(ConnectionEvent::LinkDown),
+            ]
+        };
         let told = told((0..5_000).flat_map(flap).map(|news| (1, news)));
         let numbers = told.iter().flat_map(|news| match news {
             News::Lost { among, .. } => among.start.0..among.end.0,
             _ => 0..0,
         });
         assert!(numbers.eq(0..5_000));
-        let last_notice = told.iter().rfind(|news| matches!(news, News::Notice(_)));
-        assert_eq!(last_notice, Some(&News::Notice(Notice::LinkDown)));
+        let last_notice = told.iter().rfind(|news| matches!(news, News::Connection(_)));
+        assert_eq!(last_notice, Some(&News::Connection(ConnectionEvent::LinkDown)));
     }
 
     #[test]
     fn epochs_beyond_the_bound_go_whole_and_are_counted() {
-        let life =
-            |epoch| [(epoch, News::Notice(Notice::NewEpoch(Epoch(epoch)))), (epoch, lost(0))];
+        let life = |epoch| {
+            [(epoch, News::Connection(ConnectionEvent::NewEpoch(Epoch(epoch)))), (epoch, lost(0))]
+        };
         let told = told((1..=5_000).flat_map(life));
         assert_eq!(told.iter().map(News::reports).sum::<u64>(), 10_000);
         let dropped = News::Dropped(10_000 - DETAILED as u64 - 2);

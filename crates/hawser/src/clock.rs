@@ -2,7 +2,7 @@
 
 use std::io;
 
-use hawser_proto::{Span, Time, WallOffset};
+use hawser_proto::{Time, TimeDelta, WallOffset};
 
 /// The time on this host's `CLOCK_MONOTONIC`, which is the clock of every `valid_until`.
 pub fn now() -> Time {
@@ -18,12 +18,12 @@ pub(crate) fn entropy() -> io::Result<[u8; 32]> {
 /// A chore that comes round.
 #[derive(Debug)]
 pub(crate) struct Every {
-    period: Span,
+    period: TimeDelta,
     next: Time,
 }
 
 impl Every {
-    pub fn new(period: Span) -> Self {
+    pub fn new(period: TimeDelta) -> Self {
         Self { period, next: now() + period }
     }
 
@@ -53,7 +53,10 @@ impl WallClock {
     const STEP: u64 = 10_000;
 
     pub fn new() -> Self {
-        Self { told: WallOffset(hawser_io::wall_offset()), refresh: Every::new(Span::from_secs(1)) }
+        Self {
+            told: WallOffset(hawser_io::wall_offset()),
+            refresh: Every::new(TimeDelta::from_secs(1)),
+        }
     }
 
     pub fn offset(&self) -> WallOffset {

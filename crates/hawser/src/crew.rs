@@ -9,17 +9,17 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use hawser_io::{Poller, Tempo, Waker};
-use hawser_proto::{Span, StreamId, Time};
+use hawser_proto::{StreamId, Time, TimeDelta};
 
 use crate::{Error, now};
 
 /// A worker takes a turn no more often than this, unless it is behind. Waking costs more than a
 /// packet does, and what gathers meanwhile is sent in runs. The figures are in
 /// `journal/wake-ups.md` and `journal/endpoint-speed.md`.
-const SHORTEST_TURN: Span = Span::from_micros(250);
+const SHORTEST_TURN: TimeDelta = TimeDelta::from_micros(250);
 /// However busy a worker is, its pause makes no timer later than this. The protocol's margins
 /// before a deadline are three times as long.
-const TIMER_SLACK: Span = Span::from_micros(500);
+const TIMER_SLACK: TimeDelta = TimeDelta::from_micros(500);
 
 /// What a turn returns if it has left work waiting.
 pub(crate) const AT_ONCE: Time = Time::from_nanos(0);
@@ -30,7 +30,7 @@ const CALLED: u64 = u64::MAX;
 /// What one thread does.
 pub(crate) trait Work: Send + 'static {
     /// How long its turns get when it is busy, which is the most delay that it adds.
-    const LONGEST_TURN: Span;
+    const LONGEST_TURN: TimeDelta;
 
     /// What it waits on.
     fn poller(&mut self) -> &mut Poller;
@@ -163,7 +163,7 @@ fn run<W: Work>(mut worker: W, waker: &Waker, orders: &mpsc::Receiver<Order<W>>)
         next_turn = worker.turn(&ready);
         let done = now();
         tempo.worked((done - woke).as_nanos());
-        let turn = Span::from_nanos(tempo.turn());
+        let turn = TimeDelta::from_nanos(tempo.turn());
 
         if called {
             waker.clear();

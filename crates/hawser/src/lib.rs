@@ -42,7 +42,7 @@ pub use clock::now;
 pub use engine::EndpointControl;
 pub use error::Error;
 pub use gateway::{Changes, Gateway};
-pub use hawser_proto::{Alarm, Epoch, MAX_MESSAGE, Notice, Route, Seq, Span, Time};
+pub use hawser_proto::{Alarm, ConnectionEvent, Epoch, MAX_MESSAGE, Route, Seq, Time, TimeDelta};
 #[cfg(feature = "tokio")]
 pub use library::tokio;
 pub use library::{Endpoint, Event, Message, Receiver, RecvError, SendError, Sender, Sent};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::str::FromStr;
 
-use hawser_proto::{Alarm, Epoch, Notice, Seq, Time};
+use hawser_proto::{Alarm, ConnectionEvent, Epoch, Seq, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::Changes;
@@ -157,15 +157,15 @@ impl FromStr for Line {
 
 impl Event {
     /// The protocol's notice, for a stream whose paths have these names.
-    pub fn from_notice(notice: Notice, paths: &[impl AsRef<str>]) -> Self {
+    pub fn from_notice(notice: ConnectionEvent, paths: &[impl AsRef<str>]) -> Self {
         match notice {
-            Notice::NewEpoch(epoch) => Self::NewEpoch { epoch },
-            Notice::EpochEnded { epoch, next, clean } => {
+            ConnectionEvent::NewEpoch(epoch) => Self::NewEpoch { epoch },
+            ConnectionEvent::EpochEnded { epoch, next, clean } => {
                 Self::EpochEnded { epoch, next: next.0, clean }
             }
-            Notice::LinkDown => Self::LinkDown,
-            Notice::LinkUp => Self::LinkUp,
-            Notice::Alarm(alarm) => {
+            ConnectionEvent::LinkDown => Self::LinkDown,
+            ConnectionEvent::LinkUp => Self::LinkUp,
+            ConnectionEvent::Alarm(alarm) => {
                 let (name, path) = match alarm {
                     Alarm::MinDelayContradicted { path } => ("min_delay_contradicted", Some(path)),
                     Alarm::ClockClaimContradicted => ("clock_claim_contradicted", None),
@@ -207,7 +207,7 @@ mod tests {
 
     #[test]
     fn an_alarm_names_its_path() {
-        let alarm = Notice::Alarm(Alarm::RelayShutOut { path: 1 });
+        let alarm = ConnectionEvent::Alarm(Alarm::RelayShutOut { path: 1 });
         let Event::Alarm { alarm, path, .. } = Event::from_notice(alarm, &["fibre", "5g"]) else {
             panic!("not an alarm");
         };

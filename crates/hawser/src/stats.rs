@@ -2,7 +2,7 @@
 
 use std::ops::AddAssign;
 
-use hawser_proto::{ReceiverStats, Refusal, RelayStats, Role, SenderStats, StreamId, Time};
+use hawser_proto::{DropReason, ReceiverStats, RelayStats, Role, SenderStats, StreamId, Time};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -88,16 +88,16 @@ pub struct Datagrams {
     /// Dropped from a full socket or queue, or unopened by an overloaded endpoint. The kernel counts
     /// a coalesced run as one.
     pub overflowed: u64,
-    refused: [u64; Refusal::ALL.len()],
+    refused: [u64; DropReason::ALL.len()],
 }
 
 impl Datagrams {
     /// How many were refused for each reason.
-    pub fn refused(&self) -> impl Iterator<Item = (Refusal, u64)> {
-        Refusal::ALL.into_iter().zip(self.refused)
+    pub fn refused(&self) -> impl Iterator<Item = (DropReason, u64)> {
+        DropReason::ALL.into_iter().zip(self.refused)
     }
 
-    pub(crate) fn note_outcome(&mut self, outcome: Result<(), Refusal>) {
+    pub(crate) fn note_outcome(&mut self, outcome: Result<(), DropReason>) {
         if let Err(refusal) = outcome {
             self.refused[refusal as usize] += 1;
         }

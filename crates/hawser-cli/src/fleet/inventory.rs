@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use hawser::config::text::{self, Text};
 use hawser::config::{self, ConfigError};
-use hawser_proto::{Policy, Rate, Span};
+use hawser_proto::{Policy, Rate, TimeDelta};
 use serde::Deserialize;
 
 use super::numbers::Numbers;
@@ -20,7 +20,7 @@ pub struct Inventory {
     #[serde(with = "text")]
     pub passes_expire: Date,
     #[serde(default, with = "text::optional")]
-    pub clock_error: Option<Span>,
+    pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
     #[serde(rename = "pool")]
@@ -42,7 +42,7 @@ pub struct Pool {
     pub mtu: Option<u16>,
     /// In either direction.
     #[serde(default, with = "text::optional")]
-    pub min_delay: Option<Span>,
+    pub min_delay: Option<TimeDelta>,
     pub dscp: Option<u8>,
     pub centre_interface: Option<String>,
     pub crane_interface: Option<String>,
@@ -87,7 +87,7 @@ pub struct Stream {
     #[serde(default)]
     pub framed: bool,
     #[serde(default, with = "text::optional")]
-    pub deadline: Option<Span>,
+    pub deadline: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
     pub target_miss: Option<f64>,

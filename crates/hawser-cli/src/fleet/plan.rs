@@ -11,7 +11,7 @@ use hawser::config::{
     self, ConfigError, EndpointFile, Host, PathEntry, PoolEntry, RelayEntry, RelayFile, Secret,
     StreamEntry,
 };
-use hawser_proto::{Role, StreamId, Terms};
+use hawser_proto::{Role, StreamId, TokenClaims};
 use zeroize::Zeroizing;
 
 use super::inventory::{Inventory, Pool, Relays, Side, Stream};
@@ -161,7 +161,12 @@ impl<'a> Fleet<'a> {
                 mtu: pool.mtu,
                 min_delay: pool.min_delay,
                 pool: Some(pool.name.clone()),
-                pass: Some(Secret::Inline(secret.issue(Terms { stream: id, role, rate, expires }))),
+                pass: Some(Secret::Inline(secret.issue(TokenClaims {
+                    stream: id,
+                    role,
+                    rate,
+                    expires,
+                }))),
                 interface: match side {
                     Side::Centre => pool.centre_interface.clone(),
                     Side::Crane => pool.crane_interface.clone(),

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use hawser::config::text::Text;
-use hawser_proto::{PoolSecret, Rate, Role, StreamId, Terms};
+use hawser_proto::{PoolSecret, Rate, Role, StreamId, TokenClaims};
 
 use crate::secrets::{self, PRIVATE};
 
@@ -34,7 +34,8 @@ pub struct Args {
 }
 
 pub fn run(Args { secret_file, id, role, rate, valid_for, out }: Args) -> anyhow::Result<ExitCode> {
-    let terms = Terms { stream: StreamId(id), role, rate, expires: secrets::expiry(valid_for) };
+    let terms =
+        TokenClaims { stream: StreamId(id), role, rate, expires: secrets::expiry(valid_for) };
     let pass = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(terms));
     match out {
         Some(file) => secrets::create(&file, &pass, PRIVATE)?,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hawser::monitor::Advice;
 use hawser::notice::Event;
 use hawser::{EndpointControl, Error, RelayControl};
-use hawser_proto::Refusal;
+use hawser_proto::DropReason;
 
 use crate::service;
 
@@ -28,7 +28,7 @@ pub fn of_endpoint(
 
 /// Tells of callers that a relay turns away. It never answers them, so they cannot know why.
 pub fn of_relay(control: RelayControl, announce: fn(Event)) -> anyhow::Result<()> {
-    let mut before = [0; Refusal::ALL.len()];
+    let mut before = [0; DropReason::ALL.len()];
     start(announce, move || {
         let datagrams = control.snapshot()?.datagrams;
         let rising = datagrams.refused().filter(|&(refusal, count)| {
@@ -38,10 +38,10 @@ pub fn of_relay(control: RelayControl, announce: fn(Event)) -> anyhow::Result<()
     })
 }
 
-fn on_refusal(refusal: Refusal) -> Option<Advice> {
+fn on_refusal(refusal: DropReason) -> Option<Advice> {
     let (obstacle, why) = match refusal {
-        Refusal::Forged => ("wrong_pass", "is not from any of its `secrets`"),
-        Refusal::ExpiredPass => ("expired_pass", "has expired, by this host's clock"),
+        DropReason::Forged => ("wrong_pass", "is not from any of its `secrets`"),
+        DropReason::ExpiredPass => ("expired_pass", "has expired, by this host's clock"),
         _ => return None,
     };
     let message = format!(

@@ -9,7 +9,7 @@ use anyhow::Result;
 use hawser::config::{
     EndpointFile, PathEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry, text, to_toml,
 };
-use hawser_proto::{PoolSecret, PrivateKey, Recode, Route, Span, StreamId, Terms};
+use hawser_proto::{PoolSecret, PrivateKey, Recode, Route, StreamId, TimeDelta, TokenClaims};
 
 use super::guest::Guest;
 use super::proxy::Proxy;
@@ -90,7 +90,7 @@ impl Operator<'_> {
         let (name, role) = (stream.to_string(), role(end));
         let (own, peer) = (Secret::Inline(key(role)), key(role.peer()).public());
         let mut entry = StreamEntry::new(&name, role, stream as u32, own, peer);
-        entry.deadline = Some(Span::from_nanos(self.0.deadline()));
+        entry.deadline = Some(TimeDelta::from_nanos(self.0.deadline()));
         let transport::Options { policy, budget, target_miss, .. } = self.0.transport;
         match end {
             End::Sender => StreamEntry { policy, budget, target_miss, ..entry },
@@ -113,7 +113,7 @@ impl Operator<'_> {
             std::mem::swap(&mut told.min_delay, &mut told.min_delay_back);
         }
         let (id, rate) = (StreamId(stream as u32), told.rate);
-        let terms = Terms { stream: id, role: role(end), rate, expires: u32::MAX.into() };
+        let terms = TokenClaims { stream: id, role: role(end), rate, expires: u32::MAX.into() };
         let relays = (0..self.0.paths[path].relays).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
             address: proxy.address(stream, path, relay).to_string(),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hawser_proto::{Alarm, ReceiverStats, Refusal, RelayStats, SenderStats};
+use hawser_proto::{Alarm, DropReason, ReceiverStats, RelayStats, SenderStats};
 use serde::Serialize;
 
 use crate::histogram::slot;
@@ -51,10 +51,10 @@ pub struct PathDiagnostics {
 
 /// The datagrams that one kind of process refused, counted without a map's cost.
 #[derive(Debug, Default)]
-pub(super) struct Refusals([u64; Refusal::ALL.len()]);
+pub(super) struct Refusals([u64; DropReason::ALL.len()]);
 
 impl Refusals {
-    pub(super) fn note(&mut self, outcome: Result<(), Refusal>) {
+    pub(super) fn note(&mut self, outcome: Result<(), DropReason>) {
         if let Err(refusal) = outcome {
             self.0[refusal as usize] += 1;
         }
@@ -86,7 +86,8 @@ impl Diagnostics {
     }
 
     pub(super) fn add_refusals(&mut self, who: &str, refusals: &Refusals) {
-        for (refusal, count) in Refusal::ALL.iter().zip(refusals.0).filter(|(_, count)| *count > 0)
+        for (refusal, count) in
+            DropReason::ALL.iter().zip(refusals.0).filter(|(_, count)| *count > 0)
         {
             *self.refusals.entry(format!("{who}.{refusal}")).or_default() += count;
         }

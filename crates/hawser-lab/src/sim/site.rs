@@ -2,8 +2,8 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, Span};
-use hawser_proto::{StreamConfig, StreamId, Terms};
+use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, TimeDelta};
+use hawser_proto::{StreamConfig, StreamId, TokenClaims};
 
 use super::clock::UNIX_START;
 use super::host::random_bytes;
@@ -60,9 +60,9 @@ impl Site {
                 id: StreamId(stream as u32),
                 key: keys[end as usize].clone(),
                 peer: keys[1 - end as usize].public(),
-                deadline: Span::from_nanos(scenario.deadline()),
+                deadline: TimeDelta::from_nanos(scenario.deadline()),
                 generation: 0,
-                clock_error: claim.map(|ms| Span::from_nanos(time::millis(ms))),
+                clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),
                 paths: paths.collect(),
             }
         };
@@ -89,6 +89,6 @@ fn route(scenario: &Scenario, stream: usize, path: usize, end: End, secret: &Poo
     });
     let rate = transport::rate(scenario, stream, path, end);
     let (role, expires) = (transport::role(end), UNIX_START + PASS_LIFE_S);
-    let pass = secret.issue(Terms { stream: StreamId(stream as u32), role, rate, expires });
+    let pass = secret.issue(TokenClaims { stream: StreamId(stream as u32), role, rate, expires });
     Route::Relays { pool: pool.collect(), pass }
 }

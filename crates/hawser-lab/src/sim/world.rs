@@ -4,7 +4,9 @@ use std::iter::Peekable;
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use hawser_proto::{Epoch, Event, MAX_MESSAGE, Notice, Outbox, Receiver, Relay, Sender, Time};
+use hawser_proto::{
+    ConnectionEvent, Epoch, Event, MAX_MESSAGE, Outbox, Receiver, Relay, Sender, Time,
+};
 
 use super::Played;
 use super::agenda::{Happening, agenda};
@@ -240,7 +242,7 @@ impl<'a> World<'a> {
                     Some(Seen::Delivered { epoch, seq: seq.0, payload, valid_until })
                 }
                 Event::Lost(seqs) => Some(Seen::Lost { epoch, seqs: seqs.start.0..seqs.end.0 }),
-                Event::Notice(notice) => note(notice, live, &mut self.diagnostics),
+                Event::Connection(notice) => note(notice, live, &mut self.diagnostics),
             };
             seen.into_iter().for_each(|seen| self.judge.got(elapsed, seen));
         }
@@ -402,19 +404,19 @@ impl<'a> World<'a> {
 
 /// Follows an end's epoch, and returns what its application makes of a notice.
 fn note(
-    notice: Notice,
+    notice: ConnectionEvent,
     live: &mut Option<Epoch>,
     diagnostics: &mut Diagnostics,
 ) -> Option<Seen<'static>> {
     Some(match notice {
-        Notice::NewEpoch(epoch) => Seen::NewEpoch { epoch: live.insert(epoch).0 },
-        Notice::EpochEnded { epoch, next, .. } => {
+        ConnectionEvent::NewEpoch(epoch) => Seen::NewEpoch { epoch: live.insert(epoch).0 },
+        ConnectionEvent::EpochEnded { epoch, next, .. } => {
             *live = None;
             Seen::EpochEnded { epoch: epoch.0, next: next.0 }
         }
-        Notice::LinkDown => Seen::LinkDown,
-        Notice::LinkUp => Seen::LinkUp,
-        Notice::Alarm(alarm) => {
+        ConnectionEvent::LinkDown => Seen::LinkDown,
+        ConnectionEvent::LinkUp => Seen::LinkUp,
+        ConnectionEvent::Alarm(alarm) => {
             diagnostics.add_alarm(alarm);
             return None;
         }

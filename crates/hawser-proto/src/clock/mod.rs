@@ -8,8 +8,8 @@
 #[cfg(test)]
 mod tests;
 
-use crate::wire::note::{Echo, Heartbeat};
-use crate::{Alarm, PathConfig, Span, Time, WallOffset};
+use crate::wire::control::{Echo, Heartbeat};
+use crate::{Alarm, PathConfig, Time, TimeDelta, WallOffset};
 
 /// The two ends' monotonic clocks are assumed to differ in rate by no more than this, in parts per
 /// million. Ordinary crystals are within 50 each.
@@ -17,16 +17,16 @@ pub const MAX_DRIFT_PPM: u64 = 200;
 
 /// The drivers read their wall clocks once a second, so a change of more than this much drift is a
 /// step. A smaller step may hide in it, on top of the second's real drift.
-const WALL_JITTER: Span = Span::from_secs(2);
-const WALL_STALENESS: Span = Span::from_secs(1);
+const WALL_JITTER: TimeDelta = TimeDelta::from_secs(2);
+const WALL_STALENESS: TimeDelta = TimeDelta::from_secs(1);
 /// How long two paths' claims may clash before one is dropped. Neither is used meanwhile, and the
 /// false one usually contradicts itself as well.
-const CLASH_PATIENCE: Span = Span::from_secs(1);
+const CLASH_PATIENCE: TimeDelta = TimeDelta::from_secs(1);
 
 /// Nanoseconds; wide enough that no sum of a peer's readings can overflow.
 type Offset = i128;
 
-fn drift(over: Span) -> Offset {
+fn drift(over: TimeDelta) -> Offset {
     (over.as_nanos() / (1_000_000 / MAX_DRIFT_PPM) + 1).into()
 }
 
@@ -34,7 +34,7 @@ fn between(later: Time, earlier: Time) -> Offset {
     Offset::from(later.as_nanos()) - Offset::from(earlier.as_nanos())
 }
 
-fn nanos(span: Span) -> Offset {
+fn nanos(span: TimeDelta) -> Offset {
     span.as_nanos().into()
 }
 
@@ -62,7 +62,7 @@ pub struct BestEcho(pub Option<Echo>);
 impl BestEcho {
     /// Even the best gives way after this long, so that a receiver that had to discard its samples
     /// gets new ones.
-    const KEEP: Span = Span::from_secs(1);
+    const KEEP: TimeDelta = TimeDelta::from_secs(1);
 
     pub fn offer(&mut self, echo: Echo) {
         let floor =
@@ -80,7 +80,7 @@ impl BestEcho {
 /// What the operator says of the paths and the clocks. A claim that is contradicted stays dropped
 /// for the life of the receiver.
 #[derive(Clone, Debug)]
-pub struct Claims {
+pub struct ClockClaims {
     min_delays: Vec<MinDelay>,
     synchronised: bool,
     pub any_dropped: bool,
@@ -89,14 +89,14 @@ pub struct Claims {
 /// One path's least delay, each way.
 #[derive(Clone, Copy, Debug, Default)]
 struct MinDelay {
-    forth: Span,
-    back: Span,
+    forth: TimeDelta,
+    back: TimeDelta,
 }
 
-impl Claims {
+impl ClockClaims {
     pub fn new(paths: &[PathConfig]) -> Self {
         // A true claim measures short on clocks that both run slow.
-        let measured = |claim: Span| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
+        let measured = |claim: TimeDelta| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
         let min_delay = |path: &PathConfig| MinDelay {
             forth: measured(path.min_delay),
             back: measured(path.min_delay_back),
@@ -112,11 +112,11 @@ impl Claims {
 /// The receiver's part, for one epoch.
 #[derive(Debug)]
 pub struct ClockBound {
-    pub claims: Claims,
-    deadline: Span,
+    pub claims: ClockClaims,
+    deadline: TimeDelta,
     paths: Vec<Samples>,
     /// The error that both operators claim together, and the offset that the wall clocks then give.
-    wall_error: Option<Span>,
+    wall_error: Option<TimeDelta>,
     wall: Option<Limit>,
     /// Echoes from before this are from before a clock misbehaved.
     since: Time,
@@ -142,7 +142,7 @@ struct Evidence {
 }
 
 impl ClockBound {
-    pub fn new(claims: Claims, deadline: Span, wall_error: Option<Span>) -> Self {
+    pub fn new(claims: ClockClaims, deadline: TimeDelta, wall_error: Option<TimeDelta>) -> Self {
         let paths = vec![Samples::default(); claims.min_delays.len()];
         Self {
             claims,
@@ -178,10 +178,10 @@ impl ClockBound {
     }
 
     /// How far the bound on an age may be above the truth.
-    pub fn uncertainty(&self) -> Option<Span> {
+    pub fn uncertainty(&self) -> Option<TimeDelta> {
         let floor = self.floor?;
         let ceiling = self.ceilings(floor.at).map(|ceiling| ceiling.claimed).min()?;
-        let sampled = Span::from_nanos((ceiling - floor.offset).try_into().unwrap_or(0));
+        let sampled = TimeDelta::from_nanos((ceiling - floor.offset).try_into().unwrap_or(0));
         Some(self.wall.and(self.wall_error).map_or(sampled, |error| sampled.min(error * 2)))
     }
 

@@ -2,13 +2,13 @@
 
 use super::*;
 use crate::wire::FIRST_NUMBER;
-use crate::wire::note::Mark;
+use crate::wire::control::HighWaterMark;
 use crate::{Seq, TICK};
 
-const AHEAD: Span = Span::from_secs(5);
+const AHEAD: TimeDelta = TimeDelta::from_secs(5);
 
-const fn ms(millis: u64) -> Span {
-    Span::from_millis(millis)
+const fn ms(millis: u64) -> TimeDelta {
+    TimeDelta::from_millis(millis)
 }
 
 /// One path that takes 10 ms each way.
@@ -16,24 +16,24 @@ struct Scene {
     bound: ClockBound,
     /// On the receiver's clock.
     now: Time,
-    ahead: Span,
+    ahead: TimeDelta,
     alarms: Vec<Alarm>,
 }
 
 impl Scene {
-    fn claiming(min_delay_back: Span) -> Self {
-        let min_delays = vec![MinDelay { forth: Span::ZERO, back: min_delay_back }];
-        let claims = Claims { min_delays, synchronised: true, any_dropped: false };
+    fn claiming(min_delay_back: TimeDelta) -> Self {
+        let min_delays = vec![MinDelay { forth: TimeDelta::ZERO, back: min_delay_back }];
+        let claims = ClockClaims { min_delays, synchronised: true, any_dropped: false };
         let (bound, now) = (ClockBound::new(claims, ms(60), None), Time::default() + AHEAD * 2);
         Self { bound, now, ahead: AHEAD, alarms: Vec::new() }
     }
 
     /// A report crosses, held up for `queued`, and a heartbeat brings its echo back.
-    fn round_trip(&mut self, queued: Span) {
+    fn round_trip(&mut self, queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
         let heartbeat = Heartbeat {
             earlier: None,
-            mark: Mark { at: arrived, symbol: FIRST_NUMBER, seq: Seq(0) },
+            mark: HighWaterMark { at: arrived, symbol: FIRST_NUMBER, seq: Seq(0) },
             closing: false,
             report_every: TICK,
             echo: Some(Echo { path: 0, left, arrived }),
@@ -54,52 +54,52 @@ impl Scene {
 
 #[test]
 fn nothing_is_promised_before_the_first_echo() {
-    let scene = Scene::claiming(Span::ZERO);
+    let scene = Scene::claiming(TimeDelta::ZERO);
     assert_eq!(scene.bound.valid_until(scene.now, scene.now - AHEAD), None);
 }
 
 #[test]
 fn the_bound_costs_the_quickest_way_back_and_loosens_by_drift() {
-    let mut scene = Scene::claiming(Span::ZERO);
+    let mut scene = Scene::claiming(TimeDelta::ZERO);
     for (queued, caution) in [(30, 40), (0, 10), (30, 10)] {
         scene.round_trip(ms(queued));
         assert_eq!(scene.caution_ms(), caution);
     }
-    scene.now += Span::from_secs(60);
+    scene.now += TimeDelta::from_secs(60);
     assert_eq!(scene.caution_ms(), 10 + 12);
 }
 
 #[test]
 fn a_true_least_delay_buys_that_time_back() {
     let mut scene = Scene::claiming(ms(8));
-    scene.round_trip(Span::ZERO);
+    scene.round_trip(TimeDelta::ZERO);
     assert_eq!((scene.caution_ms(), &scene.alarms[..]), (2, &[][..]));
 }
 
 #[test]
 fn a_least_delay_over_the_round_trip_is_dropped_before_it_is_used() {
     let mut scene = Scene::claiming(ms(25));
-    scene.round_trip(Span::ZERO);
+    scene.round_trip(TimeDelta::ZERO);
     assert_eq!(scene.alarms, [Alarm::MinDelayContradicted { path: 0 }]);
     assert_eq!(scene.caution_ms(), 10);
 }
 
 #[test]
 fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
-    let mut scene = Scene::claiming(Span::ZERO);
-    scene.round_trip(Span::ZERO);
+    let mut scene = Scene::claiming(TimeDelta::ZERO);
+    scene.round_trip(TimeDelta::ZERO);
     scene.ahead = AHEAD - ms(100);
-    scene.round_trip(Span::ZERO);
+    scene.round_trip(TimeDelta::ZERO);
     assert_eq!(scene.alarms, [Alarm::DriftExceeded]);
     assert!(!scene.bound.is_known());
-    scene.round_trip(Span::ZERO);
+    scene.round_trip(TimeDelta::ZERO);
     assert_eq!(scene.caution_ms(), 10);
 }
 
 impl ClockBound {
     /// One for a sender whose clock is known to be this very one.
-    pub fn exact(deadline: Span) -> Self {
+    pub fn exact(deadline: TimeDelta) -> Self {
         let floor = Some(Limit { offset: 0, at: Time::default() });
-        Self { floor, ..Self::new(Claims::new(&[]), deadline, None) }
+        Self { floor, ..Self::new(ClockClaims::new(&[]), deadline, None) }
     }
 }

@@ -13,18 +13,18 @@
 //! Whenever the far side falls silent, the dialer knocks again. That one rule deals with a relay
 //! that restarted, an address that changed and a pass that was renewed.
 
-mod dialer;
-mod door;
-mod link;
+mod client;
+mod first_hop;
+mod keys;
 mod pool;
-mod session;
+mod server;
 
-pub use dialer::{Caller, Dialer};
-pub use door::{Answer, Door, Seat};
-pub use link::Link;
-pub use session::OVERHEAD;
+pub use client::{Caller, HopClient};
+pub use first_hop::FirstHop;
+pub use keys::OVERHEAD;
+pub use server::{Answer, HopServer, HopSession};
 
-use crate::Span;
+use crate::TimeDelta;
 
 /// A dialer replaces its session this often, long before its keys are worn.
-const RENEW_AFTER: Span = Span::from_secs(600);
+const RENEW_AFTER: TimeDelta = TimeDelta::from_secs(600);

@@ -7,31 +7,31 @@
 
 use std::net::SocketAddr;
 
-use super::dialer::{Caller, Dialer};
-use crate::wire::hop::{HopReport, Standing};
+use super::client::{Caller, HopClient};
+use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind};
-use crate::{Obstacle, Outbox, Pass, Refusal, RelayAddress, Role, Span, StreamId, Time};
+use crate::{DropReason, Obstacle, Outbox, RelayAddress, Role, StreamId, Time, TimeDelta, Token};
 
 /// The relay in use and a warm spare.
 const WANTED: usize = 2;
 /// A sender that finds the receiver nowhere looks no further than this many live relays.
 const SEARCH: usize = 4;
 /// The relay in use brings a heartbeat or a report every tick, so two missed are worth a knock.
-const KNOCK_IN_USE: Span = Span::from_millis(45);
+const KNOCK_IN_USE: TimeDelta = TimeDelta::from_millis(45);
 /// A spare only answers reports, every five ticks.
-const KNOCK_SPARE: Span = Span::from_millis(110);
+const KNOCK_SPARE: TimeDelta = TimeDelta::from_millis(110);
 /// Silent for longer, a relay is left for a spare.
-const LEAVE_AFTER: Span = Span::from_millis(130);
+const LEAVE_AFTER: TimeDelta = TimeDelta::from_millis(130);
 /// Silent for longer, it no longer counts as a spare.
-const REPLACE_AFTER: Span = Span::from_millis(400);
+const REPLACE_AFTER: TimeDelta = TimeDelta::from_millis(400);
 /// A relay that is no longer wanted is told nothing, but still listened to for this long: until it
 /// notices, it tells the sender that the receiver is there, and the sender may move to it.
-const LINGER: Span = Span::from_secs(1);
+const LINGER: TimeDelta = TimeDelta::from_secs(1);
 /// How long a relay that answers but does not deliver is the last choice. It doubles each time.
-const FIRST_SHUN: Span = Span::from_secs(30);
-const LONGEST_SHUN: Span = Span::from_secs(1_000);
+const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
+const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
 /// How long after a move the reports may still be of the relay that was left.
-const MOVE_SHOWS_AFTER: Span = Span::from_millis(250);
+const MOVE_SHOWS_AFTER: TimeDelta = TimeDelta::from_millis(250);
 
 /// One end's view of the doors that a path can go through.
 pub struct Pool {
@@ -51,12 +51,12 @@ struct Member {
     relay: RelayAddress,
     wanted: bool,
     /// Present while this relay is wanted and a little longer.
-    dialer: Option<Box<Dialer>>,
+    dialer: Option<Box<HopClient>>,
     dialled_at: Time,
     /// One that is no longer listed is kept for as long as the stream still goes through it.
     listed: bool,
-    shunned_until: Time,
-    shunned_for: Span,
+    back_off_until: Time,
+    back_off_for: TimeDelta,
 }
 
 /// What is wrong with a relay, gravest first.
@@ -65,7 +65,7 @@ struct Faults {
     silent: bool,
     lonely: bool,
     unwilling: bool,
-    shunned: Span,
+    back_off_left: TimeDelta,
 }
 
 impl Pool {
@@ -101,18 +101,18 @@ impl Pool {
                     dialer: None,
                     dialled_at: Time::default(),
                     listed: true,
-                    shunned_until: Time::default(),
-                    shunned_for: Span::ZERO,
+                    back_off_until: Time::default(),
+                    back_off_for: TimeDelta::ZERO,
                 },
             };
             self.members.push(Member { listed: index < listed, ..member });
         }
     }
 
-    pub fn set_pass(&mut self, pass: Pass) {
+    pub fn set_pass(&mut self, pass: Token) {
         if pass.key.bytes() != self.caller.pass.key.bytes() {
             self.caller.pass = pass;
-            dialers(&mut self.members).for_each(Dialer::renew);
+            dialers(&mut self.members).for_each(HopClient::renew);
         }
     }
 
@@ -122,13 +122,13 @@ impl Pool {
         from: SocketAddr,
         kind: Kind,
         datagram: &'a [u8],
-    ) -> Result<Option<&'a [u8]>, Refusal> {
+    ) -> Result<Option<&'a [u8]>, DropReason> {
         // A relay with several addresses may answer from another; its tag will tell.
         let known = self.members.iter().position(|member| member.relay.address == from);
         self.last = known.unwrap_or(self.in_use);
-        self.challenged |= kind == Kind::Challenge;
+        self.challenged |= kind == Kind::CookieReply;
         let dialer = self.members.get_mut(self.last).and_then(|member| member.dialer.as_mut());
-        dialer.ok_or(Refusal::UnknownStream)?.handle(now, &mut self.caller, kind, datagram)
+        dialer.ok_or(DropReason::UnknownStream)?.handle(now, &mut self.caller, kind, datagram)
     }
 
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
@@ -167,10 +167,10 @@ impl Pool {
                 continue;
             }
             member.wanted = true;
-            let trusted = member.shunned_until <= now;
+            let trusted = member.back_off_until <= now;
             let dialer = member.dialer.get_or_insert_with(|| {
                 member.dialled_at = now;
-                Box::new(Dialer::new(member.relay.address, &mut self.caller))
+                Box::new(HopClient::new(member.relay.address, &mut self.caller))
             });
             let new = now - member.dialled_at < REPLACE_AFTER && !dialer.standing.refusing;
             let open = dialer.heard_within(now, REPLACE_AFTER) && !dialer.standing.refusing;
@@ -194,11 +194,13 @@ impl Pool {
         // sender that is out of touch altogether may have no epoch to shun by, and nothing to lose.
         let ours = self.members.get(self.in_use).and_then(|member| member.faults(now));
         let ours = ours.filter(|it| in_touch || !it.lonely);
-        if ours.is_some_and(|it| !it.silent && !it.unwilling && it.shunned < theirs.shunned) {
+        if ours.is_some_and(|it| {
+            !it.silent && !it.unwilling && it.back_off_left < theirs.back_off_left
+        }) {
             return;
         }
         let serving = self.in_use().is_some_and(|dialer| {
-            let Standing { peer_present, refusing, carrying } = dialer.standing;
+            let RelayStatus { peer_present, refusing, carrying } = dialer.standing;
             dialer.heard_within(now, LEAVE_AFTER) && peer_present && (carrying || !refusing)
         });
         let Some(next) = &mut self.members[best].dialer else { return };
@@ -222,15 +224,16 @@ impl Pool {
     }
 
     /// Makes the relay in use the last choice for a while.
-    pub fn shun(&mut self, now: Time) {
+    pub fn back_off(&mut self, now: Time) {
         let Some(member) = self.members.get_mut(self.in_use) else { return };
         // One that is silent is left anyway, and may be innocent.
         let answers = member.faults(now).is_some_and(|faults| !faults.silent);
         if answers && now - self.moved_at >= MOVE_SHOWS_AFTER {
-            if member.shunned_until <= now {
-                member.shunned_for = (member.shunned_for * 2).clamp(FIRST_SHUN, LONGEST_SHUN);
+            if member.back_off_until <= now {
+                member.back_off_for =
+                    (member.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
             }
-            member.shunned_until = now + member.shunned_for;
+            member.back_off_until = now + member.back_off_for;
         }
     }
 
@@ -238,8 +241,8 @@ impl Pool {
     pub fn obstacle(&self, now: Time, silence: Obstacle) -> Option<Obstacle> {
         let judge = |member: &Member| match &member.dialer {
             Some(dialer) if dialer.heard_within(now, REPLACE_AFTER) => match dialer.standing {
-                Standing { refusing: true, carrying: false, .. } => Some(Obstacle::NoRoom),
-                Standing { peer_present, .. } => (!peer_present).then_some(Obstacle::NoPeer),
+                RelayStatus { refusing: true, carrying: false, .. } => Some(Obstacle::NoRoom),
+                RelayStatus { peer_present, .. } => (!peer_present).then_some(Obstacle::NoPeer),
             },
             Some(dialer) if dialer.taken => Some(Obstacle::Taken),
             _ => Some(silence),
@@ -249,7 +252,7 @@ impl Pool {
         doors.try_fold(Obstacle::NoAddress, |furthest, obstacle| Some(furthest.max(obstacle?)))
     }
 
-    pub fn in_use(&self) -> Option<&Dialer> {
+    pub fn in_use(&self) -> Option<&HopClient> {
         self.members.get(self.in_use)?.dialer.as_deref()
     }
 
@@ -267,7 +270,7 @@ impl Pool {
     /// Sends through every relay that is joined.
     pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
         let header = self.header(kind);
-        let send = |dialer: &mut Dialer| dialer.send(header, outbox, |out| out.extend(body));
+        let send = |dialer: &mut HopClient| dialer.send(header, outbox, |out| out.extend(body));
         dialers(&mut self.members).map(send).sum()
     }
 
@@ -283,12 +286,12 @@ impl Member {
             silent: !dialer.heard_within(now, LEAVE_AFTER),
             lonely: !dialer.standing.peer_present,
             unwilling: dialer.standing.refusing || !self.listed,
-            shunned: self.shunned_until - now,
+            back_off_left: self.back_off_until - now,
         })
     }
 }
 
-fn dialers(members: &mut [Member]) -> impl Iterator<Item = &mut Dialer> {
+fn dialers(members: &mut [Member]) -> impl Iterator<Item = &mut HopClient> {
     members.iter_mut().filter_map(|member| member.dialer.as_deref_mut())
 }
 

@@ -1,47 +1,47 @@
-//! The receiving end. This file decides whose epoch is live; [`inflow`] is one epoch's work.
+//! The receiving end. This file decides whose epoch is live; [`stream`] is one epoch's work.
 
-mod greeter;
-mod inflow;
-mod order;
+mod pollution;
+mod reassembler;
 mod reserve;
-mod trust;
+mod responder;
+mod stream;
 
 use std::net::SocketAddr;
 
-use self::greeter::Greeter;
-use self::inflow::Inflow;
-use self::order::Step;
-use crate::clock::Claims;
+use self::reassembler::Step;
+use self::responder::Responder;
+use self::stream::RecvStream;
+use crate::clock::ClockClaims;
 use crate::crypto::Entropy;
-use crate::hop::Link;
-use crate::notices::Notices;
-use crate::pacer::Chatter;
+use crate::event_queue::EventQueue;
+use crate::hop::FirstHop;
+use crate::pacer::ControlBudget;
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    Alarm, Event, Notice, Obstacle, Outbox, ReceiverStats, Refusal, Role, Route, Span,
-    StreamConfig, TAKEOVER_AFTER, TICK, Time, WallOffset,
+    Alarm, ConnectionEvent, DropReason, Event, Obstacle, Outbox, ReceiverStats, Role, Route,
+    StreamConfig, TAKEOVER_AFTER, TICK, Time, TimeDelta, WallOffset,
 };
 
 /// A message is delivered only while at least this much of its deadline is left for the hand-over.
-pub const HANDOVER_MARGIN: Span = Span::from_micros(500);
+pub const HANDOVER_MARGIN: TimeDelta = TimeDelta::from_micros(500);
 
 /// The receiving end of a stream. See the [crate's front page](crate) for how to drive it.
 pub struct Receiver {
     config: StreamConfig,
-    links: Vec<Link>,
-    chatter: Vec<Chatter>,
-    live: Option<Box<Inflow>>,
-    greeter: Greeter,
+    links: Vec<FirstHop>,
+    chatter: Vec<ControlBudget>,
+    live: Option<Box<RecvStream>>,
+    greeter: Responder,
     /// The highest that has had an epoch.
     generation: u32,
     /// When a live epoch's sender was last heard.
     heard: Option<Time>,
     /// Between epochs; the live epoch has its own copy.
-    claims: Claims,
+    claims: ClockClaims,
     wall: Option<WallOffset>,
     tick_at: Time,
-    notices: Notices,
+    notices: EventQueue,
     stats: ReceiverStats,
 }
 
@@ -56,16 +56,16 @@ impl Receiver {
         let pair = config.key.pair_secret(&config.peer, config.id);
         let paths = vec![Default::default(); config.paths.len()];
         Self {
-            links: Link::all(&config, Role::Receiver, &pair, &mut entropy),
-            chatter: config.paths.iter().map(|path| Chatter::new(path.rate)).collect(),
+            links: FirstHop::all(&config, Role::Receiver, &pair, &mut entropy),
+            chatter: config.paths.iter().map(|path| ControlBudget::new(path.rate)).collect(),
             live: None,
-            greeter: Greeter::new(config.paths.len(), pair, entropy),
+            greeter: Responder::new(config.paths.len(), pair, entropy),
             generation: 0,
             heard: None,
-            claims: Claims::new(&config.paths),
+            claims: ClockClaims::new(&config.paths),
             wall: None,
             tick_at: now,
-            notices: Notices::default(),
+            notices: EventQueue::default(),
             stats: ReceiverStats { paths, ..ReceiverStats::default() },
             config,
         }
@@ -77,27 +77,29 @@ impl Receiver {
         now: Time,
         from: SocketAddr,
         datagram: &[u8],
-    ) -> Result<(), Refusal> {
-        let Some((header, body)) = Link::receive(&mut self.links, now, from, datagram)? else {
+    ) -> Result<(), DropReason> {
+        let Some((header, body)) = FirstHop::receive(&mut self.links, now, from, datagram)? else {
             return Ok(());
         };
         let Header { kind, path, .. } = header;
         self.stats.paths[path].bytes += wire_len(from, datagram.len()) as u64;
         match kind {
-            Kind::Hello => return self.greet(now, path, body),
-            Kind::Note => self.confirm_offer(now, path, body),
+            Kind::Initiation => return self.greet(now, path, body),
+            Kind::Control => self.confirm_offer(now, path, body),
             _ => {}
         }
-        let live = self.live.as_mut().ok_or(Refusal::WrongEpoch)?;
+        let live = self.live.as_mut().ok_or(DropReason::WrongEpoch)?;
         let (stats, notices) = (&mut self.stats.paths[path], &mut self.notices);
         match kind {
-            Kind::Note => live.take_heartbeat(now, path, body, self.wall, notices)?,
+            Kind::Control => live.take_heartbeat(now, path, body, self.wall, notices)?,
             Kind::Source => live.take_source(now, path, body, notices)?,
             Kind::Repair => live.take_repair(now, path, body, stats, notices)?,
-            Kind::Recoded if !self.links[path].came_the_usual_way() => return Err(Refusal::Stale),
+            Kind::Recoded if !self.links[path].came_the_usual_way() => {
+                return Err(DropReason::Stale);
+            }
             // A relay wrote it, so it is no sign of the sender.
             Kind::Recoded => return live.take_recoded(now, path, body, stats, notices),
-            _ => return Err(Refusal::Malformed),
+            _ => return Err(DropReason::Malformed),
         }
         if !self.links[path].came_the_usual_way() {
             self.links[path].follow();
@@ -108,14 +110,14 @@ impl Receiver {
         Ok(())
     }
 
-    fn greet(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), Refusal> {
+    fn greet(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
         let hello = self.greeter.read(now, path, body)?;
         if self.live.as_ref().is_some_and(|live| live.epoch == hello.current) {
             Ok(())
         } else if u64::from(hello.generation) >= self.least_welcome(now) {
             self.greeter.welcome(now, path, &hello, &self.config)
         } else {
-            self.greeter.refuse(now, path, &hello).and(Err(Refusal::NoRoom))
+            self.greeter.refuse(now, path, &hello).and(Err(DropReason::NoRoom))
         }
     }
 
@@ -133,14 +135,18 @@ impl Receiver {
         };
         self.end_epoch(false);
         self.generation = offered.generation;
-        self.live = Some(Box::new(Inflow::new(now, &offered.agreement, self.claims.clone())));
-        self.notices.push(Notice::NewEpoch(offered.agreement.epoch));
+        self.live = Some(Box::new(RecvStream::new(now, &offered.agreement, self.claims.clone())));
+        self.notices.push(ConnectionEvent::NewEpoch(offered.agreement.epoch));
     }
 
     fn end_epoch(&mut self, clean: bool) {
         let Some(live) = self.live.take() else { return };
         live.add_tallies(&mut self.stats);
-        self.notices.push(Notice::EpochEnded { epoch: live.epoch, next: live.next(), clean });
+        self.notices.push(ConnectionEvent::EpochEnded {
+            epoch: live.epoch,
+            next: live.next(),
+            clean,
+        });
         self.claims = live.clock.claims;
     }
 
@@ -163,7 +169,7 @@ impl Receiver {
             let bytes = link.poll(now, tick && chatter.has_room(now), report, outbox);
             chatter.spend(now, bytes);
             for reply in &replies {
-                link.broadcast(Kind::Welcome, reply, outbox);
+                link.broadcast(Kind::Response, reply, outbox);
             }
         }
         if let Some(live) = &mut self.live {
@@ -175,10 +181,10 @@ impl Receiver {
     /// more after handing a message over: if its `valid_until` has passed, report it as late.
     pub fn poll_event(&mut self, now: Time) -> Option<Event<'_>> {
         if let Some(notice) = self.notices.pop() {
-            if let Notice::Alarm(Alarm::RelayShutOut { path }) = notice {
+            if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = notice {
                 self.stats.paths[path].shut_outs += 1;
             }
-            return Some(Event::Notice(notice));
+            return Some(Event::Connection(notice));
         }
         match self.live.as_mut()?.step(now) {
             Step::Deliver { seq, valid_until, repaired } => {
@@ -193,7 +199,7 @@ impl Receiver {
             }
             Step::Finish => {
                 self.end_epoch(true);
-                self.notices.pop().map(Event::Notice)
+                self.notices.pop().map(Event::Connection)
             }
             Step::Wait => None,
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use hawser_codec::{Decoder, Equation, MAX_ROWS};
 
-use super::trust::SENDERS_OWN;
+use super::pollution::SENDERS_OWN;
 
 /// The sender's repairs that the decoder's rows were made from, as they came. With them, a lie
 /// costs nothing that the sender's own datagrams could have saved.

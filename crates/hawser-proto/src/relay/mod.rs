@@ -1,24 +1,25 @@
 //! A relay: forwards first, then adds. It holds nothing that it could not learn again from the
 //! ends in a round trip, and reads nothing but headers.
 
-mod crossing;
+mod entry;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
-use self::crossing::Crossing;
+use self::entry::ForwardingEntry;
 use crate::crypto::Entropy;
-use crate::hop::{Answer, Door};
-use crate::wire::hop::Standing;
+use crate::hop::{Answer, HopServer};
+use crate::wire::hop::RelayStatus;
 use crate::wire::{Header, Kind};
 use crate::{
-    Outbox, Recode, Refusal, RelayConfig, RelayStats, Role, Span, StreamId, Time, WallOffset,
+    DropReason, Outbox, Recode, RelayConfig, RelayStats, Role, StreamId, Time, TimeDelta,
+    WallOffset,
 };
 
 /// A call that waited longer, as they do while the relay is paused, has been repeated since.
-const STALE_CALL: Span = Span::from_millis(100);
+const STALE_CALL: TimeDelta = TimeDelta::from_millis(100);
 /// A stream that has sent nothing through for this long is only keeping the relay as a spare.
-const IDLE_AFTER: Span = Span::from_millis(500);
+const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// Places beyond those of the streams that may be carried. The last relay of a pool to have room is
 /// every stream's spare, so this follows the size of a pool and not of one relay.
 const SPARE_PLACES: usize = 16_384;
@@ -48,8 +49,8 @@ impl From<SocketAddr> for Envelope {
 /// [`poll_recoded`](Self::poll_recoded) and send the outbox. Its only timer is
 /// [`sweep`](Self::sweep): with no new input there is nothing new to say.
 pub struct Relay {
-    door: Door,
-    crossings: HashMap<Place, Box<Crossing>>,
+    door: HopServer,
+    crossings: HashMap<Place, Box<ForwardingEntry>>,
     /// Those that have earned a recoded datagram since the last poll.
     earned: Vec<Place>,
     load: Load,
@@ -71,7 +72,7 @@ impl Relay {
     pub fn new(config: RelayConfig, entropy: [u8; 32], wall: WallOffset) -> Self {
         let mut entropy = Entropy::new(entropy);
         Self {
-            door: Door::new(config.secrets.clone(), entropy.secret()),
+            door: HopServer::new(config.secrets.clone(), entropy.secret()),
             crossings: HashMap::new(),
             earned: Vec::new(),
             load: Load { config, draining: false, streams: 0, rate: 0 },
@@ -90,24 +91,24 @@ impl Relay {
         envelope: impl Into<Envelope>,
         datagram: &[u8],
         outbox: &mut Outbox,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         let header = Header::parse(datagram)?;
         let (place, author) = ((header.stream, header.path as u8), header.towards.peer());
         match (header.kind, author) {
-            (Kind::Knock | Kind::Join, _) if now - arrived > STALE_CALL => {
-                return Err(Refusal::Stale);
+            (Kind::Initial | Kind::InitialWithCookie, _) if now - arrived > STALE_CALL => {
+                return Err(DropReason::Stale);
             }
-            (Kind::Knock | Kind::Join, _) => {
+            (Kind::Initial | Kind::InitialWithCookie, _) => {
                 return self.answer(now, envelope.into(), place, author, datagram, outbox);
             }
-            (Kind::Status | Kind::Note, _) | (Kind::Welcome, Role::Receiver) => {}
-            (Kind::Hello | Kind::Source | Kind::Repair, Role::Sender) => {}
-            _ => return Err(Refusal::Malformed),
+            (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Receiver) => {}
+            (Kind::Initiation | Kind::Source | Kind::Repair, Role::Sender) => {}
+            _ => return Err(DropReason::Malformed),
         }
-        let crossing = self.crossings.get_mut(&place).ok_or(Refusal::UnknownStream)?;
+        let crossing = self.crossings.get_mut(&place).ok_or(DropReason::UnknownStream)?;
         let body = crossing.open(now, arrived, author, datagram)?;
         if header.kind == Kind::Status {
-            let seat = crossing.seat(author).as_mut().ok_or(Refusal::UnknownStream)?;
+            let seat = crossing.seat(author).as_mut().ok_or(DropReason::UnknownStream)?;
             seat.hear_report(body)?;
             if author == Role::Sender && seat.report.moving_in {
                 self.load.carry(now, crossing);
@@ -116,9 +117,12 @@ impl Relay {
             return Ok(());
         }
         // Hellos go through the spares too, and must not use up their room.
-        if author == Role::Sender && header.kind != Kind::Hello && !self.load.carry(now, crossing) {
+        if author == Role::Sender
+            && header.kind != Kind::Initiation
+            && !self.load.carry(now, crossing)
+        {
             self.load.tell_standing(now, crossing, author, outbox);
-            return Err(Refusal::NoRoom);
+            return Err(DropReason::NoRoom);
         }
         let recode = self.load.config.recode;
         let is_data = matches!(header.kind, Kind::Source | Kind::Repair);
@@ -146,7 +150,7 @@ impl Relay {
         caller: Role,
         datagram: &[u8],
         outbox: &mut Outbox,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         let room = self.crossings.len() < self.load.config.max_streams.saturating_add(SPARE_PLACES);
         let seat =
             self.crossings.get_mut(&place).and_then(|crossing| crossing.seat(caller).as_ref());
@@ -157,14 +161,14 @@ impl Relay {
             Answer::Challenged => return Ok(()),
             Answer::Seated => {}
             Answer::Admit(_) if !room && !self.crossings.contains_key(&place) => {
-                return Err(Refusal::NoRoom);
+                return Err(DropReason::NoRoom);
             }
             Answer::Admit(mut seat) => {
                 seat.called = to;
                 seat.occupy(self.crossings.entry(place).or_default().seat(caller));
             }
         }
-        let crossing = self.crossings.get_mut(&place).ok_or(Refusal::UnknownStream)?;
+        let crossing = self.crossings.get_mut(&place).ok_or(DropReason::UnknownStream)?;
         self.load.tell_standing(now, crossing, caller, outbox);
         Ok(())
     }
@@ -238,7 +242,7 @@ impl Relay {
 }
 
 impl Load {
-    fn has_room(&self, crossing: &Crossing) -> bool {
+    fn has_room(&self, crossing: &ForwardingEntry) -> bool {
         let rate = self.rate + u128::from(crossing.rate().0);
         !self.draining
             && self.streams < self.config.max_streams
@@ -246,7 +250,7 @@ impl Load {
     }
 
     /// Counts a stream as carried from now, if it is already or there is room.
-    fn carry(&mut self, now: Time, crossing: &mut Crossing) -> bool {
+    fn carry(&mut self, now: Time, crossing: &mut ForwardingEntry) -> bool {
         if let Some((_, last)) = &mut crossing.carried {
             *last = now;
         } else if self.has_room(crossing) {
@@ -257,9 +261,15 @@ impl Load {
         crossing.carried.is_some()
     }
 
-    fn tell_standing(&self, now: Time, crossing: &mut Crossing, end: Role, outbox: &mut Outbox) {
+    fn tell_standing(
+        &self,
+        now: Time,
+        crossing: &mut ForwardingEntry,
+        end: Role,
+        outbox: &mut Outbox,
+    ) {
         let peer = crossing.seat(end.peer()).as_ref();
-        let standing = Standing {
+        let standing = RelayStatus {
             peer_present: peer.is_some_and(|peer| now - peer.heard <= IDLE_AFTER),
             refusing: self.draining || (crossing.carried.is_none() && !self.has_room(crossing)),
             carrying: crossing.carried.is_some(),

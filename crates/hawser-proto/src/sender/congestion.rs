@@ -2,15 +2,15 @@
 //! that, since these paths lose anyway; loss with a standing queue is.
 
 use crate::wire::FIRST_NUMBER;
-use crate::{Rate, Span, Time};
+use crate::{Rate, Time, TimeDelta};
 
 pub struct Congestion {
     configured: Rate,
     pub rate: Rate,
     /// The least delay in this stretch of time and in the one before.
-    floors: [Option<Span>; 2],
+    floors: [Option<TimeDelta>; 2],
     floor_since: Time,
-    last_delay: Option<Span>,
+    last_delay: Option<TimeDelta>,
     period: Period,
     counter: u64,
     /// Congested periods in a row.
@@ -28,10 +28,10 @@ struct Period {
 }
 
 impl Congestion {
-    const PERIOD: Span = Span::from_millis(100);
-    const FLOOR_MEMORY: Span = Span::from_secs(10);
+    const PERIOD: TimeDelta = TimeDelta::from_millis(100);
+    const FLOOR_MEMORY: TimeDelta = TimeDelta::from_secs(10);
     /// More than the sender's and the relay's own bursts can build.
-    const STANDING_QUEUE: Span = Span::from_millis(5);
+    const STANDING_QUEUE: TimeDelta = TimeDelta::from_millis(5);
     /// A period is congested if it has a queue, and delivers less than this share of at least so
     /// many datagrams. With fewer it may be chance.
     const CHOKED: f64 = 0.8;
@@ -59,7 +59,7 @@ impl Congestion {
     }
 
     /// The path's delay with no queue: the least in the last ten seconds or more.
-    pub fn floor(&self) -> Option<Span> {
+    pub fn floor(&self) -> Option<TimeDelta> {
         self.floors.into_iter().flatten().min()
     }
 
@@ -68,7 +68,7 @@ impl Congestion {
         self.period.bytes += bytes;
     }
 
-    pub fn tick(&mut self, now: Time, arrived: u64, delay: Option<Span>) {
+    pub fn tick(&mut self, now: Time, arrived: u64, delay: Option<TimeDelta>) {
         if now - self.period.since < Self::PERIOD {
             return;
         }

@@ -1,7 +1,7 @@
 //! Whether a stream comes in clumps too big for a path, whatever its mean rate. This plays the queue
 //! that the path would have if it carried every symbol.
 
-use crate::{Span, Time};
+use crate::{Time, TimeDelta};
 
 /// A path is crowded if it would let more than this share expire.
 const CROWDED: f64 = 0.005;
@@ -18,7 +18,7 @@ pub struct Crowding {
 
 impl Crowding {
     /// A symbol that `takes` so long to send, and is of no use once it is older than `horizon`.
-    pub fn add_symbol(&mut self, born: Time, takes: Span, horizon: Span) {
+    pub fn add_symbol(&mut self, born: Time, takes: TimeDelta, horizon: TimeDelta) {
         let fits = self.clear_at - born <= horizon;
         if fits {
             self.clear_at = self.clear_at.max(born) + takes;

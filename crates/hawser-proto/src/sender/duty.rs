@@ -8,7 +8,7 @@ use arrayvec::ArrayVec;
 
 use super::lane::Reach;
 use super::plan::Outlook;
-use crate::{MAX_PATHS, Span};
+use crate::{MAX_PATHS, TimeDelta};
 
 // These are fitted: see `journal/what-goes-where.md`. A fade's length is given by how many such
 // would fit in the path's reach.
@@ -40,7 +40,7 @@ pub struct Duty {
     pub trusted: bool,
     /// Nothing else covers its sources, so a cut has to be noticed in time to make it good.
     pub watched: bool,
-    pub delay: Span,
+    pub delay: TimeDelta,
     pub reach: Reach,
 }
 

@@ -43,13 +43,13 @@ fn lost_again(path: &Outlook) -> f64 {
 mod tests {
     use super::super::plan::tests::path;
     use super::*;
-    use crate::Span;
+    use crate::TimeDelta;
 
     #[test]
     fn more_loss_longer_fades_fewer_paths_and_a_harder_target_each_cost_more() {
         let (radio, microwave) = (path(0, 25, 0.03), path(1, 40, 0.03));
         let usual = repairs_for(&[&radio, &microwave], 2e-4);
-        let fading = Outlook { burst_left: Span::from_millis(15), ..radio };
+        let fading = Outlook { burst_left: TimeDelta::from_millis(15), ..radio };
         assert!(repairs_for(&[&path(0, 25, 0.05), &microwave], 2e-4) > usual);
         assert!(repairs_for(&[&fading, &microwave], 2e-4) > usual);
         assert!(repairs_for(&[&radio], 2e-4) > usual);

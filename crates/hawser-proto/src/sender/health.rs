@@ -5,26 +5,26 @@ use std::collections::VecDeque;
 use super::congestion::Congestion;
 use super::plan::WATCH_EVERY;
 use super::record::Record;
-use crate::meter::Tally;
+use crate::replay::LossCounters;
 use crate::wire::FIRST_NUMBER;
-use crate::wire::note::PathReport;
-use crate::{PathState, Rate, Span, TICK, Time};
+use crate::wire::control::PathReport;
+use crate::{PathState, Rate, TICK, Time, TimeDelta};
 
 /// A path that has been failing for this long, while another works, gets only probes.
-const GIVE_UP_AFTER: Span = Span::from_millis(500);
+const GIVE_UP_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// A path that comes back carries traffic for this long before anything depends on it. Each
 /// relapse doubles the wait, so that a path that keeps failing does no more harm than a dead one.
-const FIRST_TRIAL: Span = Span::from_millis(100);
-const LONGEST_TRIAL: Span = Span::from_secs(2);
+const FIRST_TRIAL: TimeDelta = TimeDelta::from_millis(100);
+const LONGEST_TRIAL: TimeDelta = TimeDelta::from_secs(2);
 /// After working for this long, a path's relapses are forgotten.
-const FORGIVE_AFTER: Span = Span::from_secs(10);
+const FORGIVE_AFTER: TimeDelta = TimeDelta::from_secs(10);
 /// Losing more than this share of its last hundred or so datagrams, a path is as good as silent.
 const FAILING_LOSS: f64 = 0.5;
 const FAILING_MEMORY: f64 = 128.0;
 /// More losses at once than a watched path's few repairs are sure to mend.
 const STUMBLE: u64 = 2;
 /// The least that a report may be overdue by before a path counts as silent.
-const MIN_PATIENCE: Span = Span::from_millis(4);
+const MIN_PATIENCE: TimeDelta = TimeDelta::from_millis(4);
 /// Batches awaiting a report. Beyond this the path is long silent, and later ones are not timed.
 const MAX_UNCONFIRMED: usize = 4096;
 
@@ -33,7 +33,7 @@ pub struct Health {
     since: Time,
     /// Since when there has been nothing wrong.
     sound_since: Option<Time>,
-    trial: Span,
+    trial: TimeDelta,
     on_trial: bool,
     /// It has shown no sign of life since it was given up.
     abandoned: bool,
@@ -44,7 +44,7 @@ pub struct Health {
     rounds: Recent,
     delays: Recent,
     /// What is assumed until a delay has been reported.
-    min_delay: Span,
+    min_delay: TimeDelta,
     report: PathReport,
     recent_loss: f64,
     /// It is watched, and the last report showed a burst.
@@ -55,12 +55,12 @@ pub struct Health {
 }
 
 impl Health {
-    pub fn new(now: Time, rate: Rate, min_delay: Span) -> Self {
+    pub fn new(now: Time, rate: Rate, min_delay: TimeDelta) -> Self {
         Self {
             state: PathState::Silent,
             since: now,
             sound_since: None,
-            trial: Span::ZERO,
+            trial: TimeDelta::ZERO,
             on_trial: false,
             abandoned: false,
             watched_since: None,
@@ -69,7 +69,7 @@ impl Health {
             delays: Recent::default(),
             min_delay,
             report: PathReport {
-                tally: Tally { next: FIRST_NUMBER, ..Tally::default() },
+                tally: LossCounters { next: FIRST_NUMBER, ..LossCounters::default() },
                 ..PathReport::default()
             },
             recent_loss: 0.0,
@@ -85,7 +85,7 @@ impl Health {
     }
 
     /// A one-way delay that most datagrams beat.
-    pub fn delay(&self) -> Span {
+    pub fn delay(&self) -> TimeDelta {
         self.delays.typical_high().unwrap_or(self.min_delay)
     }
 
@@ -101,7 +101,7 @@ impl Health {
         let (before, after) = (std::mem::replace(&mut self.report, *report).tally, report.tally);
         self.stumbled = self.watched_since.is_some() && after.missing > before.missing + STUMBLE;
         self.shut_out = report.shut_out;
-        if report.delay > Span::ZERO && self.delays.last() != Some(report.delay) {
+        if report.delay > TimeDelta::ZERO && self.delays.last() != Some(report.delay) {
             self.delays.push(report.delay);
         }
         if after.next <= before.next {
@@ -124,7 +124,7 @@ impl Health {
         self.recent_loss += (loss - self.recent_loss) * count / (count + FAILING_MEMORY);
     }
 
-    pub fn round(&self) -> Option<Span> {
+    pub fn round(&self) -> Option<TimeDelta> {
         self.rounds.least()
     }
 
@@ -133,7 +133,7 @@ impl Health {
     }
 
     /// How often the receiver is asked to report on this path.
-    pub fn report_every(&self) -> Span {
+    pub fn report_every(&self) -> TimeDelta {
         if self.watched_since.is_some() { WATCH_EVERY } else { TICK }
     }
 
@@ -155,14 +155,14 @@ impl Health {
 
     /// Brings the state up to date, and returns whether it changed. `time_allowed` is the longest delay
     /// that is of any use.
-    pub fn judge(&mut self, now: Time, time_allowed: Span, another_works: bool) -> bool {
+    pub fn judge(&mut self, now: Time, time_allowed: TimeDelta, another_works: bool) -> bool {
         let sound = self.rounds.last().is_some()
             && self.overdue_at().is_none_or(|overdue| now < overdue)
             && self.delays.least_of_last(3).is_none_or(|delay| delay < time_allowed)
             && self.recent_loss < FAILING_LOSS
             && !self.stumbled;
         self.sound_since = sound.then(|| self.sound_since.unwrap_or(now));
-        let trial = if self.on_trial { self.trial } else { Span::ZERO };
+        let trial = if self.on_trial { self.trial } else { TimeDelta::ZERO };
         let state = match (self.state, self.sound_since) {
             (PathState::GivenUp, Some(_)) => PathState::Silent,
             (_, None) if self.abandoned && another_works => PathState::GivenUp,
@@ -181,7 +181,7 @@ impl Health {
             return false;
         }
         if self.state == PathState::Working && now - self.since >= FORGIVE_AFTER {
-            self.trial = Span::ZERO;
+            self.trial = TimeDelta::ZERO;
         }
         if relapsed {
             self.trial = (self.trial * 2).clamp(FIRST_TRIAL, LONGEST_TRIAL);
@@ -193,8 +193,8 @@ impl Health {
     }
 
     /// For how long it has been anything but working, unless it is mending.
-    pub fn failing_for(&self, now: Time) -> Span {
-        if self.sound_since.is_some() { Span::ZERO } else { now - self.since }
+    pub fn failing_for(&self, now: Time) -> TimeDelta {
+        if self.sound_since.is_some() { TimeDelta::ZERO } else { now - self.since }
     }
 }
 
@@ -202,31 +202,31 @@ impl Health {
 #[derive(Debug, Default)]
 struct Recent {
     /// Newest first.
-    samples: [Span; 8],
+    samples: [TimeDelta; 8],
     len: usize,
 }
 
 impl Recent {
-    fn push(&mut self, sample: Span) {
+    fn push(&mut self, sample: TimeDelta) {
         self.samples.rotate_right(1);
         self.samples[0] = sample;
         self.len = (self.len + 1).min(self.samples.len());
     }
 
-    fn last(&self) -> Option<Span> {
+    fn last(&self) -> Option<TimeDelta> {
         self.least_of_last(1)
     }
 
-    fn least(&self) -> Option<Span> {
+    fn least(&self) -> Option<TimeDelta> {
         self.least_of_last(self.len)
     }
 
-    fn least_of_last(&self, count: usize) -> Option<Span> {
+    fn least_of_last(&self, count: usize) -> Option<TimeDelta> {
         self.samples[..count.min(self.len)].iter().copied().min()
     }
 
     /// The upper quartile, which a stray sample or two cannot move.
-    fn typical_high(&self) -> Option<Span> {
+    fn typical_high(&self) -> Option<TimeDelta> {
         let mut sorted = self.samples;
         sorted[..self.len].sort_unstable();
         Some(sorted[self.len.checked_sub(1)? * 3 / 4])

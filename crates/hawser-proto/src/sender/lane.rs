@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::{Span, Time};
+use crate::{Time, TimeDelta};
 
 /// When one queue's symbols are taken, as shares of the path's [`Reach::aim`].
 #[derive(Clone, Copy)]
@@ -35,26 +35,26 @@ impl Lags {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Reach {
     /// A symbol sent any older would arrive late.
-    pub horizon: Span,
+    pub horizon: TimeDelta,
     /// The age to plan a last chance for, which leaves room to queue behind a frame.
-    pub aim: Span,
+    pub aim: TimeDelta,
     /// How early a repair may go, to leave in one system call with whatever is leaving anyway.
-    pub haste: Span,
+    pub haste: TimeDelta,
     /// How long a repair takes to leave, allowing for the sources that go before it.
-    slot: Span,
+    slot: TimeDelta,
 }
 
 impl Reach {
     /// `delay` is a small datagram's, and a full one takes `datagram` longer on each of two hops.
-    pub fn new(time_allowed: Span, delay: Span, datagram: Span) -> Self {
+    pub fn new(time_allowed: TimeDelta, delay: TimeDelta, datagram: TimeDelta) -> Self {
         // A path that seems too slow may only be so by the clock bound; leave it something to send.
         let horizon = (time_allowed - delay - datagram * 2).max(time_allowed / 8);
-        let margin = (horizon / 16).max(Span::from_micros(1_500)).min(horizon / 4);
-        let haste = (horizon / 8).min(Span::from_millis(2));
+        let margin = (horizon / 16).max(TimeDelta::from_micros(1_500)).min(horizon / 4);
+        let haste = (horizon / 8).min(TimeDelta::from_millis(2));
         Self { horizon, aim: horizon - margin, haste, slot: datagram * 2 }
     }
 
-    fn at(self, share: f32) -> Span {
+    fn at(self, share: f32) -> TimeDelta {
         self.aim.scaled(share.into())
     }
 }
@@ -154,14 +154,14 @@ mod tests {
 
     /// So that a share of the aim reads as milliseconds in a hundred.
     const REACH: Reach = Reach {
-        horizon: Span::from_millis(110),
-        aim: Span::from_millis(100),
-        haste: Span::ZERO,
-        slot: Span::from_millis(1),
+        horizon: TimeDelta::from_millis(110),
+        aim: TimeDelta::from_millis(100),
+        haste: TimeDelta::ZERO,
+        slot: TimeDelta::from_millis(1),
     };
 
     fn at(millis: u64) -> Time {
-        Time::default() + Span::from_millis(1_000 + millis)
+        Time::default() + TimeDelta::from_millis(1_000 + millis)
     }
 
     /// A symbol that is numbered by the millisecond of its birth.

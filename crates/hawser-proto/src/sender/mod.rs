@@ -19,20 +19,20 @@ use std::net::SocketAddr;
 
 use self::outflow::Outflow;
 use crate::crypto::{Entropy, Secret};
+use crate::event_queue::EventQueue;
 use crate::handshake::{Initiator, Reply};
-use crate::hop::Link;
-use crate::notices::Notices;
+use crate::hop::FirstHop;
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind};
 use crate::{
-    Alarm, LINK_DOWN_AFTER, MAX_MESSAGE, Notice, Obstacle, Outbox, Redundancy, Refusal, Role,
-    Route, SendError, SenderStats, Seq, Span, StreamConfig, TICK, Time, WallOffset,
+    Alarm, ConnectionEvent, DropReason, LINK_DOWN_AFTER, MAX_MESSAGE, Obstacle, Outbox, Redundancy,
+    Role, Route, SendError, SenderStats, Seq, StreamConfig, TICK, Time, TimeDelta, WallOffset,
 };
 
 /// A restarted sender is refused for a moment too, so only a longer refusal is worth an alarm.
-const TAKEN_ALARM_AFTER: Span = Span::from_secs(1);
+const TAKEN_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// How long past the last message's deadline a closing sender goes on saying so.
-const LINGER: Span = Span::from_millis(150);
+const LINGER: TimeDelta = TimeDelta::from_millis(150);
 
 /// The sending end of a stream. See the [crate's front page](crate) for how to drive it.
 pub struct Sender {
@@ -40,7 +40,7 @@ pub struct Sender {
     redundancy: Redundancy,
     pair: Secret,
     entropy: Entropy,
-    links: Vec<Link>,
+    links: Vec<FirstHop>,
     /// Runs whenever the receiver is not heard, since it may have restarted. The epoch goes on
     /// meanwhile, since it may not have.
     handshake: Option<Box<Initiator>>,
@@ -51,7 +51,7 @@ pub struct Sender {
     life: Life,
     wall: Option<WallOffset>,
     tick_at: Time,
-    notices: Notices,
+    notices: EventQueue,
     stats: SenderStats,
 }
 
@@ -80,7 +80,7 @@ impl Sender {
         let pair = config.key.pair_secret(&config.peer, config.id);
         let paths = vec![Default::default(); config.paths.len()];
         Self {
-            links: Link::all(&config, Role::Sender, &pair, &mut entropy),
+            links: FirstHop::all(&config, Role::Sender, &pair, &mut entropy),
             handshake: None,
             outflow: None,
             heard: now,
@@ -88,7 +88,7 @@ impl Sender {
             life: Life::Running,
             wall: None,
             tick_at: now,
-            notices: Notices::default(),
+            notices: EventQueue::default(),
             stats: SenderStats { paths, ..SenderStats::default() },
             config,
             redundancy,
@@ -139,23 +139,23 @@ impl Sender {
         now: Time,
         from: SocketAddr,
         datagram: &[u8],
-    ) -> Result<(), Refusal> {
-        match Link::receive(&mut self.links, now, from, datagram)? {
-            Some((Header { kind: Kind::Note, path, .. }, body)) => {
+    ) -> Result<(), DropReason> {
+        match FirstHop::receive(&mut self.links, now, from, datagram)? {
+            Some((Header { kind: Kind::Control, path, .. }, body)) => {
                 self.take_report(now, path, body)
             }
-            Some((Header { kind: Kind::Welcome, .. }, body)) => self.take_reply(now, body),
-            Some(_) => Err(Refusal::Malformed),
+            Some((Header { kind: Kind::Response, .. }, body)) => self.take_reply(now, body),
+            Some(_) => Err(DropReason::Malformed),
             None => Ok(()),
         }
     }
 
-    fn take_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), Refusal> {
-        let outflow = self.outflow.as_mut().ok_or(Refusal::WrongEpoch)?;
+    fn take_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
+        let outflow = self.outflow.as_mut().ok_or(DropReason::WrongEpoch)?;
         outflow.take_report(now, path, body)?;
         // Only now is it certain that the receiver will account for what is sent.
         if !std::mem::replace(&mut outflow.confirmed, true) {
-            self.notices.push(Notice::NewEpoch(outflow.epoch));
+            self.notices.push(ConnectionEvent::NewEpoch(outflow.epoch));
             self.tick_at = now;
         }
         (self.heard, self.handshake, self.rival) = (now, None, None);
@@ -164,8 +164,8 @@ impl Sender {
     }
 
     /// Either reply means that the receiver no longer has the epoch that the hello named.
-    fn take_reply(&mut self, now: Time, body: &[u8]) -> Result<(), Refusal> {
-        let handshake = self.handshake.as_mut().ok_or(Refusal::WrongEpoch)?;
+    fn take_reply(&mut self, now: Time, body: &[u8]) -> Result<(), DropReason> {
+        let handshake = self.handshake.as_mut().ok_or(DropReason::WrongEpoch)?;
         let reply = handshake.read(&self.config, &self.pair, body)?;
         // A slow path may yet bring the receiver into the epoch that is dropped here, and it would
         // then ignore a hello that still named it, for ever.
@@ -175,7 +175,7 @@ impl Sender {
         self.end_epoch(false);
         match reply {
             Reply::Busy => self.meet_rival(now),
-            Reply::Welcome(agreement) => {
+            Reply::Response(agreement) => {
                 let outflow = Outflow::new(
                     now,
                     &agreement,
@@ -196,7 +196,7 @@ impl Sender {
 
     fn end_epoch(&mut self, clean: bool) {
         if let Some(outflow) = self.outflow.take().filter(|outflow| outflow.confirmed) {
-            self.notices.push(Notice::EpochEnded {
+            self.notices.push(ConnectionEvent::EpochEnded {
                 epoch: outflow.epoch,
                 next: outflow.next_seq(),
                 clean,
@@ -220,11 +220,11 @@ impl Sender {
             let mut tick = tick;
             if let Some(outflow) = &self.outflow {
                 tick &= outflow.has_room_for_chatter(now, path);
-                (report.horizon, report.appetite) = outflow.relay_brief(path);
+                (report.horizon, report.recoding_ratio) = outflow.relay_brief(path);
             }
             let mut bytes = link.poll(now, tick, report, outbox);
             if let Some(handshake) = self.handshake.as_ref().filter(|_| tick) {
-                bytes += link.broadcast(Kind::Hello, handshake.hello(), outbox);
+                bytes += link.broadcast(Kind::Initiation, handshake.hello(), outbox);
             }
             self.stats.paths[path].bytes += bytes as u64;
             if let Some(outflow) = self.outflow.as_mut().filter(|_| bytes > 0) {
@@ -262,7 +262,7 @@ impl Sender {
                 Initiator::new(&self.config, &self.pair, current, self.entropy.secret());
             self.handshake = Some(Box::new(handshake));
         }
-        if unheard && self.links.iter().any(Link::is_taken) {
+        if unheard && self.links.iter().any(FirstHop::is_taken) {
             self.meet_rival(now);
         }
         if let Some(Rival { since, alarmed: alarmed @ false }) = &mut self.rival
@@ -274,7 +274,7 @@ impl Sender {
     }
 
     /// The next thing that the application should hear.
-    pub fn poll_event(&mut self) -> Option<Notice> {
+    pub fn poll_event(&mut self) -> Option<ConnectionEvent> {
         self.notices.pop()
     }
 

@@ -9,37 +9,37 @@ use super::scheduler::Scheduler;
 use super::steering::Steering;
 use super::window::Window;
 use crate::clock::BestEcho;
-use crate::epoch::Channel;
 use crate::handshake::Agreement;
-use crate::hop::Link;
+use crate::hop::FirstHop;
 use crate::pacer::Pacer;
+use crate::protection::PacketProtection;
 use crate::wire::Kind;
-use crate::wire::note::{Echo, Heartbeat, Mark, Report};
+use crate::wire::control::{Echo, Heartbeat, HighWaterMark, Report};
 use crate::{
-    Epoch, Outbox, PathConfig, Rate, Redundancy, Refusal, Role, SenderPathStats, SenderStats, Seq,
-    Span, StreamConfig, TICK, Time, WallOffset,
+    DropReason, Epoch, Outbox, PathConfig, Rate, Redundancy, Role, SenderPathStats, SenderStats,
+    Seq, StreamConfig, TICK, Time, TimeDelta, WallOffset,
 };
 
 /// How far ahead of its rate a path may get. A frame then leaves in one or two system calls, and
 /// waits no longer in the link's queue than it would have here.
-pub const BURST: Span = Span::from_millis(2);
+pub const BURST: TimeDelta = TimeDelta::from_millis(2);
 /// When a stream falls silent, only heartbeats can number its last losses, and a burst counted in
 /// datagrams could swallow a second of them. So for a moment they come more often, as they do
 /// while no path is known to carry it.
-const FLURRY: Range<Span> = Span::from_millis(25)..Span::from_millis(125);
-const FLURRY_EVERY: Span = Span::from_millis(5);
+const FLURRY: Range<TimeDelta> = TimeDelta::from_millis(25)..TimeDelta::from_millis(125);
+const FLURRY_EVERY: TimeDelta = TimeDelta::from_millis(5);
 /// A loss is to be reported this soon after its deadline. With a deadline shorter still, the first
 /// heartbeat after an outage is in time for that.
-const REPORT_LOSS_WITHIN: Span = Span::from_millis(100);
+const REPORT_LOSS_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 /// A path that fails for this long, though its relay answers, tries another relay.
-const SHUN_AFTER: Span = Span::from_millis(300);
+const BACK_OFF_AFTER: TimeDelta = TimeDelta::from_millis(300);
 
 pub struct Outflow {
     pub epoch: Epoch,
     /// The receiver has been heard in this epoch.
     pub confirmed: bool,
     closing: bool,
-    deadline: Span,
+    deadline: TimeDelta,
     window: Window,
     scheduler: Scheduler,
     steering: Steering,
@@ -47,7 +47,7 @@ pub struct Outflow {
     pacers: Vec<Pacer>,
     heartbeat_at: Option<Time>,
     /// One from each tick of the last deadline or so, if that is long enough to need them.
-    marks: VecDeque<Mark>,
+    marks: VecDeque<HighWaterMark>,
     /// The last message's number and time, as last noticed.
     last_message: (Seq, Time),
     wall: Option<WallOffset>,
@@ -58,12 +58,12 @@ pub struct Outflow {
 }
 
 struct Path {
-    channel: Channel,
+    channel: PacketProtection,
     echo: BestEcho,
     /// Whose echo this path's last heartbeat carried. Each carries all in turn.
     echoed: usize,
     pulse: Pulse,
-    shunned_at: Time,
+    backed_off_at: Time,
 }
 
 impl Outflow {
@@ -78,11 +78,11 @@ impl Outflow {
         let deadline = agreement.offer.deadline;
         let health = |(rate, path): (Rate, &PathConfig)| Health::new(now, rate, path.min_delay);
         let path = |(index, rate)| Path {
-            channel: Channel::new(agreement, Role::Sender, index),
+            channel: PacketProtection::new(agreement, Role::Sender, index),
             echo: BestEcho::default(),
             echoed: index,
             pulse: Pulse::new(rate),
-            shunned_at: now,
+            backed_off_at: now,
         };
         let window = Window::new(agreement);
         let mut outflow = Self {
@@ -144,12 +144,12 @@ impl Outflow {
     }
 
     /// Returns how long the last messages still need looking after.
-    pub fn close(&mut self) -> Span {
+    pub fn close(&mut self) -> TimeDelta {
         self.closing = true;
         self.deadline
     }
 
-    pub fn take_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), Refusal> {
+    pub fn take_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
         self.paths[path].channel.open_note(body, &mut self.note)?;
         let report = Report::parse(&self.note, self.paths.len())?;
         self.paths[path].echo.offer(Echo { path, left: report.at, arrived: now });
@@ -158,11 +158,11 @@ impl Outflow {
     }
 
     /// What a path's relay needs to know: the horizon, and the appetite for recoded datagrams.
-    pub fn relay_brief(&self, path: usize) -> (Span, u8) {
+    pub fn relay_brief(&self, path: usize) -> (TimeDelta, u8) {
         let (duty, health) = (self.scheduler.duty(path), &self.steering.paths[path]);
         // The relay multiplies this by its own hop's loss, so it adds nothing if the loss is not there.
-        let appetite = duty.recoded / (duty.load() * health.record.cautious_loss()).max(0.01);
-        (duty.reach.aim, if health.shut_out { 0 } else { appetite as u8 })
+        let recoding_ratio = duty.recoded / (duty.load() * health.record.cautious_loss()).max(0.01);
+        (duty.reach.aim, if health.shut_out { 0 } else { recoding_ratio as u8 })
     }
 
     /// Counts the hop's own traffic against a path's rate.
@@ -176,7 +176,7 @@ impl Outflow {
         self.paths[path].pulse.chatter.has_room(now)
     }
 
-    pub fn tick(&mut self, now: Time, links: &mut [Link], wall: Option<WallOffset>) {
+    pub fn tick(&mut self, now: Time, links: &mut [FirstHop], wall: Option<WallOffset>) {
         (self.wall, self.heartbeat_at) = (wall, Some(now));
         self.steering.tick(now);
         if self.deadline > REPORT_LOSS_WITHIN {
@@ -192,10 +192,10 @@ impl Outflow {
             let health = &self.steering.paths[index];
             // Just under the rate, so that the link's clock being slow builds no queue.
             self.pacers[index].set_rate(Rate(health.congestion.rate.0 / 200 * 199));
-            let failing = health.failing_for(now) >= SHUN_AFTER || health.shut_out;
-            if failing && now - path.shunned_at >= SHUN_AFTER {
-                path.shunned_at = now;
-                link.shun(now);
+            let failing = health.failing_for(now) >= BACK_OFF_AFTER || health.shut_out;
+            if failing && now - path.backed_off_at >= BACK_OFF_AFTER {
+                path.backed_off_at = now;
+                link.back_off(now);
             }
         }
         self.replan(now);
@@ -209,7 +209,7 @@ impl Outflow {
     pub fn transmit(
         &mut self,
         now: Time,
-        links: &mut [Link],
+        links: &mut [FirstHop],
         outbox: &mut Outbox,
         stats: &mut [SenderPathStats],
     ) {
@@ -268,7 +268,7 @@ impl Outflow {
         &mut self,
         now: Time,
         index: usize,
-        link: &mut Link,
+        link: &mut FirstHop,
         outbox: &mut Outbox,
     ) -> usize {
         let (count, last) = (self.paths.len(), self.paths[index].echoed);
@@ -286,14 +286,16 @@ impl Outflow {
             wall: self.wall,
             earlier: earlier.copied(),
         };
-        link.send(Kind::Note, outbox, |out| path.channel.seal_note(out, |out| heartbeat.write(out)))
+        link.send(Kind::Control, outbox, |out| {
+            path.channel.seal_note(out, |out| heartbeat.write(out))
+        })
     }
 
     fn send_data(
         &mut self,
         now: Time,
         index: usize,
-        link: &mut Link,
+        link: &mut FirstHop,
         outbox: &mut Outbox,
         stats: &mut SenderPathStats,
     ) -> usize {

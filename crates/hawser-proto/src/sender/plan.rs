@@ -9,7 +9,7 @@ use super::duty::{Duty, Stripe, share_out};
 use super::forecast::repairs_for;
 use super::lane::Reach;
 use super::spending::Allowance;
-use crate::{GUARD, MAX_PATHS, Policy, Redundancy, Span};
+use crate::{GUARD, MAX_PATHS, Policy, Redundancy, TimeDelta};
 
 /// With no target given, this one is pursued for as long as that is cheaper than three copies...
 const DEFAULT_TARGET: f64 = 2e-5;
@@ -39,7 +39,7 @@ const LEAN_LOAD: f64 = 1.05;
 const LEAN_ROOM: f64 = LEAN_LOAD * 1.1;
 const TAKEOVER_ROOM: f64 = 1.25;
 /// How often a watched path is reported on. Two such periods past its round trip, it is silent.
-pub const WATCH_EVERY: Span = Span::from_millis(3);
+pub const WATCH_EVERY: TimeDelta = TimeDelta::from_millis(3);
 
 /// What the plan knows of a path.
 #[derive(Clone, Copy, Debug)]
@@ -54,16 +54,16 @@ pub struct Outlook {
     pub room: f64,
     /// Whatever its room, some frames are more than it can send within its horizon.
     pub crowded: bool,
-    pub delay: Span,
+    pub delay: TimeDelta,
     /// From sending a datagram on it to reading a report of that.
-    pub round: Span,
+    pub round: TimeDelta,
     pub reach: Reach,
     /// A cautious guess at the share that it loses.
     pub loss: f64,
     /// What it was seen to lose lately, once enough has been seen.
     pub proven_loss: Option<f64>,
     /// How long a burst goes on after a typical lost datagram.
-    pub burst_left: Span,
+    pub burst_left: TimeDelta,
     /// What its relay is seen to add, for each datagram.
     pub recoded: f64,
 }
@@ -251,7 +251,7 @@ pub(super) mod tests {
 
     /// A working path, with room for three times the stream, that loses in fades of 10 ms.
     pub fn path(index: usize, delay_ms: u64, loss: f64) -> Outlook {
-        let delay = Span::from_millis(delay_ms);
+        let delay = TimeDelta::from_millis(delay_ms);
         Outlook {
             index,
             working: true,
@@ -261,10 +261,10 @@ pub(super) mod tests {
             crowded: false,
             delay,
             round: delay * 2,
-            reach: Reach::new(Span::from_millis(58), delay, Span::from_micros(250)),
+            reach: Reach::new(TimeDelta::from_millis(58), delay, TimeDelta::from_micros(250)),
             loss,
             proven_loss: Some(loss),
-            burst_left: Span::from_millis(10),
+            burst_left: TimeDelta::from_millis(10),
             recoded: 0.0,
         }
     }

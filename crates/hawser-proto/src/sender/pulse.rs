@@ -2,7 +2,7 @@
 //! they wait for room like anything else, or a thin path's own queue would drop them all.
 
 use super::outflow::BURST;
-use crate::pacer::{Chatter, Pacer};
+use crate::pacer::{ControlBudget, Pacer};
 use crate::{Rate, TICK, Time};
 
 pub struct Pulse {
@@ -13,12 +13,12 @@ pub struct Pulse {
     /// The link at its configured rate, and when there will be room on that.
     link: Pacer,
     clear_at: Time,
-    pub chatter: Chatter,
+    pub chatter: ControlBudget,
 }
 
 impl Pulse {
     pub fn new(rate: Rate) -> Self {
-        let (link, chatter) = (Pacer::new(rate), Chatter::new(rate));
+        let (link, chatter) = (Pacer::new(rate), ControlBudget::new(rate));
         Self { owed: None, paced_at: Time::default(), link, clear_at: Time::default(), chatter }
     }
 

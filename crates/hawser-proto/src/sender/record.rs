@@ -1,12 +1,12 @@
 //! How a path has been losing, and how much its relay has been adding: the slow facts that
 //! redundancy is set from.
 
-use crate::meter::LossEstimate;
-use crate::wire::note::PathReport;
-use crate::{Span, Time};
+use crate::replay::LossEstimate;
+use crate::wire::control::PathReport;
+use crate::{Time, TimeDelta};
 
 /// Reports are taken in this often, which is long enough to tell how closely datagrams are spaced.
-const TAKE_EVERY: Span = Span::from_millis(100);
+const TAKE_EVERY: TimeDelta = TimeDelta::from_millis(100);
 /// How many datagrams it takes to believe in a low loss.
 const PROOF: f64 = 1_000.0;
 
@@ -23,7 +23,7 @@ impl Record {
     pub fn new(now: Time) -> Self {
         Self {
             lately: LossEstimate::default(),
-            history: LossEstimate::assuming(PROOF, 0.05, Span::from_millis(10)),
+            history: LossEstimate::assuming(PROOF, 0.05, TimeDelta::from_millis(10)),
             recoded: 0.0,
             taken: (PathReport::default(), now),
         }
@@ -54,7 +54,7 @@ impl Record {
         (self.lately.evidence() >= PROOF).then(|| self.lately.loss())
     }
 
-    pub fn burst_left(&self) -> Span {
+    pub fn burst_left(&self) -> TimeDelta {
         self.history.burst_left()
     }
 

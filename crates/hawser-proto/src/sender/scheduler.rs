@@ -12,7 +12,7 @@ use super::duty::{Duty, Stripe};
 use super::lane::{Booking, Lags, Lane};
 use super::window::Window;
 use crate::pacer::Pacer;
-use crate::{GUARD, Span, Time};
+use crate::{GUARD, Time, TimeDelta};
 
 /// What a source costs on the wire beside its symbol.
 const SOURCE_OVERHEAD: usize = 60;
@@ -122,7 +122,7 @@ impl Scheduler {
     }
 
     /// Whether a message of this age could still arrive in time, behind what is queued.
-    pub fn has_room(&self, age: Span, pacers: &[Pacer]) -> bool {
+    pub fn has_room(&self, age: TimeDelta, pacers: &[Pacer]) -> bool {
         self.paths.iter().zip(pacers).any(|(path, pacer)| {
             path.duty.trusted && age + path.wait(pacer) <= path.duty.reach.horizon
         })
@@ -171,7 +171,7 @@ impl Scheduler {
     }
 
     /// Forgets what can no longer be saved. This is what bounds the queues.
-    pub fn expire(&mut self, now: Time, index: usize, window: &Window, backlog: Span) {
+    pub fn expire(&mut self, now: Time, index: usize, window: &Window, backlog: TimeDelta) {
         let path = &mut self.paths[index];
         let (since, first) = (now + backlog - path.duty.reach.horizon, window.numbers().start);
         path.lanes.iter_mut().for_each(|lane| lane.expire(since, first));
@@ -189,7 +189,7 @@ impl Scheduler {
         now: Time,
         index: usize,
         window: &Window,
-        backlog: Span,
+        backlog: TimeDelta,
         mix: &mut Vec<Range<u64>>,
     ) -> bool {
         mix.clear();
@@ -234,7 +234,7 @@ impl Scheduler {
 }
 
 impl Path {
-    fn wait(&self, pacer: &Pacer) -> Span {
+    fn wait(&self, pacer: &Pacer) -> TimeDelta {
         pacer.time_for(self.source_bytes)
     }
 
@@ -300,12 +300,12 @@ mod tests {
     use crate::wire::FIRST_NUMBER;
 
     fn at(millis: u64) -> Time {
-        Time::default() + Span::from_millis(1_000 + millis)
+        Time::default() + TimeDelta::from_millis(1_000 + millis)
     }
 
     /// A path with a horizon of 40 ms, and nothing to do.
     fn idle() -> Duty {
-        let reach = Reach::new(Span::from_millis(40), Span::ZERO, Span::ZERO);
+        let reach = Reach::new(TimeDelta::from_millis(40), TimeDelta::ZERO, TimeDelta::ZERO);
         Duty { trusted: true, reach, ..Duty::default() }
     }
 
@@ -326,7 +326,7 @@ mod tests {
     /// The symbols of each datagram that a path has for this time.
     fn sent((scheduler, window): &mut (Scheduler, Window), path: usize, now: u64) -> Vec<Vec<u64>> {
         let (mut sent, mut mix) = (Vec::new(), Vec::new());
-        while scheduler.next_mix(at(now), path, window, Span::ZERO, &mut mix) {
+        while scheduler.next_mix(at(now), path, window, TimeDelta::ZERO, &mut mix) {
             sent.push(mix.drain(..).flatten().map(|number| number - FIRST_NUMBER).collect());
         }
         sent

@@ -1,9 +1,9 @@
 //! How busy the stream is, and what it has cost against the operator's budget.
 
-use crate::{Span, Time};
+use crate::{Time, TimeDelta};
 
 /// Long enough to even out frames, and short enough to follow a camera that is switched on.
-const RATE_MEMORY: Span = Span::from_millis(250);
+const RATE_MEMORY: TimeDelta = TimeDelta::from_millis(250);
 /// Overspending is paid back over this many seconds.
 const REPAY_SECONDS: f64 = 2.0;
 /// No more of it is remembered than so many seconds of the stream.

@@ -9,18 +9,20 @@ use super::lane::Reach;
 use super::plan::{CLEAN_LOSS, Outlook, plan};
 use super::scheduler::Scheduler;
 use super::spending::Spending;
-use crate::wire::note::Report;
-use crate::{GUARD, MAX_PATHS, Obstacle, PathState, Rate, Redundancy, SenderStats, Span, Time};
+use crate::wire::control::Report;
+use crate::{
+    GUARD, MAX_PATHS, Obstacle, PathState, Rate, Redundancy, SenderStats, Time, TimeDelta,
+};
 
 /// Paths this close in delay keep their order, or their duties would swap at every tick.
-const SAME_DELAY: Span = Span::from_millis(3);
+const SAME_DELAY: TimeDelta = TimeDelta::from_millis(3);
 /// The share of a path's rate that is left for heartbeats and the hop's own traffic.
 const HEADROOM: f64 = 0.02;
 
 pub struct Steering {
     redundancy: Redundancy,
     /// The deadline less its guard.
-    time_allowed: Span,
+    time_allowed: TimeDelta,
     pub paths: Vec<Health>,
     /// Their indices, quickest first.
     order: Vec<usize>,
@@ -32,7 +34,7 @@ pub struct Steering {
 }
 
 impl Steering {
-    pub fn new(redundancy: Redundancy, deadline: Span, paths: Vec<Health>) -> Self {
+    pub fn new(redundancy: Redundancy, deadline: TimeDelta, paths: Vec<Health>) -> Self {
         Self {
             redundancy,
             time_allowed: deadline - GUARD,
@@ -84,16 +86,16 @@ impl Steering {
 
     pub fn plan(&mut self, now: Time, scheduler: &Scheduler) -> [Duty; MAX_PATHS] {
         let datagram = |path: &Health| {
-            Span::from_secs(8 * scheduler.usual_bytes() as u64) / path.congestion.rate.0.max(1)
+            TimeDelta::from_secs(8 * scheduler.usual_bytes() as u64) / path.congestion.rate.0.max(1)
         };
-        let too_slow = |path: &Health, beside: Span| {
+        let too_slow = |path: &Health, beside: TimeDelta| {
             path.congestion.floor().is_some_and(|floor| floor + beside > self.time_allowed + GUARD)
         };
         // Even as the last one left, a path that is never in time would only crowd out its
         // heartbeats. But if full datagrams are too slow on every path, short ones still get a try.
         let any_fits = self.paths.iter().any(|path| !too_slow(path, datagram(path)));
         let hopeless =
-            |path: &Health| too_slow(path, if any_fits { datagram(path) } else { Span::ZERO });
+            |path: &Health| too_slow(path, if any_fits { datagram(path) } else { TimeDelta::ZERO });
         let any_works = self.working().any(|path| !hopeless(path));
         let outlook = |&index: &usize| {
             let path = &self.paths[index];

@@ -7,12 +7,12 @@ use hawser_codec::{Encoder, MAX_SPAN};
 
 use super::lane::Booking;
 use crate::crypto::Keyring;
-use crate::epoch::symbol_keys;
 use crate::handshake::Agreement;
+use crate::protection::symbol_keys;
 use crate::wire::FIRST_NUMBER;
-use crate::wire::note::Mark;
+use crate::wire::control::HighWaterMark;
 use crate::wire::symbol::{self, Label, Piece};
-use crate::{Seq, Span, Time};
+use crate::{Seq, Time, TimeDelta};
 
 /// The most symbols that are kept. A busier stream's oldest leave early, and are less protected.
 const CAPACITY: usize = MAX_SPAN as usize / 2;
@@ -102,7 +102,7 @@ impl Window {
     }
 
     /// The window closes on the deadline, and on nothing else.
-    pub fn expire(&mut self, now: Time, deadline: Span) {
+    pub fn expire(&mut self, now: Time, deadline: TimeDelta) {
         self.retire(self.births.iter().take_while(|&&born| now - born > deadline).count());
     }
 
@@ -134,8 +134,8 @@ impl Window {
         &self.encoder
     }
 
-    pub fn mark(&self, now: Time) -> Mark {
+    pub fn mark(&self, now: Time) -> HighWaterMark {
         debug_assert!(self.bundled.is_none(), "a mark would declare the bundle lost");
-        Mark { at: now, symbol: self.numbers().end, seq: self.next_seq }
+        HighWaterMark { at: now, symbol: self.numbers().end, seq: self.next_seq }
     }
 }

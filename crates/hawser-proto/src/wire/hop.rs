@@ -2,21 +2,21 @@
 
 use super::{Reader, flags, span_bytes};
 use crate::crypto::TAG_LEN;
-use crate::{PathConfig, Rate, Refusal, Span, StreamConfig, Terms, Time};
+use crate::{DropReason, PathConfig, Rate, StreamConfig, Time, TimeDelta, TokenClaims};
 
 /// Travels in every knock, and is part of every key.
 const VERSION: u8 = 1;
 
 /// Asks for a [`Cookie`]. It is longer than its answer, so it cannot amplify.
 #[derive(Clone, Copy, Debug)]
-pub struct Knock {
-    pub terms: Terms,
+pub struct Initial {
+    pub terms: TokenClaims,
     pub nonce: u64,
     /// When the session that the caller has was issued, or zero if it wants a new one.
     pub session: Time,
 }
 
-impl Knock {
+impl Initial {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.push(VERSION);
         self.terms.write(out);
@@ -24,11 +24,15 @@ impl Knock {
         out.extend(self.session.as_nanos().to_be_bytes());
     }
 
-    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         if reader.u8()? != VERSION {
-            return Err(Refusal::Malformed);
+            return Err(DropReason::Malformed);
         }
-        Ok(Self { terms: Terms::read(reader)?, nonce: reader.u64()?, session: reader.time()? })
+        Ok(Self {
+            terms: TokenClaims::read(reader)?,
+            nonce: reader.u64()?,
+            session: reader.time()?,
+        })
     }
 }
 
@@ -36,30 +40,30 @@ impl Knock {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cookie {
     pub issued: Time,
-    /// The [`Whereabouts`], then the proof.
+    /// The [`ObservedAddress`], then the proof.
     pub mac: [u8; TAG_LEN],
 }
 
 /// Stands for the address that a door saw a call come from. It is the same at any door of the pool,
 /// and after a restart.
-pub type Whereabouts = [u8; TAG_LEN / 2];
+pub type ObservedAddress = [u8; TAG_LEN / 2];
 
 impl Cookie {
-    pub fn whereabouts(&self) -> Whereabouts {
+    pub fn whereabouts(&self) -> ObservedAddress {
         std::array::from_fn(|i| self.mac[i])
     }
 }
 
-/// The answer to a [`Knock`], or to a [`Join`] that is refused.
+/// The answer to a [`Initial`], or to a [`InitialWithCookie`] that is refused.
 #[derive(Clone, Copy, Debug)]
-pub enum Challenge {
+pub enum CookieReply {
     /// Join with this.
     Cookie(Cookie),
     /// Another end holds the seat.
     Taken,
 }
 
-impl Challenge {
+impl CookieReply {
     pub fn write(&self, out: &mut Vec<u8>) {
         if let Self::Cookie(cookie) = self {
             out.extend(cookie.issued.as_nanos().to_be_bytes());
@@ -67,7 +71,7 @@ impl Challenge {
         }
     }
 
-    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         if reader.is_empty() {
             return Ok(Self::Taken);
         }
@@ -75,23 +79,23 @@ impl Challenge {
     }
 }
 
-/// What follows a repeat of the [`Knock`], whose `session` is now the cookie's time of issue.
+/// What follows a repeat of the [`Initial`], whose `session` is now the cookie's time of issue.
 #[derive(Clone, Copy, Debug)]
-pub struct Join {
+pub struct InitialWithCookie {
     pub cookie_mac: [u8; TAG_LEN],
     /// Drawn when the end starts, so that a second process with the same pass can be told apart.
     pub instance: u64,
     pub report: HopReport,
 }
 
-impl Join {
+impl InitialWithCookie {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.cookie_mac);
         out.extend(self.instance.to_be_bytes());
         self.report.write(out);
     }
 
-    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let (cookie_mac, instance) = (reader.array()?, reader.u64()?);
         Ok(Self { cookie_mac, instance, report: HopReport::read(reader)? })
     }
@@ -108,11 +112,11 @@ pub struct HopReport {
     pub rate: Rate,
     pub mtu: u16,
     /// How long a datagram from this end may wait at the relay and still be of use.
-    pub horizon: Span,
+    pub horizon: TimeDelta,
     /// The share lost from the relay to this end.
     pub loss: f64,
     /// The recoded datagrams that a sender wants for each that the receiver's hop loses.
-    pub appetite: u8,
+    pub recoding_ratio: u8,
 }
 
 impl HopReport {
@@ -127,7 +131,7 @@ impl HopReport {
             mtu: path.mtu,
             horizon,
             loss: 0.0,
-            appetite: 0,
+            recoding_ratio: 0,
         }
     }
 
@@ -142,10 +146,10 @@ impl HopReport {
         out.extend(self.mtu.to_be_bytes());
         out.extend(span_bytes(self.horizon));
         out.extend(((self.loss * f64::from(u16::MAX)) as u16).to_be_bytes());
-        out.push(self.appetite);
+        out.push(self.recoding_ratio);
     }
 
-    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let (generation, [in_touch, moving_in]) = (reader.u32()?, reader.flags()?);
         Ok(Self {
             generation,
@@ -155,14 +159,14 @@ impl HopReport {
             mtu: reader.u16()?,
             horizon: reader.span()?,
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
-            appetite: reader.u8()?,
+            recoding_ratio: reader.u8()?,
         })
     }
 }
 
 /// A relay's answer to a [`HopReport`]. It only guides the choice of relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
+pub struct RelayStatus {
     /// The other end has joined too.
     pub peer_present: bool,
     /// The relay is full or draining, and would have this stream go elsewhere.
@@ -171,12 +175,12 @@ pub struct Standing {
     pub carrying: bool,
 }
 
-impl Standing {
+impl RelayStatus {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.push(flags([self.peer_present, self.refusing, self.carrying]));
     }
 
-    pub fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let [peer_present, refusing, carrying] = reader.flags()?;
         Ok(Self { peer_present, refusing, carrying })
     }

@@ -1,13 +1,13 @@
 //! The bytes of every datagram. Parsing is all here: hostile input becomes a checked value or
-//! [`Refusal::Malformed`]. Integers are big-endian.
+//! [`DropReason::Malformed`]. Integers are big-endian.
 
+pub mod control;
 pub mod hop;
-pub mod note;
 pub mod symbol;
 
 use std::net::SocketAddr;
 
-use crate::{Refusal, Role, Span, StreamId, Time};
+use crate::{DropReason, Role, StreamId, Time, TimeDelta};
 
 /// Every datagram has its stream's id at this offset, as four big-endian bytes, so that the kernel
 /// can steer it to the stream's thread.
@@ -21,7 +21,7 @@ pub const FIRST_NUMBER: u64 = (1 << 32) - 500;
 pub const MAX_IP_OVERHEAD: usize = 48;
 
 /// The stream that a datagram claims to be for, and the end that it is travelling towards.
-pub fn addressee(datagram: &[u8]) -> Result<(StreamId, Role), Refusal> {
+pub fn addressee(datagram: &[u8]) -> Result<(StreamId, Role), DropReason> {
     Header::parse(datagram).map(|header| (header.stream, header.towards))
 }
 
@@ -34,14 +34,14 @@ pub fn wire_len(address: SocketAddr, len: usize) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     // These cross one hop.
-    Knock,
-    Challenge,
-    Join,
+    Initial,
+    CookieReply,
+    InitialWithCookie,
     Status,
     // These are carried from end to end.
-    Hello,
-    Welcome,
-    Note,
+    Initiation,
+    Response,
+    Control,
     Source,
     Repair,
     // This goes from a relay to the receiver.
@@ -50,13 +50,13 @@ pub enum Kind {
 
 impl Kind {
     const ALL: [Self; 10] = [
-        Self::Knock,
-        Self::Challenge,
-        Self::Join,
+        Self::Initial,
+        Self::CookieReply,
+        Self::InitialWithCookie,
         Self::Status,
-        Self::Hello,
-        Self::Welcome,
-        Self::Note,
+        Self::Initiation,
+        Self::Response,
+        Self::Control,
         Self::Source,
         Self::Repair,
         Self::Recoded,
@@ -75,11 +75,11 @@ pub struct Header {
 impl Header {
     pub const LEN: usize = 5;
 
-    pub fn parse(datagram: &[u8]) -> Result<Self, Refusal> {
+    pub fn parse(datagram: &[u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(datagram);
         let first = usize::from(reader.u8()?);
         Ok(Self {
-            kind: *Kind::ALL.get(first >> 4).ok_or(Refusal::Malformed)?,
+            kind: *Kind::ALL.get(first >> 4).ok_or(DropReason::Malformed)?,
             towards: if first & 8 == 0 { Role::Sender } else { Role::Receiver },
             path: first & 7,
             stream: StreamId(reader.u32()?),
@@ -111,53 +111,53 @@ impl<'a> Reader<'a> {
         Self(bytes)
     }
 
-    pub fn take(&mut self, len: usize) -> Result<&'a [u8], Refusal> {
-        self.0.split_off(..len).ok_or(Refusal::Malformed)
+    pub fn take(&mut self, len: usize) -> Result<&'a [u8], DropReason> {
+        self.0.split_off(..len).ok_or(DropReason::Malformed)
     }
 
-    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], Refusal> {
-        let (array, rest) = self.0.split_first_chunk().ok_or(Refusal::Malformed)?;
+    pub fn array<const N: usize>(&mut self) -> Result<[u8; N], DropReason> {
+        let (array, rest) = self.0.split_first_chunk().ok_or(DropReason::Malformed)?;
         self.0 = rest;
         Ok(*array)
     }
 
-    pub fn u8(&mut self) -> Result<u8, Refusal> {
+    pub fn u8(&mut self) -> Result<u8, DropReason> {
         self.array().map(u8::from_be_bytes)
     }
 
-    pub fn u16(&mut self) -> Result<u16, Refusal> {
+    pub fn u16(&mut self) -> Result<u16, DropReason> {
         self.array().map(u16::from_be_bytes)
     }
 
-    pub fn u32(&mut self) -> Result<u32, Refusal> {
+    pub fn u32(&mut self) -> Result<u32, DropReason> {
         self.array().map(u32::from_be_bytes)
     }
 
-    pub fn u64(&mut self) -> Result<u64, Refusal> {
+    pub fn u64(&mut self) -> Result<u64, DropReason> {
         self.array().map(u64::from_be_bytes)
     }
 
     /// A number or a time. The limit leaves room to add and subtract a few without overflow.
-    pub fn u62(&mut self) -> Result<u64, Refusal> {
-        Some(self.u64()?).filter(|value| value >> 62 == 0).ok_or(Refusal::Malformed)
+    pub fn u62(&mut self) -> Result<u64, DropReason> {
+        Some(self.u64()?).filter(|value| value >> 62 == 0).ok_or(DropReason::Malformed)
     }
 
-    pub fn flag(&mut self) -> Result<bool, Refusal> {
+    pub fn flag(&mut self) -> Result<bool, DropReason> {
         self.u8().map(|byte| byte != 0)
     }
 
     /// The counterpart of [`flags`].
-    pub fn flags<const N: usize>(&mut self) -> Result<[bool; N], Refusal> {
+    pub fn flags<const N: usize>(&mut self) -> Result<[bool; N], DropReason> {
         self.u8().map(|byte| std::array::from_fn(|bit| byte >> bit & 1 != 0))
     }
 
-    pub fn time(&mut self) -> Result<Time, Refusal> {
+    pub fn time(&mut self) -> Result<Time, DropReason> {
         self.u62().map(Time::from_nanos)
     }
 
     /// The counterpart of [`span_bytes`].
-    pub fn span(&mut self) -> Result<Span, Refusal> {
-        self.u32().map(|micros| Span::from_micros(micros.into()))
+    pub fn span(&mut self) -> Result<TimeDelta, DropReason> {
+        self.u32().map(|micros| TimeDelta::from_micros(micros.into()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -175,11 +175,11 @@ pub fn flags<const N: usize>(set: [bool; N]) -> u8 {
 }
 
 /// A span as whole microseconds, up to 71 minutes.
-pub fn span_bytes(span: Span) -> [u8; 4] {
+pub fn span_bytes(span: TimeDelta) -> [u8; 4] {
     u32::try_from(span.as_micros()).unwrap_or(u32::MAX).to_be_bytes()
 }
 
 /// Splits the tag or MAC off the end of some bytes.
-pub fn split_tag<const N: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; N]), Refusal> {
-    bytes.split_last_chunk().ok_or(Refusal::Malformed)
+pub fn split_tag<const N: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; N]), DropReason> {
+    bytes.split_last_chunk().ok_or(DropReason::Malformed)
 }

@@ -12,7 +12,7 @@ use hawser_codec::widen;
 
 use super::Reader;
 use crate::crypto::{Keyring, TAG_LEN};
-use crate::{Refusal, Seq, Span, Time};
+use crate::{DropReason, Seq, Time, TimeDelta};
 
 const CLEAR_LEN: usize = 6;
 const NUMBER_LEN: usize = 4;
@@ -37,7 +37,7 @@ impl<'a> Piece<'a> {
         (flags | self.bytes.len() as u16).to_be_bytes()
     }
 
-    pub fn parse(bytes: &'a [u8]) -> Result<Self, Refusal> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(bytes);
         let head = reader.u16()?;
         let bytes = reader.take((head & !(Self::BEGINS | Self::ENDS)).into())?;
@@ -78,17 +78,17 @@ pub struct Sealed<'a> {
 
 impl<'a> Sealed<'a> {
     /// `padded` may run on in zeros. `near` is a recent time on the sender's clock.
-    pub fn parse(padded: &'a [u8], near: Time) -> Result<Self, Refusal> {
+    pub fn parse(padded: &'a [u8], near: Time) -> Result<Self, DropReason> {
         let mut reader = Reader::new(padded);
         let len = usize::from(reader.u16()?);
         let stamp = widen(reader.u32()?.into(), 32, near.as_nanos() / 1_000);
         if len < OVERHEAD {
-            return Err(Refusal::Malformed);
+            return Err(DropReason::Malformed);
         }
         let sealed = reader.take(len - CLEAR_LEN)?;
         // A false equation could leave the symbol whole and its padding not. Better to know.
         if reader.rest().iter().any(|&byte| byte != 0) {
-            return Err(Refusal::Malformed);
+            return Err(DropReason::Malformed);
         }
         Ok(Self { stamp, sealed })
     }
@@ -98,7 +98,7 @@ impl<'a> Sealed<'a> {
     }
 
     pub fn sent_at(&self) -> Time {
-        Time::default() + Span::from_micros(self.stamp)
+        Time::default() + TimeDelta::from_micros(self.stamp)
     }
 
     /// Opens it into `text`, where its pieces then start at [`FIRST_PIECE`].

@@ -1,21 +1,24 @@
 //! Whose 60 ms? The ledger holds every `valid_until` against the true deadline, so a bound that is
 //! too generous fails even when the message happened to be early.
 
-use hawser_proto::{Alarm, MAX_DRIFT_PPM, Span};
+use hawser_proto::{Alarm, MAX_DRIFT_PPM, TimeDelta};
 
 use crate::harbour::*;
 
 /// Both ends claim that their wall clocks are within a millisecond, and nothing of the paths.
 fn synchronised(plan: Plan) -> Harbour {
     let mut harbour = unclaimed(plan);
-    harbour.ends.iter_mut().for_each(|end| end.config.clock_error = Some(Span::from_millis(1)));
+    harbour
+        .ends
+        .iter_mut()
+        .for_each(|end| end.config.clock_error = Some(TimeDelta::from_millis(1)));
     harbour
 }
 
 fn unclaimed(plan: Plan) -> Harbour {
     let mut harbour = plan.build();
     for path in harbour.ends.iter_mut().flat_map(|end| &mut end.config.paths) {
-        (path.min_delay, path.min_delay_back) = (Span::ZERO, Span::ZERO);
+        (path.min_delay, path.min_delay_back) = (TimeDelta::ZERO, TimeDelta::ZERO);
     }
     harbour
 }
@@ -146,8 +149,8 @@ fn a_min_delay_that_the_samples_contradict_is_dropped_with_an_alarm() {
         for (forth_ms, back_ms) in [(4, 4), (0, 3), (3, 0), (0, 500)] {
             let mut harbour = Plan::kestrel(8).build();
             let claim = &mut harbour.ends[CRANE].config.paths[path];
-            claim.min_delay = claim.min_delay + Span::from_millis(forth_ms);
-            claim.min_delay_back = claim.min_delay_back + Span::from_millis(back_ms);
+            claim.min_delay = claim.min_delay + TimeDelta::from_millis(forth_ms);
+            claim.min_delay_back = claim.min_delay_back + TimeDelta::from_millis(back_ms);
             let mut harbour = harbour.open();
             harbour.expect_no_miss(0);
             assert_eq!(harbour.ends[CRANE].alarms(), [Alarm::MinDelayContradicted { path }]);

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use allocation_counter::measure;
-use hawser_proto::{Notice, Pass, PoolSecret, Rate, Role, Route};
+use hawser_proto::{ConnectionEvent, PoolSecret, Rate, Role, Route, Token};
 
 use crate::harbour::*;
 
@@ -50,7 +50,7 @@ fn replay(harbour: &mut Harbour, history: &[Datagram]) {
     }
 }
 
-fn notices(harbour: &Harbour) -> Vec<Vec<(Nanos, Notice)>> {
+fn notices(harbour: &Harbour) -> Vec<Vec<(Nanos, ConnectionEvent)>> {
     harbour.ends.iter().map(|end| end.notices.clone()).collect()
 }
 
@@ -265,7 +265,7 @@ fn a_flood_of_replayed_knocks_costs_the_stream_nothing() {
 }
 
 /// A pass whose terms were edited, keeping its key.
-fn doctored(pass: &Pass, like: &Pass) -> Pass {
+fn doctored(pass: &Token, like: &Token) -> Token {
     // The terms are 21 bytes, which is a whole number of base64 characters.
     format!("{}{}", &like.reveal()[..28], &pass.reveal()[28..]).parse().unwrap()
 }
@@ -285,7 +285,7 @@ fn a_pass_is_good_for_no_other_stream_role_rate_or_pool() {
     // With a higher generation, any pass that the relay believed would take the crane's seat.
     let thief = harbour.add_twin(CRANE);
     harbour.ends[thief].config.generation = 9;
-    let mut relay_answers = |pass: Pass| {
+    let mut relay_answers = |pass: Token| {
         let Route::Relays { pool, .. } = harbour.route(FIBRE, right) else { panic!() };
         harbour.set_route(thief, FIBRE, Route::Relays { pool, pass });
         harbour.start(thief);

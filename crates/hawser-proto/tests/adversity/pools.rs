@@ -1,6 +1,6 @@
 //! Pools that can be operated. Most scenes have one clean path, so that no other can hide a miss.
 
-use hawser_proto::{PoolSecret, Rate, Route, Terms};
+use hawser_proto::{PoolSecret, Rate, Route, TokenClaims};
 
 use crate::harbour::*;
 
@@ -16,7 +16,7 @@ fn loads(harbour: &Harbour) -> Vec<usize> {
 }
 
 /// Gives the ends new routes one after another, as a roll-out would.
-fn roll_out(harbour: &mut Harbour, listed: &[usize], change: impl Fn(Terms) -> Terms) {
+fn roll_out(harbour: &mut Harbour, listed: &[usize], change: impl Fn(TokenClaims) -> TokenClaims) {
     let mut ends: Vec<_> = (0..harbour.ends.len()).collect();
     harbour.rng.shuffle(&mut ends);
     for end in ends {
@@ -201,10 +201,13 @@ fn the_secret_is_rotated_with_no_miss_and_the_old_one_then_admits_nobody() {
 fn a_pass_stops_working_when_it_expires_unless_it_was_renewed() {
     for renewed in [true, false] {
         let mut harbour = pool_of(2, 13).streams(2, 200).build();
-        roll_out(&mut harbour, &[0, 1], |terms| Terms { expires: OPENING + 8, ..terms });
+        roll_out(&mut harbour, &[0, 1], |terms| TokenClaims { expires: OPENING + 8, ..terms });
         let mut harbour = harbour.open();
         if renewed {
-            roll_out(&mut harbour, &[0, 1], |terms| Terms { expires: OPENING + 100, ..terms });
+            roll_out(&mut harbour, &[0, 1], |terms| TokenClaims {
+                expires: OPENING + 100,
+                ..terms
+            });
         }
         harbour.run(10 * SECOND);
         assert_eq!(harbour.missed(0..7_900 * MS).0, 0);

@@ -1,6 +1,6 @@
 //! The edges of what a stream may look like. The wires check every datagram against their MTU.
 
-use hawser_proto::{MAX_MESSAGE, Notice, Recode, Role, SendError, Time};
+use hawser_proto::{ConnectionEvent, MAX_MESSAGE, Recode, Role, SendError, Time};
 
 use crate::harbour::*;
 
@@ -134,7 +134,10 @@ fn a_clean_close_delivers_the_last_message_and_tells_both_ends() {
         harbour.expect_no_miss(0);
         assert!(harbour.ends[CONSOLE].sender().is_closed());
         let last_words = [CONSOLE, CRANE].map(|end| harbour.ends[end].notices.last().unwrap().1);
-        assert!(matches!(last_words[0], Notice::EpochEnded { clean: true, .. }), "seed {seed}");
+        assert!(
+            matches!(last_words[0], ConnectionEvent::EpochEnded { clean: true, .. }),
+            "seed {seed}"
+        );
         assert_eq!(last_words[0], last_words[1], "seed {seed}");
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{MAX_PATHS, PathConfig, Redundancy, Role, Span, StreamConfig, StreamId};
+use hawser_proto::{MAX_PATHS, PathConfig, Redundancy, Role, StreamConfig, StreamId, TimeDelta};
 
 use super::error::Table;
 use super::text::Text;
@@ -14,8 +14,8 @@ use super::{
 };
 
 /// A stream keeps its messages for its deadline, and may wait as long to stop.
-const LONGEST_DEADLINE: Span = Span::from_secs(60);
-const SHORTEST_LOOK_UP: Span = Span::from_millis(100);
+const LONGEST_DEADLINE: TimeDelta = TimeDelta::from_secs(60);
+const SHORTEST_LOOK_UP: TimeDelta = TimeDelta::from_millis(100);
 
 /// An endpoint's file, checked and ready to run.
 #[derive(Clone, Debug)]
@@ -171,7 +171,7 @@ impl<H: Host> Resolver<'_, H> {
         table: &Table,
         entry: &StreamEntry,
         paths: &[PathConfig],
-    ) -> Result<Span, ConfigError> {
+    ) -> Result<TimeDelta, ConfigError> {
         let deadline = entry.deadline.unwrap_or(DEFAULT_DEADLINE);
         if deadline > LONGEST_DEADLINE {
             let message = format!("too long; give at most {}", LONGEST_DEADLINE.to_text());

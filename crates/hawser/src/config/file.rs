@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use hawser_proto::{Pass, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, Span};
+use hawser_proto::{Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token};
 use serde::de::{self, Deserializer};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_untagged::UntaggedEnumVisitor;
@@ -13,15 +13,15 @@ use serde_untagged::UntaggedEnumVisitor;
 use super::text::{self, Text};
 
 /// A stream's deadline unless its file says otherwise.
-pub const DEFAULT_DEADLINE: Span = Span::from_millis(60);
+pub const DEFAULT_DEADLINE: TimeDelta = TimeDelta::from_millis(60);
 /// A path's MTU unless its file says otherwise. It leaves room for a mobile network's tunnels.
 pub const DEFAULT_MTU: u16 = 1400;
 /// The streams that a relay takes unless its file says otherwise.
 pub const DEFAULT_MAX_STREAMS: usize = 8192;
 /// How often an endpoint looks its names up again unless its file says otherwise.
-pub const DEFAULT_LOOK_UP_EVERY: Span = Span::from_secs(30);
+pub const DEFAULT_LOOK_UP_EVERY: TimeDelta = TimeDelta::from_secs(30);
 /// How long a stopping relay waits for its streams to move unless its file says otherwise.
-pub const DEFAULT_DRAIN: Span = Span::from_secs(5);
+pub const DEFAULT_DRAIN: TimeDelta = TimeDelta::from_secs(5);
 
 /// An endpoint's file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct EndpointFile {
     pub threads: Option<NonZeroUsize>,
     /// How often names are looked up again; by default [`DEFAULT_LOOK_UP_EVERY`].
     #[serde(default, with = "text::optional")]
-    pub look_up_every: Option<Span>,
+    pub look_up_every: Option<TimeDelta>,
     /// Where metrics and the health check are served; by default
     /// [on loopback](crate::monitor::DEFAULT_ADDRESS).
     #[serde(default, with = "text::optional")]
@@ -70,12 +70,12 @@ pub struct StreamEntry {
     pub peer: PublicKey,
     /// From send to hand-over; by default [`DEFAULT_DEADLINE`].
     #[serde(default, with = "text::optional")]
-    pub deadline: Option<Span>,
+    pub deadline: Option<TimeDelta>,
     /// A higher generation takes the stream over from a lower; by default zero.
     pub generation: Option<u32>,
     /// A claim that this host's wall clock is within this much of true time.
     #[serde(default, with = "text::optional")]
-    pub clock_error: Option<Span>,
+    pub clock_error: Option<TimeDelta>,
     /// A sender's choice of what goes on which path.
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
@@ -129,16 +129,16 @@ pub struct PathEntry {
     pub mtu: Option<u16>,
     /// A claim of the least time from sender to receiver.
     #[serde(default, with = "text::optional")]
-    pub min_delay: Option<Span>,
+    pub min_delay: Option<TimeDelta>,
     /// The same from receiver to sender; by default `min_delay`.
     #[serde(default, with = "text::optional")]
-    pub min_delay_back: Option<Span>,
+    pub min_delay_back: Option<TimeDelta>,
     /// Go through a relay of this `[pool.NAME]`.
     pub pool: Option<String>,
     /// Go through one of these relays.
     pub relays: Option<Vec<RelayEntry>>,
     /// Admits this end to the relays.
-    pub pass: Option<Secret<Pass>>,
+    pub pass: Option<Secret<Token>>,
     /// Go straight to the other end, which listens at this address or DNS name and port.
     pub connect: Option<String>,
     /// Wait here for the other end to connect.
@@ -241,7 +241,7 @@ pub struct RelayFile {
     /// The longest that it waits for its streams to move before it stops; by default
     /// [`DEFAULT_DRAIN`].
     #[serde(default, with = "text::optional")]
-    pub drain: Option<Span>,
+    pub drain: Option<TimeDelta>,
 }
 
 impl RelayFile {

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, SystemTime};
 
-use hawser_proto::{MTU_RANGE, Pass, PathConfig, RelayAddress, Route};
+use hawser_proto::{MTU_RANGE, PathConfig, RelayAddress, Route, Token};
 
 use super::endpoint::Resolver;
 use super::error::Table;
@@ -189,7 +189,7 @@ impl<H: Host> Resolver<'_, H> {
         table: &Table,
         stream: &StreamEntry,
         path: &PathEntry,
-    ) -> Result<Pass, ConfigError> {
+    ) -> Result<Token, ConfigError> {
         let refuse = |problem: &str| {
             let (id, role, rate) = (stream.id, stream.role.to_text(), path.rate.to_text());
             let command = format!("hawser pass SECRET_FILE --id {id} --role {role} --rate {rate}");

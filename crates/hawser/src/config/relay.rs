@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Recode, RelayConfig, Span};
+use hawser_proto::{Recode, RelayConfig, TimeDelta};
 
 use super::error::Table;
 use super::text::Text;
@@ -15,7 +15,7 @@ use super::{
 /// The widest window that `recode = { all = ... }` may ask for.
 const WIDEST_WINDOW: u16 = 256;
 /// The packaged unit waits only a little longer for a relay to stop.
-const LONGEST_DRAIN: Span = Span::from_secs(60);
+const LONGEST_DRAIN: TimeDelta = TimeDelta::from_secs(60);
 
 /// A relay's file, checked and ready to run.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub struct RelaySettings {
     /// The DSCP to mark datagrams with, below 64.
     pub dscp: Option<u8>,
     /// The longest to wait for its streams to move before it stops.
-    pub drain: Span,
+    pub drain: TimeDelta,
     /// Where metrics are served, if the operator says.
     pub metrics: Option<SocketAddr>,
     /// Its limits are for the whole process, not for each thread.

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use hawser_io::interface_index;
-use hawser_proto::Span;
+use hawser_proto::TimeDelta;
 use zeroize::Zeroizing;
 
 use super::{
@@ -66,7 +66,7 @@ impl EndpointSource {
     }
 
     /// How often it asks to be resolved again.
-    pub fn look_up_every(&self) -> Span {
+    pub fn look_up_every(&self) -> TimeDelta {
         self.file.look_up_every.unwrap_or(DEFAULT_LOOK_UP_EVERY)
     }
 

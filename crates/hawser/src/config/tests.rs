@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use hawser_proto::{
-    Policy, PoolSecret, PrivateKey, Rate, Recode, Role, Route, Span, StreamId, Terms,
+    Policy, PoolSecret, PrivateKey, Rate, Recode, Role, Route, StreamId, TimeDelta, TokenClaims,
 };
 
 use super::text::Text;
@@ -51,10 +51,14 @@ fn pool_secret() -> PoolSecret {
     PoolSecret::from_bytes([9; 32])
 }
 
-const TERMS: Terms =
-    Terms { stream: StreamId(7), role: Role::Sender, rate: Rate(45_000_000), expires: 2 * NOW };
+const TERMS: TokenClaims = TokenClaims {
+    stream: StreamId(7),
+    role: Role::Sender,
+    rate: Rate(45_000_000),
+    expires: 2 * NOW,
+};
 
-fn pass(terms: Terms) -> String {
+fn pass(terms: TokenClaims) -> String {
     pool_secret().issue(terms).reveal()
 }
 
@@ -138,11 +142,11 @@ fn an_endpoint_resolves_to_what_its_file_says() {
     assert_eq!(settings.warnings, []);
     let [video, commands] = &settings.streams[..] else { panic!("{settings:?}") };
 
-    assert_eq!((video.role, video.config.deadline), (Role::Sender, Span::from_millis(80)));
+    assert_eq!((video.role, video.config.deadline), (Role::Sender, TimeDelta::from_millis(80)));
     assert_eq!((video.redundancy.policy, video.redundancy.budget), (Policy::Lean, Some(2.5)));
     let [fibre, radio] = &video.config.paths[..] else { panic!("{video:?}") };
-    assert_eq!((fibre.mtu, fibre.min_delay_back), (DEFAULT_MTU, Span::from_micros(7_500)));
-    assert_eq!((radio.rate, radio.min_delay_back), (Rate(1_500_000), Span::from_millis(20)));
+    assert_eq!((fibre.mtu, fibre.min_delay_back), (DEFAULT_MTU, TimeDelta::from_micros(7_500)));
+    assert_eq!((radio.rate, radio.min_delay_back), (Rate(1_500_000), TimeDelta::from_millis(20)));
     let Route::Relays { pool, .. } = &fibre.route else { panic!("{fibre:?}") };
     let pool: Vec<_> = pool.iter().map(|relay| (&*relay.name, relay.address)).collect();
     let (first, second) = (address("10.0.0.1:7400"), address("10.0.0.2:7400"));
@@ -172,7 +176,10 @@ fn files_are_written_back_with_every_key_and_value() {
 fn rates_and_durations_read_back_exactly() {
     for n in [1, 999, 1_001, 45_000_000, 1_234_567_891, 999_999_999_999_999] {
         assert_eq!(Rate::from_text(&Rate(n).to_text()), Some(Rate(n)));
-        assert_eq!(Span::from_text(&Span::from_nanos(n).to_text()), Some(Span::from_nanos(n)));
+        assert_eq!(
+            TimeDelta::from_text(&TimeDelta::from_nanos(n).to_text()),
+            Some(TimeDelta::from_nanos(n))
+        );
     }
     for text in ["45", "45MB/s", "0Mbit/s", "-1Mbit/s", "NaNbit/s", "infGbit/s"] {
         assert_eq!(Rate::from_text(text), None, "{text}");
@@ -264,10 +271,10 @@ fn paths_that_cannot_work_are_refused() {
 fn a_pass_must_fit_its_end() {
     let good = pass(TERMS);
     for (terms, words) in [
-        (Terms { stream: StreamId(8), ..TERMS }, "for stream 8, not 7"),
-        (Terms { role: Role::Receiver, ..TERMS }, "the receiver's"),
-        (Terms { rate: Rate(40_000_000), ..TERMS }, "allows 40Mbit/s"),
-        (Terms { rate: Rate(1), ..TERMS }, "--id 7 --role sender --rate 45Mbit/s"),
+        (TokenClaims { stream: StreamId(8), ..TERMS }, "for stream 8, not 7"),
+        (TokenClaims { role: Role::Receiver, ..TERMS }, "the receiver's"),
+        (TokenClaims { rate: Rate(40_000_000), ..TERMS }, "allows 40Mbit/s"),
+        (TokenClaims { rate: Rate(1), ..TERMS }, "--id 7 --role sender --rate 45Mbit/s"),
     ] {
         let key = "stream[video].path[fibre].pass";
         assert_refused(endpoint_text, &[(&good, &pass(terms), key, words)]);
@@ -276,7 +283,7 @@ fn a_pass_must_fit_its_end() {
 
 #[test]
 fn what_still_works_only_draws_a_warning() {
-    let (good, ageing) = (pass(TERMS), pass(Terms { expires: NOW + DAY, ..TERMS }));
+    let (good, ageing) = (pass(TERMS), pass(TokenClaims { expires: NOW + DAY, ..TERMS }));
     for (from, to, key) in [
         (&*good, &*ageing, "stream[video].path[fibre].pass"),
         ("80ms", "20ms", "stream[video].path[5g].min_delay"),
@@ -289,7 +296,7 @@ fn what_still_works_only_draws_a_warning() {
 
 #[test]
 fn what_is_out_of_service_today_is_an_outage_and_spoils_nothing_else() {
-    let (good, expired) = (pass(TERMS), pass(Terms { expires: NOW, ..TERMS }));
+    let (good, expired) = (pass(TERMS), pass(TokenClaims { expires: NOW, ..TERMS }));
     let whole = endpoint(&endpoint_text());
     for (from, to, key, words) in [
         (&*good, &*expired, "stream[video].path[fibre].pass", "expired at 2027-01-15"),

@@ -6,7 +6,9 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 
-use hawser_proto::{Epoch, Pass, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, Span};
+use hawser_proto::{
+    Epoch, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
+};
 use serde::{Deserializer, Serializer, de};
 
 /// A value with a text form that people read and write.
@@ -54,7 +56,7 @@ impl Units {
     }
 }
 
-impl Text for Span {
+impl Text for TimeDelta {
     const EXPECTED: &str = "a duration in us, ms or s, such as \"60ms\"";
 
     fn from_text(text: &str) -> Option<Self> {
@@ -127,7 +129,7 @@ text_by_from_str! {
     PublicKey, to_string, "the other end's public key, as `hawser keygen` prints it";
     PrivateKey, reveal, "a private key, as `hawser keygen` writes it";
     PoolSecret, reveal, "a pool's secret, as `hawser keygen --pool` writes it";
-    Pass, reveal, "a pass, as `hawser pass` prints it";
+    Token, reveal, "a pass, as `hawser pass` prints it";
 }
 
 /// Checks the name of a stream, path, pool or host. The error says what a name may be.

@@ -14,7 +14,7 @@ use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use std::sync::{Arc, mpsc};
 
-use hawser_proto::{Role, Span, StreamId};
+use hawser_proto::{Role, StreamId, TimeDelta};
 use parking_lot::Mutex;
 
 use crate::config::StreamSettings;
@@ -32,7 +32,7 @@ const STREAMS_PER_THREAD: usize = 8;
 const SNAPSHOTS_AT_ONCE: usize = 64;
 /// Or of more, if its turns take this long for each, which is some twenty times the copying. An
 /// overloaded endpoint would otherwise answer too slowly just when its figures are wanted.
-const TURN_FOR_EACH_SNAPSHOT: Span = Span::from_micros(40);
+const TURN_FOR_EACH_SNAPSHOT: TimeDelta = TimeDelta::from_micros(40);
 
 /// Running streams. Dropping it closes them.
 pub(crate) struct Engine {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hawser_io::{Inbox, Options, Poller, Socket};
-use hawser_proto::{Outbox, Span, Time};
+use hawser_proto::{Outbox, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -15,7 +15,7 @@ use crate::stats::Datagrams;
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
 const FLUSH_BYTES: usize = 128 << 10;
 /// A socket that has not been emptied for this long is no hiccup: more comes than the thread can do.
-const OVERLOADED_AFTER: Span = Span::from_millis(100);
+const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
 /// Streams share a socket wherever their paths are bound alike, so that one call serves many.
 #[derive(Default)]

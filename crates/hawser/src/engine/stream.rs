@@ -7,7 +7,9 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::mpsc;
 
 use hawser_io::Inbox;
-use hawser_proto::{Event, Notice, Receiver, Refusal, Route, Sender, Seq, Time, WallOffset};
+use hawser_proto::{
+    ConnectionEvent, DropReason, Event, Receiver, Route, Sender, Seq, Time, WallOffset,
+};
 
 use super::sockets::Sockets;
 use super::{Key, key};
@@ -23,7 +25,7 @@ pub(crate) trait Inlet: AsFd + Send {
     fn feed(&mut self, sender: &mut Sender, inbox: &mut Inbox);
 
     /// Every notice comes here before the next call of `feed`.
-    fn notify(&mut self, notice: Notice);
+    fn notify(&mut self, notice: ConnectionEvent);
 
     /// Called now and then. Returns whether to `feed`, though the descriptor is not readable.
     fn tend(&mut self) -> bool {
@@ -113,7 +115,12 @@ impl Stream {
         }
     }
 
-    pub fn handle(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Result<(), Refusal> {
+    pub fn handle(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DropReason> {
         match &mut self.end {
             End::Sending(sender, _) => sender.handle_datagram(now, from, datagram),
             End::Receiving(receiver, _) => receiver.handle_datagram(now, from, datagram),

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use hawser_io::{Inbox, Poller};
-use hawser_proto::{Refusal, Span, Time, addressee};
+use hawser_proto::{DropReason, Time, TimeDelta, addressee};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -22,10 +22,10 @@ use crate::{Error, now};
 /// The most batches that a turn reads from one socket, so that a flood cannot starve the others.
 const BATCHES: usize = 8;
 /// Half of the 100 ms within which a loss must be reported, since tending may find one.
-const TEND_EVERY: Span = Span::from_millis(50);
+const TEND_EVERY: TimeDelta = TimeDelta::from_millis(50);
 /// What has waited this long in an overloaded socket is dropped unopened, or the queue would grow
 /// until everything was late, the news of losses included.
-const PATIENCE: Span = Span::from_millis(5);
+const PATIENCE: TimeDelta = TimeDelta::from_millis(5);
 /// Shorter datagrams are never shed. They are mostly notes, which number the losses.
 const SHORTEST_SHED: usize = 256;
 
@@ -55,7 +55,7 @@ pub(super) enum Token {
 }
 
 impl Work for Worker {
-    const LONGEST_TURN: Span = Span::from_millis(1);
+    const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(1);
 
     fn poller(&mut self) -> &mut Poller {
         &mut self.poller
@@ -178,7 +178,7 @@ impl Worker {
                     continue;
                 }
                 let outcome = addressee(datagram.bytes).and_then(|key| {
-                    let stream = self.streams.find(key).ok_or(Refusal::UnknownStream)?;
+                    let stream = self.streams.find(key).ok_or(DropReason::UnknownStream)?;
                     stream.handle(now, datagram.from, datagram.bytes)
                 });
                 self.sockets.counts.received += 1;

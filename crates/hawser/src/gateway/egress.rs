@@ -9,7 +9,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use hawser_io::{Options, Socket};
-use hawser_proto::{Epoch, Event, Notice, StreamId};
+use hawser_proto::{ConnectionEvent, Epoch, Event, StreamId};
 
 use super::log::StreamLog;
 use crate::backlog::{Backlog, News, only};
@@ -101,7 +101,7 @@ impl Outlet for Egress {
                 return;
             }
             Event::Lost(range) => News::lost(range),
-            Event::Notice(notice) => News::Notice(notice),
+            Event::Connection(notice) => News::Connection(notice),
         };
         // The messages before it go first, and so does any news of them.
         self.flush(batch);
@@ -140,11 +140,15 @@ fn body(news: &News) -> Option<Body<'static>> {
         // No message goes while frames are owed, so their ranges have no gaps.
         News::Lost { ref among, .. } => Body::Lost(among.clone()),
         News::Late(ref range) => Body::Late(range.clone()),
-        News::Notice(Notice::NewEpoch(_)) => Body::NewEpoch,
-        News::Notice(Notice::EpochEnded { next, clean, .. }) => Body::EpochEnded { next, clean },
-        News::Notice(Notice::LinkDown) => Body::LinkDown,
-        News::Notice(Notice::LinkUp) => Body::LinkUp,
-        News::Notice(Notice::Alarm(_)) | News::Refused { .. } | News::Dropped(_) => return None,
+        News::Connection(ConnectionEvent::NewEpoch(_)) => Body::NewEpoch,
+        News::Connection(ConnectionEvent::EpochEnded { next, clean, .. }) => {
+            Body::EpochEnded { next, clean }
+        }
+        News::Connection(ConnectionEvent::LinkDown) => Body::LinkDown,
+        News::Connection(ConnectionEvent::LinkUp) => Body::LinkUp,
+        News::Connection(ConnectionEvent::Alarm(_)) | News::Refused { .. } | News::Dropped(_) => {
+            return None;
+        }
     })
 }
 
@@ -153,7 +157,7 @@ mod tests {
     use std::net::UdpSocket;
     use std::time::Duration;
 
-    use hawser_proto::{Seq, Span, Time};
+    use hawser_proto::{Seq, Time, TimeDelta};
 
     use super::super::log::Log;
     use super::*;
@@ -179,7 +183,7 @@ mod tests {
         }
 
         fn begin(&mut self, epoch: Epoch) {
-            self.egress.put(Event::Notice(Notice::NewEpoch(epoch)), &mut self.batch);
+            self.egress.put(Event::Connection(ConnectionEvent::NewEpoch(epoch)), &mut self.batch);
         }
 
         fn deliver<'a>(&mut self, seq: u64, payload: &'a [u8], valid_until: Time) -> Body<'a> {
@@ -202,7 +206,7 @@ mod tests {
     }
 
     fn far_off() -> Time {
-        now() + Span::from_secs(100)
+        now() + TimeDelta::from_secs(100)
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use hawser_io::{Inbox, Options, Socket};
-use hawser_proto::{Notice, SendError, Sender, Time};
+use hawser_proto::{ConnectionEvent, SendError, Sender, Time};
 
 use super::log::StreamLog;
 use crate::backlog::News;
@@ -83,9 +83,9 @@ impl Inlet for Ingress {
         }
     }
 
-    fn notify(&mut self, notice: Notice) {
+    fn notify(&mut self, notice: ConnectionEvent) {
         self.log_refusals();
-        self.log.write(News::Notice(notice));
+        self.log.write(News::Connection(notice));
     }
 
     fn tend(&mut self) -> bool {

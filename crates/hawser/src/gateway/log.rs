@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use hawser_proto::{Epoch, Notice};
+use hawser_proto::{ConnectionEvent, Epoch};
 use parking_lot::Mutex;
 
 use crate::backlog::{Backlog, News, Report};
@@ -103,7 +103,7 @@ impl StreamLog {
 
     /// Queues a line, and returns what it will say.
     pub fn write(&mut self, news: News) -> Report {
-        if let News::Notice(Notice::NewEpoch(epoch)) = news {
+        if let News::Connection(ConnectionEvent::NewEpoch(epoch)) = news {
             self.epoch = epoch;
         }
         let report = Report { at: now(), epoch: self.epoch, news };
@@ -153,7 +153,7 @@ impl Shared {
                 among => Event::LostAmong { among, lost: count },
             },
             News::Late(range) => Event::Late(Numbers::new(epoch, range)),
-            News::Notice(notice) => Event::from_notice(notice, &self.paths),
+            News::Connection(notice) => Event::from_notice(notice, &self.paths),
             News::Refused { count, why } => Event::Refused { count, reason: why.to_string() },
             News::Dropped(count) => Event::LinesDropped { count },
         };

@@ -3,12 +3,12 @@
 
 use std::collections::VecDeque;
 
-use hawser_proto::{Epoch, Event, Notice, Seq, Span, Time};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
 
 use crate::backlog::{Backlog, News, Report, only};
 
 /// A message is handed over only with this much time left, for the return to the application.
-const RETURN_MARGIN: Span = Span::from_micros(50);
+const RETURN_MARGIN: TimeDelta = TimeDelta::from_micros(50);
 /// With this many bytes waiting, the oldest message is given up early. At the usual deadline that
 /// takes over 500 Mbit/s.
 const CAPACITY: usize = 4 << 20;
@@ -47,11 +47,11 @@ impl Mailbox {
                 Item::Message { seq, valid_until, len: payload.len() }
             }
             Event::Lost(range) => Item::News(News::lost(range)),
-            Event::Notice(notice) => {
-                if let Notice::NewEpoch(epoch) = notice {
+            Event::Connection(notice) => {
+                if let ConnectionEvent::NewEpoch(epoch) = notice {
                     self.epoch = epoch.0;
                 }
-                Item::News(News::Notice(notice))
+                Item::News(News::Connection(notice))
             }
         };
         self.fresh.push_back(Entry { epoch: Epoch(self.epoch), item });
@@ -108,7 +108,7 @@ mod tests {
     use super::*;
 
     fn at(millis: u64) -> Time {
-        Time::default() + Span::from_millis(millis)
+        Time::default() + TimeDelta::from_millis(millis)
     }
 
     fn message(seq: u64, payload: &[u8], valid_until: Time) -> Event<'_> {

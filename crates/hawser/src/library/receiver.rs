@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use hawser_io::Waker;
-use hawser_proto::{Notice, Seq, Time};
+use hawser_proto::{ConnectionEvent, Seq, Time};
 use parking_lot::Mutex;
 
 use super::mailbox::{Item, Mailbox, is_too_late};
@@ -40,7 +40,7 @@ pub enum Event<'a> {
     /// may have been seen late.
     Late(Seq),
     /// An epoch began or ended, the link went down or came up, or there is an alarm.
-    Notice(Notice),
+    Connection(ConnectionEvent),
     /// Over a thousand events were waiting, so this many were dropped: changes of the link, alarms,
     /// and whole epochs of which nothing had been read.
     Skipped(u64),
@@ -137,7 +137,7 @@ impl Receiver {
             }
             // No message is read while reports wait, so their ranges have no gaps.
             Item::News(News::Lost { among, .. }) => Event::Lost(among),
-            Item::News(News::Notice(notice)) => Event::Notice(notice),
+            Item::News(News::Connection(notice)) => Event::Connection(notice),
             Item::News(News::Dropped(count)) => Event::Skipped(count),
             Item::News(News::Late(range)) => Event::Late(range.start),
             Item::News(News::Refused { .. }) => unreachable!("a gateway's news"),
@@ -152,9 +152,9 @@ impl Receiver {
     }
 
     /// The next notice, for a receiver that is posted nothing else.
-    pub(super) fn pop_notice(&self) -> Result<Notice, RecvError> {
+    pub(super) fn pop_notice(&self) -> Result<ConnectionEvent, RecvError> {
         loop {
-            if let Item::News(News::Notice(notice)) = self.shared.pop(&mut Vec::new())? {
+            if let Item::News(News::Connection(notice)) = self.shared.pop(&mut Vec::new())? {
                 return Ok(notice);
             }
         }
@@ -226,8 +226,8 @@ impl Postman {
     }
 
     /// Posts a notice and wakes the application, even if it has left earlier ones unread.
-    pub fn announce(&mut self, notice: Notice) {
-        self.post(hawser_proto::Event::Notice(notice));
+    pub fn announce(&mut self, notice: ConnectionEvent) {
+        self.post(hawser_proto::Event::Connection(notice));
         self.shared.waker.wake();
     }
 
@@ -263,7 +263,7 @@ impl Drop for Postman {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use hawser_proto::Span;
+    use hawser_proto::TimeDelta;
 
     use super::*;
 
@@ -275,10 +275,10 @@ pub(super) mod tests {
     #[test]
     fn a_message_held_past_its_time_is_reported_late_and_one_behind_it_lost() {
         let (mut receiver, mut postman) = Receiver::new().unwrap();
-        let soon = now() + Span::from_millis(500);
+        let soon = now() + TimeDelta::from_millis(500);
         post(&mut postman, 0, soon);
         post(&mut postman, 1, soon);
-        post(&mut postman, 2, soon + Span::from_secs(100));
+        post(&mut postman, 2, soon + TimeDelta::from_secs(100));
 
         let held = receiver.recv();
         assert!(matches!(&held, Some(Event::Message(message)) if **message == *b"hi"));
@@ -298,7 +298,7 @@ pub(super) mod tests {
         let readable = |receiver: &Receiver| receiver.shared.waker.wait(Some(0));
         for seq in 0..2 {
             assert!(!readable(&receiver));
-            post(&mut postman, seq, now() + Span::from_secs(100));
+            post(&mut postman, seq, now() + TimeDelta::from_secs(100));
             assert!(readable(&receiver));
             assert!(receiver.try_recv().is_ok());
             assert_eq!(receiver.try_recv().unwrap_err(), RecvError::Empty);

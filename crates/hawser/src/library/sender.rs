@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_io::Inbox;
-use hawser_proto::{Epoch, MAX_MESSAGE, Notice, Seq, Time};
+use hawser_proto::{ConnectionEvent, Epoch, MAX_MESSAGE, Seq, Time};
 use parking_lot::{Condvar, Mutex};
 
 use super::receiver::{Postman, Receiver};
@@ -119,7 +119,7 @@ impl Sender {
 
     /// The next notice, if one is waiting. If over a thousand are left unread, the oldest and the
     /// newest are kept.
-    pub fn try_notice(&self) -> Option<Notice> {
+    pub fn try_notice(&self) -> Option<ConnectionEvent> {
         self.notices.pop_notice().ok()
     }
 }
@@ -141,14 +141,16 @@ impl Inlet for Collector {
         }
     }
 
-    fn notify(&mut self, notice: Notice) {
+    fn notify(&mut self, notice: ConnectionEvent) {
         // Under one lock, so that whoever sees the notice or its effect sees the other too.
         let mut state = self.shared.state.lock();
         self.notices.announce(notice);
         self.epoch = match notice {
-            Notice::NewEpoch(epoch) => Some(epoch),
-            Notice::EpochEnded { .. } => None,
-            Notice::LinkDown | Notice::LinkUp | Notice::Alarm(_) => return,
+            ConnectionEvent::NewEpoch(epoch) => Some(epoch),
+            ConnectionEvent::EpochEnded { .. } => None,
+            ConnectionEvent::LinkDown | ConnectionEvent::LinkUp | ConnectionEvent::Alarm(_) => {
+                return;
+            }
         };
         if state.next != Err(SendError::Closed) {
             let first = self.epoch.map(|epoch| Sent { epoch, seq: Seq(0) });
@@ -189,7 +191,7 @@ mod tests {
         let sent = |seq| Ok(Sent { epoch: Epoch(7), seq: Seq(seq) });
         assert_eq!(sender.send(b"early"), Err(SendError::NoEpoch));
 
-        collector.notify(Notice::NewEpoch(Epoch(7)));
+        collector.notify(ConnectionEvent::NewEpoch(Epoch(7)));
         assert_eq!(sender.send(&[0; MAX_MESSAGE + 1]), Err(SendError::TooLong));
         let fit = (CAPACITY / MAX_MESSAGE) as u64;
         for seq in 0..fit {

@@ -12,7 +12,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
-use hawser_proto::{Epoch, Notice};
+use hawser_proto::{ConnectionEvent, Epoch};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::task::coop;
@@ -77,7 +77,7 @@ impl Sender {
 
     /// Waits for the next notice. There is none once the stream is closed. Cancelling this loses
     /// nothing.
-    pub async fn notice(&mut self) -> Option<Notice> {
+    pub async fn notice(&mut self) -> Option<ConnectionEvent> {
         self.bell.until(|| self.sender.notices.pop_notice()).await
     }
 }
@@ -106,7 +106,7 @@ mod tests {
     use std::pin::pin;
     use std::task::{Context, Waker};
 
-    use hawser_proto::{Seq, Span, Time};
+    use hawser_proto::{Seq, Time, TimeDelta};
 
     use super::*;
     use crate::backlog::only;
@@ -129,13 +129,13 @@ mod tests {
         {
             let mut waiting = pin!(receiver.recv());
             assert!(is_pending(waiting.as_mut()));
-            let soon = now() + Span::from_millis(50);
+            let soon = now() + TimeDelta::from_millis(50);
             post(&mut postman, 0, soon);
             block_until(soon);
             assert!(matches!(waiting.await, Some(Event::Lost(range)) if range == only(Seq(0))));
         }
 
-        let soon = now() + Span::from_millis(500);
+        let soon = now() + TimeDelta::from_millis(500);
         post(&mut postman, 1, soon);
         let held = receiver.recv().await;
         assert!(matches!(held, Some(Event::Message(_))));
@@ -150,7 +150,7 @@ mod tests {
     async fn an_epoch_is_seen_behind_notices_that_nobody_has_read() {
         let (sender, mut collector) = crate::Sender::new().unwrap();
         let mut sender = Sender::new(sender).unwrap();
-        let notices = [Notice::LinkDown, Notice::NewEpoch(Epoch(7))];
+        let notices = [ConnectionEvent::LinkDown, ConnectionEvent::NewEpoch(Epoch(7))];
         let notify = async {
             for notice in notices {
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -160,7 +160,7 @@ mod tests {
         let waiting = tokio::time::timeout(Duration::from_secs(30), sender.wait_for_epoch());
         let began = now();
         assert_eq!(tokio::join!(waiting, notify).0, Ok(Ok(Epoch(7))));
-        assert!(now() - began < Span::from_secs(30), "only the timer woke it");
+        assert!(now() - began < TimeDelta::from_secs(30), "only the timer woke it");
         for notice in notices {
             assert_eq!(sender.notice().await, Some(notice));
         }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use hawser_proto::{Delays, Role, Span, Time};
+use hawser_proto::{Delays, Role, Time, TimeDelta};
 
 use super::counts::Counts;
 use super::{
@@ -13,7 +13,7 @@ use super::{
 use crate::stats::{ProtocolStats, StreamSnapshot};
 
 /// How often a mark is made to measure from. Recent figures run from the last but one.
-pub(super) const MARK_EVERY: Span = Span::from_secs(5);
+pub(super) const MARK_EVERY: TimeDelta = TimeDelta::from_secs(5);
 /// The marks that a miss is remembered for: a minute, which is longer than any usual scrape takes
 /// to come round.
 const MISS_MARKS: usize = 12;
@@ -64,7 +64,7 @@ impl<T: Clone> Recent<T> {
 
     /// The mark to measure from, and the seconds since it.
     pub fn baseline(&self, now: Time) -> (&T, f64) {
-        (&self.0[0].1, (now - self.0[0].0).max(Span::from_millis(1)).as_secs_f64())
+        (&self.0[0].1, (now - self.0[0].0).max(TimeDelta::from_millis(1)).as_secs_f64())
     }
 }
 
@@ -276,6 +276,6 @@ fn share(part: u64, whole: u64) -> Option<f64> {
     (whole > 0).then(|| part as f64 / whole as f64)
 }
 
-fn millis(span: Span) -> f64 {
+fn millis(span: TimeDelta) -> f64 {
     span.as_micros() as f64 / 1e3
 }

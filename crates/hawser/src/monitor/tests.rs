@@ -1,13 +1,13 @@
 //! The ledger, on made-up snapshots in made-up time.
 
-use hawser_proto::{Epoch, Obstacle, ReceiverPathStats, ReceiverStats, Span, StreamId, Time};
+use hawser_proto::{Epoch, Obstacle, ReceiverPathStats, ReceiverStats, StreamId, Time, TimeDelta};
 
 use super::ledger::Ledger;
 use super::{EndpointStatus, PathState, Trouble};
 use crate::stats::{Handover, ProtocolStats, StreamSnapshot};
 
 fn at(seconds: u64) -> Time {
-    Time::default() + Span::from_secs(seconds)
+    Time::default() + TimeDelta::from_secs(seconds)
 }
 
 /// A healthy receiver with three paths, and then whatever `change` does to it.

@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hawser_proto::{RelayStats, Span, Time};
+use hawser_proto::{RelayStats, Time, TimeDelta};
 
 use super::ledger::{Ledger, MARK_EVERY, Recent};
 use super::{RelayStatus, Service, Status, Subject};
@@ -18,7 +18,7 @@ use crate::stats::RelaySnapshot;
 use crate::{Error, now};
 
 /// A status is served again until it is this old.
-const FRESH_FOR: Span = Span::from_millis(250);
+const FRESH_FOR: TimeDelta = TimeDelta::from_millis(250);
 /// Workers that take longer than this to answer are not carrying their streams either.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// The most questions that wait. More are turned away.

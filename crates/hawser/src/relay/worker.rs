@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
 use hawser_proto::{
-    Envelope, Outbox, Refusal, Relay, RelayConfig, Span, StreamId, Time, addressee,
+    DropReason, Envelope, Outbox, Relay, RelayConfig, StreamId, Time, TimeDelta, addressee,
 };
 
 use crate::clock::{Every, WallClock, entropy};
@@ -23,8 +23,8 @@ const BATCHES: usize = 8;
 const CHUTE_BYTES: usize = 4 << 20;
 /// A thread is behind when even the newest datagram of a batch has waited this long. It is more
 /// than the scheduler's usual hiccup, and little of a deadline.
-const BEHIND: Span = Span::from_millis(4);
-const SWEEP_EVERY: Span = Span::from_millis(100);
+const BEHIND: TimeDelta = TimeDelta::from_millis(4);
+const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
 
 /// Where a datagram came from, and when.
 type Origin = (Envelope, Time);
@@ -47,7 +47,7 @@ pub(super) struct Worker {
 
 impl Work for Worker {
     /// With the work of a turn on top, this keeps the delay under a millisecond.
-    const LONGEST_TURN: Span = Span::from_micros(600);
+    const LONGEST_TURN: TimeDelta = TimeDelta::from_micros(600);
 
     fn poller(&mut self) -> &mut Poller {
         &mut self.poller
@@ -182,7 +182,7 @@ impl<'a> Batch<'a> {
         Self { relay, outbox, now, behind, stream: None }
     }
 
-    fn take(&mut self, stream: StreamId, origin: Origin, bytes: &[u8]) -> Result<(), Refusal> {
+    fn take(&mut self, stream: StreamId, origin: Origin, bytes: &[u8]) -> Result<(), DropReason> {
         if self.stream.replace(stream) != Some(stream) {
             self.recode();
         }

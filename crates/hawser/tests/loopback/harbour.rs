@@ -8,14 +8,14 @@ use std::time::{Duration, Instant};
 use hawser::config::{EndpointSettings, PathSocket, RelaySettings, StreamSettings};
 use hawser::{Endpoint, Event, Receiver, Relay, Sender, Seq};
 use hawser_proto::{
-    PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route, Span,
-    StreamConfig, StreamId, Terms,
+    PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route,
+    StreamConfig, StreamId, TimeDelta, TokenClaims,
 };
 
 /// How long a test waits for what should take milliseconds.
 pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Long, so that most messages make it on any machine.
-pub const DEADLINE: Span = Span::from_millis(300);
+pub const DEADLINE: TimeDelta = TimeDelta::from_millis(300);
 const RATE: Rate = Rate(100_000_000);
 
 pub const V4: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
@@ -68,7 +68,8 @@ impl Path {
             (Self::Pool(relays), _) => {
                 let named =
                     |&address: &SocketAddr| RelayAddress { name: address.to_string(), address };
-                let terms = Terms { stream: StreamId(id), role, rate: RATE, expires: 1 << 33 };
+                let terms =
+                    TokenClaims { stream: StreamId(id), role, rate: RATE, expires: 1 << 33 };
                 Route::Relays {
                     pool: relays.iter().map(named).collect(),
                     pass: pool_secret().issue(terms),
@@ -98,8 +99,8 @@ pub fn stream(id: u32, role: Role, paths: &[Path]) -> StreamSettings {
     let config = |path: &Path| PathConfig {
         rate: RATE,
         mtu: 1400,
-        min_delay: Span::ZERO,
-        min_delay_back: Span::ZERO,
+        min_delay: TimeDelta::ZERO,
+        min_delay_back: TimeDelta::ZERO,
         route: path.route(id, role),
     };
     let socket = |(place, path): (usize, &Path)| PathSocket {
@@ -188,7 +189,7 @@ pub struct Line {
     pub receiver: Receiver,
     pub sent: u64,
     pub ledger: Ledger,
-    pub notices: Vec<hawser::Notice>,
+    pub notices: Vec<hawser::ConnectionEvent>,
 }
 
 impl Line {
@@ -214,7 +215,7 @@ impl Line {
                 Event::Message(message) => self.ledger.message(self.id, message.seq(), &message),
                 Event::Lost(range) => self.ledger.lost(range),
                 Event::Late(seq) => assert_eq!(seq.0 + 1, self.ledger.next),
-                Event::Notice(notice) => self.notices.push(notice),
+                Event::Connection(notice) => self.notices.push(notice),
                 Event::Skipped(_) => panic!("too few events for any to be skipped"),
             }
         }

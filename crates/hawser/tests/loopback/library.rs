@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hawser::{Endpoint, Error, Event, Notice, RecvError, SendError, Seq};
+use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq};
 use hawser_proto::Role::{Receiver, Sender};
 
 use crate::harbour::*;
@@ -65,12 +65,12 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
     let epoch = line.sender.wait_for_epoch(PATIENCE).unwrap();
-    assert_eq!(line.sender.try_notice(), Some(Notice::NewEpoch(epoch)));
+    assert_eq!(line.sender.try_notice(), Some(ConnectionEvent::NewEpoch(epoch)));
     line.send(20);
     console.shutdown();
-    let ended = Notice::EpochEnded { epoch, next: Seq(20), clean: true };
+    let ended = ConnectionEvent::EpochEnded { epoch, next: Seq(20), clean: true };
     eventually("the epoch ends", || line.read() && line.notices.contains(&ended));
-    assert_eq!(line.notices[0], Notice::NewEpoch(epoch));
+    assert_eq!(line.notices[0], ConnectionEvent::NewEpoch(epoch));
 
     let mut console = open(Sender, &paths);
     line.sender = console.sender(&name(1)).unwrap();
@@ -78,11 +78,11 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
     assert_ne!(next_epoch, epoch);
     (line.sent, line.ledger) = Default::default();
     exercise(std::slice::from_mut(&mut line));
-    assert!(line.notices.contains(&Notice::NewEpoch(next_epoch)));
+    assert!(line.notices.contains(&ConnectionEvent::NewEpoch(next_epoch)));
 
     crane.shutdown();
     while let Some(event) = line.receiver.recv() {
-        assert!(matches!(event, Event::Notice(_)));
+        assert!(matches!(event, Event::Connection(_)));
     }
     assert_eq!(line.receiver.try_recv().unwrap_err(), RecvError::Closed);
 }
@@ -105,7 +105,8 @@ fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
     old.shutdown();
     assert_eq!(lines[1].sender.send(b"gone"), Err(SendError::Closed));
     exercise(&mut lines[..1]);
-    let epochs = lines[0].notices.iter().filter(|notice| matches!(notice, Notice::NewEpoch(_)));
+    let epochs =
+        lines[0].notices.iter().filter(|notice| matches!(notice, ConnectionEvent::NewEpoch(_)));
     assert_eq!(epochs.count(), 1);
 }
 

@@ -6,7 +6,7 @@ use std::net::{SocketAddr, UdpSocket};
 use hawser::Changes;
 use hawser::config::text::Text;
 use hawser::notice::Event;
-use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamId, Terms};
+use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamId, TokenClaims};
 
 use crate::load::Load;
 use crate::site::{Service, Site, free_ports};
@@ -131,7 +131,7 @@ impl Stream {
     fn text(&self, id: u32, role: Role) -> String {
         let Self { expires, keys, more, .. } = self;
         let terms =
-            Terms { stream: StreamId(id), role, rate: Rate(100_000_000), expires: *expires };
+            TokenClaims { stream: StreamId(id), role, rate: Rate(100_000_000), expires: *expires };
         let pass = secret(self.secret).issue(terms).reveal();
         let (own, peer) = (key(role).reveal(), key(role.peer()).public());
         let (gateway, framed) =

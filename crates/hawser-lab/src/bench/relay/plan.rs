@@ -13,7 +13,7 @@ pub const SYMBOL_LEN: usize = 1200 + SYMBOL_OVERHEAD;
 /// The share that each receiver's hop loses.
 pub const LOSS: f64 = 0.05;
 /// The recoded datagrams that a sender asks for, for each that is lost.
-pub const APPETITE: u8 = 3;
+pub const RECODING_RATIO: u8 = 3;
 /// What a 60 ms deadline leaves on a 25 ms path.
 const HORIZON: Nanos = 33 * MILLI;
 /// Time for the receivers to measure their loss, and for the relay's windows to fill.

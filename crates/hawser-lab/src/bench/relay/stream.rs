@@ -5,9 +5,9 @@ use std::sync::LazyLock;
 use fastrand::Rng;
 use hawser_codec::Encoder;
 use hawser_proto::puppet::{FIRST_NUMBER, Puppet};
-use hawser_proto::{Outbox, PoolSecret, Rate, Role, Span, StreamId, Terms};
+use hawser_proto::{Outbox, PoolSecret, Rate, Role, StreamId, TimeDelta, TokenClaims};
 
-use super::plan::{APPETITE, SYMBOL_LEN, Share};
+use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
 use super::sample::Sample;
 use crate::time::Nanos;
 
@@ -37,10 +37,16 @@ impl Stream {
     pub fn new(share: &Share, id: u32, sampled: bool) -> Self {
         let options = &share.options;
         let puppet = |role| {
-            let terms = Terms { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
+            let terms = TokenClaims { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
             let pass = PoolSecret::from_bytes(share.secret).issue(terms);
             let entropy = std::array::from_fn(|_| fastrand::u8(..));
-            Puppet::new(pass, share.relay, Span::from_nanos(options.horizon()), APPETITE, entropy)
+            Puppet::new(
+                pass,
+                share.relay,
+                TimeDelta::from_nanos(options.horizon()),
+                RECODING_RATIO,
+                entropy,
+            )
         };
         let pps = options.pps.max(options.surge.unwrap_or(0.0)) / options.streams as f64;
         let remembered = ((pps * REMEMBERED_S) as usize).clamp(16, 1 << 16).next_power_of_two();

@@ -1,6 +1,6 @@
 //! Playing a scene: one thing at a time, in order of true time.
 
-use hawser_proto::{Event, Refusal, Role};
+use hawser_proto::{DropReason, Event, Role};
 
 use super::ledger::{Message, Place, Witness};
 use super::liar::Saying;
@@ -46,19 +46,19 @@ impl Harbour {
     }
 
     /// Puts a datagram straight into its addressee's socket, as an attacker next to it can.
-    pub fn hand_over(&mut self, datagram: &Datagram) -> Result<(), Refusal> {
+    pub fn hand_over(&mut self, datagram: &Datagram) -> Result<(), DropReason> {
         if let Some(station) = self.stations.iter().position(|it| it.address == datagram.to) {
             return self.reach_station(station, self.now, datagram);
         }
         let Some(&(end, _)) = self.addresses.get(&datagram.to) else {
             self.strays.push(datagram.clone());
-            return Err(Refusal::UnknownStream);
+            return Err(DropReason::UnknownStream);
         };
         let (now, Datagram { from, bytes, .. }) = (self.ends[end].clock.read(self.now), datagram);
         let outcome = match &mut self.ends[end].process {
             Process::Sender(sender) => sender.handle_datagram(now, *from, bytes),
             Process::Receiver(receiver) => receiver.handle_datagram(now, *from, bytes),
-            Process::Stopped => Err(Refusal::UnknownStream),
+            Process::Stopped => Err(DropReason::UnknownStream),
         };
         self.drive(end);
         outcome
@@ -79,13 +79,13 @@ impl Harbour {
         index: usize,
         arrived: Nanos,
         datagram: &Datagram,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         let Station { relay, socket, liar, clock, address, .. } = &mut self.stations[index];
         if let Some(socket) = socket {
             socket.extend((socket.len() < Station::SOCKET).then(|| (arrived, datagram.clone())));
             return Ok(());
         }
-        let relay = relay.as_mut().ok_or(Refusal::UnknownStream)?;
+        let relay = relay.as_mut().ok_or(DropReason::UnknownStream)?;
         if let Some(liar) = liar {
             liar.overhear(datagram);
         }
@@ -145,7 +145,7 @@ impl Harbour {
                         &event,
                         Witness { end: index, place: &mut end.place, clock, deadline },
                     );
-                    if let Event::Notice(notice) = event {
+                    if let Event::Connection(notice) = event {
                         end.notices.push((self.now, notice));
                     }
                 }

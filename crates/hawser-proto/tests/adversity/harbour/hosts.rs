@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 
 use hawser_proto::{
-    Alarm, Epoch, Notice, Receiver, Relay, RelayConfig, Role, Sender, StreamConfig,
+    Alarm, ConnectionEvent, Epoch, Receiver, Relay, RelayConfig, Role, Sender, StreamConfig,
 };
 
 use super::ledger::Place;
@@ -20,7 +20,7 @@ pub struct End {
     /// One for each path.
     pub ports: Vec<Port>,
     pub process: Process,
-    pub notices: Vec<(Nanos, Notice)>,
+    pub notices: Vec<(Nanos, ConnectionEvent)>,
     pub(super) place: Option<Place>,
     pub(super) wake_at: Nanos,
 }
@@ -52,16 +52,16 @@ impl End {
     }
 
     pub fn epochs(&self) -> Vec<Epoch> {
-        let begun = |(_, notice): &(_, Notice)| match notice {
-            Notice::NewEpoch(epoch) => Some(*epoch),
+        let begun = |(_, notice): &(_, ConnectionEvent)| match notice {
+            ConnectionEvent::NewEpoch(epoch) => Some(*epoch),
             _ => None,
         };
         self.notices.iter().filter_map(begun).collect()
     }
 
     pub fn alarms(&self) -> Vec<Alarm> {
-        let raised = |(_, notice): &(_, Notice)| match notice {
-            Notice::Alarm(alarm) => Some(*alarm),
+        let raised = |(_, notice): &(_, ConnectionEvent)| match notice {
+            ConnectionEvent::Alarm(alarm) => Some(*alarm),
             _ => None,
         };
         self.notices.iter().filter_map(raised).collect()

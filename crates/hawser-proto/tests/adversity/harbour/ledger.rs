@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::ops::Range;
 
-use hawser_proto::{Epoch, Event, Notice, Seq};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq};
 
 use super::net::{Clock, Nanos};
 
@@ -44,12 +44,12 @@ impl Message {
 
 impl Place {
     /// Follows an end from epoch to epoch.
-    pub fn follow(place: &mut Option<Self>, notice: Notice) {
+    pub fn follow(place: &mut Option<Self>, notice: ConnectionEvent) {
         match notice {
-            Notice::NewEpoch(epoch) => {
+            ConnectionEvent::NewEpoch(epoch) => {
                 assert!(place.replace(Self { epoch, next: 0 }).is_none(), "two epochs at once");
             }
-            Notice::EpochEnded { epoch, next, .. } => {
+            ConnectionEvent::EpochEnded { epoch, next, .. } => {
                 let ended = place.take().expect("an epoch to end");
                 assert_eq!((epoch, next), (ended.epoch, Seq(ended.next as u64)));
             }
@@ -73,7 +73,7 @@ impl Ledger {
     /// Panics at any breach of a safety promise.
     pub fn got(&mut self, now: Nanos, event: &Event<'_>, witness: Witness<'_>) {
         let Witness { end, place, clock, deadline } = witness;
-        if let Event::Notice(notice) = event {
+        if let Event::Connection(notice) = event {
             return Place::follow(place, *notice);
         }
         let place = place.as_mut().expect("numbers are told only within an epoch");

@@ -4,8 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use fastrand::Rng;
 use hawser_proto::{
-    PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route, Span,
-    StreamConfig, StreamId, Terms,
+    PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route,
+    StreamConfig, StreamId, TimeDelta, TokenClaims,
 };
 
 use super::net::{Clock, OPENING, Wire};
@@ -123,7 +123,7 @@ impl Plan {
                     id: StreamId(stream as u32),
                     key: keys[side].clone(),
                     peer: keys[1 - side].public(),
-                    deadline: Span::from_millis(60),
+                    deadline: TimeDelta::from_millis(60),
                     generation: 0,
                     clock_error: None,
                     paths: paths.collect(),
@@ -158,7 +158,7 @@ impl Plan {
                 index,
             )),
         };
-        let min_delay = Span::from_nanos(path.near.delay + path.far.delay);
+        let min_delay = TimeDelta::from_nanos(path.near.delay + path.far.delay);
         PathConfig { rate, mtu, min_delay, min_delay_back: min_delay, route }
     }
 
@@ -179,13 +179,13 @@ impl Path {
 }
 
 /// For a pass that is good for a year.
-pub fn terms(stream: usize, role: Role, rate: Rate) -> Terms {
-    Terms { stream: StreamId(stream as u32), role, rate, expires: OPENING + 365 * 86_400 }
+pub fn terms(stream: usize, role: Role, rate: Rate) -> TokenClaims {
+    TokenClaims { stream: StreamId(stream as u32), role, rate, expires: OPENING + 365 * 86_400 }
 }
 
 impl Harbour {
     /// Through all of a path's relays, with a pass under the newest of their secrets.
-    pub fn route(&self, path: usize, terms: Terms) -> Route {
+    pub fn route(&self, path: usize, terms: TokenClaims) -> Route {
         let stations = || self.stations.iter().filter(|station| station.path == path);
         let listed =
             |it: &Station| RelayAddress { name: it.address.to_string(), address: it.address };

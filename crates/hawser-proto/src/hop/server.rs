@@ -3,28 +3,30 @@
 use std::net::{IpAddr, SocketAddr};
 
 use super::RENEW_AFTER;
-use super::session::{Session, Sessions};
+use super::keys::{HopKeySet, HopKeys};
 use crate::crypto::Secret;
 use crate::pacer::Pacer;
-use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing, Whereabouts};
+use crate::wire::hop::{
+    Cookie, CookieReply, HopReport, Initial, InitialWithCookie, ObservedAddress, RelayStatus,
+};
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
-use crate::{Outbox, PoolSecret, Refusal, Span, TAKEOVER_AFTER, TICK, Terms, Time};
+use crate::{DropReason, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time, TimeDelta, TokenClaims};
 
 /// How long a cookie can be joined with.
-const COOKIE_LIFE: Span = Span::from_secs(4);
+const COOKIE_LIFE: TimeDelta = TimeDelta::from_secs(4);
 /// How long a silent seat is kept. It outlives its cookie, or a replayed join could start the
 /// session's counters again.
-const SEAT_LIFE: Span = Span::from_secs(5);
+const SEAT_LIFE: TimeDelta = TimeDelta::from_secs(5);
 /// How long it is kept while there is a stream to send it. A hop that is cut one way only still
 /// delivers, and by then the clock bound has loosened by 12 ms anyway.
-const FED_SEAT_LIFE: Span = Span::from_secs(60);
+const FED_SEAT_LIFE: TimeDelta = TimeDelta::from_secs(60);
 
 /// Standings take at most one part in so many of a hop, or on a thin one they crowd out heartbeats.
 const STANDING_PARTS: u64 = 16;
 
 /// Checks passes and hands out cookies. It keeps nothing for a caller until that has shown a good
 /// pass and proved its address.
-pub struct Door {
+pub struct HopServer {
     pub secrets: Vec<PoolSecret>,
     /// Drawn at start, so that nothing from before a restart opens the door.
     cookie_key: Secret,
@@ -34,13 +36,13 @@ pub struct Door {
 pub enum Answer {
     /// Nothing: the caller was sent a challenge.
     Challenged,
-    /// The caller has its seat already, and wants to hear its [`Standing`].
+    /// The caller has its seat already, and wants to hear its [`RelayStatus`].
     Seated,
-    /// Give the caller a seat, and tell it its [`Standing`].
-    Admit(Box<Seat>),
+    /// Give the caller a seat, and tell it its [`RelayStatus`].
+    Admit(Box<HopSession>),
 }
 
-impl Door {
+impl HopServer {
     pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret) -> Self {
         Self { secrets, cookie_key }
     }
@@ -52,55 +54,57 @@ impl Door {
         unix_seconds: u64,
         from: SocketAddr,
         datagram: &[u8],
-        seat: Option<&Seat>,
+        seat: Option<&HopSession>,
         outbox: &mut Outbox,
-    ) -> Result<Answer, Refusal> {
+    ) -> Result<Answer, DropReason> {
         let header = Header::parse(datagram)?;
         let (signed, mac) = split_tag(datagram)?;
         let mut reader = Reader::new(signed);
         reader.take(Header::LEN)?;
-        let knock = Knock::read(&mut reader)?;
-        let Knock { terms, nonce, session } = knock;
+        let knock = Initial::read(&mut reader)?;
+        let Initial { terms, nonce, session } = knock;
         let mut keys = self.secrets.iter().map(|secret| secret.issue(terms).key);
-        let key = keys.find(|key| key.verifies("call", &[signed], mac)).ok_or(Refusal::Forged)?;
+        let key =
+            keys.find(|key| key.verifies("call", &[signed], mac)).ok_or(DropReason::Forged)?;
         if terms.stream != header.stream || terms.role != header.towards.peer() {
-            return Err(Refusal::Forged);
+            return Err(DropReason::Forged);
         }
         if terms.expires <= unix_seconds {
-            return Err(Refusal::ExpiredPass);
+            return Err(DropReason::ExpiredPass);
         }
         if seat.is_some_and(|seat| seat.issued() == session && seat.address == from) {
             return Ok(Answer::Seated);
         }
 
-        let mut challenge = |challenge: Challenge| {
+        let mut challenge = |challenge: CookieReply| {
             outbox.push(header.path, from, |out| {
                 let start = out.len();
-                out.extend(header.answer(Kind::Challenge).bytes());
+                out.extend(header.answer(Kind::CookieReply).bytes());
                 challenge.write(out);
                 out.extend(key.mac("challenge", &[&nonce.to_be_bytes(), &out[start..]]));
             })
         };
-        if header.kind == Kind::Knock {
-            challenge(Challenge::Cookie(self.cookie(&key, now, from, header, nonce)));
+        if header.kind == Kind::Initial {
+            challenge(CookieReply::Cookie(self.cookie(&key, now, from, header, nonce)));
             return Ok(Answer::Challenged);
         }
 
-        let Join { cookie_mac, instance, report } = Join::read(&mut reader)?;
+        let InitialWithCookie { cookie_mac, instance, report } =
+            InitialWithCookie::read(&mut reader)?;
         let cookie = self.cookie(&key, session, from, header, nonce);
         if !bool::from(subtle::ConstantTimeEq::ct_eq(&cookie.mac[..], &cookie_mac))
             || now - session > COOKIE_LIFE
             || seat.is_some_and(|seat| seat.issued() >= session)
         {
-            return Err(Refusal::Replayed);
+            return Err(DropReason::Replayed);
         }
         if seat.is_some_and(|seat| seat.resists(now, instance, &report)) {
-            challenge(Challenge::Taken);
-            return Err(Refusal::NoRoom);
+            challenge(CookieReply::Taken);
+            return Err(DropReason::NoRoom);
         }
         let header = header.answer(Kind::Status);
-        Ok(Answer::Admit(Box::new(Seat {
-            sessions: Sessions::new(Session::new(&key, nonce, cookie, header.towards), None),
+        Ok(Answer::Admit(Box::new(HopSession {
+            sessions: HopKeySet::new(HopKeys::new(&key, nonce, cookie, header.towards), None),
             header,
             address: from,
             called: None,
@@ -127,19 +131,19 @@ impl Door {
             IpAddr::V6(ip) => ip,
         };
         let (ip, port, place) =
-            (ip.octets(), to.port().to_be_bytes(), header.with(Kind::Knock).bytes());
+            (ip.octets(), to.port().to_be_bytes(), header.with(Kind::Initial).bytes());
         let parts: [&[u8]; 5] =
             [&issued.as_nanos().to_be_bytes(), &ip, &port, &place, &nonce.to_be_bytes()];
         let mut mac = self.cookie_key.mac("cookie", &parts);
-        let whereabouts: Whereabouts = pass_key.derive("whereabouts", &[&ip, &port]).prefix();
+        let whereabouts: ObservedAddress = pass_key.derive("whereabouts", &[&ip, &port]).prefix();
         mac[..whereabouts.len()].copy_from_slice(&whereabouts);
         Cookie { issued, mac }
     }
 }
 
 /// One end's place behind a door.
-pub struct Seat {
-    sessions: Sessions,
+pub struct HopSession {
+    sessions: HopKeySet,
     /// For what goes to the caller.
     header: Header,
     /// Only a join moves it, so a copied datagram cannot redirect the stream.
@@ -152,32 +156,32 @@ pub struct Seat {
     /// What it is sent, against its hop's.
     pub to_caller: Pacer,
     pub report: HopReport,
-    pub terms: Terms,
+    pub terms: TokenClaims,
     instance: u64,
     tell_at: Time,
 }
 
-impl Seat {
+impl HopSession {
     /// Moves into `place`, still accepting what the same caller sent under its last session.
     pub fn occupy(mut self, place: &mut Option<Self>) {
         if let Some(old) = place.take() {
             self.from_caller.spend_like(&old.from_caller);
             if old.instance == self.instance {
-                self.sessions = Sessions::new(self.sessions.current, Some(old.sessions));
+                self.sessions = HopKeySet::new(self.sessions.current, Some(old.sessions));
             }
         }
         *place = Some(self);
     }
 
     /// The body of a datagram from the caller.
-    pub fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
+    pub fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let body = self.sessions.open(datagram)?;
         self.heard = now;
         Ok(body)
     }
 
     /// Takes in the body of the caller's status datagram.
-    pub fn hear_report(&mut self, body: &[u8]) -> Result<(), Refusal> {
+    pub fn hear_report(&mut self, body: &[u8]) -> Result<(), DropReason> {
         self.report = HopReport::read(&mut Reader::new(body))?;
         self.to_caller.set_rate(self.terms.rate.min(self.report.rate));
         Ok(())
@@ -198,7 +202,7 @@ impl Seat {
 
     /// Tells the caller its standing. Anyone can replay the knock that asks for it, so it is
     /// told only so often, or a flood of them would fill the caller's hop.
-    pub fn tell(&mut self, now: Time, standing: Standing, outbox: &mut Outbox) {
+    pub fn tell(&mut self, now: Time, standing: RelayStatus, outbox: &mut Outbox) {
         if now >= self.tell_at {
             let bytes = self.send(Kind::Status, outbox, |out| standing.write(out));
             self.to_caller.spend(now, bytes);

@@ -1,43 +1,43 @@
 //! What the ends say to each other within an epoch, sealed from end to end.
 
 use super::{Reader, flags, span_bytes};
-use crate::meter::Tally;
-use crate::{MAX_PATHS, Refusal, Seq, Span, Time, WallOffset};
+use crate::replay::LossCounters;
+use crate::{DropReason, MAX_PATHS, Seq, Time, TimeDelta, WallOffset};
 
 /// From the sender, on every path. It numbers the losses that no later symbol would reveal, probes
 /// the path, and carries the clock samples.
 #[derive(Clone, Copy, Debug)]
 pub struct Heartbeat {
-    pub mark: Mark,
+    pub mark: HighWaterMark,
     /// Nothing follows the mark, ever.
     pub closing: bool,
     /// How often the sender wants a report on this path.
-    pub report_every: Span,
+    pub report_every: TimeDelta,
     pub echo: Option<Echo>,
     /// Present if the sender's operator claims a synchronised clock.
     pub wall: Option<WallOffset>,
     /// A mark from nearly a deadline ago, again. If the heartbeats of that time were lost, the
     /// losses of that time would otherwise wait for the deadline of whatever came next.
-    pub earlier: Option<Mark>,
+    pub earlier: Option<HighWaterMark>,
 }
 
 /// How far the sender had got. Each message before `seq` is in a symbol before `symbol`, or was
 /// shed, and was sent by `at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mark {
+pub struct HighWaterMark {
     pub at: Time,
     pub symbol: u64,
     pub seq: Seq,
 }
 
-impl Mark {
+impl HighWaterMark {
     fn write(&self, out: &mut Vec<u8>) {
         for number in [self.at.as_nanos(), self.symbol, self.seq.0] {
             out.extend(number.to_be_bytes());
         }
     }
 
-    fn read(reader: &mut Reader<'_>) -> Result<Self, Refusal> {
+    fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         Ok(Self { at: reader.time()?, symbol: reader.u62()?, seq: Seq(reader.u62()?) })
     }
 }
@@ -75,11 +75,11 @@ impl Heartbeat {
         }
     }
 
-    pub fn parse(text: &[u8]) -> Result<Self, Refusal> {
+    pub fn parse(text: &[u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
         let [closing, has_echo, has_wall, has_earlier] = reader.flags()?;
-        let report_every = Span::from_millis(reader.u8()?.max(1).into());
-        let mark = Mark::read(&mut reader)?;
+        let report_every = TimeDelta::from_millis(reader.u8()?.max(1).into());
+        let mark = HighWaterMark::read(&mut reader)?;
         let (mut echo, mut wall) = (None, None);
         if has_echo {
             let path = reader.u8()?.into();
@@ -88,7 +88,7 @@ impl Heartbeat {
         if has_wall {
             wall = Some(WallOffset(reader.u64()? as i64));
         }
-        let earlier = has_earlier.then(|| Mark::read(&mut reader)).transpose()?;
+        let earlier = has_earlier.then(|| HighWaterMark::read(&mut reader)).transpose()?;
         Ok(Self { mark, closing, report_every, echo, wall, earlier })
     }
 }
@@ -104,11 +104,11 @@ pub struct Report {
 /// report loses nothing.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PathReport {
-    pub tally: Tally,
+    pub tally: LossCounters,
     /// Recoded datagrams taken in.
     pub recoded: u64,
     /// The bound on the last heartbeat's age when it came; zero if there is none yet.
-    pub delay: Span,
+    pub delay: TimeDelta,
     /// The relay's recoded datagrams are being ignored.
     pub shut_out: bool,
 }
@@ -127,7 +127,7 @@ impl Report {
         }
     }
 
-    pub fn parse(text: &[u8], paths: usize) -> Result<Self, Refusal> {
+    pub fn parse(text: &[u8], paths: usize) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
         let mut report = Self { at: reader.time()?, paths: Default::default() };
         for path in &mut report.paths[..paths] {
@@ -137,7 +137,7 @@ impl Report {
             }
             let (next, arrived) = (reader.u62()?, reader.u62()?);
             let (missing, bursts, squares) = (reader.u62()?, reader.u62()?, reader.u62()?);
-            let tally = Tally { next, arrived, missing, bursts, squares };
+            let tally = LossCounters { next, arrived, missing, bursts, squares };
             *path = PathReport {
                 tally,
                 recoded: reader.u62()?,

@@ -2,18 +2,18 @@
 
 use hawser_codec::{Equation, Recoder};
 
-use crate::epoch::{Data, EpochTag, split_source};
-use crate::hop::{self, Seat};
-use crate::meter::Meter;
+use crate::hop::{self, HopSession};
+use crate::protection::{Data, EpochTag, split_source};
+use crate::replay::ReplayWindow;
 use crate::wire::{FIRST_NUMBER, Header, Kind, wire_len};
-use crate::{Outbox, Rate, Recode, Refusal, RelayStats, Role, Span, Time};
+use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Role, Time, TimeDelta};
 
 /// How far ahead of its pass's rate an end may get, as it does when the network bunches it up.
-const CALLER_BURST: Span = Span::from_millis(50);
+const CALLER_BURST: TimeDelta = TimeDelta::from_millis(50);
 /// The longest queue that forwarding may build in front of the next hop.
-const FORWARD_BACKLOG: Span = Span::from_millis(10);
+const FORWARD_BACKLOG: TimeDelta = TimeDelta::from_millis(10);
 /// Recoding only uses room that is going spare, so it delays what is forwarded by this at most.
-const RECODE_BACKLOG: Span = Span::from_micros(1_500);
+const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
 /// The most datagrams that are held for mixing.
 const WINDOW: usize = 256;
 /// Recoded datagrams for each one forwarded: below the least it is not worth holding a window.
@@ -22,9 +22,9 @@ const RECODE_RATE: std::ops::RangeInclusive<f64> = 0.005..=0.5;
 const MAX_CREDIT: f64 = 8.0;
 
 #[derive(Default)]
-pub struct Crossing {
-    sender: Option<Seat>,
-    receiver: Option<Seat>,
+pub struct ForwardingEntry {
+    sender: Option<HopSession>,
+    receiver: Option<HopSession>,
     /// While the sender uses this relay: the rate that it is counted at, and when it last did.
     pub carried: Option<(Rate, Time)>,
     window: Option<Window>,
@@ -43,11 +43,11 @@ struct Window {
     near: u64,
     /// The symbols whose sources have gone by. A repeat of one, or a mix of them, adds nothing to
     /// the window but symbols that are too old for it.
-    seen: Meter,
+    seen: ReplayWindow,
 }
 
-impl Crossing {
-    pub fn seat(&mut self, end: Role) -> &mut Option<Seat> {
+impl ForwardingEntry {
+    pub fn seat(&mut self, end: Role) -> &mut Option<HopSession> {
         match end {
             Role::Sender => &mut self.sender,
             Role::Receiver => &mut self.receiver,
@@ -66,17 +66,17 @@ impl Crossing {
         arrived: Time,
         author: Role,
         datagram: &'a [u8],
-    ) -> Result<&'a [u8], Refusal> {
-        let seat = self.seat(author).as_mut().ok_or(Refusal::UnknownStream)?;
+    ) -> Result<&'a [u8], DropReason> {
+        let seat = self.seat(author).as_mut().ok_or(DropReason::UnknownStream)?;
         if now - arrived > seat.report.horizon.max(FORWARD_BACKLOG) {
-            return Err(Refusal::Stale);
+            return Err(DropReason::Stale);
         }
         let body = seat.open(now, datagram)?;
         let bytes = wire_len(seat.address, datagram.len());
         seat.from_caller
             .admit(arrived, bytes, CALLER_BURST)
             .then_some(body)
-            .ok_or(Refusal::OverRate)
+            .ok_or(DropReason::OverRate)
     }
 
     /// Sends a body on unchanged, and returns what that costs on the wire.
@@ -86,16 +86,16 @@ impl Crossing {
         header: Header,
         body: &[u8],
         outbox: &mut Outbox,
-    ) -> Result<usize, Refusal> {
-        let seat = self.seat(header.towards).as_mut().ok_or(Refusal::NoPeer)?;
+    ) -> Result<usize, DropReason> {
+        let seat = self.seat(header.towards).as_mut().ok_or(DropReason::NoPeer)?;
         let bytes = wire_len(seat.address, hop::OVERHEAD + body.len());
         if bytes > seat.report.mtu.into() {
-            return Err(Refusal::OverMtu);
+            return Err(DropReason::OverMtu);
         }
         // On a thin hop one long datagram is all the backlog allowed, and notes number the losses.
-        let slack = if header.kind == Kind::Note { seat.report.mtu.into() } else { 0 };
+        let slack = if header.kind == Kind::Control { seat.report.mtu.into() } else { 0 };
         if !seat.to_caller.admit(now, bytes, FORWARD_BACKLOG + seat.to_caller.time_for(slack)) {
-            return Err(Refusal::OverRate);
+            return Err(DropReason::OverRate);
         }
         Ok(seat.send(header.kind, outbox, |out| out.extend_from_slice(body)))
     }
@@ -107,9 +107,9 @@ impl Crossing {
         kind: Kind,
         body: &[u8],
         recode: Recode,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         let (Some(sender), Some(receiver)) = (&self.sender, &self.receiver) else { return Ok(()) };
-        let fitted = receiver.report.loss * f64::from(sender.report.appetite);
+        let fitted = receiver.report.loss * f64::from(sender.report.recoding_ratio);
         let rate = match recode {
             Recode::All { .. } => 1.0,
             Recode::Fitted if fitted >= *RECODE_RATE.start() => fitted.min(*RECODE_RATE.end()),
@@ -125,7 +125,7 @@ impl Crossing {
                 Recode::Fitted | Recode::Off => Recoder::new(WINDOW),
             },
             near: 2 * FIRST_NUMBER,
-            seen: Meter::new(0),
+            seen: ReplayWindow::new(0),
         });
         if recode == Recode::Fitted {
             window.recoder.retire_stamped_before((arrived - sender.report.horizon).as_nanos());
@@ -138,7 +138,8 @@ impl Crossing {
             }
             window.near = number;
         } else {
-            let equation = Equation::parse(content, window.near).map_err(|_| Refusal::Malformed)?;
+            let equation =
+                Equation::parse(content, window.near).map_err(|_| DropReason::Malformed)?;
             if equation.terms().any(|(number, _)| window.seen.is_fresh(number)) {
                 window.recoder.hold_equation(&equation, arrived.as_nanos());
             }

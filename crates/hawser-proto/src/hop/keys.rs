@@ -7,26 +7,26 @@
 use hawser_codec::widen;
 
 use crate::crypto::{Cipher, SHORT_TAG_LEN, Secret};
-use crate::meter::{Meter, Tally};
+use crate::replay::{LossCounters, ReplayWindow};
 use crate::wire::hop::Cookie;
 use crate::wire::{Header, Reader, split_tag};
-use crate::{Refusal, Role, Time};
+use crate::{DropReason, Role, Time};
 
 const COUNTER_LEN: usize = 3;
 /// What a hop adds to each body.
 pub const OVERHEAD: usize = Header::LEN + COUNTER_LEN + SHORT_TAG_LEN;
 
 /// One side of an agreed hop.
-pub struct Session {
+pub struct HopKeys {
     /// By the door's clock. It names the session.
     pub issued: Time,
     outgoing: Cipher,
     counter: u64,
     incoming: Cipher,
-    meter: Meter,
+    meter: ReplayWindow,
 }
 
-impl Session {
+impl HopKeys {
     /// The side that sends `towards` that role. Both sides chose part of the input, so neither can
     /// be led back to keys that it has used.
     pub fn new(pass_key: &Secret, nonce: u64, cookie: Cookie, towards: Role) -> Self {
@@ -39,7 +39,7 @@ impl Session {
             outgoing: cipher(towards),
             counter: 0,
             incoming: cipher(towards.peer()),
-            meter: Meter::new(0),
+            meter: ReplayWindow::new(0),
         }
     }
 
@@ -55,38 +55,39 @@ impl Session {
     }
 
     /// The body of a datagram that is authentic and new.
-    pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
+    pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let (tagged, tag) = split_tag(datagram)?;
         let mut reader = Reader::new(tagged);
         let [.., a, b, c] = reader.array::<{ Header::LEN + COUNTER_LEN }>()?;
-        let counter = widen(u32::from_be_bytes([0, a, b, c]).into(), 24, self.meter.tally().next);
+        let counter =
+            widen(u32::from_be_bytes([0, a, b, c]).into(), 24, self.meter.counters().next);
         if !self.meter.is_fresh(counter) {
-            return Err(Refusal::Replayed);
+            return Err(DropReason::Replayed);
         }
         if !self.incoming.verifies(counter, tagged, tag) {
-            return Err(Refusal::Forged);
+            return Err(DropReason::Forged);
         }
         self.meter.record(counter);
         Ok(reader.rest())
     }
 
-    pub fn tally(&self) -> Tally {
-        self.meter.tally()
+    pub fn counters(&self) -> LossCounters {
+        self.meter.counters()
     }
 }
 
 /// A session and the one before it, so that a renewal loses nothing in flight.
-pub struct Sessions {
-    pub current: Session,
-    previous: Option<Box<Session>>,
+pub struct HopKeySet {
+    pub current: HopKeys,
+    previous: Option<Box<HopKeys>>,
 }
 
-impl Sessions {
-    pub fn new(current: Session, previous: Option<Self>) -> Self {
+impl HopKeySet {
+    pub fn new(current: HopKeys, previous: Option<Self>) -> Self {
         Self { current, previous: previous.map(|previous| Box::new(previous.current)) }
     }
 
-    pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
+    pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         self.current.open(datagram).or_else(|refusal| {
             self.previous.as_mut().and_then(|previous| previous.open(datagram).ok()).ok_or(refusal)
         })

@@ -3,53 +3,55 @@
 use std::net::SocketAddr;
 
 use super::RENEW_AFTER;
-use super::session::{Session, Sessions};
+use super::keys::{HopKeySet, HopKeys};
 use crate::crypto::Entropy;
-use crate::meter::{LossEstimate, Tally};
-use crate::wire::hop::{Challenge, Cookie, HopReport, Join, Knock, Standing, Whereabouts};
+use crate::replay::{LossCounters, LossEstimate};
+use crate::wire::hop::{
+    Cookie, CookieReply, HopReport, Initial, InitialWithCookie, ObservedAddress, RelayStatus,
+};
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
-use crate::{Outbox, Pass, Refusal, Span, Time};
+use crate::{DropReason, Outbox, Time, TimeDelta, Token};
 
 /// How often the door is sent a report: a little under five ticks.
-const REPORT_EVERY: Span = Span::from_millis(90);
+const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
 /// How long one cookie is tried before asking for another.
-const JOIN_FOR: Span = Span::from_millis(250);
+const JOIN_FOR: TimeDelta = TimeDelta::from_millis(250);
 /// After this much silence a session is not worth asking after: its counters may be out of step.
-const ABANDON_AFTER: Span = Span::from_secs(1);
+const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
 
 /// How long a cookie for a new address is held back, in case one for the old address follows. It is
 /// all that a real change of address loses, and more than a copy can gain on the slowest hop.
-const DOUBT_FOR: Span = Span::from_millis(60);
+const DOUBT_FOR: TimeDelta = TimeDelta::from_millis(60);
 
 /// What all of one path's dialers share.
 pub struct Caller {
     /// For what goes to the door.
     pub header: Header,
-    pub pass: Pass,
+    pub pass: Token,
     pub instance: u64,
     pub entropy: Entropy,
 }
 
 /// One end's dealings with one door.
-pub struct Dialer {
+pub struct HopClient {
     pub address: SocketAddr,
     /// Changes with each cookie taken, so that no challenge is good twice.
     nonce: u64,
     /// Where the door saw this end when it last gave it a session.
-    whereabouts: Option<Whereabouts>,
+    whereabouts: Option<ObservedAddress>,
     /// A cookie for somewhere else, and since when. Either this end's address has changed, or an
     /// eavesdropper's copy of the knock got there first.
     doubted: Option<(Cookie, Time)>,
     joining: Option<Box<Joining>>,
-    sessions: Option<Sessions>,
+    sessions: Option<HopKeySet>,
     renew_at: Time,
     report_at: Time,
     /// When the door was last heard in session.
     pub heard: Option<Time>,
-    pub standing: Standing,
+    pub standing: RelayStatus,
     /// The door's last word was that another end holds the seat.
     pub taken: bool,
-    tallied: Tally,
+    tallied: LossCounters,
     loss: LossEstimate,
 }
 
@@ -57,12 +59,12 @@ pub struct Dialer {
 struct Joining {
     nonce: u64,
     cookie: Cookie,
-    session: Session,
+    session: HopKeys,
     until: Time,
     sent: bool,
 }
 
-impl Dialer {
+impl HopClient {
     pub fn new(address: SocketAddr, caller: &mut Caller) -> Self {
         Self {
             address,
@@ -74,14 +76,14 @@ impl Dialer {
             renew_at: Time::default(),
             report_at: Time::default(),
             heard: None,
-            standing: Standing::default(),
+            standing: RelayStatus::default(),
             taken: false,
-            tallied: Tally::default(),
+            tallied: LossCounters::default(),
             loss: LossEstimate::default(),
         }
     }
 
-    pub fn heard_within(&self, now: Time, span: Span) -> bool {
+    pub fn heard_within(&self, now: Time, span: TimeDelta) -> bool {
         self.heard.is_some_and(|heard| now - heard <= span)
     }
 
@@ -103,12 +105,12 @@ impl Dialer {
         caller: &mut Caller,
         kind: Kind,
         datagram: &'a [u8],
-    ) -> Result<Option<&'a [u8]>, Refusal> {
+    ) -> Result<Option<&'a [u8]>, DropReason> {
         match kind {
-            Kind::Knock | Kind::Join => Err(Refusal::Malformed),
-            Kind::Challenge => self.take_challenge(now, caller, datagram).map(|()| None),
+            Kind::Initial | Kind::InitialWithCookie => Err(DropReason::Malformed),
+            Kind::CookieReply => self.take_challenge(now, caller, datagram).map(|()| None),
             Kind::Status => {
-                self.standing = Standing::read(&mut Reader::new(self.open(now, datagram)?))?;
+                self.standing = RelayStatus::read(&mut Reader::new(self.open(now, datagram)?))?;
                 Ok(None)
             }
             _ => self.open(now, datagram).map(Some),
@@ -120,40 +122,40 @@ impl Dialer {
         now: Time,
         caller: &mut Caller,
         datagram: &[u8],
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         let (signed, mac) = split_tag(datagram)?;
         let mut reader = Reader::new(signed);
         reader.take(Header::LEN)?;
         let key = &caller.pass.key;
         let answers = |nonce: u64| key.verifies("challenge", &[&nonce.to_be_bytes(), signed], mac);
-        match Challenge::read(&mut reader)? {
-            Challenge::Cookie(cookie) if answers(self.nonce) => {
+        match CookieReply::read(&mut reader)? {
+            CookieReply::Cookie(cookie) if answers(self.nonce) => {
                 if self.whereabouts.is_none_or(|known| known == cookie.whereabouts()) {
                     self.take_cookie(now, caller, cookie);
                 } else {
                     self.doubted.get_or_insert((cookie, now));
                 }
             }
-            Challenge::Taken if self.joining.as_ref().is_some_and(|it| answers(it.nonce)) => {
+            CookieReply::Taken if self.joining.as_ref().is_some_and(|it| answers(it.nonce)) => {
                 self.taken = true;
             }
             // Mostly the answers to knocks that were repeated while the first was on its way.
-            _ => return Err(Refusal::Replayed),
+            _ => return Err(DropReason::Replayed),
         }
         Ok(())
     }
 
     fn take_cookie(&mut self, now: Time, caller: &mut Caller, cookie: Cookie) {
         let nonce = std::mem::replace(&mut self.nonce, caller.entropy.u64());
-        let session = Session::new(&caller.pass.key, nonce, cookie, caller.header.towards);
+        let session = HopKeys::new(&caller.pass.key, nonce, cookie, caller.header.towards);
         let until = now + JOIN_FOR;
         self.joining = Some(Box::new(Joining { nonce, cookie, session, until, sent: false }));
         self.doubted = None;
     }
 
-    fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], Refusal> {
+    fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let opened =
-            self.sessions.as_mut().map_or(Err(Refusal::UnknownStream), |it| it.open(datagram));
+            self.sessions.as_mut().map_or(Err(DropReason::UnknownStream), |it| it.open(datagram));
         let body = opened.or_else(|refusal| self.finish_joining(now, datagram).ok_or(refusal))?;
         self.heard = Some(now);
         self.taken = false;
@@ -163,10 +165,10 @@ impl Dialer {
     fn finish_joining<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
         let body = self.joining.as_mut()?.session.open(datagram).ok()?;
         let Joining { cookie, session, .. } = *self.joining.take()?;
-        self.sessions = Some(Sessions::new(session, self.sessions.take()));
+        self.sessions = Some(HopKeySet::new(session, self.sessions.take()));
         self.whereabouts = Some(cookie.whereabouts());
         self.renew_at = now + RENEW_AFTER;
-        self.tallied = Tally::default();
+        self.tallied = LossCounters::default();
         Some(body)
     }
 
@@ -180,7 +182,7 @@ impl Dialer {
         let Some(joining) = self.joining.as_mut().filter(|joining| !joining.sent) else { return 0 };
         joining.sent = true;
         let Joining { nonce, cookie, .. } = **joining;
-        let join = Join { cookie_mac: cookie.mac, instance: caller.instance, report };
+        let join = InitialWithCookie { cookie_mac: cookie.mac, instance: caller.instance, report };
         self.call(caller, nonce, cookie.issued, Some(join), outbox)
     }
 
@@ -190,7 +192,7 @@ impl Dialer {
         now: Time,
         caller: &mut Caller,
         report: HopReport,
-        patience: Span,
+        patience: TimeDelta,
         outbox: &mut Outbox,
     ) -> usize {
         // A door that is heard meanwhile has the right address already.
@@ -201,7 +203,7 @@ impl Dialer {
         }
         let mut bytes = 0;
         if let Some(sessions) = self.sessions.as_ref().filter(|_| now >= self.report_at) {
-            let tally = sessions.current.tally();
+            let tally = sessions.current.counters();
             self.loss.update(std::mem::replace(&mut self.tallied, tally), tally, REPORT_EVERY);
             let report = HopReport { loss: self.loss.loss(), ..report };
             bytes += self.send(caller.header.with(Kind::Status), outbox, |out| report.write(out));
@@ -224,14 +226,18 @@ impl Dialer {
         caller: &Caller,
         nonce: u64,
         session: Time,
-        join: Option<Join>,
+        join: Option<InitialWithCookie>,
         outbox: &mut Outbox,
     ) -> usize {
-        let header = caller.header.with(if join.is_some() { Kind::Join } else { Kind::Knock });
+        let header = caller.header.with(if join.is_some() {
+            Kind::InitialWithCookie
+        } else {
+            Kind::Initial
+        });
         let len = outbox.push(header.path, self.address, |out| {
             let start = out.len();
             out.extend(header.bytes());
-            Knock { terms: caller.pass.terms(), nonce, session }.write(out);
+            Initial { terms: caller.pass.terms(), nonce, session }.write(out);
             if let Some(join) = join {
                 join.write(out);
             }
@@ -247,7 +253,7 @@ impl Dialer {
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let Some(Sessions { current, .. }) = &mut self.sessions else { return 0 };
+        let Some(HopKeySet { current, .. }) = &mut self.sessions else { return 0 };
         let len = outbox.push(header.path, self.address, |out| current.seal(header, out, write));
         wire_len(self.address, len)
     }

@@ -5,17 +5,17 @@
 //! welcome: whatever one path brings, the handshake goes through on the others.
 
 use crate::crypto::{Entropy, Secret};
-use crate::epoch::Channel;
-use crate::handshake::{Agreement, Hello};
-use crate::{Refusal, Role, Span, StreamConfig, Time};
+use crate::handshake::{Agreement, Initiation};
+use crate::protection::PacketProtection;
+use crate::{DropReason, Role, StreamConfig, Time, TimeDelta};
 
 /// A path's hellos are answered at most this often, which is twice as often as a sender writes
 /// them. A new one costs four curve multiplications, and every answer goes out on all paths.
-const ANSWER_EVERY: Span = Span::from_millis(10);
+const ANSWER_EVERY: TimeDelta = TimeDelta::from_millis(10);
 /// A sender with the wrong keys goes on writing hellos, and is suspected between them.
-const SUSPECT_FOR: Span = Span::from_millis(500);
+const SUSPECT_FOR: TimeDelta = TimeDelta::from_millis(500);
 
-pub struct Greeter {
+pub struct Responder {
     pair: Secret,
     entropy: Entropy,
     /// Fixes each hello's welcome, until an epoch starts.
@@ -42,7 +42,7 @@ pub struct Offered {
     welcome: Vec<u8>,
 }
 
-impl Greeter {
+impl Responder {
     pub fn new(paths: usize, pair: Secret, mut entropy: Entropy) -> Self {
         let (seed, paths) = (entropy.secret(), vec![Path::default(); paths]);
         Self { pair, entropy, seed, paths, replies: Vec::new() }
@@ -53,8 +53,8 @@ impl Greeter {
         now: Time,
         path: usize,
         body: &'a [u8],
-    ) -> Result<Hello<'a>, Refusal> {
-        Hello::parse(&self.pair, body)
+    ) -> Result<Initiation<'a>, DropReason> {
+        Initiation::parse(&self.pair, body)
             .inspect_err(|_| self.paths[path].suspect_until = now + SUSPECT_FOR)
     }
 
@@ -68,9 +68,9 @@ impl Greeter {
         &mut self,
         now: Time,
         path: usize,
-        hello: &Hello<'_>,
+        hello: &Initiation<'_>,
         config: &StreamConfig,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         self.allow(now, path)?;
         let earlier = self.offers().find(|offered| offered.welcome.starts_with(&hello.id));
         let offered = match earlier {
@@ -86,7 +86,12 @@ impl Greeter {
     }
 
     /// Tells the hello's writer that the receiver is taken.
-    pub fn refuse(&mut self, now: Time, path: usize, hello: &Hello<'_>) -> Result<(), Refusal> {
+    pub fn refuse(
+        &mut self,
+        now: Time,
+        path: usize,
+        hello: &Initiation<'_>,
+    ) -> Result<(), DropReason> {
         self.allow(now, path)?;
         self.reply(hello.busy(&self.pair));
         Ok(())
@@ -96,8 +101,8 @@ impl Greeter {
     pub fn confirm(&mut self, path: usize, note: &[u8], generation: u64) -> Option<Offered> {
         let confirmed = self.offers().find(|Offered { agreement, generation: theirs, .. }| {
             u64::from(*theirs) >= generation
-                && Channel::could_open(agreement, note)
-                && Channel::new(agreement, Role::Receiver, path)
+                && PacketProtection::could_open(agreement, note)
+                && PacketProtection::new(agreement, Role::Receiver, path)
                     .open_note(note, &mut Vec::new())
                     .is_ok()
         });
@@ -117,10 +122,10 @@ impl Greeter {
         self.paths.iter().filter_map(|path| path.offered.as_ref())
     }
 
-    fn allow(&mut self, now: Time, path: usize) -> Result<(), Refusal> {
+    fn allow(&mut self, now: Time, path: usize) -> Result<(), DropReason> {
         let answer_at = &mut self.paths[path].answer_at;
         if now < *answer_at {
-            return Err(Refusal::OverRate);
+            return Err(DropReason::OverRate);
         }
         *answer_at = now + ANSWER_EVERY;
         Ok(())

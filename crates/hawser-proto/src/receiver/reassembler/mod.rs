@@ -2,7 +2,7 @@
 //! delivered in time or reported lost.
 //!
 //! Only two things declare a loss, and the sender sealed both: a later message's number, and a
-//! heartbeat's [`Mark`].
+//! heartbeat's [`HighWaterMark`].
 
 #[cfg(test)]
 mod tests;
@@ -15,10 +15,10 @@ use hawser_codec::Decoder;
 use super::HANDOVER_MARGIN;
 use crate::clock::ClockBound;
 use crate::crypto::Keyring;
-use crate::epoch::symbol_keys;
 use crate::handshake::Agreement;
+use crate::protection::symbol_keys;
 use crate::wire::FIRST_NUMBER;
-use crate::wire::note::Mark;
+use crate::wire::control::HighWaterMark;
 use crate::wire::symbol::{FIRST_PIECE, Label, Piece, Sealed};
 use crate::{GUARD, MAX_MESSAGE, Seq, Time};
 
@@ -27,7 +27,7 @@ const MAX_MARKS: usize = 1024;
 
 /// What the application is to be told next.
 pub enum Step {
-    /// The bytes are in [`Order::payload`].
+    /// The bytes are in [`Reassembler::payload`].
     Deliver {
         seq: Seq,
         valid_until: Time,
@@ -39,7 +39,7 @@ pub enum Step {
     Wait,
 }
 
-pub struct Order {
+pub struct Reassembler {
     keys: Keyring,
     /// The next symbol to open.
     head: u64,
@@ -57,9 +57,9 @@ pub struct Order {
     ready: Option<Ready>,
     /// Where in `opened.text` the last delivery lies; `None` if it is in `assembly`.
     payload: Option<Range<usize>>,
-    marks: VecDeque<Mark>,
+    marks: VecDeque<HighWaterMark>,
     /// The newest mark, against which short stamps and numbers are read.
-    latest: Mark,
+    latest: HighWaterMark,
     closing: bool,
     gives_up_at: Option<Time>,
     /// The symbols from `head` on that had to be decoded, ascending.
@@ -89,7 +89,7 @@ struct Ready {
     repaired: bool,
 }
 
-impl Order {
+impl Reassembler {
     pub fn new(agreement: &Agreement) -> Self {
         let label = Label { seq: Seq(0), sent_at: Time::default() };
         Self {
@@ -104,7 +104,7 @@ impl Order {
             ready: None,
             payload: None,
             marks: VecDeque::new(),
-            latest: Mark { at: Time::default(), symbol: FIRST_NUMBER, seq: Seq(0) },
+            latest: HighWaterMark { at: Time::default(), symbol: FIRST_NUMBER, seq: Seq(0) },
             closing: false,
             gives_up_at: None,
             decoded: VecDeque::new(),
@@ -129,7 +129,7 @@ impl Order {
         self.payload.clone().map_or(&self.assembly, |range| &self.opened.text[range])
     }
 
-    pub fn mark(&mut self, mark: Mark, closing: bool) {
+    pub fn mark(&mut self, mark: HighWaterMark, closing: bool) {
         if mark.at >= self.latest.at && mark.seq >= self.latest.seq {
             self.latest = mark;
             self.closing |= closing;

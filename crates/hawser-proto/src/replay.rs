@@ -1,21 +1,21 @@
 //! What a run of counters says: which are replays, and how many went missing.
 
-use crate::Span;
+use crate::TimeDelta;
 
 /// Follows the counters of authentic datagrams from one writer.
 #[derive(Clone, Debug)]
-pub struct Meter {
+pub struct ReplayWindow {
     /// A bit for each of the last [`Self::WINDOW`] counters, in a ring.
     seen: [u64; Self::WORDS],
     /// Below this, a datagram is so far out of order that it counts as missing.
     settled: u64,
     settling: u64,
-    tally: Tally,
+    tally: LossCounters,
 }
 
-/// Running totals of a [`Meter`].
+/// Running totals of a [`ReplayWindow`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
+pub struct LossCounters {
     /// One past the highest counter seen.
     pub next: u64,
     pub arrived: u64,
@@ -27,18 +27,18 @@ pub struct Tally {
     pub squares: u64,
 }
 
-impl Meter {
+impl ReplayWindow {
     const WORDS: usize = 16;
     const WINDOW: u64 = 64 * Self::WORDS as u64;
     /// A longer gap is a cut, which says nothing of how the path loses while it works.
     const OUTAGE: u64 = 768;
 
     pub fn new(first: u64) -> Self {
-        let tally = Tally { next: first, ..Tally::default() };
+        let tally = LossCounters { next: first, ..LossCounters::default() };
         Self { seen: [0; Self::WORDS], settled: first, settling: first, tally }
     }
 
-    pub fn tally(&self) -> Tally {
+    pub fn counters(&self) -> LossCounters {
         self.tally
     }
 
@@ -107,13 +107,13 @@ pub struct LossEstimate<const MEMORY: u32 = 8_000> {
 
 impl<const MEMORY: u32> LossEstimate<MEMORY> {
     /// Starts as if `datagrams` had been seen to lose like this.
-    pub fn assuming(datagrams: f64, loss: f64, burst_left: Span) -> Self {
+    pub fn assuming(datagrams: f64, loss: f64, burst_left: TimeDelta) -> Self {
         let missing = datagrams * loss;
         Self { datagrams, missing, bursts: 0.0, left: missing * burst_left.as_secs_f64() }
     }
 
     /// Takes in what happened between two readings of one meter, `elapsed` apart.
-    pub fn update(&mut self, before: Tally, after: Tally, elapsed: Span) {
+    pub fn update(&mut self, before: LossCounters, after: LossCounters, elapsed: TimeDelta) {
         // Signed, because a straggler takes back a loss.
         let change = |before: u64, after: u64| after.wrapping_sub(before) as i64 as f64;
         let missing = change(before.missing, after.missing);
@@ -144,8 +144,8 @@ impl<const MEMORY: u32> LossEstimate<MEMORY> {
 
     /// How long a burst goes on after a typical lost datagram: half its length if all are alike,
     /// and the whole mean if they are exponential.
-    pub fn burst_left(&self) -> Span {
-        Span::from_secs(1).scaled(self.left / self.missing.max(1.0))
+    pub fn burst_left(&self) -> TimeDelta {
+        TimeDelta::from_secs(1).scaled(self.left / self.missing.max(1.0))
     }
 }
 
@@ -157,11 +157,11 @@ mod tests {
     fn a_counter_is_fresh_once_and_only_within_the_window() {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut meter, mut seen, mut next) =
-            (Meter::new(0), std::collections::HashSet::new(), 0u64);
+            (ReplayWindow::new(0), std::collections::HashSet::new(), 0u64);
         for _ in 0..100_000 {
             let reach = if rng.u8(..) == 0 { 3_000 } else { 40 };
             let counter = (next + rng.u64(..reach)).saturating_sub(reach * 3 / 4);
-            let fresh = !seen.contains(&counter) && counter + Meter::WINDOW >= next;
+            let fresh = !seen.contains(&counter) && counter + ReplayWindow::WINDOW >= next;
             assert_eq!(meter.is_fresh(counter), fresh, "{counter} with {next} next");
             if fresh {
                 meter.record(counter);
@@ -173,11 +173,14 @@ mod tests {
 
     #[test]
     fn a_straggler_is_no_loss_until_it_has_settled() {
-        let mut meter = Meter::new(0);
+        let mut meter = ReplayWindow::new(0);
         [0, 3, 1].into_iter().for_each(|counter| meter.record(counter));
         meter.settle();
         meter.settle();
         meter.record(2);
-        assert_eq!(meter.tally(), Tally { next: 4, arrived: 3, missing: 1, bursts: 1, squares: 1 });
+        assert_eq!(
+            meter.counters(),
+            LossCounters { next: 4, arrived: 3, missing: 1, bursts: 1, squares: 1 }
+        );
     }
 }

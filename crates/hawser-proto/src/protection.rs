@@ -15,9 +15,9 @@ use hawser_codec::widen;
 
 use crate::crypto::{Keyring, SHORT_TAG_LEN};
 use crate::handshake::Agreement;
-use crate::meter::Meter;
+use crate::replay::ReplayWindow;
 use crate::wire::{FIRST_NUMBER, Kind, Reader, split_tag};
-use crate::{Refusal, Role};
+use crate::{DropReason, Role};
 
 /// What the path layer adds to a source's number and symbol, or to a repair's equation.
 pub const DATA_OVERHEAD: usize = 4 + SHORT_TAG_LEN;
@@ -32,8 +32,8 @@ impl EpochTag {
     }
 
     /// The tag that a body starts with, and the rest.
-    pub fn split(body: &[u8]) -> Result<(Self, &[u8]), Refusal> {
-        body.split_first_chunk().map(|(tag, rest)| (Self(*tag), rest)).ok_or(Refusal::Malformed)
+    pub fn split(body: &[u8]) -> Result<(Self, &[u8]), DropReason> {
+        body.split_first_chunk().map(|(tag, rest)| (Self(*tag), rest)).ok_or(DropReason::Malformed)
     }
 }
 
@@ -45,7 +45,7 @@ pub struct Data<'a> {
 }
 
 impl<'a> Data<'a> {
-    pub fn parse(body: &'a [u8]) -> Result<Self, Refusal> {
+    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(split_tag::<SHORT_TAG_LEN>(body)?.0);
         Ok(Self {
             epoch: EpochTag(reader.array()?),
@@ -56,7 +56,7 @@ impl<'a> Data<'a> {
 }
 
 /// A source's content: its number, taken to be the one nearest `near`, and its symbol.
-pub fn split_source(content: &[u8], near: u64) -> Result<(u64, &[u8]), Refusal> {
+pub fn split_source(content: &[u8], near: u64) -> Result<(u64, &[u8]), DropReason> {
     let mut reader = Reader::new(content);
     Ok((widen(reader.u32()?.into(), 32, near), reader.rest()))
 }
@@ -67,16 +67,16 @@ pub fn symbol_keys(agreement: &Agreement) -> Keyring {
 }
 
 /// One end's keys and counters for one path.
-pub struct Channel {
+pub struct PacketProtection {
     epoch: EpochTag,
     outgoing: Keyring,
     /// The next to be sent. Notes, sources and repairs share it, so that any gap is a loss.
     pub counter: u64,
     incoming: Keyring,
-    pub meter: Meter,
+    pub meter: ReplayWindow,
 }
 
-impl Channel {
+impl PacketProtection {
     pub fn new(agreement: &Agreement, role: Role, path: usize) -> Self {
         let keys = |towards: Role| {
             let way = [path as u8, u8::from(towards == Role::Receiver)];
@@ -87,7 +87,7 @@ impl Channel {
             outgoing: keys(role.peer()),
             counter: FIRST_NUMBER,
             incoming: keys(role),
-            meter: Meter::new(FIRST_NUMBER),
+            meter: ReplayWindow::new(FIRST_NUMBER),
         }
     }
 
@@ -103,18 +103,18 @@ impl Channel {
         out.extend(counter.to_be_bytes());
         let start = out.len();
         write(out);
-        let nonce = nonce(Kind::Note, counter);
+        let nonce = nonce(Kind::Control, counter);
         let tag = self.outgoing.cipher(counter).seal(nonce, &[], &mut out[start..]);
         out.extend(tag);
     }
 
     /// Opens an authentic, new note into `text`.
-    pub fn open_note(&mut self, body: &[u8], text: &mut Vec<u8>) -> Result<(), Refusal> {
+    pub fn open_note(&mut self, body: &[u8], text: &mut Vec<u8>) -> Result<(), DropReason> {
         let (epoch, rest) = EpochTag::split(body)?;
         let mut reader = Reader::new(rest);
         let counter = reader.u62()?;
         self.accept(epoch, counter, |keys| {
-            keys.cipher(counter).open(nonce(Kind::Note, counter), &[], reader.rest(), text)
+            keys.cipher(counter).open(nonce(Kind::Control, counter), &[], reader.rest(), text)
         })
     }
 
@@ -129,10 +129,10 @@ impl Channel {
     }
 
     /// The content of an authentic, new source or repair.
-    pub fn check_data<'a>(&mut self, kind: Kind, body: &'a [u8]) -> Result<&'a [u8], Refusal> {
+    pub fn check_data<'a>(&mut self, kind: Kind, body: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let (data, (tagged, tag)) = (Data::parse(body)?, split_tag(body)?);
         // After a very long cut this guess is wrong, until a note brings the whole counter.
-        let counter = widen(data.counter.into(), 16, self.meter.tally().next);
+        let counter = widen(data.counter.into(), 16, self.meter.counters().next);
         self.accept(data.epoch, counter, |keys| {
             keys.cipher(counter).verifies(nonce(kind, counter), tagged, tag)
         })?;
@@ -144,15 +144,15 @@ impl Channel {
         epoch: EpochTag,
         counter: u64,
         authentic: impl FnOnce(&mut Keyring) -> bool,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         if epoch != self.epoch {
-            return Err(Refusal::WrongEpoch);
+            return Err(DropReason::WrongEpoch);
         }
         if !self.meter.is_fresh(counter) {
-            return Err(Refusal::Replayed);
+            return Err(DropReason::Replayed);
         }
         if !authentic(&mut self.incoming) {
-            return Err(Refusal::Tampered);
+            return Err(DropReason::Tampered);
         }
         self.meter.record(counter);
         Ok(())

@@ -4,19 +4,19 @@ use std::collections::VecDeque;
 
 use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins};
 
-use super::order::{Order, Step};
+use super::pollution::{PollutionCheck, SENDERS_OWN};
+use super::reassembler::{Reassembler, Step};
 use super::reserve::Reserve;
-use super::trust::{SENDERS_OWN, Trust};
-use crate::clock::{Claims, ClockBound};
-use crate::epoch::{Channel, EpochTag, split_source};
+use crate::clock::{ClockBound, ClockClaims};
+use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
-use crate::hop::Link;
-use crate::notices::Notices;
-use crate::wire::note::{Heartbeat, PathReport, Report};
+use crate::hop::FirstHop;
+use crate::protection::{EpochTag, PacketProtection, split_source};
+use crate::wire::control::{Heartbeat, PathReport, Report};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    Alarm, Epoch, GUARD, LINK_DOWN_AFTER, Obstacle, Outbox, ReceiverPathStats, ReceiverStats,
-    Refusal, Role, Seq, Span, TICK, Time, WallOffset,
+    Alarm, DropReason, Epoch, GUARD, LINK_DOWN_AFTER, Obstacle, Outbox, ReceiverPathStats,
+    ReceiverStats, Role, Seq, TICK, Time, TimeDelta, WallOffset,
 };
 
 /// How far past the sender's own word a recoded datagram may reach. Further, and a relay could
@@ -30,10 +30,10 @@ const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
 /// What a full decoder keeps. It is more, so that what was waiting has had its turn by then.
 const KEPT: u64 = MAX_SPAN * 3 / 4;
 
-pub struct Inflow {
+pub struct RecvStream {
     pub epoch: Epoch,
     tag: EpochTag,
-    pub deadline: Span,
+    pub deadline: TimeDelta,
     paths: Vec<Path>,
     decoder: Decoder,
     reserve: Reserve,
@@ -41,32 +41,32 @@ pub struct Inflow {
     named: u64,
     /// How far delivery had got at recent ticks.
     progress: VecDeque<(Time, u64)>,
-    order: Order,
+    order: Reassembler,
     pub clock: ClockBound,
     note: Vec<u8>,
 }
 
 struct Path {
-    channel: Channel,
-    trust: Trust,
+    channel: PacketProtection,
+    trust: PollutionCheck,
     recoded: u64,
     /// The last heartbeat's arrival, and the bound on its age then.
     heard: Option<Time>,
-    delay: Span,
-    report_every: Span,
+    delay: TimeDelta,
+    report_every: TimeDelta,
     /// For a report between ticks.
     report_at: Option<Time>,
 }
 
-impl Inflow {
-    pub fn new(now: Time, agreement: &Agreement, claims: Claims) -> Self {
+impl RecvStream {
+    pub fn new(now: Time, agreement: &Agreement, claims: ClockClaims) -> Self {
         let offer = &agreement.offer;
         let path = |path| Path {
-            channel: Channel::new(agreement, Role::Receiver, path),
-            trust: Trust::default(),
+            channel: PacketProtection::new(agreement, Role::Receiver, path),
+            trust: PollutionCheck::default(),
             recoded: 0,
             heard: None,
-            delay: Span::ZERO,
+            delay: TimeDelta::ZERO,
             report_every: TICK,
             // The sender is waiting for the first, to open the epoch.
             report_at: Some(now),
@@ -80,7 +80,7 @@ impl Inflow {
             reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
-            order: Order::new(agreement),
+            order: Reassembler::new(agreement),
             clock: ClockBound::new(claims, offer.deadline, offer.clock_error),
             note: Vec::new(),
         }
@@ -92,8 +92,8 @@ impl Inflow {
         path: usize,
         body: &[u8],
         wall: Option<WallOffset>,
-        notices: &mut Notices,
-    ) -> Result<(), Refusal> {
+        notices: &mut EventQueue,
+    ) -> Result<(), DropReason> {
         self.paths[path].channel.open_note(body, &mut self.note)?;
         let heartbeat = Heartbeat::parse(&self.note)?;
         self.clock.sample(now, path, &heartbeat, wall, |alarm| notices.alarm(alarm));
@@ -108,7 +108,7 @@ impl Inflow {
         path.heard = Some(now);
         path.report_every = heartbeat.report_every;
         path.delay =
-            self.clock.earliest(now, heartbeat.mark.at).map_or(Span::ZERO, |sent| now - sent);
+            self.clock.earliest(now, heartbeat.mark.at).map_or(TimeDelta::ZERO, |sent| now - sent);
         Ok(())
     }
 
@@ -117,8 +117,8 @@ impl Inflow {
         now: Time,
         path: usize,
         body: &[u8],
-        notices: &mut Notices,
-    ) -> Result<(), Refusal> {
+        notices: &mut EventQueue,
+    ) -> Result<(), DropReason> {
         let content = self.paths[path].channel.check_data(Kind::Source, body)?;
         let (number, symbol) = split_source(content, self.named)?;
         self.make_room(number + 1);
@@ -134,10 +134,10 @@ impl Inflow {
         path: usize,
         body: &[u8],
         stats: &mut ReceiverPathStats,
-        notices: &mut Notices,
-    ) -> Result<(), Refusal> {
+        notices: &mut EventQueue,
+    ) -> Result<(), DropReason> {
         let content = self.paths[path].channel.check_data(Kind::Repair, body)?;
-        let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
+        let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
         self.make_room(equation.span().end);
         let added = self.add_equation(now, &equation, SENDERS_OWN, stats);
         // One that seems to follow from the rows may only follow from a lie among them.
@@ -154,21 +154,21 @@ impl Inflow {
         path: usize,
         body: &[u8],
         stats: &mut ReceiverPathStats,
-        notices: &mut Notices,
-    ) -> Result<(), Refusal> {
+        notices: &mut EventQueue,
+    ) -> Result<(), DropReason> {
         let (tag, content) = EpochTag::split(body)?;
         if tag != self.tag {
-            return Err(Refusal::WrongEpoch);
+            return Err(DropReason::WrongEpoch);
         }
-        let equation = Equation::parse(content, self.named).map_err(|_| Refusal::Malformed)?;
+        let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
         let span = equation.span();
         if span.end > self.named + RECODED_LEAD || span.end - span.start > RECODED_WIDTH {
-            return Err(Refusal::Stale);
+            return Err(DropReason::Stale);
         }
         let trust = &mut self.paths[path].trust;
         trust.sample(now, content);
         if trust.is_shut_out(now) {
-            return Err(Refusal::Tampered);
+            return Err(DropReason::Tampered);
         }
         self.paths[path].recoded += 1;
         if self.add_equation(now, &equation, Origins(1 << path), stats) == Added::Innovative {
@@ -195,7 +195,7 @@ impl Inflow {
 
     /// Only a symbol that opens counts as solved. One that does not was mixed from a lie, and only
     /// recoded datagrams can be lies.
-    fn solve(&mut self, now: Time, notices: &mut Notices) {
+    fn solve(&mut self, now: Time, notices: &mut EventQueue) {
         while let Err(suspects) =
             self.decoder.solve(|number, padded| self.order.check(number, padded))
         {
@@ -214,7 +214,7 @@ impl Inflow {
         self.reserve.release(&self.decoder);
     }
 
-    fn convict(&mut self, now: Time, path: usize, notices: &mut Notices) {
+    fn convict(&mut self, now: Time, path: usize, notices: &mut EventQueue) {
         if self.paths[path].trust.convict(now) {
             notices.alarm(Alarm::RelayShutOut { path });
         }
@@ -222,7 +222,7 @@ impl Inflow {
 
     /// The path now goes through another relay, which is not to blame for the last.
     pub fn change_relay(&mut self, path: usize) {
-        self.paths[path].trust = Trust::default();
+        self.paths[path].trust = PollutionCheck::default();
     }
 
     /// Makes room for symbols up to `end`, in a stream so busy or after a gap so long that the
@@ -250,7 +250,7 @@ impl Inflow {
 
     /// Symbols are kept for a deadline after their turn: a known one is still needed to cancel it
     /// from slow repairs, and a missing one can still unlock live ones.
-    pub fn tick(&mut self, now: Time, notices: &mut Notices) {
+    pub fn tick(&mut self, now: Time, notices: &mut EventQueue) {
         for path in 0..self.paths.len() {
             if !self.paths[path].trust.audit(&mut self.decoder) {
                 self.convict(now, path, notices);
@@ -265,19 +265,25 @@ impl Inflow {
         self.paths.iter_mut().for_each(|path| path.channel.meter.settle());
     }
 
-    pub fn send_reports(&mut self, now: Time, tick: bool, links: &mut [Link], outbox: &mut Outbox) {
+    pub fn send_reports(
+        &mut self,
+        now: Time,
+        tick: bool,
+        links: &mut [FirstHop],
+        outbox: &mut Outbox,
+    ) {
         let is_due = |path: &Path| tick || path.report_at.is_some_and(|at| at <= now);
         if !self.paths.iter().any(is_due) {
             return;
         }
         let mut report = Report { at: now, paths: Default::default() };
         for (entry, path) in report.paths.iter_mut().zip(&self.paths) {
-            let (tally, shut_out) = (path.channel.meter.tally(), path.trust.is_shut_out(now));
+            let (tally, shut_out) = (path.channel.meter.counters(), path.trust.is_shut_out(now));
             *entry = PathReport { tally, recoded: path.recoded, delay: path.delay, shut_out };
         }
         let count = self.paths.len();
         for (path, link) in self.paths.iter_mut().zip(links).filter(|(path, _)| is_due(path)) {
-            link.send(Kind::Note, outbox, |out| {
+            link.send(Kind::Control, outbox, |out| {
                 path.channel.seal_note(out, |out| report.write(count, out))
             });
             let hurried = path.report_every < TICK && path.is_heard(now);
@@ -292,7 +298,7 @@ impl Inflow {
     /// Adds this epoch's part of the counters.
     pub fn add_tallies(&self, stats: &mut ReceiverStats) {
         for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
-            let tally = path.channel.meter.tally();
+            let tally = path.channel.meter.counters();
             stats.arrived += tally.arrived;
             stats.missing += tally.next - FIRST_NUMBER - tally.arrived;
             stats.bursts += tally.bursts;

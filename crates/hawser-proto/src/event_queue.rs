@@ -2,20 +2,20 @@
 
 use std::collections::VecDeque;
 
-use crate::{Alarm, LINK_DOWN_AFTER, Notice, Time};
+use crate::{Alarm, ConnectionEvent, LINK_DOWN_AFTER, Time};
 
 /// Notices waiting to be polled.
 #[derive(Debug, Default)]
-pub struct Notices {
-    queue: VecDeque<Notice>,
+pub struct EventQueue {
+    queue: VecDeque<ConnectionEvent>,
     link_down: bool,
 }
 
-impl Notices {
+impl EventQueue {
     /// Only a driver that never polls gets here. The oldest go, so the last word stays true.
     const CAPACITY: usize = 256;
 
-    pub fn push(&mut self, notice: Notice) {
+    pub fn push(&mut self, notice: ConnectionEvent) {
         if self.queue.len() == Self::CAPACITY {
             self.queue.pop_front();
         }
@@ -23,10 +23,10 @@ impl Notices {
     }
 
     pub fn alarm(&mut self, alarm: Alarm) {
-        self.push(Notice::Alarm(alarm));
+        self.push(ConnectionEvent::Alarm(alarm));
     }
 
-    pub fn pop(&mut self) -> Option<Notice> {
+    pub fn pop(&mut self) -> Option<ConnectionEvent> {
         self.queue.pop_front()
     }
 
@@ -34,7 +34,7 @@ impl Notices {
     pub fn watch_link(&mut self, now: Time, heard: Time) {
         let down = now - heard > LINK_DOWN_AFTER;
         if std::mem::replace(&mut self.link_down, down) != down {
-            self.push(if down { Notice::LinkDown } else { Notice::LinkUp });
+            self.push(if down { ConnectionEvent::LinkDown } else { ConnectionEvent::LinkUp });
         }
     }
 

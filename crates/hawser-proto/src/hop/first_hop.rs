@@ -2,20 +2,20 @@
 
 use std::net::SocketAddr;
 
-use super::dialer::Caller;
+use super::client::Caller;
 use super::pool::Pool;
-use super::{Answer, Door, Seat};
+use super::{Answer, HopServer, HopSession};
 use crate::crypto::{Entropy, Secret};
 use crate::pacer::Pacer;
-use crate::wire::hop::{HopReport, Standing};
+use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    Obstacle, Outbox, PoolSecret, Rate, Refusal, RelayAddress, Role, Route, Span, StreamConfig,
-    Terms, Time,
+    DropReason, Obstacle, Outbox, PoolSecret, Rate, RelayAddress, Role, Route, StreamConfig, Time,
+    TimeDelta, TokenClaims,
 };
 
 /// The first hop of one path. Whatever sends returns the cost on the wire, zero if the hop is down.
-pub struct Link {
+pub struct FirstHop {
     /// For what this end sends.
     header: Header,
     /// Stands in for a pool's secret on a path with no relay.
@@ -31,7 +31,7 @@ enum Way {
     Listen(Box<Listener>),
 }
 
-impl Link {
+impl FirstHop {
     /// One for each of a stream's paths.
     pub fn all(
         config: &StreamConfig,
@@ -60,8 +60,12 @@ impl Link {
         let (relays, pass) = match route {
             Route::Relays { pool, pass } => (pool, pass),
             Route::Connect(address) => {
-                let terms =
-                    Terms { stream, role: towards.peer(), rate: Rate(u64::MAX), expires: u64::MAX };
+                let terms = TokenClaims {
+                    stream,
+                    role: towards.peer(),
+                    rate: Rate(u64::MAX),
+                    expires: u64::MAX,
+                };
                 (vec![RelayAddress { name: String::new(), address }], self.direct.issue(terms))
             }
             Route::Listen => {
@@ -87,11 +91,11 @@ impl Link {
         now: Time,
         from: SocketAddr,
         datagram: &'a [u8],
-    ) -> Result<Option<(Header, &'a [u8])>, Refusal> {
+    ) -> Result<Option<(Header, &'a [u8])>, DropReason> {
         let header = Header::parse(datagram)?;
         let link =
             links.get_mut(header.path).filter(|link| link.header.answer(header.kind) == header);
-        let body = match &mut link.ok_or(Refusal::UnknownStream)?.way {
+        let body = match &mut link.ok_or(DropReason::UnknownStream)?.way {
             Way::Dial(pool) => pool.handle(now, from, header.kind, datagram)?,
             Way::Listen(listener) => listener.handle(now, from, header.kind, datagram)?,
         };
@@ -140,9 +144,9 @@ impl Link {
     }
 
     /// The path is failing, whatever its relay says: try another.
-    pub fn shun(&mut self, now: Time) {
+    pub fn back_off(&mut self, now: Time) {
         if let Way::Dial(pool) = &mut self.way {
-            pool.shun(now);
+            pool.back_off(now);
         }
     }
 
@@ -157,7 +161,7 @@ impl Link {
         match &self.way {
             Way::Dial(pool) => pool.obstacle(now, silence),
             Way::Listen(listener) => {
-                let heard = |seat: &Seat| now - seat.heard <= Listener::GONE_AFTER;
+                let heard = |seat: &HopSession| now - seat.heard <= Listener::GONE_AFTER;
                 (!listener.seat.as_ref().is_some_and(heard)).then_some(silence)
             }
         }
@@ -173,8 +177,8 @@ impl Link {
 
 /// The end that listens on a path with no relay: a door with one seat.
 struct Listener {
-    door: Door,
-    seat: Option<Seat>,
+    door: HopServer,
+    seat: Option<HopSession>,
     /// Answers that wait for the next poll.
     answers: Outbox,
     /// Anyone can replay a knock, and its answer takes room on the path.
@@ -183,13 +187,13 @@ struct Listener {
 
 impl Listener {
     /// Four of a caller's reports.
-    const GONE_AFTER: Span = Span::from_millis(400);
+    const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
     const MAX_ANSWERS: usize = 256;
     const CHALLENGE_RATE: Rate = Rate(1_000_000);
-    const CHALLENGE_BURST: Span = Span::from_millis(10);
+    const CHALLENGE_BURST: TimeDelta = TimeDelta::from_millis(10);
 
     fn new(direct: &PoolSecret, entropy: &mut Entropy) -> Box<Self> {
-        let door = Door::new(vec![direct.clone()], entropy.secret());
+        let door = HopServer::new(vec![direct.clone()], entropy.secret());
         let challenges = Pacer::new(Self::CHALLENGE_RATE);
         Box::new(Self { door, seat: None, answers: Outbox::default(), challenges })
     }
@@ -200,12 +204,12 @@ impl Listener {
         from: SocketAddr,
         kind: Kind,
         datagram: &'a [u8],
-    ) -> Result<Option<&'a [u8]>, Refusal> {
-        let answered = matches!(kind, Kind::Knock | Kind::Join | Kind::Status);
+    ) -> Result<Option<&'a [u8]>, DropReason> {
+        let answered = matches!(kind, Kind::Initial | Kind::InitialWithCookie | Kind::Status);
         if answered && self.answers.transmits().len() >= Self::MAX_ANSWERS {
-            return Err(Refusal::OverRate);
+            return Err(DropReason::OverRate);
         }
-        if let Kind::Knock | Kind::Join = kind {
+        if let Kind::Initial | Kind::InitialWithCookie = kind {
             // A direct pass never expires, so the date does not matter.
             match self.door.answer(now, 0, from, datagram, self.seat.as_ref(), &mut self.answers)? {
                 Answer::Challenged => {
@@ -215,7 +219,7 @@ impl Listener {
                 Answer::Admit(seat) => seat.occupy(&mut self.seat),
             }
         }
-        let seat = self.seat.as_mut().ok_or(Refusal::UnknownStream)?;
+        let seat = self.seat.as_mut().ok_or(DropReason::UnknownStream)?;
         if !answered {
             return seat.open(now, datagram).map(Some);
         }
@@ -225,7 +229,7 @@ impl Listener {
         }
         seat.tell(
             now,
-            Standing { peer_present: true, refusing: false, carrying: true },
+            RelayStatus { peer_present: true, refusing: false, carrying: true },
             &mut self.answers,
         );
         Ok(None)
@@ -237,12 +241,12 @@ impl Listener {
         now: Time,
         from: SocketAddr,
         knock: &[u8],
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), DropReason> {
         if self.challenges.admit(now, wire_len(from, knock.len()), Self::CHALLENGE_BURST) {
             return Ok(());
         }
         self.answers.take_back();
-        Err(Refusal::OverRate)
+        Err(DropReason::OverRate)
     }
 
     fn poll(&mut self, outbox: &mut Outbox) -> usize {

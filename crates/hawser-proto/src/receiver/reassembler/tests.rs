@@ -1,7 +1,7 @@
 //! Both ends share a clock here. Times are in milliseconds, and the deadline is 60.
 
 use super::*;
-use crate::Span;
+use crate::TimeDelta;
 use crate::wire::symbol;
 
 const WHOLE: [bool; 2] = [true, true];
@@ -9,12 +9,12 @@ const BEGINNING: [bool; 2] = [true, false];
 const END: [bool; 2] = [false, true];
 
 fn at(millis: u64) -> Time {
-    Time::default() + Span::from_millis(1_000 + millis)
+    Time::default() + TimeDelta::from_millis(1_000 + millis)
 }
 
 struct Scene {
     agreement: Agreement,
-    order: Order,
+    order: Reassembler,
     decoder: Decoder,
 }
 
@@ -22,7 +22,7 @@ impl Scene {
     fn new() -> Self {
         let agreement = Agreement::example();
         let decoder = Decoder::new(FIRST_NUMBER, agreement.offer.max_symbol());
-        Self { order: Order::new(&agreement), decoder, agreement }
+        Self { order: Reassembler::new(&agreement), decoder, agreement }
     }
 
     /// The epoch's `nth` symbol arrives, with a piece of message `seq` in it.
@@ -94,7 +94,7 @@ fn a_long_message_comes_whole_or_not_at_all() {
 fn a_heartbeat_numbers_the_last_losses_once_they_are_past_saving() {
     let mut scene = Scene::new();
     scene.arrive(0, 0, 0, WHOLE, "up");
-    scene.order.mark(Mark { at: at(10), symbol: FIRST_NUMBER + 3, seq: Seq(3) }, true);
+    scene.order.mark(HighWaterMark { at: at(10), symbol: FIRST_NUMBER + 3, seq: Seq(3) }, true);
     assert_eq!(scene.told(20), ["0 up"]);
     assert_eq!(scene.told(68), ["lost 1..3", "finished"]);
 }
