@@ -8,7 +8,7 @@ all use the same three paths, and mostly one fault at a time, so that said littl
 
 ## What it found in the protocol
 No run ever broke a safety promise. Every find is a stream that did not come back, or a late report, or a
-false alarm. Each has a file in `crates/hawser-lab/tests/found/`.
+false alarm. Each has a file in `crates/hawser-sim/tests/found/`.
 
 | file | how often | cause | fix |
 | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hawser_lab::lab::{
     self, CentreRestart, Cluster, Plan, Progress, Record, Resize, Role, Seat, Settings, Summary,
 };
-use hawser_lab::time::SECOND;
+use hawser_sim::time::SECOND;
 use indicatif::ProgressBar;
 
 use super::{network, page, play, print};

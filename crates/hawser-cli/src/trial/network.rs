@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use anyhow::Context;
 use hawser_lab::lab::Settings;
 use hawser_lab::lab::guest::{self, Guest, News};
-use hawser_lab::scenario::{Direction, Overrides, Scenario};
-use hawser_lab::time::as_seconds;
+use hawser_sim::scenario::{Direction, Overrides, Scenario};
+use hawser_sim::time::as_seconds;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 /// Play only a scenario's paths and faults, and carry your own UDP traffic over them

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use hawser_lab::report::{Page, Report};
-use hawser_lab::scenario::Scenario;
+use hawser_sim::report::{Page, Report};
+use hawser_sim::scenario::Scenario;
 
 #[derive(clap::Args)]
 #[group(skip)]

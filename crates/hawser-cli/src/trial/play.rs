@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use hawser_lab::scenario::{Overrides, Scenario};
-use hawser_lab::transport::Options;
 use hawser_proto::Policy;
+use hawser_sim::scenario::{Overrides, Scenario};
+use hawser_sim::transport::Options;
 
 #[derive(clap::Args)]
 #[group(skip)]

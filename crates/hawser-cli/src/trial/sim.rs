@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use hawser_lab::{sim, swarm};
+use hawser_sim::swarm;
 use indicatif::ProgressBar;
 
 use super::{page, play, print};
@@ -32,7 +32,7 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = &args.scenario {
         let scenario = args.play.load(file)?;
-        let outcome = sim::run(&scenario);
+        let outcome = hawser_sim::run(&scenario);
         let code = print(args.play.json, &outcome, outcome.report.pass)?;
         args.page.write(&scenario, &outcome.report, "Simulated, in virtual time.")?;
         return Ok(code);

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use super::cluster::stamp::Stamp;
 use super::stage::Stage;
 use super::witness::Witness;
-use crate::histogram::Histogram;
-use crate::payload::Payloads;
-use crate::scenario::Scenario;
-use crate::time::{MILLI, Nanos};
-use crate::traffic::Traffic;
+use hawser_sim::histogram::Histogram;
+use hawser_sim::payload::Payloads;
+use hawser_sim::scenario::Scenario;
+use hawser_sim::time::{MILLI, Nanos};
+use hawser_sim::traffic::Traffic;
 
 /// A thread wakes at most this often, so a send may be this much later than planned.
 const SLOT: Nanos = 250_000;
@@ -118,7 +118,7 @@ impl<'a, 'peers> Console<'a, 'peers> {
     /// Sends them back to back, in one call.
     fn send(&mut self, socket: &Socket, origin: Nanos, burst: &mut Burst, load: &mut Load) {
         let Burst { bytes, places } = burst;
-        // Held until the call has returned, so that the judge hears of no delivery before its send.
+        // Held until the call has returned, so that the checker hears of no delivery before its send.
         let evidence = self.witness.map(Witness::lock);
         let at = now();
         self.stamp.at = at - origin;

@@ -9,8 +9,8 @@ use hawser_io::{Inbox, Options, Poller, Socket, now};
 
 use super::stage::Stage;
 use super::witness::{Evidence, Witness};
-use crate::judge::Seen;
-use crate::time::{MILLI, Nanos};
+use hawser_sim::checker::Seen;
+use hawser_sim::time::{MILLI, Nanos};
 
 /// How often the sockets are read. A hand-over's time is the kernel's, so this adds no delay.
 const ROUND: Nanos = 4 * MILLI;

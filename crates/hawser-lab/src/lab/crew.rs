@@ -17,8 +17,8 @@ use super::process::Process;
 use super::proxy::Proxy;
 use super::site::Site;
 use super::usage::Job;
-use crate::scenario::{self, Change, End, Incident};
-use crate::time::SECOND;
+use hawser_sim::scenario::{self, Change, End, Incident};
+use hawser_sim::time::SECOND;
 
 /// One endpoint or relay.
 pub struct Member {

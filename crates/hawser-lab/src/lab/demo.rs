@@ -3,9 +3,9 @@
 use std::fmt;
 
 use super::{Plan, Progress, Summary};
-use crate::report::Promise;
-use crate::scenario::{Action, Fault, Scenario};
-use crate::time::{self, SECOND};
+use hawser_sim::report::Promise;
+use hawser_sim::scenario::{Action, Fault, Scenario};
+use hawser_sim::time::{self, SECOND};
 
 /// What is about to happen.
 pub const PROLOGUE: &str = "\

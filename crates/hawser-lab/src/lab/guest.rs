@@ -20,10 +20,10 @@ use super::process::Process;
 use super::proxy::{Order, Proxy, Setup, Tally};
 use super::site::Site;
 use super::usage::Job;
-use crate::judge::Verdict;
-use crate::report::{PathReport, Report};
-use crate::scenario::{self, Action, Direction, End, Hop, Overrides, PATIENCE, Scenario};
-use crate::time::{MILLI, Nanos};
+use hawser_sim::checker::Verdict;
+use hawser_sim::report::{PathReport, Report};
+use hawser_sim::scenario::{self, Action, Direction, End, Hop, Overrides, PATIENCE, Scenario};
+use hawser_sim::time::{MILLI, Nanos};
 
 /// The longest that the lab goes without looking at its processes.
 const TICK: Nanos = 50 * MILLI;

@@ -25,9 +25,9 @@ use super::stage::{self, Stage};
 use super::usage::{Job, Reading, Ticks, Usage};
 use super::witness::Witness;
 use super::{Progress, Settings};
-use crate::judge::Judge;
-use crate::scenario::{End, Hop, Incident, PATIENCE, Process};
-use crate::time::{MILLI, Nanos, SECOND};
+use hawser_sim::checker::Checker;
+use hawser_sim::scenario::{End, Hop, Incident, PATIENCE, Process};
+use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// How often the host looks at its processes.
 const TICK: Nanos = 50 * MILLI;
@@ -109,7 +109,7 @@ fn witnesses<'a>(
             let own = own.map(|incident| (incident.at, incident.change)).collect();
             (Hearsay::new(scenario, stream, own), network.centre_of(stream))
         });
-        Witness::new(Judge::new(scenario, stream), stage, afar)
+        Witness::new(Checker::new(scenario, stream), stage, afar)
     };
     site.streams(End::Receiver).map(witness).collect()
 }

@@ -39,7 +39,7 @@ pub use self::record::Record;
 pub use self::summary::{JobUsage, NetworkSummary, Summary};
 pub use self::tether::tether;
 pub use self::usage::{Job, Machine};
-use crate::time::Nanos;
+use hawser_sim::time::Nanos;
 
 /// How one host goes about its share. Hosts need not agree on this.
 #[derive(Clone, Debug)]

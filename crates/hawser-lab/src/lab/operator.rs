@@ -13,8 +13,8 @@ use hawser_proto::{PoolSecret, PrivateKey, Recode, Route, StreamId, TimeDelta, T
 
 use super::guest::Guest;
 use super::proxy::Proxy;
-use crate::scenario::{Direction, End, Scenario};
-use crate::transport::{self, role};
+use hawser_sim::scenario::{Direction, End, Scenario};
+use hawser_sim::transport::{self, role};
 
 /// Any free port, so that a run leaves the usual one to a real service on the same machine.
 const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));

@@ -9,8 +9,8 @@ use anyhow::{Result, bail, ensure};
 use hawser::frame;
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{Action, Change, End, Incident, Overrides, Process, Scenario};
-use crate::time;
+use hawser_sim::scenario::{Action, Change, End, Incident, Overrides, Process, Scenario};
+use hawser_sim::time;
 
 /// The longest message that fits, with a frame's header, in one UDP datagram.
 const LONGEST_MESSAGE: usize = frame::MAX_DATAGRAM - frame::HEADER_LEN;
@@ -147,7 +147,7 @@ pub enum Role {
     Centre,
     /// Relays.
     Relay,
-    /// The far hops, receivers, and the judges of their streams.
+    /// The far hops, receivers, and the checkers of their streams.
     Crane,
 }
 

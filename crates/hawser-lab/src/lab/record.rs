@@ -16,8 +16,8 @@ use super::console::Load;
 use super::plan::{Plan, Role, Seat};
 use super::proxy::Tally;
 use super::usage::{Machine, Usage};
-use crate::judge::Verdict;
-use crate::scenario::Scenario;
+use hawser_sim::checker::Verdict;
+use hawser_sim::scenario::Scenario;
 
 const SUFFIX: &str = ".record.json.gz";
 

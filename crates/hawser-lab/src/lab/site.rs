@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 
 use super::plan::{Plan, Role, Seat};
-use crate::scenario::End;
+use hawser_sim::scenario::End;
 
 /// The ports that the lab chooses for itself, since a restarted process must get its own back. Some
 /// hosts hand out any above these to whoever asks. Those on loopback are taken from the top, and

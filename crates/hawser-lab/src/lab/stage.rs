@@ -6,7 +6,7 @@ use std::thread::ScopedJoinHandle;
 
 use anyhow::Result;
 
-use crate::time::Nanos;
+use hawser_sim::time::Nanos;
 
 /// How far a run has got.
 #[derive(Debug, Default)]

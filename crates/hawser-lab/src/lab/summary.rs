@@ -12,10 +12,10 @@ use super::plan::{Cluster, Plan, Role};
 use super::proxy::Tally;
 use super::record::Record;
 use super::usage::{Job, Machine, Usage};
-use crate::histogram::slot;
-use crate::judge::Verdict;
-use crate::report::Report;
-use crate::time::{Nanos, SECOND, as_millis, as_seconds};
+use hawser_sim::checker::Verdict;
+use hawser_sim::histogram::slot;
+use hawser_sim::report::Report;
+use hawser_sim::time::{Nanos, SECOND, as_millis, as_seconds};
 
 /// The share of each stream's messages that may miss the deadline while two paths work.
 const PROMISED_MISSES: f64 = 0.001;
@@ -79,7 +79,7 @@ pub struct NetworkSummary {
     pub hosts: BTreeMap<Role, usize>,
     /// Those that left no record. They count in none of the figures.
     pub missing_hosts: Vec<String>,
-    /// The most that a judge can have been wrong about its console's clock.
+    /// The most that a checker can have been wrong about its console's clock.
     pub clock_error_ms: f64,
     /// The most that two hosts differed on when the run started.
     pub skew_ms: f64,

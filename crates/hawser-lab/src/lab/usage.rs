@@ -7,7 +7,7 @@ use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
-use crate::time::Nanos;
+use hawser_sim::time::Nanos;
 
 /// What a process is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub enum Job {
     Receiver,
     /// The lab's emulation of the hops.
     Proxy,
-    /// The lab itself: the applications at both ends, and the judge.
+    /// The lab itself: the applications at both ends, and the checker.
     Load,
 }
 

@@ -6,9 +6,9 @@ use std::sync::{Mutex, MutexGuard};
 use super::cluster::hearsay::Hearsay;
 use super::cluster::probe::Peer;
 use super::stage::Stage;
-use crate::judge::{Judge, Seen, Verdict};
-use crate::scenario::{Change, End};
-use crate::time::Nanos;
+use hawser_sim::checker::{Checker, Seen, Verdict};
+use hawser_sim::scenario::{Change, End};
+use hawser_sim::time::Nanos;
 
 /// Takes evidence on one stream. Times are on the host's monotonic clock.
 #[derive(Debug)]
@@ -17,28 +17,28 @@ pub struct Witness<'a>(Mutex<Evidence<'a>>);
 /// A [`Witness`] that is one thread's for the moment.
 #[derive(Debug)]
 pub struct Evidence<'a> {
-    judge: Judge,
+    checker: Checker,
     stage: &'a Stage,
-    /// For a stream whose console is on another host. The judge then keeps that host's clock.
+    /// For a stream whose console is on another host. The checker then keeps that host's clock.
     afar: Option<(Hearsay, &'a Peer)>,
 }
 
 impl<'a> Witness<'a> {
     /// `afar` is for a stream whose console is on another host.
-    pub fn new(judge: Judge, stage: &'a Stage, afar: Option<(Hearsay, &'a Peer)>) -> Self {
-        Self(Mutex::new(Evidence { judge, stage, afar }))
+    pub fn new(checker: Checker, stage: &'a Stage, afar: Option<(Hearsay, &'a Peer)>) -> Self {
+        Self(Mutex::new(Evidence { checker, stage, afar }))
     }
 
     /// Waits for this thread's turn.
     pub fn lock(&self) -> MutexGuard<'_, Evidence<'a>> {
-        self.0.lock().expect("no thread panics while it judges")
+        self.0.lock().expect("no thread panics while it checkers")
     }
 
     /// Closes the books.
     pub fn finish(self, at: Nanos) -> Verdict {
-        let mut evidence = self.0.into_inner().expect("no thread panics while it judges");
+        let mut evidence = self.0.into_inner().expect("no thread panics while it checkers");
         let at = evidence.catch_up(at);
-        evidence.judge.finish(at)
+        evidence.checker.finish(at)
     }
 }
 
@@ -47,14 +47,14 @@ impl Evidence<'_> {
     pub fn sent(&mut self, times: Range<Nanos>, sizes: impl Iterator<Item = usize>) {
         let (at, by) = (self.elapsed(times.start), self.elapsed(times.end));
         for len in sizes {
-            self.judge.sent(at, len);
+            self.checker.sent(at, len);
         }
-        self.judge.send_returned(by);
+        self.checker.send_returned(by);
     }
 
     /// The console was told that `count` of its sends had failed.
     pub fn refused(&mut self, at: Nanos, count: u64) {
-        self.judge.refused(self.elapsed(at), count);
+        self.checker.refused(self.elapsed(at), count);
     }
 
     /// The crane was handed something.
@@ -64,8 +64,10 @@ impl Evidence<'_> {
             *valid_until = self.elapsed(*valid_until);
         }
         match &mut self.afar {
-            None => self.judge.got(at, seen),
-            Some((hearsay, centre)) => hearsay.got(&mut self.judge, at, centre.clock_error(), seen),
+            None => self.checker.got(at, seen),
+            Some((hearsay, centre)) => {
+                hearsay.got(&mut self.checker, at, centre.clock_error(), seen)
+            }
         }
     }
 
@@ -73,8 +75,8 @@ impl Evidence<'_> {
     pub fn incident(&mut self, at: Nanos, end: End, change: Change) {
         let at = self.elapsed(at);
         match &mut self.afar {
-            None => self.judge.incident(at, end, change),
-            Some((hearsay, _)) => hearsay.incident(&mut self.judge, at, change),
+            None => self.checker.incident(at, end, change),
+            Some((hearsay, _)) => hearsay.incident(&mut self.checker, at, change),
         }
     }
 
@@ -82,19 +84,19 @@ impl Evidence<'_> {
     pub fn is_settled(&mut self, at: Nanos) -> bool {
         self.catch_up(at);
         self.afar.as_mut().is_none_or(|(hearsay, _)| hearsay.is_complete())
-            && self.judge.is_settled()
+            && self.checker.is_settled()
     }
 
-    /// Returns the judge's time.
+    /// Returns the checker's time.
     fn catch_up(&mut self, at: Nanos) -> Nanos {
         let at = self.elapsed(at);
         if let Some((hearsay, _)) = &mut self.afar {
-            hearsay.catch_up(&mut self.judge, at);
+            hearsay.catch_up(&mut self.checker, at);
         }
         at
     }
 
-    /// The judge's time at the host's `time`; zero before the start. The console may start before
+    /// The checker's time at the host's `time`; zero before the start. The console may start before
     /// this host does, so the offset goes in before the origin comes out.
     fn elapsed(&self, time: Nanos) -> Nanos {
         let ahead = self.afar.as_ref().map_or(0, |(_, centre)| centre.ahead());
@@ -107,10 +109,10 @@ impl Evidence<'_> {
 mod tests {
     use super::*;
     use crate::lab::cluster::stamp::Stamp;
-    use crate::payload::Payloads;
-    use crate::scenario::Overrides;
-    use crate::time::{MILLI, SECOND};
-    use crate::traffic::Traffic;
+    use hawser_sim::payload::Payloads;
+    use hawser_sim::scenario::Overrides;
+    use hawser_sim::time::{MILLI, SECOND};
+    use hawser_sim::traffic::Traffic;
 
     #[test]
     fn delays_are_true_whichever_host_starts_first() {
@@ -121,7 +123,7 @@ mod tests {
             let (stage, centre) = (Stage::default(), Peer::ahead_by(ahead));
             stage.origin.set(origin).unwrap();
             let afar = (Hearsay::new(&scenario, 0, [].into()), &centre);
-            let witness = Witness::new(Judge::new(&scenario, 0), &stage, Some(afar));
+            let witness = Witness::new(Checker::new(&scenario, 0), &stage, Some(afar));
             witness.lock().got(0, Seen::NewEpoch { epoch: 1 });
             for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {
                 let payload = &mut vec![0; message.len];

@@ -11,7 +11,7 @@ use nix::time::ClockId;
 use rustix::net::sockopt::set_socket_recv_buffer_size;
 
 use super::plan::{SYMBOL_LEN, destination};
-use crate::time::{MILLI, Nanos};
+use hawser_sim::time::{MILLI, Nanos};
 
 /// Enough that the forwarder never waits, which would make it look dearer than it is.
 const FEEDERS: usize = 3;

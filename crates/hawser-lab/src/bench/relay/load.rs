@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use super::plan::{LOSS, Share, Stage, destination};
 use super::report::{Outcome, Tally};
 use super::stream::Stream;
-use crate::time::{MILLI, Nanos, SECOND};
+use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// A console's four cameras, at 60 frames a second each.
 const FRAMES_PER_SECOND: f64 = 240.0;

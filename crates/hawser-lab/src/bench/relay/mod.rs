@@ -31,7 +31,7 @@ use self::plan::{Share, Stage};
 pub use self::report::{Flow, Report};
 use self::report::{Outcome, Spent};
 use crate::lab::process::Process;
-use crate::time::{MILLI, Nanos};
+use hawser_sim::time::{MILLI, Nanos};
 
 /// The packets a second that one load process is trusted with. Sent singly, they take it most
 /// of a core.

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use hawser_proto::puppet::SYMBOL_OVERHEAD;
 use serde::{Deserialize, Serialize};
 
-use crate::time::{self, MILLI, Nanos, SECOND};
+use hawser_sim::time::{self, MILLI, Nanos, SECOND};
 
 /// A 1,200-byte message with its seal.
 pub const SYMBOL_LEN: usize = 1200 + SYMBOL_OVERHEAD;

@@ -5,8 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::plan::{LOSS, Options, Stage};
-use crate::histogram::{Histogram, slot};
-use crate::time::{MILLI, Nanos, SECOND};
+use hawser_sim::histogram::{Histogram, slot};
+use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// What a load process saw.
 #[derive(Default, Serialize, Deserialize)]

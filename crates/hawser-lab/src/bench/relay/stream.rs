@@ -9,7 +9,7 @@ use hawser_proto::{Outbox, PoolSecret, Rate, Role, StreamId, TimeDelta, TokenCla
 
 use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
 use super::sample::Sample;
-use crate::time::Nanos;
+use hawser_sim::time::Nanos;
 
 /// So high that it is never the hop's rate that spares the relay any work.
 const RATE: Rate = Rate(100_000_000_000);

@@ -1,6 +1,6 @@
 //! Judging a stream whose console is on another host.
 //!
-//! The judge must be told of each send before it is told what became of it. Here the sends are
+//! The checker must be told of each send before it is told what became of it. Here the sends are
 //! worked out: their order and sizes from the seed, and their times from the [`Stamp`]s of those
 //! that arrive. A message that never arrives is taken to have been sent when it was planned.
 //! Everything waits for the next send's stamp, which says how long this one can have taken.
@@ -10,25 +10,25 @@ use std::iter::Peekable;
 use std::ops::Range;
 
 use super::stamp::Stamp;
-use crate::judge::{Judge, Seen};
-use crate::payload::Payloads;
-use crate::scenario::{Change, End, Scenario};
-use crate::time::{Nanos, SECOND};
-use crate::traffic::Traffic;
+use hawser_sim::checker::{Checker, Seen};
+use hawser_sim::payload::Payloads;
+use hawser_sim::scenario::{Change, End, Scenario};
+use hawser_sim::time::{Nanos, SECOND};
+use hawser_sim::traffic::Traffic;
 
 /// The most events that wait; then they are judged by the plan alone.
 const MOST_WAITING: usize = 1 << 16;
 /// How long a send is given when no later stamp tells.
 const UNKNOWN: Nanos = SECOND;
 
-/// Stands between what a crane gets and its judge. Times are on the console's clock.
+/// Stands between what a crane gets and its checker. Times are on the console's clock.
 #[derive(Debug)]
 pub struct Hearsay {
     payloads: Payloads,
     traffic: Peekable<Traffic>,
-    /// How many sends the judge has been told of, and the time of the last.
+    /// How many sends the checker has been told of, and the time of the last.
     told: (u64, Nanos),
-    /// What is planned for the sender's process, and the judge has not heard of.
+    /// What is planned for the sender's process, and the checker has not heard of.
     incidents: VecDeque<(Nanos, Change)>,
     waiting: VecDeque<(Nanos, Event)>,
     /// The payloads of the deliveries that wait, without their stamps.
@@ -67,11 +67,11 @@ impl Hearsay {
     }
 
     /// The crane was handed something, at a time that is right to within `clock_error`.
-    pub fn got(&mut self, judge: &mut Judge, at: Nanos, clock_error: Nanos, seen: Seen<'_>) {
+    pub fn got(&mut self, checker: &mut Checker, at: Nanos, clock_error: Nanos, seen: Seen<'_>) {
         let other = match seen {
             Seen::Delivered { epoch, seq, payload, valid_until } => {
-                let place = self.keep(judge, clock_error, payload);
-                return self.wait(judge, at, Event::Delivered { epoch, seq, place, valid_until });
+                let place = self.keep(checker, clock_error, payload);
+                return self.wait(checker, at, Event::Delivered { epoch, seq, place, valid_until });
             }
             Seen::Lost { epoch, seqs } => Seen::Lost { epoch, seqs },
             Seen::Late { epoch, seq } => Seen::Late { epoch, seq },
@@ -80,40 +80,40 @@ impl Hearsay {
             Seen::LinkDown => Seen::LinkDown,
             Seen::LinkUp => Seen::LinkUp,
         };
-        self.wait(judge, at, Event::Other(other));
+        self.wait(checker, at, Event::Other(other));
     }
 
     /// Something is about to be done to the receiver's process.
-    pub fn incident(&mut self, judge: &mut Judge, at: Nanos, change: Change) {
-        self.wait(judge, at, Event::Receiver(change));
+    pub fn incident(&mut self, checker: &mut Checker, at: Nanos, change: Change) {
+        self.wait(checker, at, Event::Receiver(change));
     }
 
-    /// Waits for no more stamps: tells the judge of all that was planned by `at`, and all that came.
-    pub fn catch_up(&mut self, judge: &mut Judge, at: Nanos) {
-        self.close_batch(judge, |at| at + UNKNOWN);
+    /// Waits for no more stamps: tells the checker of all that was planned by `at`, and all that came.
+    pub fn catch_up(&mut self, checker: &mut Checker, at: Nanos) {
+        self.close_batch(checker, |at| at + UNKNOWN);
         while self.traffic.peek().is_some_and(|message| message.at <= at) {
-            self.tell_send(judge, |planned| planned);
-            judge.send_returned(self.told.1 + UNKNOWN);
+            self.tell_send(checker, |planned| planned);
+            checker.send_returned(self.told.1 + UNKNOWN);
         }
-        self.tell_events(judge, self.waiting.len());
-        self.tell_incidents(judge, at);
+        self.tell_events(checker, self.waiting.len());
+        self.tell_incidents(checker, at);
         self.bytes.clear();
     }
 
-    /// Whether the judge has been told of the last send.
+    /// Whether the checker has been told of the last send.
     pub fn is_complete(&mut self) -> bool {
         self.traffic.peek().is_none()
     }
 
     /// Keeps a payload, learns what its stamp tells, and returns its place in `bytes`.
-    fn keep(&mut self, judge: &mut Judge, clock_error: Nanos, payload: &[u8]) -> Range<usize> {
+    fn keep(&mut self, checker: &mut Checker, clock_error: Nanos, payload: &[u8]) -> Range<usize> {
         let mut start = self.bytes.len();
         self.bytes.extend_from_slice(payload);
         let next = self.batch.as_ref().map_or(self.told.0, |batch| batch.indices.end);
         let stamped = Stamp::lift(&self.payloads, &mut self.bytes[start..]);
         if let Some((index, stamp)) = stamped.filter(|&(index, _)| index >= next) {
             if self.batch.as_ref().is_some_and(|batch| batch.at != stamp.at) {
-                self.close_batch(judge, |at| stamp.bounds(at) + clock_error);
+                self.close_batch(checker, |at| stamp.bounds(at) + clock_error);
                 if !self.waiting.iter().any(|(_, event)| matches!(event, Event::Delivered { .. })) {
                     self.bytes.drain(..std::mem::take(&mut start));
                 }
@@ -125,51 +125,51 @@ impl Hearsay {
         start..self.bytes.len()
     }
 
-    fn wait(&mut self, judge: &mut Judge, at: Nanos, event: Event) {
+    fn wait(&mut self, checker: &mut Checker, at: Nanos, event: Event) {
         self.waiting.push_back((at, event));
         if self.waiting.len() >= MOST_WAITING {
-            self.catch_up(judge, at);
+            self.catch_up(checker, at);
         }
     }
 
-    /// Tells the judge of everything up to the batch's last delivery. `by` gives the latest that a
+    /// Tells the checker of everything up to the batch's last delivery. `by` gives the latest that a
     /// send can have returned, from when it began.
-    fn close_batch(&mut self, judge: &mut Judge, by: impl FnOnce(Nanos) -> Nanos) {
+    fn close_batch(&mut self, checker: &mut Checker, by: impl FnOnce(Nanos) -> Nanos) {
         let Some(Batch { at, indices, events }) = self.batch.take() else { return };
-        while self.told.0 < indices.start && self.tell_send(judge, |planned| planned.min(at)) {
-            judge.send_returned(self.told.1);
+        while self.told.0 < indices.start && self.tell_send(checker, |planned| planned.min(at)) {
+            checker.send_returned(self.told.1);
         }
-        while self.told.0 < indices.end && self.tell_send(judge, |_| at) {}
-        judge.send_returned(by(at));
-        self.tell_events(judge, events);
+        while self.told.0 < indices.end && self.tell_send(checker, |_| at) {}
+        checker.send_returned(by(at));
+        self.tell_events(checker, events);
     }
 
-    /// Tells the judge of the next send, if there is one. `time` is given its planned time.
-    fn tell_send(&mut self, judge: &mut Judge, time: impl FnOnce(Nanos) -> Nanos) -> bool {
+    /// Tells the checker of the next send, if there is one. `time` is given its planned time.
+    fn tell_send(&mut self, checker: &mut Checker, time: impl FnOnce(Nanos) -> Nanos) -> bool {
         let Some(message) = self.traffic.next() else { return false };
         self.told = (self.told.0 + 1, time(message.at).max(self.told.1));
-        judge.sent(self.told.1, message.len);
+        checker.sent(self.told.1, message.len);
         true
     }
 
-    fn tell_events(&mut self, judge: &mut Judge, count: usize) {
+    fn tell_events(&mut self, checker: &mut Checker, count: usize) {
         for _ in 0..count {
             let Some((at, event)) = self.waiting.pop_front() else { return };
-            self.tell_incidents(judge, at);
+            self.tell_incidents(checker, at);
             match event {
                 Event::Delivered { epoch, seq, place, valid_until } => {
                     let payload = &self.bytes[place];
-                    judge.got(at, Seen::Delivered { epoch, seq, payload, valid_until });
+                    checker.got(at, Seen::Delivered { epoch, seq, payload, valid_until });
                 }
-                Event::Other(seen) => judge.got(at, seen),
-                Event::Receiver(change) => judge.incident(at, End::Receiver, change),
+                Event::Other(seen) => checker.got(at, seen),
+                Event::Receiver(change) => checker.incident(at, End::Receiver, change),
             }
         }
     }
 
-    fn tell_incidents(&mut self, judge: &mut Judge, until: Nanos) {
+    fn tell_incidents(&mut self, checker: &mut Checker, until: Nanos) {
         while let Some((at, change)) = self.incidents.pop_front_if(|next| next.0 <= until) {
-            judge.incident(at, End::Sender, change);
+            checker.incident(at, End::Sender, change);
         }
     }
 }
@@ -177,9 +177,9 @@ impl Hearsay {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::judge::{Offence, Verdict};
-    use crate::scenario::Overrides;
-    use crate::time::MILLI;
+    use hawser_sim::checker::{Offence, Verdict};
+    use hawser_sim::scenario::Overrides;
+    use hawser_sim::time::MILLI;
 
     /// What becomes of message 1,000. All the others take 20 ms.
     #[derive(Clone, Copy, PartialEq)]
@@ -195,9 +195,9 @@ mod tests {
     fn play(fate: Fate) -> Verdict {
         let short = Overrides { seconds: Some(1.0), ..Overrides::default() };
         let scenario = crate::lab::demo::plan().scenario.with(short).unwrap();
-        let (mut judge, payloads) = (Judge::new(&scenario, 0), Payloads::new(&scenario, 0));
+        let (mut checker, payloads) = (Checker::new(&scenario, 0), Payloads::new(&scenario, 0));
         let mut hearsay = Hearsay::new(&scenario, 0, VecDeque::new());
-        hearsay.got(&mut judge, 0, 0, Seen::NewEpoch { epoch: 1 });
+        hearsay.got(&mut checker, 0, 0, Seen::NewEpoch { epoch: 1 });
         let mut stamp = Stamp::default();
         for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {
             let fate = if seq == 1_000 { fate } else { Fate::Takes(20 * MILLI) };
@@ -220,10 +220,10 @@ mod tests {
                 Fate::Lost => Seen::Lost { epoch: 1, seqs: seq..seq + 1 },
                 _ => Seen::Delivered { epoch: 1, seq, payload: &payload, valid_until },
             };
-            hearsay.got(&mut judge, stamp.at + delay, MILLI / 10, seen);
+            hearsay.got(&mut checker, stamp.at + delay, MILLI / 10, seen);
         }
-        hearsay.catch_up(&mut judge, scenario.end());
-        judge.finish(scenario.end())
+        hearsay.catch_up(&mut checker, scenario.end());
+        checker.finish(scenario.end())
     }
 
     fn findings(fate: Fate) -> (u64, Vec<Offence>) {

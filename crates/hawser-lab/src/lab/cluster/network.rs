@@ -6,7 +6,7 @@ use hawser_io::{Options, Socket, now, wall_offset};
 use super::probe::{Peer, Prober, Probes};
 use crate::lab::plan::{Plan, Role, Seat};
 use crate::lab::site::anywhere;
-use crate::time::{Nanos, SECOND};
+use hawser_sim::time::{Nanos, SECOND};
 
 /// One host's view of the real network.
 #[derive(Debug)]

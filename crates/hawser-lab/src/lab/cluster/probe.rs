@@ -10,7 +10,7 @@ use hawser_io::{Inbox, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
 use crate::lab::stage::Stage;
-use crate::time::{MILLI, Nanos, SECOND};
+use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// The time between one host's probes, which go to its peers in turn.
 const PERIOD: Nanos = 2 * MILLI;

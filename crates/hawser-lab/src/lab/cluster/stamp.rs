@@ -1,11 +1,11 @@
-//! Times that a message carries to a judge on another host.
+//! Times that a message carries to a checker on another host.
 //!
 //! A stamp is laid over three words of the payload by exclusive or, with a check of its own. Lifting
 //! it off again leaves the plain payload, so every byte is still checked.
 
-use crate::payload::Payloads;
-use crate::seed::Seed;
-use crate::time::Nanos;
+use hawser_sim::payload::Payloads;
+use hawser_sim::seed::Seed;
+use hawser_sim::time::Nanos;
 
 /// What a console knows just before a send. The send's own duration is told by later stamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

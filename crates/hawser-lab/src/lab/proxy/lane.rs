@@ -12,11 +12,11 @@ use anyhow::{Context, Result};
 use hawser_io::{Datagram, Inbox, Options, Socket};
 
 use super::{SLOT, Setup, Tally};
-use crate::histogram::slot;
 use crate::lab::site::anywhere;
-use crate::link::{Link, LinkId, Wire};
-use crate::scenario::{Direction, Hop};
-use crate::time::{MILLI, Nanos, SECOND};
+use hawser_sim::histogram::slot;
+use hawser_sim::link::{Link, LinkId, Wire};
+use hawser_sim::scenario::{Direction, Hop};
+use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 const FIRST_ALIAS: u32 = Ipv4Addr::new(127, 0, 1, 1).to_bits();
 /// The longest that a socket goes unread, which the smallest usual buffer can bear.

@@ -25,10 +25,10 @@ use super::plan::Plan;
 use super::process::Process;
 use super::site::Site;
 use super::stage::{self, Stage};
-use crate::histogram::{Histogram, slot};
-use crate::link::Wire;
-use crate::scenario::{End, Hop, Scenario};
-use crate::time::Nanos;
+use hawser_sim::histogram::{Histogram, slot};
+use hawser_sim::link::Wire;
+use hawser_sim::scenario::{End, Hop, Scenario};
+use hawser_sim::time::Nanos;
 
 /// A thread goes round its lanes at most this often, so that it works in batches. Datagrams leave
 /// up to this much late, and never early.

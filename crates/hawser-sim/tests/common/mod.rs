@@ -1,6 +1,6 @@
 //! What the tests share.
 
-use hawser_lab::scenario::Scenario;
+use hawser_sim::scenario::Scenario;
 
 /// One steady stream of 1,000 messages a second for 10 s, over one path whose far hop has `far`
 /// besides its 5 ms; then `rest`.

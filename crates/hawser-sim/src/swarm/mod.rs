@@ -14,7 +14,6 @@ use serde::Serialize;
 
 pub use self::draw::draw;
 use crate::scenario::Scenario;
-use crate::sim;
 
 /// What came of a swarm.
 #[derive(Clone, Debug, Serialize)]
@@ -44,7 +43,7 @@ struct Trial {
 
 impl Trial {
     fn of(scenario: &Scenario) -> Self {
-        match catch_unwind(|| sim::run(scenario).report) {
+        match catch_unwind(|| crate::run(scenario).report) {
             Ok(report) => {
                 let on_time = report.sent - report.left_out - report.missed;
                 Self { sent: report.sent, on_time, failures: report.failures }

@@ -1,20 +1,20 @@
-//! The judge passes an honest record, and catches each way of breaking a promise.
+//! The checker passes an honest record, and catches each way of breaking a promise.
 
 mod common;
 
 use std::ops::Range;
 
 use common::one_path;
-use hawser_lab::judge::{Judge, Offence, Seen, Verdict};
-use hawser_lab::link::Wire;
-use hawser_lab::payload::Payloads;
-use hawser_lab::report::Report;
-use hawser_lab::scenario::{Change, End, Scenario};
-use hawser_lab::time::MILLI;
+use hawser_sim::checker::{Checker, Offence, Seen, Verdict};
+use hawser_sim::link::Wire;
+use hawser_sim::payload::Payloads;
+use hawser_sim::report::Report;
+use hawser_sim::scenario::{Change, End, Scenario};
+use hawser_sim::time::MILLI;
 
 /// A record in the making, in milliseconds. As behind a gateway, the sender learns no numbers.
 struct Record {
-    judge: Judge,
+    checker: Checker,
     payloads: Payloads,
     now: u64,
     sent_at: Vec<u64>,
@@ -30,9 +30,9 @@ impl Record {
     }
 
     fn of(scenario: &Scenario) -> Self {
-        let (judge, payloads) = (Judge::new(scenario, 0), Payloads::new(scenario, 0));
+        let (checker, payloads) = (Checker::new(scenario, 0), Payloads::new(scenario, 0));
         let mut record =
-            Self { judge, payloads, now: 0, sent_at: vec![], len: 100, epoch: 0, base: 0 };
+            Self { checker, payloads, now: 0, sent_at: vec![], len: 100, epoch: 0, base: 0 };
         record.new_epoch();
         record
     }
@@ -44,14 +44,14 @@ impl Record {
 
     fn send(&mut self, count: usize) -> &mut Self {
         for _ in 0..count {
-            self.judge.sent(self.now * MILLI, self.len);
+            self.checker.sent(self.now * MILLI, self.len);
             self.sent_at.push(self.now);
         }
         self
     }
 
     fn got(&mut self, seen: Seen<'_>) -> &mut Self {
-        self.judge.got(self.now * MILLI, seen);
+        self.checker.got(self.now * MILLI, seen);
         self
     }
 
@@ -81,12 +81,12 @@ impl Record {
     }
 
     fn incident(&mut self, end: End, change: Change) -> &mut Self {
-        self.judge.incident(self.now * MILLI, end, change);
+        self.checker.incident(self.now * MILLI, end, change);
         self
     }
 
     fn finish(&mut self) -> Verdict {
-        std::mem::replace(&mut self.judge, Self::new().judge).finish(self.now * MILLI)
+        std::mem::replace(&mut self.checker, Self::new().checker).finish(self.now * MILLI)
     }
 
     #[track_caller]
@@ -138,7 +138,7 @@ fn a_message_out_of_order() {
 #[test]
 fn a_message_missing_in_the_middle_at_the_end_or_at_the_start() {
     assert_eq!(begun().deliver(2..3).commits(&[Offence::Missing]).breaches(), 1);
-    assert!(!begun().judge.is_settled());
+    assert!(!begun().checker.is_settled());
     assert_eq!(begun().commits(&[Offence::Missing]).breaches(), 2);
     let mut record = Record::new();
     record.send(2).base = 1;
@@ -163,7 +163,7 @@ fn a_late_message_is_a_breach_unless_it_is_reported() {
 #[test]
 fn a_stall_inside_the_send_is_a_miss_but_no_breach() {
     let mut record = Record::new();
-    record.send(1).judge.send_returned(5 * MILLI);
+    record.send(1).checker.send_returned(5 * MILLI);
     let verdict = record.wait(63).deliver_altered(0, |_, until| *until += 4 * MILLI).commits(&[]);
     assert_eq!(verdict.missed, 1);
 }
@@ -228,7 +228,7 @@ fn a_pause_excuses_no_missing_number() {
 #[test]
 fn a_refused_send_is_a_miss_but_no_breach() {
     let mut record = begun();
-    record.deliver(1..3).end_epoch(3).send(2).judge.refused(110 * MILLI, 2);
+    record.deliver(1..3).end_epoch(3).send(2).checker.refused(110 * MILLI, 2);
     assert_eq!(record.new_epoch().send(1).deliver(0..1).commits(&[]).missed, 2);
 }
 
@@ -276,7 +276,7 @@ fn short_messages_are_checked_once_their_numbers_are_known() {
 
     let mut record = Record::new();
     record.len = 0;
-    record.send(2).judge.numbered(0, 1, 0);
+    record.send(2).checker.numbered(0, 1, 0);
     assert_eq!(record.deliver(0..2).commits(&[]).missed, 0);
 }
 

@@ -28,7 +28,7 @@ const MOST_HELD: usize = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are those of the transport's events")]
 pub enum Seen<'a> {
-    /// A message. `valid_until` is on the judge's clock.
+    /// A message. `valid_until` is on the checker's clock.
     Delivered { epoch: u64, seq: u64, payload: &'a [u8], valid_until: Nanos },
     /// Numbered losses.
     Lost { epoch: u64, seqs: Range<u64> },
@@ -44,11 +44,11 @@ pub enum Seen<'a> {
     LinkUp,
 }
 
-/// The judge of one stream. Times count from the scenario's start, and are zero before it.
+/// The checker of one stream. Times count from the scenario's start, and are zero before it.
 ///
 /// Its memory is that of the messages still unaccounted for and those of the last third of a second.
 #[derive(Debug)]
-pub struct Judge {
+pub struct Checker {
     payloads: Payloads,
     ledger: Ledger,
     epoch: Option<Numbering>,
@@ -79,8 +79,8 @@ enum Held {
     Late(u64),
 }
 
-impl Judge {
-    /// The judge of `stream`.
+impl Checker {
+    /// The checker of `stream`.
     pub fn new(scenario: &Scenario, stream: usize) -> Self {
         Self {
             payloads: Payloads::new(scenario, stream),

@@ -11,7 +11,7 @@ use serde::Serialize;
 
 pub use self::page::Page;
 pub use self::promise::{Promise, Standing};
-use crate::judge::{Offence, Verdict};
+use crate::checker::{Offence, Verdict};
 use crate::link::Wire;
 use crate::scenario::{Hop, Scenario};
 use crate::time::{as_millis, as_seconds, millis};
@@ -261,7 +261,8 @@ impl fmt::Display for Report {
 
 /// The two halves of the text, between which a driver may put figures of its own.
 impl Report {
-    pub(crate) fn write_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    /// Writes the lines of counts, delays and costs.
+    pub fn write_figures(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { streams, seconds, seed, sent, missed, lost, late_reported, .. } = self;
         writeln!(f, "{}", self.about)?;
         writeln!(f, "{streams} streams, {seconds} s, seed {seed}\n")?;
@@ -288,7 +289,8 @@ impl Report {
         Ok(())
     }
 
-    pub(crate) fn write_outcome(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    /// Writes the failures, or that the run passed.
+    pub fn write_outcome(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "\n{}", if self.pass { "PASS" } else { "FAIL" })?;
         self.failures.iter().try_for_each(|failure| write!(f, "\n  {failure}"))
     }

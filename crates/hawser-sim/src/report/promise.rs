@@ -4,7 +4,7 @@ use std::fmt;
 
 use super::Report;
 use super::page::Grouped;
-use crate::judge::Offence::{self, *};
+use crate::checker::Offence::{self, *};
 use crate::scenario::{Action, Fault, Hop, Scenario};
 use crate::time::{self, MILLI, Nanos};
 

@@ -1,4 +1,4 @@
-//! What the judge found, for one stream or for many.
+//! What the checker found, for one stream or for many.
 
 use std::collections::BTreeMap;
 
@@ -61,7 +61,7 @@ impl Offence {
 /// One offence, with enough to find it again.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Example {
-    /// When the judge saw it.
+    /// When the checker saw it.
     pub at: Nanos,
     /// In which stream.
     pub stream: usize,

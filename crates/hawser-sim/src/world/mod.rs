@@ -1,21 +1,30 @@
 //! One stream's hosts and links, and the loop that moves their time on.
 
+mod agenda;
+mod clock;
+mod diagnostics;
+mod host;
+mod network;
+mod site;
+
 use std::iter::Peekable;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use fastrand::Rng;
 use hawser_proto::{
     ConnectionEvent, Epoch, Event, MAX_MESSAGE, Outbox, Receiver, Relay, Sender, Time,
 };
 
-use super::Played;
-use super::agenda::{Happening, agenda};
-use super::clock::Clock;
-use super::diagnostics::{Diagnostics, Refusals};
-use super::host::{Host, Socket, Waiting};
-use super::network::{Addressee, Arrivals, Network};
-use super::site::Site;
-use crate::judge::{Judge, Seen};
+use self::agenda::{Happening, agenda};
+use self::clock::Clock;
+use self::diagnostics::Refusals;
+pub use self::diagnostics::{Diagnostics, PathDiagnostics};
+use self::host::{Host, Socket, Waiting};
+use self::network::{Addressee, Arrivals, Network};
+use self::site::Site;
+use crate::checker::{Checker, Seen, Verdict};
+use crate::link::Wire;
 use crate::payload::Payloads;
 use crate::scenario::{Change, ClockKeys, End, Incident, PATIENCE, Scenario};
 use crate::time::{MILLI, Nanos};
@@ -30,7 +39,7 @@ const BATCH: usize = 64;
 const NEVER: Nanos = Nanos::MAX;
 
 /// Everything that one stream touches. Times are true, and count from when its processes started.
-pub(super) struct World<'a> {
+pub(crate) struct World<'a> {
     scenario: &'a Scenario,
     stream: usize,
     site: Site,
@@ -49,7 +58,7 @@ pub(super) struct World<'a> {
     /// What the application sent to a paused sender: indices, and messages at true times.
     ingress: Socket<(u64, Message)>,
     payloads: Payloads,
-    judge: Judge,
+    checker: Checker,
     diagnostics: Diagnostics,
     sender_refusals: Refusals,
     receiver_refusals: Refusals,
@@ -61,7 +70,7 @@ pub(super) struct World<'a> {
 }
 
 impl<'a> World<'a> {
-    pub(super) fn new(scenario: &'a Scenario, stream: usize) -> Self {
+    pub(crate) fn new(scenario: &'a Scenario, stream: usize) -> Self {
         fn host<Process>(keys: ClockKeys, rng: &mut Rng) -> Host<Process> {
             Host::new(Clock::new(keys, rng.fork()), rng.fork())
         }
@@ -82,7 +91,7 @@ impl<'a> World<'a> {
             next_sweep: SWEEP,
             ingress: Socket::default(),
             payloads: Payloads::new(scenario, stream),
-            judge: Judge::new(scenario, stream),
+            checker: Checker::new(scenario, stream),
             diagnostics: Diagnostics::default(),
             sender_refusals: Refusals::default(),
             receiver_refusals: Refusals::default(),
@@ -95,7 +104,7 @@ impl<'a> World<'a> {
     }
 
     /// Brings the stream up, plays the scenario, and waits for the last losses to be numbered.
-    pub(super) fn play(mut self, incidents: &[Incident]) -> Played {
+    pub(crate) fn play(mut self, incidents: &[Incident]) -> Played {
         self.change_everything(Change::Restart);
         while self.epochs.contains(&None) {
             if !self.step(PATIENCE) {
@@ -121,7 +130,7 @@ impl<'a> World<'a> {
 
         let end = self.origin + self.scenario.end();
         while self.step(end) {}
-        while !self.judge.is_settled() && self.step(end + PATIENCE) {}
+        while !self.checker.is_settled() && self.step(end + PATIENCE) {}
         self.finish()
     }
 
@@ -131,7 +140,7 @@ impl<'a> World<'a> {
         self.diagnostics.add_refusals("receiver", &self.receiver_refusals);
         self.diagnostics.add_refusals("relay", &self.relay_refusals);
         let (elapsed, wire) = (self.elapsed(), self.network.wire());
-        let verdict = self.judge.finish(elapsed);
+        let verdict = self.checker.finish(elapsed);
         Played { verdict, wire, diagnostics: self.diagnostics, ..Played::default() }
     }
 
@@ -234,7 +243,7 @@ impl<'a> World<'a> {
         let (now, live) = (clock.read(self.now), &mut self.epochs[End::Receiver as usize]);
         receiver.poll_transmit(now, &mut self.outbox);
         while let Some(event) = receiver.poll_event(now) {
-            // Outside any epoch, this names one that the judge has never heard of.
+            // Outside any epoch, this names one that the checker has never heard of.
             let epoch = live.map_or(0, |epoch| epoch.0);
             let seen = match event {
                 Event::Delivered { seq, payload, valid_until } => {
@@ -244,7 +253,7 @@ impl<'a> World<'a> {
                 Event::Lost(seqs) => Some(Seen::Lost { epoch, seqs: seqs.start.0..seqs.end.0 }),
                 Event::Connection(notice) => note(notice, live, &mut self.diagnostics),
             };
-            seen.into_iter().for_each(|seen| self.judge.got(elapsed, seen));
+            seen.into_iter().for_each(|seen| self.checker.got(elapsed, seen));
         }
         let wakeup = receiver.next_wakeup();
         self.send_and_sleep(End::Receiver, &clock, wakeup);
@@ -264,7 +273,7 @@ impl<'a> World<'a> {
     fn send_due(&mut self, traffic: &mut Peekable<Traffic>) {
         let elapsed = self.elapsed();
         while let Some(Message { len, .. }) = traffic.next_if(|message| message.at <= elapsed) {
-            let (index, message) = (self.judge.sent(elapsed, len), Message { at: self.now, len });
+            let (index, message) = (self.checker.sent(elapsed, len), Message { at: self.now, len });
             if self.sender.paused {
                 self.ingress.push(self.sender.socket_bytes, len, || (index, message));
             } else {
@@ -281,15 +290,15 @@ impl<'a> World<'a> {
         self.payloads.fill(index, message);
         let epoch = self.epochs[End::Sender as usize].map_or(0, |epoch| epoch.0);
         match sender.send(clock.read(self.now), clock.read(at), message) {
-            Ok(seq) => self.judge.numbered(index, epoch, seq.0),
-            Err(_) => self.judge.refused(elapsed, 1),
+            Ok(seq) => self.checker.numbered(index, epoch, seq.0),
+            Err(_) => self.checker.refused(elapsed, 1),
         }
     }
 
     fn happen(&mut self, happening: Happening) {
         match happening {
             Happening::End(end, change) => {
-                self.judge.incident(self.elapsed(), end, change);
+                self.checker.incident(self.elapsed(), end, change);
                 // A process may come back to its old ports, and what is on its way to them, or not.
                 if change == Change::Restart && self.rng.bool() {
                     (0..self.relays.len()).for_each(|path| self.network.change_address(path, end));
@@ -386,7 +395,7 @@ impl<'a> World<'a> {
         if overflow > 0
             && self.sender.running().is_some_and(|sender| sender.skip(overflow).is_err())
         {
-            self.judge.refused(self.elapsed(), overflow);
+            self.checker.refused(self.elapsed(), overflow);
         }
         self.drive_sender();
     }
@@ -421,4 +430,25 @@ fn note(
             return None;
         }
     })
+}
+
+/// What came of some streams.
+#[derive(Debug, Default)]
+pub(crate) struct Played {
+    pub(crate) verdict: Verdict,
+    pub(crate) wire: Wire,
+    pub(crate) diagnostics: Diagnostics,
+    pub(crate) never_up: usize,
+    pub(crate) cpu_time: Duration,
+}
+
+impl Played {
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.verdict.merge(&other.verdict);
+        self.wire.merge(&other.wire);
+        self.diagnostics.merge(&other.diagnostics);
+        self.never_up += other.never_up;
+        self.cpu_time += other.cpu_time;
+        self
+    }
 }

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use hawser_lab::report::Report;
-use hawser_lab::scenario::{Overrides, Scenario};
-use hawser_lab::{sim, swarm};
 use hawser_proto::Policy;
+use hawser_sim::report::Report;
+use hawser_sim::scenario::{Overrides, Scenario};
+use hawser_sim::swarm;
 
 fn in_crate(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(path)
@@ -22,7 +22,7 @@ fn lean(name: &str) -> Scenario {
 }
 
 fn assert_passes(scenario: &Scenario) -> Report {
-    let outcome = sim::run(scenario);
+    let outcome = hawser_sim::run(scenario);
     assert!(outcome.report.pass, "{outcome}");
     outcome.report
 }
@@ -90,7 +90,7 @@ fn a_budget_is_kept_through_cuts_and_fades() {
         let mut scenario =
             shipped(name).with(Overrides { streams: Some(4), ..Overrides::default() }).unwrap();
         scenario.transport.budget = Some(budget);
-        let report = sim::run(&scenario).report;
+        let report = hawser_sim::run(&scenario).report;
         assert!((0.95..1.05).contains(&(report.wire_ratio / budget)), "{report}");
     }
 }
@@ -110,7 +110,7 @@ fn frames_too_big_for_the_slowest_path_are_still_covered() {
     let file =
         std::fs::read_to_string(in_crate("../../scenarios/promises/fibre-cut.toml")).unwrap();
     let one_camera = file.replace("bytes = 1200", "bytes = 1200\ncameras = 1\nfps = 30");
-    let report = sim::run(&one_camera.parse().unwrap()).report;
+    let report = hawser_sim::run(&one_camera.parse().unwrap()).report;
     assert!(report.breaches == 0 && report.on_time >= 0.999, "{report}");
 }
 
@@ -126,7 +126,7 @@ fn each_path_carries_its_share_of_the_rates() {
 fn plain_copies_break_the_promise() {
     let mut scenario = shipped("promises/fibre-cut");
     scenario.transport.policy = Some(Policy::Copies);
-    let report = sim::run(&scenario).report;
+    let report = hawser_sim::run(&scenario).report;
     assert!(!report.pass && report.breaches == 0, "{report}");
     assert!((0.996..0.999).contains(&report.on_time), "{report}");
 }
@@ -134,9 +134,9 @@ fn plain_copies_break_the_promise() {
 #[test]
 fn a_thin_backhaul_needs_the_relays_to_recode() {
     let mut scenario = shipped("promises/thin-backhaul");
-    let with = sim::run(&scenario).report.missed;
+    let with = hawser_sim::run(&scenario).report.missed;
     scenario.transport.recode = Some(false);
-    let without = sim::run(&scenario).report.missed;
+    let without = hawser_sim::run(&scenario).report.missed;
     assert!(without > 3 * with, "{with} missed with recoding, {without} without");
 }
 
@@ -147,7 +147,7 @@ fn a_seed_gives_one_run_whatever_the_threads() {
         let overrides = Overrides { seed: Some(seed), streams, seconds, ..Overrides::default() };
         let scenario = shipped("faults/restarts").with(overrides).unwrap();
         let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
-        let outcome = pool.install(|| sim::run(&scenario));
+        let outcome = pool.install(|| hawser_sim::run(&scenario));
         (outcome.report, outcome.diagnostics)
     };
     assert_eq!(play(1, 1), play(4, 1));
@@ -158,7 +158,7 @@ fn a_seed_gives_one_run_whatever_the_threads() {
 fn a_stream_that_cannot_come_up_fails() {
     let mut scenario = shipped("promises/everyday");
     scenario.paths.iter_mut().for_each(|path| path.far.loss = Some(1.0));
-    let report = sim::run(&scenario).report;
+    let report = hawser_sim::run(&scenario).report;
     assert_eq!(report.failures, ["16 streams were not up after 10 s"]);
 }
 

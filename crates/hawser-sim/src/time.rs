@@ -1,4 +1,4 @@
-//! True time, which the links and the judge share and the protocol never sees.
+//! True time, which the links and the checker share and the protocol never sees.
 
 /// A time or a length of time, in nanoseconds.
 pub type Nanos = u64;

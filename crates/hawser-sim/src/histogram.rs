@@ -57,7 +57,7 @@ impl<const BITS: u32> Histogram<BITS> {
 }
 
 /// Element `index` of a row that grows to hold it.
-pub(crate) fn slot<T: Default>(row: &mut Vec<T>, index: usize) -> &mut T {
+pub fn slot<T: Default>(row: &mut Vec<T>, index: usize) -> &mut T {
     if index >= row.len() {
         row.resize_with(index + 1, T::default);
     }

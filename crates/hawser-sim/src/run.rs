@@ -5,14 +5,6 @@
 //! whatever the threads do. The protocol takes no time here: what a busy processor costs is for the
 //! driver with real processes to show.
 
-mod agenda;
-mod clock;
-mod diagnostics;
-mod host;
-mod network;
-mod site;
-mod world;
-
 use std::fmt;
 use std::time::Duration;
 
@@ -20,21 +12,18 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
-pub use self::diagnostics::{Diagnostics, PathDiagnostics};
-use self::world::World;
-use crate::judge::Verdict;
-use crate::link::Wire;
 use crate::report::Report;
 use crate::scenario::{PATIENCE, Scenario};
 use crate::time::SECOND;
+use crate::world::{Diagnostics, Played, World};
 
 /// What came of a simulated run.
 #[derive(Clone, Debug, Serialize)]
 pub struct Outcome {
-    /// The judge's findings.
+    /// The checker's findings.
     #[serde(flatten)]
     pub report: Report,
-    /// The protocol's own account, which the judge never sees.
+    /// The protocol's own account, which the checker never sees.
     pub diagnostics: Diagnostics,
     /// The simulator's processor time for each message, protocol included. Alone of all these
     /// figures, it differs from run to run.
@@ -62,27 +51,6 @@ pub fn run(scenario: &Scenario) -> Outcome {
     }
     let sim_cpu_us_per_packet = sum.cpu_time.as_secs_f64() * 1e6 / report.sent.max(1) as f64;
     Outcome { report, diagnostics: sum.diagnostics, sim_cpu_us_per_packet }
-}
-
-/// What came of some streams.
-#[derive(Debug, Default)]
-struct Played {
-    verdict: Verdict,
-    wire: Wire,
-    diagnostics: Diagnostics,
-    never_up: usize,
-    cpu_time: Duration,
-}
-
-impl Played {
-    fn merge(mut self, other: Self) -> Self {
-        self.verdict.merge(&other.verdict);
-        self.wire.merge(&other.wire);
-        self.diagnostics.merge(&other.diagnostics);
-        self.never_up += other.never_up;
-        self.cpu_time += other.cpu_time;
-        self
-    }
 }
 
 fn thread_cpu_time() -> Duration {

@@ -4,16 +4,16 @@ use fastrand::Rng;
 
 /// A node in a tree of seeds whose root is the scenario's.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Seed(pub(crate) u64);
+pub struct Seed(pub u64);
 
 impl Seed {
     /// The child with this name.
-    pub(crate) fn named(self, name: &str) -> Self {
+    pub fn named(self, name: &str) -> Self {
         name.bytes().fold(self, |seed, byte| seed.child(byte.into()))
     }
 
     /// The child with this number. The mixing is SplitMix64's.
-    pub(crate) fn child(self, number: u64) -> Self {
+    pub fn child(self, number: u64) -> Self {
         let mix = |x: u64| {
             let x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
             let x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -22,7 +22,8 @@ impl Seed {
         Self(mix(mix(self.0.wrapping_add(0x9e37_79b9_7f4a_7c15)).wrapping_add(number)))
     }
 
-    pub(crate) fn rng(self) -> Rng {
+    /// The generator of this node.
+    pub fn rng(self) -> Rng {
         Rng::with_seed(self.0)
     }
 }

@@ -1,4 +1,4 @@
-//! The protocol's own counters, for whoever tunes it. The judge never sees them.
+//! The protocol's own counters, for whoever tunes it. The checker never sees them.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -51,10 +51,10 @@ pub struct PathDiagnostics {
 
 /// The datagrams that one kind of process refused, counted without a map's cost.
 #[derive(Debug, Default)]
-pub(super) struct Refusals([u64; DropReason::ALL.len()]);
+pub(crate) struct Refusals([u64; DropReason::ALL.len()]);
 
 impl Refusals {
-    pub(super) fn note(&mut self, outcome: Result<(), DropReason>) {
+    pub(crate) fn note(&mut self, outcome: Result<(), DropReason>) {
         if let Err(refusal) = outcome {
             self.0[refusal as usize] += 1;
         }
@@ -62,7 +62,7 @@ impl Refusals {
 }
 
 impl Diagnostics {
-    pub(super) fn add_sender(&mut self, stats: &SenderStats) {
+    pub(crate) fn add_sender(&mut self, stats: &SenderStats) {
         self.shed += stats.shed;
         for (index, theirs) in stats.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
@@ -71,7 +71,7 @@ impl Diagnostics {
         }
     }
 
-    pub(super) fn add_receiver(&mut self, stats: &ReceiverStats) {
+    pub(crate) fn add_receiver(&mut self, stats: &ReceiverStats) {
         self.repaired += stats.repaired;
         for (index, theirs) in stats.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
@@ -81,11 +81,11 @@ impl Diagnostics {
         }
     }
 
-    pub(super) fn add_relay(&mut self, path: usize, stats: &RelayStats) {
+    pub(crate) fn add_relay(&mut self, path: usize, stats: &RelayStats) {
         slot(&mut self.paths, path).recoded += stats.recoded;
     }
 
-    pub(super) fn add_refusals(&mut self, who: &str, refusals: &Refusals) {
+    pub(crate) fn add_refusals(&mut self, who: &str, refusals: &Refusals) {
         for (refusal, count) in
             DropReason::ALL.iter().zip(refusals.0).filter(|(_, count)| *count > 0)
         {
@@ -93,7 +93,7 @@ impl Diagnostics {
         }
     }
 
-    pub(super) fn add_alarm(&mut self, alarm: Alarm) {
+    pub(crate) fn add_alarm(&mut self, alarm: Alarm) {
         use Alarm::{DriftExceeded, MinDelayContradicted, RelayShutOut};
         let blames =
             matches!(alarm, RelayShutOut { .. } | MinDelayContradicted { .. } | DriftExceeded);
@@ -101,7 +101,7 @@ impl Diagnostics {
         *self.alarms.entry(alarm.to_string()).or_default() += 1;
     }
 
-    pub(super) fn merge(&mut self, other: &Self) {
+    pub(crate) fn merge(&mut self, other: &Self) {
         self.shed += other.shed;
         self.repaired += other.repaired;
         self.sender_wakeups += other.sender_wakeups;
@@ -124,7 +124,7 @@ impl Diagnostics {
         }
     }
 
-    pub(super) fn write(&self, f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
+    pub(crate) fn write(&self, f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
         let each = |count: u64| count as f64 / report.sent.max(1) as f64;
         writeln!(f, "The protocol's own counters, for each message:")?;
         writeln!(

@@ -3,9 +3,9 @@
 mod common;
 
 use common::one_path;
-use hawser_lab::link::{Link, LinkId, Wire};
-use hawser_lab::scenario::{Direction, Hop, Scenario};
-use hawser_lab::time::{MILLI, Nanos, SECOND};
+use hawser_sim::link::{Link, LinkId, Wire};
+use hawser_sim::scenario::{Direction, Hop, Scenario};
+use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 const FAR: LinkId = LinkId { stream: 0, path: 0, hop: Hop::Far, direction: Direction::Forward };
 const BACK: LinkId = LinkId { direction: Direction::Back, ..FAR };

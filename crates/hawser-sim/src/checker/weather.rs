@@ -10,7 +10,7 @@ use crate::time::{self, MILLI, Nanos};
 const SETTLING: Nanos = 500 * MILLI;
 /// Even a silent stream must send about this often, to number its last losses in time.
 const IDLE_DATAGRAMS_PER_SECOND: f64 = 40.0;
-/// A path's own losses can silence it for a while. The judge holds that the paths worked only when
+/// A path's own losses can silence it for a while. The checker holds that the paths worked only when
 /// the chance of all of them being silent is below this.
 const DOUBT: f64 = 1e-6;
 

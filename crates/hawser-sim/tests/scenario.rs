@@ -5,9 +5,9 @@ mod common;
 use std::path::Path;
 
 use common::{one_path, one_path_text};
-use hawser_lab::scenario::{Change, Direction, Overrides, Scenario};
-use hawser_lab::time::{MILLI, SECOND};
-use hawser_lab::traffic::{Message, Traffic};
+use hawser_sim::scenario::{Change, Direction, Overrides, Scenario};
+use hawser_sim::time::{MILLI, SECOND};
+use hawser_sim::traffic::{Message, Traffic};
 
 fn shipped(name: &str) -> Scenario {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");

@@ -11,7 +11,7 @@ use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::fault::Spells;
+pub use self::fault::Spells;
 pub use self::fault::{Action, Change, CutDirection, End, Fault, Incident, Process};
 pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
 use crate::seed::Seed;
@@ -275,7 +275,7 @@ impl Scenario {
     }
 
     /// The seed of one of a stream's random processes.
-    pub(crate) fn seed_for(&self, process: &str, stream: usize) -> Seed {
+    pub fn seed_for(&self, process: &str, stream: usize) -> Seed {
         Seed(self.seed).named(process).child(stream as u64)
     }
 }

@@ -249,7 +249,7 @@ impl fmt::Display for Action {
 
 /// The spells for which one fault is in force.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Spells {
+pub struct Spells {
     first: Nanos,
     length: Nanos,
     period: Nanos,
@@ -263,7 +263,8 @@ impl Spells {
         start..self.end.min(start + self.length)
     }
 
-    pub(crate) fn iter(self) -> impl DoubleEndedIterator<Item = Range<Nanos>> {
+    /// Every interval, in order.
+    pub fn iter(self) -> impl DoubleEndedIterator<Item = Range<Nanos>> {
         (0..self.count).map(move |n| self.nth(n))
     }
 
@@ -340,7 +341,8 @@ impl Scenario {
         last.map(|spell| spell.end).max().unwrap_or(0)
     }
 
-    pub(crate) fn spells(&self, fault: &Fault) -> Spells {
+    /// When `fault` is in force.
+    pub fn spells(&self, fault: &Fault) -> Spells {
         let (first, end) = (time::seconds(fault.at_s), self.end());
         let period = fault.every_s.map_or(end, time::seconds);
         let length = match fault.action {
