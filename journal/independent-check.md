@@ -144,7 +144,7 @@ when compilers filled the cores. The run itself took 3.5 cores, so 100 busy cran
 | --- | --- | --- |
 | amplification | The replacement is right: a copy of a datagram still in flight is no replay, and another test shows that such a copy redirects nothing. But it skipped repairs, and saw only answers given at once. | It replays repairs too, and nothing may go to the outsider in the ten seconds after. |
 | memory under a flood | Its limit was raised twice, from 1,000 bytes to 11,000, which the rule on fault tests forbids. The final form keeps the harness's queues out and is back under 1,000, with no growth over the last 100,000 datagrams. As strict as at first. No time passes in it, so it cannot see growth on a timer. | Unchanged. |
-| `Recode::All` and the MTU | **Weaker.** It went from no miss to half missed, with one pair of MTUs and other traffic. And the failure was real: on the old traffic that mode misses 20 of 880 messages at MTU 1,400 and 479 at 9,000, with no loss on any path. The likely cause is its window, a count that reaches back past what the receiver keeps. The mode only sizes a relay, for which a constant window is the point, so it stays. | Four pairs of MTUs and both kinds of traffic; no miss on a busy stream at MTUs up to 1,400. The no-miss demand on a slow stream is **not** restored, and the document says that it does not hold. |
+| `Recode::All` and the MTU | **Weaker.** It went from no miss to half missed, with one pair of MTUs and other traffic. And the failure was real: on the old traffic that mode misses 20 of 880 messages at MTU 1,400 and 479 at 9,000, with no loss on any path. The likely cause is its window, a count that reaches back past what the receiver keeps. The mode only sizes a relay, for which a constant window is the point, so it stays. | Four pairs of MTUs and both kinds of traffic; no miss on a busy stream at MTUs up to 1,400. The no-miss demand on a slow stream was not restored in 0.1.0. It is now, since the window is also limited in time. |
 | the first lie | Stricter in what matters: with `Reserve::restore` taken out it fails, and the old one passes. But it compared only the sums of 17 runs, and the old scene was dropped. | Each run is compared, and the old scene is back beside it. |
 | a liar against a cut | Paired fades are a better test. But the seeds went from 3 to 4 to 2, and 0.1 points on a cut that costs 0.2 let a liar be 60% worse. | Four seeds, and 0.03 points. The worst lie is 0.006 points over the cut. |
 

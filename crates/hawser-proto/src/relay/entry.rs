@@ -127,9 +127,8 @@ impl ForwardingEntry {
             near: 2 * FIRST_NUMBER,
             seen: ReplayWindow::new(0),
         });
-        if recode == Recode::Fitted {
-            window.recoder.retire_stamped_before((arrived - sender.report.horizon).as_nanos());
-        }
+        // The decoder forgets old symbols, and cannot use a combination that names one of them.
+        window.recoder.retire_stamped_before((arrived - sender.report.horizon).as_nanos());
         if kind == Kind::Source {
             let (number, symbol) = split_source(content, window.near)?;
             if window.seen.is_fresh(number) {

@@ -52,6 +52,7 @@ fn messages_of_every_length_arrive_and_no_datagram_is_over_its_mtu() {
         (576, 1400, true, Recode::Fitted),
         (1400, 1280, true, Recode::Fitted),
         (1400, 1400, false, Recode::Off),
+        (1400, 1400, false, Recode::All { window: 64 }),
         (9000, 9000, false, Recode::Fitted),
     ];
     for (near_mtu, far_mtu, ipv6, recode) in cases {
@@ -68,23 +69,18 @@ fn messages_of_every_length_arrive_and_no_datagram_is_over_its_mtu() {
     }
 }
 
-/// That mode is for sizing a relay. Its window is a count and not a time, so a stream with few
-/// symbols is mixed with some that the receiver has forgotten, and then only safety is promised.
 #[test]
-fn a_relay_that_recodes_everything_keeps_to_the_mtu_and_loses_nothing_of_a_busy_stream() {
+fn a_relay_that_recodes_everything_keeps_to_the_mtu_and_loses_nothing_of_a_slow_or_busy_stream() {
     let cases = [(576, 1400, true), (1400, 1280, true), (1400, 1400, false), (9000, 9000, false)];
     for (near_mtu, far_mtu, ipv6) in cases {
-        for (per_second, longest) in [(300, 4_000), (1_000, 2_000)] {
+        for (per_second, longest) in [(20, 1_200), (100, 1_200), (300, 4_000), (1_000, 2_000)] {
             let mut plan = Plan::kestrel(3).streams(1, per_second);
             plan.traffic.lengths = 0..=longest;
             (plan.paths.iter_mut()).for_each(|it| (it.near.mtu, it.far.mtu) = (near_mtu, far_mtu));
             let mut harbour = Plan { ipv6, recode: Recode::All { window: 32 }, ..plan }.open();
             harbour.run(2 * SECOND);
-            harbour.settle();
-            let (missed, sent) = harbour.missed(0..harbour.now);
-            let is_busy = per_second == 1_000 && near_mtu <= 1400;
-            let most = if is_busy { 0 } else { sent - 1 };
-            assert!(missed <= most, "{missed} of {sent} missed at MTU {near_mtu}");
+            println!("MTUs {near_mtu} and {far_mtu}, {per_second} messages a second");
+            harbour.expect_no_miss(0);
             assert_eq!(harbour.ends[CRANE].alarms(), []);
         }
     }

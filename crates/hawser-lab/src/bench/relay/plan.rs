@@ -65,7 +65,8 @@ impl Options {
     /// How long the senders ask the relay to hold a packet for.
     pub(super) fn horizon(&self) -> Nanos {
         let span = |window| time::seconds(f64::from(window) * self.streams as f64 / self.pps);
-        self.window.filter(|_| !self.recode_all).map_or(HORIZON, span)
+        // With `recode_all` the window must always be full, even when packets come unevenly.
+        if self.recode_all { 4 * span(self.window()) } else { self.window.map_or(HORIZON, span) }
     }
 
     pub(super) fn stages(&self, start: Nanos) -> Vec<Stage> {
