@@ -6,6 +6,15 @@ hawser=$ROOT/usr/bin/hawser
 share=$ROOT/usr/share
 test -z "$(dpkg --verify hawser | grep -v /usr/share/)"
 
+# The program has the services and no test code. The whole program shows that the search can succeed.
+test_code='hawser_lab|hawser_sim|hawser_proto::(puppet|insider|testing)'
+nm --demangle "$HAWSER_BUILD/hawser" | grep -Eq "$test_code"
+nm --demangle "$HAWSER_BUILD/hawser-service" >symbols
+grep -q hawser_daemon::relay symbols
+if grep -E "$test_code" symbols; then exit 1; fi
+strip -o stripped "$HAWSER_BUILD/hawser-service"
+cmp stripped "$hawser"
+
 # The units are sound, and hardened to an exposure of at most 1.5 out of 10.
 for kind in endpoint relay; do
     sed "s|/usr/bin/hawser|$hawser|" "$ROOT/lib/systemd/system/hawser-$kind@.service" >hawser-$kind@.service

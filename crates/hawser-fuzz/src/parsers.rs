@@ -2,8 +2,8 @@
 
 use std::sync::LazyLock;
 
-use hawser::frame::Frame;
 use hawser_codec::{Equation, MAX_NAMED, MAX_SPAN};
+use hawser_daemon::adapters::udp::frame::Frame;
 use hawser_proto::insider::parse_as_everything;
 use hawser_proto::{StreamConfig, Time};
 

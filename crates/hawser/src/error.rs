@@ -20,7 +20,7 @@ pub enum Error {
     /// The system refused a thread, a descriptor or random bytes.
     #[error("the system refused a resource: {0}{remedy}", remedy = remedy(.0))]
     System(io::Error),
-    /// A stream of a [`Gateway`](crate::Gateway) has no address for its application.
+    /// A stream of a gateway has no address for its application.
     #[error("stream `{0}` has no `gateway`; give the application's UDP address")]
     NoGateway(String),
     /// The stream's name is taken, or its id is within its role.

@@ -1,13 +1,10 @@
 //! One ordered, low-delay stream over several lossy paths.
 //!
 //! Every message is handed over intact, in order and within its deadline, or is reported lost by
-//! number. This crate puts the protocol of [`hawser_proto`] on sockets and threads, in three forms:
+//! number. An [`Endpoint`] runs the protocol of [`hawser_proto`] on sockets and threads of its own.
+//! It starts from a [`config`], and stops when it is dropped. The UDP gateway, the relay and the
+//! metrics server are in the crate `hawser-daemon`.
 //!
-//! - an [`Endpoint`], for a program that links the library;
-//! - a [`Gateway`], for programs that speak UDP, which is what `hawser endpoint` runs;
-//! - a [`Relay`], which is what `hawser relay` runs.
-//!
-//! Each is started from its [`config`], works on threads of its own, and stops when it is dropped.
 //! The feature `tokio` adds the module `tokio`, whose handles can be awaited.
 //!
 //! A console:
@@ -23,27 +20,16 @@
 //! ```
 
 pub mod config;
-pub mod frame;
-pub mod monitor;
-pub mod notice;
+pub mod runtime;
 pub mod stats;
 
-mod backlog;
-mod clock;
-mod crew;
-mod engine;
+mod endpoint;
 mod error;
-mod gateway;
-mod library;
-mod packed;
-mod relay;
 
-pub use clock::now;
-pub use engine::EndpointControl;
-pub use error::Error;
-pub use gateway::{Changes, Gateway};
-pub use hawser_proto::{Alarm, ConnectionEvent, Epoch, MAX_MESSAGE, Route, Seq, Time, TimeDelta};
 #[cfg(feature = "tokio")]
-pub use library::tokio;
-pub use library::{Endpoint, Event, Message, Receiver, RecvError, SendError, Sender, Sent};
-pub use relay::{Relay, RelayControl};
+pub use endpoint::tokio;
+pub use endpoint::{Endpoint, Event, Message, Receiver, RecvError, SendError, Sender, Sent};
+pub use error::Error;
+pub use hawser_proto::{Alarm, ConnectionEvent, Epoch, MAX_MESSAGE, Route, Seq, Time, TimeDelta};
+pub use runtime::EndpointControl;
+pub use runtime::clock::now;

@@ -1,8 +1,8 @@
-//! Snapshots of what an endpoint or a relay has done since it started.
+//! Snapshots of what an endpoint has done since it started.
 
 use std::ops::AddAssign;
 
-use hawser_proto::{DropReason, ReceiverStats, RelayStats, Role, SenderStats, StreamId, Time};
+use hawser_proto::{DropReason, ReceiverStats, Role, SenderStats, StreamId, Time};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -63,19 +63,6 @@ pub struct Handover {
     pub late: u64,
 }
 
-/// A relay.
-#[derive(Clone, Debug, Default)]
-pub struct RelaySnapshot {
-    /// The protocol's figures.
-    pub protocol: RelayStats,
-    /// Its datagrams.
-    pub datagrams: Datagrams,
-    /// Datagrams that came to one thread and were passed to the one that has their stream.
-    pub redirected: u64,
-    /// Batches that were forwarded without recoding, because the relay was behind.
-    pub shed_batches: u64,
-}
-
 /// What became of the datagrams on the paths.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Datagrams {
@@ -97,13 +84,15 @@ impl Datagrams {
         DropReason::ALL.into_iter().zip(self.refused)
     }
 
-    pub(crate) fn note_outcome(&mut self, outcome: Result<(), DropReason>) {
+    /// Counts a datagram as dropped if `outcome` is an error.
+    pub fn note_outcome(&mut self, outcome: Result<(), DropReason>) {
         if let Err(refusal) = outcome {
             self.refused[refusal as usize] += 1;
         }
     }
 
-    pub(crate) fn note_sent(&mut self, offered: usize, dropped: usize) {
+    /// Counts datagrams that were offered to the kernel, of which it did not take `dropped`.
+    pub fn note_sent(&mut self, offered: usize, dropped: usize) {
         self.sent += (offered - dropped) as u64;
         self.unsent += dropped as u64;
     }
@@ -116,19 +105,5 @@ impl AddAssign for Datagrams {
         self.unsent += other.unsent;
         self.overflowed += other.overflowed;
         self.refused.iter_mut().zip(other.refused).for_each(|(sum, count)| *sum += count);
-    }
-}
-
-impl AddAssign for RelaySnapshot {
-    fn add_assign(&mut self, other: Self) {
-        self.protocol.streams += other.protocol.streams;
-        self.protocol.active_streams += other.protocol.active_streams;
-        self.protocol.draining |= other.protocol.draining;
-        self.protocol.forwarded += other.protocol.forwarded;
-        self.protocol.recoded += other.protocol.recoded;
-        self.protocol.bytes += other.protocol.bytes;
-        self.datagrams += other.datagrams;
-        self.redirected += other.redirected;
-        self.shed_batches += other.shed_batches;
     }
 }

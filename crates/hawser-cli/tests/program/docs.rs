@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use hawser::notice::Line;
+use hawser_daemon::log::Line;
 
 use crate::site::Site;
 

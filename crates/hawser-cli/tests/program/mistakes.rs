@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hawser::notice::Event;
+use hawser_daemon::log::Event;
 
 use crate::site::{PATIENCE, Service, Site, eventually, free_ports};
 

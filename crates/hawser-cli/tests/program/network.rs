@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::process::{Command, Stdio};
 
-use hawser::notice::{Event, Line};
+use hawser_daemon::log::{Event, Line};
 use rustix::process::Signal;
 
 use crate::docs::{README, blocks};

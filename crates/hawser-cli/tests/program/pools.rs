@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use hawser::notice::Event;
+use hawser_daemon::log::Event;
 
 use crate::namespace::{isolate, run};
 use crate::quay::{Quay, changes, drain};

@@ -2,7 +2,7 @@
 
 use std::net::UdpSocket;
 
-use hawser::notice::Event;
+use hawser_daemon::log::Event;
 use rustix::process::Signal;
 
 use crate::quay::{Quay, changes};

@@ -4,8 +4,8 @@ use std::fs;
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
-use hawser::frame::{Body, Frame};
-use hawser::notice::Event;
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_daemon::log::Event;
 use rustix::process::Signal;
 
 use crate::site::{PATIENCE, Service, Site, free_ports};

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
-use hawser::frame::{Body, Frame};
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_io::{Inbox, Options, Poller, Socket, now};
 
 use super::stage::Stage;

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::process::ChildStdout;
 
 use anyhow::Result;
-use hawser::notice::Line;
+use hawser_daemon::log::Line;
 use nix::sys::signal::Signal;
 
 use super::Settings;

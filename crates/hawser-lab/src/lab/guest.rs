@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use hawser::notice::{Event, Line};
+use hawser_daemon::log::{Event, Line};
 use hawser_io::now;
 
 use super::Settings;

@@ -8,7 +8,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::thread::{self, Scope};
 
 use anyhow::{Result, ensure};
-use hawser::notice::{Event, Line};
+use hawser_daemon::log::{Event, Line};
 use hawser_io::{Poller, now};
 use nix::unistd::Pid;
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
-use hawser::frame;
+use hawser_daemon::adapters::udp::frame;
 use serde::{Deserialize, Serialize};
 
 use hawser_sim::scenario::{Action, Change, End, Incident, Overrides, Process, Scenario};

@@ -53,7 +53,7 @@ pub struct StreamSettings {
 pub struct GatewaySettings {
     /// A sender listens here; a receiver sends here.
     pub address: SocketAddr,
-    /// A receiver sends [frames](crate::frame), not bare messages.
+    /// A receiver sends frames, not bare messages.
     pub framed: bool,
 }
 

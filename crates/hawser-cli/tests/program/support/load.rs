@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use hawser::Epoch;
-use hawser::frame::{Body, Frame};
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use parking_lot::Mutex;
 
 use crate::site::eventually;

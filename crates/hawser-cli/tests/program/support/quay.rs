@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 
-use hawser::Changes;
 use hawser::config::text::Text;
-use hawser::notice::Event;
+use hawser_daemon::log::Changes;
+use hawser_daemon::log::Event;
 use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamId, TokenClaims};
 
 use crate::load::Load;

@@ -12,8 +12,8 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hawser::Changes;
-use hawser::notice::{Event, Line};
+use hawser_daemon::log::Changes;
+use hawser_daemon::log::{Event, Line};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 

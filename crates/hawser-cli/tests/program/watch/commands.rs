@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use hawser::monitor::{Service, Status, Target};
+use hawser_daemon::monitor::{Service, Status, Target};
 
 use super::{FIBRE, Harbour, RECEIVER, SENDER, eventually, output};
 use crate::site::{Site, free_ports};

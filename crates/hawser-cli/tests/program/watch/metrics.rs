@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
 
-use hawser::monitor::Target;
+use hawser_daemon::monitor::Target;
 
 use super::{FIBRE, GUIDE, Harbour, RECEIVER, SENDER, eventually, metric_names, output};
 use crate::site::{PATIENCE, Site, free_ports};

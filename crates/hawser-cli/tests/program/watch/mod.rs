@@ -9,7 +9,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
-use hawser::monitor::{self, EndpointStatus, Target};
+use hawser_daemon::monitor::{self, EndpointStatus, Target};
 
 use crate::site::{self, Service, Site, free_ports, output};
 

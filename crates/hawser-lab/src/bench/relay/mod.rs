@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hawser::config::{RecodeEntry, RelayFile, Secret, to_toml};
-use hawser::notice::{Event, Line};
+use hawser_daemon::log::{Event, Line};
 use hawser_io::now;
 use hawser_proto::PoolSecret;
 use serde::de::DeserializeOwned;

@@ -1,0 +1,116 @@
+//! From the application's datagrams to a sender.
+//!
+//! A message's deadline runs from when the kernel got it, so time spent in the socket counts. What
+//! the socket had no room for gets its numbers all the same, in its place, and so is reported lost.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use hawser_io::{Inbox, Options, Socket};
+use hawser_proto::{ConnectionEvent, SendError, Sender, Time};
+
+use crate::log::StreamLog;
+use hawser::runtime::MessageSource;
+use hawser::runtime::backlog::StreamEvent;
+use hawser::stats::Handover;
+
+/// The most batches that one turn takes, so that a hasty application cannot starve the others.
+const BATCHES: usize = 8;
+
+pub(super) struct Ingress {
+    socket: Socket,
+    log: StreamLog,
+    counts: Handover,
+    /// Refusals that are not in the log yet. A line for each would flood it.
+    unlogged: Option<(u64, SendError)>,
+    /// Whether datagrams have come since the socket's drops were last asked for.
+    unaudited: bool,
+}
+
+impl Ingress {
+    pub fn bind(address: SocketAddr, log: StreamLog) -> io::Result<Self> {
+        // With GRO the kernel counts a dropped run as one, and the rest would be silently missing.
+        let socket = Socket::bind(address, &Options { coalesce: false, ..Options::default() })?;
+        Ok(Self { socket, log, counts: Handover::default(), unlogged: None, unaudited: false })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.socket.local_addr()
+    }
+
+    fn skip(&mut self, sender: &mut Sender, dropped: u32) {
+        if dropped > 0 {
+            match sender.skip(dropped.into()) {
+                Ok(()) => self.counts.lost += u64::from(dropped),
+                Err(why) => self.refuse(dropped.into(), why),
+            }
+        }
+    }
+
+    fn refuse(&mut self, count: u64, why: SendError) {
+        self.counts.refused += count;
+        // No UDP datagram is too long for a message, so the reason does not vary.
+        self.unlogged.get_or_insert((0, why)).0 += count;
+    }
+
+    fn log_refusals(&mut self) {
+        if let Some((count, why)) = self.unlogged.take() {
+            self.log.write(StreamEvent::Refused { count, why });
+        }
+    }
+}
+
+impl MessageSource for Ingress {
+    fn feed(&mut self, sender: &mut Sender, inbox: &mut Inbox) {
+        self.unaudited = true;
+        for _ in 0..BATCHES {
+            // After an error the inbox is empty, and the datagrams wait for the next turn.
+            self.socket.recv(inbox).ok();
+            let now = Time::from_nanos(inbox.read_at());
+            for datagram in inbox.iter() {
+                self.skip(sender, datagram.dropped_before);
+                if let Err(why) =
+                    sender.send(now, Time::from_nanos(datagram.arrived), datagram.bytes)
+                {
+                    self.refuse(1, why);
+                }
+            }
+            self.skip(sender, inbox.dropped_after());
+            if inbox.is_drained() {
+                break;
+            }
+        }
+    }
+
+    fn notify(&mut self, notice: ConnectionEvent) {
+        self.log_refusals();
+        self.log.write(StreamEvent::Connection(notice));
+    }
+
+    fn maintain(&mut self) -> bool {
+        self.log_refusals();
+        std::mem::take(&mut self.unaudited) && self.socket.audit_drops().unwrap_or(false)
+    }
+
+    fn close(&mut self) {
+        // So that the last `feed` numbers the last drops.
+        self.socket.audit_drops().ok();
+    }
+
+    fn counts(&self) -> Handover {
+        self.counts
+    }
+}
+
+impl AsFd for Ingress {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl Drop for Ingress {
+    fn drop(&mut self) {
+        self.log_refusals();
+    }
+}

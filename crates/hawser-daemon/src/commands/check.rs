@@ -1,0 +1,59 @@
+//! `hawser check`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use hawser::config::{ConfigError, Settings};
+use hawser_proto::Role;
+
+use crate::commands::service::warn;
+
+/// Check an endpoint's or a relay's configuration without running it
+///
+/// This reads the secrets and looks up the names, as the service would, but opens no socket. It
+/// is stricter than the service, which runs without a path whose name is not found or whose pass has
+/// expired.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The files to check
+    #[arg(required = true)]
+    config: Vec<PathBuf>,
+    /// Like the service, only warn of a name that is not found or a pass that has expired
+    #[arg(long)]
+    allow_outages: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let mut outcome = ExitCode::SUCCESS;
+    for file in &args.config {
+        match Settings::load(file) {
+            Ok(Settings::Relay(relay)) => {
+                warn(&relay.warnings);
+                println!("{}: ok, a relay on {}", file.display(), relay.listen);
+            }
+            Ok(Settings::Endpoint(endpoint))
+                if !args.allow_outages && endpoint.warnings.iter().any(ConfigError::is_outage) =>
+            {
+                for warning in &endpoint.warnings {
+                    let gravity = if warning.is_outage() { "error" } else { "warning" };
+                    eprintln!("{gravity}: {warning}");
+                }
+                outcome = ExitCode::FAILURE;
+            }
+            Ok(Settings::Endpoint(endpoint)) => {
+                warn(&endpoint.warnings);
+                // A program that links the library needs no gateway, so this is no error yet.
+                warn(endpoint.require_gateways().map_err(|e| e.in_file(file)).err().as_slice());
+                let [sending, receiving] = [Role::Sender, Role::Receiver]
+                    .map(|role| endpoint.streams.iter().filter(|s| s.role == role).count());
+                let streams = format!("streams: {sending} sending, {receiving} receiving");
+                println!("{}: ok, an endpoint ({streams})", file.display());
+            }
+            Err(error) => {
+                eprintln!("error: {error}");
+                outcome = ExitCode::FAILURE;
+            }
+        }
+    }
+    Ok(outcome)
+}

@@ -1,0 +1,58 @@
+//! The commands of the `hawser` program that an operator uses: arguments, output and exit codes.
+
+mod check;
+mod fleet;
+mod init;
+mod keygen;
+mod manuals;
+mod pass;
+mod service;
+mod watch;
+
+use std::process::ExitCode;
+
+/// One command, with its arguments.
+#[derive(clap::Subcommand)]
+#[expect(missing_docs, reason = "clap takes each command's help from its arguments' type")]
+#[non_exhaustive]
+pub enum Command {
+    Init(init::Args),
+    Check(check::Args),
+    Endpoint(service::endpoint::Args),
+    Relay(service::relay::Args),
+    Status(watch::status::Args),
+    Top(watch::top::Args),
+    Drain(watch::drain::Args),
+    Fleet(fleet::Args),
+    Keygen(keygen::Args),
+    Pass(pass::Args),
+    Manuals(manuals::Args),
+}
+
+impl Command {
+    /// Runs the command. `program` is the whole command line interface, which `manuals` describes.
+    pub fn run(self, program: &clap::Command) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Init(args) => init::run(args),
+            Self::Check(args) => check::run(args),
+            Self::Endpoint(args) => service::endpoint::run(args),
+            Self::Relay(args) => service::relay::run(args),
+            Self::Status(args) => watch::status::run(args),
+            Self::Top(args) => watch::top::run(args),
+            Self::Drain(args) => watch::drain::run(args),
+            Self::Fleet(args) => fleet::run(args),
+            Self::Keygen(args) => keygen::run(args),
+            Self::Pass(args) => pass::run(args),
+            Self::Manuals(args) => manuals::run(args, program),
+        }
+    }
+}
+
+/// Sets the process up, runs `command`, and prints its error if it fails.
+pub fn main(command: impl FnOnce() -> anyhow::Result<ExitCode>) -> ExitCode {
+    hawser_io::reserve_heap();
+    command().unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,115 @@
+//! `hawser endpoint`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use crate::adapters::udp::Gateway;
+use crate::log::Changes;
+use crate::log::Event;
+use anyhow::Context;
+use hawser::Error;
+use hawser::config::{ConfigError, EndpointSource};
+use parking_lot::Mutex;
+
+use crate::commands::service::{self, Orders, adviser, warn};
+
+/// The file is resolved at least this often during an outage, as just after a boot.
+const RETRY_EVERY: Duration = Duration::from_secs(5);
+
+/// Carry the datagrams of programs that speak UDP, as one end of one stream or of thousands
+///
+/// Losses, epochs, alarms and obstacles come out as JSON lines. SIGHUP reads the file again, and starts, stops
+/// and reroutes streams without disturbing the others; a bad file changes nothing. SIGTERM or SIGINT
+/// ends each epoch cleanly, with its last number.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The endpoint's file, as `hawser init` or `hawser fleet` writes it
+    config: PathBuf,
+}
+
+pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
+    let Orders { stops, reloads } = Orders::catch()?;
+    let mut source = EndpointSource::read(&config)?;
+    let settings = source.resolve()?;
+    settings.require_gateways().map_err(|error| error.in_file(&config))?;
+    let warnings = settings.warnings.clone();
+    warn(&warnings);
+    let gateway = Gateway::start(settings, std::io::stdout())
+        .with_context(|| config.display().to_string())?;
+    let (control, watched) = (gateway.control(), gateway.control());
+    service::ready(move || control.ping())?;
+
+    let gateway = Arc::new(Mutex::new(Some(gateway)));
+    let shared = gateway.clone();
+    adviser::of_endpoint(watched, move |event| announce(&shared, event))?;
+    let keeper = Keeper { config, source, warnings, gateway: gateway.clone() };
+    service::spawn("keeper", move || keeper.run(&reloads))?;
+    service::wait_for_stop(&stops);
+    gateway.lock().take().into_iter().for_each(Gateway::shutdown);
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Keeps the gateway in line with its file, the DNS and the interfaces. It has a thread of its
+/// own, so that a slow DNS holds up neither a packet nor a stop.
+struct Keeper {
+    config: PathBuf,
+    /// The file that is in force, and what was last said of it.
+    source: EndpointSource,
+    warnings: Vec<ConfigError>,
+    /// Taken away when the service stops.
+    gateway: Arc<Mutex<Option<Gateway>>>,
+}
+
+impl Keeper {
+    fn run(mut self, reloads: &mpsc::Receiver<()>) {
+        loop {
+            let mut wait = Duration::from(self.source.look_up_every());
+            if self.warnings.iter().any(ConfigError::is_outage) {
+                wait = wait.min(RETRY_EVERY);
+            }
+            if service::came(reloads, wait) {
+                let outcome = service::reload(|| self.reload());
+                announce(&self.gateway, outcome);
+            } else if let Err(error) = self.look_up_again() {
+                service::complain("warning", format_args!("{error:#}"));
+            }
+        }
+    }
+
+    fn reload(&mut self) -> anyhow::Result<Changes> {
+        let mut source = self.source.read_again()?;
+        let settings = source.resolve()?;
+        let changes = self.with_gateway(|gateway| gateway.reload(&settings))?;
+        warn(&settings.warnings);
+        (self.source, self.warnings) = (source, settings.warnings);
+        Ok(changes)
+    }
+
+    /// This is also how a pass that nears its end comes to draw a warning.
+    fn look_up_again(&mut self) -> anyhow::Result<()> {
+        let settings = self.source.resolve()?;
+        let rerouted = self.with_gateway(|it| it.control().reroute_all(&settings.streams))?;
+        warn(settings.warnings.iter().filter(|warning| !self.warnings.contains(warning)));
+        self.warnings = settings.warnings;
+        if rerouted > 0 {
+            announce(&self.gateway, Event::Rerouted { streams: rerouted });
+        }
+        Ok(())
+    }
+
+    fn with_gateway<T>(
+        &self,
+        act: impl FnOnce(&mut Gateway) -> Result<T, Error>,
+    ) -> anyhow::Result<T> {
+        let outcome = self.gateway.lock().as_mut().map_or(Err(Error::Stopped), act);
+        outcome.with_context(|| self.config.display().to_string())
+    }
+}
+
+fn announce(gateway: &Mutex<Option<Gateway>>, event: Event) {
+    if let Some(gateway) = &*gateway.lock() {
+        gateway.announce(event);
+    }
+}

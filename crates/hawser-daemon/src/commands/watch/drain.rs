@@ -1,0 +1,79 @@
+//! `hawser drain`
+
+use std::net::SocketAddr;
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::monitor::{RelayStatus, Service, Status, Target};
+use anyhow::{Context, bail};
+
+use super::{ask, local};
+
+/// A process may serve the same status for a quarter of a second.
+const ASK_EVERY: Duration = Duration::from_millis(300);
+
+/// Move a relay's streams to the rest of its pool, so that it can be stopped unnoticed
+///
+/// Run it on the relay's machine, as root or as the relay's user. The relay goes on forwarding until
+/// each stream has moved, and takes no new ones until --undo or a restart.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where the relay listens; needed only if this machine runs several
+    relay: Option<SocketAddr>,
+    /// Have it take streams again
+    #[arg(long)]
+    undo: bool,
+    /// How long to wait for the last stream to leave
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, conflicts_with = "undo")]
+    wait: Duration,
+}
+
+pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
+    let (target, listen) = find(relay)?;
+    let about = || format!("the relay on {listen}");
+    target.set_draining(!undo).with_context(about)?;
+    if undo {
+        println!("{} takes streams again", about());
+        return Ok(ExitCode::SUCCESS);
+    }
+    let started = Instant::now();
+    loop {
+        thread::sleep(ASK_EVERY);
+        match as_relay(target.status(0).with_context(about)?).with_context(about)? {
+            RelayStatus { draining: false, .. } => bail!("somebody has undone the draining"),
+            RelayStatus { active_streams: 0, .. } => break,
+            RelayStatus { active_streams, .. } if started.elapsed() >= wait => bail!(
+                "{} is draining, but still carries streams ({active_streams}); see that the rest \
+                 of its pool is up and has room, or run this again with --undo",
+                about()
+            ),
+            _ => {}
+        }
+    }
+    println!("{} carries no stream, and can be stopped", about());
+    Ok(ExitCode::SUCCESS)
+}
+
+fn find(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, SocketAddr)> {
+    let relay = |(target, status): super::Answer| Some((target, as_relay(status.ok()?)?.listen));
+    let relays: Vec<_> = ask(local()?, 0).into_iter().filter_map(relay).collect();
+    let mut fitting = relays.iter().filter(|(_, listen)| wanted.is_none_or(|it| it == *listen));
+    match (fitting.next(), fitting.next()) {
+        (Some(only), None) => Ok(only.clone()),
+        _ if relays.is_empty() => {
+            bail!("no relay answers on this machine; run this on the relay's")
+        }
+        _ => {
+            let addresses: Vec<_> = relays.iter().map(|(_, listen)| listen.to_string()).collect();
+            bail!("give the address of one of this machine's relays: {}", addresses.join(", "))
+        }
+    }
+}
+
+fn as_relay(status: Status) -> Option<RelayStatus> {
+    match status.service {
+        Service::Relay(relay) => Some(relay),
+        Service::Endpoint(_) => None,
+    }
+}

@@ -1,0 +1,46 @@
+//! The commands that look at running processes: `hawser status`, `hawser top` and `hawser drain`.
+
+pub mod drain;
+pub mod status;
+pub mod top;
+
+mod table;
+mod view;
+
+use std::{io, thread};
+
+use crate::monitor::{Status, Target};
+use anyhow::Context;
+
+/// What a process said, or why it did not.
+type Answer = (Target, io::Result<Status>);
+
+/// Which processes to ask.
+#[derive(clap::Args)]
+struct Targets {
+    /// The `host:port` of each one's metrics [default: every endpoint and relay on this machine]
+    #[arg(value_name = "ADDRESS")]
+    given: Vec<Target>,
+}
+
+impl Targets {
+    fn find(&self) -> anyhow::Result<Vec<Target>> {
+        if self.given.is_empty() { local() } else { Ok(self.given.clone()) }
+    }
+}
+
+fn local() -> anyhow::Result<Vec<Target>> {
+    Target::local().context("cannot list this machine's sockets; give an address to ask")
+}
+
+/// Asks all at once, so that those that do not answer are waited for together.
+fn ask(targets: Vec<Target>, streams: usize) -> Vec<Answer> {
+    let asking = targets.into_iter().map(|target| thread::spawn(move || ask_one(target, streams)));
+    let asking: Vec<_> = asking.collect();
+    asking.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
+}
+
+fn ask_one(target: Target, streams: usize) -> Answer {
+    let status = target.status(streams);
+    (target, status)
+}

@@ -1,0 +1,208 @@
+//! What is shown of some processes: themselves, their paths, and their streams, each worst first.
+
+use std::fmt::Display;
+
+use crate::monitor::{
+    EndpointStatus, PathState, PathStatus, PathSummary, RelayStatus, Service, Status, StreamStatus,
+    Trouble,
+};
+use hawser_proto::{MAX_PATHS, Role};
+
+use super::Answer;
+use super::table::{Cell, Table, Tone};
+
+pub fn tables(answers: &[Answer]) -> [Table; 3] {
+    let endpoints: Vec<_> = endpoints(answers).collect();
+    [processes(answers), paths(&endpoints), streams(&endpoints)]
+}
+
+/// What to do about each obstacle. These are sentences, and too long for a table.
+pub fn advice(answers: &[Answer]) -> impl Iterator<Item = String> {
+    endpoints(answers).flat_map(|(pid, endpoint)| {
+        let messages = endpoint.advice.iter().map(|it| it.message.replace(char::is_control, " "));
+        messages.map(move |message| format!("{pid}: {message}"))
+    })
+}
+
+fn endpoints(answers: &[Answer]) -> impl Iterator<Item = (u32, &EndpointStatus)> {
+    answers.iter().flat_map(|(_, status)| status).filter_map(|status| match &status.service {
+        Service::Endpoint(endpoint) => Some((status.pid, &**endpoint)),
+        Service::Relay(_) => None,
+    })
+}
+
+fn processes(answers: &[Answer]) -> Table {
+    let row = |(target, answer): &Answer| match answer {
+        Ok(status) => {
+            let metrics = target.pid().map_or(target.to_string(), |_| status.metrics.to_string());
+            process(status, metrics)
+        }
+        Err(error) => {
+            let (pid, metrics) = (target.pid(), target.pid().is_none().then_some(target));
+            let unknown = [maybe(pid), plain("-"), plain("-"), maybe(metrics), plain("-")];
+            unknown.into_iter().chain([Cell::new(error, Tone::Bad)]).collect()
+        }
+    };
+    let headings = [">PID", "KIND", ">UP", "METRICS", ">DROPPED", "STATE"];
+    Table::new(headings, worst_first(answers.iter().map(row)))
+}
+
+fn process(status: &Status, metrics: String) -> Vec<Cell> {
+    let (kind, state) = match &status.service {
+        Service::Endpoint(endpoint) => ("endpoint", endpoint_state(endpoint)),
+        Service::Relay(relay) => ("relay", relay_state(relay)),
+    };
+    let dropped = amount(status.datagrams_dropped.values().sum::<u64>() as f64);
+    let up = match status.uptime_s {
+        seconds @ ..120 => format!("{seconds}s"),
+        seconds @ ..7_200 => format!("{}m", seconds / 60),
+        seconds @ ..172_800 => format!("{}h", seconds / 3_600),
+        seconds => format!("{}d", seconds / 86_400),
+    };
+    vec![plain(status.pid), plain(kind), plain(up), plain(metrics), plain(dropped), state]
+}
+
+fn endpoint_state(endpoint: &EndpointStatus) -> Cell {
+    let mut text = match endpoint.senders + endpoint.receivers {
+        1 => "1 stream".to_owned(),
+        count => format!("{count} streams"),
+    };
+    for (&trouble, count) in &endpoint.troubles {
+        text += &format!(", {count} {}", words(trouble.name()));
+    }
+    Cell::new(text, endpoint.troubles.keys().next().map_or(Tone::Good, |&worst| tone(worst)))
+}
+
+fn relay_state(relay: &RelayStatus) -> Cell {
+    let (verb, tone) = match relay.draining {
+        true => ("draining", Tone::Doubtful),
+        false => ("carrying", Tone::Good),
+    };
+    let (streams, listen, rate) = (relay.active_streams, relay.listen, amount(relay.bits_per_s));
+    Cell::new(format!("{verb} {streams} on {listen}, {rate}bit/s"), tone)
+}
+
+fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
+    let row = |pid, PathSummary { name, role, states, figures }: &PathSummary| {
+        let working = states.get(&PathState::Working).copied().unwrap_or(0);
+        let all: usize = states.values().sum();
+        let tone = match working {
+            0 => Tone::Bad,
+            _ if working < all => Tone::Doubtful,
+            _ => Tone::Good,
+        };
+        vec![
+            plain(pid),
+            plain(name),
+            end(*role),
+            Cell::new(format!("{working}/{all}"), tone),
+            maybe(figures.loss.map(|loss| percent(loss, 1))),
+            maybe(figures.burst.map(|burst| format!("{burst:.1}"))),
+            maybe(figures.delay_ms.map(millis)),
+            plain(amount(figures.bits_per_s)),
+            maybe(figures.useful_share.map(|share| percent(share, 0))),
+            maybe(figures.late_share.map(|share| percent(share, 0))),
+        ]
+    };
+    let rows =
+        endpoints.iter().flat_map(|&(pid, it)| it.paths.iter().map(move |path| row(pid, path)));
+    let headings = ">PID PATH END >WORKING >LOSS >BURST >DELAY >BIT/S >USEFUL >LATE";
+    Table::new(headings.split(' '), worst_first(rows))
+}
+
+fn streams(endpoints: &[(u32, &EndpointStatus)]) -> Table {
+    let mut streams: Vec<_> = endpoints.iter().flat_map(|(_, it)| &it.streams).collect();
+    streams.sort_by(|a, b| a.worst_first(b));
+    // A column for each name of a path.
+    let mut columns = Vec::new();
+    for path in streams.iter().flat_map(|stream| &stream.paths) {
+        if columns.len() < MAX_PATHS && !columns.contains(&&*path.name) {
+            columns.push(&*path.name);
+        }
+    }
+    let headings = "STREAM END STATE >MSG/S >MISSED >P99 >CLOCK".split(' ').chain(columns.clone());
+    let rows = streams.iter().map(|stream| stream_row(stream, &columns)).collect();
+    let mut table = Table::new(headings, rows);
+    table.whole = endpoints.iter().map(|(_, it)| it.senders + it.receivers).sum();
+    table
+}
+
+fn stream_row(stream: &StreamStatus, columns: &[&str]) -> Vec<Cell> {
+    let state = match stream.troubles.first() {
+        Some(&worst) => Cell::new(words(worst.name()), tone(worst)),
+        None => Cell::new("ok", Tone::Good),
+    };
+    let mut row = vec![
+        plain(&stream.name),
+        end(stream.role),
+        state,
+        plain(amount(stream.messages_per_s)),
+        plain(percent(stream.miss_ratio, 2)),
+        maybe(stream.delay_p99_ms.map(millis)),
+        maybe(stream.clock_uncertainty_ms.map(millis)),
+    ];
+    let named = |name| stream.paths.iter().find(|path| path.name == name);
+    row.extend(columns.iter().map(|&name| named(name).map_or(plain(""), path_health)));
+    row
+}
+
+fn path_health(PathStatus { state, figures, .. }: &PathStatus) -> Cell {
+    /// The promise is made for paths that lose no more.
+    const PROMISED_LOSS: f64 = 0.05;
+    if *state != PathState::Working {
+        return Cell::new(words(state.name()), Tone::Bad);
+    }
+    let loss = figures.loss.unwrap_or(0.0);
+    let delay = figures.delay_ms.map(millis).unwrap_or_default();
+    let tone = if loss > PROMISED_LOSS { Tone::Doubtful } else { Tone::Good };
+    Cell::new(format!("{} {delay}", percent(loss, 1)), tone)
+}
+
+fn worst_first(rows: impl Iterator<Item = Vec<Cell>>) -> Vec<Vec<Cell>> {
+    let mut rows: Vec<_> = rows.collect();
+    rows.sort_by_key(|row| row.iter().map(|cell| cell.tone).min());
+    rows
+}
+
+fn tone(trouble: Trouble) -> Tone {
+    if trouble <= Trouble::DeadlineMissed { Tone::Bad } else { Tone::Doubtful }
+}
+
+fn plain(text: impl Display) -> Cell {
+    Cell::new(text, Tone::Plain)
+}
+
+fn maybe(text: Option<impl Display>) -> Cell {
+    text.map_or(plain("-"), plain)
+}
+
+fn end(role: Role) -> Cell {
+    plain(if role == Role::Sender { "send" } else { "recv" })
+}
+
+fn words(name: &str) -> String {
+    name.replace('_', " ")
+}
+
+/// What is not nothing is never rounded to nothing.
+fn percent(share: f64, decimals: usize) -> String {
+    let least = 0.1_f64.powi(decimals as i32);
+    match share * 100.0 {
+        0.0 => "0%".to_owned(),
+        percent if percent < least => format!("<{least:.decimals$}%"),
+        percent => format!("{percent:.decimals$}%"),
+    }
+}
+
+fn millis(millis: f64) -> String {
+    format!("{millis:.0}ms")
+}
+
+fn amount(count: f64) -> String {
+    match count {
+        ..1e4 => format!("{count:.0}"),
+        ..1e6 => format!("{:.0}k", count / 1e3),
+        ..1e9 => format!("{:.1}M", count / 1e6),
+        _ => format!("{:.1}G", count / 1e9),
+    }
+}

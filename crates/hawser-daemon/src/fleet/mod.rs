@@ -1,0 +1,15 @@
+//! Every host's keys and configuration, from one inventory.
+//!
+//! The output is a pure function of the inventory and the fleet's one key. So there is no database
+//! of what was issued, and a change to the inventory rewrites exactly the files that it concerns.
+
+mod inventory;
+mod keys;
+mod numbers;
+mod output;
+mod plan;
+
+pub use inventory::Inventory;
+pub use keys::FleetKey;
+pub use output::Output;
+pub use plan::plan;

@@ -1,0 +1,16 @@
+//! Hawser's services and the commands that operate them.
+//!
+//! - [`adapters`] carry the traffic of applications that do not link Hawser (`hawser endpoint`).
+//! - [`relay`] forwards and recodes (`hawser relay`).
+//! - [`monitor`] serves their status and metrics, or those of any [`hawser::Endpoint`].
+//! - [`log`] defines and writes their JSON lines.
+//! - [`commands`] is the command line interface.
+
+pub mod adapters;
+pub mod commands;
+pub mod log;
+pub mod monitor;
+pub mod relay;
+
+mod fleet;
+mod secrets;

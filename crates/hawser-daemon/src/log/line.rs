@@ -1,0 +1,226 @@
+//! The JSON lines that an endpoint or a relay writes to its standard output.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::str::FromStr;
+
+use hawser_proto::{Alarm, ConnectionEvent, Epoch, Seq, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::monitor::Advice;
+use hawser::config::text;
+
+/// One line. `Display` gives its JSON, without the newline, and `FromStr` reads it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    /// When it happened, in nanoseconds of the host's `CLOCK_MONOTONIC`.
+    pub time_ns: u64,
+    /// The stream's name; a line about the whole process has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream: Option<String>,
+    /// What happened.
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+/// What a line reports, under the key `event`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+pub enum Event {
+    /// Every socket of the process is open. An endpoint says so once for each stream.
+    Ready {
+        /// The stream's gateway, or where the relay listens, with the port that it really got.
+        address: SocketAddr,
+    },
+    /// Numbering starts from zero, and nothing of an earlier epoch follows.
+    NewEpoch {
+        /// The same at both ends.
+        #[serde(with = "text")]
+        epoch: Epoch,
+    },
+    /// An epoch is over.
+    EpochEnded {
+        /// Which.
+        #[serde(with = "text")]
+        epoch: Epoch,
+        /// A receiver has accounted for every message before this number; a sender has sent them.
+        next: u64,
+        /// The sender closed the epoch and sent no more. Otherwise the rest is unknown.
+        clean: bool,
+    },
+    /// These messages missed their deadline and will never be delivered.
+    Lost(Numbers),
+    /// Some of these messages were lost. It stands for many `lost` lines that the output was too
+    /// slow for.
+    LostAmong {
+        /// From the first that was lost to the last.
+        #[serde(flatten)]
+        among: Numbers,
+        /// How many of them.
+        lost: u64,
+    },
+    /// These messages were handed over, but perhaps after their deadline.
+    Late(Numbers),
+    /// A sender's gateway took datagrams in that it could not send. They got no numbers.
+    Refused {
+        /// How many since the last such line.
+        count: u64,
+        /// Why.
+        reason: String,
+    },
+    /// The other end is not heard on any path.
+    LinkDown,
+    /// The other end is heard again.
+    LinkUp,
+    /// Something that an operator should look at.
+    Alarm {
+        /// A fixed name for programs to match on.
+        alarm: String,
+        /// The name of the path, if it is about one.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        path: Option<String>,
+        /// What is wrong and what to do, for people.
+        message: String,
+    },
+    /// Something has been in the way for a few seconds.
+    Obstacle(Advice),
+    /// It is no longer in the way of just these paths.
+    ObstacleGone {
+        /// As in its [`Advice`].
+        obstacle: String,
+        /// As in its [`Advice`].
+        paths: Vec<String>,
+    },
+    /// The file was read again, and is in force. A relay has no streams of its own to count.
+    Reloaded(Changes),
+    /// The file was read again and refused. The old configuration goes on running.
+    ReloadFailed {
+        /// What is wrong and what to do.
+        message: String,
+    },
+    /// A name has a new address, or an interface has come or gone.
+    Rerouted {
+        /// How many streams have followed.
+        streams: usize,
+    },
+    /// A relay is about to stop, and has asked its streams to move.
+    Draining {
+        /// How many it carries.
+        streams: usize,
+    },
+    /// It has stopped waiting for them.
+    Drained {
+        /// How many it still carries, which now lose this path.
+        streams: usize,
+    },
+    /// The output was not read quickly enough, so some lines were never written.
+    LinesDropped {
+        /// How many since the last such line.
+        count: u64,
+    },
+}
+
+/// What a reload did, in streams. One that had to begin a new epoch was both stopped and started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Opened.
+    pub started: usize,
+    /// Closed, each sender with its last number.
+    pub stopped: usize,
+    /// Given other relays, passes, peers or bindings within their epochs.
+    pub rerouted: usize,
+}
+
+/// A run of consecutive messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Numbers {
+    /// Their epoch.
+    #[serde(with = "text")]
+    pub epoch: Epoch,
+    /// The first one's number.
+    pub first: u64,
+    /// How many.
+    pub count: u64,
+}
+
+impl Line {
+    /// A line about the stream of this name, or about the process.
+    pub fn new(time: Time, stream: Option<&str>, event: Event) -> Self {
+        Self { time_ns: time.as_nanos(), stream: stream.map(str::to_owned), event }
+    }
+}
+
+impl fmt::Display for Line {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&serde_json::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl FromStr for Line {
+    type Err = serde_json::Error;
+
+    fn from_str(line: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(line)
+    }
+}
+
+impl Event {
+    /// The protocol's notice, for a stream whose paths have these names.
+    pub fn from_notice(notice: ConnectionEvent, paths: &[impl AsRef<str>]) -> Self {
+        match notice {
+            ConnectionEvent::NewEpoch(epoch) => Self::NewEpoch { epoch },
+            ConnectionEvent::EpochEnded { epoch, next, clean } => {
+                Self::EpochEnded { epoch, next: next.0, clean }
+            }
+            ConnectionEvent::LinkDown => Self::LinkDown,
+            ConnectionEvent::LinkUp => Self::LinkUp,
+            ConnectionEvent::Alarm(alarm) => {
+                let (name, path) = match alarm {
+                    Alarm::MinDelayContradicted { path } => ("min_delay_contradicted", Some(path)),
+                    Alarm::ClockClaimContradicted => ("clock_claim_contradicted", None),
+                    Alarm::DriftExceeded => ("drift_exceeded", None),
+                    Alarm::RelayShutOut { path } => ("relay_shut_out", Some(path)),
+                    Alarm::ReceiverTaken => ("receiver_taken", None),
+                };
+                let path = path.and_then(|path| paths.get(path)).map(|name| name.as_ref().into());
+                Self::Alarm { alarm: name.to_owned(), path, message: alarm.to_string() }
+            }
+        }
+    }
+}
+
+impl Numbers {
+    /// The messages of `epoch` with these numbers.
+    pub fn new(epoch: Epoch, range: Range<Seq>) -> Self {
+        Self { epoch, first: range.start.0, count: range.end.0.saturating_sub(range.start.0) }
+    }
+
+    /// Their numbers.
+    pub fn range(&self) -> Range<Seq> {
+        Seq(self.first)..Seq(self.first.saturating_add(self.count))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_is_written_as_documented() {
+        let lost = Event::Lost(Numbers::new(Epoch(0xabc), Seq(10)..Seq(13)));
+        let line = Line::new(Time::from_nanos(5), Some("video"), lost);
+        let json = r#"{"time_ns":5,"stream":"video","event":"lost","epoch":"0000000000000abc","first":10,"count":3}"#;
+        assert_eq!(line.to_string(), json);
+        assert_eq!(json.parse::<Line>().unwrap(), line);
+    }
+
+    #[test]
+    fn an_alarm_names_its_path() {
+        let alarm = ConnectionEvent::Alarm(Alarm::RelayShutOut { path: 1 });
+        let Event::Alarm { alarm, path, .. } = Event::from_notice(alarm, &["fibre", "5g"]) else {
+            panic!("not an alarm");
+        };
+        assert_eq!((&*alarm, path.as_deref()), ("relay_shut_out", Some("5g")));
+    }
+}

@@ -1,0 +1,125 @@
+//! Finding running processes, and asking them.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::io::{self, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::fd::AsFd;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixStream};
+use std::str::FromStr;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use super::server::Hurried;
+use super::{SOCKET_PREFIX, Status};
+
+/// Longer than a process takes to say that its workers are not answering.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// Some ten times the status of 8,000 streams.
+const LONGEST_ANSWER: u64 = 128 << 20;
+
+/// A process to ask. Parse one from the `host:port` of its metrics, or [find](Self::local) them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target(Place);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Place {
+    Local { pid: u32, socket: String },
+    Tcp(String),
+}
+
+impl Target {
+    /// Every endpoint and relay in this network namespace, in the order of their process ids.
+    pub fn local() -> io::Result<Vec<Self>> {
+        let table = fs::read("/proc/net/unix")?;
+        let table = String::from_utf8_lossy(&table);
+        let place = |line: &str| {
+            let socket = line.rsplit_once(" @")?.1;
+            let pid = socket.strip_prefix(SOCKET_PREFIX)?.split_once('-')?.0.parse().ok()?;
+            Some(Place::Local { pid, socket: socket.to_owned() })
+        };
+        // A socket is listed again for each connection to it.
+        Ok(table.lines().filter_map(place).collect::<BTreeSet<_>>().into_iter().map(Self).collect())
+    }
+
+    /// The process's id, if it was found on this machine.
+    pub fn pid(&self) -> Option<u32> {
+        match self.0 {
+            Place::Local { pid, .. } => Some(pid),
+            Place::Tcp(_) => None,
+        }
+    }
+
+    /// How it is doing, with at most so many of its worst streams.
+    pub fn status(&self, streams: usize) -> io::Result<Status> {
+        Ok(serde_json::from_str(&self.get(&format!("/status?streams={streams}"))?)?)
+    }
+
+    /// One of its pages, such as `/metrics`. Any answer but 200 is an error.
+    pub fn get(&self, page: &str) -> io::Result<String> {
+        self.ask("GET", page)
+    }
+
+    /// Starts or stops a relay's [draining](crate::relay::RelayControl::set_draining). The relay must have
+    /// been found on this machine, and the caller must be root or the relay's user.
+    pub fn set_draining(&self, draining: bool) -> io::Result<()> {
+        self.ask(if draining { "PUT" } else { "DELETE" }, "/drain").map(drop)
+    }
+
+    fn ask(&self, method: &str, page: &str) -> io::Result<String> {
+        let request = format!("{method} {page} HTTP/1.0\r\n\r\n");
+        let answer = match &self.0 {
+            Place::Local { socket, .. } => {
+                let address = net::SocketAddr::from_abstract_name(socket)?;
+                exchange(UnixStream::connect_addr(&address)?, &request)
+            }
+            Place::Tcp(address) => exchange(connect(address)?, &request),
+        }?;
+        let mut headers = [httparse::EMPTY_HEADER; 64];
+        let mut response = httparse::Response::new(&mut headers);
+        let Ok(httparse::Status::Complete(head)) = response.parse(answer.as_bytes()) else {
+            return Err(io::Error::other("its answer is not HTTP"));
+        };
+        match response.code {
+            Some(200) => Ok(answer[head..].to_owned()),
+            _ => Err(io::Error::other(answer[head..].trim().to_owned())),
+        }
+    }
+}
+
+fn connect(address: &str) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::ErrorKind::NotFound.into());
+    for address in address.to_socket_addrs()? {
+        outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
+    }
+    outcome
+}
+
+fn exchange(socket: impl AsFd + Read, request: &str) -> io::Result<String> {
+    let (mut socket, mut answer) = (Hurried::new(socket, PATIENCE), String::new());
+    socket.write_all(request.as_bytes())?;
+    match socket.take(LONGEST_ANSWER).read_to_string(&mut answer) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            Err(io::Error::new(io::ErrorKind::TimedOut, "it does not answer; it may be paused"))
+        }
+        outcome => outcome.map(|_| answer),
+    }
+}
+
+impl FromStr for Target {
+    type Err = Infallible;
+
+    fn from_str(address: &str) -> Result<Self, Infallible> {
+        Ok(Self(Place::Tcp(address.to_owned())))
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Place::Local { pid, .. } => write!(f, "process {pid}"),
+            Place::Tcp(address) => f.write_str(address),
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! A status in Prometheus's text format. `docs/monitoring.md` lists the names, and a test compares.
+//!
+//! Most figures come twice: as `hawser_X` for the whole endpoint, and as `hawser_stream_X` for each
+//! of the few streams that the status lists.
+
+use std::collections::BTreeMap;
+use std::fmt::{Display, Write};
+
+use hawser_proto::{Delays, Role};
+
+use super::{
+    EndpointStatus, Messages, PathFigures, PathState, RelayStatus, Service, Status, StreamStatus,
+    Trouble,
+};
+use hawser::config::text::Text;
+
+pub(super) fn render(status: &Status) -> String {
+    let mut families = BTreeMap::new();
+    let mut page = Page { families: &mut families, prefix: "hawser_", labels: String::new() };
+    let kind = match &status.service {
+        Service::Endpoint(endpoint) => page.endpoint(endpoint),
+        Service::Relay(relay) => page.relay(relay),
+    };
+    page.with("kind", kind).with("version", &status.version).put("info", "Always 1.", 1);
+    page.put("uptime_seconds", "Time since it started.", status.uptime_s);
+    for (way, count) in [("in", status.datagrams_received), ("out", status.datagrams_sent)] {
+        page.with("direction", way).put("datagrams_total", "Datagrams on the paths.", count);
+    }
+    for (reason, count) in &status.datagrams_dropped {
+        page.with("reason", reason).put("dropped_datagrams_total", "Datagrams dropped.", count);
+    }
+    families.into_values().collect()
+}
+
+/// A place to put samples, each of which gets the prefix and the labels.
+struct Page<'a> {
+    /// The text of each family, whose samples must stand together.
+    families: &'a mut BTreeMap<String, String>,
+    prefix: &'static str,
+    /// Each has a comma before it.
+    labels: String,
+}
+
+impl Page<'_> {
+    fn relay(&mut self, relay: &RelayStatus) -> &'static str {
+        for (state, count) in [("active", relay.active_streams), ("spare", relay.spare_streams)] {
+            self.with("state", state).put("relay_streams", "Streams that hold a place.", count);
+        }
+        self.put(
+            "relay_draining",
+            "1 while it asks its streams to move.",
+            u8::from(relay.draining),
+        );
+        self.put("relay_forwarded_total", "Datagrams forwarded, either way.", relay.forwarded);
+        self.put("relay_recoded_total", "Recoded datagrams added.", relay.recoded);
+        self.put("relay_bytes_total", "Bytes forwarded and added.", relay.bytes);
+        let help = "Batches not recoded, because it was behind.";
+        self.put("relay_shed_batches_total", help, relay.shed_batches);
+        "relay"
+    }
+
+    fn endpoint(&mut self, endpoint: &EndpointStatus) -> &'static str {
+        for (role, count) in
+            [(Role::Sender, endpoint.senders), (Role::Receiver, endpoint.receivers)]
+        {
+            self.with("role", &role.to_text()).put("streams", "Streams held.", count);
+            self.messages(role, &endpoint.messages);
+        }
+        for trouble in Trouble::ALL {
+            let (help, count) = ("Streams that have the trouble.", endpoint.troubled(trouble));
+            self.with("trouble", trouble.name()).put("troubled_streams", help, count);
+        }
+        self.delays(&endpoint.delays);
+        self.clock(endpoint.clock_uncertainty_ms);
+        self.maybe(
+            "pass_expiry_timestamp_seconds",
+            "When the first pass expires.",
+            endpoint.passes_expire,
+        );
+        for path in &endpoint.paths {
+            let mut page = self.with("role", &path.role.to_text());
+            let mut page = page.with("path", &path.name);
+            page.path(path.role, &path.figures);
+            for state in PathState::ALL {
+                let count = path.states.get(&state).unwrap_or(&0);
+                let help = "Streams, of those that are up, whose path is in the state.";
+                page.with("state", state.name()).put("path_streams", help, count);
+            }
+        }
+        for stream in &endpoint.streams {
+            Page { prefix: "hawser_stream_", ..self.with("stream", &stream.name) }.stream(stream);
+        }
+        "endpoint"
+    }
+
+    fn stream(&mut self, stream: &StreamStatus) {
+        self.messages(stream.role, &stream.messages);
+        self.clock(stream.clock_uncertainty_ms);
+        let help = "The share of the last minute's messages that missed the deadline.";
+        self.put("miss_ratio", help, stream.miss_ratio);
+        for trouble in &stream.troubles {
+            self.with("trouble", trouble.name()).put(
+                "trouble",
+                "1 for each trouble that it has.",
+                1,
+            );
+        }
+        let mut page = self.with("role", &stream.role.to_text());
+        for path in &stream.paths {
+            let mut page = page.with("path", &path.name);
+            page.path(stream.role, &path.figures);
+            page.with("state", path.state.name()).put("path_state", "1 for the state it is in.", 1);
+        }
+    }
+
+    fn messages(&mut self, role: Role, messages: &Messages) {
+        let &Messages { received, repaired, lost, undelivered, late, .. } = messages;
+        if role == Role::Sender {
+            self.put("sent_messages_total", "Messages that got a number.", messages.sent);
+            self.put("sent_bytes_total", "The bytes of the messages sent.", messages.sent_bytes);
+            self.put("shed_messages_total", "Messages sent, but put on no path.", messages.shed);
+            self.put("refused_messages_total", "Messages not taken.", messages.refused);
+            return;
+        }
+        for (outcome, count) in [("received", received), ("repaired", repaired), ("lost", lost)] {
+            self.with("outcome", outcome).put("messages_total", "What became of messages.", count);
+        }
+        for (reason, count) in [("undelivered", undelivered), ("late", late)] {
+            let help = "Messages that came in time, but did not reach the application in time.";
+            self.with("reason", reason).put("handover_failures_total", help, count);
+        }
+    }
+
+    fn clock(&mut self, uncertainty_ms: Option<f64>) {
+        let help = "How far the bound on a message's age may be above its true age, at worst.";
+        self.maybe("clock_uncertainty_seconds", help, uncertainty_ms.map(|ms| ms / 1e3));
+    }
+
+    fn path(&mut self, role: Role, figures: &PathFigures) {
+        let counts = &figures.counts;
+        self.put("path_bytes_total", "Bytes sent or got, with IP and UDP headers.", counts.bytes);
+        self.put("path_repairs_total", "Repairs sent, or repairs and recodes got.", counts.repairs);
+        self.maybe("path_loss_ratio", "The recent share lost, before repair.", figures.loss);
+        self.maybe("path_burst_length", "The recent mean number lost in a row.", figures.burst);
+        self.maybe("path_delay_seconds", "One-way delay.", figures.delay_ms.map(|ms| ms / 1e3));
+        if role == Role::Sender {
+            self.put("path_sources_total", "Sources sent.", counts.sources);
+            return;
+        }
+        self.put("path_arrived_total", "The sender's datagrams that came.", counts.arrived);
+        self.put("path_missing_total", "The sender's datagrams that did not come.", counts.missing);
+        self.put("path_bursts_total", "The runs in which datagrams went missing.", counts.bursts);
+        let help = "Repairs that told the decoder something new.";
+        self.put("path_useful_repairs_total", help, counts.useful_repairs);
+        let help = "Repairs that mixed a symbol past its deadline.";
+        self.put("path_late_repairs_total", help, counts.late_repairs);
+        self.put(
+            "path_shut_outs_total",
+            "Times that its relay was proved to lie.",
+            counts.shut_outs,
+        );
+    }
+
+    fn delays(&mut self, delays: &Delays) {
+        let help = "The proven bound on a message's age when it was delivered.";
+        let text = self.family("hawser_delay_seconds", "histogram", help);
+        let mut count = 0;
+        for (bound, within) in delays.buckets() {
+            let bound = bound.map_or("+Inf".into(), |it| (it.as_micros() as f64 / 1e6).to_string());
+            count += within;
+            *text += &format!("hawser_delay_seconds_bucket{{le=\"{bound}\"}} {count}\n");
+        }
+        *text += &format!("hawser_delay_seconds_sum {}\n", delays.total_seconds());
+        *text += &format!("hawser_delay_seconds_count {count}\n");
+    }
+
+    fn with(&mut self, label: &str, value: &str) -> Page<'_> {
+        // A file's names are plain, but a program that links the library may use any.
+        let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+        let labels = format!("{},{label}=\"{value}\"", self.labels);
+        Page { families: self.families, prefix: self.prefix, labels }
+    }
+
+    /// As Prometheus's conventions have it, a name that ends in `_total` is a counter's.
+    fn put(&mut self, name: &str, help: &str, value: impl Display) {
+        let name = format!("{}{name}", self.prefix);
+        let labels =
+            self.labels.strip_prefix(',').map_or(String::new(), |all| format!("{{{all}}}"));
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        writeln!(self.family(&name, kind, help), "{name}{labels} {value}").expect("a string grows");
+    }
+
+    fn maybe(&mut self, name: &str, help: &str, value: Option<impl Display>) {
+        if let Some(value) = value {
+            self.put(name, help, value);
+        }
+    }
+
+    fn family(&mut self, name: &str, kind: &str, help: &str) -> &mut String {
+        let heading = || format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
+        self.families.entry(name.to_owned()).or_insert_with(heading)
+    }
+}

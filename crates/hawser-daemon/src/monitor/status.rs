@@ -1,0 +1,287 @@
+//! How a process is doing: what `/status` serves and `hawser status --json` prints.
+//!
+//! A *recent* figure is of the last five to ten seconds.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use hawser_proto::{Delays, Role};
+use serde::{Deserialize, Serialize};
+
+use super::{Advice, Messages, PathCounts};
+use hawser::config::text;
+
+/// One process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Hawser's version.
+    pub version: String,
+    /// The process's id.
+    pub pid: u32,
+    /// Where it serves its metrics.
+    pub metrics: SocketAddr,
+    /// Seconds since it started.
+    pub uptime_s: u64,
+    /// Datagrams read from its paths.
+    pub datagrams_received: u64,
+    /// Datagrams sent on its paths.
+    pub datagrams_sent: u64,
+    /// Datagrams dropped, by reason.
+    pub datagrams_dropped: BTreeMap<String, u64>,
+    /// What kind it is, and what only that kind has.
+    #[serde(flatten)]
+    pub service: Service,
+}
+
+/// The two kinds of process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Service {
+    /// A gateway, or a program that links the library.
+    Endpoint(Box<EndpointStatus>),
+    /// A relay.
+    Relay(RelayStatus),
+}
+
+/// A relay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayStatus {
+    /// Where the ends reach it.
+    pub listen: SocketAddr,
+    /// Whether it is asking its streams to move.
+    pub draining: bool,
+    /// The streams that it carries.
+    pub active_streams: usize,
+    /// Those that only keep it as a spare.
+    pub spare_streams: usize,
+    /// Datagrams forwarded.
+    pub forwarded: u64,
+    /// Recoded datagrams added.
+    pub recoded: u64,
+    /// The bytes of both.
+    pub bytes: u64,
+    /// Batches that it forwarded without recoding, because it was behind.
+    pub shed_batches: u64,
+    /// Recent datagrams forwarded each second.
+    pub forwarded_per_s: f64,
+    /// Recent datagrams recoded each second.
+    pub recoded_per_s: f64,
+    /// Recent bits sent each second.
+    pub bits_per_s: f64,
+}
+
+/// An endpoint. All but `streams` covers every stream, and the counters also those since removed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EndpointStatus {
+    /// How many streams send.
+    pub senders: usize,
+    /// How many streams receive.
+    pub receivers: usize,
+    /// How many streams have each trouble.
+    pub troubles: BTreeMap<Trouble, usize>,
+    /// What is in the way of their paths, and what to do.
+    #[serde(default)]
+    pub advice: Vec<Advice>,
+    /// What became of their messages.
+    pub messages: Messages,
+    /// How old the delivered ones were. Only the metrics show it whole.
+    #[serde(skip)]
+    pub delays: Delays,
+    /// The greatest of the receivers' clock uncertainties.
+    pub clock_uncertainty_ms: Option<f64>,
+    /// When the first pass expires, in seconds since 1970.
+    pub passes_expire: Option<u64>,
+    /// The paths of the same role and name, taken together.
+    pub paths: Vec<PathSummary>,
+    /// As many streams as were asked for, worst first.
+    pub streams: Vec<StreamStatus>,
+}
+
+/// One end of one stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StreamStatus {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// What both ends call it.
+    pub id: u32,
+    /// Which end this is.
+    #[serde(with = "text")]
+    pub role: Role,
+    /// The live epoch.
+    pub epoch: Option<String>,
+    /// What is wrong with it, worst first.
+    pub troubles: Vec<Trouble>,
+    /// What became of its messages.
+    pub messages: Messages,
+    /// Recent messages each second.
+    pub messages_per_s: f64,
+    /// The share of the last minute's messages that this end knows to have missed the deadline.
+    pub miss_ratio: f64,
+    /// Receiver: an age that 99% of recent messages were within, to the histogram's resolution.
+    pub delay_p99_ms: Option<f64>,
+    /// Receiver: how far the bound on a message's age may be above its true age.
+    pub clock_uncertainty_ms: Option<f64>,
+    /// In the order of the configuration.
+    pub paths: Vec<PathStatus>,
+}
+
+/// What can be wrong with a stream, worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    /// There is no epoch, or the other end is not heard on any path.
+    Down,
+    /// More than one in a thousand of the last minute's messages missed the deadline.
+    DeadlineMissed,
+    /// One more cut would break the promise.
+    Exposed,
+    /// The samples have contradicted a `min_delay` or a `clock_error`.
+    ClockClaim,
+    /// A path is not working.
+    Degraded,
+}
+
+/// One path of one stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathStatus {
+    /// What this endpoint calls it.
+    pub name: String,
+    /// How it is doing.
+    pub state: PathState,
+    /// Sender: the relay or peer in use.
+    pub next_hop: Option<SocketAddr>,
+    /// What went over it.
+    #[serde(flatten)]
+    pub figures: PathFigures,
+}
+
+/// The paths of one role and name. Counts and rates are sums, and the other figures are means.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PathSummary {
+    /// What this endpoint calls them.
+    pub name: String,
+    /// Which end of their streams this is.
+    #[serde(with = "text")]
+    pub role: Role,
+    /// How many are in each state. Streams that are down say nothing of a path, and are left out.
+    pub states: BTreeMap<PathState, usize>,
+    /// What went over them.
+    #[serde(flatten)]
+    pub figures: PathFigures,
+}
+
+/// How a path is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PathState {
+    /// It delivers.
+    Working,
+    /// The other end is not heard over it. A sender still uses it, but covers for it.
+    Silent,
+    /// Sender: it has been silent or too slow for long, and carries only probes.
+    GivenUp,
+    /// Receiver: its relay sent false equations, and its recoded datagrams are ignored.
+    ShutOut,
+}
+
+/// What went over a path. A figure is absent when there is nothing to base it on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PathFigures {
+    /// Since the start.
+    pub counts: PathCounts,
+    /// Recent bits each second.
+    pub bits_per_s: f64,
+    /// The recent share of datagrams lost, before repair.
+    pub loss: Option<f64>,
+    /// The recent mean number lost in a row.
+    pub burst: Option<f64>,
+    /// The one-way delay, by the receiver's clock bound.
+    pub delay_ms: Option<f64>,
+    /// Receiver: the recent share of its repairs that told the decoder something new.
+    pub useful_share: Option<f64>,
+    /// Receiver: the recent share of its repairs that mixed a symbol past its deadline.
+    pub late_share: Option<f64>,
+}
+
+impl Trouble {
+    /// Every one, worst first.
+    pub const ALL: [Self; 5] =
+        [Self::Down, Self::DeadlineMissed, Self::Exposed, Self::ClockClaim, Self::Degraded];
+
+    /// Its name in the metrics and in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Down => "down",
+            Self::DeadlineMissed => "deadline_missed",
+            Self::Exposed => "exposed",
+            Self::ClockClaim => "clock_claim",
+            Self::Degraded => "degraded",
+        }
+    }
+}
+
+impl PathState {
+    /// Every one.
+    pub const ALL: [Self; 4] = [Self::Working, Self::Silent, Self::GivenUp, Self::ShutOut];
+
+    /// Its name in the metrics and in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Working => "working",
+            Self::Silent => "silent",
+            Self::GivenUp => "given_up",
+            Self::ShutOut => "shut_out",
+        }
+    }
+}
+
+impl Status {
+    /// Whether it should be given traffic: a relay that is not draining, or an endpoint with a
+    /// stream that is up.
+    pub fn is_ready(&self) -> bool {
+        match &self.service {
+            Service::Relay(relay) => !relay.draining,
+            Service::Endpoint(endpoint) => {
+                endpoint.troubled(Trouble::Down) < endpoint.senders + endpoint.receivers
+            }
+        }
+    }
+
+    /// A copy that lists at most so many streams.
+    pub(super) fn with_worst(&self, most: usize) -> Self {
+        let mut status = self.clone();
+        if let Service::Endpoint(endpoint) = &mut status.service {
+            endpoint.keep_worst(most);
+        }
+        status
+    }
+}
+
+impl StreamStatus {
+    /// Orders streams by their worst trouble, and then by their misses.
+    pub fn worst_first(&self, other: &Self) -> Ordering {
+        let worst = |it: &Self| (it.troubles.is_empty(), it.troubles.first().copied());
+        worst(self).cmp(&worst(other)).then(other.miss_ratio.total_cmp(&self.miss_ratio))
+    }
+}
+
+impl EndpointStatus {
+    /// How many streams have this trouble.
+    pub fn troubled(&self, trouble: Trouble) -> usize {
+        self.troubles.get(&trouble).copied().unwrap_or(0)
+    }
+
+    /// The troubles take turns at the places, so that a yard of cranes that are switched off does not
+    /// hide one that is missing its deadline.
+    pub(super) fn keep_worst(&mut self, most: usize) {
+        let kinds = self.streams.chunk_by(|a, b| a.troubles.first() == b.troubles.first());
+        let turns = kinds.flat_map(|kind| kind.iter().enumerate());
+        let turns = turns.map(|(turn, stream)| (stream.troubles.is_empty(), turn));
+        let mut claims: Vec<_> = turns.zip(0_usize..).collect();
+        claims.sort_unstable();
+        let mut places: Vec<_> = claims.into_iter().take(most).map(|(_, place)| place).collect();
+        places.sort_unstable();
+        self.streams = places.into_iter().map(|place| self.streams[place].clone()).collect();
+    }
+}

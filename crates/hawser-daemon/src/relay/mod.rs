@@ -1,0 +1,168 @@
+//! The relay service: threads that share one address, each with its share of the streams.
+
+mod snapshot;
+mod worker;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use hawser_io::{Options, Socket};
+use hawser_proto::{Rate, RelayConfig, STREAM_ID_OFFSET};
+
+use crate::monitor::{Monitor, Post, Subject};
+use hawser::Error;
+use hawser::config::RelaySettings;
+use hawser::runtime::pool::{OnPanic, WorkerHandle, WorkerPool};
+pub use snapshot::RelaySnapshot;
+use worker::Worker;
+
+/// Unless the operator says, there is a thread for each core, up to this many.
+const USUAL_THREADS: usize = 8;
+
+/// A running relay.
+///
+/// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
+/// process, so that a supervisor starts it again.
+pub struct Relay {
+    address: SocketAddr,
+    settings: RelaySettings,
+    pool: WorkerPool<Worker>,
+    _monitor: Monitor,
+}
+
+/// Watches and changes a running [`Relay`], from any thread. Each call waits for the workers, which
+/// answer between two batches of packets.
+#[derive(Clone)]
+pub struct RelayControl {
+    workers: Arc<[WorkerHandle<Worker>]>,
+}
+
+impl Relay {
+    /// Opens the sockets and starts the threads.
+    pub fn start(settings: RelaySettings) -> Result<Self, Error> {
+        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let threads =
+            settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
+        let address = settings.listen;
+        let destinations = address.ip().is_unspecified();
+        let options = Options { dscp: settings.dscp, destinations, ..Options::default() };
+        let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
+            .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
+        let (address, post) = (sockets[0].local_addr(), Post::take(settings.metrics)?);
+        let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
+        let pool = WorkerPool::start("relay", workers, OnPanic::Abort)?;
+        let monitor =
+            post.watch(Subject::Relay(RelayControl { workers: pool.handles() }, address))?;
+        Ok(Self { address, settings, pool, _monitor: monitor })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// What it was last started or reloaded with.
+    pub fn settings(&self) -> &RelaySettings {
+        &self.settings
+    }
+
+    /// Takes new settings while the streams go on. After an error nothing has changed.
+    pub fn reload(&mut self, new: RelaySettings) -> Result<(), Error> {
+        let old = &self.settings;
+        let fixed = [
+            ("listen", old.listen == new.listen),
+            ("threads", old.threads == new.threads),
+            ("metrics", old.metrics == new.metrics),
+            ("dscp", old.dscp == new.dscp),
+        ];
+        if let Some((key, _)) = fixed.into_iter().find(|(_, same)| !same) {
+            return Err(Error::NeedsRestart(key));
+        }
+        self.control().reconfigure(&new.config)?;
+        self.settings = new;
+        Ok(())
+    }
+
+    /// A handle for watching and changing it.
+    pub fn control(&self) -> RelayControl {
+        RelayControl { workers: self.pool.handles() }
+    }
+
+    /// Stops at once, which its streams see as a cut. To spare them that, first
+    /// [drain](RelayControl::set_draining) it.
+    pub fn shutdown(self) {}
+}
+
+impl RelayControl {
+    /// What the relay has done.
+    pub fn snapshot(&self) -> Result<RelaySnapshot, Error> {
+        let mut whole = RelaySnapshot::default();
+        for worker in self.workers.iter() {
+            whole += worker.call(|worker| worker.snapshot())?;
+        }
+        Ok(whole)
+    }
+
+    /// Returns once every worker has finished a turn, so never while one is stuck.
+    pub fn ping(&self) -> Result<(), Error> {
+        self.workers.iter().try_for_each(WorkerHandle::ping)
+    }
+
+    /// Changes the secrets, the limits or the recoding, while the streams go on.
+    pub fn reconfigure(&self, config: &RelayConfig) -> Result<(), Error> {
+        self.workers.iter().try_for_each(|worker| {
+            let share = share(config, self.workers.len());
+            worker.call(|worker| worker.relay.reconfigure(share))
+        })
+    }
+
+    /// A draining relay goes on forwarding, takes no new streams, and asks those that it has to move.
+    /// They have all gone when a [snapshot](Self::snapshot) shows none active.
+    pub fn set_draining(&self, draining: bool) -> Result<(), Error> {
+        let set = move |worker: &mut Worker| worker.relay.set_draining(draining);
+        self.workers.iter().try_for_each(|worker| worker.call(set))
+    }
+}
+
+/// One thread's share of the limits. It is the thread that runs out of time, not the process, so
+/// one thread's spare room is of no use to another.
+fn share(config: &RelayConfig, threads: usize) -> RelayConfig {
+    RelayConfig {
+        max_streams: config.max_streams.div_ceil(threads),
+        max_rate: config.max_rate.map(|rate| Rate(rate.0.div_ceil(threads as u64))),
+        ..config.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use hawser_proto::PoolSecret;
+
+    use super::*;
+    use crate::monitor::Target;
+    use hawser::config::{RelayFile, Secret, System};
+
+    #[test]
+    fn the_health_check_fails_while_a_worker_is_stuck() {
+        let secrets = vec![Secret::Inline(PoolSecret::from_bytes([1; 32]))];
+        let mut file = RelayFile::new("127.0.0.1:0".parse().unwrap(), secrets);
+        file.threads = NonZeroUsize::new(2);
+        let relay = Relay::start(file.resolve(&System::beside("".as_ref())).unwrap()).unwrap();
+        let is_this = |target: &Target| target.pid() == Some(std::process::id());
+        let target = Target::local().unwrap().into_iter().find(is_this).unwrap();
+
+        let ((stuck, is_stuck), (release, held)) = (mpsc::channel(), mpsc::channel::<()>());
+        let control = relay.control();
+        let hold = move |_: &mut Worker| (stuck.send(()), held.recv());
+        let holder = std::thread::spawn(move || control.workers[1].call(hold).is_ok());
+        is_stuck.recv().unwrap();
+        let health = target.get("/health");
+        drop(release);
+        assert!(holder.join().unwrap());
+        assert_eq!(health.unwrap_err().to_string(), "a worker is not answering");
+        assert_eq!(target.get("/health").unwrap(), "ok\n");
+    }
+}

@@ -1,0 +1,33 @@
+//! A relay's counters.
+
+use std::ops::AddAssign;
+
+use hawser::stats::Datagrams;
+use hawser_proto::RelayStats;
+
+/// A relay.
+#[derive(Clone, Debug, Default)]
+pub struct RelaySnapshot {
+    /// The protocol's figures.
+    pub protocol: RelayStats,
+    /// Its datagrams.
+    pub datagrams: Datagrams,
+    /// Datagrams that came to one thread and were passed to the one that has their stream.
+    pub redirected: u64,
+    /// Batches that were forwarded without recoding, because the relay was behind.
+    pub shed_batches: u64,
+}
+
+impl AddAssign for RelaySnapshot {
+    fn add_assign(&mut self, other: Self) {
+        self.protocol.streams += other.protocol.streams;
+        self.protocol.active_streams += other.protocol.active_streams;
+        self.protocol.draining |= other.protocol.draining;
+        self.protocol.forwarded += other.protocol.forwarded;
+        self.protocol.recoded += other.protocol.recoded;
+        self.protocol.bytes += other.protocol.bytes;
+        self.datagrams += other.datagrams;
+        self.redirected += other.redirected;
+        self.shed_batches += other.shed_batches;
+    }
+}

@@ -1,0 +1,159 @@
+//! Applications that speak UDP.
+
+use std::io::{BufRead, BufReader};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::mpsc;
+
+use hawser::Seq;
+use hawser::config::{self, StreamSettings};
+use hawser::stats::Handover;
+use hawser_daemon::adapters::udp::Gateway;
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_daemon::log::{Event, Line};
+use hawser_io::{Inbox, Options, Socket};
+use hawser_proto::Role::{self, Receiver, Sender};
+
+use crate::harbour::{Ledger, PATIENCE, Path, V4, V6};
+use crate::harbour::{eventually, free_address, message, settings, start_relay, stream};
+
+/// One end of stream 1, and its lines.
+struct End {
+    gateway: Gateway,
+    lines: mpsc::Receiver<Event>,
+    address: SocketAddr,
+}
+
+impl End {
+    fn start(role: Role, paths: &[Path], address: SocketAddr, framed: bool) -> Self {
+        let gateway = Some(config::GatewaySettings { address, framed });
+        let ((output, out), (events, lines)) = (std::io::pipe().unwrap(), mpsc::channel());
+        std::thread::spawn(move || {
+            let parse =
+                |line: std::io::Result<String>| line.unwrap().parse::<Line>().unwrap().event;
+            BufReader::new(output).lines().map(parse).try_for_each(|event| events.send(event))
+        });
+        let stream = StreamSettings { gateway, ..stream(1, role, paths) };
+        let gateway = Gateway::start(settings(1, [stream]), out).unwrap();
+        let Ok(Event::Ready { address }) = lines.recv_timeout(PATIENCE) else {
+            panic!("not ready")
+        };
+        Self { gateway, lines, address }
+    }
+
+    fn wait_for(&self, wanted: impl Fn(&Event) -> bool) {
+        while !wanted(&self.lines.recv_timeout(PATIENCE).unwrap()) {}
+    }
+
+    fn handover(&self) -> Handover {
+        self.gateway.control().snapshot().unwrap().streams[0].handover
+    }
+}
+
+/// Both gateways in an epoch, and both applications.
+struct Pair {
+    console: End,
+    crane: End,
+    socket: Socket,
+    inbox: Inbox,
+    sent: u64,
+}
+
+impl Pair {
+    fn start(ip: IpAddr, paths: &[Path], framed: bool) -> Self {
+        let socket = Socket::bind((ip, 0).into(), &Options::default()).unwrap();
+        let crane = End::start(Receiver, paths, socket.local_addr(), framed);
+        let console = End::start(Sender, paths, (ip, 0).into(), false);
+        console.wait_for(|event| matches!(event, Event::NewEpoch { .. }));
+        Self { console, crane, socket, inbox: Inbox::new().unwrap(), sent: 0 }
+    }
+
+    fn send(&mut self, count: u64) {
+        let messages =
+            Vec::from_iter((self.sent..).take(count as usize).map(|n| message(1, Seq(n))));
+        assert_eq!(
+            self.socket.send(messages.iter().map(|bytes| (self.console.address, &bytes[..]))),
+            0
+        );
+        self.sent += count;
+    }
+
+    fn read(&mut self, mut take: impl FnMut(&[u8])) {
+        while {
+            self.socket.recv(&mut self.inbox).unwrap();
+            self.inbox.iter().for_each(|datagram| take(datagram.bytes));
+            !self.inbox.is_drained()
+        } {}
+    }
+}
+
+#[test]
+fn plain_datagrams_come_out_unchanged_and_the_lines_name_the_rest() {
+    let mut pair = Pair::start(V6, &[Path::Direct(free_address(V6))], false);
+    let (mut got, mut lost) = (Vec::new(), Vec::new());
+    eventually("messages get through, and all are accounted for", || {
+        if got.len() < 200 {
+            pair.send(3);
+        }
+        pair.read(|bytes| got.push(bytes.to_vec()));
+        for event in pair.crane.lines.try_iter() {
+            if let Event::Lost(numbers) = event {
+                lost.extend(numbers.first..numbers.first + numbers.count);
+            }
+        }
+        got.len() >= 200 && (got.len() + lost.len()) as u64 >= pair.sent
+    });
+    let expected = (0..pair.sent).filter(|seq| !lost.contains(seq)).map(|seq| message(1, Seq(seq)));
+    assert!(expected.eq(got));
+
+    pair.console.gateway.shutdown();
+    let ended = |event: &Event| matches!(*event, Event::EpochEnded { next, clean: true, .. } if next == pair.sent);
+    pair.crane.wait_for(ended);
+}
+
+#[test]
+fn what_overflows_the_ingress_is_lost_by_number_and_in_its_place() {
+    let relay = start_relay((V4, 0), 1);
+    let mut pair = Pair::start(V4, &[Path::through(&relay)], true);
+    let (mut ledger, filler) = (Ledger::default(), vec![7; 60_000]);
+    let mut settle = |pair: &mut Pair| {
+        eventually("every number is accounted for", || {
+            pair.read(|bytes| match Frame::parse(bytes).unwrap().body {
+                Body::Message { seq, payload, .. } if payload == filler => {
+                    ledger.lost(seq..Seq(seq.0 + 1));
+                }
+                Body::Message { seq, payload, .. } => ledger.message(1, seq, payload),
+                Body::Lost(range) => ledger.lost(range),
+                _ => {}
+            });
+            ledger.next >= pair.sent
+        });
+        ledger.delivered
+    };
+
+    // Several threads together send faster than the gateway's one can read. They all send the same,
+    // so it does not matter which of them wins the room.
+    let to = pair.console.address;
+    eventually("the ingress overflows", || {
+        std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| assert_eq!(pair.socket.send([(to, &filler[..]); 500]), 0));
+            }
+        });
+        pair.sent += 2_000;
+        pair.console.handover().lost > 0
+    });
+    let before = settle(&mut pair);
+    // These are checked against their numbers, so they show that none was skipped or added.
+    eventually("messages get through again", || {
+        pair.send(10);
+        settle(&mut pair) >= before + 50
+    });
+}
+
+#[test]
+fn datagrams_that_come_with_no_epoch_are_reported_refused() {
+    let console = End::start(Sender, &[Path::Direct(free_address(V4))], (V4, 0).into(), false);
+    UdpSocket::bind((V4, 0)).unwrap().send_to(b"anyone?", console.address).unwrap();
+    console.wait_for(|event| matches!(event, Event::Refused { count: 1, .. }));
+    assert_eq!(console.handover().refused, 1);
+}

@@ -1,0 +1,239 @@
+//! What the tests share: relays, the settings of streams through them, and a checker.
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use hawser::config::{EndpointSettings, PathSocket, RelaySettings, StreamSettings};
+use hawser::{Endpoint, Event, Receiver, Sender, Seq};
+use hawser_daemon::relay::Relay;
+use hawser_proto::{
+    PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route,
+    StreamConfig, StreamId, TimeDelta, TokenClaims,
+};
+
+/// How long a test waits for what should take milliseconds.
+pub const PATIENCE: Duration = Duration::from_secs(30);
+/// Long, so that most messages make it on any machine.
+pub const DEADLINE: TimeDelta = TimeDelta::from_millis(300);
+const RATE: Rate = Rate(100_000_000);
+
+pub const V4: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
+pub const V6: IpAddr = IpAddr::V6(std::net::Ipv6Addr::LOCALHOST);
+
+fn pool_secret() -> PoolSecret {
+    PoolSecret::from_bytes([9; 32])
+}
+
+pub fn relay_config() -> RelayConfig {
+    let secrets = vec![pool_secret()];
+    RelayConfig { secrets, max_streams: 1_000, max_rate: None, recode: Recode::Fitted }
+}
+
+pub fn start_relay(listen: impl Into<SocketAddr>, threads: usize) -> Relay {
+    let (listen, threads) = (listen.into(), NonZeroUsize::new(threads));
+    let (config, drain) = (relay_config(), hawser::config::DEFAULT_DRAIN);
+    Relay::start(RelaySettings {
+        listen,
+        threads,
+        metrics: None,
+        dscp: None,
+        drain,
+        config,
+        warnings: vec![],
+    })
+    .unwrap()
+}
+
+/// An address at which nothing listened a moment ago.
+pub fn free_address(ip: IpAddr) -> SocketAddr {
+    UdpSocket::bind((ip, 0)).unwrap().local_addr().unwrap()
+}
+
+/// How the two ends of a path meet.
+#[derive(Clone)]
+pub enum Path {
+    Pool(Vec<SocketAddr>),
+    /// The receiver listens here.
+    Direct(SocketAddr),
+}
+
+impl Path {
+    pub fn through(relay: &Relay) -> Self {
+        Self::Pool(vec![relay.local_addr()])
+    }
+
+    pub fn route(&self, id: u32, role: Role) -> Route {
+        match (self, role) {
+            (Self::Pool(relays), _) => {
+                let named =
+                    |&address: &SocketAddr| RelayAddress { name: address.to_string(), address };
+                let terms =
+                    TokenClaims { stream: StreamId(id), role, rate: RATE, expires: 1 << 33 };
+                Route::Relays {
+                    pool: relays.iter().map(named).collect(),
+                    pass: pool_secret().issue(terms),
+                }
+            }
+            (&Self::Direct(address), Role::Sender) => Route::Connect(address),
+            (Self::Direct(_), Role::Receiver) => Route::Listen,
+        }
+    }
+
+    fn bind(&self, role: Role) -> SocketAddr {
+        match (self, role) {
+            (Self::Pool(relays), _) => (relays[0].ip(), 0).into(),
+            (Self::Direct(address), Role::Sender) => (address.ip(), 0).into(),
+            (&Self::Direct(address), Role::Receiver) => address,
+        }
+    }
+}
+
+pub fn name(id: u32) -> String {
+    format!("crane-{id}")
+}
+
+/// One end of stream `id`. Its paths are named by their places.
+pub fn stream(id: u32, role: Role, paths: &[Path]) -> StreamSettings {
+    let key = |role| PrivateKey::from_bytes([1 + role as u8; 32]);
+    let config = |path: &Path| PathConfig {
+        rate: RATE,
+        mtu: 1400,
+        min_delay: TimeDelta::ZERO,
+        min_delay_back: TimeDelta::ZERO,
+        route: path.route(id, role),
+    };
+    let socket = |(place, path): (usize, &Path)| PathSocket {
+        name: place.to_string(),
+        bind: path.bind(role),
+        interface: None,
+        dscp: None,
+    };
+    StreamSettings {
+        name: name(id),
+        role,
+        config: StreamConfig {
+            id: StreamId(id),
+            key: key(role),
+            peer: key(role.peer()).public(),
+            deadline: DEADLINE,
+            generation: 0,
+            clock_error: None,
+            paths: paths.iter().map(config).collect(),
+        },
+        redundancy: Default::default(),
+        sockets: paths.iter().enumerate().map(socket).collect(),
+        gateway: None,
+    }
+}
+
+pub fn settings(
+    threads: usize,
+    streams: impl IntoIterator<Item = StreamSettings>,
+) -> EndpointSettings {
+    let streams = streams.into_iter().collect();
+    EndpointSettings {
+        threads: NonZeroUsize::new(threads),
+        metrics: None,
+        streams,
+        warnings: vec![],
+    }
+}
+
+/// An endpoint with one end of stream 1.
+pub fn open(role: Role, paths: &[Path]) -> Endpoint {
+    Endpoint::open(settings(1, [stream(1, role, paths)])).unwrap()
+}
+
+/// The message of this stream and number. Most are small; a few are empty or span datagrams.
+pub fn message(id: u32, seq: Seq) -> Vec<u8> {
+    let mut rng = fastrand::Rng::with_seed(u64::from(id) << 32 | seq.0);
+    let mut bytes = vec![0; [0, 96, 96, 1200, 1200, 1200, rng.usize(..4000)][rng.usize(..7)]];
+    rng.fill(&mut bytes);
+    bytes
+}
+
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !holds() {
+        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Checks that an epoch's messages are right, and with its losses cover each number once.
+#[derive(Default)]
+pub struct Ledger {
+    pub next: u64,
+    pub delivered: u64,
+}
+
+impl Ledger {
+    pub fn message(&mut self, id: u32, seq: Seq, bytes: &[u8]) {
+        assert_eq!(seq.0, self.next);
+        assert!(bytes == message(id, seq), "stream {id}: {seq:?} is wrong");
+        self.next += 1;
+        self.delivered += 1;
+    }
+
+    pub fn lost(&mut self, range: Range<Seq>) {
+        assert!(range.start.0 == self.next && !range.is_empty(), "{range:?} at {}", self.next);
+        self.next = range.end.0;
+    }
+}
+
+/// Both handles of a stream, in an epoch.
+pub struct Line {
+    pub id: u32,
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub sent: u64,
+    pub ledger: Ledger,
+    pub notices: Vec<hawser::ConnectionEvent>,
+}
+
+impl Line {
+    pub fn new(id: u32, console: &mut Endpoint, crane: &mut Endpoint) -> Self {
+        let (sender, receiver) =
+            (console.sender(&name(id)).unwrap(), crane.receiver(&name(id)).unwrap());
+        sender.wait_for_epoch(PATIENCE).unwrap();
+        Self { id, sender, receiver, sent: 0, ledger: Ledger::default(), notices: Vec::new() }
+    }
+
+    pub fn send(&mut self, count: usize) {
+        for _ in 0..count {
+            let sent = self.sender.send(&message(self.id, Seq(self.sent))).unwrap();
+            assert_eq!(sent.seq.0, self.sent);
+            self.sent += 1;
+        }
+    }
+
+    /// Reads what is waiting, and returns whether all that was sent is accounted for.
+    pub fn read(&mut self) -> bool {
+        while let Ok(event) = self.receiver.try_recv() {
+            match event {
+                Event::Message(message) => self.ledger.message(self.id, message.seq(), &message),
+                Event::Lost(range) => self.ledger.lost(range),
+                Event::Late(seq) => assert_eq!(seq.0 + 1, self.ledger.next),
+                Event::Connection(notice) => self.notices.push(notice),
+                Event::Skipped(_) => panic!("too few events for any to be skipped"),
+            }
+        }
+        self.ledger.next == self.sent
+    }
+}
+
+/// Sends on every line until each has delivered 100 more, and checks that all is accounted for.
+pub fn exercise(lines: &mut [Line]) {
+    let goals: Vec<_> = lines.iter().map(|line| line.ledger.delivered + 100).collect();
+    eventually("messages get through", || {
+        lines.iter_mut().for_each(|line| line.send(3));
+        let arrived = |(line, &goal): (&mut Line, _)| {
+            line.read();
+            line.ledger.delivered >= goal
+        };
+        lines.iter_mut().zip(&goals).map(arrived).filter(|&arrived| !arrived).count() == 0
+    });
+    eventually("every number is accounted for", || lines.iter_mut().all(Line::read));
+}

@@ -1,0 +1,55 @@
+//! How messages enter and leave a worker. The library's handles and the daemon's UDP gateway are
+//! both adapters. Every method runs on the worker's thread, so none may block.
+
+use std::os::fd::AsFd;
+
+use hawser_io::Inbox;
+use hawser_proto::{ConnectionEvent, Event, Sender, Seq, Time};
+
+use super::packed::Packed;
+use crate::stats::Handover;
+
+/// The application's side of one stream.
+pub enum Adapter {
+    /// For a sending stream.
+    Source(Box<dyn MessageSource>),
+    /// For a receiving stream.
+    Sink(Box<dyn EventSink>),
+}
+
+/// Supplies a sender's messages. Its descriptor is readable while messages are waiting.
+pub trait MessageSource: AsFd + Send {
+    /// Gives the waiting messages to `sender`, or a bounded number of them. `inbox` is the worker's
+    /// receive buffer, for sources that read a socket.
+    fn feed(&mut self, sender: &mut Sender, inbox: &mut Inbox);
+
+    /// Takes a connection event. Each one arrives here before the next call of `feed`.
+    fn notify(&mut self, event: ConnectionEvent);
+
+    /// Does periodic work. Returns whether to call `feed` although the descriptor is not readable.
+    fn maintain(&mut self) -> bool {
+        false
+    }
+
+    /// Announces that the sender is closing. The next `feed` is the last one that can send.
+    fn close(&mut self) {}
+
+    /// The messages that failed between the application and the sender.
+    fn counts(&self) -> Handover;
+}
+
+/// Takes a receiver's messages, losses and connection events.
+pub trait EventSink: Send {
+    /// Takes one event. Messages may stay in `batch` until the next `flush`.
+    fn put(&mut self, event: Event<'_>, batch: &mut Deliveries);
+
+    /// Empties `batch`. The worker calls this after each run of events, and also periodically.
+    fn flush(&mut self, batch: &mut Deliveries);
+
+    /// The messages that failed between the receiver and the application.
+    fn counts(&self) -> Handover;
+}
+
+/// Messages that wait for a flush, each with its number and `valid_until`. All streams of a worker
+/// share one buffer, so that it stays in the cache.
+pub type Deliveries = Packed<(Seq, Time)>;

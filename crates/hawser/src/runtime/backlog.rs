@@ -1,0 +1,234 @@
+//! A bounded queue of one stream's events, for a reader that may be slow.
+//!
+//! Packets never wait for the reader, so a full backlog loses detail but hides nothing: ranges of
+//! lost messages merge, and records that must be dropped are counted.
+
+use std::collections::VecDeque;
+use std::mem::discriminant;
+use std::ops::Range;
+
+use hawser_proto::{ConnectionEvent, Epoch, SendError, Seq, Time};
+
+/// The records kept in full. Beyond these, an epoch gets one more record of each kind, and of the
+/// epochs that begin, only the newest is kept.
+const DETAILED: usize = 1024;
+
+/// An event, with its time and epoch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// When it happened.
+    pub at: Time,
+    /// The stream's latest epoch, or zero before the first.
+    pub epoch: Epoch,
+    /// What happened.
+    pub event: StreamEvent,
+}
+
+/// Anything that happens to a stream, other than a delivered message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamEvent {
+    /// `count` of these messages were lost. That is all of them, unless the backlog was full and
+    /// messages were delivered meanwhile.
+    Lost {
+        /// From the first lost message to the last.
+        among: Range<Seq>,
+        /// How many were lost.
+        count: u64,
+    },
+    /// These messages may have been handed over late.
+    Late(Range<Seq>),
+    /// The connection changed state.
+    Connection(ConnectionEvent),
+    /// The sender did not accept some messages.
+    Refused {
+        /// How many.
+        count: u64,
+        /// The reason.
+        why: SendError,
+    },
+    /// This many records were dropped from a full backlog.
+    Dropped(u64),
+}
+
+/// One stream's unread records, oldest first.
+#[derive(Debug, Default)]
+pub struct Backlog(VecDeque<Record>);
+
+impl Backlog {
+    /// Adds a record. It merges with the previous one if that loses no detail.
+    pub fn push(&mut self, record: Record) {
+        if let Some(last) = self.0.back_mut()
+            && last.epoch == record.epoch
+            && last.event.adjoins(&record.event)
+            && last.event.merge(&record.event)
+        {
+            return;
+        }
+        if self.0.len() < DETAILED {
+            return self.0.push_back(record);
+        }
+        let (at, epoch) = (record.at, record.epoch);
+        let dropped = self.push_overflow(record);
+        if dropped > 0 {
+            self.push_overflow(Record { at, epoch, event: StreamEvent::Dropped(dropped) });
+        }
+    }
+
+    /// The oldest record.
+    pub fn front(&self) -> Option<&Record> {
+        self.0.front()
+    }
+
+    /// Removes and returns the oldest record.
+    pub fn pop(&mut self) -> Option<Record> {
+        self.0.pop_front()
+    }
+
+    /// Adds a record beyond the detailed ones, and returns how many others were dropped.
+    fn push_overflow(&mut self, record: Record) -> u64 {
+        let overflow = DETAILED.min(self.0.len())..self.0.len();
+        let mut dropped = 0;
+        if record.event.begins_epoch() {
+            if let Some(start) =
+                overflow.into_iter().find(|&place| self.0[place].event.begins_epoch())
+            {
+                dropped = self.0.drain(start..).map(|record| record.event.records()).sum();
+            }
+        } else if let Some(place) = overflow.into_iter().find(|&place| {
+            self.0[place].epoch == record.epoch && self.0[place].event.is_same_kind(&record.event)
+        }) {
+            if self.0[place].event.merge(&record.event) {
+                return 0;
+            }
+            self.0.remove(place);
+            dropped = 1;
+        }
+        self.0.push_back(record);
+        dropped
+    }
+}
+
+impl StreamEvent {
+    /// The loss of every message in `range`.
+    pub fn lost(range: Range<Seq>) -> Self {
+        Self::Lost { count: range.end.0 - range.start.0, among: range }
+    }
+
+    /// Whether `next` can be merged into this with no loss of detail.
+    fn adjoins(&self, next: &Self) -> bool {
+        match (self, next) {
+            (Self::Lost { among: one, .. }, Self::Lost { among: other, .. })
+            | (Self::Late(one), Self::Late(other)) => one.end == other.start,
+            (Self::Refused { why: one, .. }, Self::Refused { why: other, .. }) => one == other,
+            _ => false,
+        }
+    }
+
+    /// Extends this to cover `next` too. Returns false if one record cannot express both.
+    fn merge(&mut self, next: &Self) -> bool {
+        match (self, next) {
+            (Self::Lost { among, count }, Self::Lost { among: more, count: added }) => {
+                among.end = more.end;
+                *count += added;
+            }
+            (Self::Late(range), Self::Late(more)) => range.end = more.end,
+            (Self::Refused { count, .. }, Self::Refused { count: added, .. })
+            | (Self::Dropped(count), Self::Dropped(added)) => *count += added,
+            _ => return false,
+        }
+        true
+    }
+
+    fn is_same_kind(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Connection(one), Self::Connection(other)) => {
+                discriminant(one) == discriminant(other)
+            }
+            _ => discriminant(self) == discriminant(other),
+        }
+    }
+
+    fn begins_epoch(&self) -> bool {
+        matches!(self, Self::Connection(ConnectionEvent::NewEpoch(_)))
+    }
+
+    /// The number of records that this one stands for.
+    fn records(&self) -> u64 {
+        if let Self::Dropped(count) = *self { count } else { 1 }
+    }
+}
+
+/// The range of one number.
+pub fn only(seq: Seq) -> Range<Seq> {
+    seq..Seq(seq.0 + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a late reader gets, given the epoch and event of each record.
+    fn read_back(records: impl IntoIterator<Item = (u64, StreamEvent)>) -> Vec<StreamEvent> {
+        let mut backlog = Backlog::default();
+        for (epoch, event) in records {
+            backlog.push(Record { at: Time::default(), epoch: Epoch(epoch), event });
+            assert!(backlog.0.len() <= DETAILED + 20);
+        }
+        std::iter::from_fn(|| backlog.pop()).map(|record| record.event).collect()
+    }
+
+    fn lost(seq: u64) -> StreamEvent {
+        StreamEvent::lost(only(Seq(seq)))
+    }
+
+    #[test]
+    fn neighbours_merge_but_not_across_a_gap_or_an_epoch() {
+        let read_back = read_back([(1, lost(0)), (1, lost(1)), (1, lost(3)), (2, lost(4))]);
+        assert_eq!(read_back, [StreamEvent::lost(Seq(0)..Seq(2)), lost(3), lost(4)]);
+    }
+
+    #[test]
+    fn scattered_losses_beyond_the_bound_keep_their_span_and_their_count() {
+        let read_back = read_back((0..5_000).map(|number| (1, lost(2 * number))));
+        let exact = DETAILED as u64;
+        assert!(
+            read_back[..DETAILED].iter().cloned().eq((0..exact).map(|number| lost(2 * number)))
+        );
+        let rest = StreamEvent::Lost { among: Seq(2 * exact)..Seq(9_999), count: 5_000 - exact };
+        assert_eq!(read_back[DETAILED..], [rest]);
+    }
+
+    #[test]
+    fn a_flapping_link_ends_in_its_true_state_and_costs_no_loss() {
+        let flap = |seq| {
+            [
+                StreamEvent::Connection(ConnectionEvent::LinkUp),
+                lost(seq),
+                StreamEvent::Connection(ConnectionEvent::LinkDown),
+            ]
+        };
+        let read_back = read_back((0..5_000).flat_map(flap).map(|event| (1, event)));
+        let numbers = read_back.iter().flat_map(|event| match event {
+            StreamEvent::Lost { among, .. } => among.start.0..among.end.0,
+            _ => 0..0,
+        });
+        assert!(numbers.eq(0..5_000));
+        let last_notice =
+            read_back.iter().rfind(|event| matches!(event, StreamEvent::Connection(_)));
+        assert_eq!(last_notice, Some(&StreamEvent::Connection(ConnectionEvent::LinkDown)));
+    }
+
+    #[test]
+    fn epochs_beyond_the_bound_go_whole_and_are_counted() {
+        let life = |epoch| {
+            [
+                (epoch, StreamEvent::Connection(ConnectionEvent::NewEpoch(Epoch(epoch)))),
+                (epoch, lost(0)),
+            ]
+        };
+        let read_back = read_back((1..=5_000).flat_map(life));
+        assert_eq!(read_back.iter().map(StreamEvent::records).sum::<u64>(), 10_000);
+        let dropped = StreamEvent::Dropped(10_000 - DETAILED as u64 - 2);
+        assert_eq!(read_back[DETAILED..], [life(5_000)[0].1.clone(), dropped, lost(0)]);
+    }
+}

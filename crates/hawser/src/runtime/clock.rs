@@ -1,0 +1,80 @@
+//! Time and randomness, which the protocol takes as arguments.
+
+use std::io;
+
+use hawser_proto::{Time, TimeDelta, WallOffset};
+
+/// The time on this host's `CLOCK_MONOTONIC`, which is the clock of every `valid_until`.
+pub fn now() -> Time {
+    Time::from_nanos(hawser_io::now())
+}
+
+/// Random bytes from the operating system.
+pub fn entropy() -> io::Result<[u8; 32]> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
+    Ok(bytes)
+}
+
+/// A timer for periodic work.
+#[derive(Debug)]
+pub struct Interval {
+    period: TimeDelta,
+    next: Time,
+}
+
+impl Interval {
+    /// A timer that is first due one `period` from now.
+    pub fn new(period: TimeDelta) -> Self {
+        Self { period, next: now() + period }
+    }
+
+    /// When it is next due.
+    pub fn next(&self) -> Time {
+        self.next
+    }
+
+    /// Whether it is due. If so, the next period starts at `now`.
+    pub fn is_due(&mut self, now: Time) -> bool {
+        let due = now >= self.next;
+        if due {
+            self.next = now + self.period;
+        }
+        due
+    }
+}
+
+/// Tracks the offset of the wall clock from the monotonic clock, which the protocol needs.
+#[derive(Debug)]
+pub struct WallClock {
+    reported: WallOffset,
+    refresh: Interval,
+}
+
+impl WallClock {
+    /// The smallest change that counts as a step, in nanoseconds. Reading two clocks is this noisy.
+    const STEP: u64 = 10_000;
+
+    /// Reads the present offset.
+    #[expect(clippy::new_without_default, reason = "it reads the clock")]
+    pub fn new() -> Self {
+        Self {
+            reported: WallOffset(hawser_io::wall_offset()),
+            refresh: Interval::new(TimeDelta::from_secs(1)),
+        }
+    }
+
+    /// The offset that was last reported.
+    pub fn offset(&self) -> WallOffset {
+        self.reported
+    }
+
+    /// The offset to give to the protocol, once a second and after each step.
+    pub fn poll_offset(&mut self, now: Time) -> Option<WallOffset> {
+        let offset = hawser_io::wall_offset();
+        (self.refresh.is_due(now) || offset.abs_diff(self.reported.0) > Self::STEP).then(|| {
+            self.reported = WallOffset(offset);
+            self.reported
+        })
+    }
+}

@@ -1,0 +1,26 @@
+//! The worker threads that run the protocol on sockets. `docs/runtime.md` describes them.
+//!
+//! An application needs only [`Endpoint`](crate::Endpoint). This module is for programs that bring
+//! their own [`Adapter`] or their own kind of worker, as `hawser-daemon` does. It may change with
+//! any minor version.
+//!
+//! A stream lives on one worker. Each worker has its own sockets, so the peer's datagrams arrive on
+//! the right thread.
+
+pub mod backlog;
+pub mod clock;
+pub mod packed;
+pub mod pool;
+
+mod adapter;
+mod engine;
+mod poll_key;
+mod reroute;
+mod sockets;
+mod stream;
+mod timers;
+mod worker;
+
+pub use adapter::{Adapter, Deliveries, EventSink, MessageSource};
+pub use engine::{EndpointControl, Engine};
+pub use sockets::open_socket;

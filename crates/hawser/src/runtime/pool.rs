@@ -1,0 +1,184 @@
+//! A pool of worker threads, and handles through which other threads call them.
+//!
+//! Workers share no state. To inspect or change a worker, a caller sends a closure, which the
+//! worker's thread runs between two turns of its event loop.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use hawser_io::{Poller, Tempo, Waker};
+use hawser_proto::{StreamId, Time, TimeDelta};
+
+use super::clock::now;
+use crate::Error;
+
+/// A worker takes a turn no more often than this, unless it is behind. Waking costs more than a
+/// packet does, and what gathers meanwhile is sent in runs. The figures are in
+/// `journal/wake-ups.md` and `journal/endpoint-speed.md`.
+const SHORTEST_TURN: TimeDelta = TimeDelta::from_micros(250);
+/// However busy a worker is, its pause makes no timer later than this. The protocol's margins
+/// before a deadline are three times as long.
+const TIMER_SLACK: TimeDelta = TimeDelta::from_micros(500);
+
+/// What a turn returns if it has left work waiting.
+pub const AT_ONCE: Time = Time::from_nanos(0);
+
+/// The token of a thread's own waker. A worker must not use it.
+const CALLED: u64 = u64::MAX;
+
+/// The event loop of one worker thread.
+pub trait Work: Send + 'static {
+    /// The longest interval between turns under load. This is the most latency that the worker
+    /// adds.
+    const LONGEST_TURN: TimeDelta;
+
+    /// The poller that the thread waits on.
+    fn poller(&mut self) -> &mut Poller;
+
+    /// Handles the descriptors that are `ready` and the timers that are due. Returns the time of
+    /// the next turn, unless a descriptor becomes ready first.
+    fn turn(&mut self, ready: &[u64]) -> Time;
+}
+
+/// What a worker's panic does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OnPanic {
+    /// It ends the process. A service that has lost some of its streams must not look alive.
+    Abort,
+    /// It ends the thread, and the application sees its streams close.
+    Unwind,
+}
+
+/// The index of the worker that owns `stream`. The kernel steers datagrams by the same rule.
+pub fn owner(stream: StreamId, workers: usize) -> usize {
+    stream.0 as usize % workers
+}
+
+/// Running workers, which stop when this is dropped.
+pub struct WorkerPool<W> {
+    handles: Vec<WorkerHandle<W>>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+/// Calls one worker from another thread. Callers wait for their results, which bounds the queue.
+pub struct WorkerHandle<W> {
+    commands: mpsc::Sender<Command<W>>,
+    waker: Arc<Waker>,
+}
+
+enum Command<W> {
+    Call(Box<dyn FnOnce(&mut W) + Send>),
+    Stop,
+}
+
+impl<W: Work> WorkerPool<W> {
+    /// Starts one thread for each worker, named `name-0`, `name-1` and so on.
+    pub fn start(name: &str, workers: Vec<W>, on_panic: OnPanic) -> io::Result<Self> {
+        // Descriptors first: once there are threads, growing their table takes milliseconds.
+        let wakers = workers.iter().map(|_| Waker::new()).collect::<io::Result<Vec<_>>>()?;
+        let mut pool = Self { handles: Vec::new(), threads: Vec::new() };
+        for (index, (mut worker, waker)) in workers.into_iter().zip(wakers).enumerate() {
+            worker.poller().add(&waker, CALLED)?;
+            let (waker, (commands, inbox)) = (Arc::new(waker), mpsc::channel());
+            pool.handles.push(WorkerHandle { commands, waker: waker.clone() });
+            let thread = thread::Builder::new().name(format!("{name}-{index}"));
+            pool.threads.push(thread.spawn(move || {
+                match catch_unwind(AssertUnwindSafe(|| run(worker, &waker, &inbox))) {
+                    Ok(()) => {}
+                    Err(_) if on_panic == OnPanic::Abort => std::process::abort(),
+                    Err(panic) => resume_unwind(panic),
+                }
+            })?);
+        }
+        Ok(pool)
+    }
+
+    /// A handle for each worker, in order.
+    pub fn handles(&self) -> Arc<[WorkerHandle<W>]> {
+        let copy = |handle: &WorkerHandle<W>| WorkerHandle {
+            commands: handle.commands.clone(),
+            waker: handle.waker.clone(),
+        };
+        self.handles.iter().map(copy).collect()
+    }
+}
+
+impl<W> Drop for WorkerPool<W> {
+    fn drop(&mut self) {
+        self.handles.iter().for_each(|handle| handle.send(Command::Stop));
+        for thread in self.threads.drain(..) {
+            // A panic has been printed already.
+            thread.join().ok();
+        }
+    }
+}
+
+impl<W> WorkerHandle<W> {
+    /// Runs `call` on the worker's thread, and waits for its result. Packets wait meanwhile.
+    pub fn call<R: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut W) -> R + Send + 'static,
+    ) -> Result<R, Error> {
+        self.begin(call).recv().map_err(|_| Error::Stopped)
+    }
+
+    /// Runs `call` on all the workers at once, and waits for their results.
+    pub fn call_all<R: Send + 'static>(
+        workers: &[Self],
+        call: impl FnOnce(&mut W) -> R + Clone + Send + 'static,
+    ) -> Result<Vec<R>, Error> {
+        let results: Vec<_> = workers.iter().map(|worker| worker.begin(call.clone())).collect();
+        results.iter().map(|result| result.recv().map_err(|_| Error::Stopped)).collect()
+    }
+
+    fn begin<R: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut W) -> R + Send + 'static,
+    ) -> mpsc::Receiver<R> {
+        let (reply, result) = mpsc::sync_channel(1);
+        self.send(Command::Call(Box::new(move |worker| drop(reply.send(call(worker))))));
+        result
+    }
+
+    /// Returns once the worker has finished a turn, so never while it is stuck.
+    pub fn ping(&self) -> Result<(), Error> {
+        self.call(|_| ())
+    }
+
+    fn send(&self, command: Command<W>) {
+        if self.commands.send(command).is_ok() {
+            self.waker.wake();
+        }
+    }
+}
+
+fn run<W: Work>(mut worker: W, waker: &Waker, commands: &mpsc::Receiver<Command<W>>) {
+    let (mut ready, mut next_turn) = (Vec::new(), AT_ONCE);
+    let mut tempo = Tempo::new(SHORTEST_TURN.as_nanos()..=W::LONGEST_TURN.as_nanos());
+    loop {
+        let slept_at = now();
+        let tokens = worker.poller().wait(Some(next_turn.as_nanos()));
+        let tokens = tokens.expect("waiting on a valid epoll descriptor cannot fail");
+        let (woke, called) = (now(), tokens.contains(&CALLED));
+        ready.clear();
+        ready.extend(tokens.iter().filter(|&&token| token != CALLED));
+        next_turn = worker.turn(&ready);
+        let done = now();
+        tempo.worked((done - woke).as_nanos());
+        let turn = TimeDelta::from_nanos(tempo.turn());
+
+        if called {
+            waker.clear();
+            for command in commands.try_iter() {
+                let Command::Call(call) = command else { return };
+                call(&mut worker);
+            }
+            next_turn = AT_ONCE;
+        } else if woke - slept_at < turn && next_turn != AT_ONCE {
+            // Work came soon after the last turn, so more will. A quiet worker never gets here.
+            thread::sleep(((woke + turn).min(next_turn + TIMER_SLACK) - done).into());
+        }
+    }
+}

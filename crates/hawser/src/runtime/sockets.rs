@@ -1,0 +1,137 @@
+//! The sockets of a worker's paths, and what is waiting to go out on them.
+
+use std::net::SocketAddr;
+
+use hawser_io::{Inbox, Options, Poller, Socket};
+use hawser_proto::{Outbox, Time, TimeDelta};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::poll_key::PollKey;
+use crate::Error;
+use crate::config::{Interface, PathSocket, StreamSettings};
+use crate::stats::Datagrams;
+
+/// Once this many bytes are waiting they are sent, while they are still in the cache.
+const FLUSH_BYTES: usize = 128 << 10;
+/// A socket that has not been emptied for this long is no hiccup: more comes than the thread can do.
+const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
+
+/// Streams share a socket wherever their paths are bound alike, so that one call serves many.
+#[derive(Default)]
+pub(super) struct Sockets {
+    open: Slab<Shared>,
+    by_binding: FxHashMap<Binding, usize>,
+    outbox: Outbox,
+    /// The sockets that have something in the outbox.
+    loaded: Vec<usize>,
+    pub counts: Datagrams,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Binding {
+    /// The paths of one stream never share, so that a flood or a stalled link fills the buffers of
+    /// only one of them.
+    path: usize,
+    address: SocketAddr,
+    interface: Option<Interface>,
+    dscp: Option<u8>,
+}
+
+struct Shared {
+    socket: Socket,
+    binding: Binding,
+    users: usize,
+    /// The places of its datagrams in the outbox.
+    waiting: Vec<usize>,
+    /// Since when every read has left more to read.
+    backlog_since: Option<Time>,
+}
+
+impl Sockets {
+    /// Finds or opens the socket for the path at this place in a stream, and returns its slot.
+    pub fn acquire(
+        &mut self,
+        stream: &StreamSettings,
+        path: usize,
+        poller: &Poller,
+    ) -> Result<usize, Error> {
+        let of = &stream.sockets[path];
+        let binding =
+            Binding { path, address: of.bind, interface: of.interface.clone(), dscp: of.dscp };
+        if let Some(&slot) = self.by_binding.get(&binding) {
+            self.open[slot].users += 1;
+            return Ok(slot);
+        }
+        let socket = open_socket(&stream.name, of)?;
+        let slot = self.open.vacant_key();
+        poller.add(&socket, PollKey::Socket(slot).into())?;
+        self.by_binding.insert(binding.clone(), slot);
+        Ok(self.open.insert(Shared {
+            socket,
+            binding,
+            users: 1,
+            waiting: Vec::new(),
+            backlog_since: None,
+        }))
+    }
+
+    /// Gives up a stream's sockets, and closes those that no other uses.
+    pub fn release(&mut self, slots: &[usize]) {
+        self.flush();
+        for &slot in slots {
+            self.open[slot].users -= 1;
+            if self.open[slot].users == 0 {
+                self.by_binding.remove(&self.open.remove(slot).binding);
+            }
+        }
+    }
+
+    /// Reads a batch, and returns whether the socket is overloaded.
+    pub fn recv(&mut self, slot: usize, inbox: &mut Inbox) -> bool {
+        let Shared { socket, backlog_since, .. } = &mut self.open[slot];
+        // After an error the inbox is empty, and to the protocol that is a silent path.
+        socket.recv(inbox).ok();
+        self.counts.overflowed += inbox.dropped();
+        let now = Time::from_nanos(inbox.read_at());
+        *backlog_since = (!inbox.is_drained()).then(|| backlog_since.unwrap_or(now));
+        backlog_since.is_some_and(|since| now - since > OVERLOADED_AFTER)
+    }
+
+    /// Lets a stream whose paths have the sockets `slots` add to what is waiting.
+    pub fn load(&mut self, slots: &[usize], fill: impl FnOnce(&mut Outbox)) {
+        let before = self.outbox.transmits().len();
+        fill(&mut self.outbox);
+        for (place, transmit) in self.outbox.transmits().iter().enumerate().skip(before) {
+            let slot = slots[transmit.path];
+            let waiting = &mut self.open[slot].waiting;
+            if waiting.is_empty() {
+                self.loaded.push(slot);
+            }
+            waiting.push(place);
+        }
+        if self.outbox.bytes().len() >= FLUSH_BYTES {
+            self.flush();
+        }
+    }
+
+    pub fn flush(&mut self) {
+        let (transmits, bytes) = (self.outbox.transmits(), self.outbox.bytes());
+        let datagram = |place: usize| (transmits[place].to, &bytes[transmits[place].range.clone()]);
+        for slot in self.loaded.drain(..) {
+            let Shared { socket, waiting, .. } = &mut self.open[slot];
+            self.counts.note_sent(waiting.len(), socket.send(waiting.drain(..).map(datagram)));
+        }
+        self.outbox.clear();
+    }
+}
+
+/// Opens the socket of one of a stream's paths.
+pub fn open_socket(stream: &str, path: &PathSocket) -> Result<Socket, Error> {
+    let interface = path.interface.as_ref().map(|interface| interface.name.clone());
+    let options = Options { interface, dscp: path.dscp, ..Options::default() };
+    Socket::bind(path.bind, &options).map_err(|cause| {
+        let place = format!("stream `{stream}`, path `{}`", path.name);
+        Error::Bind { place, address: path.bind, cause }
+    })
+}

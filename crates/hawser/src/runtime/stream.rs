@@ -1,0 +1,196 @@
+//! One end of one stream: the protocol's value, joined to its application.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
+use std::sync::mpsc;
+
+use hawser_io::Inbox;
+use hawser_proto::{DropReason, Receiver, Role, Route, Sender, StreamId, Time, WallOffset};
+
+use super::adapter::{Adapter, Deliveries, EventSink, MessageSource};
+use super::clock::entropy;
+use super::clock::now;
+use super::sockets::Sockets;
+use crate::config::StreamSettings;
+use crate::stats::{ProtocolStats, StreamSnapshot};
+
+/// Identifies one end of a stream. Every datagram carries the key of the end that it is for.
+pub(super) type Key = (StreamId, Role);
+
+pub(super) fn key(stream: &StreamSettings) -> Key {
+    (stream.config.id, stream.role)
+}
+
+/// Held by a stream while it closes. Nothing is sent on the channel: its receiver wakes when the
+/// last guard is dropped.
+pub(super) type CloseGuard = mpsc::Sender<Infallible>;
+
+pub(super) struct Stream {
+    pub key: Key,
+    /// The slot of each path's socket.
+    pub sockets: Vec<usize>,
+    /// Whether it is on its worker's list to be served in this turn.
+    pub listed: bool,
+    end: End,
+    name: String,
+    paths: Vec<String>,
+    /// When each path's pass expires, if it has one.
+    expiries: Vec<Option<u64>>,
+    opened: Time,
+    closing: Option<CloseGuard>,
+}
+
+enum End {
+    Sending(Box<Sender>, Box<dyn MessageSource>),
+    Receiving(Box<Receiver>, Box<dyn EventSink>),
+}
+
+impl Stream {
+    /// A stream with no sockets yet.
+    pub fn new(settings: &StreamSettings, adapter: Adapter) -> io::Result<Self> {
+        let (config, entropy) = (settings.config.clone(), entropy()?);
+        let end = match adapter {
+            Adapter::Source(source) => End::Sending(
+                Sender::new(config, settings.redundancy, entropy, now()).into(),
+                source,
+            ),
+            Adapter::Sink(sink) => {
+                End::Receiving(Receiver::new(config, entropy, now()).into(), sink)
+            }
+        };
+        Ok(Self {
+            key: key(settings),
+            sockets: Vec::new(),
+            listed: false,
+            end,
+            name: settings.name.clone(),
+            paths: settings.sockets.iter().map(|socket| socket.name.clone()).collect(),
+            expiries: settings.config.paths.iter().map(|path| expiry(&path.route)).collect(),
+            opened: now(),
+            closing: None,
+        })
+    }
+
+    /// The descriptor that calls for [`feed`](Self::feed).
+    pub fn source(&self) -> Option<BorrowedFd<'_>> {
+        match &self.end {
+            End::Sending(_, source) => Some(source.as_fd()),
+            End::Receiving(..) => None,
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        now: Time,
+        from: SocketAddr,
+        datagram: &[u8],
+    ) -> Result<(), DropReason> {
+        match &mut self.end {
+            End::Sending(sender, _) => sender.handle_datagram(now, from, datagram),
+            End::Receiving(receiver, _) => receiver.handle_datagram(now, from, datagram),
+        }
+    }
+
+    /// Takes the application's messages.
+    pub fn feed(&mut self, inbox: &mut Inbox) {
+        if let End::Sending(sender, source) = &mut self.end {
+            // A datagram of this very turn may have changed the epoch.
+            forward_events(sender, &mut **source);
+            source.feed(sender, inbox);
+        }
+    }
+
+    /// Moves out all that the protocol has for the paths and for the application, and returns when
+    /// it next wants to be served.
+    pub fn serve(&mut self, sockets: &mut Sockets, batch: &mut Deliveries) -> Time {
+        match &mut self.end {
+            End::Sending(sender, source) => {
+                sockets.load(&self.sockets, |outbox| sender.poll_transmit(now(), outbox));
+                forward_events(sender, &mut **source);
+                sender.next_wakeup()
+            }
+            End::Receiving(receiver, sink) => {
+                sockets.load(&self.sockets, |outbox| receiver.poll_transmit(now(), outbox));
+                while let Some(event) = receiver.poll_event(now()) {
+                    sink.put(event, batch);
+                }
+                sink.flush(batch);
+                receiver.next_wakeup()
+            }
+        }
+    }
+
+    /// Does the application's chores, and returns whether there is anything to feed.
+    pub fn maintain(&mut self, batch: &mut Deliveries) -> bool {
+        match &mut self.end {
+            End::Sending(_, source) => source.maintain(),
+            End::Receiving(_, sink) => {
+                sink.flush(batch);
+                false
+            }
+        }
+    }
+
+    pub fn set_wall_offset(&mut self, offset: WallOffset) {
+        match &mut self.end {
+            End::Sending(sender, _) => sender.set_wall_offset(offset),
+            End::Receiving(receiver, _) => receiver.set_wall_offset(offset),
+        }
+    }
+
+    pub fn reroute(&mut self, path: usize, route: Route) {
+        self.expiries[path] = expiry(&route);
+        match &mut self.end {
+            End::Sending(sender, _) => sender.set_route(now(), path, route),
+            End::Receiving(receiver, _) => receiver.set_route(now(), path, route),
+        }
+    }
+
+    /// Starts to close. What the application has sent by now still goes.
+    pub fn close(&mut self, guard: CloseGuard, inbox: &mut Inbox) {
+        self.closing = Some(guard);
+        if let End::Sending(sender, source) = &mut self.end {
+            forward_events(sender, &mut **source);
+            source.close();
+            source.feed(sender, inbox);
+            sender.close(now());
+        }
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closing.is_some()
+            && match &self.end {
+                End::Sending(sender, _) => sender.is_closed(),
+                End::Receiving(..) => true,
+            }
+    }
+
+    pub fn snapshot(&self) -> StreamSnapshot {
+        let (protocol, handover) = match &self.end {
+            End::Sending(sender, source) => {
+                (ProtocolStats::Sender(sender.stats()), source.counts())
+            }
+            End::Receiving(receiver, sink) => {
+                (ProtocolStats::Receiver(receiver.stats()), sink.counts())
+            }
+        };
+        let (name, paths) = (self.name.clone(), self.paths.clone());
+        let (opened, passes_expire) = (self.opened, self.expiries.iter().flatten().copied().min());
+        StreamSnapshot { name, id: self.key.0, opened, passes_expire, paths, protocol, handover }
+    }
+}
+
+fn expiry(route: &Route) -> Option<u64> {
+    match route {
+        Route::Relays { pass, .. } => Some(pass.terms().expires),
+        Route::Connect(_) | Route::Listen => None,
+    }
+}
+
+fn forward_events(sender: &mut Sender, source: &mut dyn MessageSource) {
+    while let Some(notice) = sender.poll_event() {
+        source.notify(notice);
+    }
+}
