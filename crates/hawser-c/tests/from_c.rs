@@ -1,6 +1,5 @@
 //! The library as a C programmer meets it: installed, found by pkg-config, compiled against and run.
 
-use std::net::UdpSocket;
 use std::process::Command;
 use std::{env, fs};
 
@@ -13,8 +12,8 @@ const DEADLINE_MS: u32 = 1500;
 
 /// Runs a script where the library is installed, beside the files of a stream's two ends.
 fn run(script: &str) -> String {
-    let site = TempDir::new().unwrap();
-    let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let directory = TempDir::new().unwrap();
+    let address = hawser_testkit::reserve_address();
     let [sender, receiver] = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
     for (role, key, peer, route) in [
         ("sender", &sender, receiver.public(), "connect"),
@@ -31,7 +30,7 @@ fn run(script: &str) -> String {
             deadline = "{DEADLINE_MS}ms"
             path = [{{ name = "direct", rate = "50Mbit/s", {route} = "{address}" }}]"#
         );
-        fs::write(site.path().join(format!("{role}.toml")), file).unwrap();
+        fs::write(directory.path().join(format!("{role}.toml")), file).unwrap();
     }
 
     let library = env::current_exe().unwrap().with_file_name("libhawser_c.so");
@@ -39,9 +38,9 @@ fn run(script: &str) -> String {
         .args(["-ec", &format!("\"$HERE/install\" \"$PWD\" \"$LIBRARY\"\n{script}")])
         .envs([("HERE", HERE), ("STRICT", "-Wall -Wextra -Wpedantic -Werror")])
         .env("LIBRARY", library)
-        .env("PKG_CONFIG_PATH", site.path().join("lib/pkgconfig"))
-        .env("LD_LIBRARY_PATH", site.path().join("lib"))
-        .current_dir(&site)
+        .env("PKG_CONFIG_PATH", directory.path().join("lib/pkgconfig"))
+        .env("LD_LIBRARY_PATH", directory.path().join("lib"))
+        .current_dir(&directory)
         .output()
         .unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

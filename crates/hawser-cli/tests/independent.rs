@@ -12,6 +12,7 @@ const PLAIN: usize = 0;
 const FRAMED: usize = 1;
 
 static RECORD: LazyLock<Record> = LazyLock::new(|| {
+    hawser_testkit::isolate();
     let hawser = env!("CARGO_BIN_EXE_hawser").into();
     play(&Options { hawser, cranes: 4, busy: Some(2), seconds: 0, seed: 1, keep: None }).unwrap()
 });

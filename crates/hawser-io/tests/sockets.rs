@@ -5,9 +5,10 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use hawser_io::{Inbox, Options, Socket, now};
+use hawser_testkit::reserve_address_on;
 
-fn bind(address: &str, options: &Options) -> Socket {
-    Socket::bind(address.parse().unwrap(), options).unwrap()
+fn bind(ip: &str, options: &Options) -> Socket {
+    Socket::bind(reserve_address_on(ip.parse().unwrap()), options).unwrap()
 }
 
 /// Reads until `count` datagrams have come or been counted as dropped; a drop is `None`.
@@ -30,9 +31,9 @@ fn read(socket: &mut Socket, count: usize) -> Vec<Option<Vec<u8>>> {
 #[test]
 fn datagrams_of_any_sizes_keep_their_bounds_and_order() {
     let mut rng = fastrand::Rng::with_seed(1);
-    for (address, coalesce) in [("127.0.0.1:0", true), ("127.0.0.1:0", false), ("[::1]:0", true)] {
+    for (ip, coalesce) in [("127.0.0.1", true), ("127.0.0.1", false), ("::1", true)] {
         let options = Options { coalesce, dscp: Some(46), ..Options::default() };
-        let (sender, mut receiver) = (bind(address, &options), bind(address, &options));
+        let (sender, mut receiver) = (bind(ip, &options), bind(ip, &options));
         for _ in 0..100 {
             let mut sent = Vec::new();
             for _ in 0..3 {
@@ -51,7 +52,7 @@ fn datagrams_of_any_sizes_keep_their_bounds_and_order() {
 #[test]
 fn overflow_is_counted_exactly_and_in_its_place() {
     let options = Options { buffer: 64 << 10, coalesce: false, ..Options::default() };
-    let (sender, mut receiver) = (bind("127.0.0.1:0", &options), bind("127.0.0.1:0", &options));
+    let (sender, mut receiver) = (bind("127.0.0.1", &options), bind("127.0.0.1", &options));
     let to = receiver.local_addr();
     let sent: Vec<_> = (0..2_000u32).map(|number| number.to_be_bytes().repeat(50)).collect();
     let send = |part: &[Vec<u8>]| sender.send(part.iter().map(|bytes| (to, &bytes[..])));
@@ -68,7 +69,7 @@ fn overflow_is_counted_exactly_and_in_its_place() {
 
 #[test]
 fn a_datagram_that_waited_looks_as_old_as_it_is() {
-    let mut socket = bind("127.0.0.1:0", &Options::default());
+    let mut socket = bind("127.0.0.1", &Options::default());
     let mut inbox = Inbox::new().unwrap();
     // The kernel takes a moment to start stamping, and until then datagrams look older.
     let stamped = (0..100).any(|_| {
@@ -87,7 +88,7 @@ fn a_datagram_that_waited_looks_as_old_as_it_is() {
 
 #[test]
 fn what_cannot_be_sent_is_counted_and_the_rest_goes_only_if_asked() {
-    let mut socket = bind("127.0.0.1:0", &Options::default());
+    let mut socket = bind("127.0.0.1", &Options::default());
     let (good, bad) = (socket.local_addr(), "[::1]:9".parse().unwrap());
     let datagrams = |bytes: &'static [u8]| [good, bad, bad, good].map(|to| (to, bytes));
     assert_eq!(socket.send_until_refused(datagrams(b"once")), 1);
@@ -98,7 +99,7 @@ fn what_cannot_be_sent_is_counted_and_the_rest_goes_only_if_asked() {
 #[test]
 fn a_run_that_the_kernel_refuses_goes_singly() {
     // Loopback's MTU is 65,536 and takes any run, but no socket that omits checksums may send one.
-    let mut socket = bind("127.0.0.1:0", &Options::default());
+    let mut socket = bind("127.0.0.1", &Options::default());
     let (fd, on) = (socket.as_fd().as_raw_fd(), 1i32);
     #[allow(unsafe_code)]
     // SAFETY: the kernel reads the four bytes of `on`.
@@ -113,7 +114,7 @@ fn a_run_that_the_kernel_refuses_goes_singly() {
 #[test]
 fn a_dual_stack_socket_speaks_plain_ipv4() {
     let (mut dual, mut v4) =
-        (bind("[::]:0", &Options::default()), bind("127.0.0.1:0", &Options::default()));
+        (bind("::", &Options::default()), bind("127.0.0.1", &Options::default()));
     assert_eq!(dual.send([(v4.local_addr(), &b"out"[..]); 2]), 0);
     assert_eq!(read(&mut v4, 2).len(), 2);
 
@@ -127,6 +128,7 @@ fn a_dual_stack_socket_speaks_plain_ipv4() {
 
 #[test]
 fn a_group_steers_by_key_and_admits_no_stranger() {
+    hawser_testkit::isolate();
     let (any, options) = ("127.0.0.1:0".parse().unwrap(), Options::default());
     let mut group = Socket::bind_group(any, &options, 3, 1).unwrap();
     let (to, sender) = (group[0].local_addr(), Socket::bind(any, &options).unwrap());
@@ -156,9 +158,9 @@ fn a_wildcard_socket_answers_from_the_address_at_which_it_was_reached() {
         }
     };
     for (wildcard, caller, alias) in [
-        ("0.0.0.0:0", "127.0.0.1:0", "127.0.1.1"),
-        ("[::]:0", "127.0.0.1:0", "127.0.1.2"),
-        ("[::]:0", "[::1]:0", "::1"),
+        ("0.0.0.0", "127.0.0.1", "127.0.1.1"),
+        ("::", "127.0.0.1", "127.0.1.2"),
+        ("::", "::1", "::1"),
     ] {
         let mut server = bind(wildcard, &Options { destinations: true, ..Options::default() });
         let mut client = bind(caller, &Options::default());

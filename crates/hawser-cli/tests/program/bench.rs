@@ -2,10 +2,10 @@
 
 use serde_json::Value;
 
-use crate::site::Site;
+use crate::fixture::Fixture;
 
 fn bench(arguments: &str) -> Value {
-    serde_json::from_str(&Site::new().run(&format!("bench {arguments} --json"))).unwrap()
+    serde_json::from_str(&Fixture::new().run(&format!("bench {arguments} --json"))).unwrap()
 }
 
 fn figure(report: &Value, name: &str) -> f64 {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use hawser_daemon::log::Line;
 
-use crate::site::Site;
+use crate::fixture::Fixture;
 
 pub const README: &str = include_str!("../../../../README.md");
 const REFERENCE: &str = include_str!("../../../../docs/configuration.md");
@@ -20,19 +20,19 @@ pub fn blocks(page: &'static str, language: &str) -> Vec<&'static str> {
 
 #[test]
 fn the_references_commands_make_what_its_files_need() {
-    let site = Site::new();
+    let fixture = Fixture::new();
     let program = env!("CARGO_BIN_EXE_hawser");
     let script =
         format!("hawser() {{ '{program}' \"$@\"; }}\n{}", blocks(REFERENCE, "sh").concat());
-    let output = Command::new("sh").args(["-ec", &script]).current_dir(site.path("")).output();
+    let output = Command::new("sh").args(["-ec", &script]).current_dir(fixture.path("")).output();
     assert!(output.as_ref().unwrap().status.success(), "{output:?}");
 
     let [endpoint, relay] = blocks(REFERENCE, "toml")[..] else {
         panic!("expected two example files")
     };
-    site.write("endpoint.toml", endpoint);
-    site.write("relay.toml", relay);
-    site.run("check endpoint.toml relay.toml");
+    fixture.write("endpoint.toml", endpoint);
+    fixture.write("relay.toml", relay);
+    fixture.run("check endpoint.toml relay.toml");
 }
 
 #[test]

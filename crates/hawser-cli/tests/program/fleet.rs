@@ -5,57 +5,57 @@ use std::fs;
 
 use hawser::config::{self, EndpointFile, Secret};
 
-use crate::site::Site;
+use crate::fixture::Fixture;
 
 const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
 const RUN: &str = "fleet inventory.toml --out out";
 
 /// Kestrel's inventory with only these centres, made once.
-fn fleet_with(centres: &str) -> Site {
-    let site = Site::new();
+fn fleet_with(centres: &str) -> Fixture {
+    let fixture = Fixture::new();
     let (common, _) = KESTREL.split_once("[centre.").unwrap();
     // The example's date will come, and the tests must outlast it.
     let common = common.replace("2036-01-01", "2100-01-01");
-    site.write("inventory.toml", &format!("{common}{centres}\n"));
-    site.run(RUN);
-    site
+    fixture.write("inventory.toml", &format!("{common}{centres}\n"));
+    fixture.run(RUN);
+    fixture
 }
 
-fn small_fleet() -> Site {
+fn small_fleet() -> Fixture {
     fleet_with("[centre.north.hosts]\na = \"1, 3\"\nb = \"4-5\"")
 }
 
 /// Edits the inventory and runs the command again. Gives the changes that it lists, having checked
 /// the list against the files themselves.
-fn change(site: &Site, from: &str, to: &str) -> Vec<String> {
-    let before = hosts(site);
-    site.edit("inventory.toml", from, to);
-    let listed: Vec<_> = site.run(RUN).lines().map(str::to_owned).collect();
-    let after = hosts(site);
+fn change(fixture: &Fixture, from: &str, to: &str) -> Vec<String> {
+    let before = hosts(fixture);
+    fixture.edit("inventory.toml", from, to);
+    let listed: Vec<_> = fixture.run(RUN).lines().map(str::to_owned).collect();
+    let after = hosts(fixture);
     let differing = before.keys().chain(after.keys()).filter(|&f| before.get(f) != after.get(f));
     let named = listed.iter().map(|line| line.split_once(' ').unwrap().1);
     assert_eq!(named.collect::<HashSet<_>>(), differing.map(String::as_str).collect());
     listed
 }
 
-fn hosts(site: &Site) -> BTreeMap<String, String> {
+fn hosts(fixture: &Fixture) -> BTreeMap<String, String> {
     let folders = ["relays", "cranes", "centres/north", "centres/east", "centres/south"];
     let names = folders.into_iter().flat_map(|folder| {
-        let entries = fs::read_dir(site.path("out").join(folder)).into_iter().flatten();
+        let entries = fs::read_dir(fixture.path("out").join(folder)).into_iter().flatten();
         entries.map(move |entry| format!("{folder}/{}", entry.unwrap().file_name().display()))
     });
-    names.map(|name| (name.clone(), site.read(&format!("out/{name}")))).collect()
+    names.map(|name| (name.clone(), fixture.read(&format!("out/{name}")))).collect()
 }
 
 #[test]
 fn the_whole_port_has_two_matching_ends_for_every_stream() {
-    let site = fleet_with(&KESTREL[KESTREL.find("[centre.").unwrap()..]);
-    let hosts = hosts(&site);
+    let fixture = fleet_with(&KESTREL[KESTREL.find("[centre.").unwrap()..]);
+    let hosts = hosts(&fixture);
     assert_eq!(hosts.len(), 4_000 + 16 + 3 * 32);
     let mut ends = BTreeMap::<_, Vec<_>>::new();
     let mut keys = HashSet::new();
     for (name, text) in &hosts {
-        assert_eq!(site.mode(&format!("out/{name}")), 0o600, "{name}");
+        assert_eq!(fixture.mode(&format!("out/{name}")), 0o600, "{name}");
         if name.starts_with("relays") {
             continue;
         }
@@ -74,27 +74,27 @@ fn the_whole_port_has_two_matching_ends_for_every_stream() {
 
 #[test]
 fn adding_a_crane_touches_no_relay_and_no_other_crane() {
-    let site = small_fleet();
-    let before = site.read("out/centres/north/a.toml");
-    let changes = change(&site, "\"1, 3\"", "\"1-3\"");
+    let fixture = small_fleet();
+    let before = fixture.read("out/centres/north/a.toml");
+    let changes = change(&fixture, "\"1, 3\"", "\"1-3\"");
     assert_eq!(changes, ["changed centres/north/a.toml", "added cranes/crane-0002.toml"]);
 
     // At the centre too, the others keep their keys, ids, passes and ports.
-    let after = site.read("out/centres/north/a.toml");
+    let after = fixture.read("out/centres/north/a.toml");
     let others = after.split("[[stream]]").filter(|stream| !stream.contains("crane-0002"));
     assert!(others.eq(before.split("[[stream]]")));
 
-    let changes = change(&site, "\"1-3\"", "\"1, 3\"");
+    let changes = change(&fixture, "\"1-3\"", "\"1, 3\"");
     assert_eq!(changes, ["changed centres/north/a.toml", "removed cranes/crane-0002.toml"]);
 }
 
 #[test]
 fn a_hand_over_touches_only_the_two_hosts() {
-    let site = small_fleet();
+    let fixture = small_fleet();
     let moved = "a = \"1\"\nb = \"3-5\"\n[[exception]]\ncranes = \"3\"\ngeneration = 1";
-    let changes = change(&site, "a = \"1, 3\"\nb = \"4-5\"", moved);
+    let changes = change(&fixture, "a = \"1, 3\"\nb = \"4-5\"", moved);
     assert_eq!(changes, ["changed centres/north/a.toml", "changed centres/north/b.toml"]);
-    assert_eq!(site.read("out/centres/north/b.toml").matches("generation = 1").count(), 2);
+    assert_eq!(fixture.read("out/centres/north/b.toml").matches("generation = 1").count(), 2);
 }
 
 #[test]
@@ -106,9 +106,9 @@ fn new_keys_for_a_crane_touch_only_it_and_its_host() {
 
 #[test]
 fn a_pools_secret_is_rotated_in_three_steps() {
-    let site = small_fleet();
+    let fixture = small_fleet();
     let relays_and_all = |from, to| {
-        let changes = change(&site, from, to);
+        let changes = change(&fixture, from, to);
         (changes.iter().filter(|line| line.contains("relays/fibre-")).count(), changes.len())
     };
     assert_eq!(relays_and_all("mtu = 1500", "mtu = 1500\nalso_accept_version = 1"), (32, 32));
@@ -119,31 +119,31 @@ fn a_pools_secret_is_rotated_in_three_steps() {
 
 #[test]
 fn the_secrets_come_from_the_fleets_key_alone() {
-    let (site, other) = (small_fleet(), small_fleet());
+    let (fixture, other) = (small_fleet(), small_fleet());
     let crane = "out/cranes/crane-0001.toml";
-    assert_ne!(site.read(crane), other.read(crane));
-    assert_eq!(site.mode("out/fleet.key"), 0o600);
+    assert_ne!(fixture.read(crane), other.read(crane));
+    assert_eq!(fixture.mode("out/fleet.key"), 0o600);
 
-    fs::rename(site.path("out/fleet.key"), other.path("moved.key")).unwrap();
-    site.refuses(RUN, &["fleet.key is missing", "--key"]);
+    fs::rename(fixture.path("out/fleet.key"), other.path("moved.key")).unwrap();
+    fixture.refuses(RUN, &["fleet.key is missing", "--key"]);
     other.run(&format!("{RUN} --key moved.key"));
-    assert_eq!(hosts(&site), hosts(&other));
+    assert_eq!(hosts(&fixture), hosts(&other));
 }
 
 #[test]
 fn a_file_written_by_hand_is_neither_replaced_nor_removed() {
-    let site = small_fleet();
-    site.write("out/cranes/crane-0002.toml", "mine");
-    assert_eq!(site.run(RUN), "");
-    site.edit("inventory.toml", "\"1, 3\"", "\"1-3\"");
-    site.refuses(RUN, &["crane-0002.toml", "move it away"]);
-    assert_eq!(site.read("out/cranes/crane-0002.toml"), "mine");
+    let fixture = small_fleet();
+    fixture.write("out/cranes/crane-0002.toml", "mine");
+    assert_eq!(fixture.run(RUN), "");
+    fixture.edit("inventory.toml", "\"1, 3\"", "\"1-3\"");
+    fixture.refuses(RUN, &["crane-0002.toml", "move it away"]);
+    assert_eq!(fixture.read("out/cranes/crane-0002.toml"), "mine");
 }
 
 #[test]
 fn a_bad_inventory_is_named_and_changes_nothing() {
-    let site = small_fleet();
-    let (good, before) = (site.read("inventory.toml"), hosts(&site));
+    let fixture = small_fleet();
+    let (good, before) = (fixture.read("inventory.toml"), hosts(&fixture));
     for (from, to, words) in [
         ("\"4-5\"", "\"3-5\"", ["centre.north.hosts.b", "crane 3 is also in"]),
         ("\"4-5\"", "\"5-4\"", ["centre.north.hosts.b", "ascending"]),
@@ -157,9 +157,9 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         ("10.1.0.{n}:7400", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
         ("mtu =", "mut =", ["pool[0].mut", "`mtu`"]),
     ] {
-        site.write("inventory.toml", &good);
-        site.edit("inventory.toml", from, to);
-        site.refuses(RUN, &["inventory.toml:", words[0], words[1]]);
+        fixture.write("inventory.toml", &good);
+        fixture.edit("inventory.toml", from, to);
+        fixture.refuses(RUN, &["inventory.toml:", words[0], words[1]]);
     }
-    assert_eq!(hosts(&site), before);
+    assert_eq!(hosts(&fixture), before);
 }

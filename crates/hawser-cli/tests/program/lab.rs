@@ -2,16 +2,16 @@
 //! for safety and progress.
 
 use std::fs;
-use std::net::UdpSocket;
 use std::process::{Child, Stdio};
 use std::time::SystemTime;
 
+use hawser_testkit::{eventually, reserve_address};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::site::{Site, eventually};
+use crate::fixture::Fixture;
 
-const HARBOUR: &str = r#"
+const SCENARIO: &str = r#"
 about = "Three light streams on two paths."
 seed = 1
 seconds = 4
@@ -32,16 +32,16 @@ near = { delay_ms = 5 }
 far = { delay_ms = 20, jitter_ms = 2, loss = 0.05, burst_packets = 5 }
 "#;
 
-/// A site that holds `lab.toml`: the harbour, with these faults.
-fn site(faults: &[&str]) -> Site {
-    let (site, faults) = (Site::new(), faults.iter().map(|keys| format!("{{ {keys} }},\n")));
-    site.write("lab.toml", &format!("faults = [{}]\n{HARBOUR}", String::from_iter(faults)));
-    site
+/// A fixture that holds `lab.toml`: the scenario, with these faults.
+fn fixture(faults: &[&str]) -> Fixture {
+    let (fixture, faults) = (Fixture::new(), faults.iter().map(|keys| format!("{{ {keys} }},\n")));
+    fixture.write("lab.toml", &format!("faults = [{}]\n{SCENARIO}", String::from_iter(faults)));
+    fixture
 }
 
 /// The report of a command that may have failed its run, but has kept every safety promise.
-fn safe_report(site: &Site, arguments: &str) -> Value {
-    let output = site.command(arguments).output().unwrap();
+fn safe_report(fixture: &Fixture, arguments: &str) -> Value {
+    let output = fixture.command(arguments).output().unwrap();
     let report: Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
     assert_eq!(report["pass"], output.status.success());
@@ -55,7 +55,7 @@ fn number(value: &Value) -> f64 {
 
 #[test]
 fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
-    let site = site(&[
+    let fixture = fixture(&[
         r#"do = "kill_relay", path = "5g", at_s = 0.2, for_s = 0.3"#,
         r#"do = "pause_relay", path = "fibre", at_s = 0.7, for_s = 0.2"#,
         r#"do = "kill_sender", stream = 0, at_s = 0.5, for_s = 0.2"#,
@@ -67,7 +67,7 @@ fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
         r#"do = "degrade", path = "5g", set = { delay_ms = 25 }, at_s = 1, for_s = 1"#,
         r#"do = "cut", path = "fibre", at_s = 3"#,
     ]);
-    let report = safe_report(&site, "lab lab.toml --json");
+    let report = safe_report(&fixture, "lab lab.toml --json");
     // Each stream's first epoch, and one for each end that was killed.
     assert_eq!(report["epochs"], 5, "{report:#}");
     assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
@@ -81,7 +81,7 @@ fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
 
 #[test]
 fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
-    let site = site(&[
+    let fixture = fixture(&[
         r#"do = "kill_sender", stream = 0, at_s = 0.5, for_s = 0.2"#,
         r#"do = "pause_receiver", stream = 1, at_s = 1, for_s = 0.2"#,
         r#"do = "pause_sender", stream = 2, at_s = 1, for_s = 0.2"#,
@@ -89,11 +89,11 @@ fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
     ]);
     let probe =
         format!("lab tether --parent {} --clock-ahead-s=1 -- --version", std::process::id());
-    let probe = site.command(&probe).output().unwrap();
+    let probe = fixture.command(&probe).output().unwrap();
     if String::from_utf8_lossy(&probe.stderr).contains("cannot make a time namespace") {
         return eprintln!("SKIPPED: this machine does not permit time namespaces");
     }
-    let report = safe_report(&site, "lab lab.toml --own-clocks --json");
+    let report = safe_report(&fixture, "lab lab.toml --own-clocks --json");
     assert_eq!(report["epochs"], 4, "{report:#}");
     assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
     assert!(number(&report["lost"]) > 0.0, "{report:#}");
@@ -103,9 +103,9 @@ fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
 #[test]
 fn no_process_or_file_outlives_an_interrupted_lab() {
     for signal in [Signal::INT, Signal::KILL] {
-        let site = site(&[r#"do = "pause_relay", path = "fibre", at_s = 0"#]);
-        let mut command = site.command("lab lab.toml --seconds 60");
-        let mut lab = command.env("TMPDIR", site.path("")).spawn().unwrap();
+        let fixture = fixture(&[r#"do = "pause_relay", path = "fibre", at_s = 0"#]);
+        let mut command = fixture.command("lab lab.toml --seconds 60");
+        let mut lab = command.env("TMPDIR", fixture.path("")).spawn().unwrap();
         // A stopped process is the hardest to be rid of.
         eventually("a relay is paused", || children(&lab).iter().any(|&pid| state(pid) == 'T'));
         let children = children(&lab);
@@ -114,19 +114,16 @@ fn no_process_or_file_outlives_an_interrupted_lab() {
         kill_process(Pid::from_child(&lab), signal).unwrap();
         assert!(!lab.wait().unwrap().success());
         eventually("all are dead", || children.iter().all(|&pid| matches!(state(pid), 'X' | 'Z')));
-        assert_eq!(fs::read_dir(site.path("")).unwrap().count(), 1);
+        assert_eq!(fs::read_dir(fixture.path("")).unwrap().count(), 1);
     }
 }
 
 #[test]
 fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
-    let site = site(&[]);
-    let is_free = |port| UdpSocket::bind(("0.0.0.0", port)).is_ok();
-    let mut firsts = std::iter::repeat_with(|| fastrand::u16(20..150) * 100);
-    let first = firsts.find(|&first| (first..first + 70).all(is_free)).unwrap();
+    let fixture = fixture(&[]);
     let roles = [("centre", 0..2), ("relay", 2..5), ("crane", 5..7)];
     let lists = roles.clone().map(|(role, hosts)| {
-        let hosts = Vec::from_iter(hosts.map(|host| format!("127.0.0.1:{}", first + 10 * host)));
+        let hosts = Vec::from_iter(hosts.map(|_| reserve_address().to_string()));
         format!("--{role}-hosts {}", hosts.join(","))
     });
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
@@ -135,7 +132,7 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
 
     let seats = roles.iter().flat_map(|(role, hosts)| (0..hosts.len()).map(move |k| (role, k)));
     let mut hosts = Vec::from_iter(seats.map(|(role, index)| {
-        let mut command = site.command(&format!("{common} --role {role} --index {index}"));
+        let mut command = fixture.command(&format!("{common} --role {role} --index {index}"));
         command.stdout(Stdio::null()).spawn().unwrap()
     }));
     // One relay's machine is destroyed.
@@ -144,15 +141,15 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     destroyed.kill().and_then(|()| destroyed.wait()).unwrap();
     assert!(hosts.iter_mut().all(|host| host.wait().unwrap().success()));
 
-    let report = safe_report(&site, "lab merge out --json");
+    let report = safe_report(&fixture, "lab merge out --json");
     assert_eq!(report["network"]["missing_hosts"], serde_json::json!(["relay-2"]));
     assert!(number(&report["network"]["clock_error_ms"]) > 0.0, "{report:#}");
     // The second centre has two of the three streams.
     assert_eq!(report["epochs"], 5, "{report:#}");
     assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
 
-    fs::remove_file(site.path("out/crane-0.record.json.gz")).unwrap();
-    let failures = safe_report(&site, "lab merge out --json")["failures"].to_string();
+    fs::remove_file(fixture.path("out/crane-0.record.json.gz")).unwrap();
+    let failures = safe_report(&fixture, "lab merge out --json")["failures"].to_string();
     assert!(failures.contains("crane host 0 left no record"), "{failures}");
 }
 

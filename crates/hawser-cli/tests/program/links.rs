@@ -6,13 +6,14 @@ use std::net::{Ipv4Addr, UdpSocket};
 
 use hawser::config::text::Text;
 use hawser_proto::Role;
+use hawser_testkit::TIMEOUT;
 use rustix::process::Signal;
 use socket2::{Domain, Protocol, Socket, Type};
 
+use crate::fixture::Fixture;
 use crate::load::Load;
-use crate::namespace::{isolate, run, within};
-use crate::quay::{Quay, changes, key};
-use crate::site::{PATIENCE, Site};
+use crate::namespace::{rerun_in_namespaces, run, within};
+use crate::test_network::{TestNetwork, changes, key};
 
 const LINKS: [&str; 3] = ["fibre", "radio", "microwave"];
 
@@ -45,9 +46,9 @@ fn wire(script: &str) {
     run(&format!("{link}\n{script}"));
 }
 
-fn end(site: &Site, role: Role, gateway: &str, ways: [&str; 3]) -> String {
+fn end(fixture: &Fixture, role: Role, gateway: &str, ways: [&str; 3]) -> String {
     let (own, peer, role) = (key(role).reveal(), key(role.peer()).public(), role.to_text());
-    site.run(&format!("pass secret --id 1 --role {role} --rate 9Mbit/s --out {role}.pass"));
+    fixture.run(&format!("pass secret --id 1 --role {role} --rate 9Mbit/s --out {role}.pass"));
     let path = |(name, way)| format!("[[stream.path]]\nname = '{name}'\nrate = '9Mbit/s'\n{way}\n");
     let paths: String = LINKS.into_iter().zip(ways).map(path).collect();
     format!(
@@ -65,7 +66,7 @@ fn overhear(host: &str, link: &str, count: usize) -> BTreeSet<(String, u8)> {
     tap.set_nonblocking(true).unwrap();
     while (&tap).read(&mut header).is_ok() {}
     tap.set_nonblocking(false).unwrap();
-    tap.set_read_timeout(Some(PATIENCE)).unwrap();
+    tap.set_read_timeout(Some(TIMEOUT)).unwrap();
     let next = |_| {
         (&tap).read_exact(&mut header).unwrap_or_else(|_| panic!("{link} brings {host} nothing"));
         let source = Ipv4Addr::new(header[12], header[13], header[14], header[15]);
@@ -81,11 +82,11 @@ fn assert_only(host: &str, link: &str, source: &str, dscp: u8) {
 
 #[test]
 fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
-    let Some(()) = isolate() else { return };
+    let Some(()) = rerun_in_namespaces() else { return };
     wire(NETWORK);
-    let site = Site::new();
-    site.run("keygen --pool secret");
-    site.write(
+    let fixture = Fixture::new();
+    fixture.run("keygen --pool secret");
+    fixture.write(
         "relay.toml",
         "listen = '10.3.0.2:7400'\nsecrets = [{ file = 'secret' }]\ndscp = 12",
     );
@@ -100,16 +101,16 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
         "relays = ['10.3.0.2:7400']",
     ];
     let gateway = "gateway = '127.0.0.1:7000'";
-    site.write("console.toml", &end(&site, Role::Sender, gateway, from_console));
+    fixture.write("console.toml", &end(&fixture, Role::Sender, gateway, from_console));
     let framed = format!("{gateway}\nframed = true");
-    site.write("crane.toml", &end(&site, Role::Receiver, &framed, from_crane));
+    fixture.write("crane.toml", &end(&fixture, Role::Receiver, &framed, from_crane));
 
     let source = within("console", || UdpSocket::bind("127.0.0.1:0").unwrap());
     let sink = within("crane", || UdpSocket::bind("127.0.0.1:7000").unwrap());
     let load = Load::start(source, sink.local_addr().unwrap(), sink, 200);
-    let _relay = within("relay", || site.start("relay relay.toml"));
-    let _crane = within("crane", || site.start("endpoint crane.toml"));
-    let console = within("console", || site.start("endpoint console.toml"));
+    let _relay = within("relay", || fixture.start("relay relay.toml"));
+    let _crane = within("crane", || fixture.start("endpoint crane.toml"));
+    let console = within("console", || fixture.start("endpoint console.toml"));
     load.flows_in(1);
 
     assert_only("crane", "fibre", "10.1.0.1", 46);
@@ -127,7 +128,7 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
     // A dead path sends little, and a few of the radio's datagrams could all fall between.
     assert_eq!(overhear("crane", "radio", 500), [("10.2.0.1".to_owned(), 34)].into());
 
-    site.edit("console.toml", "dscp = 34", "dscp = 26");
+    fixture.edit("console.toml", "dscp = 34", "dscp = 26");
     assert_eq!(console.reload(), Ok(changes(0, 0, 1)));
     run("ip -n console link set microwave down");
     load.flows_in(1);
@@ -136,27 +137,28 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
 
 #[test]
 fn a_path_waits_for_its_interface_and_follows_it_when_it_is_made_again() {
-    let Some(()) = isolate() else { return };
+    let Some(()) = rerun_in_namespaces() else { return };
     let plug_in = "ip netns add tower; link modem 2 here tower; ip -n tower link set lo up";
     run("ip netns attach here $PPID");
-    let mut quay = Quay { preamble: "look_up_every = '100ms'".into(), ..Quay::new() };
-    quay.pool.insert("a", "10.2.0.2:7400".into());
-    quay.write_relay("a", "10.2.0.2:7400", &[0]);
-    quay.add_stream(1).more = "interface = 'modem'".into();
-    let ends = quay.start_ends();
-    ends.crane.complains(&["warning", "path[fibre].interface", "there is no `modem`"]);
-    quay.deploy(&ends, changes(0, 0, 0));
+    let mut network =
+        TestNetwork { preamble: "look_up_every = '100ms'".into(), ..TestNetwork::new() };
+    network.pool.insert("a", "10.2.0.2:7400".into());
+    network.write_relay("a", "10.2.0.2:7400", &[0]);
+    network.add_stream(1).more = "interface = 'modem'".into();
+    let ends = network.start_ends();
+    ends.crane.wait_for_stderr(&["warning", "path[fibre].interface", "there is no `modem`"]);
+    network.deploy(&ends, changes(0, 0, 0));
 
     wire(plug_in);
-    let relay = within("tower", || quay.start_relay("a"));
-    quay.all_flow();
+    let relay = within("tower", || network.start_relay("a"));
+    network.all_flow();
 
     // The ends are stopped meanwhile, so that they never see it missing.
     drop(relay);
     let signal_ends = |signal| [&ends.console, &ends.crane].map(|end| end.signal(signal));
     signal_ends(Signal::STOP);
     wire(&format!("ip link delete modem; ip netns delete tower; {plug_in}"));
-    let _relay = within("tower", || quay.start_relay("a"));
+    let _relay = within("tower", || network.start_relay("a"));
     signal_ends(Signal::CONT);
-    quay.all_flow();
+    network.all_flow();
 }

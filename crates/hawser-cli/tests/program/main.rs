@@ -6,7 +6,6 @@ mod fleet;
 mod lab;
 mod links;
 mod mistakes;
-mod network;
 mod operations;
 mod package;
 mod page;
@@ -20,4 +19,4 @@ mod video;
 mod watch;
 mod wireshark;
 
-use support::{load, namespace, quay, site};
+use support::{fixture, lab_network, load, namespace, quickstart, test_network};

@@ -8,11 +8,13 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::UdpSocket;
 use std::process::{ChildStdin, ChildStdout, Stdio};
 
+use hawser_testkit::eventually;
+
 use crate::docs::blocks;
+use crate::fixture::Fixture;
 use crate::load::Load;
-use crate::namespace::{isolate, run, within};
+use crate::namespace::{rerun_in_namespaces, run, within};
 use crate::package::workshop;
-use crate::site::{Site, eventually};
 
 const PAGE: &str = include_str!("../../../../docs/operations.md");
 
@@ -46,8 +48,8 @@ struct Operator {
 
 impl Operator {
     #[expect(clippy::zombie_processes, reason = "it ends with the test's namespace")]
-    fn new(site: &Site) -> Self {
-        let mut shell = workshop(site, "exec timeout 300 sh -eu");
+    fn new(fixture: &Fixture) -> Self {
+        let mut shell = workshop(fixture, "exec timeout 300 sh -eu");
         let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (keyboard, screen) = (shell.stdin.take().unwrap(), shell.stdout.take().unwrap());
         Self {
@@ -70,16 +72,16 @@ impl Operator {
 
 #[test]
 fn the_operations_guide_does_what_it_says() {
-    let Some(()) = isolate() else { return };
+    let Some(()) = rerun_in_namespaces() else { return };
     run(NETWORK);
-    let site = Site::new();
+    let fixture = Fixture::new();
     let journal =
-        |host: &str| fs::read_to_string(site.path(&format!("hosts/{host}/journal"))).unwrap();
+        |host: &str| fs::read_to_string(fixture.path(&format!("hosts/{host}/journal"))).unwrap();
     let socket = |host, address| within(host, || UdpSocket::bind(address).unwrap());
     let (levers, winch) =
         (socket("north-1", "127.0.0.1:0"), socket("crane-0001", "127.0.0.1:7401"));
     let load = Load::start(levers, "127.0.0.1:20001".parse().unwrap(), winch, 200);
-    let mut operator = Operator::new(&site);
+    let mut operator = Operator::new(&fixture);
 
     operator.follow("Install");
     operator.follow("A first stream");
@@ -94,7 +96,7 @@ fn the_operations_guide_does_what_it_says() {
     }
     let secrets = || {
         ["fibre-1", "fibre-2", "fibre-3"].map(|host| {
-            let file = site.read(&format!("hosts/{host}/etc/hawser/main.toml"));
+            let file = fixture.read(&format!("hosts/{host}/etc/hawser/main.toml"));
             let list = file.split_once("secrets = [").unwrap().1.split_once(']').unwrap().0;
             Vec::from_iter(list.split('"').skip(1).step_by(2).map(str::to_owned))
         })

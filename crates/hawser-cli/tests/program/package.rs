@@ -4,24 +4,24 @@ use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
+use crate::fixture::{Fixture, output};
 use crate::namespace::shell;
-use crate::site::{Site, output};
 
 const CRATE: &str = env!("CARGO_MANIFEST_DIR");
 
 /// A shell in which `scripts/package` packs the build that is being tested, and in which that build
 /// and the stand-ins come first on the path.
-pub fn workshop(site: &Site, script: &str) -> Command {
-    symlink(format!("{CRATE}/../../scripts"), site.path("scripts")).unwrap();
+pub fn workshop(fixture: &Fixture, script: &str) -> Command {
+    symlink(format!("{CRATE}/../../scripts"), fixture.path("scripts")).unwrap();
     let mut shell = shell(&format!("PATH=$STAND_INS:$HAWSER_BUILD:$PATH\n{script}"));
-    shell.current_dir(site.path("")).env("STAND_INS", format!("{CRATE}/tests/stand-ins"));
+    shell.current_dir(fixture.path("")).env("STAND_INS", format!("{CRATE}/tests/stand-ins"));
     shell.env("HAWSER_BUILD", Path::new(env!("CARGO_BIN_EXE_hawser")).parent().unwrap());
     shell.env("DPKG_DEB_COMPRESSOR_TYPE", "none");
     shell
 }
 
 fn check(how: &str) {
-    output(&mut workshop(&Site::new(), &format!("{how} sh -eux {CRATE}/tests/package.sh")));
+    output(&mut workshop(&Fixture::new(), &format!("{how} sh -eux {CRATE}/tests/package.sh")));
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! `--report`: the page says what the run found.
 
-use crate::site::Site;
+use crate::fixture::Fixture;
 
 const DEMO: &str = include_str!("../../../hawser-lab/src/lab/demo.toml");
 
 /// The page of a run, and the standing of each promise on it.
-fn page(site: &Site, arguments: &str) -> (String, String) {
-    site.command(&format!("{arguments} --report page.html")).output().unwrap();
-    let page = site.read("page.html");
+fn page(fixture: &Fixture, arguments: &str) -> (String, String) {
+    fixture.command(&format!("{arguments} --report page.html")).output().unwrap();
+    let page = fixture.read("page.html");
     for word in ["NaN", "inf ", "<script", "src=", "href=", "url("] {
         assert!(!page.contains(word), "the page has `{word}`");
     }
@@ -18,30 +18,33 @@ fn page(site: &Site, arguments: &str) -> (String, String) {
 
 #[test]
 fn a_promise_is_kept_broken_or_untested_as_the_run_had_it() {
-    let site = Site::new();
-    site.write("demo.toml", DEMO);
-    let (text, standings) = page(&site, "sim demo.toml");
+    let fixture = Fixture::new();
+    fixture.write("demo.toml", DEMO);
+    let (text, standings) = page(&fixture, "sim demo.toml");
     assert_eq!(standings, "kept kept kept kept kept");
     for words in
         [">PASS<", ">fibre cut<", ">5G relay 0 killed<", ">deadline, 60 ms<", ">microwave<"]
     {
         assert!(text.contains(words), "{words}");
     }
-    assert_eq!(page(&site, "sim demo.toml --seconds 1").1, "kept kept untested untested untested");
+    assert_eq!(
+        page(&fixture, "sim demo.toml --seconds 1").1,
+        "kept kept untested untested untested"
+    );
 
     // Only the fibre is quick enough for this deadline.
-    site.edit("demo.toml", "deadline_ms = 60", "deadline_ms = 20");
-    site.edit("demo.toml", "Two cranes", "<script>Two & cranes");
-    let (text, standings) = page(&site, "sim demo.toml --seconds 11");
+    fixture.edit("demo.toml", "deadline_ms = 60", "deadline_ms = 20");
+    fixture.edit("demo.toml", "Two cranes", "<script>Two & cranes");
+    let (text, standings) = page(&fixture, "sim demo.toml --seconds 11");
     assert_eq!(standings, "kept kept broken kept kept");
     assert!(text.contains(">FAIL<") && text.contains("&lt;script>Two &amp; cranes"));
 }
 
 #[test]
 fn a_lab_writes_one_too() {
-    let site = Site::new();
-    site.write("demo.toml", DEMO);
-    let (text, standings) = page(&site, "lab demo.toml --seconds 0.5 --pps 200");
+    let fixture = Fixture::new();
+    fixture.write("demo.toml", DEMO);
+    let (text, standings) = page(&fixture, "lab demo.toml --seconds 0.5 --pps 200");
     assert_eq!(standings, "kept kept untested untested untested");
     assert!(text.contains("Real processes"));
 }

@@ -3,71 +3,74 @@
 use std::fs;
 use std::net::UdpSocket;
 
-use crate::site::{Site, free_ports};
+use crate::fixture::Fixture;
+use crate::quickstart::Quickstart;
 
 #[test]
 fn what_init_writes_passes_the_check_from_any_directory() {
-    let site = Site::new();
-    site.run("init port");
-    let verdicts = site.run("check port/sender.toml port/receiver.toml port/relay-5g.toml");
+    let fixture = Fixture::new();
+    fixture.run("init port");
+    let verdicts = fixture.run("check port/sender.toml port/receiver.toml port/relay-5g.toml");
     assert_eq!(verdicts.matches(": ok").count(), 3, "{verdicts}");
 }
 
 #[test]
 fn the_keys_that_init_leaves_commented_out_are_good_too() {
-    let site = Site::new();
-    site.run("init");
+    let fixture = Fixture::new();
+    fixture.run("init");
     for file in ["sender.toml", "receiver.toml", "relay-fibre.toml"] {
-        let text = site.read(file);
+        let text = fixture.read(file);
         let uncommented = text.lines().map(|line| match line.strip_prefix('#') {
             Some(setting) if setting.starts_with(char::is_alphabetic) => setting,
             _ => line,
         });
-        site.write(file, &uncommented.collect::<Vec<_>>().join("\n"));
-        assert_ne!(site.read(file).trim(), text.trim());
-        site.run(&format!("check {file}"));
+        fixture.write(file, &uncommented.collect::<Vec<_>>().join("\n"));
+        assert_ne!(fixture.read(file).trim(), text.trim());
+        fixture.run(&format!("check {file}"));
     }
 }
 
 #[test]
 fn init_keeps_its_secrets_private_and_out_of_the_configuration() {
-    let site = Site::new();
-    site.run("init");
-    let shared = ["sender.toml", "receiver.toml", "relay-5g.toml"].map(|f| site.read(f)).concat();
-    let secrets: Vec<_> = fs::read_dir(site.path("keys")).unwrap().map(Result::unwrap).collect();
+    let fixture = Fixture::new();
+    fixture.run("init");
+    let shared =
+        ["sender.toml", "receiver.toml", "relay-5g.toml"].map(|f| fixture.read(f)).concat();
+    let secrets: Vec<_> = fs::read_dir(fixture.path("keys")).unwrap().map(Result::unwrap).collect();
     assert_eq!(secrets.len(), 2 + 3 + 6);
     for secret in secrets {
         let name = format!("keys/{}", secret.file_name().display());
-        assert_eq!(site.mode(&name), 0o600, "{name}");
-        assert!(!shared.contains(site.read(&name).trim()), "{name}");
+        assert_eq!(fixture.mode(&name), 0o600, "{name}");
+        assert!(!shared.contains(fixture.read(&name).trim()), "{name}");
     }
 }
 
 #[test]
 fn nothing_is_ever_overwritten() {
-    let site = Site::new();
-    site.write("receiver.toml", "mine");
-    site.refuses("init", &["receiver.toml exists"]);
-    site.refuses("keygen receiver.toml", &["receiver.toml exists"]);
-    assert_eq!(site.read("receiver.toml"), "mine");
-    assert!(!site.path("keys").exists());
+    let fixture = Fixture::new();
+    fixture.write("receiver.toml", "mine");
+    fixture.refuses("init", &["receiver.toml exists"]);
+    fixture.refuses("keygen receiver.toml", &["receiver.toml exists"]);
+    assert_eq!(fixture.read("receiver.toml"), "mine");
+    assert!(!fixture.path("keys").exists());
 }
 
 #[test]
 fn a_stream_can_be_given_keys_and_passes_by_hand() {
-    let site = Site::new();
-    site.run("init");
-    assert_eq!(site.run("keygen new.key"), site.run("keygen --public new.key"));
-    assert_eq!(site.run("keygen --pool new.secret"), "");
-    site.run("pass new.secret --id 1 --role sender --rate 40Mbit/s --out new.pass");
-    assert_eq!(["new.key", "new.secret", "new.pass"].map(|file| site.mode(file)), [0o600; 3]);
-    site.edit("sender.toml", "keys/sender.key", "new.key");
-    site.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
-    site.run("check sender.toml");
+    let fixture = Fixture::new();
+    fixture.run("init");
+    assert_eq!(fixture.run("keygen new.key"), fixture.run("keygen --public new.key"));
+    assert_eq!(fixture.run("keygen --pool new.secret"), "");
+    fixture.run("pass new.secret --id 1 --role sender --rate 40Mbit/s --out new.pass");
+    assert_eq!(["new.key", "new.secret", "new.pass"].map(|file| fixture.mode(file)), [0o600; 3]);
+    fixture.edit("sender.toml", "keys/sender.key", "new.key");
+    fixture.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
+    fixture.run("check sender.toml");
 
-    let expired = site.run("pass new.secret --id 1 --role sender --rate 40Mbit/s --valid-for 0s");
-    site.write("new.pass", &expired);
-    site.refuses("check sender.toml", &["sender.toml: stream[crane].path[5g].pass", "expired"]);
+    let expired =
+        fixture.run("pass new.secret --id 1 --role sender --rate 40Mbit/s --valid-for 0s");
+    fixture.write("new.pass", &expired);
+    fixture.refuses("check sender.toml", &["sender.toml: stream[crane].path[5g].pass", "expired"]);
 }
 
 #[test]
@@ -79,36 +82,36 @@ fn a_mistake_in_a_file_is_named_with_its_key_and_its_remedy() {
         ("sender-5g.pass", "receiver-5g.pass", ["path[5g].pass", "--role sender"]),
         ("sender.key", "sender-5g.pass", ["].key", "hawser keygen"]),
     ] {
-        let site = Site::new();
-        site.run("init");
-        site.edit("sender.toml", from, to);
+        let fixture = Fixture::new();
+        fixture.run("init");
+        fixture.edit("sender.toml", from, to);
         for command in ["check receiver.toml", "endpoint"] {
-            site.refuses(&format!("{command} sender.toml"), &["sender.toml:", words[0], words[1]]);
+            fixture
+                .refuses(&format!("{command} sender.toml"), &["sender.toml:", words[0], words[1]]);
         }
     }
 }
 
 #[test]
 fn a_mistake_on_the_command_line_is_named() {
-    let site = Site::new();
-    site.run("init");
-    site.refuses("check absent.toml", &["absent.toml", "cannot be read"]);
-    site.refuses("relay sender.toml", &["sender.toml", "hawser endpoint"]);
-    site.refuses("endpoint relay-5g.toml", &["relay-5g.toml", "hawser relay"]);
-    site.refuses("pass keys/5g.secret --id 1 --role sender --rate 40", &["--rate", "Mbit/s"]);
-    site.refuses("pass sender.toml --id 1 --role sender --rate 4Mbit/s", &["keygen --pool"]);
-    site.edit("sender.toml", "gateway =", "#");
-    site.refuses("endpoint sender.toml", &["sender.toml: stream[crane].gateway", "missing"]);
+    let fixture = Fixture::new();
+    fixture.run("init");
+    fixture.refuses("check absent.toml", &["absent.toml", "cannot be read"]);
+    fixture.refuses("relay sender.toml", &["sender.toml", "hawser endpoint"]);
+    fixture.refuses("endpoint relay-5g.toml", &["relay-5g.toml", "hawser relay"]);
+    fixture.refuses("pass keys/5g.secret --id 1 --role sender --rate 40", &["--rate", "Mbit/s"]);
+    fixture.refuses("pass sender.toml --id 1 --role sender --rate 4Mbit/s", &["keygen --pool"]);
+    fixture.edit("sender.toml", "gateway =", "#");
+    fixture.refuses("endpoint sender.toml", &["sender.toml: stream[crane].gateway", "missing"]);
 }
 
 #[test]
 fn a_port_that_is_taken_is_named() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
+    let Quickstart { fixture, port } = Quickstart::new();
     for (command, file, port) in
         [("endpoint", "sender.toml", port), ("relay", "relay-fibre.toml", port + 2)]
     {
         let _taken = UdpSocket::bind(("127.0.0.1", port)).unwrap();
-        site.refuses(&format!("{command} {file}"), &[file, &format!("127.0.0.1:{port}")]);
+        fixture.refuses(&format!("{command} {file}"), &[file, &format!("127.0.0.1:{port}")]);
     }
 }

@@ -6,14 +6,17 @@ use std::time::{Duration, Instant};
 
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log::Event;
+use hawser_testkit::{Author, TIMEOUT, reserve_ports};
 use rustix::process::Signal;
 
-use crate::site::{PATIENCE, Service, Site, free_ports};
+use crate::fixture::{Fixture, Service};
+use crate::quickstart::Quickstart;
 
 /// The programs at both ends of a stream.
 struct Applications {
     input: UdpSocket,
     output: UdpSocket,
+    author: Author,
     sent: u64,
 }
 
@@ -23,23 +26,24 @@ impl Applications {
         input.connect(("127.0.0.1", input_port)).unwrap();
         let output = UdpSocket::bind(("127.0.0.1", output_port)).unwrap();
         output.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
-        Self { input, output, sent: 0 }
+        Self { input, output, author: Author::new(), sent: 0 }
     }
 
-    /// Each message says which it is, and the rest of it follows from that.
-    fn message(index: u64) -> Vec<u8> {
-        let mut random = fastrand::Rng::with_seed(index);
-        let filling = (0..random.usize(..3_000)).map(|_| random.u8(..));
-        index.to_be_bytes().into_iter().chain(filling).collect()
+    fn message_len(index: u64) -> usize {
+        Author::HEADER + fastrand::Rng::with_seed(index).usize(..3_000)
+    }
+
+    fn message(&self, index: u64) -> Vec<u8> {
+        self.author.message(index, Self::message_len(index))
     }
 
     /// Sends messages until `count` datagrams have come out. A busy machine may lose some.
     fn exchange(&mut self, count: usize) -> Vec<Vec<u8>> {
         let (mut received, mut buffer) = (Vec::new(), [0; 4_096]);
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + TIMEOUT;
         while received.len() < count {
             assert!(Instant::now() < give_up, "only {} came out", received.len());
-            self.input.send(&Self::message(self.sent)).unwrap();
+            self.input.send(&self.message(self.sent)).unwrap();
             self.sent += 1;
             received.extend(self.output.recv(&mut buffer).map(|len| buffer[..len].to_vec()));
         }
@@ -48,14 +52,10 @@ impl Applications {
 
     fn assert_messages_come_through(&mut self) {
         let received = self.exchange(100);
-        let index = |message: &Vec<u8>| u64::from_be_bytes(*message.first_chunk().unwrap());
-        assert!(received.iter().all(|message| *message == Self::message(index(message))));
-        assert!(received.iter().map(index).is_sorted_by(|a, b| a < b));
+        let index = |message: &Vec<u8>| self.author.verify(message, Self::message_len).unwrap();
+        let indices = Vec::from_iter(received.iter().map(index));
+        assert!(indices.is_sorted_by(|a, b| a < b), "{indices:?}");
     }
-}
-
-fn start_relays(site: &Site) -> [Service; 3] {
-    ["fibre", "5g", "microwave"].map(|path| site.start(&format!("relay relay-{path}.toml")))
 }
 
 fn new_epoch(service: &Service) -> Event {
@@ -64,12 +64,11 @@ fn new_epoch(service: &Service) -> Event {
 
 #[test]
 fn what_init_writes_carries_datagrams_and_stops_cleanly() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
-    let mut applications = Applications::new(port, port + 1);
-    let mut relays = start_relays(&site);
-    let mut receiver = site.start("endpoint receiver.toml");
-    let mut sender = site.start("endpoint sender.toml");
+    let quickstart = Quickstart::new();
+    let mut applications = Applications::new(quickstart.port, quickstart.port + 1);
+    let mut relays = quickstart.start_relays();
+    let mut receiver = quickstart.start_end("receiver");
+    let mut sender = quickstart.start_end("sender");
     assert_eq!(new_epoch(&sender), new_epoch(&receiver));
     applications.assert_messages_come_through();
 
@@ -88,25 +87,25 @@ fn what_init_writes_carries_datagrams_and_stops_cleanly() {
 
 #[test]
 fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place() {
-    let (site, port) = (Site::new(), free_ports());
-    let mut printed = site.run(&format!("init --port {port}"));
-    let files = fs::read_dir(site.path("keys")).unwrap().map(|file| file.unwrap().path());
+    let (fixture, port) = (Fixture::new(), reserve_ports());
+    let mut printed = fixture.run(&format!("init --port {port}"));
+    let files = fs::read_dir(fixture.path("keys")).unwrap().map(|file| file.unwrap().path());
     let secrets = Vec::from_iter(files.map(|file| fs::read_to_string(file).unwrap()));
 
     let mut services = ["relay relay-fibre.toml", "endpoint receiver.toml", "endpoint sender.toml"]
-        .map(|service| site.start_logging(service, "log"));
-    let give_up = Instant::now() + PATIENCE;
-    while site.read("log").matches("new_epoch").count() < 2 {
-        assert!(Instant::now() < give_up, "{}", site.read("log"));
+        .map(|service| fixture.start_logging(service, "log"));
+    let give_up = Instant::now() + TIMEOUT;
+    while fixture.read("log").matches("new_epoch").count() < 2 {
+        assert!(Instant::now() < give_up, "{}", fixture.read("log"));
         std::thread::sleep(Duration::from_millis(20));
     }
     Applications::new(port, port + 1).assert_messages_come_through();
     services.iter_mut().rev().for_each(|service| service.stop(Signal::TERM));
-    printed += &site.read("log");
+    printed += &fixture.read("log");
 
     let (good, [key, pass]) = (
-        site.read("sender.toml"),
-        ["sender.key", "sender-5g.pass"].map(|f| site.read(&format!("keys/{f}"))),
+        fixture.read("sender.toml"),
+        ["sender.key", "sender-5g.pass"].map(|f| fixture.read(&format!("keys/{f}"))),
     );
     let (key, pass) = (key.trim(), pass.trim());
     let mistakes = [
@@ -120,10 +119,10 @@ fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place(
         format!("kye = \"{key}\""),
     ];
     for mistake in mistakes {
-        site.write("sender.toml", &good);
-        site.edit("sender.toml", "key = { file = \"keys/sender.key\" }", &mistake);
+        fixture.write("sender.toml", &good);
+        fixture.edit("sender.toml", "key = { file = \"keys/sender.key\" }", &mistake);
         for command in ["check sender.toml", "endpoint sender.toml"] {
-            let output = site.command(command).output().unwrap();
+            let output = fixture.command(command).output().unwrap();
             assert!(!output.status.success());
             printed += &String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         }
@@ -136,23 +135,21 @@ fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place(
 
 #[test]
 fn a_send_with_no_receiver_is_refused_visibly() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
-    let sender = site.start("endpoint sender.toml");
-    Applications::new(port, port + 1).input.send(b"anybody there?").unwrap();
+    let quickstart = Quickstart::new();
+    let sender = quickstart.start_end("sender");
+    Applications::new(quickstart.port, quickstart.port + 1).input.send(b"anybody there?").unwrap();
     let refusal = sender.wait_for(|event| matches!(event, Event::Refused { .. }));
     assert!(matches!(refusal, Event::Refused { count: 1, .. }), "{refusal:?}");
 }
 
 #[test]
 fn a_framed_gateway_accounts_for_every_number() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
-    site.edit("receiver.toml", "#framed", "framed");
-    let mut applications = Applications::new(port, port + 1);
-    let _relays = start_relays(&site);
-    let _receiver = site.start("endpoint receiver.toml");
-    let sender = site.start("endpoint sender.toml");
+    let quickstart = Quickstart::new();
+    quickstart.fixture.edit("receiver.toml", "#framed", "framed");
+    let mut applications = Applications::new(quickstart.port, quickstart.port + 1);
+    let _relays = quickstart.start_relays();
+    let _receiver = quickstart.start_end("receiver");
+    let sender = quickstart.start_end("sender");
     let Event::NewEpoch { epoch } = new_epoch(&sender) else { unreachable!() };
 
     let (mut next, mut messages) = (None, 0);
@@ -164,7 +161,10 @@ fn a_framed_gateway_accounts_for_every_number() {
                 continue;
             }
             Body::Message { seq, payload, .. } => {
-                assert_eq!(payload, Applications::message(seq.0));
+                assert_eq!(
+                    applications.author.verify(payload, Applications::message_len),
+                    Ok(seq.0)
+                );
                 messages += 1;
                 seq.0..seq.0 + 1
             }
@@ -179,7 +179,7 @@ fn a_framed_gateway_accounts_for_every_number() {
 
 /// A fleet on this machine: one relay, and a centre that serves crane 2 from its host `desk`.
 struct LocalFleet {
-    site: Site,
+    fixture: Fixture,
     /// The first of the ports that the crane's gateways are among, and the same for the centre's.
     crane_port: u16,
     centre_port: u16,
@@ -187,7 +187,7 @@ struct LocalFleet {
 
 impl LocalFleet {
     fn new() -> Self {
-        let (site, port) = (Site::new(), free_ports());
+        let (fixture, port) = (Fixture::new(), reserve_ports());
         let [relay, camera, winch, screens, levers] = [0, 1, 2, 3, 6].map(|offset| port + offset);
         let inventory = format!(
             r#"passes_expire = "2100-01-01"
@@ -214,13 +214,14 @@ impl LocalFleet {
         centre_gateway_base = "127.0.0.1:{levers}"
         "#
         );
-        site.write("inventory.toml", &inventory);
-        site.run("fleet inventory.toml --out .");
-        Self { site, crane_port: port, centre_port: port }
+        fixture.write("inventory.toml", &inventory);
+        fixture.run("fleet inventory.toml --out .");
+        Self { fixture, crane_port: port, centre_port: port }
     }
 
     fn start_relay_and_crane(&self) -> [Service; 2] {
-        ["relay relays/fibre-1.toml", "endpoint cranes/crane-0002.toml"].map(|c| self.site.start(c))
+        ["relay relays/fibre-1.toml", "endpoint cranes/crane-0002.toml"]
+            .map(|c| self.fixture.start(c))
     }
 
     /// The centre's ports for crane 2 are the bases plus two.
@@ -234,7 +235,7 @@ impl LocalFleet {
 fn what_fleet_writes_carries_video_up_and_commands_down() {
     let fleet = LocalFleet::new();
     let _running = fleet.start_relay_and_crane();
-    let _desk = fleet.site.start("endpoint centres/north/desk.toml");
+    let _desk = fleet.fixture.start("endpoint centres/north/desk.toml");
     fleet.assert_video_and_commands_come_through();
 }
 
@@ -242,18 +243,22 @@ fn what_fleet_writes_carries_video_up_and_commands_down() {
 fn a_crane_is_handed_over_while_its_old_host_still_runs() {
     let mut fleet = LocalFleet::new();
     let _running = fleet.start_relay_and_crane();
-    let _desk = fleet.site.start("endpoint centres/north/desk.toml");
+    let _desk = fleet.fixture.start("endpoint centres/north/desk.toml");
     fleet.assert_video_and_commands_come_through();
 
     // Both hosts are this machine, so the new one needs gateways of its own.
-    let (site, old, new) = (&fleet.site, fleet.centre_port, free_ports());
+    let (fixture, old, new) = (&fleet.fixture, fleet.centre_port, reserve_ports());
     let moved = "centre.south.hosts.desk = \"2\"\nexception = [{ cranes = \"2\", generation = 1 }]";
-    site.edit("inventory.toml", "centre.north.hosts.desk = \"1-2\"", moved);
+    fixture.edit("inventory.toml", "centre.north.hosts.desk = \"1-2\"", moved);
     for offset in [3, 6] {
-        site.edit("inventory.toml", &format!(":{}", old + offset), &format!(":{}", new + offset));
+        fixture.edit(
+            "inventory.toml",
+            &format!(":{}", old + offset),
+            &format!(":{}", new + offset),
+        );
     }
-    site.run("fleet inventory.toml --out .");
-    let _successor = site.start("endpoint centres/south/desk.toml");
+    fixture.run("fleet inventory.toml --out .");
+    let _successor = fixture.start("endpoint centres/south/desk.toml");
     fleet.centre_port = new;
     fleet.assert_video_and_commands_come_through();
 }

@@ -6,14 +6,15 @@ use std::os::unix::net::UnixDatagram;
 use std::process::Command;
 use std::time::Duration;
 
+use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 use nix::sys::ptrace;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 use rustix::process::Signal;
 
+use crate::fixture::Service;
 use crate::namespace::{is_permitted, run, shell};
-use crate::quay::{Quay, free_address};
-use crate::site::{PATIENCE, Service, eventually};
+use crate::test_network::TestNetwork;
 
 const UNIT: &str = include_str!("../../../../packaging/hawser.service.in");
 const WATCHDOG: Duration = Duration::from_millis(100);
@@ -29,17 +30,17 @@ const KINDS: [(&str, &str, &str); 2] =
     [("endpoint", "console.toml", "hawser-1"), ("relay", "a.toml", "relay-1")];
 
 impl Supervisor {
-    fn start(kind: &str, file: &str) -> (Quay, Self) {
-        let mut quay = Quay { preamble: "threads = 2".into(), ..Quay::new() };
-        quay.pool.insert("a", "127.0.0.1:9".into());
-        quay.add_stream(1);
-        quay.write_ends();
-        quay.write_relay("a", "127.0.0.1:0", &[0]);
-        let socket = UnixDatagram::bind(quay.site.path("notify")).unwrap();
-        let mut command = quay.site.command(&format!("{kind} {file}"));
-        command.env("NOTIFY_SOCKET", quay.site.path("notify"));
+    fn start(kind: &str, file: &str) -> (TestNetwork, Self) {
+        let mut network = TestNetwork { preamble: "threads = 2".into(), ..TestNetwork::new() };
+        network.pool.insert("a", "127.0.0.1:9".into());
+        network.add_stream(1);
+        network.write_ends();
+        network.write_relay("a", "127.0.0.1:0", &[0]);
+        let socket = UnixDatagram::bind(network.fixture.path("notify")).unwrap();
+        let mut command = network.fixture.command(&format!("{kind} {file}"));
+        command.env("NOTIFY_SOCKET", network.fixture.path("notify"));
         command.env("WATCHDOG_USEC", WATCHDOG.as_micros().to_string());
-        (quay, Self { socket, service: Service::start(&mut command) })
+        (network, Self { socket, service: Service::start(&mut command) })
     }
 
     fn next(&self, patience: Duration) -> Option<String> {
@@ -51,13 +52,13 @@ impl Supervisor {
 
     /// The next notification that is not for the watchdog.
     fn news(&self) -> String {
-        let mut all = std::iter::from_fn(|| self.next(PATIENCE)).take(1_000);
+        let mut all = std::iter::from_fn(|| self.next(TIMEOUT)).take(1_000);
         all.find(|text| text != "WATCHDOG=1\n").unwrap()
     }
 
     fn is_fed(&self) {
         for _ in 0..3 {
-            assert_eq!(self.next(PATIENCE).unwrap(), "WATCHDOG=1\n");
+            assert_eq!(self.next(TIMEOUT).unwrap(), "WATCHDOG=1\n");
         }
     }
 
@@ -72,12 +73,12 @@ impl Supervisor {
 #[test]
 fn systemd_hears_of_readiness_reloads_and_the_stop() {
     for (kind, file, _) in KINDS {
-        let (quay, mut systemd) = Supervisor::start(kind, file);
+        let (network, mut systemd) = Supervisor::start(kind, file);
         assert_eq!(systemd.news(), "READY=1\nSTATUS=running\n");
 
-        let good = quay.site.read(file);
+        let good = network.fixture.read(file);
         for (text, status) in [("mistake", "not reloaded"), (&*good, "running\n")] {
-            quay.site.write(file, text);
+            network.fixture.write(file, text);
             systemd.service.signal(Signal::HUP);
             assert!(systemd.news().starts_with("RELOADING=1\nMONOTONIC_USEC="));
             let outcome = systemd.news();
@@ -138,30 +139,30 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
     let families: Vec<_> =
         setting("RestrictAddressFamilies=").flat_map(|it| it.split(' ')).collect();
 
-    let mut quay = Quay::new();
-    let address = free_address();
-    quay.write_relay("a", &address.to_string(), &[0]);
-    quay.site.edit("a.toml", "'25s'", "'100ms'");
-    quay.pool.insert("a", format!("localhost:{}", address.port()));
-    let stream = quay.add_stream(1);
+    let mut network = TestNetwork::new();
+    let address = reserve_address();
+    network.write_relay("a", &address.to_string(), &[0]);
+    network.fixture.edit("a.toml", "'25s'", "'100ms'");
+    network.pool.insert("a", format!("localhost:{}", address.port()));
+    let stream = network.add_stream(1);
     // Being traced is slow.
     (stream.keys, stream.more) = ("deadline = '1s'".into(), "interface = 'lo'".into());
-    quay.write_ends();
+    network.write_ends();
     let kinds = [("relay", "a"), ("endpoint", "crane"), ("endpoint", "console")];
     let mut services = kinds.map(|(kind, name)| {
         let mut strace = Command::new("strace");
         strace.args(["-Dfo", name, env!("CARGO_BIN_EXE_hawser"), kind, &format!("{name}.toml")]);
-        Service::start(strace.current_dir(quay.site.path("")))
+        Service::start(strace.current_dir(network.fixture.path("")))
     });
-    quay.all_flow();
+    network.all_flow();
     for service in services.iter_mut().rev() {
         service.reload().unwrap();
         service.stop(Signal::TERM);
     }
 
     for (_, name) in kinds {
-        eventually("the trace is whole", || quay.site.read(name).contains("exit_group("));
-        let trace = quay.site.read(name);
+        eventually("the trace is whole", || network.fixture.read(name).contains("exit_group("));
+        let trace = network.fixture.read(name);
         // Each line is a thread's id and then a call, a signal, or the rest of an earlier call.
         let lines = trace.lines().filter_map(|line| line.split_once(' ')?.1.trim().split_once('('));
         for (call, arguments) in lines.filter(|(call, _)| !call.contains(' ')) {

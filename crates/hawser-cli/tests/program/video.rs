@@ -2,10 +2,10 @@
 
 use std::net::UdpSocket;
 
+use hawser_testkit::eventually;
 use socket2::SockRef;
 
-use crate::network::{Network, PATIENT, readme};
-use crate::site::eventually;
+use crate::lab_network::{LONG_DEADLINE, LabNetwork, readme};
 
 const CUT_FIBRE: &str = r#"do = "cut", path = "fibre", at_s = 1"#;
 /// Four seconds' worth.
@@ -25,7 +25,7 @@ fn checksums(input: &str, output: &str) -> String {
 /// is still the redundancy that must make up for the cut and for the radios' losses.
 #[test]
 fn every_frame_arrives_intact_while_the_fibre_is_cut() {
-    let network = Network::start(readme("--forward video"), &[PATIENT], &[CUT_FIBRE]);
+    let network = LabNetwork::start(readme("--forward video"), &[LONG_DEADLINE], &[CUT_FIBRE]);
     let screen = readme("ffplay").strip_prefix("ffplay -fflags nobuffer ").unwrap();
     let mut screen = network.spawn(&checksums(&screen.replace("udp:", "-i udp:"), "received"));
     network.await_listener(7401);
@@ -38,19 +38,19 @@ fn every_frame_arrives_intact_while_the_fibre_is_cut() {
     network.spawn(&format!("{encoder} -frames:v {FRAMES} sent.ts")).finish();
     network.spawn(&checksums("-i sent.ts", "sent")).finish();
     let [sent, received] = ["sent", "received"].map(|name| {
-        let text = network.site.read(name);
+        let text = network.fixture.read(name);
         let frames = text.lines().filter(|line| !line.starts_with('#'));
         Vec::from_iter(frames.map(|frame| frame.rsplit(' ').next().unwrap().to_owned()))
     });
     assert_eq!(network.lost("video"), [0; 0]);
     assert_eq!((sent.len(), received), (FRAMES, sent));
 
-    let news = network.stop();
-    assert!(news.contains("1.0 s  fibre cut"), "{news}");
+    let summary = network.stop();
+    assert!(summary.contains("1.0 s  fibre cut"), "{summary}");
     for path in ["fibre", "5g", "microwave"] {
-        let dropped = news.split_once(&format!("{path} dropped ")).unwrap().1;
+        let dropped = summary.split_once(&format!("{path} dropped ")).unwrap().1;
         let percent: f64 = dropped.split_once('%').unwrap().0.parse().unwrap();
-        assert!(percent >= 0.5, "{news}");
+        assert!(percent >= 0.5, "{summary}");
     }
 }
 
@@ -60,7 +60,8 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
     let blackout = ["5g", "microwave"].map(|path| {
         format!(r#"do = "cut", path = "{path}", at_s = 1.5, for_s = 0.3, every_s = 1.5"#)
     });
-    let network = Network::start(readme("--back"), &[], &[CUT_FIBRE, &blackout[0], &blackout[1]]);
+    let network =
+        LabNetwork::start(readme("--back"), &[], &[CUT_FIBRE, &blackout[0], &blackout[1]]);
     let address = |place| ("127.0.0.1", network.port + place);
     let [screen, crane, tap] = [1, 3, 4].map(|place| {
         let socket = UdpSocket::bind(address(place)).unwrap();
@@ -104,11 +105,11 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
 
 #[test]
 fn the_readmes_stop_reaches_the_crane() {
-    let network = Network::start(readme("--back"), &[PATIENT], &[]);
+    let network = LabNetwork::start(readme("--back"), &[LONG_DEADLINE], &[]);
     let _crane = network.spawn(&format!("{} >heard", readme("udp-recv:7403")));
     network.await_listener(7403);
     network.spawn(&format!("sh -c '{}'", readme("echo stop"))).finish();
-    eventually("it is heard", || network.site.read("heard") == "stop\n");
+    eventually("it is heard", || network.fixture.read("heard") == "stop\n");
 }
 
 /// What went into a stream, and what came out at `exit`.

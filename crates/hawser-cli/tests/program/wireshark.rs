@@ -4,22 +4,24 @@ use std::collections::BTreeSet;
 use std::net::UdpSocket;
 use std::process::Command;
 
+use hawser_testkit::eventually;
+
 use crate::docs::blocks;
-use crate::namespace::isolate;
-use crate::network::{Network, PATIENT, readme};
-use crate::site::{Site, eventually, output};
+use crate::fixture::{Fixture, output};
+use crate::lab_network::{LONG_DEADLINE, LabNetwork, readme};
+use crate::namespace::rerun_in_namespaces;
 
 const DISSECTOR: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/wireshark/hawser.lua");
 const GUIDE: &str = include_str!("../../../../docs/wireshark.md");
 const PROTOCOL: &str = include_str!("../../../../docs/protocol.md");
 const CODING: &str = include_str!("../../../../docs/coding.md");
 
-/// A line for each frame of the site's capture, of these fields.
-fn tshark(site: &Site, options: &[&str], fields: &[&str]) -> Vec<String> {
+/// A line for each frame of the fixture's capture, of these fields.
+fn tshark(fixture: &Fixture, options: &[&str], fields: &[&str]) -> Vec<String> {
     let mut tshark = Command::new("tshark");
     tshark.args(["-X", &format!("lua_script:{DISSECTOR}"), "-n2r", "capture", "-Tfields"]);
     tshark.args(options).args(fields.iter().flat_map(|field| ["-e", field]));
-    let output = tshark.current_dir(site.path("")).output().unwrap();
+    let output = tshark.current_dir(fixture.path("")).output().unwrap();
     let errors = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success() && !errors.contains("Lua"), "{errors}");
     String::from_utf8(output.stdout).unwrap().lines().map(str::to_owned).collect()
@@ -27,15 +29,16 @@ fn tshark(site: &Site, options: &[&str], fields: &[&str]) -> Vec<String> {
 
 #[test]
 fn every_datagram_of_a_lab_is_recognised_and_read() {
-    let Some(()) = isolate() else { return };
+    let Some(()) = rerun_in_namespaces() else { return };
     // The restarts bring handshakes into the capture, whenever that starts.
     let restarts = r#"do = "kill_sender", at_s = 0.5, for_s = 0.05, every_s = 1"#;
     // With no fibre, and so little room before them, the relays have cause to recode.
     let cut = r#"do = "cut", path = "fibre", at_s = 0"#;
     let thin = [["= 5 }", "= 5, rate_mbit = 2 }"], ["= 10 }", "= 10, rate_mbit = 2 }"]];
-    let network = Network::start(readme("--back"), &[PATIENT, thin[0], thin[1]], &[restarts, cut]);
-    let news = network.site.read("news");
-    let host = news.split_once("a relay at ").unwrap().1.split_once(':').unwrap().0;
+    let network =
+        LabNetwork::start(readme("--back"), &[LONG_DEADLINE, thin[0], thin[1]], &[restarts, cut]);
+    let stderr = network.fixture.read("stderr");
+    let host = stderr.split_once("a relay at ").unwrap().1.split_once(':').unwrap().0;
     let mut capture =
         network.spawn(&format!("dumpcap -q -i lo -f 'host {host}' -c 15000 -w capture"));
     let camera = UdpSocket::bind("127.0.0.1:0").unwrap();
@@ -48,7 +51,7 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     capture.finish();
 
     let names = ["hawser.kind", "hawser.stream", "hawser.path", "hawser.symbol.length"];
-    let frames = tshark(&network.site, &["-Y", "udp"], &names);
+    let frames = tshark(&network.fixture, &["-Y", "udp"], &names);
     let values = |column| {
         let cells = frames.iter().map(|frame| frame.split('\t').nth(column).unwrap());
         let values = cells.flat_map(|cell| cell.split(',')).filter_map(|value| value.parse().ok());
@@ -60,7 +63,10 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     // A flow that the capture ends too soon after may not have said enough to be recognised.
     let wrong = "hawser.malformed || _ws.lua.error || len(hawser.payload) > 1400 \
         || (udp && !hawser && frame.number > 3000 && frame.number < 12000)";
-    assert_eq!(tshark(&network.site, &["-Y", wrong], &["frame.number", "_ws.col.Info"]), [""; 0]);
+    assert_eq!(
+        tshark(&network.fixture, &["-Y", wrong], &["frame.number", "_ws.col.Info"]),
+        [""; 0]
+    );
 }
 
 /// The hexadecimal of one of the protocol's vectors.
@@ -77,12 +83,12 @@ fn in_session(kind: u8, counter: u8, body: &str) -> String {
 
 /// What tshark shows of these datagrams, under each of `fields`.
 fn dissect(datagrams: &[String], options: &[&str], fields: &[&str]) -> Vec<String> {
-    let site = Site::new();
-    site.write("hex", &(datagrams.join("\n") + "\n"));
+    let fixture = Fixture::new();
+    fixture.write("hex", &(datagrams.join("\n") + "\n"));
     let mut convert = Command::new("text2pcap");
     convert.args(["-q", "-u", "5000,7402", "-r", "^(?<data>[0-9a-f]+)$", "hex", "capture"]);
-    output(convert.current_dir(site.path("")));
-    tshark(&site, &[&["-d", "udp.port==7402,hawser"], options].concat(), fields)
+    output(convert.current_dir(fixture.path("")));
+    tshark(&fixture, &[&["-d", "udp.port==7402,hawser"], options].concat(), fields)
 }
 
 #[test]

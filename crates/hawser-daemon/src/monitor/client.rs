@@ -32,7 +32,7 @@ enum Place {
 impl Target {
     /// Every endpoint and relay in this network namespace, in the order of their process ids.
     pub fn local() -> io::Result<Vec<Self>> {
-        let table = fs::read("/proc/net/unix")?;
+        let table = fs::read("/proc/thread-self/net/unix")?;
         let table = String::from_utf8_lossy(&table);
         let place = |line: &str| {
             let socket = line.rsplit_once(" @")?.1;

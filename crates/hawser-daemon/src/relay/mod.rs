@@ -148,7 +148,7 @@ mod tests {
     #[test]
     fn the_health_check_fails_while_a_worker_is_stuck() {
         let secrets = vec![Secret::Inline(PoolSecret::from_bytes([1; 32]))];
-        let mut file = RelayFile::new("127.0.0.1:0".parse().unwrap(), secrets);
+        let mut file = RelayFile::new(hawser_testkit::reserve_address(), secrets);
         file.threads = NonZeroUsize::new(2);
         let relay = Relay::start(file.resolve(&System::beside("".as_ref())).unwrap()).unwrap();
         let is_this = |target: &Target| target.pid() == Some(std::process::id());

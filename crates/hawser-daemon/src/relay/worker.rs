@@ -209,7 +209,7 @@ mod tests {
     #[test]
     fn recoding_is_shed_while_a_backlog_lasts_and_no_longer() {
         let options = Options { coalesce: false, ..Options::default() };
-        let socket = Socket::bind("127.0.0.1:0".parse().unwrap(), &options).unwrap();
+        let socket = Socket::bind(hawser_testkit::reserve_address(), &options).unwrap();
         let config = RelayConfig {
             secrets: Vec::new(),
             max_streams: 1,

@@ -13,8 +13,8 @@ use hawser_daemon::log::{Event, Line};
 use hawser_io::{Inbox, Options, Socket};
 use hawser_proto::Role::{self, Receiver, Sender};
 
-use crate::harbour::{Ledger, PATIENCE, Path, V4, V6};
-use crate::harbour::{eventually, free_address, message, settings, start_relay, stream};
+use crate::test_network::{Checker, Path, TIMEOUT, V4, V6};
+use crate::test_network::{eventually, message, reserve_address_on, settings, start_relay, stream};
 
 /// One end of stream 1, and its lines.
 struct End {
@@ -34,14 +34,12 @@ impl End {
         });
         let stream = StreamSettings { gateway, ..stream(1, role, paths) };
         let gateway = Gateway::start(settings(1, [stream]), out).unwrap();
-        let Ok(Event::Ready { address }) = lines.recv_timeout(PATIENCE) else {
-            panic!("not ready")
-        };
+        let Ok(Event::Ready { address }) = lines.recv_timeout(TIMEOUT) else { panic!("not ready") };
         Self { gateway, lines, address }
     }
 
     fn wait_for(&self, wanted: impl Fn(&Event) -> bool) {
-        while !wanted(&self.lines.recv_timeout(PATIENCE).unwrap()) {}
+        while !wanted(&self.lines.recv_timeout(TIMEOUT).unwrap()) {}
     }
 
     fn handover(&self) -> Handover {
@@ -60,9 +58,9 @@ struct Pair {
 
 impl Pair {
     fn start(ip: IpAddr, paths: &[Path], framed: bool) -> Self {
-        let socket = Socket::bind((ip, 0).into(), &Options::default()).unwrap();
+        let socket = Socket::bind(reserve_address_on(ip), &Options::default()).unwrap();
         let crane = End::start(Receiver, paths, socket.local_addr(), framed);
-        let console = End::start(Sender, paths, (ip, 0).into(), false);
+        let console = End::start(Sender, paths, reserve_address_on(ip), false);
         console.wait_for(|event| matches!(event, Event::NewEpoch { .. }));
         Self { console, crane, socket, inbox: Inbox::new().unwrap(), sent: 0 }
     }
@@ -88,7 +86,7 @@ impl Pair {
 
 #[test]
 fn plain_datagrams_come_out_unchanged_and_the_lines_name_the_rest() {
-    let mut pair = Pair::start(V6, &[Path::Direct(free_address(V6))], false);
+    let mut pair = Pair::start(V6, &[Path::Direct(reserve_address_on(V6))], false);
     let (mut got, mut lost) = (Vec::new(), Vec::new());
     eventually("messages get through, and all are accounted for", || {
         if got.len() < 200 {
@@ -112,22 +110,22 @@ fn plain_datagrams_come_out_unchanged_and_the_lines_name_the_rest() {
 
 #[test]
 fn what_overflows_the_ingress_is_lost_by_number_and_in_its_place() {
-    let relay = start_relay((V4, 0), 1);
+    let relay = start_relay(V4, 1);
     let mut pair = Pair::start(V4, &[Path::through(&relay)], true);
-    let (mut ledger, filler) = (Ledger::default(), vec![7; 60_000]);
+    let (mut checker, filler) = (Checker::default(), vec![7; 60_000]);
     let mut settle = |pair: &mut Pair| {
         eventually("every number is accounted for", || {
             pair.read(|bytes| match Frame::parse(bytes).unwrap().body {
                 Body::Message { seq, payload, .. } if payload == filler => {
-                    ledger.lost(seq..Seq(seq.0 + 1));
+                    checker.lost(seq..Seq(seq.0 + 1));
                 }
-                Body::Message { seq, payload, .. } => ledger.message(1, seq, payload),
-                Body::Lost(range) => ledger.lost(range),
+                Body::Message { seq, payload, .. } => checker.message(1, seq, payload),
+                Body::Lost(range) => checker.lost(range),
                 _ => {}
             });
-            ledger.next >= pair.sent
+            checker.next >= pair.sent
         });
-        ledger.delivered
+        checker.delivered
     };
 
     // Several threads together send faster than the gateway's one can read. They all send the same,
@@ -152,8 +150,9 @@ fn what_overflows_the_ingress_is_lost_by_number_and_in_its_place() {
 
 #[test]
 fn datagrams_that_come_with_no_epoch_are_reported_refused() {
-    let console = End::start(Sender, &[Path::Direct(free_address(V4))], (V4, 0).into(), false);
-    UdpSocket::bind((V4, 0)).unwrap().send_to(b"anyone?", console.address).unwrap();
+    let console =
+        End::start(Sender, &[Path::Direct(reserve_address_on(V4))], reserve_address_on(V4), false);
+    UdpSocket::bind(reserve_address_on(V4)).unwrap().send_to(b"anyone?", console.address).unwrap();
     console.wait_for(|event| matches!(event, Event::Refused { count: 1, .. }));
     assert_eq!(console.handover().refused, 1);
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq};
 use hawser_proto::Role::{Receiver, Sender};
 
-use crate::harbour::*;
+use crate::test_network::*;
 
 #[test]
 fn a_stream_flows_relayed_and_direct_over_ipv4_and_ipv6() {
-    let relays = [V4, V6].map(|ip| start_relay((ip, 0), 1));
+    let relays = [V4, V6].map(|ip| start_relay(ip, 1));
     let [relayed_4, relayed_6] = relays.each_ref().map(Path::through);
-    let [direct_4, direct_6] = [V4, V6].map(|ip| Path::Direct(free_address(ip)));
+    let [direct_4, direct_6] = [V4, V6].map(|ip| Path::Direct(reserve_address_on(ip)));
     let all = [relayed_4, relayed_6, direct_4, direct_6];
     for paths in all.chunks(1).chain([&all[..]]) {
         let (mut crane, mut console) = (open(Receiver, paths), open(Sender, paths));
@@ -22,23 +22,25 @@ fn a_stream_flows_relayed_and_direct_over_ipv4_and_ipv6() {
 #[test]
 fn endpoints_hold_many_streams_in_both_directions() {
     // No two of these thread counts share a factor, so runs come to the wrong thread of a relay.
-    let relays = [3, 5].map(|threads| start_relay((V4, 0), threads));
+    let relays = [3, 5].map(|threads| start_relay(V4, threads));
     let paths = relays.each_ref().map(Path::through);
-    let role = |id: u32, quay: bool| if id.is_multiple_of(3) == quay { Receiver } else { Sender };
-    let open =
-        |quay| Endpoint::open(settings(2, (0..24).map(|id| stream(id, role(id, quay), &paths))));
-    let (mut centre, mut quay) = (open(false).unwrap(), open(true).unwrap());
+    let role =
+        |id: u32, is_crane: bool| if id.is_multiple_of(3) == is_crane { Receiver } else { Sender };
+    let open = |is_crane| {
+        Endpoint::open(settings(2, (0..24).map(|id| stream(id, role(id, is_crane), &paths))))
+    };
+    let (mut centre, mut cranes) = (open(false).unwrap(), open(true).unwrap());
     let line = |id| match role(id, true) {
-        Sender => Line::new(id, &mut quay, &mut centre),
-        Receiver => Line::new(id, &mut centre, &mut quay),
+        Sender => Line::new(id, &mut cranes, &mut centre),
+        Receiver => Line::new(id, &mut centre, &mut cranes),
     };
     exercise(&mut Vec::from_iter((0..24).map(line)));
-    assert_eq!(quay.control().snapshot().unwrap().streams.len(), 24);
+    assert_eq!(cranes.control().snapshot().unwrap().streams.len(), 24);
 }
 
 #[test]
 fn a_send_with_no_epoch_fails_visibly() {
-    let mut console = open(Sender, &[Path::Direct(free_address(V4))]);
+    let mut console = open(Sender, &[Path::Direct(reserve_address_on(V4))]);
     let sender = console.sender(&name(1)).unwrap();
     assert_eq!(sender.wait_for_epoch(Duration::from_millis(50)), Err(SendError::NoEpoch));
     assert_eq!(sender.send(b"anyone?"), Err(SendError::NoEpoch));
@@ -48,23 +50,23 @@ fn a_send_with_no_epoch_fails_visibly() {
 
 #[test]
 fn a_reader_that_stops_gets_numbered_losses_and_then_messages_again() {
-    let paths = [Path::Direct(free_address(V4))];
+    let paths = [Path::Direct(reserve_address_on(V4))];
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
     line.send(50);
     std::thread::sleep(DEADLINE.into());
     eventually("every number is accounted for", || line.read());
-    assert_eq!(line.ledger.delivered, 0);
+    assert_eq!(line.checker.delivered, 0);
     exercise(&mut [line]);
 }
 
 #[test]
 fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another() {
-    let relay = start_relay((V4, 0), 1);
+    let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
-    let epoch = line.sender.wait_for_epoch(PATIENCE).unwrap();
+    let epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
     assert_eq!(line.sender.try_notice(), Some(ConnectionEvent::NewEpoch(epoch)));
     line.send(20);
     console.shutdown();
@@ -74,9 +76,9 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
 
     let mut console = open(Sender, &paths);
     line.sender = console.sender(&name(1)).unwrap();
-    let next_epoch = line.sender.wait_for_epoch(PATIENCE).unwrap();
+    let next_epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
     assert_ne!(next_epoch, epoch);
-    (line.sent, line.ledger) = Default::default();
+    (line.sent, line.checker) = Default::default();
     exercise(std::slice::from_mut(&mut line));
     assert!(line.notices.contains(&ConnectionEvent::NewEpoch(next_epoch)));
 
@@ -89,7 +91,7 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
 
 #[test]
 fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
-    let (old, new) = (start_relay((V4, 0), 1), start_relay((V4, 0), 1));
+    let (old, new) = (start_relay(V4, 1), start_relay(V4, 1));
     let paths = [Path::through(&old)];
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     console.add(stream(2, Sender, &paths)).unwrap();
@@ -112,7 +114,7 @@ fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
 
 #[test]
 fn a_port_that_is_taken_is_named() {
-    let taken = start_relay((V4, 0), 2);
+    let taken = start_relay(V4, 2);
     let streams = [stream(1, Receiver, &[Path::Direct(taken.local_addr())])];
     let error = Endpoint::open(settings(1, streams)).err().unwrap().to_string();
     assert!(

@@ -2,7 +2,7 @@
 //! nothing is wrong or unaccounted for, and that messages do get through.
 
 mod gateway;
-mod harbour;
 mod library;
 mod relay;
 mod tasks;
+mod test_network;

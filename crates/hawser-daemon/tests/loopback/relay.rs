@@ -5,24 +5,24 @@ use std::net::{SocketAddr, UdpSocket};
 use hawser_proto::Role::{Receiver, Sender};
 use hawser_proto::{Recode, RelayConfig};
 
-use crate::harbour::*;
+use crate::test_network::*;
 
 #[test]
 fn a_stream_outlives_a_restart_of_its_only_relay() {
-    let relay = start_relay((V4, 0), 2);
+    let relay = start_relay(V4, 2);
     let (address, paths) = (relay.local_addr(), [Path::through(&relay)]);
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     let mut lines = [Line::new(1, &mut console, &mut crane)];
     exercise(&mut lines);
     relay.shutdown();
     lines[0].send(10);
-    let _relay = start_relay(address, 3);
+    let _relay = start_relay_at(address, 3);
     exercise(&mut lines);
 }
 
 #[test]
 fn a_draining_relay_is_left_for_its_spare() {
-    let relays = [(); 2].map(|()| start_relay((V4, 0), 2));
+    let relays = [(); 2].map(|()| start_relay(V4, 2));
     let paths = [Path::Pool(relays.iter().map(hawser_daemon::relay::Relay::local_addr).collect())];
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     let mut lines = [Line::new(1, &mut console, &mut crane)];
@@ -37,7 +37,7 @@ fn a_draining_relay_is_left_for_its_spare() {
 
 #[test]
 fn a_relay_takes_a_new_configuration_as_it_runs() {
-    let relay = start_relay((V4, 0), 2);
+    let relay = start_relay(V4, 2);
     let configure = |recode| relay.control().reconfigure(&RelayConfig { recode, ..relay_config() });
     let recoded = || relay.control().snapshot().unwrap().protocol.recoded;
     configure(Recode::Off).unwrap();
@@ -54,9 +54,9 @@ fn a_relay_takes_a_new_configuration_as_it_runs() {
 
 #[test]
 fn a_run_of_mixed_streams_reaches_their_threads_and_junk_is_counted() {
-    let relay = start_relay((V4, 0), 3);
+    let relay = start_relay(V4, 3);
     // Catch a real datagram, and make it claim to be of six streams in turn.
-    let bait = UdpSocket::bind((V4, 0)).unwrap();
+    let bait = UdpSocket::bind(reserve_address_on(V4)).unwrap();
     let _console = open(Sender, &[Path::Pool(vec![bait.local_addr().unwrap()])]);
     let mut real = [0; 2000];
     let len = bait.recv(&mut real).unwrap();
@@ -76,11 +76,13 @@ fn a_run_of_mixed_streams_reaches_their_threads_and_junk_is_counted() {
 
 #[test]
 fn a_relay_on_a_wildcard_answers_each_end_from_the_address_that_it_called() {
-    for wildcard in ["0.0.0.0:0", "[::]:0"] {
-        let relay = start_relay(wildcard.parse::<SocketAddr>().unwrap(), 2);
+    for wildcard in ["0.0.0.0", "::"] {
+        let relay = start_relay(wildcard.parse().unwrap(), 2);
         let through_nat = |host| {
-            let (inside, outside) =
-                (UdpSocket::bind((V4, 0)).unwrap(), UdpSocket::bind((V4, 0)).unwrap());
+            let (inside, outside) = (
+                UdpSocket::bind(reserve_address_on(V4)).unwrap(),
+                UdpSocket::bind(reserve_address_on(V4)).unwrap(),
+            );
             // Being connected, it hears nothing from any other of the relay's addresses.
             outside
                 .connect(SocketAddr::from(([127, 0, 0, host], relay.local_addr().port())))
@@ -100,7 +102,7 @@ fn a_relay_on_a_wildcard_answers_each_end_from_the_address_that_it_called() {
 fn translate(inside: &UdpSocket, outside: &UdpSocket) -> std::io::Result<()> {
     let pass = |from: &UdpSocket, to: &UdpSocket| -> std::io::Result<()> {
         let mut datagram = [0; 2000];
-        from.set_read_timeout(Some(PATIENCE))?;
+        from.set_read_timeout(Some(TIMEOUT))?;
         loop {
             let len = from.recv(&mut datagram)?;
             to.send(&datagram[..len])?;

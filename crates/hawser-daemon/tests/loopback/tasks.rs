@@ -7,11 +7,11 @@ use hawser::{Event, SendError, Seq};
 use hawser_proto::Role;
 use tokio::time::{interval, timeout};
 
-use crate::harbour::*;
+use crate::test_network::*;
 
 #[tokio::test]
 async fn a_task_that_keeps_cancelling_its_wait_misses_no_number() {
-    let relay = start_relay((V4, 0), 1);
+    let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
     let (mut crane, mut console) = (open(Role::Receiver, &paths), open(Role::Sender, &paths));
     let mut sender = Sender::new(console.sender(&name(1)).unwrap()).unwrap();
@@ -19,14 +19,14 @@ async fn a_task_that_keeps_cancelling_its_wait_misses_no_number() {
 
     let task = tokio::spawn(async move {
         sender.wait_for_epoch().await.unwrap();
-        let (mut ledger, mut sent) = (Ledger::default(), 0);
+        let (mut checker, mut sent) = (Checker::default(), 0);
         let mut ticks = interval(Duration::from_millis(1));
-        while ledger.delivered < 200 {
+        while checker.delivered < 200 {
             tokio::select! {
                 _ = ticks.tick() => sent = sender.send(&message(1, Seq(sent))).unwrap().seq.0 + 1,
                 event = receiver.recv() => match event.unwrap() {
-                    Event::Message(message) => ledger.message(1, message.seq(), &message),
-                    Event::Lost(range) => ledger.lost(range),
+                    Event::Message(message) => checker.message(1, message.seq(), &message),
+                    Event::Lost(range) => checker.lost(range),
                     _ => {}
                 },
             }
@@ -36,5 +36,5 @@ async fn a_task_that_keeps_cancelling_its_wait_misses_no_number() {
         while sender.notice().await.is_some() {}
         assert_eq!(sender.wait_for_epoch().await, Err(SendError::Closed));
     });
-    timeout(PATIENCE, task).await.unwrap().unwrap();
+    timeout(TIMEOUT, task).await.unwrap().unwrap();
 }

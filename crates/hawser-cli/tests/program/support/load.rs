@@ -1,4 +1,4 @@
-//! Steady traffic through one stream's gateways, and a strict account of what comes out.
+//! Steady traffic through one stream's gateways, and a strict check of what comes out.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 
 use hawser::Epoch;
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_testkit::{Author, eventually};
 use parking_lot::Mutex;
-
-use crate::site::eventually;
 
 /// The applications at both ends. The receiver's gateway must be framed.
 pub struct Load {
@@ -20,25 +19,23 @@ pub struct Load {
 
 struct Shared {
     input: Mutex<UdpSocket>,
-    account: Mutex<Account>,
+    received: Mutex<Received>,
     over: AtomicBool,
 }
 
 /// What the receiving application has been told.
 #[derive(Clone, Debug, Default)]
-pub struct Account {
+pub struct Received {
     pub epochs: Vec<Epoch>,
     /// The last number of each epoch that its sender ended cleanly.
     pub clean_ends: Vec<u64>,
     pub delivered: u64,
     /// Reported lost or late.
     pub missed: u64,
-    /// Tells this load's messages from those of another test that strays onto the same gateway.
-    mark: u64,
     next: u64,
     /// The index of the last message, which unlike its number runs on across epochs.
     last_index: Option<u64>,
-    breaches: Vec<String>,
+    violations: Vec<String>,
 }
 
 impl Load {
@@ -49,14 +46,14 @@ impl Load {
         output: UdpSocket,
         per_second: u32,
     ) -> Self {
-        let mark = fastrand::u64(..);
-        let account = Account { mark, ..Account::default() }.into();
-        let shared = Arc::new(Shared { input: input.into(), account, over: false.into() });
+        let (author, received) = (Author::new(), Mutex::default());
+        let shared = Arc::new(Shared { input: input.into(), received, over: false.into() });
         let (sending, reading) = (shared.clone(), shared.clone());
         let send = move || {
             let mut due = Instant::now();
             for index in (0..).take_while(|_| !sending.over.load(Ordering::Relaxed)) {
-                sending.input.lock().send_to(&message(index, mark), gateway).ok();
+                let message = author.message(index, message_len(index));
+                sending.input.lock().send_to(&message, gateway).ok();
                 // A thread that was held up does not make up for it, or the reader would overflow.
                 due = Instant::now().max(due + Duration::from_secs(1) / per_second);
                 thread::sleep(due.saturating_duration_since(Instant::now()));
@@ -68,7 +65,7 @@ impl Load {
             let mut bytes = [0; 2_048];
             while !reading.over.load(Ordering::Relaxed) {
                 if let Ok(len) = output.recv(&mut bytes) {
-                    reading.account.lock().enter(Frame::parse(&bytes[..len]).unwrap());
+                    reading.received.lock().check(author, Frame::parse(&bytes[..len]).unwrap());
                 }
             }
         };
@@ -80,21 +77,21 @@ impl Load {
         *self.shared.input.lock() = input;
     }
 
-    /// The account so far, in which there must be no breach.
+    /// What has been received so far. It panics if any of that broke a promise.
     #[track_caller]
-    pub fn account(&self) -> Account {
-        let account = self.shared.account.lock().clone();
-        assert_eq!(account.breaches, [""; 0]);
-        account
+    pub fn received(&self) -> Received {
+        let received = self.shared.received.lock().clone();
+        assert_eq!(received.violations, [""; 0]);
+        received
     }
 
     /// Waits for more messages to be delivered, within the stream's `epochs`th epoch.
     #[track_caller]
     pub fn flows_in(&self, epochs: usize) {
-        eventually("the epoch begins", || self.account().epochs.len() >= epochs);
-        let before = self.account().delivered;
-        eventually("messages are delivered", || self.account().delivered >= before + 50);
-        assert_eq!(self.account().epochs.len(), epochs);
+        eventually("the epoch begins", || self.received().epochs.len() >= epochs);
+        let before = self.received().delivered;
+        eventually("messages are delivered", || self.received().delivered >= before + 50);
+        assert_eq!(self.received().epochs.len(), epochs);
     }
 }
 
@@ -106,8 +103,8 @@ impl Drop for Load {
     }
 }
 
-impl Account {
-    fn enter(&mut self, Frame { epoch, body, .. }: Frame<'_>) {
+impl Received {
+    fn check(&mut self, author: Author, Frame { epoch, body, .. }: Frame<'_>) {
         let numbers = match body {
             Body::NewEpoch => {
                 self.require(!self.epochs.contains(&epoch), "an epoch came twice");
@@ -116,11 +113,14 @@ impl Account {
                 return;
             }
             Body::Message { seq, payload, .. } => {
-                let index = payload.first_chunk().map(|&bytes| u64::from_be_bytes(bytes));
-                let intact = index.is_some_and(|index| payload == message(index, self.mark));
-                self.require(intact, "wrong bytes, or another test's");
-                self.require(index > self.last_index, "out of order");
-                (self.last_index, self.delivered) = (index, self.delivered + 1);
+                match author.verify(payload, message_len) {
+                    Ok(index) => {
+                        self.require(Some(index) > self.last_index, "out of order");
+                        self.last_index = Some(index);
+                    }
+                    Err(found) => self.require(false, &format!("wrong bytes: {found}")),
+                }
+                self.delivered += 1;
                 seq.0..seq.0 + 1
             }
             Body::Lost(range) => {
@@ -139,16 +139,13 @@ impl Account {
         self.next = numbers.end;
     }
 
-    fn require(&mut self, holds: bool, breach: &str) {
+    fn require(&mut self, holds: bool, violation: &str) {
         if !holds {
-            self.breaches.push(format!("at {}: {breach}", self.next));
+            self.violations.push(format!("at {}: {violation}", self.next));
         }
     }
 }
 
-/// Each message says which and whose it is, and the rest of it follows from that.
-fn message(index: u64, mark: u64) -> Vec<u8> {
-    let mut random = fastrand::Rng::with_seed(index);
-    let filling = (0..random.usize(..1_200)).map(|_| random.u8(..));
-    [index, mark].into_iter().flat_map(u64::to_be_bytes).chain(filling).collect()
+fn message_len(index: u64) -> usize {
+    Author::HEADER + fastrand::Rng::with_seed(index).usize(..1_200)
 }

@@ -1,6 +1,8 @@
-//! What the tests are played with. None of these files has tests of its own.
+//! What the tests share. None of these files has tests of its own.
 
+pub mod fixture;
+pub mod lab_network;
 pub mod load;
 pub mod namespace;
-pub mod quay;
-pub mod site;
+pub mod quickstart;
+pub mod test_network;

@@ -6,27 +6,28 @@ use std::os::fd::AsFd;
 use std::process::Command;
 use std::{env, thread};
 
+use hawser_testkit::ALREADY_ISOLATED;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use crate::site::output;
+use crate::fixture::output;
 
-const INSIDE: &str = "HAWSER_TEST_IS_ISOLATED";
 /// With processes of its own too, so that none outlives the test.
 const UNSHARE: [&str; 6] =
     ["--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"];
 
 /// Runs the calling test again, as root of namespaces that have only a loopback and an empty `/run`.
-/// That run gets `Some`, and the first gets `None` once it has passed.
+/// That run gets `Some`, and the first gets `None` once it has passed. This is for tests that make
+/// links or mounts; `Fixture::new` isolates all others.
 #[must_use]
-pub fn isolate() -> Option<()> {
-    if env::var_os(INSIDE).is_some() {
+pub fn rerun_in_namespaces() -> Option<()> {
+    if env::var_os(ALREADY_ISOLATED).is_some() {
         run("mount -t tmpfs none /run && ip link set lo up");
         return Some(());
     }
     let probe = "ip link add name x0 type veth peer name x1";
     if is_permitted(shell(&format!("unshare {} {probe}", UNSHARE.join(" ")))) {
         let mut again = Command::new("unshare");
-        again.args(UNSHARE).arg(env::current_exe().unwrap()).env(INSIDE, "1");
+        again.args(UNSHARE).arg(env::current_exe().unwrap()).env(ALREADY_ISOLATED, "1");
         let report = output(again.args(["--exact", thread::current().name().unwrap()]));
         assert!(report.contains("1 passed"), "{report}");
     }

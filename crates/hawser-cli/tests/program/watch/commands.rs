@@ -6,8 +6,9 @@ use std::process::Command;
 
 use hawser_daemon::monitor::{Service, Status, Target};
 
-use super::{FIBRE, Harbour, RECEIVER, SENDER, eventually, output};
-use crate::site::{Site, free_ports};
+use super::{endpoint_status, eventually, output, traffic};
+use crate::fixture::Fixture;
+use crate::quickstart::{FIBRE, Quickstart, RECEIVER, SENDER};
 
 fn has_line(text: &str, words: &[&str]) -> Option<()> {
     text.lines().any(|line| words.iter().all(|word| line.contains(word))).then_some(())
@@ -15,27 +16,31 @@ fn has_line(text: &str, words: &[&str]) -> Option<()> {
 
 #[test]
 fn status_finds_this_machines_processes_and_shows_a_cut() {
-    let mut harbour = Harbour::start();
+    let quickstart = Quickstart::new();
+    let mut services = quickstart.start();
     // Other tests' processes are found too, and may stop while they are asked.
-    let all = harbour.site.command("status --json").output().unwrap().stdout;
+    let all = quickstart.fixture.command("status --json").output().unwrap().stdout;
     let found = serde_json::Deserializer::from_slice(&all).into_iter::<Status>();
     let found: Vec<_> = found.map(|status| status.unwrap().metrics.to_string()).collect();
-    assert!((0..5).all(|place| found.contains(&harbour.address(place))), "{found:?}");
+    assert!(
+        (0..5).all(|offset| found.contains(&quickstart.address(offset).to_string())),
+        "{found:?}"
+    );
 
-    harbour.relays.remove(0);
-    let ask = format!("status {} {}", harbour.address(RECEIVER), harbour.address(FIBRE + 1));
+    services.relays.remove(0);
+    let ask = format!("status {} {}", quickstart.address(RECEIVER), quickstart.address(FIBRE + 1));
     let table = eventually("the cut shows", || {
-        let table = harbour.site.run(&ask);
+        let table = quickstart.fixture.run(&ask);
         has_line(&table, &["crane", "recv", "degraded", "silent"]).map(|()| table)
     });
     has_line(&table, &["fibre", "0/1"]).expect(&table);
-    has_line(&table, &["relay", &harbour.address(FIBRE + 1)]).expect(&table);
-    let gone = harbour.address(FIBRE);
-    harbour.site.refuses(&format!("{ask} {gone}"), &[&gone, "refused"]);
+    has_line(&table, &["relay", &quickstart.address(FIBRE + 1).to_string()]).expect(&table);
+    let gone = quickstart.address(FIBRE).to_string();
+    quickstart.fixture.refuses(&format!("{ask} {gone}"), &[&gone, "refused"]);
 }
 
 /// A tmux of its own, which ends when this is dropped.
-struct Terminal<'a>(&'a Site);
+struct Terminal<'a>(&'a Fixture);
 
 impl Terminal<'_> {
     fn tmux(&self) -> Command {
@@ -59,18 +64,19 @@ impl Drop for Terminal<'_> {
 
 #[test]
 fn top_follows_a_cut_in_a_real_terminal_and_gives_it_back() {
-    let mut harbour = Harbour::start();
-    let (program, address) = (env!("CARGO_BIN_EXE_hawser"), harbour.address(RECEIVER));
+    let quickstart = Quickstart::new();
+    let mut services = quickstart.start();
+    let (program, address) = (env!("CARGO_BIN_EXE_hawser"), quickstart.address(RECEIVER));
     let script = format!("echo before; '{program}' top {address}; echo left with $?; sleep 60");
-    let terminal = Terminal(&harbour.site);
+    let terminal = Terminal(&quickstart.fixture);
     output(terminal.tmux().args(["new-session", "-d", "-x100", "-y24", "sh", "-c", &script]));
     terminal.shows(&["crane", "recv", "ok"]);
-    harbour.relays.truncate(1);
+    services.relays.truncate(1);
     terminal.shows(&["crane", "exposed", "silent"]);
     output(terminal.tmux().args(["send-keys", "q"]));
     terminal.shows(&["left with 0"]);
     terminal.shows(&["before"]);
-    harbour.site.refuses("top", &["hawser status"]);
+    quickstart.fixture.refuses("top", &["hawser status"]);
 }
 
 fn carried(relay: &Target) -> usize {
@@ -83,31 +89,36 @@ fn carried(relay: &Target) -> usize {
 #[test]
 fn drain_moves_a_stream_to_the_rest_of_its_pool_within_its_epoch() {
     const SPARE: u16 = 5;
-    let harbour = Harbour::start_after(|site, port| {
-        let [fibre, spare] = [FIBRE, SPARE].map(|place| format!("\"127.0.0.1:{}\"", port + place));
-        site.write("spare.toml", &site.read("relay-fibre.toml").replace(&fibre, &spare));
-        for end in ["sender.toml", "receiver.toml"] {
-            site.edit(end, &fibre, &format!("{fibre}, {spare}"));
-        }
-    });
-    let _traffic = harbour.traffic();
-    let [fibre, spare] = [FIBRE, SPARE].map(|place| harbour.target(place));
+    let quickstart = Quickstart::new();
+    let [fibre, spare] =
+        [FIBRE, SPARE].map(|offset| format!("\"127.0.0.1:{}\"", quickstart.port + offset));
+    quickstart
+        .fixture
+        .write("spare.toml", &quickstart.fixture.read("relay-fibre.toml").replace(&fibre, &spare));
+    for end in ["sender.toml", "receiver.toml"] {
+        quickstart.fixture.edit(end, &fibre, &format!("{fibre}, {spare}"));
+    }
+    let _services = quickstart.start();
+    let _traffic = traffic(&quickstart);
+    let [fibre, spare] = [FIBRE, SPARE].map(|offset| quickstart.target(offset));
     eventually("the only relay carries it", || (carried(&fibre) == 1).then_some(()));
-    let epoch = || harbour.endpoint(SENDER).streams.remove(0).epoch.unwrap();
-    let (first_epoch, drain) = (epoch(), format!("drain {}", harbour.address(FIBRE)));
-    harbour.site.refuses("drain", &["give the address", &harbour.address(FIBRE)]);
+    let epoch = || endpoint_status(&quickstart.target(SENDER)).streams.remove(0).epoch.unwrap();
+    let (first_epoch, drain) = (epoch(), format!("drain {}", quickstart.address(FIBRE)));
+    quickstart
+        .fixture
+        .refuses("drain", &["give the address", &quickstart.address(FIBRE).to_string()]);
 
-    let _spare = harbour.site.start("relay spare.toml");
-    assert!(harbour.site.run(&drain).contains("can be stopped"));
+    let _spare = quickstart.fixture.start("relay spare.toml");
+    assert!(quickstart.fixture.run(&drain).contains("can be stopped"));
     assert_eq!(carried(&fibre), 0);
     eventually("the other carries it", || (carried(&spare) == 1).then_some(()));
     assert!(fibre.get("/health").is_ok() && fibre.get("/ready").is_err());
     assert_eq!(epoch(), first_epoch);
 
     // Now there is nowhere to go, so it stays.
-    let stuck = format!("drain {} --wait 1s", harbour.address(SPARE));
-    harbour.site.refuses(&stuck, &["still carries streams (1)", "--undo"]);
-    harbour.site.run(&format!("{drain} --undo"));
+    let stuck = format!("drain {} --wait 1s", quickstart.address(SPARE));
+    quickstart.fixture.refuses(&stuck, &["still carries streams (1)", "--undo"]);
+    quickstart.fixture.run(&format!("{drain} --undo"));
     eventually("it comes back", || {
         (carried(&fibre) == 1 && fibre.get("/ready").is_ok()).then_some(())
     });
@@ -119,9 +130,8 @@ fn another_user_may_not_drain_a_relay() {
     if !rustix::process::geteuid().is_root() {
         return eprintln!("skipped: only root can act as another user");
     }
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
-    let _relay = site.start("relay relay-fibre.toml");
+    let Quickstart { fixture, port } = Quickstart::new();
+    let _relay = fixture.start("relay relay-fibre.toml");
     // By its descriptor, since the program may lie where that user cannot look.
     let mut drain = Command::new("/proc/self/fd/0");
     drain.stdin(File::open(env!("CARGO_BIN_EXE_hawser")).unwrap()).uid(NOBODY);

@@ -7,9 +7,11 @@ use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::Command;
 
 use hawser_daemon::monitor::Target;
+use hawser_testkit::{TIMEOUT, reserve_ports};
 
-use super::{FIBRE, GUIDE, Harbour, RECEIVER, SENDER, eventually, metric_names, output};
-use crate::site::{PATIENCE, Site, free_ports};
+use super::{GUIDE, endpoint_status, eventually, metric_names, output, traffic};
+use crate::fixture::Fixture;
+use crate::quickstart::{FIBRE, Quickstart, RECEIVER, SENDER};
 
 fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
     let samples = page.lines().filter(|line| !line.starts_with('#'));
@@ -24,17 +26,18 @@ fn sum(target: &Target, start: &str) -> f64 {
 
 #[test]
 fn received_repaired_and_lost_add_up_to_sent_across_a_blackout() {
-    let mut harbour = Harbour::start();
-    let [sender, receiver] = [SENDER, RECEIVER].map(|end| harbour.target(end));
+    let quickstart = Quickstart::new();
+    let mut services = quickstart.start();
+    let [sender, receiver] = [SENDER, RECEIVER].map(|end| quickstart.target(end));
     let sent = || sum(&sender, "hawser_stream_sent_messages_total");
     let outcome = |outcome| sum(&receiver, &format!("hawser_messages_total{{outcome=\"{outcome}"));
-    let traffic = harbour.traffic();
+    let traffic = traffic(&quickstart);
     eventually("messages come", || (outcome("received") > 100.0).then_some(()));
 
-    harbour.relays.clear();
+    services.relays.clear();
     let before = sent();
     eventually("messages are sent into the dark", || (sent() > before + 100.0).then_some(()));
-    harbour.relays.push(harbour.site.start("relay relay-5g.toml"));
+    services.relays.push(quickstart.start_relay("5g"));
     eventually("they are reported lost", || (outcome("lost") > 0.0).then_some(()));
     drop(traffic);
 
@@ -49,16 +52,17 @@ fn received_repaired_and_lost_add_up_to_sent_across_a_blackout() {
 
 #[test]
 fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
-    let harbour = Harbour::start();
-    let _traffic = harbour.traffic();
+    let quickstart = Quickstart::new();
+    let _services = quickstart.start();
+    let _traffic = traffic(&quickstart);
     eventually("messages come", || {
-        (harbour.endpoint(RECEIVER).messages.received > 0).then_some(())
+        (endpoint_status(&quickstart.target(RECEIVER)).messages.received > 0).then_some(())
     });
     let mut served = BTreeSet::new();
-    for place in [SENDER, RECEIVER, FIBRE] {
-        let page = harbour.target(place).get("/metrics").unwrap();
-        harbour.site.write("page", &page);
-        let input = File::open(harbour.site.path("page")).unwrap();
+    for offset in [SENDER, RECEIVER, FIBRE] {
+        let page = quickstart.target(offset).get("/metrics").unwrap();
+        quickstart.fixture.write("page", &page);
+        let input = File::open(quickstart.fixture.path("page")).unwrap();
         output(Command::new("promtool").args(["check", "metrics"]).stdin(input));
         let headings = page.lines().filter(|line| line.starts_with("# TYPE"));
         served.extend(headings.flat_map(metric_names).map(str::to_owned));
@@ -72,9 +76,9 @@ fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
 
 #[test]
 fn four_thousand_streams_have_no_more_series_than_forty() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run("keygen own.key");
-    let (key, peer) = (site.read("own.key"), site.run("keygen other.key"));
+    let (fixture, port) = (Fixture::new(), reserve_ports());
+    fixture.run("keygen own.key");
+    let (key, peer) = (fixture.read("own.key"), fixture.run("keygen other.key"));
     let (key, peer) = (key.trim(), peer.trim());
     // It swallows their calls.
     let _far_end = UdpSocket::bind(("127.0.0.1", port)).unwrap();
@@ -89,8 +93,9 @@ fn four_thousand_streams_have_no_more_series_than_forty() {
     };
     let [few, many] = [40, 4_000].map(|count| {
         let streams: String = (0..count).map(stream).collect();
-        site.write("centre.toml", &format!("threads = 2\nmetrics = '127.0.0.1:{port}'\n{streams}"));
-        let _centre = site.start("endpoint centre.toml");
+        fixture
+            .write("centre.toml", &format!("threads = 2\nmetrics = '127.0.0.1:{port}'\n{streams}"));
+        let _centre = fixture.start("endpoint centre.toml");
         let target: Target = format!("127.0.0.1:{port}").parse().unwrap();
         let every = eventually("it answers", || target.get("/metrics?streams=9999").ok());
         assert_eq!(every.matches("\nhawser_stream_miss_ratio").count(), count);
@@ -103,21 +108,19 @@ fn four_thousand_streams_have_no_more_series_than_forty() {
 
 #[test]
 fn a_given_port_must_be_had_but_the_default_gives_way() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
+    let Quickstart { fixture, port } = Quickstart::new();
     let _taken = TcpListener::bind(("127.0.0.1", port + FIBRE)).unwrap();
-    site.refuses("relay relay-fibre.toml", &["metrics", "choose another port"]);
+    fixture.refuses("relay relay-fibre.toml", &["metrics", "choose another port"]);
     let _both = ["fibre", "5g"].map(|path| {
-        site.edit(&format!("relay-{path}.toml"), "\nmetrics", "\n#metrics");
-        site.start(&format!("relay relay-{path}.toml"))
+        fixture.edit(&format!("relay-{path}.toml"), "\nmetrics", "\n#metrics");
+        fixture.start(&format!("relay relay-{path}.toml"))
     });
 }
 
 #[test]
 fn the_network_can_neither_drain_a_relay_nor_hold_its_door() {
-    let (site, port) = (Site::new(), free_ports());
-    site.run(&format!("init --port {port}"));
-    let _relay = site.start("relay relay-fibre.toml");
+    let Quickstart { fixture, port } = Quickstart::new();
+    let _relay = fixture.start("relay relay-fibre.toml");
     let call = || TcpStream::connect(("127.0.0.1", port + FIBRE)).unwrap();
     let target: Target = format!("127.0.0.1:{}", port + FIBRE).parse().unwrap();
     assert!(target.set_draining(true).unwrap_err().to_string().starts_with("only root"));
@@ -129,7 +132,7 @@ fn the_network_can_neither_drain_a_relay_nor_hold_its_door() {
         call().write_all(junk).ok();
     }
     for mut idler in [(); 40].map(|()| call()) {
-        idler.set_read_timeout(Some(PATIENCE)).unwrap();
+        idler.set_read_timeout(Some(TIMEOUT)).unwrap();
         assert_eq!(idler.read(&mut [0]).unwrap(), 0);
     }
     assert_eq!(eventually("it answers again", || target.get("/ready").ok()), "ok\n");

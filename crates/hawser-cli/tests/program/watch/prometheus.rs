@@ -6,8 +6,9 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-use super::{GUIDE, Harbour, MONITORING, eventually, metric_names, output};
-use crate::site::Program;
+use super::{GUIDE, MONITORING, eventually, metric_names, output, traffic};
+use crate::fixture::Program;
+use crate::quickstart::Quickstart;
 
 fn shipped(name: &str) -> String {
     fs::read_to_string(format!("{MONITORING}/{name}")).unwrap()
@@ -35,18 +36,23 @@ struct Prometheus {
 }
 
 impl Prometheus {
-    fn watching(harbour: &Harbour) -> Self {
+    fn watching(quickstart: &Quickstart) -> Self {
         let example = GUIDE.split("```yaml\n").nth(1).unwrap().split("```").next().unwrap();
-        let config = (0..5).fold(example.replace("15s", "500ms"), |config, place| {
-            config.replace(&format!("127.0.0.1:{}", 7400 + place), &harbour.address(place))
+        let config = (0..5).fold(example.replace("15s", "500ms"), |config, offset| {
+            config.replace(
+                &format!("127.0.0.1:{}", 7400 + offset),
+                &quickstart.address(offset).to_string(),
+            )
         });
-        harbour.site.write("prometheus.yml", &config);
-        harbour.site.write("alerts.yml", &shipped("alerts.yml").replace("for: 30s", "for: 1s"));
-        let address = harbour.address(9);
+        quickstart.fixture.write("prometheus.yml", &config);
+        quickstart
+            .fixture
+            .write("alerts.yml", &shipped("alerts.yml").replace("for: 30s", "for: 1s"));
+        let address = quickstart.address(9).to_string();
         let process = Command::new("prometheus")
             .args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"])
             .arg(format!("--web.listen-address={address}"))
-            .current_dir(harbour.site.path(""))
+            .current_dir(quickstart.fixture.path(""))
             .stderr(Stdio::null())
             .spawn();
         Self { address, _process: Program(process.expect("scripts/prepare installs Prometheus")) }
@@ -80,11 +86,11 @@ fn dashboard_queries() -> Vec<String> {
 #[test]
 fn prometheus_answers_every_query_of_the_dashboard_and_alerts_on_real_faults() {
     // Nothing on one machine takes 20 ms every time.
-    let mut harbour = Harbour::start_after(|site, _| {
-        site.edit("receiver.toml", "#min_delay = \"25ms\"", "min_delay = \"20ms\"");
-    });
-    let _traffic = harbour.traffic();
-    let prometheus = Prometheus::watching(&harbour);
+    let quickstart = Quickstart::new();
+    quickstart.fixture.edit("receiver.toml", "#min_delay = \"25ms\"", "min_delay = \"20ms\"");
+    let mut services = quickstart.start();
+    let _traffic = traffic(&quickstart);
+    let prometheus = Prometheus::watching(&quickstart);
     let has_answer = |query: &str| eventually(query, || prometheus.ask(query));
     has_answer("count(up == 1) == 5");
     let queries = dashboard_queries();
@@ -94,12 +100,12 @@ fn prometheus_answers_every_query_of_the_dashboard_and_alerts_on_real_faults() {
     let fires =
         |alert| has_answer(&format!("ALERTS{{alertname='Hawser{alert}',alertstate='firing'}}"));
     fires("ClockClaimContradicted");
-    harbour.relays.truncate(1);
+    services.relays.truncate(1);
     fires("OneCutFromFailure");
     fires("NotAnswering");
-    harbour.relays.clear();
+    services.relays.clear();
     fires("StreamDown");
-    harbour.relays.push(harbour.site.start("relay relay-fibre.toml"));
+    services.relays.push(quickstart.start_relay("fibre"));
     fires("DeadlineMissed");
 
     // The rules that have not fired at least speak of series that exist.

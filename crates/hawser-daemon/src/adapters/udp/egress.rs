@@ -172,7 +172,7 @@ mod tests {
 
     impl Bench {
         fn new() -> Self {
-            let application = UdpSocket::bind("127.0.0.1:0").unwrap();
+            let application = UdpSocket::bind(hawser_testkit::reserve_address()).unwrap();
             application.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
             let gateway =
                 GatewaySettings { address: application.local_addr().unwrap(), framed: true };

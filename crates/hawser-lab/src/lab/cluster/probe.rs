@@ -227,7 +227,7 @@ mod tests {
 
     #[test]
     fn the_distance_between_two_clocks_is_found_within_the_stated_error() {
-        let bind = || Socket::bind("127.0.0.1:0".parse().unwrap(), &Options::default()).unwrap();
+        let bind = || Socket::bind(hawser_testkit::reserve_address(), &Options::default()).unwrap();
         let (ours, theirs) = (bind(), bind());
         let (peers, stage) = ([Peer::new(theirs.local_addr())], Stage::default());
         let (start, ahead) = (now(), 700 * MILLI);

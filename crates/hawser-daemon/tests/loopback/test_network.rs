@@ -1,9 +1,9 @@
 //! What the tests share: relays, the settings of streams through them, and a checker.
 
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hawser::config::{EndpointSettings, PathSocket, RelaySettings, StreamSettings};
 use hawser::{Endpoint, Event, Receiver, Sender, Seq};
@@ -12,15 +12,19 @@ use hawser_proto::{
     PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route,
     StreamConfig, StreamId, TimeDelta, TokenClaims,
 };
+use hawser_testkit::Author;
+pub use hawser_testkit::{TIMEOUT, reserve_address_on};
 
-/// How long a test waits for what should take milliseconds.
-pub const PATIENCE: Duration = Duration::from_secs(30);
 /// Long, so that most messages make it on any machine.
 pub const DEADLINE: TimeDelta = TimeDelta::from_millis(300);
 const RATE: Rate = Rate(100_000_000);
 
 pub const V4: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
 pub const V6: IpAddr = IpAddr::V6(std::net::Ipv6Addr::LOCALHOST);
+
+thread_local! {
+    static AUTHOR: Author = Author::new();
+}
 
 fn pool_secret() -> PoolSecret {
     PoolSecret::from_bytes([9; 32])
@@ -31,8 +35,12 @@ pub fn relay_config() -> RelayConfig {
     RelayConfig { secrets, max_streams: 1_000, max_rate: None, recode: Recode::Fitted }
 }
 
-pub fn start_relay(listen: impl Into<SocketAddr>, threads: usize) -> Relay {
-    let (listen, threads) = (listen.into(), NonZeroUsize::new(threads));
+pub fn start_relay(ip: IpAddr, threads: usize) -> Relay {
+    start_relay_at(reserve_address_on(ip), threads)
+}
+
+pub fn start_relay_at(listen: SocketAddr, threads: usize) -> Relay {
+    let threads = NonZeroUsize::new(threads);
     let (config, drain) = (relay_config(), hawser::config::DEFAULT_DRAIN);
     Relay::start(RelaySettings {
         listen,
@@ -44,11 +52,6 @@ pub fn start_relay(listen: impl Into<SocketAddr>, threads: usize) -> Relay {
         warnings: vec![],
     })
     .unwrap()
-}
-
-/// An address at which nothing listened a moment ago.
-pub fn free_address(ip: IpAddr) -> SocketAddr {
-    UdpSocket::bind((ip, 0)).unwrap().local_addr().unwrap()
 }
 
 /// How the two ends of a path meet.
@@ -148,31 +151,32 @@ pub fn open(role: Role, paths: &[Path]) -> Endpoint {
 
 /// The message of this stream and number. Most are small; a few are empty or span datagrams.
 pub fn message(id: u32, seq: Seq) -> Vec<u8> {
-    let mut rng = fastrand::Rng::with_seed(u64::from(id) << 32 | seq.0);
-    let mut bytes = vec![0; [0, 96, 96, 1200, 1200, 1200, rng.usize(..4000)][rng.usize(..7)]];
-    rng.fill(&mut bytes);
-    bytes
+    let index = u64::from(id) << 32 | seq.0;
+    let mut rng = fastrand::Rng::with_seed(index);
+    let len = [0, 96, 96, 1200, 1200, 1200, rng.usize(..4000)][rng.usize(..7)];
+    AUTHOR.with(|author| author.message(index, len))
 }
 
-pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
-    let start = Instant::now();
-    while !holds() {
-        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
-        std::thread::sleep(Duration::from_millis(2));
-    }
+#[track_caller]
+pub fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    hawser_testkit::poll_every(Duration::from_millis(2), what, holds);
 }
 
 /// Checks that an epoch's messages are right, and with its losses cover each number once.
 #[derive(Default)]
-pub struct Ledger {
+pub struct Checker {
     pub next: u64,
     pub delivered: u64,
 }
 
-impl Ledger {
+impl Checker {
     pub fn message(&mut self, id: u32, seq: Seq, bytes: &[u8]) {
         assert_eq!(seq.0, self.next);
-        assert!(bytes == message(id, seq), "stream {id}: {seq:?} is wrong");
+        assert!(
+            bytes == message(id, seq),
+            "stream {id}: {seq:?} is {}",
+            AUTHOR.with(|author| author.describe(bytes))
+        );
         self.next += 1;
         self.delivered += 1;
     }
@@ -189,7 +193,7 @@ pub struct Line {
     pub sender: Sender,
     pub receiver: Receiver,
     pub sent: u64,
-    pub ledger: Ledger,
+    pub checker: Checker,
     pub notices: Vec<hawser::ConnectionEvent>,
 }
 
@@ -197,8 +201,8 @@ impl Line {
     pub fn new(id: u32, console: &mut Endpoint, crane: &mut Endpoint) -> Self {
         let (sender, receiver) =
             (console.sender(&name(id)).unwrap(), crane.receiver(&name(id)).unwrap());
-        sender.wait_for_epoch(PATIENCE).unwrap();
-        Self { id, sender, receiver, sent: 0, ledger: Ledger::default(), notices: Vec::new() }
+        sender.wait_for_epoch(TIMEOUT).unwrap();
+        Self { id, sender, receiver, sent: 0, checker: Checker::default(), notices: Vec::new() }
     }
 
     pub fn send(&mut self, count: usize) {
@@ -213,25 +217,25 @@ impl Line {
     pub fn read(&mut self) -> bool {
         while let Ok(event) = self.receiver.try_recv() {
             match event {
-                Event::Message(message) => self.ledger.message(self.id, message.seq(), &message),
-                Event::Lost(range) => self.ledger.lost(range),
-                Event::Late(seq) => assert_eq!(seq.0 + 1, self.ledger.next),
+                Event::Message(message) => self.checker.message(self.id, message.seq(), &message),
+                Event::Lost(range) => self.checker.lost(range),
+                Event::Late(seq) => assert_eq!(seq.0 + 1, self.checker.next),
                 Event::Connection(notice) => self.notices.push(notice),
                 Event::Skipped(_) => panic!("too few events for any to be skipped"),
             }
         }
-        self.ledger.next == self.sent
+        self.checker.next == self.sent
     }
 }
 
 /// Sends on every line until each has delivered 100 more, and checks that all is accounted for.
 pub fn exercise(lines: &mut [Line]) {
-    let goals: Vec<_> = lines.iter().map(|line| line.ledger.delivered + 100).collect();
+    let goals: Vec<_> = lines.iter().map(|line| line.checker.delivered + 100).collect();
     eventually("messages get through", || {
         lines.iter_mut().for_each(|line| line.send(3));
         let arrived = |(line, &goal): (&mut Line, _)| {
             line.read();
-            line.ledger.delivered >= goal
+            line.checker.delivered >= goal
         };
         lines.iter_mut().zip(&goals).map(arrived).filter(|&arrived| !arrived).count() == 0
     });

@@ -1,22 +1,23 @@
-//! Runs `hawser lab network` on the example harbour, for tests that bring traffic of their own.
+//! Runs `hawser lab network` on the example scenario, for tests that bring traffic of their own.
 
 use std::fs::{self, File};
 use std::process::{Command, Stdio};
 
 use hawser_daemon::log::{Event, Line};
+use hawser_testkit::{eventually, reserve_ports};
 use rustix::process::Signal;
 
 use crate::docs::{README, blocks};
-use crate::site::{Program, Site, eventually, free_ports};
+use crate::fixture::{Fixture, Program};
 
-const HARBOUR: &str = include_str!("../../../../examples/harbour.toml");
+const EXAMPLE: &str = include_str!("../../../../../examples/harbour.toml");
 
 /// A deadline that is longer than any stall of a busy machine.
-pub const PATIENT: [&str; 2] = ["deadline_ms = 60", "deadline_ms = 2000"];
+pub const LONG_DEADLINE: [&str; 2] = ["deadline_ms = 60", "deadline_ms = 2000"];
 
 /// A running network.
-pub struct Network {
-    pub site: Site,
+pub struct LabNetwork {
+    pub fixture: Fixture,
     /// Stands for the README's 7400.
     pub port: u16,
     lab: Program,
@@ -28,25 +29,26 @@ pub fn readme(words: &str) -> &'static str {
     commands.find(|command| command.contains(words)).expect("the README has the command")
 }
 
-impl Network {
-    /// Starts the README's `command`, with these changes to the harbour's text and these faults in
+impl LabNetwork {
+    /// Starts the README's `command`, with these changes to the scenario's text and these faults in
     /// place of its own, and waits until it is up.
     pub fn start(command: &str, changes: &[[&str; 2]], faults: &[&str]) -> Self {
-        let (site, port) = (Site::new(), free_ports());
+        let (fixture, port) = (Fixture::new(), reserve_ports());
         let faults = String::from_iter(faults.iter().map(|keys| format!("{{ {keys} }},\n")));
-        let paths = HARBOUR.split_once("[[faults]]").unwrap().0;
-        fs::create_dir(site.path("examples")).unwrap();
-        site.write("examples/harbour.toml", &format!("faults = [{faults}]\n{paths}"));
-        changes.iter().for_each(|[from, to]| site.edit("examples/harbour.toml", from, to));
+        let paths = EXAMPLE.split_once("[[faults]]").unwrap().0;
+        fs::create_dir(fixture.path("examples")).unwrap();
+        fixture.write("examples/harbour.toml", &format!("faults = [{faults}]\n{paths}"));
+        changes.iter().for_each(|[from, to]| fixture.edit("examples/harbour.toml", from, to));
 
-        let mut lab = site.command(moved(command, port).strip_prefix("hawser ").unwrap());
-        let [lines, news] = ["lines", "news"].map(|name| File::create(site.path(name)).unwrap());
-        let lab = Program(lab.stdout(lines).stderr(news).spawn().unwrap());
-        let mut network = Self { site, port, lab };
+        let mut lab = fixture.command(moved(command, port).strip_prefix("hawser ").unwrap());
+        let [stdout, stderr] =
+            ["stdout", "stderr"].map(|name| File::create(fixture.path(name)).unwrap());
+        let lab = Program(lab.stdout(stdout).stderr(stderr).spawn().unwrap());
+        let mut network = Self { fixture, port, lab };
         eventually("the streams are up", || {
-            let news = network.site.read("news");
-            assert!(!network.lab.has_ended(), "{news}");
-            news.contains("send to")
+            let stderr = network.fixture.read("stderr");
+            assert!(!network.lab.has_ended(), "{stderr}");
+            stderr.contains("send to")
         });
         network
     }
@@ -55,18 +57,20 @@ impl Network {
     pub fn spawn(&self, command: &str) -> Program {
         let mut shell = Command::new("sh");
         shell.args(["-c", &format!("exec {}", moved(command, self.port))]).stdin(Stdio::null());
-        Program(shell.current_dir(self.site.path("")).spawn().unwrap())
+        Program(shell.current_dir(self.fixture.path("")).spawn().unwrap())
     }
 
     /// Waits until something listens at the port that stands for the README's `port`.
     pub fn await_listener(&self, port: u16) {
         let port = format!(":{:04X} 00000000:0000", self.port + port - 7400);
-        eventually("it listens", || fs::read_to_string("/proc/net/udp").unwrap().contains(&port));
+        eventually("it listens", || {
+            fs::read_to_string("/proc/thread-self/net/udp").unwrap().contains(&port)
+        });
     }
 
     /// The numbers that have been reported lost so far.
     pub fn lost(&self, stream: &str) -> Vec<u64> {
-        let text = self.site.read("lines");
+        let text = self.fixture.read("stdout");
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
         let lines = whole.map(|line| line.parse::<Line>().unwrap());
         let losses = lines.filter_map(|line| match line.event {
@@ -80,7 +84,7 @@ impl Network {
     pub fn stop(mut self) -> String {
         self.lab.signal(Signal::INT);
         self.lab.finish();
-        self.site.read("news")
+        self.fixture.read("stderr")
     }
 }
 

@@ -7,14 +7,15 @@ use hawser::config::text::Text;
 use hawser_daemon::log::Changes;
 use hawser_daemon::log::Event;
 use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamId, TokenClaims};
+use hawser_testkit::reserve_address;
 
+use crate::fixture::{Fixture, Service};
 use crate::load::Load;
-use crate::site::{Service, Site, free_ports};
 
 /// What the files will say when they are next written. Every stream has one path, through the pool,
-/// so that no other path can hide what befalls it.
-pub struct Quay {
-    pub site: Site,
+/// so that no other path can hide what happens to it.
+pub struct TestNetwork {
+    pub fixture: Fixture,
     /// Goes at the top of both ends' files.
     pub preamble: String,
     /// The address of each relay that the ends list, by its name.
@@ -42,10 +43,6 @@ pub struct Ends {
     pub crane: Service,
 }
 
-pub fn free_address() -> SocketAddr {
-    ([127, 0, 0, 1], free_ports()).into()
-}
-
 pub fn key(role: Role) -> PrivateKey {
     PrivateKey::from_bytes([role as u8 + 1; 32])
 }
@@ -54,16 +51,16 @@ pub fn changes(started: usize, stopped: usize, rerouted: usize) -> Changes {
     Changes { started, stopped, rerouted }
 }
 
-impl Quay {
+impl TestNetwork {
     pub fn new() -> Self {
         let (preamble, pool, streams) = Default::default();
-        Self { site: Site::new(), preamble, pool, streams, per_second: 200 }
+        Self { fixture: Fixture::new(), preamble, pool, streams, per_second: 200 }
     }
 
     /// Adds a stream, whose application starts to send at once.
     pub fn add_stream(&mut self, id: u32) -> &mut Stream {
-        let [source, sink] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
-        let (input, output) = (free_address(), sink.local_addr().unwrap());
+        let [source, sink] = [(); 2].map(|()| UdpSocket::bind(reserve_address()).unwrap());
+        let (input, output) = (reserve_address(), sink.local_addr().unwrap());
         let load = Load::start(source, input, sink, self.per_second);
         let (keys, more) = Default::default();
         let stream = Stream { load, secret: 0, expires: u64::MAX, keys, more, input, output };
@@ -78,18 +75,18 @@ impl Quay {
         let secrets: Vec<_> = secrets.iter().map(|&version| secret(version).reveal()).collect();
         let text =
             format!("listen = '{listen}'\nsecrets = {secrets:?}\nthreads = 2\ndrain = '25s'\n");
-        self.site.write(&format!("{name}.toml"), &text);
+        self.fixture.write(&format!("{name}.toml"), &text);
     }
 
     /// Starts a relay under the first secret, and lists it.
     pub fn add_relay(&mut self, name: &'static str) -> Service {
-        self.pool.insert(name, free_address().to_string());
+        self.pool.insert(name, reserve_address().to_string());
         self.write_relay(name, &self.pool[name], &[0]);
         self.start_relay(name)
     }
 
     pub fn start_relay(&self, name: &str) -> Service {
-        self.site.start(&format!("relay {name}.toml"))
+        self.fixture.start(&format!("relay {name}.toml"))
     }
 
     /// Writes `console.toml` and `crane.toml`.
@@ -99,14 +96,14 @@ impl Quay {
         for (file, role) in [("console.toml", Role::Sender), ("crane.toml", Role::Receiver)] {
             let head = format!("{}\npool.fibre.relays = [{relays}]\n", self.preamble);
             let streams = self.streams.iter().map(|(&id, stream)| stream.text(id, role));
-            self.site.write(file, &(head + &streams.collect::<String>()));
+            self.fixture.write(file, &(head + &streams.collect::<String>()));
         }
     }
 
     pub fn start_ends(&self) -> Ends {
         self.write_ends();
         let [crane, console] = ["endpoint crane.toml", "endpoint console.toml"]
-            .map(|command| self.site.start(command));
+            .map(|command| self.fixture.start(command));
         Ends { console, crane }
     }
 
@@ -146,7 +143,7 @@ impl Stream {
     }
 }
 
-/// Stops a relay as its supervisor would. It must see all its streams off; says how many they were.
+/// Stops a relay as its supervisor would. All its streams must move away. Returns how many it had.
 #[track_caller]
 pub fn drain(mut relay: Service) -> usize {
     relay.stop(rustix::process::Signal::TERM);

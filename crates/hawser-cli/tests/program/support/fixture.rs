@@ -2,29 +2,26 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
-use std::net::{TcpListener, UdpSocket};
-use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use hawser_daemon::log::Changes;
 use hawser_daemon::log::{Event, Line};
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-/// How long a test waits for what should take milliseconds, on however busy a machine.
-pub const PATIENCE: Duration = Duration::from_secs(30);
-
 /// A scratch directory, in which commands run.
-pub struct Site(TempDir);
+pub struct Fixture(TempDir);
 
-impl Site {
+impl Fixture {
+    /// It moves the test to a network of its own, so make it before any socket.
     pub fn new() -> Self {
+        hawser_testkit::isolate();
         Self(TempDir::new().unwrap())
     }
 
@@ -81,7 +78,7 @@ impl Site {
     pub fn start_logging(&self, arguments: &str, log: &str) -> Service {
         let log = || fs::File::options().create(true).append(true).open(self.path(log)).unwrap();
         let child = self.command(arguments).stdout(log()).stderr(log()).spawn().unwrap();
-        Service { program: Program(child), lines: mpsc::channel().1, complaints: mpsc::channel().1 }
+        Service { program: Program(child), lines: mpsc::channel().1, stderr: mpsc::channel().1 }
     }
 }
 
@@ -89,7 +86,7 @@ impl Site {
 pub struct Service {
     program: Program,
     lines: mpsc::Receiver<String>,
-    complaints: mpsc::Receiver<String>,
+    stderr: mpsc::Receiver<String>,
 }
 
 impl Service {
@@ -97,8 +94,8 @@ impl Service {
     pub fn start(command: &mut Command) -> Self {
         let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let lines = follow(child.stdout.take().unwrap(), |_| ());
-        let complaints = follow(child.stderr.take().unwrap(), |line| eprintln!("{line}"));
-        let service = Self { program: Program(child), lines, complaints };
+        let stderr = follow(child.stderr.take().unwrap(), |line| eprintln!("{line}"));
+        let service = Self { program: Program(child), lines, stderr };
         service.wait_for(|event| matches!(event, Event::Ready { .. }));
         service
     }
@@ -108,9 +105,9 @@ impl Service {
     }
 
     /// Waits for a line of standard error that says all of `words`.
-    pub fn complains(&self, words: &[&str]) {
-        let mut complaints = std::iter::from_fn(|| self.complaints.recv_timeout(PATIENCE).ok());
-        assert!(complaints.any(|line| words.iter().all(|words| line.contains(words))), "{words:?}");
+    pub fn wait_for_stderr(&self, words: &[&str]) {
+        let mut stderr = std::iter::from_fn(|| self.stderr.recv_timeout(TIMEOUT).ok());
+        assert!(stderr.any(|line| words.iter().all(|words| line.contains(words))), "{words:?}");
     }
 
     /// Has it read its file again, and gives what it changed or why it would not.
@@ -129,7 +126,7 @@ impl Service {
 
     /// The next event that is wanted. Every line before it must be well formed too.
     pub fn wait_for(&self, wanted: impl Fn(&Event) -> bool) -> Event {
-        let give_up = Instant::now() + PATIENCE;
+        let give_up = Instant::now() + TIMEOUT;
         loop {
             let text = self.lines.recv_timeout(give_up.saturating_duration_since(Instant::now()));
             let line: Line = text.expect("the event never came").parse().unwrap();
@@ -183,16 +180,6 @@ fn follow(pipe: impl Read + Send + 'static, show: fn(&str)) -> mpsc::Receiver<St
     lines
 }
 
-/// Waits until it is so.
-#[track_caller]
-pub fn eventually(what: &str, mut is_so: impl FnMut() -> bool) {
-    let give_up = Instant::now() + PATIENCE;
-    while !is_so() {
-        assert!(Instant::now() < give_up, "never so: {what}");
-        thread::sleep(Duration::from_millis(10));
-    }
-}
-
 /// Runs a command that must succeed, and gives what it printed.
 #[track_caller]
 pub fn output(command: &mut Command) -> String {
@@ -200,19 +187,4 @@ pub fn output(command: &mut Command) -> String {
     let [printed, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{command:?}: {}\n{printed}{errors}", output.status);
     printed.into_owned()
-}
-
-/// The first of ten free ports. They are below those that the kernel hands out by itself.
-pub fn free_ports() -> u16 {
-    let is_free = |port| {
-        let address = ("127.0.0.1", port);
-        UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok()
-    };
-    let candidates = std::iter::repeat_with(|| fastrand::u16(1_000..3_200) * 10);
-    // A test binds them only later, and by then another, of any process, could have chosen them too.
-    let claim = |first| {
-        let name = SocketAddr::from_abstract_name(format!("hawser-test-ports-{first}")).unwrap();
-        UnixDatagram::bind_addr(&name).map(std::mem::forget).is_ok()
-    };
-    candidates.take(1_000).find(|&first| claim(first) && (first..first + 10).all(is_free)).unwrap()
 }

@@ -1,0 +1,35 @@
+//! Keeps tests that open real sockets apart from each other, and from other runs on the same machine.
+//!
+//! - [`isolate`] gives the test a network namespace of its own, where the system permits that.
+//! - [`reserve_ports`] gives it ports that no other test gets. That needs no privilege.
+//! - An [`Author`] writes messages that name their test, so that a stray one is not taken for corruption.
+
+mod author;
+mod namespace;
+mod ports;
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+pub use author::Author;
+pub use namespace::{ALREADY_ISOLATED, isolate};
+pub use ports::{reserve_address, reserve_address_on, reserve_ports};
+
+/// How long a test waits for what should take milliseconds, however busy the machine is.
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Waits until `holds` returns true, and panics after [`TIMEOUT`].
+#[track_caller]
+pub fn eventually(what: &str, holds: impl FnMut() -> bool) {
+    poll_every(Duration::from_millis(10), what, holds);
+}
+
+/// The same as [`eventually`], for a condition that also sends traffic: `interval` sets its rate.
+#[track_caller]
+pub fn poll_every(interval: Duration, what: &str, mut holds: impl FnMut() -> bool) {
+    let give_up = Instant::now() + TIMEOUT;
+    while !holds() {
+        assert!(Instant::now() < give_up, "timed out waiting until {what}");
+        thread::sleep(interval);
+    }
+}
