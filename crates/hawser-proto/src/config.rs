@@ -1,4 +1,4 @@
-//! What an operator tells the protocol. Everything else is measured or derived.
+//! The protocol's configuration. Everything else is measured or derived.
 
 use std::fmt;
 use std::net::SocketAddr;
@@ -13,7 +13,7 @@ pub const MAX_MESSAGE: usize = 64 * 1024;
 /// The MTUs that a path may have.
 pub const MTU_RANGE: std::ops::RangeInclusive<u16> = 576..=9000;
 
-/// Names a stream among all those that share a relay or an endpoint.
+/// Identifies a stream among all those that share a relay or an endpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId(pub u32);
 
@@ -23,12 +23,12 @@ impl fmt::Display for StreamId {
     }
 }
 
-/// Which end of a stream.
+/// The two ends of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
-    /// The end that messages come from.
+    /// The end that sends the messages.
     Sender,
-    /// The end that they go to.
+    /// The end that receives them.
     Receiver,
 }
 
@@ -42,22 +42,23 @@ impl Role {
     }
 }
 
-/// Bits a second, counting IP and UDP headers.
+/// A rate in bits per second, including IP and UDP headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rate(pub u64);
 
-/// One end of one stream.
+/// The configuration of one end of one stream.
 #[derive(Clone, Debug, PartialEq)]
 pub struct StreamConfig {
-    /// The same at both ends.
+    /// The stream's id, the same at both ends.
     pub id: StreamId,
-    /// This end's key.
+    /// This end's private key.
     pub key: PrivateKey,
-    /// The other end's.
+    /// The other end's public key.
     pub peer: PublicKey,
-    /// From send to hand-over. If the ends differ, the shorter holds.
+    /// The latency limit, from the application's send to delivery. If the ends differ, the shorter
+    /// one applies.
     pub deadline: TimeDelta,
-    /// An end with a higher generation takes the stream over from one with a lower.
+    /// An end with a higher generation takes the stream over from an end with a lower one.
     pub generation: u32,
     /// The operator's claim that this host's wall clock is within this much of true time. It is
     /// used only if both ends make it.
@@ -76,16 +77,17 @@ impl StreamConfig {
     }
 }
 
-/// One path, as one end sees it.
+/// The configuration of one path at one end.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PathConfig {
-    /// What this stream may send on this end's hop.
+    /// The most that this stream may send on this end's hop.
     pub rate: Rate,
     /// The MTU of this end's hop, within [`MTU_RANGE`].
     pub mtu: u16,
-    /// The operator's claim of the least time from sender to receiver; zero claims nothing.
+    /// The operator's claim of the minimum one-way delay from sender to receiver. Zero means no
+    /// claim.
     pub min_delay: TimeDelta,
-    /// The same from receiver to sender. This is the one that tightens the clock bound.
+    /// The same from receiver to sender. Only this direction tightens the clock bound.
     pub min_delay_back: TimeDelta,
     /// How this end reaches the other.
     pub route: Route,
@@ -101,41 +103,42 @@ pub enum Route {
         /// Admits this end of this stream to any relay of the pool.
         pass: Token,
     },
-    /// With no relay, to an end that listens at this address.
+    /// With no relay: connect to the other end, which listens at this address.
     Connect(SocketAddr),
-    /// With no relay, from an end that connects.
+    /// With no relay: wait for the other end to connect.
     Listen,
 }
 
 /// One relay of a pool.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RelayAddress {
-    /// Orders the pool for each stream, so it is the same at both ends even if the address is not.
+    /// The relay's name. It determines the pool's order, so it must be the same at both ends, even
+    /// if the address differs.
     pub name: String,
-    /// Where this end reaches it.
+    /// The address at which this end reaches the relay.
     pub address: SocketAddr,
 }
 
-/// How a sender spends its paths.
+/// How much redundancy a sender adds, and on which paths.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Redundancy {
-    /// What goes on which path.
+    /// The scheduling policy.
     pub policy: Policy,
-    /// The share of messages that may miss the deadline with one path cut, if the operator says.
+    /// The fraction of messages that may miss the deadline with one path cut.
     pub target_miss: Option<f64>,
-    /// The most bytes on the wire for each byte of messages, if the operator says.
+    /// The overhead budget: the most bytes on the wire for each byte of messages.
     pub budget: Option<f64>,
 }
 
-/// What goes on which path.
+/// How the sender spreads source and repair symbols over the paths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Policy {
     /// Sources and repairs, spread over the paths in proportion to their rates.
     #[default]
     Proportional,
-    /// Every source on every path, and no repairs: the yardstick.
+    /// A copy of every source on every path, with no FEC. It is the baseline for comparisons.
     Copies,
-    /// As little as possible on the slower paths while the quickest is healthy.
+    /// As little as possible on the slower paths while the fastest path is healthy.
     Lean,
 }
 
@@ -159,7 +162,7 @@ impl fmt::Display for Policy {
     }
 }
 
-/// A name that is no [`Policy`]'s.
+/// A name that is not a [`Policy`].
 #[derive(Debug, thiserror::Error)]
 #[error("unknown policy `{0}`; use one of: {names}", names = Policy::ALL.map(Policy::name).join(", "))]
 pub struct UnknownPolicy(String);
@@ -173,31 +176,31 @@ impl FromStr for Policy {
     }
 }
 
-/// A relay, or one thread's share of it.
+/// The configuration of a relay, or of one of its threads.
 #[derive(Clone, Debug)]
 pub struct RelayConfig {
-    /// A pass under any of these is good; there are two while the secret is being rotated.
+    /// A token issued under any of these is valid. There are two during a rotation of the secret.
     pub secrets: Vec<PoolSecret>,
     /// Beyond this many streams, new ones are refused.
     pub max_streams: usize,
-    /// Beyond this sum of the senders' passes' rates, new streams are refused.
+    /// New streams are refused beyond this sum of the rates in the senders' tokens.
     pub max_rate: Option<Rate>,
-    /// What the relay adds.
+    /// The recoding mode.
     pub recode: Recode,
 }
 
-/// What a relay adds to the datagrams that it forwards.
+/// What a relay adds to the packets that it forwards.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Recode {
-    /// Recoded datagrams, at a rate fitted to the loss of the hop to the receiver.
+    /// Recoded packets, at a rate that follows the loss on the hop to the receiver.
     #[default]
     Fitted,
-    /// Nothing.
+    /// Nothing: the relay only forwards.
     Off,
-    /// In place of each source or repair, a fresh combination of the last `window`. This is the
-    /// most work that a relay can be asked for, and is there for sizing one.
+    /// Replaces each source or repair by a new combination of the last `window` packets. This is
+    /// the heaviest load for a relay, and is meant for capacity planning.
     All {
-        /// How many datagrams each combination mixes.
+        /// The number of packets in each combination.
         window: u16,
     },
 }

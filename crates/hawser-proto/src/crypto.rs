@@ -1,5 +1,5 @@
-//! The few primitives that everything else is built from: BLAKE3 to derive keys and to sign rare
-//! messages, and AES-128-GCM for everything on the packet path.
+//! Cryptographic primitives: keyed BLAKE3 for key derivation and for the MACs of handshake
+//! messages, and AES-128-GCM for all other packets.
 
 use std::fmt;
 
@@ -9,7 +9,8 @@ use zeroize::Zeroizing;
 
 /// The length of a [`Secret::mac`], and of the tag that [`Cipher::seal`] makes.
 pub const TAG_LEN: usize = 16;
-/// The length of a [`Cipher::short_tag`]. A forgery costs only redundancy, never a wrong message.
+/// The length of a [`Cipher::short_tag`]. 64 bits are enough, because a forged packet can only cost
+/// redundancy: each symbol has its own full tag.
 pub const SHORT_TAG_LEN: usize = 8;
 
 /// 32 secret bytes, wiped when dropped and never printed.
@@ -25,7 +26,8 @@ impl Secret {
         &self.0
     }
 
-    /// A secret for one purpose. Each label is used with parts of one layout only.
+    /// Derives a secret for one purpose. `parts` are joined without separators, so each label must
+    /// always be used with the same layout.
     pub fn derive(&self, label: &str, parts: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         hasher.update(b"hawser 1 ").update(label.as_bytes()).update(&[0]);
@@ -60,8 +62,8 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// Stretches the driver's seed into as many secrets as are needed. It ratchets, so that its state
-/// says nothing of those that it gave before.
+/// A random generator seeded by the driver. It replaces its key after every output, so its state
+/// does not reveal earlier outputs (forward secrecy).
 pub struct Entropy(Secret);
 
 impl Entropy {
@@ -84,7 +86,7 @@ impl Entropy {
     }
 }
 
-/// One AES-128-GCM key. The nonce is a counter, which the caller never repeats.
+/// One AES-128-GCM key. The caller must never use the same `counter` twice: it is the nonce.
 pub struct Cipher(LessSafeKey);
 
 impl Cipher {
@@ -93,21 +95,21 @@ impl Cipher {
         Self(LessSafeKey::new(key.expect("16 bytes are an AES-128 key")))
     }
 
-    /// Encrypts `text` in place.
+    /// Encrypts `text` in place, and also authenticates `bound`.
     pub fn seal(&self, counter: u64, bound: &[u8], text: &mut [u8]) -> [u8; TAG_LEN] {
         let tag = self.0.seal_in_place_separate_tag(nonce(counter), Aad::from(bound), text);
         let tag = tag.expect("a datagram is within GCM's limits");
         tag.as_ref().try_into().expect("a GCM tag is 16 bytes")
     }
 
-    /// Decrypts `sealed`, which ends in its tag, into `text`.
+    /// Decrypts `sealed`, which ends with its tag, into `text`. Returns whether it is authentic.
     pub fn open(&self, counter: u64, bound: &[u8], sealed: &[u8], text: &mut Vec<u8>) -> bool {
         let Some((sealed, tag)) = sealed.split_last_chunk::<TAG_LEN>() else { return false };
         text.resize(sealed.len(), 0);
         self.0.open_separate_gather(nonce(counter), Aad::from(bound), sealed, tag, text).is_ok()
     }
 
-    /// Authenticates without encrypting.
+    /// Authenticates without encrypting: GMAC, truncated to 64 bits.
     pub fn short_tag(&self, counter: u64, bytes: &[u8]) -> [u8; SHORT_TAG_LEN] {
         let tag = self.seal(counter, bytes, &mut []);
         std::array::from_fn(|i| tag[i])
@@ -125,16 +127,18 @@ fn nonce(counter: u64) -> Nonce {
     Nonce::assume_unique_for_key(nonce)
 }
 
-/// A key that renews itself. The counter picks the key, so both ends change over without a word
-/// and nothing in flight is lost.
+/// A sequence of keys with automatic key update. The packet or symbol number selects the key. So,
+/// unlike QUIC's key update (RFC 9001, section 6), it needs no signalling.
 pub struct Keyring {
     secret: Secret,
-    /// An odd and an even generation, so that reordering around a renewal costs no derivations.
+    /// The last odd and the last even key, so that reordering around an update derives no key
+    /// twice.
     ciphers: [Option<(u64, Cipher)>; 2],
 }
 
 impl Keyring {
-    /// 2^22 datagrams of 9,000 bytes are 2^31.2 blocks, well inside the limits of RFC 9001.
+    /// Each key protects 2^22 packets. At 9,000 bytes that is 2^31.2 blocks, within the
+    /// confidentiality limit for AES-GCM (RFC 9001, appendix B.1).
     const RENEWAL_BITS: u32 = 22;
 
     pub fn new(secret: Secret) -> Self {

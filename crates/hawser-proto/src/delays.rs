@@ -1,12 +1,12 @@
-//! How old messages were when they were delivered.
+//! A histogram of message latency at delivery.
 
 use crate::TimeDelta;
 
-/// The top of each bucket but the last. They are finest up to the usual deadline.
+/// The upper bound of each bucket except the last. The buckets are finest up to the usual deadline.
 const BOUNDS_MS: [u16; 19] =
     [1, 2, 5, 10, 15, 20, 25, 30, 35, 40, 45, 50, 55, 60, 80, 120, 250, 500, 1000];
 
-/// A histogram of ages. Every stream has the same buckets, so they can be added up.
+/// A histogram of message latencies. All streams use the same buckets, so histograms can be added.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Delays {
     total_micros: u64,
@@ -17,23 +17,24 @@ impl Delays {
     /// Counts one message.
     pub fn record(&mut self, age: TimeDelta) {
         let millis = u16::try_from(age.as_nanos().div_ceil(1_000_000)).unwrap_or(u16::MAX);
-        // Counting them all takes a few vector instructions, and no branch.
+        // Comparing with all bounds takes a few vector instructions and no branch.
         self.counts[BOUNDS_MS.iter().filter(|&&bound| bound < millis).count()] += 1;
         self.total_micros = self.total_micros.wrapping_add(age.as_micros());
     }
 
-    /// Each bucket's top, if it has one, and the messages in it, youngest first.
+    /// Each bucket's upper bound, if it has one, and its count, in ascending order.
     pub fn buckets(&self) -> impl Iterator<Item = (Option<TimeDelta>, u64)> {
         let bounds = BOUNDS_MS.into_iter().map(|bound| Some(TimeDelta::from_millis(bound.into())));
         bounds.chain([None]).zip(self.counts)
     }
 
-    /// The sum of the ages.
+    /// The sum of the latencies.
     pub fn total_seconds(&self) -> f64 {
         self.total_micros as f64 / 1e6
     }
 
-    /// The lowest top that `share` of the messages are within, if there are messages and there is one.
+    /// The lowest bucket bound that covers the fraction `share` of the messages. `None` if the
+    /// histogram is empty, or the quantile is in the last bucket.
     pub fn quantile(&self, share: f64) -> Option<TimeDelta> {
         let (wanted, mut seen) = (share * self.counts.iter().sum::<u64>() as f64, 0);
         let enough = self.buckets().find(|(_, count)| {
@@ -43,7 +44,7 @@ impl Delays {
         enough?.0
     }
 
-    /// What has been recorded since this was `earlier`.
+    /// The difference from an `earlier` copy of this histogram.
     pub fn since(&self, earlier: &Self) -> Self {
         Self {
             total_micros: self.total_micros.wrapping_sub(earlier.total_micros),
@@ -51,7 +52,7 @@ impl Delays {
         }
     }
 
-    /// Counts all of another's messages.
+    /// Adds another histogram to this one.
     pub fn add(&mut self, more: &Self) {
         self.total_micros = self.total_micros.wrapping_add(more.total_micros);
         self.counts.iter_mut().zip(more.counts).for_each(|(count, more)| *count += more);

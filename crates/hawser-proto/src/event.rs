@@ -1,4 +1,4 @@
-//! What the ends tell their applications, and why a call or a datagram was refused.
+//! Events for the application, and the reasons why a message or a datagram is rejected.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,7 +9,8 @@ use crate::{MAX_MESSAGE, Time};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Seq(pub u64);
 
-/// Names one handshake's worth of a stream. Both ends see the same value; values have no order.
+/// Identifies the period from one handshake to the next. Both ends see the same value. Values are
+/// random, so they have no order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Epoch(pub u64);
 
@@ -19,8 +20,8 @@ impl fmt::Display for Epoch {
     }
 }
 
-/// What comes out of a receiver. Within an epoch, deliveries and losses cover every number exactly
-/// once, ascending.
+/// An event from a receiver. Within an epoch, deliveries and losses cover every message number
+/// exactly once, in ascending order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// A message, intact and in time.
@@ -34,42 +35,44 @@ pub enum Event<'a> {
     },
     /// These messages missed their deadline and will never be delivered.
     Lost(Range<Seq>),
-    /// Something happened to the stream as a whole.
+    /// The state of the connection changed.
     Connection(ConnectionEvent),
 }
 
-/// What either end learns of the stream as a whole.
+/// A change in the state of the connection, at either end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionEvent {
-    /// Numbering starts from zero, and nothing of an earlier epoch follows. Unless an
-    /// [`EpochEnded`](Self::EpochEnded) came first, what went before is unknown.
+    /// A new epoch began. Message numbers restart from zero, and no message of an earlier epoch
+    /// follows. Unless [`EpochEnded`](Self::EpochEnded) came first, the fate of earlier messages is
+    /// unknown.
     NewEpoch(Epoch),
     /// The epoch is over.
     EpochEnded {
-        /// Which.
+        /// The epoch that ended.
         epoch: Epoch,
-        /// At the receiver, every message before this number was delivered or reported lost. At the
-        /// sender it is only how many were sent; what became of them is for the receiver to say.
+        /// At the receiver, every message before this number was delivered or reported as lost. At
+        /// the sender it is only the number of messages sent.
         next: Seq,
         /// The sender closed the epoch and sent nothing from `next` on. Otherwise the fate of the
         /// rest is unknown.
         clean: bool,
     },
-    /// The other end is not heard on any path. The epoch goes on, and losses are numbered later.
+    /// Nothing arrives from the other end on any path. The epoch continues, and the losses are
+    /// reported by number when packets arrive again.
     LinkDown,
-    /// The other end is heard again.
+    /// Packets from the other end arrive again.
     LinkUp,
-    /// Something that an operator should look at.
+    /// A problem that needs an operator's attention.
     Alarm(Alarm),
 }
 
-/// Something that an operator should look at. Paths are given by their place in the configuration.
+/// A problem that needs an operator's attention. A path is given by its index in the configuration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Alarm {
-    /// The samples contradict a path's least delay, which is no longer used.
+    /// The clock samples contradict a path's `min_delay`, which is no longer used.
     #[error("path {path} is quicker than its min_delay, which is now ignored; lower it")]
     MinDelayContradicted {
-        /// Which path.
+        /// The path's index.
         path: usize,
     },
     /// The samples contradict the claim of synchronised clocks, which is no longer used.
@@ -78,10 +81,10 @@ pub enum Alarm {
     /// The samples contradict one another, so a clock has broken the drift limit.
     #[error("a monotonic clock jumped or ran over 200 ppm off; limit the time daemon's slew rate")]
     DriftExceeded,
-    /// A path's recoded datagrams were proved false, and are ignored for a while.
+    /// A path's recoded packets were proved false, and are ignored for a while.
     #[error("the relay on path {path} has sent false equations, and is shut out")]
     RelayShutOut {
-        /// Which path.
+        /// The path's index.
         path: usize,
     },
     /// The receiver is taken by another sender of the same or a higher generation.
@@ -91,7 +94,7 @@ pub enum Alarm {
     ReceiverTaken,
 }
 
-/// Why a message was not taken. It got no number, and the receiver will not hear of it.
+/// Why a message was not accepted. It got no number, so the receiver will not report it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
     /// The handshake has not finished, or the sender is closed.
@@ -108,25 +111,25 @@ pub enum DropReason {
     /// It is not in the wire format.
     #[error("malformed")]
     Malformed,
-    /// It is for a stream, path or hop that is not here.
+    /// Its stream, path or hop session is unknown here.
     #[error("unknown_stream")]
     UnknownStream,
-    /// Its hop's tag is wrong.
+    /// Its hop tag is wrong.
     #[error("forged")]
     Forged,
     /// It was seen before.
     #[error("replayed")]
     Replayed,
-    /// Its hop's tag is right, but the other end did not write it.
+    /// Its hop tag is right, but it fails end-to-end authentication.
     #[error("tampered")]
     Tampered,
     /// It belongs to another epoch, or to none.
     #[error("wrong_epoch")]
     WrongEpoch,
-    /// It waited too long to be of use.
+    /// It waited too long to be useful.
     #[error("stale")]
     Stale,
-    /// Its pass has expired.
+    /// Its token has expired.
     #[error("expired_pass")]
     ExpiredPass,
     /// Its stream is over its rate.
@@ -135,7 +138,7 @@ pub enum DropReason {
     /// It does not fit the next hop's MTU.
     #[error("over_mtu")]
     OverMtu,
-    /// The other end has not joined this relay.
+    /// The other end has no session at this relay.
     #[error("no_peer")]
     NoPeer,
     /// The relay is full or draining, or another end holds the stream.
@@ -144,7 +147,7 @@ pub enum DropReason {
 }
 
 impl DropReason {
-    /// Every refusal, in the order of `refusal as usize`. `Display` gives its name for metrics.
+    /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
     pub const ALL: [Self; 12] = [
         Self::Malformed,
         Self::UnknownStream,

@@ -1,10 +1,10 @@
-//! What an end has to tell its application about the stream as a whole.
+//! The queue of connection events for the application.
 
 use std::collections::VecDeque;
 
 use crate::{Alarm, ConnectionEvent, LINK_DOWN_AFTER, Time};
 
-/// Notices waiting to be polled.
+/// Connection events that wait to be polled.
 #[derive(Debug, Default)]
 pub struct EventQueue {
     queue: VecDeque<ConnectionEvent>,
@@ -12,7 +12,8 @@ pub struct EventQueue {
 }
 
 impl EventQueue {
-    /// Only a driver that never polls gets here. The oldest go, so the last word stays true.
+    /// Only a driver that never polls fills the queue. The oldest event is then dropped, so the
+    /// newest state is always reported.
     const CAPACITY: usize = 256;
 
     pub fn push(&mut self, notice: ConnectionEvent) {
@@ -30,7 +31,8 @@ impl EventQueue {
         self.queue.pop_front()
     }
 
-    /// Says so if the link has gone down or come back, given when the other end was last heard.
+    /// Queues `LinkDown` or `LinkUp` if the state has changed. `heard` is the arrival time of the
+    /// last packet from the other end.
     pub fn watch_link(&mut self, now: Time, heard: Time) {
         let down = now - heard > LINK_DOWN_AFTER;
         if std::mem::replace(&mut self.link_down, down) != down {

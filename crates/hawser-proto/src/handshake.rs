@@ -1,13 +1,8 @@
-//! Starting an epoch: Noise KK between two known keys.
+//! The handshake that starts an epoch: Noise KK between two known static keys.
+//! [`crate::wire::handshake`] has the message formats.
 //!
-//! ```text
-//! Hello    generation:4  current epoch:8  noise( e, es, ss, Offer )  mac:16
-//! Welcome  hello's id:8                   noise( e, ee, se, Offer )  mac:16
-//! Busy     hello's id:8                                              mac:16
-//! ```
-//!
-//! The outer MAC is under the pair's own secret, so that not even a relay can make an end do
-//! curve arithmetic on a message of the relay's own making.
+//! Each message also carries an outer MAC under the secret that only the two ends share. Like
+//! WireGuard's `mac1`, it is checked first, so a forged message costs no elliptic-curve operation.
 
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
@@ -21,29 +16,29 @@ use crate::wire::{MAX_IP_OVERHEAD, Reader, span_bytes, split_tag};
 use crate::{DropReason, Epoch, MTU_RANGE, Rate, StreamConfig, TimeDelta};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
-/// Room for either Noise message, with the offer for eight paths.
+/// Buffer size for either Noise message, enough for an offer with eight paths.
 const NOISE_ROOM: usize = 256;
 /// A hello's generation and current epoch.
 const HELLO_HEAD: usize = 12;
 
-/// Kept free beside the longest symbol, for coefficients. It lets 1,200 bytes through whole at MTU
-/// 1,400, and 1,316 at 1,500.
+/// Bytes of the MTU reserved for a repair's coefficients. With this value a 1,200-byte message fits
+/// in one symbol at MTU 1,400, and 1,316 bytes (seven MPEG-TS packets) fit at MTU 1,500.
 const EQUATION_ROOM: usize = 72;
 
-/// What a handshake leaves both ends with.
+/// The result of a handshake, the same at both ends.
 #[derive(Clone)]
 pub struct Agreement {
     pub epoch: Epoch,
     pub secret: Secret,
-    /// What both ends allow.
+    /// The negotiated parameters.
     pub offer: Offer,
 }
 
-/// What one end's configuration allows or, once both are known, what both do.
+/// One end's transport parameters or, after negotiation, the values that both ends use.
 #[derive(Clone, Debug)]
 pub struct Offer {
     pub deadline: TimeDelta,
-    /// In an agreement, the sum of the two ends' claims.
+    /// The claimed error of the wall clock. After negotiation, the sum of both ends' claims.
     pub clock_error: Option<TimeDelta>,
     pub paths: Vec<PathOffer>,
 }
@@ -62,7 +57,7 @@ impl Offer {
         Self { deadline: config.deadline, clock_error: config.clock_error, paths }
     }
 
-    /// The longest symbol: one whose repairs fit every path, over IPv6 too.
+    /// The largest symbol size whose repairs fit the MTU of every path, also over IPv6.
     pub fn max_symbol(&self) -> usize {
         let mtu = self.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
         mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
@@ -71,7 +66,7 @@ impl Offer {
     fn bytes(&self) -> Vec<u8> {
         let mut out = span_bytes(self.deadline).to_vec();
         out.push(self.clock_error.is_some().into());
-        // Rounded up, since a claim must not get stronger on the way.
+        // Round up, so that encoding never makes the claim stronger.
         out.extend(span_bytes(self.clock_error.unwrap_or_default() + TimeDelta::from_nanos(999)));
         for PathOffer { rate, mtu } in &self.paths {
             out.extend(rate.0.to_be_bytes());
@@ -80,8 +75,8 @@ impl Offer {
         out
     }
 
-    /// Narrows this offer to what the other end's allows too. Paths that only this end has keep
-    /// their own values, and will simply be silent.
+    /// Restricts this offer to what the other end's offer also allows. A path that only this end
+    /// has keeps its values, and stays silent.
     pub fn meet(mut self, theirs: &[u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(theirs);
         self.deadline = self.deadline.min(reader.span()?);
@@ -93,8 +88,8 @@ impl Offer {
             if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
                 *rate = their_rate.min(*rate);
             }
-            // Both ends must arrive at the same longest symbol, so even a path that this end lacks
-            // counts. If it has the path, only that one's MTU is concerned.
+            // Both ends must compute the same largest symbol size. So the MTU of a path that this
+            // end does not have limits all of this end's paths.
             let concerned =
                 if path < self.paths.len() { path..path + 1 } else { 0..self.paths.len() };
             for PathOffer { mtu, .. } in &mut self.paths[concerned] {
@@ -106,22 +101,23 @@ impl Offer {
     }
 }
 
-/// The sender's side: one hello, repeated until it is answered or no longer needed.
+/// The sender's side of the handshake. It repeats one initiation until that is answered or no
+/// longer needed.
 pub struct Initiator {
     noise: HandshakeState,
     hello: Vec<u8>,
 }
 
-/// What the receiver said.
+/// The receiver's answer to an initiation.
 pub enum Reply {
     Response(Agreement),
-    /// It has another sender.
+    /// The receiver already has another sender.
     Busy,
 }
 
 impl Initiator {
-    /// `current` lets a receiver that still has that epoch ignore the hello, so that a blackout
-    /// does not end the epoch.
+    /// `current` is the sender's epoch. A receiver that still has that epoch ignores the
+    /// initiation, so an outage does not end the epoch.
     pub fn new(
         config: &StreamConfig,
         pair: &Secret,
@@ -158,11 +154,11 @@ impl Initiator {
     }
 }
 
-/// The receiver's side: a hello that the sender wrote at some time, perhaps long ago.
+/// A handshake initiation. It may be a replay of an old one.
 pub struct Initiation<'a> {
     pub generation: u32,
     pub current: Epoch,
-    /// The start of the ephemeral key, which is the same in every repeat.
+    /// The first bytes of the ephemeral key, which are the same in every retransmission.
     pub id: [u8; 8],
     head: &'a [u8],
     message: &'a [u8],
@@ -177,8 +173,9 @@ impl<'a> Initiation<'a> {
         Ok(Self { generation, current, id, head: &body[..HELLO_HEAD], message })
     }
 
-    /// The agreement, and the body of the welcome that tells the sender of it. They are the same
-    /// for as long as `seed` is, which must change before the agreement's keys are used.
+    /// Returns the agreement and the body of the handshake response. The same initiation and `seed`
+    /// always give the same result. The caller must change `seed` before it uses the agreement's
+    /// keys.
     pub fn welcome(
         &self,
         config: &StreamConfig,
@@ -194,7 +191,7 @@ impl<'a> Initiation<'a> {
         Ok((agree(&mut noise, offer), welcome))
     }
 
-    /// The body of a refusal.
+    /// The body of a Busy reply.
     pub fn busy(&self, pair: &Secret) -> Vec<u8> {
         [&self.id[..], &pair.mac("welcome", &[&self.id])].concat()
     }
@@ -239,12 +236,12 @@ fn read_offer(
 
 pub fn agree(noise: &mut HandshakeState, offer: Offer) -> Agreement {
     let secret = Secret::new(noise.dangerously_get_raw_split().0);
-    // Zero stands for "no epoch" in a hello.
+    // In an initiation, zero means "no epoch".
     let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));
     Agreement { epoch, secret, offer }
 }
 
-/// snow's own primitives, with a given ephemeral key in place of the operating system's entropy.
+/// snow's default primitives, with a given ephemeral key in place of the system's random source.
 #[derive(Clone)]
 struct Ephemeral(Secret);
 
@@ -275,7 +272,7 @@ impl Random for Ephemeral {
 
 #[cfg(test)]
 impl Agreement {
-    /// One for a deadline of 60 ms and no particular paths.
+    /// An agreement for one path and a deadline of 60 ms.
     pub fn example() -> Self {
         let paths = vec![PathOffer { rate: Rate(45_000_000), mtu: 1400 }];
         let offer = Offer { deadline: TimeDelta::from_millis(60), clock_error: None, paths };

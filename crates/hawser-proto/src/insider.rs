@@ -1,7 +1,7 @@
-//! An adversary who holds real keys, so that a fuzzer can reach past authentication.
+//! A test peer that holds real keys, so that tests and fuzzers can get past authentication.
 //!
-//! It writes what no honest party would, and signs it properly. Whoever it talks to checks every tag
-//! as always. [`Hops`] has what a lying relay has, and [`Voice`] what a hostile end has besides.
+//! It writes arbitrary content with valid tags. The code under test checks every tag as usual.
+//! [`Hops`] has the keys of a malicious relay. [`Voice`] adds the keys of a malicious end.
 
 use std::net::SocketAddr;
 
@@ -17,50 +17,51 @@ use crate::wire::symbol::{Piece, Sealed};
 use crate::wire::{Header, Kind, Reader};
 use crate::{MAX_PATHS, Outbox, PoolSecret, Role, StreamConfig, Time, Token};
 
-/// What a datagram carries across a hop.
+/// The content of one hop packet.
 #[derive(Clone, Debug)]
 pub struct Carried {
-    /// The kind's number in `docs/protocol.md`, which must be one that exists.
+    /// The packet type's number in `docs/protocol.md`. It must be a valid one.
     pub kind: u8,
-    /// The path's place in the configuration.
+    /// The path's index in the configuration.
     pub path: usize,
-    /// All between the hop's counter and its tag.
+    /// The bytes between the hop's packet number and its tag.
     pub body: Vec<u8>,
 }
 
-/// One end's hops, which get and keep their sessions honestly and then carry anything.
+/// One end's first hops. They open and keep their sessions normally, and then carry any payload.
 pub struct Hops {
     config: StreamConfig,
     links: Vec<FirstHop>,
 }
 
 impl Hops {
-    /// The hops that an end with this configuration has.
+    /// Creates the hops of an end with this configuration.
     pub fn new(config: &StreamConfig, role: Role, entropy: [u8; 32]) -> Self {
         let links = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
         Self { config: config.clone(), links }
     }
 
-    /// What an authentic datagram carries, unless it is the hop's own business.
+    /// Returns the payload of an authentic datagram, unless the hop layer consumes it.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Carried> {
         let (header, body) = FirstHop::receive(&mut self.links, now, from, datagram).ok()??;
         Some(Carried { kind: header.kind as u8, path: header.path, body: body.to_vec() })
     }
 
-    /// Sends what the hops themselves have to say.
+    /// Sends the hop layer's own packets.
     pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
         for (link, path) in self.links.iter_mut().zip(&self.config.paths) {
             link.poll(now, true, HopReport::new(&self.config, path, true), outbox);
         }
     }
 
-    /// Sends anything at all, in the path's session.
+    /// Sends any payload under the keys of its path's session.
     pub fn send(&mut self, carried: &Carried, outbox: &mut Outbox) {
         self.links[carried.path].send(kind(carried.kind), outbox, |out| out.extend(&carried.body));
     }
 }
 
-/// One end's handshake and epoch keys. Whatever needs an epoch gives no bytes before there is one.
+/// One end's handshake and epoch keys. Methods that need an epoch return no bytes until there is
+/// one.
 pub struct Voice {
     config: StreamConfig,
     role: Role,
@@ -73,7 +74,7 @@ pub struct Voice {
 }
 
 impl Voice {
-    /// The keys that an end with this configuration has.
+    /// Creates the keys of an end with this configuration.
     pub fn new(config: &StreamConfig, role: Role) -> Self {
         Self {
             config: config.clone(),
@@ -92,7 +93,7 @@ impl Voice {
         self.epoch
     }
 
-    /// A hello with any bytes for its offer.
+    /// A handshake initiation with any bytes as its offer.
     pub fn hello(&mut self, generation: u32, current: u64, offer: &[u8]) -> Vec<u8> {
         let head = [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat();
         let mut noise =
@@ -102,14 +103,14 @@ impl Voice {
         self.sign("hello", &hello)
     }
 
-    /// Takes up the epoch that a welcome to the last hello offers.
+    /// Starts the epoch that a response to the last initiation offers.
     pub fn accept(&mut self, welcome: &[u8]) -> Option<()> {
         let message = welcome.get(8..welcome.len().checked_sub(TAG_LEN)?)?;
         self.initiated.as_mut()?.read_message(message, &mut vec![0; message.len()]).ok()?;
         self.initiated.take().map(|noise| self.take_up(noise))
     }
 
-    /// A welcome with any bytes for its offer. It takes up that epoch at once.
+    /// A handshake response with any bytes as its offer. The epoch starts at once.
     pub fn welcome(&mut self, hello: &[u8], offer: &[u8]) -> Option<Vec<u8>> {
         let (head, message) =
             hello.get(..hello.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
@@ -127,12 +128,13 @@ impl Voice {
         (self.epoch, self.symbols) = (agreement.epoch.0, Some(symbol_keys(&agreement)));
     }
 
-    /// Any bytes, with the outer MAC of a `"hello"` or a `"welcome"`.
+    /// Appends the outer MAC of a handshake message to any bytes. `label` is the key-derivation
+    /// label: `"hello"` for an initiation, or `"welcome"` for a response.
     pub fn sign(&self, label: &str, bytes: &[u8]) -> Vec<u8> {
         [bytes, &self.pair.mac(label, &[bytes])].concat()
     }
 
-    /// The body of a note, a source or a repair with any content.
+    /// The body of a control, source or repair packet with any content.
     pub fn body(&mut self, number: u8, path: usize, content: &[u8]) -> Vec<u8> {
         let mut body = Vec::new();
         match (self.channels.get_mut(path), kind(number)) {
@@ -145,12 +147,12 @@ impl Voice {
         body
     }
 
-    /// The next counter of a path, to be set at will below 2^63.
+    /// A path's next packet number, which may be set to any value below 2^63.
     pub fn counter(&mut self, path: usize) -> Option<&mut u64> {
         Some(&mut self.channels.get_mut(path)?.counter)
     }
 
-    /// A symbol that opens to any text.
+    /// A symbol that decrypts to any text.
     pub fn symbol(&mut self, number: u64, stamp: u64, text: &[u8]) -> Vec<u8> {
         let Some(keys) = &mut self.symbols else { return Vec::new() };
         let mut sealed = text.to_vec();
@@ -160,17 +162,17 @@ impl Voice {
     }
 }
 
-/// What passes are issued under for the door of an end that listens.
+/// The secret under which tokens are issued on a path with no relay.
 pub fn direct_secret(config: &StreamConfig) -> PoolSecret {
     PoolSecret(pair(config).derive("direct", &[]))
 }
 
-/// Any bytes, with the MAC of a knock or a join.
+/// Appends the MAC of an Initial or an InitialWithCookie to any bytes.
 pub fn sign_call(pass: &Token, bytes: &[u8]) -> Vec<u8> {
     [bytes, &pass.key.mac("call", &[bytes])].concat()
 }
 
-/// Any bytes, with the MAC of the answer to the call that had this nonce.
+/// Appends the MAC of a cookie reply, for the Initial with this nonce, to any bytes.
 pub fn sign_challenge(pass: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
     [bytes, &pass.key.mac("challenge", &[nonce, bytes])].concat()
 }
@@ -179,7 +181,7 @@ pub fn sign_challenge(pass: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
 ///
 /// # Panics
 ///
-/// If something that was read and written again does not read back the same.
+/// If a value that was parsed and written again does not parse to the same value.
 pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
     rewrite(bytes, |it| Header::parse(it).ok(), |it, out| out.extend(it.bytes()));
     rewrite(bytes, |it| Initial::read(&mut Reader::new(it)).ok(), Initial::write);

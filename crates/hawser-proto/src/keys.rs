@@ -1,4 +1,4 @@
-//! The long-lived secrets that an operator keeps in files, and their text form.
+//! Long-lived keys, pool secrets and tokens, and their text form in files.
 
 use std::fmt;
 use std::str::FromStr;
@@ -12,7 +12,7 @@ use crate::crypto::Secret;
 use crate::wire::Reader;
 use crate::{DropReason, Rate, Role, StreamId};
 
-/// Text that is not the key, secret or pass that was expected.
+/// The text is not a valid key, pool secret or token.
 #[derive(Debug, thiserror::Error)]
 #[error("expected {what}: {len} bytes in base64")]
 pub struct BadKey {
@@ -35,7 +35,7 @@ impl PrivateKey {
         Self(Secret::new(random))
     }
 
-    /// What the other end is told.
+    /// The public key, which the other end is configured with.
     pub fn public(&self) -> PublicKey {
         PublicKey(MontgomeryPoint::mul_base_clamped(*self.0.bytes()).0)
     }
@@ -45,7 +45,7 @@ impl PrivateKey {
         BASE64.encode(self.0.bytes())
     }
 
-    /// What only the two ends of a stream know, before any handshake.
+    /// A secret that the two ends of a stream share before any handshake: static-static X25519.
     pub(crate) fn pair_secret(&self, peer: &PublicKey, stream: StreamId) -> Secret {
         let shared = Secret::new(MontgomeryPoint(peer.0).mul_clamped(*self.0.bytes()).0);
         shared.derive("pair", &[&stream.0.to_be_bytes()])
@@ -76,7 +76,7 @@ impl FromStr for PublicKey {
     }
 }
 
-/// What the relays of a pool share, and passes are issued under.
+/// The secret that the relays of a pool share. Tokens are issued under it.
 #[derive(Clone, Debug)]
 pub struct PoolSecret(pub(crate) Secret);
 
@@ -86,7 +86,7 @@ impl PoolSecret {
         Self(Secret::new(random))
     }
 
-    /// Issues a pass on these terms.
+    /// Issues a token with these claims.
     pub fn issue(&self, terms: TokenClaims) -> Token {
         let mut bytes = Vec::with_capacity(TokenClaims::LEN);
         terms.write(&mut bytes);
@@ -106,16 +106,16 @@ impl FromStr for PoolSecret {
     }
 }
 
-/// What a pass allows.
+/// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TokenClaims {
-    /// The one stream that it is good for.
+    /// The stream that the token is valid for.
     pub stream: StreamId,
-    /// The one end.
+    /// The end that may use it.
     pub role: Role,
-    /// The most that a relay takes from that end, or sends to it.
+    /// The highest rate that a relay accepts from that end, or sends to it.
     pub rate: Rate,
-    /// When it stops being good, in seconds since 1970.
+    /// The expiry time, in seconds since 1970.
     pub expires: u64,
 }
 
@@ -139,8 +139,8 @@ impl TokenClaims {
     }
 }
 
-/// Admits one end of one stream to a pool. The terms are shown to the relay; the key, which the
-/// relay can work out from them, never travels.
+/// Admits one end of one stream to the relays of a pool. The claims are sent to the relay. The key
+/// is never sent: the relay derives it from the claims and the pool secret.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Token {
     terms: TokenClaims,
@@ -148,12 +148,12 @@ pub struct Token {
 }
 
 impl Token {
-    /// What it allows.
+    /// What the token allows.
     pub fn terms(&self) -> TokenClaims {
         self.terms
     }
 
-    /// The pass as text, for a file that only its owner can read.
+    /// The token as text, for a file that only its owner can read.
     pub fn reveal(&self) -> String {
         let mut bytes = Zeroizing::new(Vec::with_capacity(TokenClaims::LEN + 32));
         self.terms.write(&mut bytes);

@@ -1,25 +1,26 @@
-//! The Hawser protocol, free of I/O. `docs/protocol.md` specifies it.
+//! The Hawser protocol, without I/O. `docs/protocol.md` is the specification, and has a glossary.
 //!
-//! A [`Sender`], a [`Relay`] and a [`Receiver`] are plain values. Sockets, threads, clocks and
-//! entropy belong to whoever drives them, so the services and the simulator run the same code.
+//! A [`Sender`], a [`Relay`] and a [`Receiver`] are plain state machines. Sockets, threads, clocks
+//! and entropy belong to their *driver*, so the services and the simulator run the same code.
 //!
 //! # Driving an end
 //!
-//! 1. Feed it: `send` for messages, `handle_datagram` for what the sockets bring.
-//! 2. Call `poll_transmit` once, and send what it left in the [`Outbox`].
-//! 3. Call `poll_event` until it has no more.
+//! 1. Give it input: `send` for messages, `handle_datagram` for received datagrams.
+//! 2. Call `poll_transmit` once, and send what it wrote to the [`Outbox`].
+//! 3. Call `poll_event` until it returns `None`.
 //! 4. Sleep until there is more input, or until `next_wakeup`.
 //!
-//! `now` is a reading of the monotonic clock, taken *after* the datagram was read from its socket,
-//! and it never goes back. The clock bound rests on that. Waking late is safe, only less effective.
+//! `now` is a reading of the monotonic clock. It must be taken *after* the datagram was read from
+//! its socket, and must never decrease: the clock bound depends on both. A late wake-up is safe,
+//! but may cause more losses.
 //!
 //! # The layers, from the wire inwards
 //!
 //! | layer | between | proves |
 //! | --- | --- | --- |
-//! | hop | an end and its relay | this datagram is from the holder of a pass, and is new |
-//! | path | the two ends, over one path | the other end wrote it, for this path |
-//! | symbol | the two ends, through any mixing | these are the messages, with their numbers and send time |
+//! | hop | an end and its relay | the packet is from the holder of a token, and is not a replay |
+//! | path | the two ends, over one path | the other end wrote the packet, for this path |
+//! | symbol | the two ends, through any recoding | the messages, their numbers and their send time are the sender's |
 
 #![forbid(unsafe_code)]
 
@@ -63,17 +64,17 @@ pub use stats::*;
 pub use time::*;
 pub use wire::{STREAM_ID_OFFSET, addressee};
 
-/// The beat of everything slow: heartbeats, reports, knocks and handshake retries. Sharing one beat
-/// lets an idle stream wake once for all of them.
+/// Period of the one timer for heartbeats, reports and retransmitted handshakes. With one timer, an
+/// idle stream wakes only once for all of them.
 const TICK: TimeDelta = TimeDelta::from_millis(20);
 
-/// An end that is not heard for this long is reported as down: five heartbeats or reports.
+/// Silence after which the peer is reported as down: five heartbeats or reports.
 const LINK_DOWN_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
-/// An end that is not heard for this long may be replaced by another of the same generation. It
-/// leaves most of the 500 ms that a restart may take for the handshake.
+/// Silence after which another process of the same generation may replace an end. A restart may
+/// take 500 ms, and this leaves most of that for the handshake.
 const TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(150);
 
-/// The receiver stops waiting for a missing symbol this long before the next one's deadline, so
-/// that a late wake-up does not cost that one too.
+/// The receiver stops waiting for a missing symbol this long before the next symbol's deadline, so
+/// that a late wake-up does not lose that symbol too.
 const GUARD: TimeDelta = TimeDelta::from_millis(2);

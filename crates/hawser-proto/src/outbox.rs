@@ -1,10 +1,10 @@
-//! Where the protocol leaves its datagrams for the driver to send.
+//! The buffer in which the protocol leaves datagrams for the driver to send.
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
-/// Datagrams waiting to be sent, end to end in one buffer, so that a run of them to one address can
-/// go to the kernel as one piece. The driver owns it, and clears it after sending.
+/// Datagrams that wait to be sent. They are contiguous in one buffer, so that a run to one address
+/// can be sent in one call with UDP GSO. The driver owns the outbox, and clears it after sending.
 #[derive(Debug, Default)]
 pub struct Outbox {
     bytes: Vec<u8>,
@@ -14,13 +14,13 @@ pub struct Outbox {
 /// One datagram in an [`Outbox`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transmit {
-    /// Its path's place in the stream's configuration.
+    /// The index of its path in the stream's configuration.
     pub path: usize,
     /// Where to send it.
     pub to: SocketAddr,
-    /// Which of the host's addresses to send it from, if a relay was told where it was called.
+    /// The source address to use. A relay sets it to the address that the client sent to.
     pub from: Option<IpAddr>,
-    /// Where it lies in [`Outbox::bytes`].
+    /// Its position in [`Outbox::bytes`].
     pub range: Range<usize>,
 }
 
@@ -30,7 +30,7 @@ impl Outbox {
         &self.transmits
     }
 
-    /// The buffer that they lie in.
+    /// The buffer that holds the datagrams.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -40,7 +40,8 @@ impl Outbox {
         self.transmits.iter().map(|transmit| (transmit, &self.bytes[transmit.range.clone()]))
     }
 
-    /// Brings the datagrams for each destination together, in their order, to make longer runs.
+    /// Groups the datagrams by destination, to make longer GSO runs. The order for each destination
+    /// is kept.
     pub fn sort_by_destination(&mut self) {
         self.transmits.sort_unstable_by_key(|transmit| (transmit.to, transmit.range.start));
     }
@@ -64,7 +65,7 @@ impl Outbox {
         self.bytes.len() - start
     }
 
-    /// Has the datagrams from the `first` on sent from this address.
+    /// Sets the source address of the datagrams from index `first` on.
     pub(crate) fn set_from(&mut self, first: usize, from: Option<IpAddr>) {
         self.transmits[first..].iter_mut().for_each(|transmit| transmit.from = from);
     }

@@ -1,8 +1,9 @@
-//! Keeping to a rate.
+//! Pacing and rate limits.
 
 use crate::{Rate, TICK, Time, TimeDelta};
 
-/// Models the queue in front of a link: how long what has been sent takes to leave at its rate.
+/// A leaky bucket (compare RFC 9002, section 7.7). It models the queue in front of a link, as the
+/// time until all bytes sent so far have left at the link's rate.
 #[derive(Clone, Debug)]
 pub struct Pacer {
     nanos_per_byte: f64,
@@ -17,7 +18,7 @@ impl Pacer {
     }
 
     pub fn set_rate(&mut self, rate: Rate) {
-        // Below this, one datagram would block the link for so long that no new rate could help.
+        // At a lower rate, one datagram would block the pacer for seconds after the rate rises.
         const SLOWEST: Rate = Rate(8_000);
         self.nanos_per_byte = 8e9 / rate.max(SLOWEST).0 as f64;
     }
@@ -40,12 +41,12 @@ impl Pacer {
         self.empty_at = self.empty_at.max(now) + self.time_for(bytes);
     }
 
-    /// Takes over another's backlog, so that starting afresh gains nothing.
+    /// Copies another pacer's backlog, so that a new session does not reset a rate limit.
     pub fn spend_like(&mut self, other: &Self) {
         self.empty_at = other.empty_at;
     }
 
-    /// Spends, unless the backlog is over `limit`.
+    /// Accounts for `bytes` and returns true, unless the backlog is over `limit`.
     pub fn admit(&mut self, now: Time, bytes: usize, limit: TimeDelta) -> bool {
         let room = self.backlog(now) <= limit;
         if room {
@@ -55,8 +56,8 @@ impl Pacer {
     }
 }
 
-/// Keeps a hop's own traffic and the handshake to an eighth of its rate, by skipping ticks. Only a
-/// hop of under a megabit or so ever has to.
+/// Limits hop-layer and handshake packets to an eighth of a hop's rate, by skipping ticks. The
+/// limit only takes effect on hops below about 1 Mbit/s.
 #[derive(Clone, Debug)]
 pub struct ControlBudget(Pacer);
 

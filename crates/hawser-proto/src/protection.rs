@@ -1,15 +1,9 @@
-//! The path layer: what one end writes for the other, on one path, in one epoch.
+//! Packet protection for the path layer: end-to-end authentication and replay protection for one
+//! path in one epoch. [`crate::wire::packet`] has the formats.
 //!
-//! ```text
-//! Note     epoch:2  counter:8  sealed( heartbeat or report )  tag:16
-//! Source   epoch:2  counter:2  symbol number:4  symbol        tag:8
-//! Repair   epoch:2  counter:2  equation                       tag:8
-//! Recoded  epoch:2             equation
-//! ```
-//!
-//! Symbols are sealed anyway. The tag on sources and repairs is what keeps a lying relay from doing
-//! more harm than a dead one: it cannot spoil the sender's equations, or make its path look better
-//! than it is.
+//! Control packets are encrypted. Source and repair packets only carry a tag, because their symbols
+//! are already encrypted. The tag makes a malicious relay no worse than a dead one: it cannot
+//! change the sender's equations, or make its path look better than it is.
 
 use hawser_codec::widen;
 
@@ -19,10 +13,10 @@ use crate::replay::ReplayWindow;
 use crate::wire::{FIRST_NUMBER, Kind, Reader, split_tag};
 use crate::{DropReason, Role};
 
-/// What the path layer adds to a source's number and symbol, or to a repair's equation.
+/// Bytes that the path layer adds to a source's number and symbol, or to a repair's equation.
 pub const DATA_OVERHEAD: usize = 4 + SHORT_TAG_LEN;
 
-/// Enough of an epoch's name for a relay to keep two apart, and for an end to pick its keys.
+/// The low two bytes of an epoch. A relay uses it to keep epochs apart, and an end to select keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EpochTag(pub [u8; 2]);
 
@@ -31,13 +25,13 @@ impl EpochTag {
         Self((agreement.epoch.0 as u16).to_be_bytes())
     }
 
-    /// The tag that a body starts with, and the rest.
+    /// Splits a body into its epoch tag and the rest.
     pub fn split(body: &[u8]) -> Result<(Self, &[u8]), DropReason> {
         body.split_first_chunk().map(|(tag, rest)| (Self(*tag), rest)).ok_or(DropReason::Malformed)
     }
 }
 
-/// A source or a repair, as a relay sees it: readable but unchecked.
+/// A source or repair packet, parsed but not authenticated. This is all that a relay can see.
 pub struct Data<'a> {
     pub epoch: EpochTag,
     pub counter: u16,
@@ -55,22 +49,23 @@ impl<'a> Data<'a> {
     }
 }
 
-/// A source's content: its number, taken to be the one nearest `near`, and its symbol.
+/// Splits a source packet's content into the symbol number, expanded near `near`, and the symbol.
 pub fn split_source(content: &[u8], near: u64) -> Result<(u64, &[u8]), DropReason> {
     let mut reader = Reader::new(content);
     Ok((widen(reader.u32()?.into(), 32, near), reader.rest()))
 }
 
-/// The keys that symbols are sealed under.
+/// The keys that encrypt symbols.
 pub fn symbol_keys(agreement: &Agreement) -> Keyring {
     Keyring::new(agreement.secret.derive("symbol", &[]))
 }
 
-/// One end's keys and counters for one path.
+/// One end's keys and packet numbers for one path.
 pub struct PacketProtection {
     epoch: EpochTag,
     outgoing: Keyring,
-    /// The next to be sent. Notes, sources and repairs share it, so that any gap is a loss.
+    /// The next packet number to send. Control, source and repair packets share one number space,
+    /// so every gap is a loss.
     pub counter: u64,
     incoming: Keyring,
     pub meter: ReplayWindow,
@@ -91,12 +86,12 @@ impl PacketProtection {
         }
     }
 
-    /// A cheap first look at whether a body is from this epoch.
+    /// Whether a body has this epoch's tag. It is a cheap test to make before deriving keys.
     pub fn could_open(agreement: &Agreement, body: &[u8]) -> bool {
         body.starts_with(&EpochTag::of(agreement).0)
     }
 
-    /// Appends a note whose text `write` appends.
+    /// Appends a control packet, and encrypts the frame that `write` appends.
     pub fn seal_note(&mut self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
         let counter = self.take_counter();
         out.extend(self.epoch.0);
@@ -108,7 +103,7 @@ impl PacketProtection {
         out.extend(tag);
     }
 
-    /// Opens an authentic, new note into `text`.
+    /// Decrypts a control packet into `text`, if it is authentic and not a replay.
     pub fn open_note(&mut self, body: &[u8], text: &mut Vec<u8>) -> Result<(), DropReason> {
         let (epoch, rest) = EpochTag::split(body)?;
         let mut reader = Reader::new(rest);
@@ -118,7 +113,7 @@ impl PacketProtection {
         })
     }
 
-    /// Appends a source or a repair whose content `write` appends.
+    /// Appends a source or repair packet whose content `write` appends.
     pub fn tag_data(&mut self, kind: Kind, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
         let (counter, start) = (self.take_counter(), out.len());
         out.extend(self.epoch.0);
@@ -128,10 +123,11 @@ impl PacketProtection {
         out.extend(tag);
     }
 
-    /// The content of an authentic, new source or repair.
+    /// Returns the content of a source or repair packet that is authentic and not a replay.
     pub fn check_data<'a>(&mut self, kind: Kind, body: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let (data, (tagged, tag)) = (Data::parse(body)?, split_tag(body)?);
-        // After a very long cut this guess is wrong, until a note brings the whole counter.
+        // After a gap of over 2^15 packets this expansion is wrong, until a control packet brings
+        // the full packet number.
         let counter = widen(data.counter.into(), 16, self.meter.counters().next);
         self.accept(data.epoch, counter, |keys| {
             keys.cipher(counter).verifies(nonce(kind, counter), tagged, tag)
@@ -164,8 +160,8 @@ impl PacketProtection {
     }
 }
 
-/// The kind travels in the hop's header, which a relay rewrites; this binds it. The counter's top
-/// bits, which are lost here, have already picked the key.
+/// The AEAD nonce. It includes the packet type, which is in the hop header where a relay could
+/// change it. The top bits of the packet number are shifted out, but they have selected the key.
 fn nonce(kind: Kind, counter: u64) -> u64 {
     counter << 8 | kind as u64
 }

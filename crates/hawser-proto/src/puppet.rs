@@ -1,7 +1,7 @@
-//! One end of one hop and nothing further in, for loading a relay.
+//! A load generator for relays: an end with only the hop layer.
 //!
-//! A relay cannot tell a puppet from a real end: the pass, the session, the tags and the reports
-//! are the same. Only what a relay cannot check is left out, which is the sealing from end to end.
+//! A relay cannot tell it from a real end, because the token, session, hop tags and hop reports are
+//! real. It leaves out only the end-to-end cryptography, which a relay cannot check.
 
 use std::net::SocketAddr;
 
@@ -15,32 +15,34 @@ use crate::{DropReason, Outbox, Time, TimeDelta, Token, TokenClaims};
 
 pub use crate::wire::FIRST_NUMBER;
 
-/// What a symbol adds to the one message in it.
+/// Bytes that a symbol adds to a single message.
 pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
 
 const EPOCH: EpochTag = EpochTag([0; 2]);
-/// With no heartbeats, a sender hears only the answers to its reports.
+/// Silence after which an Initial is sent. With no receiver's reports, a sender only hears the
+/// answers to its hop reports.
 const PATIENCE: TimeDelta = TimeDelta::from_millis(300);
 
-/// A sender or a receiver, as its pass says.
+/// A sender or a receiver, depending on the role in its token.
 pub struct Puppet {
     caller: Caller,
     dialer: HopClient,
     report: HopReport,
 }
 
-/// What a relay passed on. A `counter` is the one that the sender gave.
+/// A data packet from a relay.
 pub enum Cargo<'a> {
-    /// A source, with the low 32 bits of its number.
+    /// A source packet.
     Source { counter: u16, number: u32, symbol: &'a [u8] },
-    /// A repair.
+    /// A repair packet.
     Repair { counter: u16, equation: &'a [u8] },
-    /// The relay's own mix.
+    /// A packet that the relay recoded.
     Recoded { equation: &'a [u8] },
 }
 
 impl Puppet {
-    /// One that will tell `relay` this `horizon` and `recoding_ratio`, and the loss that it measures.
+    /// Creates one that reports this `horizon` and `recoding_ratio` to `relay`, with the loss that
+    /// it measures.
     pub fn new(
         pass: Token,
         relay: SocketAddr,
@@ -65,12 +67,12 @@ impl Puppet {
         Self { dialer: HopClient::new(relay, &mut caller), caller, report }
     }
 
-    /// Whether the relay has said that both ends are there.
+    /// Whether the relay has said that both ends are present.
     pub fn is_joined(&self) -> bool {
         self.dialer.standing.peer_present
     }
 
-    /// Knocks, joins or reports, as is due. Call it every 20 ms.
+    /// Sends the hop layer's own packets. Call it every 20 ms.
     pub fn tick(&mut self, now: Time, outbox: &mut Outbox) {
         self.dialer.tick(now, &mut self.caller, self.report, PATIENCE, outbox);
     }
@@ -93,7 +95,7 @@ impl Puppet {
         self.send(Kind::Repair, counter, outbox, write);
     }
 
-    /// Checks a datagram from the relay, and takes note of it.
+    /// Authenticates a datagram from the relay, and updates the session.
     pub fn receive(&mut self, now: Time, datagram: &[u8]) -> Result<(), DropReason> {
         let kind = Header::parse(datagram)?.kind;
         self.dialer.handle(now, &mut self.caller, kind, datagram).map(drop)
@@ -116,7 +118,7 @@ impl Puppet {
 }
 
 impl<'a> Cargo<'a> {
-    /// Reads a datagram without checking it, so that one which is to be lost can still be counted.
+    /// Parses a datagram without authenticating it, so that the caller can count one and drop it.
     pub fn peek(datagram: &'a [u8]) -> Result<Option<Self>, DropReason> {
         let tagged = split_tag::<SHORT_TAG_LEN>(datagram)?.0;
         let body = tagged.get(hop::OVERHEAD - SHORT_TAG_LEN..).ok_or(DropReason::Malformed);

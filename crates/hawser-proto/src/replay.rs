@@ -1,36 +1,39 @@
-//! What a run of counters says: which are replays, and how many went missing.
+//! Replay protection and loss measurement, both from the packet numbers that arrive.
 
 use crate::TimeDelta;
 
-/// Follows the counters of authentic datagrams from one writer.
+/// A sliding window over the packet numbers from one peer (RFC 4303, section 3.4.3), stored as a
+/// ring of bits as in RFC 6479.
 #[derive(Clone, Debug)]
 pub struct ReplayWindow {
-    /// A bit for each of the last [`Self::WINDOW`] counters, in a ring.
+    /// One bit for each of the last [`Self::WINDOW`] packet numbers.
     seen: [u64; Self::WORDS],
-    /// Below this, a datagram is so far out of order that it counts as missing.
+    /// A packet with a lower number is so late that it still counts as lost when it arrives.
     settled: u64,
+    /// The value of `settled` after the next call to [`Self::settle`].
     settling: u64,
     tally: LossCounters,
 }
 
-/// Running totals of a [`ReplayWindow`].
+/// Cumulative counters of a [`ReplayWindow`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LossCounters {
-    /// One past the highest counter seen.
+    /// One past the highest packet number received.
     pub next: u64,
     pub arrived: u64,
-    /// Counters skipped, outages apart.
+    /// Packet numbers that were skipped, not counting outages.
     pub missing: u64,
-    /// The runs in which they were skipped, once [settled](Meter::settle).
+    /// Loss bursts, counted when they are [settled](ReplayWindow::settle).
     pub bursts: u64,
-    /// The sum of the squares of those runs' lengths, which shows how long the long ones are.
+    /// Sum of the squares of the burst lengths, in packets. It gives the length-weighted mean.
     pub squares: u64,
 }
 
 impl ReplayWindow {
     const WORDS: usize = 16;
     const WINDOW: u64 = 64 * Self::WORDS as u64;
-    /// A longer gap is a cut, which says nothing of how the path loses while it works.
+    /// A gap of more packets than this is an outage. It is left out of the loss rate, which
+    /// describes the path while it works.
     const OUTAGE: u64 = 768;
 
     pub fn new(first: u64) -> Self {
@@ -42,14 +45,14 @@ impl ReplayWindow {
         self.tally
     }
 
-    /// Whether `counter` is new. Cheap, so it comes before checking a tag.
+    /// Whether this packet number is new. The test is cheap, so make it before checking the tag.
     pub fn is_fresh(&self, counter: u64) -> bool {
         let (word, bit) = Self::place(counter);
         counter >= self.tally.next
             || (self.tally.next - counter <= Self::WINDOW && self.seen[word] & bit == 0)
     }
 
-    /// Notes a fresh counter, once its datagram is known to be authentic.
+    /// Records a new packet number. Call this only after the packet is authenticated.
     pub fn record(&mut self, counter: u64) {
         let tally = &mut self.tally;
         if counter >= tally.next {
@@ -71,11 +74,11 @@ impl ReplayWindow {
         self.seen[word] |= bit;
     }
 
-    /// Stops waiting for what was overtaken before the previous call. Otherwise a relay could hold
-    /// data back, pass the heartbeats on, and have its path look perfect.
+    /// Counts packets that were already missing at the previous call as finally lost. Otherwise a
+    /// relay could delay the data, forward the heartbeats, and make its path look free of loss.
     pub fn settle(&mut self) {
         let settled = std::mem::replace(&mut self.settling, self.tally.next);
-        // Runs are measured only now, or each datagram that overtook others would count as one.
+        // Measure bursts only now, so that reordering is not counted as loss.
         let from = self.settled.max(self.tally.next.saturating_sub(Self::WINDOW));
         let mut run = from - self.settled;
         for counter in from..settled {
@@ -94,27 +97,27 @@ impl ReplayWindow {
     }
 }
 
-/// How a path has been losing, over about the last `MEMORY` datagrams. At 5% in bursts of 20, the
-/// default holds twenty bursts.
+/// Moving averages of a path's loss rate and burst length, over about the last `MEMORY` packets. At
+/// 5% loss in bursts of 20 packets, the default covers twenty bursts.
 #[derive(Clone, Debug, Default)]
 pub struct LossEstimate<const MEMORY: u32 = 8_000> {
     datagrams: f64,
     missing: f64,
     bursts: f64,
-    /// The sum, over the missing, of the seconds that each one's burst went on after it.
+    /// Sum, over all lost packets, of the remaining duration of each one's burst, in seconds.
     left: f64,
 }
 
 impl<const MEMORY: u32> LossEstimate<MEMORY> {
-    /// Starts as if `datagrams` had been seen to lose like this.
+    /// Starts from a prior: `datagrams` packets with this loss rate and remaining burst duration.
     pub fn assuming(datagrams: f64, loss: f64, burst_left: TimeDelta) -> Self {
         let missing = datagrams * loss;
         Self { datagrams, missing, bursts: 0.0, left: missing * burst_left.as_secs_f64() }
     }
 
-    /// Takes in what happened between two readings of one meter, `elapsed` apart.
+    /// Adds the difference between two readings of the same counters, taken `elapsed` apart.
     pub fn update(&mut self, before: LossCounters, after: LossCounters, elapsed: TimeDelta) {
-        // Signed, because a straggler takes back a loss.
+        // Signed, because a reordered packet reduces `missing`.
         let change = |before: u64, after: u64| after.wrapping_sub(before) as i64 as f64;
         let missing = change(before.missing, after.missing);
         let datagrams = (change(before.arrived, after.arrived) + missing).max(0.0);
@@ -127,23 +130,23 @@ impl<const MEMORY: u32> LossEstimate<MEMORY> {
             self.left * keep + change(before.squares, after.squares).max(0.0) / 2.0 * spacing;
     }
 
-    /// How many datagrams it rests on.
+    /// The number of packets that the estimate is based on.
     pub fn evidence(&self) -> f64 {
         self.datagrams
     }
 
-    /// The share lost.
+    /// The loss rate, from 0 to 1.
     pub fn loss(&self) -> f64 {
         (self.missing / self.datagrams.max(1.0)).min(1.0)
     }
 
-    /// The mean number lost in a row.
+    /// The mean burst length, in packets.
     pub fn burst(&self) -> f64 {
         if self.bursts > 0.0 { self.missing / self.bursts } else { 0.0 }
     }
 
-    /// How long a burst goes on after a typical lost datagram: half its length if all are alike,
-    /// and the whole mean if they are exponential.
+    /// The mean remaining duration of a burst after a lost packet. It is half the burst duration if
+    /// all bursts are equal, and the mean burst duration if they are exponentially distributed.
     pub fn burst_left(&self) -> TimeDelta {
         TimeDelta::from_secs(1).scaled(self.left / self.missing.max(1.0))
     }

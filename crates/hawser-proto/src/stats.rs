@@ -1,32 +1,32 @@
-//! Counters and readings, for operators. Counters run on across epochs.
+//! Counters and estimates for operators. Counters continue across epochs.
 
 use std::net::SocketAddr;
 
 use crate::{Delays, Epoch, TimeDelta};
 
-/// What a sender has done and what it believes.
+/// A sender's counters and estimates.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SenderStats {
     /// The live epoch.
     pub epoch: Option<Epoch>,
     /// Messages that got a number.
     pub sent: u64,
-    /// Those of them that were too old or too many to put on any path.
+    /// Numbered messages that were not sent, because they were too old or no path had capacity.
     pub shed: u64,
     /// The bytes of the messages.
     pub message_bytes: u64,
-    /// Whether the working paths, less any one of them, are fit to keep the promise.
+    /// Whether the delivery target would still be met if any one working path failed.
     pub survives_a_cut: bool,
     /// Each path, in the order of the configuration.
     pub paths: Vec<SenderPathStats>,
 }
 
-/// What a sender has put on one path, and what the receiver says of it.
+/// A sender's counters and estimates for one path.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct SenderPathStats {
-    /// How it is doing.
+    /// The path's state.
     pub state: PathState,
-    /// What keeps it from working, if this end can tell.
+    /// Why the path does not work, if this end can tell.
     pub obstacle: Option<Obstacle>,
     /// The relay or peer in use.
     pub next_hop: Option<SocketAddr>,
@@ -36,9 +36,9 @@ pub struct SenderPathStats {
     pub sources: u64,
     /// Repairs sent.
     pub repairs: u64,
-    /// The recent share lost, before repair.
+    /// The recent packet loss rate, before FEC.
     pub loss: f64,
-    /// The recent mean number of datagrams lost in a row.
+    /// The recent mean length of a loss burst, in packets.
     pub burst: f64,
     /// The one-way delay, by the receiver's clock bound.
     pub delay: TimeDelta,
@@ -56,46 +56,48 @@ pub enum PathState {
     GivenUp,
 }
 
-/// What keeps a path from working, as far as one end can tell. The nearest comes first.
+/// Why a path does not work, as far as one end can tell. The variants are ordered along the path,
+/// starting at this end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Obstacle {
-    /// Its pool is empty.
+    /// The path's pool has no relays.
     NoAddress,
-    /// No relay answers. One that refuses the pass is silent too.
+    /// No relay answers. A relay that rejects the token does not answer either.
     NoRelay,
-    /// It has no relay, and the other end is not heard. One with the wrong keys is silent too.
+    /// The path has no relay, and the other end does not answer. An end with the wrong keys does
+    /// not answer either.
     NoContact,
     /// Every relay that answers is full or draining.
     NoRoom,
-    /// A relay answers, but the other end has not joined it for this stream and path.
+    /// A relay answers, but the other end has no session there for this stream and path.
     NoPeer,
-    /// Another process holds this end's place.
+    /// Another process holds this end's session.
     Taken,
-    /// Sender: the receiver is there, but does not answer its hellos.
+    /// Sender: the receiver is present, but does not answer the handshake.
     NoWelcome,
-    /// Receiver: hellos come, but are not under the keys that this end has.
+    /// Receiver: handshake initiations arrive, but do not match the configured keys.
     BadHello,
-    /// Its delay, by the receiver's clock bound, leaves nothing of the deadline.
+    /// The path's one-way delay, by the receiver's clock bound, uses up the whole deadline.
     TooSlow,
 }
 
-/// What a receiver has done and what it believes. Every number that it has accounted for is in
+/// A receiver's counters and estimates. Every message number that it has reported is counted in
 /// exactly one of `received`, `repaired` and `lost`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ReceiverStats {
     /// The live epoch.
     pub epoch: Option<Epoch>,
-    /// Whether the sender is heard.
+    /// Whether packets from the sender are arriving.
     pub link_up: bool,
-    /// Messages delivered that came as sources.
+    /// Delivered messages that arrived as source symbols.
     pub received: u64,
-    /// Messages delivered that had to be decoded.
+    /// Delivered messages that FEC recovered.
     pub repaired: u64,
     /// Messages reported lost.
     pub lost: u64,
-    /// The bound on each delivered message's age.
+    /// The latency of delivered messages, by the clock bound.
     pub delays: Delays,
-    /// How far the bound on a message's age may be above its true age.
+    /// How much the clock bound may overestimate a message's age.
     pub clock_uncertainty: Option<TimeDelta>,
     /// Whether the samples have contradicted a `min_delay` or a `clock_error`.
     pub clock_claim_dropped: bool,
@@ -103,48 +105,48 @@ pub struct ReceiverStats {
     pub paths: Vec<ReceiverPathStats>,
 }
 
-/// What has come over one path.
+/// A receiver's counters and estimates for one path.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ReceiverPathStats {
-    /// Whether the sender is heard over it.
+    /// Whether packets from the sender are arriving on this path.
     pub heard: bool,
-    /// What keeps it from working, if this end can tell.
+    /// Why the path does not work, if this end can tell.
     pub obstacle: Option<Obstacle>,
-    /// Whether its relay's recoded datagrams are being ignored.
+    /// Whether the relay is in quarantine, so that its recoded packets are ignored.
     pub shut_out: bool,
-    /// How often a relay of it has been shut out.
+    /// How often a relay on this path has been quarantined.
     pub shut_outs: u64,
     /// Bytes of every kind, with IP and UDP headers.
     pub bytes: u64,
-    /// The sender's datagrams that came.
+    /// Packets from the sender that arrived.
     pub arrived: u64,
-    /// Those that did not.
+    /// Packets from the sender that were lost.
     pub missing: u64,
-    /// The runs in which they went missing.
+    /// Loss bursts.
     pub bursts: u64,
     /// The one-way delay, by the clock bound.
     pub delay: TimeDelta,
-    /// Repairs and recoded datagrams that came.
+    /// Repair and recoded packets that arrived.
     pub repairs: u64,
-    /// Those of them that told the decoder something new.
+    /// Repair and recoded packets that were innovative (increased the decoder's rank).
     pub useful_repairs: u64,
-    /// Those of them that mixed a symbol already past its deadline when they came.
+    /// Repair and recoded packets that included a symbol already past its deadline.
     pub late_repairs: u64,
 }
 
-/// What a relay has done.
+/// A relay's counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStats {
-    /// Streams that hold a place now, as spares or in use.
+    /// Streams with a session at this relay, active or standby.
     pub streams: usize,
-    /// Those of them whose sender is using this relay.
+    /// Streams whose sender is using this relay.
     pub active_streams: usize,
-    /// Whether it is asking them to move.
+    /// Whether the relay is asking its streams to migrate.
     pub draining: bool,
-    /// Datagrams forwarded, either way.
+    /// Datagrams forwarded, in both directions.
     pub forwarded: u64,
     /// Recoded datagrams added.
     pub recoded: u64,
-    /// Bytes of both, with IP and UDP headers.
+    /// Bytes forwarded and added, with IP and UDP headers.
     pub bytes: u64,
 }

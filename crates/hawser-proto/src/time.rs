@@ -1,9 +1,9 @@
-//! Time as the protocol sees it: integers that the driver passes in.
+//! The protocol's time types. They are plain integers, so a simulator can supply them.
 
 use std::ops::{Add, AddAssign, Div, Mul, Sub};
 use std::time::Duration;
 
-/// A reading of one host's monotonic clock, in nanoseconds from an origin of its own.
+/// A reading of one host's monotonic clock, in nanoseconds from an arbitrary origin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(u64);
 
@@ -19,50 +19,50 @@ impl Time {
     }
 }
 
-/// A length of time, in nanoseconds. Arithmetic on times and spans saturates.
+/// A duration in nanoseconds. Arithmetic on times and durations saturates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TimeDelta(u64);
 
 impl TimeDelta {
-    /// No time at all.
+    /// A duration of zero.
     pub const ZERO: Self = Self(0);
 
-    /// So many nanoseconds.
+    /// A duration of `nanos` nanoseconds.
     pub const fn from_nanos(nanos: u64) -> Self {
         Self(nanos)
     }
 
-    /// So many microseconds.
+    /// A duration of `micros` microseconds.
     pub const fn from_micros(micros: u64) -> Self {
         Self(micros.saturating_mul(1_000))
     }
 
-    /// So many milliseconds.
+    /// A duration of `millis` milliseconds.
     pub const fn from_millis(millis: u64) -> Self {
         Self(millis.saturating_mul(1_000_000))
     }
 
-    /// So many seconds.
+    /// A duration of `secs` seconds.
     pub const fn from_secs(secs: u64) -> Self {
         Self(secs.saturating_mul(1_000_000_000))
     }
 
-    /// The span in nanoseconds.
+    /// The duration in nanoseconds.
     pub const fn as_nanos(self) -> u64 {
         self.0
     }
 
-    /// The span in whole microseconds.
+    /// The duration in whole microseconds.
     pub const fn as_micros(self) -> u64 {
         self.0 / 1_000
     }
 
-    /// The span in seconds.
+    /// The duration in seconds.
     pub fn as_secs_f64(self) -> f64 {
         self.0 as f64 * 1e-9
     }
 
-    /// The span times `factor`.
+    /// The duration multiplied by `factor`.
     pub fn scaled(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as u64)
     }
@@ -120,8 +120,8 @@ impl Div<u64> for TimeDelta {
     }
 }
 
-/// A host's wall clock, as its distance from the monotonic one: wall time less monotonic time, in
-/// nanoseconds. It changes only when somebody steps the wall clock.
+/// A host's wall clock minus its monotonic clock, in nanoseconds. It changes only when the wall
+/// clock is stepped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WallOffset(pub i64);
 

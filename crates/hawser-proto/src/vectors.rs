@@ -1,4 +1,5 @@
-//! Holds the code to the test vectors of `docs/protocol.md`, which another implementation computed.
+//! Checks the code against the test vectors of `docs/protocol.md`, which come from a separate
+//! implementation.
 
 use std::net::SocketAddr;
 
@@ -75,7 +76,7 @@ fn config(role: Role) -> StreamConfig {
     }
 }
 
-/// What a door does with a call, and what it sends.
+/// The server's answer to an Initial, and the bytes that it sends.
 fn call(
     now: Time,
     datagram: &[u8],
@@ -115,7 +116,7 @@ fn a_hop() {
 
 #[test]
 fn a_taken_seat() {
-    // The holder is the vectors' caller under another instance, a moment earlier.
+    // The session is held by the same client with another instance id, from a moment earlier.
     let earlier = secs(5) - TimeDelta::from_millis(1);
     let (mut join, cookie) = (vector("join"), call(earlier, &vector("knock"), None).1);
     join.splice(35..67, [&cookie[5..29], &[0; 8]].concat());

@@ -1,9 +1,12 @@
-//! Whose 60 ms? A proven bound on a message's age, from two clocks that never agree.
+//! An upper bound on a message's age, without synchronised clocks. `docs/clocks.md` has the proof.
 //!
-//! Call the receiver's clock less the sender's the *offset*. Nothing arrives before it leaves, so
-//! each report that reaches the sender puts a floor under the offset, and each heartbeat that
-//! reaches the receiver a ceiling over it. The floor gives the earliest that a message can have been
-//! sent, and so its deadline. The ceiling only checks what the operator claims, to raise the floor.
+//! The *offset* is the receiver's clock minus the sender's clock. A packet cannot arrive before it
+//! leaves. So each report that reaches the sender gives a lower limit (a *floor*) for the offset,
+//! and each heartbeat that reaches the receiver gives an upper limit (a *ceiling*). These are the
+//! two halves of NTP's offset measurement (RFC 5905, section 8), kept as limits and not averaged.
+//!
+//! The floor gives the earliest time at which a message can have been sent, and so its deadline.
+//! The operator's claims can raise the floor. The ceiling is only used to check those claims.
 
 #[cfg(test)]
 mod tests;
@@ -15,15 +18,16 @@ use crate::{Alarm, PathConfig, Time, TimeDelta, WallOffset};
 /// million. Ordinary crystals are within 50 each.
 pub const MAX_DRIFT_PPM: u64 = 200;
 
-/// The drivers read their wall clocks once a second, so a change of more than this much drift is a
-/// step. A smaller step may hide in it, on top of the second's real drift.
+/// Drivers read the wall clock once a second. A change of the wall offset by more than the drift
+/// over this duration is a step. A smaller step cannot be told from drift.
 const WALL_JITTER: TimeDelta = TimeDelta::from_secs(2);
+/// The greatest age of a driver's reading of its wall clock.
 const WALL_STALENESS: TimeDelta = TimeDelta::from_secs(1);
-/// How long two paths' claims may clash before one is dropped. Neither is used meanwhile, and the
-/// false one usually contradicts itself as well.
+/// How long two paths' `min_delay` claims may conflict before one is dropped. Neither is used
+/// during that time, and the false claim usually conflicts with its own path's samples too.
 const CLASH_PATIENCE: TimeDelta = TimeDelta::from_secs(1);
 
-/// Nanoseconds; wide enough that no sum of a peer's readings can overflow.
+/// Nanoseconds, wide enough that no sum of a peer's timestamps can overflow.
 type Offset = i128;
 
 fn drift(over: TimeDelta) -> Offset {
@@ -38,7 +42,7 @@ fn nanos(span: TimeDelta) -> Offset {
     span.as_nanos().into()
 }
 
-/// What the offset was known to be above, or below, at one time. It loosens as the clocks drift.
+/// A lower or upper limit on the offset, measured at time `at`. It loosens as the clocks drift.
 #[derive(Clone, Copy, Debug)]
 struct Limit {
     offset: Offset,
@@ -55,12 +59,12 @@ impl Limit {
     }
 }
 
-/// The sender's part: the quickest recent crossing of a report on one path.
+/// The sender's state for one path: the recent report with the lowest one-way delay.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BestEcho(pub Option<Echo>);
 
 impl BestEcho {
-    /// Even the best gives way after this long, so that a receiver that had to discard its samples
+    /// The best echo is replaced after this time, so that a receiver that has discarded its samples
     /// gets new ones.
     const KEEP: TimeDelta = TimeDelta::from_secs(1);
 
@@ -77,8 +81,8 @@ impl BestEcho {
     }
 }
 
-/// What the operator says of the paths and the clocks. A claim that is contradicted stays dropped
-/// for the life of the receiver.
+/// The operator's claims about minimum delays and clock synchronisation. A claim that the samples
+/// contradict stays dropped until the receiver restarts.
 #[derive(Clone, Debug)]
 pub struct ClockClaims {
     min_delays: Vec<MinDelay>,
@@ -86,7 +90,7 @@ pub struct ClockClaims {
     pub any_dropped: bool,
 }
 
-/// One path's least delay, each way.
+/// One path's claimed minimum one-way delay in each direction.
 #[derive(Clone, Copy, Debug, Default)]
 struct MinDelay {
     forth: TimeDelta,
@@ -95,7 +99,7 @@ struct MinDelay {
 
 impl ClockClaims {
     pub fn new(paths: &[PathConfig]) -> Self {
-        // A true claim measures short on clocks that both run slow.
+        // Allow for drift: a true delay measures slightly short on slow clocks.
         let measured = |claim: TimeDelta| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
         let min_delay = |path: &PathConfig| MinDelay {
             forth: measured(path.min_delay),
@@ -109,19 +113,20 @@ impl ClockClaims {
     }
 }
 
-/// The receiver's part, for one epoch.
+/// The receiver's bound on the clock offset, for one epoch.
 #[derive(Debug)]
 pub struct ClockBound {
     pub claims: ClockClaims,
     deadline: TimeDelta,
     paths: Vec<Samples>,
-    /// The error that both operators claim together, and the offset that the wall clocks then give.
+    /// The sum of the wall-clock errors that the two operators claim.
     wall_error: Option<TimeDelta>,
+    /// The offset according to the wall clocks.
     wall: Option<Limit>,
-    /// Echoes from before this are from before a clock misbehaved.
+    /// Echoes of reports from before this time are ignored, because a clock broke the drift limit.
     since: Time,
     clashing_since: Option<Time>,
-    /// The best of all floors, with the claims that stand.
+    /// The highest floor, including the claims that are still valid.
     floor: Option<Limit>,
 }
 
@@ -131,13 +136,13 @@ struct Samples {
     ceiling: Option<Limit>,
 }
 
-/// A floor or a ceiling that one path gives.
+/// A floor or a ceiling from one path.
 #[derive(Clone, Copy)]
 struct Evidence {
     path: usize,
-    /// By its samples alone.
+    /// From the samples alone.
     sampled: Offset,
-    /// Tightened by its least delay, if the operator's claim is true.
+    /// Tightened by the path's claimed minimum delay.
     claimed: Offset,
 }
 
@@ -160,24 +165,26 @@ impl ClockBound {
         self.floor.is_some()
     }
 
-    /// The earliest, on this clock, that the sender's clock can have read `sent_at`.
+    /// The earliest local time at which the sender's clock can have read `sent_at`.
     pub fn earliest(&self, now: Time, sent_at: Time) -> Option<Time> {
-        // The sample may be up to a deadline newer than the message, and another has yet to run.
+        // Allow two deadlines of drift: the sample may be one deadline newer than the message, and
+        // the result is used for one more.
         let offset = self.floor?.as_floor(now + self.deadline * 2);
         let nanos = Offset::from(sent_at.as_nanos()) + offset;
-        // Nothing that has arrived was sent later than now, whatever its stamp says.
+        // A message that has arrived was not sent in the future, whatever its timestamp says.
         Some(Time::from_nanos(nanos.clamp(0, now.as_nanos().into()) as u64))
     }
 
     /// Until when a message stamped `sent_at` is provably within its deadline.
     pub fn valid_until(&self, now: Time, sent_at: Time) -> Option<Time> {
-        // Time zero also stands for every time before it, of which nothing can be promised.
+        // `earliest` saturates at zero. The true time may be earlier, so the message counts as
+        // late.
         let until =
             |earliest| if earliest > Time::default() { earliest + self.deadline } else { earliest };
         self.earliest(now, sent_at).map(until)
     }
 
-    /// How far the bound on an age may be above the truth.
+    /// How much the bound may overestimate a message's age.
     pub fn uncertainty(&self) -> Option<TimeDelta> {
         let floor = self.floor?;
         let ceiling = self.ceilings(floor.at).map(|ceiling| ceiling.claimed).min()?;
@@ -185,7 +192,7 @@ impl ClockBound {
         Some(self.wall.and(self.wall_error).map_or(sampled, |error| sampled.min(error * 2)))
     }
 
-    /// Takes in a heartbeat that came over `path`, and checks every claim against it.
+    /// Takes the clock samples from a heartbeat on `path`, and checks every claim against them.
     pub fn sample(
         &mut self,
         now: Time,
@@ -245,9 +252,9 @@ impl ClockBound {
         })
     }
 
-    /// A path whose claim puts a floor above a ceiling. One that contradicts itself goes first, so
-    /// that it does not take an honest path's claim with it. Between two, the floor's goes, since
-    /// that is the one that could make a message late.
+    /// Returns a path whose `min_delay` claim puts a floor above a ceiling. A path that conflicts
+    /// with itself is chosen first, so that a correct claim on another path survives. In a conflict
+    /// between two paths the floor's claim is chosen, because only a floor can cause late delivery.
     fn contradicted_path(&mut self, now: Time) -> Option<usize> {
         let clashes = self.floors(now).flat_map(|floor| {
             let below = self.ceilings(now).filter(move |ceiling| floor.claimed > ceiling.claimed);
@@ -262,17 +269,18 @@ impl ClockBound {
         (!with_another || now - since >= CLASH_PATIENCE).then_some(path)
     }
 
-    /// Monotonic clocks do not jump, so an offset from the wall clocks that does shows a step.
+    /// Tracks the offset that the wall clocks give. Monotonic clocks do not jump, so a jump in that
+    /// offset means that a wall clock was stepped.
     fn follow_wall(&mut self, now: Time, offset: Offset, alarm: &mut impl FnMut(Alarm)) {
         if self.wall_error.is_none() || !self.claims.synchronised {
             return;
         }
-        // Even a step within the claimed error voids the claim, which may have had none to spare.
+        // Any step drops the claim, since the clock may already have been at its claimed error.
         let (last, jitter) = (self.wall.unwrap_or(Limit { offset, at: now }), drift(WALL_JITTER));
         if offset - jitter > last.as_ceiling(now) || offset + jitter < last.as_floor(now) {
             return self.drop_wall_claim(alarm);
         }
-        // A smaller step may not raise the floor any faster than drift could.
+        // An undetected step must not raise the floor faster than drift could.
         self.wall = Some(Limit { offset: offset.min(last.as_ceiling(now)), at: now });
     }
 
@@ -288,7 +296,7 @@ impl ClockBound {
         Some(low)
     }
 
-    /// The claimed error, and what the drivers' readings of their wall clocks may be off by.
+    /// The claimed error, plus the error in the drivers' readings of their wall clocks.
     fn wall_slack(&self) -> Option<Offset> {
         Some(nanos(self.wall_error?) + drift(WALL_JITTER + WALL_STALENESS))
     }

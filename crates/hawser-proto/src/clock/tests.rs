@@ -28,7 +28,7 @@ impl Scene {
         Self { bound, now, ahead: AHEAD, alarms: Vec::new() }
     }
 
-    /// A report crosses, held up for `queued`, and a heartbeat brings its echo back.
+    /// Sends a report that is queued for `queued`, and returns its echo in a heartbeat.
     fn round_trip(&mut self, queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
         let heartbeat = Heartbeat {
@@ -43,9 +43,9 @@ impl Scene {
         self.bound.sample(self.now, 0, &heartbeat, None, |alarm| self.alarms.push(alarm));
     }
 
-    /// How much of its deadline a message sent now is denied, in whole milliseconds.
+    /// How much the bound overestimates the age of a message sent now, in whole milliseconds.
     fn caution_ms(&self) -> u64 {
-        // Asked a little later, since no message is ever taken to be from the future.
+        // Ask a little later, because a send time is never placed in the future.
         let until = self.bound.valid_until(self.now + ms(30), self.now - self.ahead).unwrap();
         assert!(until <= self.now + ms(60), "it could be delivered late");
         (self.now + ms(60) - until).as_micros() / 1_000
@@ -97,7 +97,7 @@ fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
 }
 
 impl ClockBound {
-    /// One for a sender whose clock is known to be this very one.
+    /// A bound for a sender that shares the receiver's clock.
     pub fn exact(deadline: TimeDelta) -> Self {
         let floor = Some(Limit { offset: 0, at: Time::default() });
         Self { floor, ..Self::new(ClockClaims::new(&[]), deadline, None) }

@@ -1,4 +1,4 @@
-//! The calling side of a hop: getting a session with one door, and keeping it.
+//! The client side of a hop: opens a session with one server, and keeps it alive.
 
 use std::net::SocketAddr;
 
@@ -12,50 +12,56 @@ use crate::wire::hop::{
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
 use crate::{DropReason, Outbox, Time, TimeDelta, Token};
 
-/// How often the door is sent a report: a little under five ticks.
+/// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
 const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
-/// How long one cookie is tried before asking for another.
+/// How long the client retries with one cookie before it asks for a new one.
 const JOIN_FOR: TimeDelta = TimeDelta::from_millis(250);
-/// After this much silence a session is not worth asking after: its counters may be out of step.
+/// After this much silence the client asks for a new session, because the two sides' truncated
+/// packet numbers may no longer match.
 const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
 
-/// How long a cookie for a new address is held back, in case one for the old address follows. It is
-/// all that a real change of address loses, and more than a copy can gain on the slowest hop.
+/// How long the client waits before it uses a cookie for a new address, in case a cookie for the
+/// old address follows. A real NAT rebinding is delayed by this much. It is longer than the lead
+/// that an attacker's copy of an Initial can gain on the slowest hop.
 const DOUBT_FOR: TimeDelta = TimeDelta::from_millis(60);
 
-/// What all of one path's dialers share.
+/// State that is shared by all the [`HopClient`]s of one path.
 pub struct Caller {
-    /// For what goes to the door.
+    /// Header template for packets to the server.
     pub header: Header,
     pub pass: Token,
+    /// Random id of this process. See [`InitialWithCookie::instance`].
     pub instance: u64,
     pub entropy: Entropy,
 }
 
-/// One end's dealings with one door.
+/// One end's session with one server.
 pub struct HopClient {
     pub address: SocketAddr,
-    /// Changes with each cookie taken, so that no challenge is good twice.
+    /// Nonce of the next Initial. It changes with each accepted cookie, so a cookie reply cannot be
+    /// replayed.
     nonce: u64,
-    /// Where the door saw this end when it last gave it a session.
+    /// This end's address, as the server saw it when the current session began.
     whereabouts: Option<ObservedAddress>,
-    /// A cookie for somewhere else, and since when. Either this end's address has changed, or an
-    /// eavesdropper's copy of the knock got there first.
+    /// A cookie for a different address, and its arrival time. Either this end's address has
+    /// changed, or an attacker's copy of the Initial reached the server first (compare RFC 9000,
+    /// section 9.3.3).
     doubted: Option<(Cookie, Time)>,
     joining: Option<Box<Joining>>,
     sessions: Option<HopKeySet>,
     renew_at: Time,
     report_at: Time,
-    /// When the door was last heard in session.
+    /// Arrival time of the last authentic packet from the server.
     pub heard: Option<Time>,
     pub standing: RelayStatus,
-    /// The door's last word was that another end holds the seat.
+    /// The server's last answer was that another process holds this end's session.
     pub taken: bool,
+    /// The loss counters at the time of the last hop report.
     tallied: LossCounters,
     loss: LossEstimate,
 }
 
-/// A session that the door has not yet been heard to use.
+/// A session that the server has not confirmed yet.
 struct Joining {
     nonce: u64,
     cookie: Cookie,
@@ -87,18 +93,19 @@ impl HopClient {
         self.heard.is_some_and(|heard| now - heard <= span)
     }
 
-    /// Asks for a new session, and uses the old one meanwhile.
+    /// Asks for a new session. The old one stays in use until the new one is confirmed.
     pub fn renew(&mut self) {
         (self.whereabouts, self.doubted) = (None, None);
         self.renew_at = Time::default();
     }
 
-    /// Sends the next report at the next tick.
+    /// Sends the next hop report at the next tick.
     pub fn hurry(&mut self) {
         self.report_at = Time::default();
     }
 
-    /// Returns the body of a datagram that is carried further in.
+    /// Handles a datagram from the server. Returns its body if it is for the path layer, and `None`
+    /// if the hop layer has consumed it.
     pub fn handle<'a>(
         &mut self,
         now: Time,
@@ -139,7 +146,7 @@ impl HopClient {
             CookieReply::Taken if self.joining.as_ref().is_some_and(|it| answers(it.nonce)) => {
                 self.taken = true;
             }
-            // Mostly the answers to knocks that were repeated while the first was on its way.
+            // Usually the answer to an Initial that was repeated while the first was in flight.
             _ => return Err(DropReason::Replayed),
         }
         Ok(())
@@ -172,7 +179,8 @@ impl HopClient {
         Some(body)
     }
 
-    /// Sends a join that is owed. It cannot wait for the tick, since a restart is being timed.
+    /// Sends the InitialWithCookie, if one is due. This does not wait for the tick, because it is
+    /// part of the time to recover from a restart.
     pub fn answer_challenge(
         &mut self,
         caller: &Caller,
@@ -186,7 +194,8 @@ impl HopClient {
         self.call(caller, nonce, cookie.issued, Some(join), outbox)
     }
 
-    /// Reports to the door, and knocks if it has been silent for longer than `patience`.
+    /// Sends the periodic hop report. Also sends an Initial if the server has been silent for
+    /// longer than `silence_limit`.
     pub fn tick(
         &mut self,
         now: Time,
@@ -195,7 +204,7 @@ impl HopClient {
         patience: TimeDelta,
         outbox: &mut Outbox,
     ) -> usize {
-        // A door that is heard meanwhile has the right address already.
+        // If the server was heard after the deferred cookie came, the old address still works.
         if let Some((cookie, since)) = self.doubted.take_if(|(_, since)| now - *since >= DOUBT_FOR)
             && (self.heard < Some(since) || now >= self.renew_at)
         {
@@ -246,7 +255,7 @@ impl HopClient {
         wire_len(self.address, len)
     }
 
-    /// Sends a datagram if there is a session, and returns what it costs on the wire.
+    /// Sends a datagram if there is a session. Returns its size with IP and UDP headers.
     pub fn send(
         &mut self,
         header: Header,

@@ -1,4 +1,4 @@
-//! An end's hold on one path, however that path is routed.
+//! An end's first hop on one path: to a pool of relays, or directly to the other end.
 
 use std::net::SocketAddr;
 
@@ -14,11 +14,12 @@ use crate::{
     TimeDelta, TokenClaims,
 };
 
-/// The first hop of one path. Whatever sends returns the cost on the wire, zero if the hop is down.
+/// The first hop of one path. Methods that send return the bytes sent, with IP and UDP headers.
+/// They return zero if the hop has no session.
 pub struct FirstHop {
-    /// For what this end sends.
+    /// Header template for packets that this end sends.
     header: Header,
-    /// Stands in for a pool's secret on a path with no relay.
+    /// Issues tokens on a path with no relay, in place of a pool secret.
     direct: PoolSecret,
     instance: u64,
     entropy: Entropy,
@@ -32,7 +33,7 @@ enum Way {
 }
 
 impl FirstHop {
-    /// One for each of a stream's paths.
+    /// Creates one for each path of a stream.
     pub fn all(
         config: &StreamConfig,
         role: Role,
@@ -84,8 +85,8 @@ impl FirstHop {
         }
     }
 
-    /// Finds the link that a datagram is for, and returns what the datagram carries from the other
-    /// end or the relay, if it is not the hop's own business.
+    /// Gives a datagram to the hop of its path. Returns the header and body if they are for the
+    /// path layer, and `None` if the hop layer has consumed the datagram.
     pub fn receive<'a>(
         links: &mut [Self],
         now: Time,
@@ -102,7 +103,8 @@ impl FirstHop {
         Ok(body.map(|body| (header, body)))
     }
 
-    /// Sends what the hop itself has to say. A link has no timer: its owner passes on its own tick.
+    /// Sends the hop layer's own packets. A hop has no timer: the caller sets `tick` every
+    /// [`TICK`](crate::TICK).
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
         match &mut self.way {
             Way::Dial(pool) => pool.poll(now, tick, report, outbox),
@@ -123,7 +125,8 @@ impl FirstHop {
         }
     }
 
-    /// Sends through the spare relays too, for when it is not known where the other end is.
+    /// Sends through the standby relays too. The handshake uses this, because it is not yet known
+    /// which relay the other end uses.
     pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
         match &mut self.way {
             Way::Dial(pool) => pool.broadcast(kind, body, outbox),
@@ -131,31 +134,33 @@ impl FirstHop {
         }
     }
 
-    /// Whether the last datagram came through the relay in use, and not through a spare.
+    /// Whether the last datagram came through the active relay, and not through a standby.
     pub fn came_the_usual_way(&self) -> bool {
         !matches!(&self.way, Way::Dial(pool) if !pool.last_was_in_use())
     }
 
-    /// The last datagram was from the live epoch's sender: answer through the same relay.
+    /// Makes the relay that brought the last datagram the active one. The receiver calls this after
+    /// an authentic packet from the sender.
     pub fn follow(&mut self) {
         if let Way::Dial(pool) = &mut self.way {
             pool.follow();
         }
     }
 
-    /// The path is failing, whatever its relay says: try another.
+    /// Avoids the active relay for a while. The sender calls this when the path fails although its
+    /// relay answers.
     pub fn back_off(&mut self, now: Time) {
         if let Way::Dial(pool) = &mut self.way {
             pool.back_off(now);
         }
     }
 
-    /// Whether the far side says that another end holds this one's seat.
+    /// Whether the server says that another process holds this end's session.
     pub fn is_taken(&self) -> bool {
         matches!(&self.way, Way::Dial(pool) if pool.in_use().is_some_and(|dialer| dialer.taken))
     }
 
-    /// What keeps this end from the other, as far as the first hop shows.
+    /// Why this end cannot reach the other, as far as the first hop shows.
     pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
         let silence = if self.relayed { Obstacle::NoRelay } else { Obstacle::NoContact };
         match &self.way {
@@ -175,18 +180,19 @@ impl FirstHop {
     }
 }
 
-/// The end that listens on a path with no relay: a door with one seat.
+/// The end that listens on a path with no relay: a server with one session.
 struct Listener {
     door: HopServer,
     seat: Option<HopSession>,
-    /// Answers that wait for the next poll.
+    /// Replies that wait for the next poll.
     answers: Outbox,
-    /// Anyone can replay a knock, and its answer takes room on the path.
+    /// Limits the rate of cookie replies. Anyone can replay an Initial, and each reply uses the
+    /// path's bandwidth.
     challenges: Pacer,
 }
 
 impl Listener {
-    /// Four of a caller's reports.
+    /// Silence after which the client counts as gone: four hop reports.
     const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
     const MAX_ANSWERS: usize = 256;
     const CHALLENGE_RATE: Rate = Rate(1_000_000);
@@ -210,7 +216,7 @@ impl Listener {
             return Err(DropReason::OverRate);
         }
         if let Kind::Initial | Kind::InitialWithCookie = kind {
-            // A direct pass never expires, so the date does not matter.
+            // A direct token never expires, so the date does not matter.
             match self.door.answer(now, 0, from, datagram, self.seat.as_ref(), &mut self.answers)? {
                 Answer::Challenged => {
                     return self.ration_challenge(now, from, datagram).map(|()| None);
@@ -235,7 +241,7 @@ impl Listener {
         Ok(None)
     }
 
-    /// Withdraws the answer to a knock if there have been too many.
+    /// Removes the last cookie reply from the queue if it is over the rate limit.
     fn ration_challenge(
         &mut self,
         now: Time,

@@ -1,8 +1,4 @@
-//! The keys and counters of one hop.
-//!
-//! ```text
-//! header:5  counter:3  body  tag:8
-//! ```
+//! Authentication and replay protection of one hop's packets. [`HopPacket`] has the format.
 
 use hawser_codec::widen;
 
@@ -16,9 +12,9 @@ const COUNTER_LEN: usize = 3;
 /// What a hop adds to each body.
 pub const OVERHEAD: usize = Header::LEN + COUNTER_LEN + SHORT_TAG_LEN;
 
-/// One side of an agreed hop.
+/// One side's keys and packet numbers for one hop session.
 pub struct HopKeys {
-    /// By the door's clock. It names the session.
+    /// Time at which the cookie was issued, on the server's clock. It identifies the session.
     pub issued: Time,
     outgoing: Cipher,
     counter: u64,
@@ -27,8 +23,8 @@ pub struct HopKeys {
 }
 
 impl HopKeys {
-    /// The side that sends `towards` that role. Both sides chose part of the input, so neither can
-    /// be led back to keys that it has used.
+    /// Derives the keys of the side that sends `towards` that role. The client chose the nonce and
+    /// the server chose the cookie, so an attacker cannot make either side reuse a key.
     pub fn new(pass_key: &Secret, nonce: u64, cookie: Cookie, towards: Role) -> Self {
         let cipher = |towards: Role| {
             let way = [u8::from(towards == Role::Receiver)];
@@ -54,7 +50,7 @@ impl HopKeys {
         self.counter += 1;
     }
 
-    /// The body of a datagram that is authentic and new.
+    /// Returns the body of a datagram that is authentic and not a replay.
     pub fn open<'a>(&mut self, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let (tagged, tag) = split_tag(datagram)?;
         let mut reader = Reader::new(tagged);
@@ -76,7 +72,7 @@ impl HopKeys {
     }
 }
 
-/// A session and the one before it, so that a renewal loses nothing in flight.
+/// The keys of the current and the previous session, so that packets in flight survive a renewal.
 pub struct HopKeySet {
     pub current: HopKeys,
     previous: Option<Box<HopKeys>>,

@@ -1,17 +1,20 @@
-//! One hop of a path. An end *dials*; a relay, or an end that listens, keeps a *door* and gives
-//! each caller a *seat*. They agree on a *session*, whose tags keep outsiders out of everything
-//! further in.
+//! The hop layer: an authenticated session between an end and its relay.
+//!
+//! An end is the *client*. A relay, or an end that listens, is the *server*. The client proves that
+//! it holds a token, and the server validates the client's address with a stateless cookie, as QUIC
+//! does with Retry (RFC 9000, section 8.1.2). After that every packet carries a tag, so forged
+//! packets never reach the inner layers.
 //!
 //! ```text
-//! dialer                          door
-//!   Knock: my pass's terms    ->        keeps nothing
-//!                             <-  Challenge: a cookie for your address
-//!   Join: the cookie          ->        gives a seat
-//!                             <-  Status, in session
+//! client                                 server
+//!   Initial: token claims, nonce    ->        keeps no state
+//!                                   <-  CookieReply: a cookie for the client's address
+//!   InitialWithCookie               ->        creates the session
+//!                                   <-  Status, under the session's keys
 //! ```
 //!
-//! Whenever the far side falls silent, the dialer knocks again. That one rule deals with a relay
-//! that restarted, an address that changed and a pass that was renewed.
+//! Whenever the server falls silent, the client sends an Initial again. That one rule covers a
+//! relay restart, a NAT rebinding and a renewed token.
 
 mod client;
 mod first_hop;
@@ -26,5 +29,6 @@ pub use server::{Answer, HopServer, HopSession};
 
 use crate::TimeDelta;
 
-/// A dialer replaces its session this often, long before its keys are worn.
+/// A client replaces its session this often, long before its keys reach the usage limits of AES-GCM
+/// (RFC 9001, section 6.6).
 const RENEW_AFTER: TimeDelta = TimeDelta::from_secs(600);

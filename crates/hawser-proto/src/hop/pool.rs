@@ -1,9 +1,11 @@
-//! Choosing among a path's relays, with nobody to ask.
+//! Relay selection and failover within a path's pool, with no coordinator.
 //!
-//! Both ends order the pool the same way for a stream, and each stays joined to the first two
-//! relays that will have it. The sender picks one where the receiver is too; the receiver follows.
-//! Unless its relay has failed, a sender moves only when the next has promised it room, so that a
-//! move costs nothing even if many streams try for the same place.
+//! Both ends sort the pool in the same order for a stream, by rendezvous hashing. Each end keeps
+//! sessions with the first two relays that accept it: the *active* relay and a *standby*. The
+//! sender chooses a relay at which the receiver is present, and the receiver follows.
+//!
+//! Unless the active relay has failed, the sender migrates only after the next relay has reserved
+//! capacity for it. So no packet is lost when many streams try to move to the same relay.
 
 use std::net::SocketAddr;
 
@@ -12,54 +14,61 @@ use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind};
 use crate::{DropReason, Obstacle, Outbox, RelayAddress, Role, StreamId, Time, TimeDelta, Token};
 
-/// The relay in use and a warm spare.
+/// Number of usable relays to keep sessions with: the active one and a standby.
 const WANTED: usize = 2;
-/// A sender that finds the receiver nowhere looks no further than this many live relays.
+/// A sender that finds the receiver at no relay tries at most this many live relays.
 const SEARCH: usize = 4;
-/// The relay in use brings a heartbeat or a report every tick, so two missed are worth a knock.
+/// Silence from the active relay after which the client sends Initials. That relay forwards a
+/// heartbeat or a report every tick, so this is two missed packets.
 const KNOCK_IN_USE: TimeDelta = TimeDelta::from_millis(45);
-/// A spare only answers reports, every five ticks.
+/// The same for a standby relay, which only answers a hop report every five ticks.
 const KNOCK_SPARE: TimeDelta = TimeDelta::from_millis(110);
-/// Silent for longer, a relay is left for a spare.
+/// Silence from the active relay after which the sender fails over to a standby.
 const LEAVE_AFTER: TimeDelta = TimeDelta::from_millis(130);
-/// Silent for longer, it no longer counts as a spare.
+/// Silence after which a relay no longer counts as a standby.
 const REPLACE_AFTER: TimeDelta = TimeDelta::from_millis(400);
-/// A relay that is no longer wanted is told nothing, but still listened to for this long: until it
-/// notices, it tells the sender that the receiver is there, and the sender may move to it.
+/// How long packets are still accepted from a relay that is no longer wanted. Until that relay
+/// notices the silence, it tells the sender that the receiver is present, and the sender may
+/// migrate to it.
 const LINGER: TimeDelta = TimeDelta::from_secs(1);
-/// How long a relay that answers but does not deliver is the last choice. It doubles each time.
+/// How long a relay that answers but does not deliver is the last choice. The time doubles with
+/// each failure, up to [`LONGEST_BACK_OFF`].
 const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
 const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
-/// How long after a move the reports may still be of the relay that was left.
+/// For this long after a migration, the receiver's reports may still describe the previous relay.
 const MOVE_SHOWS_AFTER: TimeDelta = TimeDelta::from_millis(250);
 
-/// One end's view of the doors that a path can go through.
+/// One end's view of the relays that a path can use.
 pub struct Pool {
     caller: Caller,
     /// In this stream's order of preference.
     members: Vec<Member>,
+    /// Index of the active relay.
     in_use: usize,
     moved_at: Time,
-    /// The relay that has been asked for room.
+    /// The relay that has been asked to reserve capacity.
     moving_to: Option<usize>,
-    /// Where the last datagram came from.
+    /// The relay that sent the last datagram.
     last: usize,
+    /// A cookie reply has arrived since the last poll, so an InitialWithCookie may be due.
     challenged: bool,
 }
 
 struct Member {
     relay: RelayAddress,
     wanted: bool,
-    /// Present while this relay is wanted and a little longer.
+    /// Present while this relay is wanted, and for [`LINGER`] after that.
     dialer: Option<Box<HopClient>>,
     dialled_at: Time,
-    /// One that is no longer listed is kept for as long as the stream still goes through it.
+    /// Whether the configuration still lists this relay. An unlisted relay is kept while it is the
+    /// active one.
     listed: bool,
     back_off_until: Time,
     back_off_for: TimeDelta,
 }
 
-/// What is wrong with a relay, gravest first.
+/// What is wrong with a relay. The most serious fault comes first, so the derived order sorts the
+/// best relay first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Faults {
     silent: bool,
@@ -83,7 +92,7 @@ impl Pool {
         pool
     }
 
-    /// Keeps the sessions with those that stay.
+    /// Replaces the list of relays. Sessions with relays that stay in the list are kept.
     pub fn set_relays(&mut self, mut relays: Vec<RelayAddress>) {
         relays.sort_by_cached_key(|relay| rendezvous(self.caller.header.stream, &relay.name));
         let listed = relays.len();
@@ -123,7 +132,7 @@ impl Pool {
         kind: Kind,
         datagram: &'a [u8],
     ) -> Result<Option<&'a [u8]>, DropReason> {
-        // A relay with several addresses may answer from another; its tag will tell.
+        // A relay with several addresses may answer from another one. The tag identifies it.
         let known = self.members.iter().position(|member| member.relay.address == from);
         self.last = known.unwrap_or(self.in_use);
         self.challenged |= kind == Kind::CookieReply;
@@ -155,8 +164,8 @@ impl Pool {
         bytes
     }
 
-    /// Dials down the order until there are enough good relays. The bad ones on the way stay
-    /// dialled, so that the stream returns to them when they mend.
+    /// Connects to relays in order of preference until enough of them are usable. The client keeps
+    /// trying the unusable ones before those, so that the stream returns to them when they recover.
     fn court(&mut self, now: Time) {
         let seeks_receiver = self.caller.header.towards == Role::Receiver;
         let (mut good, mut live) = (0, 0);
@@ -180,18 +189,20 @@ impl Pool {
         }
     }
 
+    /// Sender only: chooses the active relay, or starts a migration to a better one.
     fn choose(&mut self, now: Time, in_touch: bool) {
         let asked = self.moving_to.take();
         let faults = |(index, member): (usize, &Member)| Some((member.faults(now)?, index));
         let best = self.members.iter().enumerate().filter_map(faults).min();
-        // With every relay silent, it is the hop that is down, and moving would not help.
+        // If every relay is silent, this end's own link is down, and failover would not help.
         let Some((theirs, best)) = best.filter(|(it, index)| !it.silent && *index != self.in_use)
         else {
             return;
         };
-        // A relay that does not hear the receiver may still reach it, and will be shunned if not.
-        // That is no reason to go back to one that has failed, and may be lying about it. But a
-        // sender that is out of touch altogether may have no epoch to shun by, and nothing to lose.
+        // A relay that does not hear the receiver may still reach it; if not, the sender will back
+        // off from it. So stay with it rather than return to a relay that has failed before, whose
+        // status may be false. The exception is a sender that hears no receiver at all: it may have
+        // no epoch, so it cannot detect a failing path, and a move costs it nothing.
         let ours = self.members.get(self.in_use).and_then(|member| member.faults(now));
         let ours = ours.filter(|it| in_touch || !it.lonely);
         if ours.is_some_and(|it| {
@@ -218,15 +229,15 @@ impl Pool {
         self.last == self.in_use
     }
 
-    /// Uses the relay that the last datagram came through.
+    /// Makes the relay that brought the last datagram the active one.
     pub fn follow(&mut self) {
         self.in_use = self.last;
     }
 
-    /// Makes the relay in use the last choice for a while.
+    /// Makes the active relay the last choice for a while.
     pub fn back_off(&mut self, now: Time) {
         let Some(member) = self.members.get_mut(self.in_use) else { return };
-        // One that is silent is left anyway, and may be innocent.
+        // A silent relay is replaced anyway, and the fault may be in the link to it.
         let answers = member.faults(now).is_some_and(|faults| !faults.silent);
         if answers && now - self.moved_at >= MOVE_SHOWS_AFTER {
             if member.back_off_until <= now {
@@ -237,7 +248,7 @@ impl Pool {
         }
     }
 
-    /// Why no door leads to the other end, if none does. `silence` is what it means if none answers.
+    /// Why no relay leads to the other end, if none does. Returns `silence` if none answers.
     pub fn obstacle(&self, now: Time, silence: Obstacle) -> Option<Obstacle> {
         let judge = |member: &Member| match &member.dialer {
             Some(dialer) if dialer.heard_within(now, REPLACE_AFTER) => match dialer.standing {
@@ -247,7 +258,7 @@ impl Pool {
             Some(dialer) if dialer.taken => Some(Obstacle::Taken),
             _ => Some(silence),
         };
-        // What counts is the door by which this end gets furthest.
+        // Report the relay through which this end gets furthest.
         let mut doors = self.members.iter().map(judge);
         doors.try_fold(Obstacle::NoAddress, |furthest, obstacle| Some(furthest.max(obstacle?)))
     }
@@ -267,7 +278,7 @@ impl Pool {
         dialer.map_or(0, |dialer| dialer.send(header, outbox, write))
     }
 
-    /// Sends through every relay that is joined.
+    /// Sends through every relay that this end has a session with.
     pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
         let header = self.header(kind);
         let send = |dialer: &mut HopClient| dialer.send(header, outbox, |out| out.extend(body));
@@ -295,8 +306,8 @@ fn dialers(members: &mut [Member]) -> impl Iterator<Item = &mut HopClient> {
     members.iter_mut().filter_map(|member| member.dialer.as_deref_mut())
 }
 
-/// A relay's place in a stream's order, lowest first. Adding or removing a relay moves only the
-/// streams for which it comes first.
+/// A relay's sort key for a stream, lowest first (rendezvous hashing; Thaler and Ravishankar,
+/// 1998). Adding or removing a relay moves only the streams for which it comes first.
 fn rendezvous(stream: StreamId, name: &str) -> [u8; 32] {
     blake3::Hasher::new().update(&stream.0.to_be_bytes()).update(name.as_bytes()).finalize().into()
 }

@@ -1,4 +1,4 @@
-//! The answering side of a hop.
+//! The server side of a hop: checks tokens, validates addresses and holds sessions.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -12,33 +12,34 @@ use crate::wire::hop::{
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
 use crate::{DropReason, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time, TimeDelta, TokenClaims};
 
-/// How long a cookie can be joined with.
+/// How long a cookie is accepted after it was issued.
 const COOKIE_LIFE: TimeDelta = TimeDelta::from_secs(4);
-/// How long a silent seat is kept. It outlives its cookie, or a replayed join could start the
-/// session's counters again.
+/// Idle timeout of a session. It must be longer than [`COOKIE_LIFE`], or a replayed
+/// InitialWithCookie could restart the session's packet numbers under the same keys.
 const SEAT_LIFE: TimeDelta = TimeDelta::from_secs(5);
-/// How long it is kept while there is a stream to send it. A hop that is cut one way only still
-/// delivers, and by then the clock bound has loosened by 12 ms anyway.
+/// Idle timeout of a session that the relay is forwarding a stream to. A hop that is cut in one
+/// direction only still delivers. After this time the clock bound has loosened by 12 ms anyway.
 const FED_SEAT_LIFE: TimeDelta = TimeDelta::from_secs(60);
 
-/// Standings take at most one part in so many of a hop, or on a thin one they crowd out heartbeats.
+/// Status packets use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
+/// heartbeats.
 const STANDING_PARTS: u64 = 16;
 
-/// Checks passes and hands out cookies. It keeps nothing for a caller until that has shown a good
-/// pass and proved its address.
+/// Checks tokens and issues cookies. It keeps no state for a client until the client has shown a
+/// valid token and proved its address.
 pub struct HopServer {
     pub secrets: Vec<PoolSecret>,
-    /// Drawn at start, so that nothing from before a restart opens the door.
+    /// Random for each process, so that cookies from before a restart are invalid.
     cookie_key: Secret,
 }
 
-/// What the door's owner has to do about a knock or a join.
+/// What the server's owner must do after an Initial or an InitialWithCookie.
 pub enum Answer {
-    /// Nothing: the caller was sent a challenge.
+    /// Nothing: the client was sent a cookie reply.
     Challenged,
-    /// The caller has its seat already, and wants to hear its [`RelayStatus`].
+    /// The client already has this session. Send it a [`RelayStatus`].
     Seated,
-    /// Give the caller a seat, and tell it its [`RelayStatus`].
+    /// Install this new session, and send the client a [`RelayStatus`].
     Admit(Box<HopSession>),
 }
 
@@ -47,7 +48,8 @@ impl HopServer {
         Self { secrets, cookie_key }
     }
 
-    /// Handles a knock or a join for the place that `seat` now holds.
+    /// Handles an Initial or an InitialWithCookie. `session` is the existing session for the same
+    /// stream, path and role. The steps are those of `docs/protocol.md`, section 3.
     pub fn answer(
         &self,
         now: Time,
@@ -141,19 +143,22 @@ impl HopServer {
     }
 }
 
-/// One end's place behind a door.
+/// The server's state for one client.
 pub struct HopSession {
     sessions: HopKeySet,
-    /// For what goes to the caller.
+    /// Header template for packets to the client.
     header: Header,
-    /// Only a join moves it, so a copied datagram cannot redirect the stream.
+    /// The client's validated address. Only a new cookie changes it, so a copied datagram cannot
+    /// redirect the stream.
     pub address: SocketAddr,
-    /// Which of this host's addresses the caller joined at. Its NAT admits no other.
+    /// The local address that the client sent to. Replies must come from it, or the client's NAT
+    /// drops them.
     pub called: Option<IpAddr>,
+    /// Arrival time of the last authentic packet from the client.
     pub heard: Time,
-    /// What the caller sends, against its pass's rate.
+    /// Limits what the client sends to its token's rate.
     pub from_caller: Pacer,
-    /// What it is sent, against its hop's.
+    /// Limits what is sent to the client to its hop's rate.
     pub to_caller: Pacer,
     pub report: HopReport,
     pub terms: TokenClaims,
@@ -162,7 +167,8 @@ pub struct HopSession {
 }
 
 impl HopSession {
-    /// Moves into `place`, still accepting what the same caller sent under its last session.
+    /// Replaces the session in `slot`. If that belongs to the same process, its packets in flight
+    /// are still accepted.
     pub fn occupy(mut self, place: &mut Option<Self>) {
         if let Some(old) = place.take() {
             self.from_caller.spend_like(&old.from_caller);
@@ -173,21 +179,21 @@ impl HopSession {
         *place = Some(self);
     }
 
-    /// The body of a datagram from the caller.
+    /// Returns the body of a datagram that is authentic and not a replay.
     pub fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let body = self.sessions.open(datagram)?;
         self.heard = now;
         Ok(body)
     }
 
-    /// Takes in the body of the caller's status datagram.
+    /// Handles the body of the client's Status packet.
     pub fn hear_report(&mut self, body: &[u8]) -> Result<(), DropReason> {
         self.report = HopReport::read(&mut Reader::new(body))?;
         self.to_caller.set_rate(self.terms.rate.min(self.report.rate));
         Ok(())
     }
 
-    /// Sends the caller a datagram, and returns what it costs on the wire.
+    /// Sends the client a datagram. Returns its size with IP and UDP headers.
     pub fn send(
         &mut self,
         kind: Kind,
@@ -200,8 +206,8 @@ impl HopSession {
         wire_len(self.address, len)
     }
 
-    /// Tells the caller its standing. Anyone can replay the knock that asks for it, so it is
-    /// told only so often, or a flood of them would fill the caller's hop.
+    /// Sends the client a Status packet, subject to a rate limit. Anyone can replay the Initial
+    /// that asks for one, and a flood of answers would fill the client's hop.
     pub fn tell(&mut self, now: Time, standing: RelayStatus, outbox: &mut Outbox) {
         if now >= self.tell_at {
             let bytes = self.send(Kind::Status, outbox, |out| standing.write(out));
@@ -210,7 +216,8 @@ impl HopSession {
         }
     }
 
-    /// Whether the caller has gone, or has overstayed its pass or its session.
+    /// Whether the session is idle, too old to use, or its token has expired. `forwarding` says
+    /// whether the relay is forwarding a stream to this client.
     pub fn has_lapsed(&self, now: Time, unix_seconds: u64, fed: bool) -> bool {
         let age = now - self.issued();
         now - self.heard > if fed { FED_SEAT_LIFE } else { SEAT_LIFE }
@@ -222,8 +229,9 @@ impl HopSession {
         self.sessions.current.issued
     }
 
-    /// The receiver's rule for a second sender, applied to the seat: otherwise a rival that the
-    /// receiver refuses could still take the first one's paths.
+    /// Whether this session's client keeps the session against a rival process. This is the
+    /// receiver's rule for a second sender. Without it, a rival that the receiver refuses could
+    /// still take the first sender's paths.
     fn resists(&self, now: Time, instance: u64, rival: &HopReport) -> bool {
         instance != self.instance
             && now - self.heard < TAKEOVER_AFTER

@@ -1,4 +1,4 @@
-//! The receiving end. This file decides whose epoch is live; [`stream`] is one epoch's work.
+//! The receiving end. This file decides which epoch is live; [`stream`] handles one epoch's data.
 
 mod pollution;
 mod reassembler;
@@ -23,7 +23,8 @@ use crate::{
     StreamConfig, TAKEOVER_AFTER, TICK, Time, TimeDelta, WallOffset,
 };
 
-/// A message is delivered only while at least this much of its deadline is left for the hand-over.
+/// Time reserved for handing a message to the application. A message with less of its deadline left
+/// is reported as lost.
 pub const HANDOVER_MARGIN: TimeDelta = TimeDelta::from_micros(500);
 
 /// The receiving end of a stream. See the [crate's front page](crate) for how to drive it.
@@ -33,11 +34,11 @@ pub struct Receiver {
     chatter: Vec<ControlBudget>,
     live: Option<Box<RecvStream>>,
     greeter: Responder,
-    /// The highest that has had an epoch.
+    /// The highest sender generation that has had an epoch.
     generation: u32,
-    /// When a live epoch's sender was last heard.
+    /// Arrival time of the last authentic packet from a live epoch's sender.
     heard: Option<Time>,
-    /// Between epochs; the live epoch has its own copy.
+    /// The clock claims, kept between epochs. The live epoch has its own copy.
     claims: ClockClaims,
     wall: Option<WallOffset>,
     tick_at: Time,
@@ -46,7 +47,7 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    /// `entropy` is 32 random bytes, never used before.
+    /// `entropy` is 32 fresh random bytes.
     ///
     /// # Panics
     ///
@@ -71,7 +72,7 @@ impl Receiver {
         }
     }
 
-    /// Takes in a datagram, or says why not.
+    /// Handles one datagram, or returns why it was dropped.
     pub fn handle_datagram(
         &mut self,
         now: Time,
@@ -97,7 +98,7 @@ impl Receiver {
             Kind::Recoded if !self.links[path].came_the_usual_way() => {
                 return Err(DropReason::Stale);
             }
-            // A relay wrote it, so it is no sign of the sender.
+            // A relay wrote this packet, so it does not show that the sender is alive.
             Kind::Recoded => return live.take_recoded(now, path, body, stats, notices),
             _ => return Err(DropReason::Malformed),
         }
@@ -121,14 +122,14 @@ impl Receiver {
         }
     }
 
-    /// The lowest generation that may start an epoch now.
+    /// The lowest sender generation that may start an epoch now.
     fn least_welcome(&self, now: Time) -> u64 {
         let taken =
             self.live.is_some() && self.heard.is_some_and(|heard| now - heard < TAKEOVER_AFTER);
         u64::from(self.generation) + u64::from(taken)
     }
 
-    /// Starts an offered epoch, if this note is under its keys.
+    /// Starts an offered epoch, if this control packet decrypts under its keys (key confirmation).
     fn confirm_offer(&mut self, now: Time, path: usize, body: &[u8]) {
         let Some(offered) = self.greeter.confirm(path, body, self.least_welcome(now)) else {
             return;
@@ -150,7 +151,8 @@ impl Receiver {
         self.claims = live.clock.claims;
     }
 
-    /// Leaves in `outbox` whatever is due: reports, handshake replies, and the hops' own traffic.
+    /// Writes the packets that are due to `outbox`: reports, handshake replies and the hop layer's
+    /// own packets.
     pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
         let tick = now >= self.tick_at;
         if tick {
@@ -177,8 +179,8 @@ impl Receiver {
         }
     }
 
-    /// The next thing that the application should hear. Pass a fresh `now`, and read the clock once
-    /// more after handing a message over: if its `valid_until` has passed, report it as late.
+    /// Returns the next event for the application. Pass a fresh `now`. After handing a message
+    /// over, read the clock again: if its `valid_until` has passed, report it as late.
     pub fn poll_event(&mut self, now: Time) -> Option<Event<'_>> {
         if let Some(notice) = self.notices.pop() {
             if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = notice {
@@ -213,18 +215,19 @@ impl Receiver {
             .map_or(self.tick_at, |at| at.min(self.tick_at))
     }
 
-    /// Call it at the start, once a second, and at once when the wall clock is seen to step.
+    /// Sets the wall clock's offset. Call this at the start, once a second, and at once after a
+    /// step of the wall clock.
     pub fn set_wall_offset(&mut self, offset: WallOffset) {
         self.wall = Some(offset);
     }
 
-    /// Changes a path's pool, pass or address, without disturbing the epoch.
+    /// Changes a path's pool, token or address. The epoch continues.
     pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
         self.links[path].set_route(route);
         self.tick_at = now;
     }
 
-    /// What it has done, and what it believes.
+    /// A snapshot of the counters and estimates.
     pub fn stats(&self) -> ReceiverStats {
         let (now, mut stats) = (self.tick_at - TICK, self.stats.clone());
         stats.clock_claim_dropped = self.claims.any_dropped;

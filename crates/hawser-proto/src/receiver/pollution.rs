@@ -1,35 +1,39 @@
-//! Living with relays that may lie.
+//! Defence against pollution attacks, in which a relay sends false recoded packets.
 //!
-//! A false recoded datagram can never be delivered, since whatever it solves fails to open. But it
-//! spoils the true equations that it was mixed with. So the sender's own are kept in a
-//! [reserve](super::reserve), to be used again, and each path's [`PollutionCheck`] shuts out a relay whose
-//! lie has been proved.
+//! A false equation never causes wrong data, because a symbol decoded from it fails authentication.
+//! But it corrupts the true equations that the decoder combined it with. So the receiver keeps the
+//! sender's repairs in a [`Reserve`](super::reserve::Reserve) to add them again, and each path's
+//! [`PollutionCheck`] quarantines a relay whose packet is proved false.
 
 use hawser_codec::{Decoder, Equation, Origins};
 
 use crate::{Time, TimeDelta};
 
-/// The origins of an equation that no relay had a part in. Otherwise each path has a bit.
+/// The origins of an equation that came only from the sender. A recoded equation has its path's bit
+/// set.
 pub const SENDERS_OWN: Origins = Origins(0);
 
-/// Each further lie doubles it.
+/// Duration of the first quarantine. It doubles with each further false packet.
 const FIRST_SENTENCE: TimeDelta = TimeDelta::from_secs(4);
 const LONGEST_SENTENCE: TimeDelta = TimeDelta::from_secs(64);
-/// How long every datagram is audited after a suspicion or a sentence. Then all is forgotten.
+/// How long every packet is sampled after a suspicion or a quarantine. After that, the quarantine
+/// duration is reset.
 const PROBATION: TimeDelta = TimeDelta::from_secs(60);
-/// Otherwise one in so many is, which catches a busy liar before it does any harm.
+/// At other times one packet in this many is sampled. That finds a relay that sends many false
+/// packets before one of them is needed for decoding.
 const SPOT_CHECK: u32 = 16;
-/// The most datagrams awaiting their audit, which bounds the work that a relay can cause.
+/// The most samples that wait for verification. This bounds the work that a relay can cause.
 const MAX_EXHIBITS: usize = 8;
 
-/// Whether to believe one path's recoded datagrams.
+/// Decides whether to accept one path's recoded packets.
 #[derive(Debug, Default)]
 pub struct PollutionCheck {
     shut_until: Time,
     sentence: TimeDelta,
     watched_until: Time,
     unchecked: u32,
-    /// An equation that matters names a missing symbol, so it can only be checked afterwards.
+    /// Equations that wait for verification. A useful equation includes a missing symbol, so it can
+    /// only be verified after that symbol is known.
     exhibits: Vec<Vec<u8>>,
 }
 
@@ -38,7 +42,7 @@ impl PollutionCheck {
         now < self.shut_until
     }
 
-    /// Keeps an equation for the next audit, if it is one's turn.
+    /// Keeps an equation for verification, if it is selected as a sample.
     pub fn sample(&mut self, now: Time, equation: &[u8]) {
         self.unchecked = (self.unchecked + 1) % SPOT_CHECK;
         if (now < self.watched_until || self.unchecked == 0) && self.exhibits.len() < MAX_EXHIBITS {
@@ -46,7 +50,7 @@ impl PollutionCheck {
         }
     }
 
-    /// Checks the exhibits whose symbols are all known by now. Returns whether all were true.
+    /// Verifies the samples whose symbols are now all known. Returns whether all were true.
     pub fn audit(&mut self, decoder: &mut Decoder) -> bool {
         let mut all_true = true;
         self.exhibits.retain(|exhibit| {
@@ -59,13 +63,13 @@ impl PollutionCheck {
         all_true
     }
 
-    /// It had a part in a false result, but so had another. An honest relay must not be shut out
-    /// for that, or a liar could do it on purpose.
+    /// Records that this path and another both contributed to a false symbol. That only increases
+    /// sampling. If it caused a quarantine, a malicious relay could get an honest one quarantined.
     pub fn suspect(&mut self, now: Time) {
         self.watched_until = self.watched_until.max(now + PROBATION);
     }
 
-    /// It has been proved to lie. Returns whether that shuts it out anew.
+    /// Quarantines the path after a proven false packet. Returns whether a new quarantine began.
     pub fn convict(&mut self, now: Time) -> bool {
         let at_liberty = !self.is_shut_out(now);
         let earlier = if now < self.watched_until { self.sentence } else { TimeDelta::ZERO };

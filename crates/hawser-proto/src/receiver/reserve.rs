@@ -1,4 +1,4 @@
-//! The sender's repairs, kept in case a relay's lie spoils the rows that were made from them.
+//! Copies of the sender's repairs, for rebuilding the decoder's rows after a pollution attack.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -7,12 +7,13 @@ use hawser_codec::{Decoder, Equation, MAX_ROWS};
 
 use super::pollution::SENDERS_OWN;
 
-/// The sender's repairs that the decoder's rows were made from, as they came. With them, a lie
-/// costs nothing that the sender's own datagrams could have saved.
+/// The sender's repairs that the decoder's current rows came from, as they were received. With
+/// them, a false recoded packet cannot lose a symbol that the sender's packets could recover.
 #[derive(Default)]
 pub struct Reserve {
-    /// Each with the symbols that it spans. Beyond [`MAX_ROWS`], the oldest goes.
+    /// Each repair with its encoding window. Beyond [`MAX_ROWS`], the oldest is dropped.
     repairs: VecDeque<(Range<u64>, Vec<u8>)>,
+    /// Buffers for reuse.
     spares: Vec<Vec<u8>>,
 }
 
@@ -26,7 +27,8 @@ impl Reserve {
         self.repairs.push_back((span, bytes));
     }
 
-    /// Lets go of what the decoder has no more use for, which is everything once it has no rows.
+    /// Drops the repairs that the decoder can no longer use. If it has no rows, that is all of
+    /// them.
     pub fn release(&mut self, decoder: &Decoder) {
         let spent = |span: &Range<u64>| decoder.rows() == 0 || span.start < decoder.window().start;
         while let Some((_, bytes)) = self.repairs.pop_front_if(|(span, _)| spent(span)) {
@@ -34,14 +36,14 @@ impl Reserve {
         }
     }
 
-    /// The oldest symbol named by a repair that could still save one from `head` on. The decoder
-    /// has to remember that far back, or it could not take the repair again.
+    /// The oldest symbol in any repair that could still recover a symbol from `head` on. The
+    /// decoder must keep symbols back to there, or it could not accept that repair again.
     pub fn needs_from(&self, head: u64) -> u64 {
         let useful = self.repairs.iter().filter(|(span, _)| span.end > head);
         useful.map(|(span, _)| span.start).min().unwrap_or(head)
     }
 
-    /// Gives the decoder back the rows that it dropped with the false ones.
+    /// Adds the repairs again, after the decoder has dropped its polluted rows.
     pub fn restore(&self, decoder: &mut Decoder) {
         for (span, bytes) in &self.repairs {
             if let Ok(equation) = Equation::parse(bytes, span.start) {

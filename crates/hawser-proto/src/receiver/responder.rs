@@ -1,27 +1,29 @@
-//! Answering hellos, any of which may be a replay.
+//! The receiver's side of the handshake, hardened against replayed initiations.
 //!
-//! A relay can keep every hello that it has ever carried, and play them back as fast as it likes.
-//! So each path has an offer and an allowance of its own, and one hello always gets the same
-//! welcome: whatever one path brings, the handshake goes through on the others.
+//! A relay can record every initiation that it forwards, and replay them at any rate. So each path
+//! has its own pending epoch and its own rate limit, and the same initiation always gets the same
+//! response. Replays on one path then cannot block the handshake on the others.
 
 use crate::crypto::{Entropy, Secret};
 use crate::handshake::{Agreement, Initiation};
 use crate::protection::PacketProtection;
 use crate::{DropReason, Role, StreamConfig, Time, TimeDelta};
 
-/// A path's hellos are answered at most this often, which is twice as often as a sender writes
-/// them. A new one costs four curve multiplications, and every answer goes out on all paths.
+/// Minimum interval between answers to one path's initiations: half the sender's retransmission
+/// interval. A new initiation costs four X25519 operations, and each answer is sent on all paths.
 const ANSWER_EVERY: TimeDelta = TimeDelta::from_millis(10);
-/// A sender with the wrong keys goes on writing hellos, and is suspected between them.
+/// How long an initiation with a wrong MAC is remembered for diagnosis. A sender with the wrong
+/// keys retransmits well within this time.
 const SUSPECT_FOR: TimeDelta = TimeDelta::from_millis(500);
 
+/// Answers initiations, and holds the offered epochs until one is confirmed.
 pub struct Responder {
     pair: Secret,
     entropy: Entropy,
-    /// Fixes each hello's welcome, until an epoch starts.
+    /// Determines the ephemeral key for each initiation. It changes when an epoch starts.
     seed: Secret,
     paths: Vec<Path>,
-    /// Waiting for the next poll; at most one for each path.
+    /// Replies that wait for the next poll; at most one for each path.
     replies: Vec<Vec<u8>>,
 }
 
@@ -29,16 +31,16 @@ pub struct Responder {
 struct Path {
     offered: Option<Offered>,
     answer_at: Time,
-    /// Until when a hello that failed to verify is remembered.
+    /// Until this time, the path is reported as carrying initiations with a wrong MAC.
     suspect_until: Time,
 }
 
-/// An epoch that was offered. Nothing changes until the sender is heard under its keys.
+/// An epoch that was offered in a response. It starts only when a packet arrives under its keys.
 #[derive(Clone)]
 pub struct Offered {
     pub generation: u32,
     pub agreement: Agreement,
-    /// It starts with the hello's id.
+    /// The response's body, which starts with the initiation's id.
     welcome: Vec<u8>,
 }
 
@@ -58,12 +60,12 @@ impl Responder {
             .inspect_err(|_| self.paths[path].suspect_until = now + SUSPECT_FOR)
     }
 
-    /// Whether this path brings hellos that fail to verify.
+    /// Whether this path recently carried an initiation with a wrong MAC.
     pub fn suspects(&self, now: Time, path: usize) -> bool {
         now < self.paths[path].suspect_until
     }
 
-    /// Offers the hello's writer an epoch.
+    /// Queues a response that offers the initiator a new epoch.
     pub fn welcome(
         &mut self,
         now: Time,
@@ -85,7 +87,7 @@ impl Responder {
         Ok(())
     }
 
-    /// Tells the hello's writer that the receiver is taken.
+    /// Queues a Busy reply.
     pub fn refuse(
         &mut self,
         now: Time,
@@ -97,7 +99,8 @@ impl Responder {
         Ok(())
     }
 
-    /// The offer of at least `generation` whose keys open this note. All offers end with it.
+    /// Returns the offered epoch, of at least `generation`, whose keys decrypt this control packet.
+    /// If there is one, all offers are discarded.
     pub fn confirm(&mut self, path: usize, note: &[u8], generation: u64) -> Option<Offered> {
         let confirmed = self.offers().find(|Offered { agreement, generation: theirs, .. }| {
             u64::from(*theirs) >= generation
@@ -108,12 +111,12 @@ impl Responder {
         });
         let confirmed = confirmed?.clone();
         self.paths.iter_mut().for_each(|path| path.offered = None);
-        // Or a replay of the hello and the note would start this epoch a second time.
+        // With the old seed, a replayed initiation and control packet would start this epoch again.
         self.seed = self.entropy.secret();
         Some(confirmed)
     }
 
-    /// The bodies to send on every path.
+    /// Takes the queued replies, which the caller sends on every path.
     pub fn take_replies(&mut self) -> Vec<Vec<u8>> {
         std::mem::take(&mut self.replies)
     }

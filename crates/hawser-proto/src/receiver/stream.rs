@@ -1,4 +1,4 @@
-//! One epoch at the receiver: datagrams go into the decoder, and reports come out.
+//! The receive stream of one epoch: feeds packets to the decoder, and writes the reports.
 
 use std::collections::VecDeque;
 
@@ -19,15 +19,18 @@ use crate::{
     ReceiverStats, Role, Seq, TICK, Time, TimeDelta, WallOffset,
 };
 
-/// How far past the sender's own word a recoded datagram may reach. Further, and a relay could
-/// fill the decoder with equations that nothing would contradict.
+/// How many symbols a recoded packet may reach past the highest symbol that the sender has named.
+/// Without a limit, a relay could fill the decoder with equations that can never be verified.
 const RECODED_LEAD: u64 = 256;
-/// No relay has cause to mix more widely, and wide rows are dear to eliminate.
+/// The widest encoding window of a recoded packet, in symbols. No relay needs more, and wide rows
+/// make Gaussian elimination expensive.
 const RECODED_WIDTH: u64 = 1024;
-/// A missing symbol is not waited for once this many have followed it. The sender's window holds
-/// half of [`MAX_SPAN`], so no repair of it is still to be sent, and a slow path has had some grace.
+/// The receiver stops waiting for a missing symbol after this many later symbols. The sender's
+/// window holds half of [`MAX_SPAN`], so it sends no more repairs for that symbol. The extra eighth
+/// allows for a slow path.
 const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
-/// What a full decoder keeps. It is more, so that what was waiting has had its turn by then.
+/// Symbols that a full decoder keeps. This is more than [`LONGEST_WAIT`], so a symbol is delivered
+/// before it is dropped.
 const KEPT: u64 = MAX_SPAN * 3 / 4;
 
 pub struct RecvStream {
@@ -39,10 +42,11 @@ pub struct RecvStream {
     reserve: Reserve,
     /// One past the highest symbol that the sender has named.
     named: u64,
-    /// How far delivery had got at recent ticks.
+    /// The reassembler's next symbol number at each recent tick.
     progress: VecDeque<(Time, u64)>,
     order: Reassembler,
     pub clock: ClockBound,
+    /// Buffer for a decrypted control frame.
     note: Vec<u8>,
 }
 
@@ -50,11 +54,12 @@ struct Path {
     channel: PacketProtection,
     trust: PollutionCheck,
     recoded: u64,
-    /// The last heartbeat's arrival, and the bound on its age then.
+    /// Arrival time of the last heartbeat.
     heard: Option<Time>,
+    /// Upper bound on the last heartbeat's one-way delay.
     delay: TimeDelta,
     report_every: TimeDelta,
-    /// For a report between ticks.
+    /// When an extra report is due between ticks.
     report_at: Option<Time>,
 }
 
@@ -68,7 +73,7 @@ impl RecvStream {
             heard: None,
             delay: TimeDelta::ZERO,
             report_every: TICK,
-            // The sender is waiting for the first, to open the epoch.
+            // Report at once: the sender accepts no message until the first report arrives.
             report_at: Some(now),
         };
         Self {
@@ -140,7 +145,7 @@ impl RecvStream {
         let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
         self.make_room(equation.span().end);
         let added = self.add_equation(now, &equation, SENDERS_OWN, stats);
-        // One that seems to follow from the rows may only follow from a lie among them.
+        // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
         if !matches!(added, Added::Redundant | Added::Stale) {
             self.reserve.keep(equation.span(), content);
             self.solve(now, notices);
@@ -193,8 +198,8 @@ impl RecvStream {
         added
     }
 
-    /// Only a symbol that opens counts as solved. One that does not was mixed from a lie, and only
-    /// recoded datagrams can be lies.
+    /// Decodes what can be decoded. A symbol counts as decoded only if it authenticates. One that
+    /// does not came from a false equation, which only a recoded packet can be.
     fn solve(&mut self, now: Time, notices: &mut EventQueue) {
         while let Err(suspects) =
             self.decoder.solve(|number, padded| self.order.check(number, padded))
@@ -206,7 +211,7 @@ impl RecvStream {
                     self.paths[path].trust.suspect(now);
                 }
             }
-            // With no suspect it is the sender that is at fault, and its repairs would fail again.
+            // With no relay involved the sender is at fault, and its repairs would fail again.
             if suspects != SENDERS_OWN {
                 self.reserve.restore(&mut self.decoder);
             }
@@ -220,13 +225,14 @@ impl RecvStream {
         }
     }
 
-    /// The path now goes through another relay, which is not to blame for the last.
+    /// Resets the pollution check, because the path now goes through a different relay.
     pub fn change_relay(&mut self, path: usize) {
         self.paths[path].trust = PollutionCheck::default();
     }
 
-    /// Makes room for symbols up to `end`, in a stream so busy or after a gap so long that the
-    /// decoder cannot span a deadline. What has come and waits for its turn is never given up for it.
+    /// Makes room in the decoder for symbols up to `end`. This matters at very high rates and after
+    /// long gaps, when one deadline holds more symbols than the decoder. A received symbol that
+    /// waits for delivery is never dropped.
     fn make_room(&mut self, end: u64) {
         self.named = self.named.max(end);
         self.order.abandon_before(self.named - LONGEST_WAIT);
@@ -248,8 +254,10 @@ impl RecvStream {
         self.order.next()
     }
 
-    /// Symbols are kept for a deadline after their turn: a known one is still needed to cancel it
-    /// from slow repairs, and a missing one can still unlock live ones.
+    /// Verifies samples, drops old symbols and settles the loss counters.
+    ///
+    /// Symbols are kept for one deadline after delivery passes them. A known symbol is needed to
+    /// cancel it from late repairs, and a missing one can still help to decode newer symbols.
     pub fn tick(&mut self, now: Time, notices: &mut EventQueue) {
         for path in 0..self.paths.len() {
             if !self.paths[path].trust.audit(&mut self.decoder) {
@@ -295,7 +303,7 @@ impl RecvStream {
         self.paths.iter().filter_map(|path| path.report_at).chain(self.order.gives_up_at()).min()
     }
 
-    /// Adds this epoch's part of the counters.
+    /// Adds this epoch's packet counters to `stats`.
     pub fn add_tallies(&self, stats: &mut ReceiverStats) {
         for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
             let tally = path.channel.meter.counters();
@@ -305,6 +313,7 @@ impl RecvStream {
         }
     }
 
+    /// Sets the values in `stats` that describe the present state.
     pub fn add_readings(&self, now: Time, stats: &mut ReceiverStats) {
         stats.epoch = Some(self.epoch);
         stats.clock_uncertainty = self.clock.uncertainty();

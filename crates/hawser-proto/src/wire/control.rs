@@ -1,28 +1,29 @@
-//! What the ends say to each other within an epoch, sealed from end to end.
+//! Control frames: the sender's heartbeats and the receiver's reports. They are encrypted end to
+//! end under the epoch's keys.
 
 use super::{Reader, flags, span_bytes};
 use crate::replay::LossCounters;
 use crate::{DropReason, MAX_PATHS, Seq, Time, TimeDelta, WallOffset};
 
-/// From the sender, on every path. It numbers the losses that no later symbol would reveal, probes
-/// the path, and carries the clock samples.
+/// The sender's control frame, sent on every path. It reveals losses at the tail of the stream,
+/// probes the path, and carries the clock samples.
 #[derive(Clone, Copy, Debug)]
 pub struct Heartbeat {
     pub mark: HighWaterMark,
-    /// Nothing follows the mark, ever.
+    /// No message will follow the mark in this epoch.
     pub closing: bool,
     /// How often the sender wants a report on this path.
     pub report_every: TimeDelta,
     pub echo: Option<Echo>,
-    /// Present if the sender's operator claims a synchronised clock.
+    /// The sender's wall clock. Present if its operator claims that the clock is synchronised.
     pub wall: Option<WallOffset>,
-    /// A mark from nearly a deadline ago, again. If the heartbeats of that time were lost, the
-    /// losses of that time would otherwise wait for the deadline of whatever came next.
+    /// A repeat of the mark from almost one deadline ago. If the heartbeats of that time were lost,
+    /// losses from that time would otherwise be reported only at the deadline of the next message.
     pub earlier: Option<HighWaterMark>,
 }
 
-/// How far the sender had got. Each message before `seq` is in a symbol before `symbol`, or was
-/// shed, and was sent by `at`.
+/// How far the sender had got at time `at`. Every message before `seq` was sent by then, and is
+/// either in a symbol before `symbol` or was shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HighWaterMark {
     pub at: Time,
@@ -42,13 +43,13 @@ impl HighWaterMark {
     }
 }
 
-/// One report's crossing, on both clocks.
+/// The departure and arrival times of one report, which the sender returns as a clock sample.
 #[derive(Clone, Copy, Debug)]
 pub struct Echo {
     pub path: usize,
-    /// By the receiver's clock; no later than it left.
+    /// Departure time on the receiver's clock. It is never later than the true departure.
     pub left: Time,
-    /// By the sender's clock; no earlier than it arrived.
+    /// Arrival time on the sender's clock. It is never earlier than the true arrival.
     pub arrived: Time,
 }
 
@@ -93,23 +94,24 @@ impl Heartbeat {
     }
 }
 
-/// From the receiver, on every path: what every path is doing. It names no symbol or message.
+/// The receiver's control frame, sent on every path. It has statistics for all paths. It is not an
+/// acknowledgement: it names no symbol or message.
 #[derive(Clone, Debug)]
 pub struct Report {
     pub at: Time,
     pub paths: [PathReport; MAX_PATHS],
 }
 
-/// One path's part of a [`Report`]. The totals run from the start of the epoch, so that a lost
-/// report loses nothing.
+/// One path's part of a [`Report`]. The counters are cumulative from the start of the epoch, so the
+/// next report replaces a lost one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PathReport {
     pub tally: LossCounters,
-    /// Recoded datagrams taken in.
+    /// Recoded packets accepted.
     pub recoded: u64,
-    /// The bound on the last heartbeat's age when it came; zero if there is none yet.
+    /// One-way delay: the upper bound on the last heartbeat's age on arrival. Zero if unknown.
     pub delay: TimeDelta,
-    /// The relay's recoded datagrams are being ignored.
+    /// The receiver is ignoring this path's recoded packets.
     pub shut_out: bool,
 }
 
@@ -131,7 +133,7 @@ impl Report {
         let mut reader = Reader::new(text);
         let mut report = Self { at: reader.time()?, paths: Default::default() };
         for path in &mut report.paths[..paths] {
-            // The receiver may have fewer paths than the sender. The rest are simply silent.
+            // The receiver may have fewer paths than the sender. The others stay silent.
             if reader.is_empty() {
                 break;
             }

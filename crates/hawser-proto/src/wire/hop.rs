@@ -1,18 +1,20 @@
-//! The messages that cross one hop: between an end and its relay, or the end that listens.
+//! The packets of the hop layer, between an end and its relay or the end that listens.
 
 use super::{Reader, flags, span_bytes};
 use crate::crypto::TAG_LEN;
 use crate::{DropReason, PathConfig, Rate, StreamConfig, Time, TimeDelta, TokenClaims};
 
-/// Travels in every knock, and is part of every key.
+/// The protocol version. Every Initial carries it.
 const VERSION: u8 = 1;
 
-/// Asks for a [`Cookie`]. It is longer than its answer, so it cannot amplify.
+/// Asks for a [`Cookie`]. It is longer than its answer, so it cannot be used for amplification
+/// (compare RFC 9000, section 8.1).
 #[derive(Clone, Copy, Debug)]
 pub struct Initial {
     pub terms: TokenClaims,
     pub nonce: u64,
-    /// When the session that the caller has was issued, or zero if it wants a new one.
+    /// The issue time of the session that the client wants to keep, or zero for a new session. In
+    /// an [`InitialWithCookie`], the issue time of the cookie.
     pub session: Time,
 }
 
@@ -36,7 +38,7 @@ impl Initial {
     }
 }
 
-/// Proves that its bearer lately received a datagram at its address.
+/// Proves that the client recently received a datagram at its address.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cookie {
     pub issued: Time,
@@ -44,8 +46,8 @@ pub struct Cookie {
     pub mac: [u8; TAG_LEN],
 }
 
-/// Stands for the address that a door saw a call come from. It is the same at any door of the pool,
-/// and after a restart.
+/// A keyed hash of the address that the server saw an Initial come from. All relays of a pool
+/// compute the same value, also after a restart, so the client can tell when its address changes.
 pub type ObservedAddress = [u8; TAG_LEN / 2];
 
 impl Cookie {
@@ -54,12 +56,12 @@ impl Cookie {
     }
 }
 
-/// The answer to a [`Initial`], or to a [`InitialWithCookie`] that is refused.
+/// The answer to an [`Initial`], or to an [`InitialWithCookie`] that is refused.
 #[derive(Clone, Copy, Debug)]
 pub enum CookieReply {
-    /// Join with this.
+    /// Repeat the Initial with this cookie.
     Cookie(Cookie),
-    /// Another end holds the seat.
+    /// Another process holds this end's session.
     Taken,
 }
 
@@ -79,11 +81,11 @@ impl CookieReply {
     }
 }
 
-/// What follows a repeat of the [`Initial`], whose `session` is now the cookie's time of issue.
+/// The fields that follow an [`Initial`] when it is repeated with a cookie.
 #[derive(Clone, Copy, Debug)]
 pub struct InitialWithCookie {
     pub cookie_mac: [u8; TAG_LEN],
-    /// Drawn when the end starts, so that a second process with the same pass can be told apart.
+    /// Random id of the client's process. It tells apart two processes that hold the same token.
     pub instance: u64,
     pub report: HopReport,
 }
@@ -101,26 +103,27 @@ impl InitialWithCookie {
     }
 }
 
-/// All that a relay knows of a stream: what each end tells it, ten times a second.
+/// The client's Status packet, sent ten times a second. It is all that a relay knows about a
+/// stream.
 #[derive(Clone, Copy, Debug)]
 pub struct HopReport {
     pub generation: u32,
-    /// This end hears the other, so it outranks a rival of its generation that does not.
+    /// This end hears the other end. It then outranks a rival of the same generation that does not.
     pub in_touch: bool,
-    /// A sender would like to move here, and asks for room to be kept.
+    /// The sender wants to migrate to this relay, and asks it to reserve capacity.
     pub moving_in: bool,
     pub rate: Rate,
     pub mtu: u16,
-    /// How long a datagram from this end may wait at the relay and still be of use.
+    /// How long a packet from this end may wait at the relay and still be useful.
     pub horizon: TimeDelta,
-    /// The share lost from the relay to this end.
+    /// Packet loss rate from the relay to this end, from 0 to 1.
     pub loss: f64,
-    /// The recoded datagrams that a sender wants for each that the receiver's hop loses.
+    /// Recoded packets that the sender wants for each packet lost on the receiver's hop.
     pub recoding_ratio: u8,
 }
 
 impl HopReport {
-    /// What an end can say from its configuration alone.
+    /// A report with only the values that come from the configuration.
     pub fn new(stream: &StreamConfig, path: &PathConfig, in_touch: bool) -> Self {
         let (generation, horizon) = (stream.generation, stream.deadline);
         Self {
@@ -135,6 +138,7 @@ impl HopReport {
         }
     }
 
+    /// Orders processes that compete for one session. The higher rank wins.
     pub fn rank(&self) -> (u32, bool) {
         (self.generation, self.in_touch)
     }
@@ -164,14 +168,14 @@ impl HopReport {
     }
 }
 
-/// A relay's answer to a [`HopReport`]. It only guides the choice of relay.
+/// The server's Status packet, which answers a [`HopReport`]. It only guides the choice of relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStatus {
-    /// The other end has joined too.
+    /// The other end also has a session at this relay.
     pub peer_present: bool,
-    /// The relay is full or draining, and would have this stream go elsewhere.
+    /// The relay is full or draining, and asks this stream to use another relay.
     pub refusing: bool,
-    /// It counts the stream as its own, so it will forward it.
+    /// The relay has admitted the stream, and will forward it.
     pub carrying: bool,
 }
 

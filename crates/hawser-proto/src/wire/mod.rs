@@ -1,4 +1,4 @@
-//! The bytes of every datagram. Parsing is all here: hostile input becomes a checked value or
+//! The wire format. All parsing is in this module: hostile input becomes a checked value or
 //! [`DropReason::Malformed`]. Integers are big-endian.
 
 pub mod control;
@@ -9,42 +9,42 @@ use std::net::SocketAddr;
 
 use crate::{DropReason, Role, StreamId, Time, TimeDelta};
 
-/// Every datagram has its stream's id at this offset, as four big-endian bytes, so that the kernel
-/// can steer it to the stream's thread.
+/// Offset of the stream id (four bytes, big-endian) in every datagram. The kernel reads it to steer
+/// each datagram to its stream's thread.
 pub const STREAM_ID_OFFSET: usize = 1;
 
-/// Where symbol numbers and path counters start: just below the point where their short forms wrap
-/// and their keys are renewed, so that every run, however short, goes through both.
+/// The first symbol number, and the first packet number of a path. It is just below 2^32, so even a
+/// short run tests the wrap of the truncated numbers and a key update.
 pub const FIRST_NUMBER: u64 = (1 << 32) - 500;
 
-/// The most that IP and UDP headers take.
+/// Size of the IPv6 and UDP headers, in bytes.
 pub const MAX_IP_OVERHEAD: usize = 48;
 
-/// The stream that a datagram claims to be for, and the end that it is travelling towards.
+/// The stream that a datagram claims to belong to, and the end that it travels towards.
 pub fn addressee(datagram: &[u8]) -> Result<(StreamId, Role), DropReason> {
     Header::parse(datagram).map(|header| (header.stream, header.towards))
 }
 
-/// What a datagram of `len` bytes costs on the way to or from `address`.
+/// Size of a datagram of `len` bytes with the IP and UDP headers for `address`.
 pub fn wire_len(address: SocketAddr, len: usize) -> usize {
     len + if address.ip().to_canonical().is_ipv4() { 28 } else { MAX_IP_OVERHEAD }
 }
 
-/// What a datagram is.
+/// The packet type.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    // These cross one hop.
+    // The hop layer's own packets.
     Initial,
     CookieReply,
     InitialWithCookie,
     Status,
-    // These are carried from end to end.
+    // Forwarded from end to end.
     Initiation,
     Response,
     Control,
     Source,
     Repair,
-    // This goes from a relay to the receiver.
+    // Written by a relay for the receiver.
     Recoded,
 }
 
@@ -63,7 +63,7 @@ impl Kind {
     ];
 }
 
-/// How every datagram starts.
+/// The header of every datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub kind: Kind,
@@ -92,18 +92,18 @@ impl Header {
         [(self.kind as u8) << 4 | towards << 3 | self.path as u8, a, b, c, d]
     }
 
-    /// The same way, with another kind.
+    /// A header in the same direction, with another packet type.
     pub fn with(self, kind: Kind) -> Self {
         Self { kind, ..self }
     }
 
-    /// The opposite way.
+    /// A header in the opposite direction.
     pub fn answer(self, kind: Kind) -> Self {
         Self { kind, towards: self.towards.peer(), ..self }
     }
 }
 
-/// Takes fields off the front of some bytes.
+/// Reads fields from the front of a byte slice.
 pub struct Reader<'a>(&'a [u8]);
 
 impl<'a> Reader<'a> {
@@ -137,7 +137,7 @@ impl<'a> Reader<'a> {
         self.array().map(u64::from_be_bytes)
     }
 
-    /// A number or a time. The limit leaves room to add and subtract a few without overflow.
+    /// An integer below 2^62, as in QUIC. A few such values can be added without overflow.
     pub fn u62(&mut self) -> Result<u64, DropReason> {
         Some(self.u64()?).filter(|value| value >> 62 == 0).ok_or(DropReason::Malformed)
     }
@@ -169,17 +169,17 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Some flags in one byte, the first in its lowest bit.
+/// Packs flags into one byte, with the first in the lowest bit.
 pub fn flags<const N: usize>(set: [bool; N]) -> u8 {
     set.iter().rev().fold(0, |byte, &flag| byte << 1 | u8::from(flag))
 }
 
-/// A span as whole microseconds, up to 71 minutes.
+/// Encodes a duration as whole microseconds. It saturates at 71 minutes.
 pub fn span_bytes(span: TimeDelta) -> [u8; 4] {
     u32::try_from(span.as_micros()).unwrap_or(u32::MAX).to_be_bytes()
 }
 
-/// Splits the tag or MAC off the end of some bytes.
+/// Splits the tag or MAC off the end of a packet.
 pub fn split_tag<const N: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; N]), DropReason> {
     bytes.split_last_chunk().ok_or(DropReason::Malformed)
 }

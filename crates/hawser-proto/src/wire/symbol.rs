@@ -1,12 +1,13 @@
-//! A symbol: the sealed unit that is coded. It holds a few small messages, one message, or part of
-//! a long one.
+//! A source symbol (RFC 8681): the encrypted unit that FEC works on. It holds several small
+//! messages, one message, or a fragment of a long message.
 //!
 //! ```text
 //! length:2  stamp:4  sealed( first message number:4  { flags and length:2  bytes }... )  tag:16
 //! ```
 //!
-//! The length is there because a decoded symbol comes padded. The stamp is in the clear so that a
-//! waiting symbol's deadline is known without opening it; the seal binds all 64 bits of it.
+//! The length is needed because a decoded symbol is padded with zeros. The timestamp is not
+//! encrypted, so that a waiting symbol's deadline is known without decrypting it. All 64 bits of
+//! the timestamp are authenticated as associated data.
 
 use hawser_codec::widen;
 
@@ -16,10 +17,10 @@ use crate::{DropReason, Seq, Time, TimeDelta};
 
 const CLEAR_LEN: usize = 6;
 const NUMBER_LEN: usize = 4;
-/// What a symbol adds to the pieces in it.
+/// Bytes that a symbol adds to the pieces in it.
 pub const OVERHEAD: usize = CLEAR_LEN + NUMBER_LEN + TAG_LEN;
 
-/// A message, or part of one.
+/// A whole message, or a fragment of one.
 #[derive(Clone, Copy, Debug)]
 pub struct Piece<'a> {
     pub begins: bool,
@@ -45,16 +46,16 @@ impl<'a> Piece<'a> {
     }
 }
 
-/// What a symbol says of the pieces in it.
+/// The message number and send time of a symbol's pieces.
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
     /// The number of the first piece's message. Each later piece begins the next.
     pub seq: Seq,
-    /// By the sender's clock; none of them was sent earlier.
+    /// Send time of the oldest piece, on the sender's clock.
     pub sent_at: Time,
 }
 
-/// Fills `symbol`, which is [`OVERHEAD`] longer than the encoded pieces in `parts`.
+/// Encrypts the encoded pieces in `parts` into `symbol`, which is [`OVERHEAD`] bytes longer.
 pub fn seal(keys: &mut Keyring, number: u64, label: Label, parts: [&[u8]; 2], symbol: &mut [u8]) {
     let (len, stamp) = (symbol.len(), label.sent_at.as_nanos() / 1_000);
     let (clear, rest) = symbol.split_at_mut(CLEAR_LEN);
@@ -69,7 +70,7 @@ pub fn seal(keys: &mut Keyring, number: u64, label: Label, parts: [&[u8]; 2], sy
     tag.copy_from_slice(&keys.cipher(number).seal(number, &stamp.to_be_bytes(), text));
 }
 
-/// A symbol that has not been opened.
+/// A symbol that is parsed, but not yet decrypted or authenticated.
 #[derive(Clone, Copy, Debug)]
 pub struct Sealed<'a> {
     stamp: u64,
@@ -77,7 +78,8 @@ pub struct Sealed<'a> {
 }
 
 impl<'a> Sealed<'a> {
-    /// `padded` may run on in zeros. `near` is a recent time on the sender's clock.
+    /// `padded` may end in zero padding. `near` is a recent time on the sender's clock, used to
+    /// expand the truncated timestamp.
     pub fn parse(padded: &'a [u8], near: Time) -> Result<Self, DropReason> {
         let mut reader = Reader::new(padded);
         let len = usize::from(reader.u16()?);
@@ -86,7 +88,7 @@ impl<'a> Sealed<'a> {
             return Err(DropReason::Malformed);
         }
         let sealed = reader.take(len - CLEAR_LEN)?;
-        // A false equation could leave the symbol whole and its padding not. Better to know.
+        // A false equation can corrupt only the padding, which the tag does not cover.
         if reader.rest().iter().any(|&byte| byte != 0) {
             return Err(DropReason::Malformed);
         }
@@ -101,7 +103,8 @@ impl<'a> Sealed<'a> {
         Time::default() + TimeDelta::from_micros(self.stamp)
     }
 
-    /// Opens it into `text`, where its pieces then start at [`FIRST_PIECE`].
+    /// Decrypts the symbol into `text`, where its pieces start at [`FIRST_PIECE`]. Returns `None`
+    /// if it is not authentic.
     pub fn open(
         &self,
         keys: &mut Keyring,
@@ -117,5 +120,5 @@ impl<'a> Sealed<'a> {
     }
 }
 
-/// Where the pieces start in an opened symbol.
+/// Offset of the first piece in a decrypted symbol.
 pub const FIRST_PIECE: usize = NUMBER_LEN;

@@ -1,8 +1,8 @@
-//! From symbols to the application's view: every number exactly once, ascending, each either
-//! delivered in time or reported lost.
+//! Turns symbols into messages. Every message number is reported exactly once, in ascending order,
+//! as delivered in time or as lost.
 //!
-//! Only two things declare a loss, and the sender sealed both: a later message's number, and a
-//! heartbeat's [`HighWaterMark`].
+//! Only two things declare a loss, and the sender has authenticated both: a later message's number,
+//! and a heartbeat's [`HighWaterMark`].
 
 #[cfg(test)]
 mod tests;
@@ -22,10 +22,11 @@ use crate::wire::control::HighWaterMark;
 use crate::wire::symbol::{FIRST_PIECE, Label, Piece, Sealed};
 use crate::{GUARD, MAX_MESSAGE, Seq, Time};
 
-/// Marks wait one deadline each. Beyond this many they are dropped, and a later one says the same.
+/// The most high-water marks that are queued; each waits for one deadline. Further marks are
+/// dropped, which is safe because a later mark includes them.
 const MAX_MARKS: usize = 1024;
 
-/// What the application is to be told next.
+/// The next result for the application.
 pub enum Step {
     /// The bytes are in [`Reassembler::payload`].
     Deliver {
@@ -41,35 +42,35 @@ pub enum Step {
 
 pub struct Reassembler {
     keys: Keyring,
-    /// The next symbol to open.
+    /// Number of the next symbol to decrypt.
     head: u64,
     /// Missing symbols before this one are not waited for.
     abandoned: u64,
-    /// The next number to tell the application of.
+    /// The next message number to report to the application.
     next: Seq,
-    /// Numbers from `next` up to this one are lost. They are told as one range.
+    /// Messages from `next` up to this one are lost. They are reported as one range.
     lost_until: Seq,
-    /// The symbol before `head`, opened.
+    /// The symbol before `head`, decrypted.
     opened: Opened,
-    /// A long message, as far as it has come.
+    /// A fragmented message that is partly reassembled, in `assembly`.
     partial: Option<Partial>,
     assembly: Vec<u8>,
     ready: Option<Ready>,
-    /// Where in `opened.text` the last delivery lies; `None` if it is in `assembly`.
+    /// Position of the last delivered message in `opened.text`; `None` if it is in `assembly`.
     payload: Option<Range<usize>>,
     marks: VecDeque<HighWaterMark>,
-    /// The newest mark, against which short stamps and numbers are read.
+    /// The newest mark. Truncated timestamps and message numbers are expanded relative to it.
     latest: HighWaterMark,
     closing: bool,
     gives_up_at: Option<Time>,
-    /// The symbols from `head` on that had to be decoded, ascending.
+    /// Numbers of the symbols from `head` on that FEC recovered, ascending.
     decoded: VecDeque<u64>,
     scratch: Vec<u8>,
 }
 
 struct Opened {
     text: Vec<u8>,
-    /// Where the next piece starts, and its label.
+    /// Offset of the next piece in `text`.
     at: usize,
     label: Label,
     repaired: bool,
@@ -77,12 +78,12 @@ struct Opened {
 
 struct Partial {
     seq: Seq,
-    /// The `head` at which the next piece must come.
+    /// The value that `head` must have when the next fragment is read.
     head: u64,
     repaired: bool,
 }
 
-/// A whole message whose turn it is.
+/// A complete message that is next in order.
 #[derive(Clone, Copy)]
 struct Ready {
     label: Label,
@@ -120,7 +121,7 @@ impl Reassembler {
         self.next
     }
 
-    /// When the missing symbol at the head will have been waited for long enough.
+    /// When the reassembler stops waiting for the missing symbol at `head`.
     pub fn gives_up_at(&self) -> Option<Time> {
         self.gives_up_at
     }
@@ -134,7 +135,7 @@ impl Reassembler {
             self.latest = mark;
             self.closing |= closing;
         }
-        // One that was overtaken still counts: it may be the only date on a quick path's outage.
+        // Keep a reordered mark too. It may be the only one that dates an outage of a faster path.
         let place = self.marks.partition_point(|earlier| earlier.seq < mark.seq);
         if let Some(same) = self.marks.get_mut(place).filter(|later| later.seq == mark.seq) {
             same.at = same.at.min(mark.at);
@@ -143,12 +144,12 @@ impl Reassembler {
         }
     }
 
-    /// Waits no longer for any missing symbol before this one, whatever its deadline.
+    /// Stops waiting for missing symbols before this one, whatever their deadlines.
     pub fn abandon_before(&mut self, symbol: u64) {
         self.abandoned = symbol;
     }
 
-    /// The true length of a symbol that the decoder has solved, if it is authentic.
+    /// Authenticates a decoded symbol, and returns its length without padding.
     pub fn check(&mut self, number: u64, padded: &[u8]) -> Option<usize> {
         let sealed = Sealed::parse(padded, self.latest.at).ok()?;
         sealed.open(&mut self.keys, number, self.latest.seq, &mut self.scratch)?;
@@ -158,7 +159,7 @@ impl Reassembler {
         Some(sealed.unpadded_len())
     }
 
-    /// The deadline of a symbol that the decoder has.
+    /// The deadline of a symbol that the decoder holds.
     pub fn valid_until(
         &self,
         now: Time,
@@ -174,7 +175,7 @@ impl Reassembler {
 
     pub fn step(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> Step {
         self.gives_up_at = None;
-        // The first symbols can overtake the heartbeat that brings the first clock sample.
+        // The first symbols can arrive before the heartbeat with the first clock sample.
         while clock.is_known() {
             if let Some(Ready { label: Label { seq, sent_at }, repaired }) = self.ready {
                 match clock
@@ -210,6 +211,7 @@ impl Reassembler {
         Step::Lose(std::mem::replace(&mut self.next, self.lost_until)..self.lost_until)
     }
 
+    /// Reads the next piece of the decrypted symbol. Returns whether there was one.
     fn take_piece(&mut self) -> bool {
         let Opened { text, at, label: next_label, repaired } = &mut self.opened;
         let Ok(piece) = Piece::parse(&text[*at..]) else { return false };
@@ -221,7 +223,7 @@ impl Reassembler {
         if label.seq < self.lost_until {
             return true;
         }
-        // Symbols are opened in order, so whatever came before this message is not coming.
+        // Symbols are read in order, so any earlier message that is not complete is lost.
         self.lost_until = label.seq;
         let repaired = *repaired || partial.as_ref().is_some_and(|partial| partial.repaired);
         if piece.begins && piece.ends {
@@ -243,6 +245,7 @@ impl Reassembler {
         true
     }
 
+    /// Decrypts the symbol at `head`. Returns whether the decoder had it.
     fn open_head(&mut self, decoder: &Decoder) -> bool {
         let Some(symbol) = decoder.symbol(self.head) else { return false };
         let (number, opened) = (self.head, &mut self.opened);
@@ -261,7 +264,8 @@ impl Reassembler {
         true
     }
 
-    /// With nothing to open at the head: waits for it until waiting would cost whatever is next.
+    /// Handles a missing symbol at `head`: waits for it until the next message's deadline is near,
+    /// then skips it. Returns whether there was progress.
     fn pass_hole(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> bool {
         if let Some(mark) = self.marks.pop_front_if(|mark| mark.symbol <= self.head) {
             self.lost_until = self.lost_until.max(mark.seq);

@@ -35,7 +35,7 @@ impl Scene {
         self.decoder.add_source(number, &sealed);
     }
 
-    /// All that the application is told at this time.
+    /// Everything that is reported to the application at this time.
     fn told(&mut self, now: u64) -> Vec<String> {
         let (clock, mut told) = (ClockBound::exact(self.agreement.offer.deadline), Vec::new());
         loop {
