@@ -8,7 +8,7 @@ that has the right keys and says the wrong things.
 ## The design
 
 We did not want a switch that turns verification off: it would fuzz other code than we ship, and could be shipped. So the fuzzer
-gets real keys. `hawser_proto::insider`, behind a feature, joins hops and shakes hands honestly, and then signs whatever it is given.
+gets real keys. `hawser_proto::testing`, behind a feature, joins hops and shakes hands honestly, and then signs whatever it is given.
 An input is a script of moves. Every field is honest unless the script says otherwise, so a few bytes reach an epoch.
 
 | target | the adversary | checked, besides panics, overflows and hangs |

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use hawser_codec::{Equation, Recoder};
-use hawser_proto::insider::Carried;
+use hawser_proto::testing::HopPayload;
 use hawser_proto::{
     ConnectionEvent, Epoch, MAX_MESSAGE, Receiver, Sender, StreamConfig, Time, TimeDelta,
 };
@@ -49,8 +49,8 @@ struct World {
     receiver: Scene<Receiver>,
     paths: Vec<Conduct>,
     /// All that each end has ever sent.
-    forth: Vec<Carried>,
-    back: Vec<Carried>,
+    forth: Vec<HopPayload>,
+    back: Vec<HopPayload>,
     application: Application,
     /// The sender's.
     epoch: Epoch,
@@ -157,7 +157,7 @@ impl World {
     fn recode(&mut self, tape: &mut Tape<'_>, path: usize) {
         let (mut recoder, mut near, mut tag) = (Recoder::new(64), FIRST, &[0, 0][..]);
         let recent = &self.forth[self.forth.len().saturating_sub(1 + tape.len(200))..];
-        for Carried { kind, body, .. } in
+        for HopPayload { kind, body, .. } in
             recent.iter().filter(|it| [SOURCE, REPAIR].contains(&it.kind))
         {
             let content = &body[4..body.len() - 8];
@@ -186,10 +186,10 @@ impl World {
 }
 
 fn forward(
-    carried: Carried,
+    carried: HopPayload,
     way: impl Fn(&mut Conduct) -> &mut u8,
     paths: &mut [Conduct],
-    record: &mut Vec<Carried>,
+    record: &mut Vec<HopPayload>,
     to: &mut Scene<impl End>,
 ) {
     let dropping = way(&mut paths[carried.path]);
@@ -201,11 +201,11 @@ fn forward(
 }
 
 /// Sends a stretch of the record again: late, altered, on another path or as another kind.
-fn replay(tape: &mut Tape<'_>, record: &[Carried], to: &mut Scene<impl End>) {
+fn replay(tape: &mut Tape<'_>, record: &[HopPayload], to: &mut Scene<impl End>) {
     let skipped = tape.len(record.len());
     let from = if tape.rarely() { skipped } else { record.len() - skipped };
     let crooked = tape.flag();
-    for Carried { kind, path, body } in record[from..].iter().take(1 + tape.below(32)).cloned() {
+    for HopPayload { kind, path, body } in record[from..].iter().take(1 + tape.below(32)).cloned() {
         if crooked {
             let kind = if tape.rarely() { tape.below(KINDS) as u8 } else { kind };
             let path = if tape.rarely() { to.path(tape) } else { path };

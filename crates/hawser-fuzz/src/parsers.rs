@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use hawser_codec::{Equation, MAX_NAMED, MAX_SPAN};
 use hawser_daemon::adapters::udp::frame::Frame;
-use hawser_proto::insider::parse_as_everything;
+use hawser_proto::testing::parse_as_everything;
 use hawser_proto::{StreamConfig, Time};
 
 use crate::forge::FIRST;

@@ -1,7 +1,7 @@
 //! A real receiver, and a sender with the right keys and no scruples.
 
 use hawser_codec::{Encoder, MAX_NAMED};
-use hawser_proto::insider::Voice;
+use hawser_proto::testing::TestPeer;
 use hawser_proto::{Receiver, Role, TimeDelta, WallOffset};
 
 use crate::forge::{self, FIRST, HELLO, NOTE, RECODED, REPAIR, SOURCE, WELCOME};
@@ -19,7 +19,7 @@ pub fn receiver(input: &[u8]) {
         Receiver::new(config, [0xee; 32], START)
     });
     scene.end.set_wall_offset(WallOffset(0));
-    let (voice, window) = (Voice::new(&theirs, Role::Sender), Encoder::new(FIRST, LONGEST));
+    let (voice, window) = (TestPeer::new(&theirs, Role::Sender), Encoder::new(FIRST, LONGEST));
     let mut sender = HostileSender { scene, voice, window, seq: 0 };
     let mut application = Application::default();
     sender.shake_hands(tape);
@@ -37,7 +37,7 @@ pub fn receiver(input: &[u8]) {
 /// Its clock is the receiver's, unless the script says otherwise.
 struct HostileSender {
     scene: Scene<Receiver>,
-    voice: Voice,
+    voice: TestPeer,
     window: Encoder,
     seq: u64,
 }
@@ -56,7 +56,7 @@ impl HostileSender {
             }
             26 => self.say(tape.pick(&[NOTE, SOURCE, REPAIR]), path, tape.bytes()),
             27 => {
-                let counter = self.voice.counter(path);
+                let counter = self.voice.packet_number(path);
                 counter
                     .into_iter()
                     .for_each(|counter| *counter = tape.number(*counter) % (1 << 63));
@@ -78,7 +78,7 @@ impl HostileSender {
     fn shake_hands(&mut self, tape: &mut Tape<'_>) {
         let current = if tape.rarely() { self.voice.epoch() } else { 0 };
         let offer = forge::offer(tape, &self.scene.config);
-        let hello = self.voice.hello(tape.pick(&[0, 1, 2, u32::MAX]), current, &offer);
+        let hello = self.voice.initiation(tape.pick(&[0, 1, 2, u32::MAX]), current, &offer);
         (0..self.scene.config.paths.len())
             .for_each(|path| self.scene.send(HELLO, path, hello.clone()));
         self.scene.wait(TimeDelta::ZERO);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use hawser_codec::Equation;
-use hawser_proto::insider::{Carried, Hops, sign_call};
+use hawser_proto::testing::{HopPayload, TestHops, sign_initial};
 use hawser_proto::*;
 
 use crate::forge::{self, CHALLENGE, FIRST, JOIN, KINDS, KNOCK, RECODED, REPAIR, SOURCE, STATUS};
@@ -73,7 +73,7 @@ struct World {
 
 struct Caller {
     pass: Token,
-    hops: Option<Hops>,
+    hops: Option<TestHops>,
     /// Which of its addresses it has now.
     from: usize,
     /// Its next symbol number.
@@ -119,7 +119,7 @@ impl World {
         let TokenClaims { stream: id, role, .. } = pass.terms();
         let config = routed(&self.stream, &Route::Relays { pool, pass: pass.clone() });
         let config = StreamConfig { id, generation: tape.below(2) as u32, ..config };
-        *hops = Some(Hops::new(&config, role, [tape.byte() ^ caller as u8; 32]));
+        *hops = Some(TestHops::new(&config, role, [tape.byte() ^ caller as u8; 32]));
         (0..3).for_each(|_| self.poll(caller));
     }
 
@@ -161,7 +161,7 @@ impl World {
             forge::fields(tape, &[(1, self.last_call[0].into()), (4, stream.0.into()), (1, 1)]);
         let (rate, expires) = (terms.rate.0.to_be_bytes(), terms.expires.to_be_bytes());
         let signed = [&header[..], &stream.0.to_be_bytes(), &[role as u8], &rate, &expires, tail];
-        let call = sign_call(&secret(0).issue(terms), &tape.spoil(signed.concat()));
+        let call = sign_initial(&secret(0).issue(terms), &tape.spoil(signed.concat()));
         self.hear(caller, &call, tape.pause());
     }
 
@@ -171,7 +171,7 @@ impl World {
 
     fn say(&mut self, caller: usize, kind: u8, body: Vec<u8>, age: TimeDelta) {
         self.speak(caller, age, |hops, _, outbox| {
-            hops.send(&Carried { kind, path: 0, body }, outbox)
+            hops.send(&HopPayload { kind, path: 0, body }, outbox)
         });
     }
 
@@ -179,7 +179,7 @@ impl World {
         &mut self,
         caller: usize,
         age: TimeDelta,
-        act: impl FnOnce(&mut Hops, Time, &mut Outbox),
+        act: impl FnOnce(&mut TestHops, Time, &mut Outbox),
     ) {
         let Some(hops) = &mut self.callers[caller].hops else { return };
         let mut outbox = Outbox::default();
@@ -215,7 +215,7 @@ impl World {
             );
             let hops = self.callers[caller].hops.as_mut();
             let carried = hops.and_then(|hops| hops.receive(self.now, address(0), datagram));
-            if let Some(Carried { kind: RECODED, body, .. }) = carried {
+            if let Some(HopPayload { kind: RECODED, body, .. }) = carried {
                 Equation::parse(&body[2..], FIRST).expect("a recoded datagram holds an equation");
             }
         }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use hawser_proto::insider::{Carried, Hops, direct_secret, sign_challenge};
+use hawser_proto::testing::{HopPayload, TestHops, direct_secret, sign_cookie_reply};
 use hawser_proto::*;
 
 use crate::forge::{self, CHALLENGE, JOIN, KINDS, KNOCK, STATUS};
@@ -91,11 +91,11 @@ pub struct Scene<E> {
     pub end: E,
     pub now: Time,
     /// What the end has sent across its hops, for the target to take.
-    pub heard: Vec<Carried>,
+    pub heard: Vec<HopPayload>,
     /// The end's own.
     pub config: StreamConfig,
     /// The adversary, once for each address that the end may deal with.
-    doors: Vec<Hops>,
+    doors: Vec<TestHops>,
     /// The one that the adversary sends through, and those that have gone deaf.
     door: usize,
     deaf: u8,
@@ -121,7 +121,7 @@ impl<E: End> Scene<E> {
             _ => (pool(&pass, u8::MAX), Route::Listen, DOORS),
         };
         let (config, theirs) = (routed(ours, &route), routed(theirs, &facing));
-        let door = |door| Hops::new(&theirs, E::ROLE.peer(), [door as u8; 32]);
+        let door = |door| TestHops::new(&theirs, E::ROLE.peer(), [door as u8; 32]);
         let (end, doors) = (start(config.clone()), (0..doors).map(door).collect());
         let (heard, call) = (Vec::new(), Vec::new());
         let mut scene = Self { end, now, heard, config, doors, door: 0, deaf: 0, pass, call };
@@ -155,10 +155,12 @@ impl<E: End> Scene<E> {
     }
 
     pub fn send(&mut self, kind: u8, path: usize, body: Vec<u8>) {
-        self.through(self.door, |hops, _, outbox| hops.send(&Carried { kind, path, body }, outbox));
+        self.through(self.door, |hops, _, outbox| {
+            hops.send(&HopPayload { kind, path, body }, outbox)
+        });
     }
 
-    fn through(&mut self, door: usize, act: impl FnOnce(&mut Hops, Time, &mut Outbox)) {
+    fn through(&mut self, door: usize, act: impl FnOnce(&mut TestHops, Time, &mut Outbox)) {
         let mut outbox = Outbox::default();
         act(&mut self.doors[door], self.now, &mut outbox);
         outbox.iter().for_each(|(_, datagram)| self.end.hear(self.now, address(door), datagram));
@@ -201,7 +203,7 @@ impl<E: End> Scene<E> {
         let first = CHALLENGE << 4 | (self.call[0] & 15) ^ 8;
         let signed = [&[first], &self.call[1..5], tape.bytes()].concat();
         let from = address(tape.below(self.doors.len()));
-        self.end.hear(self.now, from, &sign_challenge(&self.pass, nonce, &signed));
+        self.end.hear(self.now, from, &sign_cookie_reply(&self.pass, nonce, &signed));
     }
 }
 

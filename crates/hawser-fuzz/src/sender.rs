@@ -1,6 +1,6 @@
 //! A real sender, and a receiver with the right keys and no scruples.
 
-use hawser_proto::insider::Voice;
+use hawser_proto::testing::TestPeer;
 use hawser_proto::{
     ConnectionEvent, MAX_MESSAGE, Role, SendError, Sender, Seq, TimeDelta, WallOffset,
 };
@@ -25,7 +25,7 @@ pub fn sender(input: &[u8]) {
     let mut receiver = HostileReceiver {
         seen: vec![Seen::default(); ours.paths.len()],
         scene,
-        voice: Voice::new(&theirs, Role::Receiver),
+        voice: TestPeer::new(&theirs, Role::Receiver),
         hello: Vec::new(),
         next: None,
         allowance: ALLOWANCE,
@@ -41,7 +41,7 @@ pub fn sender(input: &[u8]) {
 
 struct HostileReceiver {
     scene: Scene<Sender>,
-    voice: Voice,
+    voice: TestPeer,
     /// The sender's last.
     hello: Vec<u8>,
     seen: Vec<Seen>,
@@ -145,7 +145,7 @@ impl HostileReceiver {
 
     fn welcome(&mut self, tape: &mut Tape<'_>) {
         let offer = forge::offer(tape, &self.scene.config);
-        if let Some(welcome) = self.voice.welcome(&std::mem::take(&mut self.hello), &offer) {
+        if let Some(welcome) = self.voice.response(&std::mem::take(&mut self.hello), &offer) {
             self.seen.iter_mut().for_each(|seen| (seen.next, seen.arrived) = (0, 0));
             self.scene.send(WELCOME, 0, welcome);
         }

@@ -95,18 +95,27 @@ impl Cipher {
         Self(LessSafeKey::new(key.expect("16 bytes are an AES-128 key")))
     }
 
-    /// Encrypts `text` in place, and also authenticates `bound`.
-    pub fn seal(&self, counter: u64, bound: &[u8], text: &mut [u8]) -> [u8; TAG_LEN] {
-        let tag = self.0.seal_in_place_separate_tag(nonce(counter), Aad::from(bound), text);
+    /// Encrypts `text` in place, and also authenticates `associated_data`.
+    pub fn seal(&self, counter: u64, associated_data: &[u8], text: &mut [u8]) -> [u8; TAG_LEN] {
+        let tag =
+            self.0.seal_in_place_separate_tag(nonce(counter), Aad::from(associated_data), text);
         let tag = tag.expect("a datagram is within GCM's limits");
         tag.as_ref().try_into().expect("a GCM tag is 16 bytes")
     }
 
     /// Decrypts `sealed`, which ends with its tag, into `text`. Returns whether it is authentic.
-    pub fn open(&self, counter: u64, bound: &[u8], sealed: &[u8], text: &mut Vec<u8>) -> bool {
+    pub fn open(
+        &self,
+        counter: u64,
+        associated_data: &[u8],
+        sealed: &[u8],
+        text: &mut Vec<u8>,
+    ) -> bool {
         let Some((sealed, tag)) = sealed.split_last_chunk::<TAG_LEN>() else { return false };
         text.resize(sealed.len(), 0);
-        self.0.open_separate_gather(nonce(counter), Aad::from(bound), sealed, tag, text).is_ok()
+        self.0
+            .open_separate_gather(nonce(counter), Aad::from(associated_data), sealed, tag, text)
+            .is_ok()
     }
 
     /// Authenticates without encrypting: GMAC, truncated to 64 bits.

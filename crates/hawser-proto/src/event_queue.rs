@@ -16,11 +16,11 @@ impl EventQueue {
     /// newest state is always reported.
     const CAPACITY: usize = 256;
 
-    pub fn push(&mut self, notice: ConnectionEvent) {
+    pub fn push(&mut self, event: ConnectionEvent) {
         if self.queue.len() == Self::CAPACITY {
             self.queue.pop_front();
         }
-        self.queue.push_back(notice);
+        self.queue.push_back(event);
     }
 
     pub fn alarm(&mut self, alarm: Alarm) {

@@ -10,16 +10,17 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
-use crate::hop;
-use crate::protection::DATA_OVERHEAD;
-use crate::wire::{MAX_IP_OVERHEAD, Reader, span_bytes, split_tag};
-use crate::{DropReason, Epoch, MTU_RANGE, Rate, StreamConfig, TimeDelta};
+use crate::wire::handshake::{Initiation, Offer, PathOffer, Response};
+use crate::wire::packet::DATA_OVERHEAD;
+use crate::wire::{MAX_IP_OVERHEAD, hop, split_tag};
+use crate::{DropReason, Epoch, MTU_RANGE, StreamConfig};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
+/// Key-derivation labels of the outer MACs. They are part of the wire format.
+const INITIATION_LABEL: &str = "hello";
+const RESPONSE_LABEL: &str = "welcome";
 /// Buffer size for either Noise message, enough for an offer with eight paths.
 const NOISE_ROOM: usize = 256;
-/// A hello's generation and current epoch.
-const HELLO_HEAD: usize = 12;
 
 /// Bytes of the MTU reserved for a repair's coefficients. With this value a 1,200-byte message fits
 /// in one symbol at MTU 1,400, and 1,316 bytes (seven MPEG-TS packets) fit at MTU 1,500.
@@ -32,22 +33,6 @@ pub struct Agreement {
     pub secret: Secret,
     /// The negotiated parameters.
     pub offer: Offer,
-}
-
-/// One end's transport parameters or, after negotiation, the values that both ends use.
-#[derive(Clone, Debug)]
-pub struct Offer {
-    pub deadline: TimeDelta,
-    /// The claimed error of the wall clock. After negotiation, the sum of both ends' claims.
-    pub clock_error: Option<TimeDelta>,
-    pub paths: Vec<PathOffer>,
-}
-
-/// One path's part of an [`Offer`].
-#[derive(Clone, Copy, Debug)]
-pub struct PathOffer {
-    pub rate: Rate,
-    pub mtu: u16,
 }
 
 impl Offer {
@@ -63,41 +48,24 @@ impl Offer {
         mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
     }
 
-    fn bytes(&self) -> Vec<u8> {
-        let mut out = span_bytes(self.deadline).to_vec();
-        out.push(self.clock_error.is_some().into());
-        // Round up, so that encoding never makes the claim stronger.
-        out.extend(span_bytes(self.clock_error.unwrap_or_default() + TimeDelta::from_nanos(999)));
-        for PathOffer { rate, mtu } in &self.paths {
-            out.extend(rate.0.to_be_bytes());
-            out.extend(mtu.to_be_bytes());
-        }
-        out
-    }
-
     /// Restricts this offer to what the other end's offer also allows. A path that only this end
     /// has keeps its values, and stays silent.
-    pub fn meet(mut self, theirs: &[u8]) -> Result<Self, DropReason> {
-        let mut reader = Reader::new(theirs);
-        self.deadline = self.deadline.min(reader.span()?);
-        let (claimed, error) = (reader.flag()?, reader.span()?);
-        self.clock_error = self.clock_error.filter(|_| claimed).map(|ours| ours + error);
-        let mut path = 0;
-        while !reader.is_empty() {
-            let (their_rate, their_mtu) = (Rate(reader.u64()?), reader.u16()?);
+    pub fn negotiate(mut self, theirs: &Self) -> Self {
+        self.deadline = self.deadline.min(theirs.deadline);
+        self.clock_error = self.clock_error.zip(theirs.clock_error).map(|(a, b)| a + b);
+        for (path, their_path) in theirs.paths.iter().enumerate() {
             if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
-                *rate = their_rate.min(*rate);
+                *rate = their_path.rate.min(*rate);
             }
             // Both ends must compute the same largest symbol size. So the MTU of a path that this
             // end does not have limits all of this end's paths.
             let concerned =
                 if path < self.paths.len() { path..path + 1 } else { 0..self.paths.len() };
             for PathOffer { mtu, .. } in &mut self.paths[concerned] {
-                *mtu = their_mtu.clamp(*MTU_RANGE.start(), *mtu);
+                *mtu = their_path.mtu.clamp(*MTU_RANGE.start(), *mtu);
             }
-            path += 1;
         }
-        Ok(self)
+        self
     }
 }
 
@@ -105,7 +73,7 @@ impl Offer {
 /// longer needed.
 pub struct Initiator {
     noise: HandshakeState,
-    hello: Vec<u8>,
+    initiation: Vec<u8>,
 }
 
 /// The receiver's answer to an initiation.
@@ -124,16 +92,15 @@ impl Initiator {
         current: Option<Epoch>,
         ephemeral: Secret,
     ) -> Self {
-        let mut hello = config.generation.to_be_bytes().to_vec();
-        hello.extend(current.map_or(0, |epoch| epoch.0).to_be_bytes());
-        let mut noise = noise(config, &hello, ephemeral, |builder| builder.build_initiator());
-        append_offer(&mut noise, config, &mut hello);
-        hello.extend(pair.mac("hello", &[&hello]));
-        Self { noise, hello }
+        let mut initiation = Initiation::head_bytes(config.generation, current);
+        let mut noise = noise(config, &initiation, ephemeral, |builder| builder.build_initiator());
+        append_offer(&mut noise, config, &mut initiation);
+        initiation.extend(pair.mac(INITIATION_LABEL, &[&initiation]));
+        Self { noise, initiation }
     }
 
-    pub fn hello(&self) -> &[u8] {
-        &self.hello
+    pub fn initiation(&self) -> &[u8] {
+        &self.initiation
     }
 
     pub fn read(
@@ -142,41 +109,28 @@ impl Initiator {
         pair: &Secret,
         body: &[u8],
     ) -> Result<Reply, DropReason> {
-        let mut reader = verified(pair, "welcome", body)?;
-        if reader.take(8)? != &self.hello[HELLO_HEAD..][..8] {
+        let Response { id, message } = Response::parse(verified(pair, RESPONSE_LABEL, body)?)?;
+        if !self.initiation[Initiation::HEAD_LEN..].starts_with(&id) {
             return Err(DropReason::WrongEpoch);
         }
-        if reader.is_empty() {
+        if message.is_empty() {
             return Ok(Reply::Busy);
         }
-        let offer = read_offer(&mut self.noise, config, reader.rest())?;
+        let offer = read_offer(&mut self.noise, config, message)?;
         Ok(Reply::Response(agree(&mut self.noise, offer)))
     }
 }
 
-/// A handshake initiation. It may be a replay of an old one.
-pub struct Initiation<'a> {
-    pub generation: u32,
-    pub current: Epoch,
-    /// The first bytes of the ephemeral key, which are the same in every retransmission.
-    pub id: [u8; 8],
-    head: &'a [u8],
-    message: &'a [u8],
-}
-
 impl<'a> Initiation<'a> {
-    pub fn parse(pair: &Secret, body: &'a [u8]) -> Result<Self, DropReason> {
-        let mut reader = verified(pair, "hello", body)?;
-        let (generation, current) = (reader.u32()?, Epoch(reader.u64()?));
-        let message = reader.rest();
-        let id = Reader::new(message).array()?;
-        Ok(Self { generation, current, id, head: &body[..HELLO_HEAD], message })
+    /// Checks the outer MAC, and parses the body.
+    pub fn verify(pair: &Secret, body: &'a [u8]) -> Result<Self, DropReason> {
+        Self::parse(verified(pair, INITIATION_LABEL, body)?)
     }
 
     /// Returns the agreement and the body of the handshake response. The same initiation and `seed`
     /// always give the same result. The caller must change `seed` before it uses the agreement's
     /// keys.
-    pub fn welcome(
+    pub fn respond(
         &self,
         config: &StreamConfig,
         pair: &Secret,
@@ -185,30 +139,30 @@ impl<'a> Initiation<'a> {
         let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
         let mut noise = noise(config, self.head, ephemeral, |builder| builder.build_responder());
         let offer = read_offer(&mut noise, config, self.message)?;
-        let mut welcome = self.id.to_vec();
-        append_offer(&mut noise, config, &mut welcome);
-        welcome.extend(pair.mac("welcome", &[&welcome]));
-        Ok((agree(&mut noise, offer), welcome))
+        let mut response = self.id.to_vec();
+        append_offer(&mut noise, config, &mut response);
+        response.extend(pair.mac(RESPONSE_LABEL, &[&response]));
+        Ok((agree(&mut noise, offer), response))
     }
 
     /// The body of a Busy reply.
     pub fn busy(&self, pair: &Secret) -> Vec<u8> {
-        [&self.id[..], &pair.mac("welcome", &[&self.id])].concat()
+        [&self.id[..], &pair.mac(RESPONSE_LABEL, &[&self.id])].concat()
     }
 }
 
-fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<Reader<'a>, DropReason> {
+fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<&'a [u8], DropReason> {
     let (signed, mac) = split_tag(body)?;
-    pair.verifies(label, &[signed], mac).then(|| Reader::new(signed)).ok_or(DropReason::Tampered)
+    pair.verifies(label, &[signed], mac).then_some(signed).ok_or(DropReason::Tampered)
 }
 
 pub fn noise(
     config: &StreamConfig,
-    hello_head: &[u8],
+    initiation_head: &[u8],
     ephemeral: Secret,
     build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
-    let prologue = [b"hawser 1", &config.id.0.to_be_bytes()[..], hello_head].concat();
+    let prologue = [b"hawser 1", &config.id.0.to_be_bytes()[..], initiation_head].concat();
     let params = NOISE.parse().expect("a Noise protocol name");
     Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
         .local_private_key(config.key.0.bytes())
@@ -231,7 +185,7 @@ fn read_offer(
 ) -> Result<Offer, DropReason> {
     let mut offer = [0; NOISE_ROOM];
     let len = noise.read_message(message, &mut offer).map_err(|_| DropReason::Tampered)?;
-    Offer::of(config).meet(&offer[..len])
+    Ok(Offer::of(config).negotiate(&Offer::parse(&offer[..len])?))
 }
 
 pub fn agree(noise: &mut HandshakeState, offer: Offer) -> Agreement {
@@ -274,8 +228,8 @@ impl Random for Ephemeral {
 impl Agreement {
     /// An agreement for one path and a deadline of 60 ms.
     pub fn example() -> Self {
-        let paths = vec![PathOffer { rate: Rate(45_000_000), mtu: 1400 }];
-        let offer = Offer { deadline: TimeDelta::from_millis(60), clock_error: None, paths };
+        let paths = vec![PathOffer { rate: crate::Rate(45_000_000), mtu: 1400 }];
+        let offer = Offer { deadline: crate::TimeDelta::from_millis(60), clock_error: None, paths };
         Self { epoch: Epoch(1), secret: Secret::new([7; 32]), offer }
     }
 }

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::crypto::Secret;
 use crate::wire::Reader;
-use crate::{DropReason, Rate, Role, StreamId};
+use crate::{StreamId, TokenClaims};
 
 /// The text is not a valid key, pool secret or token.
 #[derive(Debug, thiserror::Error)]
@@ -87,10 +87,10 @@ impl PoolSecret {
     }
 
     /// Issues a token with these claims.
-    pub fn issue(&self, terms: TokenClaims) -> Token {
+    pub fn issue(&self, claims: TokenClaims) -> Token {
         let mut bytes = Vec::with_capacity(TokenClaims::LEN);
-        terms.write(&mut bytes);
-        Token { terms, key: self.0.derive("pass", &[&bytes]) }
+        claims.write(&mut bytes);
+        Token { claims, key: self.0.derive("pass", &[&bytes]) }
     }
 
     /// The secret as text, for a file that only its owner can read.
@@ -106,57 +106,24 @@ impl FromStr for PoolSecret {
     }
 }
 
-/// What a token allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct TokenClaims {
-    /// The stream that the token is valid for.
-    pub stream: StreamId,
-    /// The end that may use it.
-    pub role: Role,
-    /// The highest rate that a relay accepts from that end, or sends to it.
-    pub rate: Rate,
-    /// The expiry time, in seconds since 1970.
-    pub expires: u64,
-}
-
-impl TokenClaims {
-    pub(crate) const LEN: usize = 21;
-
-    pub(crate) fn write(&self, out: &mut Vec<u8>) {
-        out.extend(self.stream.0.to_be_bytes());
-        out.push((self.role == Role::Receiver).into());
-        out.extend(self.rate.0.to_be_bytes());
-        out.extend(self.expires.to_be_bytes());
-    }
-
-    pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        Ok(Self {
-            stream: StreamId(reader.u32()?),
-            role: if reader.flag()? { Role::Receiver } else { Role::Sender },
-            rate: Rate(reader.u64()?),
-            expires: reader.u64()?,
-        })
-    }
-}
-
 /// Admits one end of one stream to the relays of a pool. The claims are sent to the relay. The key
 /// is never sent: the relay derives it from the claims and the pool secret.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Token {
-    terms: TokenClaims,
+    claims: TokenClaims,
     pub(crate) key: Secret,
 }
 
 impl Token {
     /// What the token allows.
     pub fn terms(&self) -> TokenClaims {
-        self.terms
+        self.claims
     }
 
     /// The token as text, for a file that only its owner can read.
     pub fn reveal(&self) -> String {
         let mut bytes = Zeroizing::new(Vec::with_capacity(TokenClaims::LEN + 32));
-        self.terms.write(&mut bytes);
+        self.claims.write(&mut bytes);
         bytes.extend(self.key.bytes());
         BASE64.encode(&*bytes)
     }
@@ -169,7 +136,7 @@ impl FromStr for Token {
         let bytes = Zeroizing::new(from_base64::<LEN>(text, "a pass")?);
         let mut reader = Reader::new(&*bytes);
         TokenClaims::read(&mut reader)
-            .and_then(|terms| Ok(Self { terms, key: Secret::new(reader.array()?) }))
+            .and_then(|claims| Ok(Self { claims, key: Secret::new(reader.array()?) }))
             .map_err(|_| BadKey { what: "a pass", len: LEN })
     }
 }

@@ -32,21 +32,19 @@ mod event;
 mod event_queue;
 mod handshake;
 mod hop;
-#[cfg(feature = "insider")]
-pub mod insider;
 mod keys;
 mod outbox;
 mod pacer;
 mod protection;
-#[doc(hidden)]
-#[allow(missing_docs, reason = "each variant of `Cargo` says what its fields are")]
-pub mod puppet;
 mod receiver;
 mod relay;
 mod replay;
 mod sender;
 mod stats;
+#[cfg(feature = "testing")]
+pub mod testing;
 mod time;
+mod types;
 #[cfg(test)]
 mod vectors;
 mod wire;
@@ -62,6 +60,8 @@ pub use relay::{Envelope, Relay};
 pub use sender::Sender;
 pub use stats::*;
 pub use time::*;
+pub use types::*;
+pub use wire::token::TokenClaims;
 pub use wire::{STREAM_ID_OFFSET, addressee};
 
 /// Period of the one timer for heartbeats, reports and retransmitted handshakes. With one timer, an

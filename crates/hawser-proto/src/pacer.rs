@@ -42,7 +42,7 @@ impl Pacer {
     }
 
     /// Copies another pacer's backlog, so that a new session does not reset a rate limit.
-    pub fn spend_like(&mut self, other: &Self) {
+    pub fn inherit_backlog(&mut self, other: &Self) {
         self.empty_at = other.empty_at;
     }
 

@@ -12,7 +12,7 @@ pub struct ReplayWindow {
     settled: u64,
     /// The value of `settled` after the next call to [`Self::settle`].
     settling: u64,
-    tally: LossCounters,
+    counters: LossCounters,
 }
 
 /// Cumulative counters of a [`ReplayWindow`].
@@ -37,63 +37,63 @@ impl ReplayWindow {
     const OUTAGE: u64 = 768;
 
     pub fn new(first: u64) -> Self {
-        let tally = LossCounters { next: first, ..LossCounters::default() };
-        Self { seen: [0; Self::WORDS], settled: first, settling: first, tally }
+        let counters = LossCounters { next: first, ..LossCounters::default() };
+        Self { seen: [0; Self::WORDS], settled: first, settling: first, counters }
     }
 
     pub fn counters(&self) -> LossCounters {
-        self.tally
+        self.counters
     }
 
     /// Whether this packet number is new. The test is cheap, so make it before checking the tag.
-    pub fn is_fresh(&self, counter: u64) -> bool {
-        let (word, bit) = Self::place(counter);
-        counter >= self.tally.next
-            || (self.tally.next - counter <= Self::WINDOW && self.seen[word] & bit == 0)
+    pub fn is_fresh(&self, packet_number: u64) -> bool {
+        let (word, bit) = Self::bit_position(packet_number);
+        packet_number >= self.counters.next
+            || (self.counters.next - packet_number <= Self::WINDOW && self.seen[word] & bit == 0)
     }
 
     /// Records a new packet number. Call this only after the packet is authenticated.
-    pub fn record(&mut self, counter: u64) {
-        let tally = &mut self.tally;
-        if counter >= tally.next {
-            let gap = counter - tally.next;
-            for skipped in counter - gap.min(Self::WINDOW)..counter {
-                let (word, bit) = Self::place(skipped);
+    pub fn record(&mut self, packet_number: u64) {
+        let counters = &mut self.counters;
+        if packet_number >= counters.next {
+            let gap = packet_number - counters.next;
+            for skipped in packet_number - gap.min(Self::WINDOW)..packet_number {
+                let (word, bit) = Self::bit_position(skipped);
                 self.seen[word] &= !bit;
             }
-            if (1..=Self::OUTAGE).contains(&gap) && tally.arrived > 0 {
-                tally.missing += gap;
+            if (1..=Self::OUTAGE).contains(&gap) && counters.arrived > 0 {
+                counters.missing += gap;
             }
-            tally.next = counter.saturating_add(1);
-            tally.arrived += 1;
-        } else if counter >= self.settled {
-            tally.missing = tally.missing.saturating_sub(1);
-            tally.arrived += 1;
+            counters.next = packet_number.saturating_add(1);
+            counters.arrived += 1;
+        } else if packet_number >= self.settled {
+            counters.missing = counters.missing.saturating_sub(1);
+            counters.arrived += 1;
         }
-        let (word, bit) = Self::place(counter);
+        let (word, bit) = Self::bit_position(packet_number);
         self.seen[word] |= bit;
     }
 
     /// Counts packets that were already missing at the previous call as finally lost. Otherwise a
     /// relay could delay the data, forward the heartbeats, and make its path look free of loss.
     pub fn settle(&mut self) {
-        let settled = std::mem::replace(&mut self.settling, self.tally.next);
+        let settled = std::mem::replace(&mut self.settling, self.counters.next);
         // Measure bursts only now, so that reordering is not counted as loss.
-        let from = self.settled.max(self.tally.next.saturating_sub(Self::WINDOW));
+        let from = self.settled.max(self.counters.next.saturating_sub(Self::WINDOW));
         let mut run = from - self.settled;
-        for counter in from..settled {
-            if self.is_fresh(counter) {
+        for packet_number in from..settled {
+            if self.is_fresh(packet_number) {
                 run += 1;
             } else if let gap @ 1..=Self::OUTAGE = std::mem::take(&mut run) {
-                self.tally.bursts += 1;
-                self.tally.squares += gap * gap;
+                self.counters.bursts += 1;
+                self.counters.squares += gap * gap;
             }
         }
         self.settled = settled;
     }
 
-    fn place(counter: u64) -> (usize, u64) {
-        ((counter / 64) as usize % Self::WORDS, 1 << (counter % 64))
+    fn bit_position(packet_number: u64) -> (usize, u64) {
+        ((packet_number / 64) as usize % Self::WORDS, 1 << (packet_number % 64))
     }
 }
 
@@ -157,32 +157,37 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_counter_is_fresh_once_and_only_within_the_window() {
+    fn a_packet_number_is_fresh_once_and_only_within_the_window() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut meter, mut seen, mut next) =
+        let (mut replay_window, mut seen, mut next) =
             (ReplayWindow::new(0), std::collections::HashSet::new(), 0u64);
         for _ in 0..100_000 {
             let reach = if rng.u8(..) == 0 { 3_000 } else { 40 };
-            let counter = (next + rng.u64(..reach)).saturating_sub(reach * 3 / 4);
-            let fresh = !seen.contains(&counter) && counter + ReplayWindow::WINDOW >= next;
-            assert_eq!(meter.is_fresh(counter), fresh, "{counter} with {next} next");
+            let packet_number = (next + rng.u64(..reach)).saturating_sub(reach * 3 / 4);
+            let fresh =
+                !seen.contains(&packet_number) && packet_number + ReplayWindow::WINDOW >= next;
+            assert_eq!(
+                replay_window.is_fresh(packet_number),
+                fresh,
+                "{packet_number} with {next} next"
+            );
             if fresh {
-                meter.record(counter);
-                seen.insert(counter);
-                next = next.max(counter + 1);
+                replay_window.record(packet_number);
+                seen.insert(packet_number);
+                next = next.max(packet_number + 1);
             }
         }
     }
 
     #[test]
-    fn a_straggler_is_no_loss_until_it_has_settled() {
-        let mut meter = ReplayWindow::new(0);
-        [0, 3, 1].into_iter().for_each(|counter| meter.record(counter));
-        meter.settle();
-        meter.settle();
-        meter.record(2);
+    fn a_reordered_packet_is_not_lost_until_it_has_settled() {
+        let mut replay_window = ReplayWindow::new(0);
+        [0, 3, 1].into_iter().for_each(|packet_number| replay_window.record(packet_number));
+        replay_window.settle();
+        replay_window.settle();
+        replay_window.record(2);
         assert_eq!(
-            meter.counters(),
+            replay_window.counters(),
             LossCounters { next: 4, arrived: 3, missing: 1, bursts: 1, squares: 1 }
         );
     }

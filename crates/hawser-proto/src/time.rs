@@ -75,8 +75,8 @@ impl From<Duration> for TimeDelta {
 }
 
 impl From<TimeDelta> for Duration {
-    fn from(span: TimeDelta) -> Self {
-        Self::from_nanos(span.0)
+    fn from(duration: TimeDelta) -> Self {
+        Self::from_nanos(duration.0)
     }
 }
 
@@ -101,8 +101,8 @@ saturating! {
 }
 
 impl AddAssign<TimeDelta> for Time {
-    fn add_assign(&mut self, span: TimeDelta) {
-        *self = *self + span;
+    fn add_assign(&mut self, duration: TimeDelta) {
+        *self = *self + duration;
     }
 }
 

@@ -8,11 +8,12 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_codec::Encoder;
 
 use crate::crypto::{Entropy, Secret};
-use crate::handshake::{Agreement, Initiation, Initiator, Reply};
+use crate::handshake::{Agreement, Initiator, Reply};
 use crate::hop::{Answer, FirstHop, HopServer, HopSession};
 use crate::protection::{PacketProtection, symbol_keys};
 use crate::replay::LossCounters;
 use crate::wire::control::{Echo, Heartbeat, HighWaterMark, PathReport, Report};
+use crate::wire::handshake::Initiation;
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::symbol::{self, Label, Piece};
 use crate::wire::{FIRST_NUMBER, Kind};
@@ -20,7 +21,7 @@ use crate::*;
 
 const STREAM: StreamId = StreamId(4007);
 const PATH: usize = 1;
-const TERMS: TokenClaims = TokenClaims {
+const CLAIMS: TokenClaims = TokenClaims {
     stream: STREAM,
     role: Role::Sender,
     rate: Rate(40_000_000),
@@ -77,29 +78,36 @@ fn config(role: Role) -> StreamConfig {
 }
 
 /// The server's answer to an Initial, and the bytes that it sends.
-fn call(
+fn send_initial(
     now: Time,
     datagram: &[u8],
-    seat: Option<&HopSession>,
+    session: Option<&HopSession>,
 ) -> (Result<Answer, DropReason>, Vec<u8>) {
     let secrets = vec![PoolSecret::from_bytes(key("pool-secret"))];
-    let (door, mut outbox) =
+    let (server, mut outbox) =
         (HopServer::new(secrets, Secret::new(key("cookie-key"))), Outbox::default());
-    let answer = door.answer(now, 0, ([192, 0, 2, 7], 5000).into(), datagram, seat, &mut outbox);
+    let answer = server.handle_initial(
+        now,
+        0,
+        ([192, 0, 2, 7], 5000).into(),
+        datagram,
+        session,
+        &mut outbox,
+    );
     (answer, outbox.bytes().to_vec())
 }
 
 #[test]
 fn a_hop() {
-    let pass = PoolSecret::from_bytes(key("pool-secret")).issue(TERMS);
-    assert_eq!(pass.reveal(), BASE64.encode(vector("pass")));
-    assert_eq!(call(secs(5), &vector("knock"), None).1, vector("challenge"));
+    let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
+    assert_eq!(token.reveal(), BASE64.encode(vector("pass")));
+    assert_eq!(send_initial(secs(5), &vector("knock"), None).1, vector("challenge"));
 
-    let (Ok(Answer::Admit(mut seat)), _) = call(secs(5), &vector("join"), None) else {
-        panic!("the join is refused")
+    let (Ok(Answer::Admit(mut session)), _) = send_initial(secs(5), &vector("join"), None) else {
+        panic!("the cookie is refused")
     };
     let mut outbox = Outbox::default();
-    seat.tell(
+    session.send_status(
         secs(5),
         RelayStatus { peer_present: true, refusing: false, carrying: true },
         &mut outbox,
@@ -110,39 +118,42 @@ fn a_hop() {
     let report = HopReport::new(&config, &config.paths[PATH], true);
     let report = HopReport { horizon: TimeDelta::from_millis(33), recoding_ratio: 2, ..report };
     let report = written(|out| report.write(out));
-    assert_eq!(written(|out| seat.report.write(out)), report);
-    assert_eq!(seat.open(secs(5), &vector("hop-report")), Ok(&report[..]));
+    assert_eq!(written(|out| session.report.write(out)), report);
+    assert_eq!(session.open(secs(5), &vector("hop-report")), Ok(&report[..]));
 }
 
 #[test]
-fn a_taken_seat() {
+fn a_taken_session() {
     // The session is held by the same client with another instance id, from a moment earlier.
     let earlier = secs(5) - TimeDelta::from_millis(1);
-    let (mut join, cookie) = (vector("join"), call(earlier, &vector("knock"), None).1);
-    join.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
-    join.truncate(join.len() - 16);
-    let pass = PoolSecret::from_bytes(key("pool-secret")).issue(TERMS);
-    join.extend(pass.key.mac("call", &[&join]));
-    let (Ok(Answer::Admit(holder)), _) = call(earlier, &join, None) else { panic!("no holder") };
+    let (mut with_cookie, cookie) =
+        (vector("join"), send_initial(earlier, &vector("knock"), None).1);
+    with_cookie.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
+    with_cookie.truncate(with_cookie.len() - 16);
+    let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
+    with_cookie.extend(token.key.mac("call", &[&with_cookie]));
+    let (Ok(Answer::Admit(holder)), _) = send_initial(earlier, &with_cookie, None) else {
+        panic!("no holder")
+    };
 
-    assert_eq!(call(secs(5), &vector("join"), Some(&holder)).1, vector("taken"));
+    assert_eq!(send_initial(secs(5), &vector("join"), Some(&holder)).1, vector("taken"));
 }
 
 #[test]
 fn a_pool() {
     let mut config = config(Role::Sender);
-    let pass = PoolSecret::from_bytes(key("pool-secret")).issue(TERMS);
+    let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
     let address = |name: u8| SocketAddr::from(([192, 0, 2, name], 5000));
     let relay = |&name: &u8| RelayAddress { name: char::from(name).into(), address: address(name) };
     let mut names = b"abcde".to_vec();
     for first in vector("order") {
         let pool = names.iter().map(relay).collect();
-        config.paths[0].route = Route::Relays { pool, pass: pass.clone() };
+        config.paths[0].route = Route::Relays { pool, pass: token.clone() };
         let pair = Secret::new(key("pair"));
-        let mut links = FirstHop::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
+        let mut hops = FirstHop::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
         let report = HopReport::new(&config, &config.paths[0], false);
-        links[0].poll(secs(1), true, report, &mut Outbox::default());
-        assert_eq!(links[0].next_hop(), Some(address(first)));
+        hops[0].poll(secs(1), true, report, &mut Outbox::default());
+        assert_eq!(hops[0].next_hop(), Some(address(first)));
         names.retain(|&name| name != first);
     }
 }
@@ -153,17 +164,17 @@ fn an_epoch() {
     let pair = receiver.key.pair_secret(&receiver.peer, STREAM);
     assert_eq!(pair.bytes(), &key("pair"));
     let mut initiator = Initiator::new(&sender, &pair, None, Secret::new(key("sender-ephemeral")));
-    let hello = vector("hello");
-    assert_eq!(initiator.hello(), hello);
+    let initiation = vector("hello");
+    assert_eq!(initiator.initiation(), initiation);
 
-    let hello = Initiation::parse(&pair, &hello).unwrap();
-    assert_eq!(hello.busy(&pair), vector("busy"));
+    let initiation = Initiation::verify(&pair, &initiation).unwrap();
+    assert_eq!(initiation.busy(&pair), vector("busy"));
     let seed = Secret::new(key("receiver-seed"));
-    let (theirs, welcome) = hello.welcome(&receiver, &pair, &seed).unwrap();
-    assert_eq!(welcome, vector("welcome"));
+    let (theirs, response) = initiation.respond(&receiver, &pair, &seed).unwrap();
+    assert_eq!(response, vector("welcome"));
 
-    let Ok(Reply::Response(ours)) = initiator.read(&sender, &pair, &welcome) else {
-        panic!("the welcome is refused")
+    let Ok(Reply::Response(ours)) = initiator.read(&sender, &pair, &response) else {
+        panic!("the response is refused")
     };
     for Agreement { epoch, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("epoch-secret"));
@@ -182,18 +193,19 @@ fn a_path_with_no_relay() {
         (Sender::new(config, Redundancy::default(), [0; 32], secs(1)), Outbox::default());
     sender.poll_transmit(secs(1), &mut outbox);
 
-    let door =
+    let server =
         HopServer::new(vec![PoolSecret::from_bytes(key("direct-secret"))], Secret::new([0; 32]));
-    let answer = door.answer(secs(1), 0, address, outbox.bytes(), None, &mut Outbox::default());
-    assert!(matches!(answer, Ok(Answer::Challenged)));
+    let answer =
+        server.handle_initial(secs(1), 0, address, outbox.bytes(), None, &mut Outbox::default());
+    assert!(matches!(answer, Ok(Answer::CookieSent)));
 }
 
 fn agreement() -> Agreement {
     let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("receiver-seed")));
-    let hello = vector("hello");
-    Initiation::parse(&pair, &hello)
+    let initiation = vector("hello");
+    Initiation::verify(&pair, &initiation)
         .unwrap()
-        .welcome(&config(Role::Receiver), &pair, &seed)
+        .respond(&config(Role::Receiver), &pair, &seed)
         .unwrap()
         .0
 }
@@ -214,7 +226,7 @@ fn symbols() {
 
 #[test]
 fn the_senders_side_of_a_path() {
-    let mut channel = PacketProtection::new(&agreement(), Role::Sender, PATH);
+    let mut protection = PacketProtection::new(&agreement(), Role::Sender, PATH);
     let heartbeat = Heartbeat {
         earlier: None,
         mark: HighWaterMark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
@@ -223,8 +235,8 @@ fn the_senders_side_of_a_path() {
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
         wall: Some(WallOffset(-1_000_000_000)),
     };
-    let note = written(|out| channel.seal_note(out, |out| heartbeat.write(out)));
-    assert_eq!(note, vector("heartbeat"));
+    let packet = written(|out| protection.seal_control(out, |out| heartbeat.write(out)));
+    assert_eq!(packet, vector("heartbeat"));
 
     let mut encoder = Encoder::new(FIRST_NUMBER, 100);
     for symbol in ["symbol-0", "symbol-1"].map(vector) {
@@ -232,11 +244,11 @@ fn the_senders_side_of_a_path() {
     }
     let source = [&(FIRST_NUMBER as u32).to_be_bytes(), encoder.symbol(FIRST_NUMBER)].concat();
     let repair = written(|out| encoder.write_repair(0xbeef, &[encoder.window()], out));
-    channel.counter = u32::MAX.into();
+    protection.packet_number = u32::MAX.into();
     for (name, kind, content) in
         [("source", Kind::Source, source), ("repair", Kind::Repair, repair)]
     {
-        let body = written(|out| channel.tag_data(kind, out, |out| out.extend(content)));
+        let body = written(|out| protection.tag_data(kind, out, |out| out.extend(content)));
         assert_eq!(body, vector(name));
     }
 }
@@ -244,9 +256,9 @@ fn the_senders_side_of_a_path() {
 #[test]
 fn the_receivers_side_of_a_path() {
     let mut report = Report { at: secs(7), paths: Default::default() };
-    report.paths[0].tally.next = FIRST_NUMBER;
+    report.paths[0].counters.next = FIRST_NUMBER;
     report.paths[PATH] = PathReport {
-        tally: LossCounters {
+        counters: LossCounters {
             next: FIRST_NUMBER + 10,
             arrived: 7,
             missing: 3,
@@ -257,7 +269,7 @@ fn the_receivers_side_of_a_path() {
         delay: TimeDelta::from_millis(25),
         shut_out: true,
     };
-    let mut channel = PacketProtection::new(&agreement(), Role::Receiver, PATH);
-    let note = written(|out| channel.seal_note(out, |out| report.write(2, out)));
-    assert_eq!(note, vector("report"));
+    let mut protection = PacketProtection::new(&agreement(), Role::Receiver, PATH);
+    let packet = written(|out| protection.seal_control(out, |out| report.write(2, out)));
+    assert_eq!(packet, vector("report"));
 }

@@ -25,7 +25,7 @@ const WALL_JITTER: TimeDelta = TimeDelta::from_secs(2);
 const WALL_STALENESS: TimeDelta = TimeDelta::from_secs(1);
 /// How long two paths' `min_delay` claims may conflict before one is dropped. Neither is used
 /// during that time, and the false claim usually conflicts with its own path's samples too.
-const CLASH_PATIENCE: TimeDelta = TimeDelta::from_secs(1);
+const CONFLICT_TIMEOUT: TimeDelta = TimeDelta::from_secs(1);
 
 /// Nanoseconds, wide enough that no sum of a peer's timestamps can overflow.
 type Offset = i128;
@@ -38,8 +38,8 @@ fn between(later: Time, earlier: Time) -> Offset {
     Offset::from(later.as_nanos()) - Offset::from(earlier.as_nanos())
 }
 
-fn nanos(span: TimeDelta) -> Offset {
-    span.as_nanos().into()
+fn nanos(duration: TimeDelta) -> Offset {
+    duration.as_nanos().into()
 }
 
 /// A lower or upper limit on the offset, measured at time `at`. It loosens as the clocks drift.
@@ -93,7 +93,7 @@ pub struct ClockClaims {
 /// One path's claimed minimum one-way delay in each direction.
 #[derive(Clone, Copy, Debug, Default)]
 struct MinDelay {
-    forth: TimeDelta,
+    forward: TimeDelta,
     back: TimeDelta,
 }
 
@@ -102,7 +102,7 @@ impl ClockClaims {
         // Allow for drift: a true delay measures slightly short on slow clocks.
         let measured = |claim: TimeDelta| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
         let min_delay = |path: &PathConfig| MinDelay {
-            forth: measured(path.min_delay),
+            forward: measured(path.min_delay),
             back: measured(path.min_delay_back),
         };
         Self {
@@ -125,7 +125,7 @@ pub struct ClockBound {
     wall: Option<Limit>,
     /// Echoes of reports from before this time are ignored, because a clock broke the drift limit.
     since: Time,
-    clashing_since: Option<Time>,
+    conflict_since: Option<Time>,
     /// The highest floor, including the claims that are still valid.
     floor: Option<Limit>,
 }
@@ -156,7 +156,7 @@ impl ClockBound {
             wall_error,
             wall: None,
             since: Time::default(),
-            clashing_since: None,
+            conflict_since: None,
             floor: None,
         }
     }
@@ -231,8 +231,8 @@ impl ClockBound {
             alarm(Alarm::MinDelayContradicted { path });
         }
         let wall = self.checked_wall_floor(now, &mut alarm);
-        let clashing = self.clashing_since.is_some();
-        let floors = self.floors(now).map(|it| if clashing { it.sampled } else { it.claimed });
+        let in_conflict = self.conflict_since.is_some();
+        let floors = self.floors(now).map(|it| if in_conflict { it.sampled } else { it.claimed });
         self.floor = floors.max().max(wall).map(|offset| Limit { offset, at: now });
     }
 
@@ -247,7 +247,7 @@ impl ClockBound {
     fn ceilings(&self, now: Time) -> impl Iterator<Item = Evidence> {
         self.paths.iter().enumerate().filter_map(move |(path, samples)| {
             let sampled = samples.ceiling?.as_ceiling(now);
-            let claimed = sampled - nanos(self.claims.min_delays[path].forth);
+            let claimed = sampled - nanos(self.claims.min_delays[path].forward);
             Some(Evidence { path, sampled, claimed })
         })
     }
@@ -256,17 +256,17 @@ impl ClockBound {
     /// with itself is chosen first, so that a correct claim on another path survives. In a conflict
     /// between two paths the floor's claim is chosen, because only a floor can cause late delivery.
     fn contradicted_path(&mut self, now: Time) -> Option<usize> {
-        let clashes = self.floors(now).flat_map(|floor| {
+        let conflicts = self.floors(now).flat_map(|floor| {
             let below = self.ceilings(now).filter(move |ceiling| floor.claimed > ceiling.claimed);
             below.map(move |ceiling| {
                 let culprit = if floor.sampled > ceiling.claimed { ceiling } else { floor };
                 (floor.path != ceiling.path, culprit.path)
             })
         });
-        let clash = clashes.min();
-        self.clashing_since = clash.map(|_| self.clashing_since.unwrap_or(now));
-        let ((with_another, path), since) = clash.zip(self.clashing_since)?;
-        (!with_another || now - since >= CLASH_PATIENCE).then_some(path)
+        let conflict = conflicts.min();
+        self.conflict_since = conflict.map(|_| self.conflict_since.unwrap_or(now));
+        let ((with_another, path), since) = conflict.zip(self.conflict_since)?;
+        (!with_another || now - since >= CONFLICT_TIMEOUT).then_some(path)
     }
 
     /// Tracks the offset that the wall clocks give. Monotonic clocks do not jump, so a jump in that

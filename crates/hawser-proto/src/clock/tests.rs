@@ -12,7 +12,7 @@ const fn ms(millis: u64) -> TimeDelta {
 }
 
 /// One path that takes 10 ms each way.
-struct Scene {
+struct Fixture {
     bound: ClockBound,
     /// On the receiver's clock.
     now: Time,
@@ -20,9 +20,9 @@ struct Scene {
     alarms: Vec<Alarm>,
 }
 
-impl Scene {
+impl Fixture {
     fn claiming(min_delay_back: TimeDelta) -> Self {
-        let min_delays = vec![MinDelay { forth: TimeDelta::ZERO, back: min_delay_back }];
+        let min_delays = vec![MinDelay { forward: TimeDelta::ZERO, back: min_delay_back }];
         let claims = ClockClaims { min_delays, synchronised: true, any_dropped: false };
         let (bound, now) = (ClockBound::new(claims, ms(60), None), Time::default() + AHEAD * 2);
         Self { bound, now, ahead: AHEAD, alarms: Vec::new() }
@@ -44,7 +44,7 @@ impl Scene {
     }
 
     /// How much the bound overestimates the age of a message sent now, in whole milliseconds.
-    fn caution_ms(&self) -> u64 {
+    fn overestimate_ms(&self) -> u64 {
         // Ask a little later, because a send time is never placed in the future.
         let until = self.bound.valid_until(self.now + ms(30), self.now - self.ahead).unwrap();
         assert!(until <= self.now + ms(60), "it could be delivered late");
@@ -54,46 +54,46 @@ impl Scene {
 
 #[test]
 fn nothing_is_promised_before_the_first_echo() {
-    let scene = Scene::claiming(TimeDelta::ZERO);
-    assert_eq!(scene.bound.valid_until(scene.now, scene.now - AHEAD), None);
+    let fixture = Fixture::claiming(TimeDelta::ZERO);
+    assert_eq!(fixture.bound.valid_until(fixture.now, fixture.now - AHEAD), None);
 }
 
 #[test]
-fn the_bound_costs_the_quickest_way_back_and_loosens_by_drift() {
-    let mut scene = Scene::claiming(TimeDelta::ZERO);
-    for (queued, caution) in [(30, 40), (0, 10), (30, 10)] {
-        scene.round_trip(ms(queued));
-        assert_eq!(scene.caution_ms(), caution);
+fn the_bound_overestimates_by_the_fastest_return_delay_and_loosens_by_drift() {
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    for (queued, overestimate) in [(30, 40), (0, 10), (30, 10)] {
+        fixture.round_trip(ms(queued));
+        assert_eq!(fixture.overestimate_ms(), overestimate);
     }
-    scene.now += TimeDelta::from_secs(60);
-    assert_eq!(scene.caution_ms(), 10 + 12);
+    fixture.now += TimeDelta::from_secs(60);
+    assert_eq!(fixture.overestimate_ms(), 10 + 12);
 }
 
 #[test]
-fn a_true_least_delay_buys_that_time_back() {
-    let mut scene = Scene::claiming(ms(8));
-    scene.round_trip(TimeDelta::ZERO);
-    assert_eq!((scene.caution_ms(), &scene.alarms[..]), (2, &[][..]));
+fn a_true_min_delay_tightens_the_bound() {
+    let mut fixture = Fixture::claiming(ms(8));
+    fixture.round_trip(TimeDelta::ZERO);
+    assert_eq!((fixture.overestimate_ms(), &fixture.alarms[..]), (2, &[][..]));
 }
 
 #[test]
-fn a_least_delay_over_the_round_trip_is_dropped_before_it_is_used() {
-    let mut scene = Scene::claiming(ms(25));
-    scene.round_trip(TimeDelta::ZERO);
-    assert_eq!(scene.alarms, [Alarm::MinDelayContradicted { path: 0 }]);
-    assert_eq!(scene.caution_ms(), 10);
+fn a_min_delay_above_the_rtt_is_dropped_before_it_is_used() {
+    let mut fixture = Fixture::claiming(ms(25));
+    fixture.round_trip(TimeDelta::ZERO);
+    assert_eq!(fixture.alarms, [Alarm::MinDelayContradicted { path: 0 }]);
+    assert_eq!(fixture.overestimate_ms(), 10);
 }
 
 #[test]
 fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
-    let mut scene = Scene::claiming(TimeDelta::ZERO);
-    scene.round_trip(TimeDelta::ZERO);
-    scene.ahead = AHEAD - ms(100);
-    scene.round_trip(TimeDelta::ZERO);
-    assert_eq!(scene.alarms, [Alarm::DriftExceeded]);
-    assert!(!scene.bound.is_known());
-    scene.round_trip(TimeDelta::ZERO);
-    assert_eq!(scene.caution_ms(), 10);
+    let mut fixture = Fixture::claiming(TimeDelta::ZERO);
+    fixture.round_trip(TimeDelta::ZERO);
+    fixture.ahead = AHEAD - ms(100);
+    fixture.round_trip(TimeDelta::ZERO);
+    assert_eq!(fixture.alarms, [Alarm::DriftExceeded]);
+    assert!(!fixture.bound.is_known());
+    fixture.round_trip(TimeDelta::ZERO);
+    assert_eq!(fixture.overestimate_ms(), 10);
 }
 
 impl ClockBound {

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::client::Caller;
+use super::client::ClientContext;
 use super::pool::Pool;
 use super::{Answer, HopServer, HopSession};
 use crate::crypto::{Entropy, Secret};
@@ -23,13 +23,13 @@ pub struct FirstHop {
     direct: PoolSecret,
     instance: u64,
     entropy: Entropy,
-    way: Way,
+    side: Side,
     relayed: bool,
 }
 
-enum Way {
-    Dial(Pool),
-    Listen(Box<Listener>),
+enum Side {
+    Client(Pool),
+    Server(Box<Listener>),
 }
 
 impl FirstHop {
@@ -42,63 +42,63 @@ impl FirstHop {
     ) -> Vec<Self> {
         config.assert_valid();
         let instance = entropy.u64();
-        let link = |(path, route): (usize, &Route)| {
+        let hop = |(path, route): (usize, &Route)| {
             let header =
                 Header { kind: Kind::Status, towards: role.peer(), path, stream: config.id };
             let direct = PoolSecret(pair.derive("direct", &[]));
-            let way = Way::Listen(Listener::new(&direct, entropy));
-            let mut link =
-                Self { header, direct, instance, entropy: entropy.fork(), way, relayed: false };
-            link.set_route(route.clone());
-            link
+            let side = Side::Server(Listener::new(&direct, entropy));
+            let mut hop =
+                Self { header, direct, instance, entropy: entropy.fork(), side, relayed: false };
+            hop.set_route(route.clone());
+            hop
         };
-        config.paths.iter().map(|path| &path.route).enumerate().map(link).collect()
+        config.paths.iter().map(|path| &path.route).enumerate().map(hop).collect()
     }
 
     pub fn set_route(&mut self, route: Route) {
         let Header { stream, towards, .. } = self.header;
         self.relayed = matches!(route, Route::Relays { .. });
-        let (relays, pass) = match route {
-            Route::Relays { pool, pass } => (pool, pass),
+        let (relays, token) = match route {
+            Route::Relays { pool, pass: token } => (pool, token),
             Route::Connect(address) => {
-                let terms = TokenClaims {
+                let claims = TokenClaims {
                     stream,
                     role: towards.peer(),
                     rate: Rate(u64::MAX),
                     expires: u64::MAX,
                 };
-                (vec![RelayAddress { name: String::new(), address }], self.direct.issue(terms))
+                (vec![RelayAddress { name: String::new(), address }], self.direct.issue(claims))
             }
             Route::Listen => {
-                if let Way::Dial(_) = self.way {
-                    self.way = Way::Listen(Listener::new(&self.direct, &mut self.entropy));
+                if let Side::Client(_) = self.side {
+                    self.side = Side::Server(Listener::new(&self.direct, &mut self.entropy));
                 }
                 return;
             }
         };
-        if let Way::Dial(pool) = &mut self.way {
+        if let Side::Client(pool) = &mut self.side {
             pool.set_relays(relays);
-            pool.set_pass(pass);
+            pool.set_token(token);
         } else {
             let (header, instance, entropy) = (self.header, self.instance, self.entropy.fork());
-            self.way = Way::Dial(Pool::new(Caller { header, pass, instance, entropy }, relays));
+            self.side =
+                Side::Client(Pool::new(ClientContext { header, token, instance, entropy }, relays));
         }
     }
 
     /// Gives a datagram to the hop of its path. Returns the header and body if they are for the
     /// path layer, and `None` if the hop layer has consumed the datagram.
     pub fn receive<'a>(
-        links: &mut [Self],
+        hops: &mut [Self],
         now: Time,
         from: SocketAddr,
         datagram: &'a [u8],
     ) -> Result<Option<(Header, &'a [u8])>, DropReason> {
         let header = Header::parse(datagram)?;
-        let link =
-            links.get_mut(header.path).filter(|link| link.header.answer(header.kind) == header);
-        let body = match &mut link.ok_or(DropReason::UnknownStream)?.way {
-            Way::Dial(pool) => pool.handle(now, from, header.kind, datagram)?,
-            Way::Listen(listener) => listener.handle(now, from, header.kind, datagram)?,
+        let hop = hops.get_mut(header.path).filter(|hop| hop.header.answer(header.kind) == header);
+        let body = match &mut hop.ok_or(DropReason::UnknownStream)?.side {
+            Side::Client(pool) => pool.handle(now, from, header.kind, datagram)?,
+            Side::Server(listener) => listener.handle(now, from, header.kind, datagram)?,
         };
         Ok(body.map(|body| (header, body)))
     }
@@ -106,9 +106,9 @@ impl FirstHop {
     /// Sends the hop layer's own packets. A hop has no timer: the caller sets `tick` every
     /// [`TICK`](crate::TICK).
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
-        match &mut self.way {
-            Way::Dial(pool) => pool.poll(now, tick, report, outbox),
-            Way::Listen(listener) => listener.poll(outbox),
+        match &mut self.side {
+            Side::Client(pool) => pool.poll(now, tick, report, outbox),
+            Side::Server(listener) => listener.poll(outbox),
         }
     }
 
@@ -119,30 +119,32 @@ impl FirstHop {
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        match &mut self.way {
-            Way::Dial(pool) => pool.send(kind, outbox, write),
-            Way::Listen(it) => it.seat.as_mut().map_or(0, |seat| seat.send(kind, outbox, write)),
+        match &mut self.side {
+            Side::Client(pool) => pool.send(kind, outbox, write),
+            Side::Server(it) => {
+                it.session.as_mut().map_or(0, |session| session.send(kind, outbox, write))
+            }
         }
     }
 
     /// Sends through the standby relays too. The handshake uses this, because it is not yet known
     /// which relay the other end uses.
     pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
-        match &mut self.way {
-            Way::Dial(pool) => pool.broadcast(kind, body, outbox),
-            Way::Listen(_) => self.send(kind, outbox, |out| out.extend(body)),
+        match &mut self.side {
+            Side::Client(pool) => pool.broadcast(kind, body, outbox),
+            Side::Server(_) => self.send(kind, outbox, |out| out.extend(body)),
         }
     }
 
     /// Whether the last datagram came through the active relay, and not through a standby.
-    pub fn came_the_usual_way(&self) -> bool {
-        !matches!(&self.way, Way::Dial(pool) if !pool.last_was_in_use())
+    pub fn arrived_via_active_relay(&self) -> bool {
+        !matches!(&self.side, Side::Client(pool) if !pool.last_was_active())
     }
 
     /// Makes the relay that brought the last datagram the active one. The receiver calls this after
     /// an authentic packet from the sender.
     pub fn follow(&mut self) {
-        if let Way::Dial(pool) = &mut self.way {
+        if let Side::Client(pool) = &mut self.side {
             pool.follow();
         }
     }
@@ -150,58 +152,58 @@ impl FirstHop {
     /// Avoids the active relay for a while. The sender calls this when the path fails although its
     /// relay answers.
     pub fn back_off(&mut self, now: Time) {
-        if let Way::Dial(pool) = &mut self.way {
+        if let Side::Client(pool) = &mut self.side {
             pool.back_off(now);
         }
     }
 
     /// Whether the server says that another process holds this end's session.
     pub fn is_taken(&self) -> bool {
-        matches!(&self.way, Way::Dial(pool) if pool.in_use().is_some_and(|dialer| dialer.taken))
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|client| client.taken))
     }
 
     /// Why this end cannot reach the other, as far as the first hop shows.
     pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
         let silence = if self.relayed { Obstacle::NoRelay } else { Obstacle::NoContact };
-        match &self.way {
-            Way::Dial(pool) => pool.obstacle(now, silence),
-            Way::Listen(listener) => {
-                let heard = |seat: &HopSession| now - seat.heard <= Listener::GONE_AFTER;
-                (!listener.seat.as_ref().is_some_and(heard)).then_some(silence)
+        match &self.side {
+            Side::Client(pool) => pool.obstacle(now, silence),
+            Side::Server(listener) => {
+                let heard = |session: &HopSession| now - session.heard <= Listener::GONE_AFTER;
+                (!listener.session.as_ref().is_some_and(heard)).then_some(silence)
             }
         }
     }
 
     pub fn next_hop(&self) -> Option<SocketAddr> {
-        match &self.way {
-            Way::Dial(pool) => pool.in_use().map(|dialer| dialer.address),
-            Way::Listen(listener) => listener.seat.as_ref().map(|seat| seat.address),
+        match &self.side {
+            Side::Client(pool) => pool.active().map(|client| client.address),
+            Side::Server(listener) => listener.session.as_ref().map(|session| session.address),
         }
     }
 }
 
 /// The end that listens on a path with no relay: a server with one session.
 struct Listener {
-    door: HopServer,
-    seat: Option<HopSession>,
+    server: HopServer,
+    session: Option<HopSession>,
     /// Replies that wait for the next poll.
-    answers: Outbox,
+    replies: Outbox,
     /// Limits the rate of cookie replies. Anyone can replay an Initial, and each reply uses the
     /// path's bandwidth.
-    challenges: Pacer,
+    cookie_replies: Pacer,
 }
 
 impl Listener {
     /// Silence after which the client counts as gone: four hop reports.
     const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
-    const MAX_ANSWERS: usize = 256;
-    const CHALLENGE_RATE: Rate = Rate(1_000_000);
-    const CHALLENGE_BURST: TimeDelta = TimeDelta::from_millis(10);
+    const MAX_REPLIES: usize = 256;
+    const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);
+    const COOKIE_REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
 
     fn new(direct: &PoolSecret, entropy: &mut Entropy) -> Box<Self> {
-        let door = HopServer::new(vec![direct.clone()], entropy.secret());
-        let challenges = Pacer::new(Self::CHALLENGE_RATE);
-        Box::new(Self { door, seat: None, answers: Outbox::default(), challenges })
+        let server = HopServer::new(vec![direct.clone()], entropy.secret());
+        let cookie_replies = Pacer::new(Self::COOKIE_REPLY_RATE);
+        Box::new(Self { server, session: None, replies: Outbox::default(), cookie_replies })
     }
 
     fn handle<'a>(
@@ -212,58 +214,65 @@ impl Listener {
         datagram: &'a [u8],
     ) -> Result<Option<&'a [u8]>, DropReason> {
         let answered = matches!(kind, Kind::Initial | Kind::InitialWithCookie | Kind::Status);
-        if answered && self.answers.transmits().len() >= Self::MAX_ANSWERS {
+        if answered && self.replies.transmits().len() >= Self::MAX_REPLIES {
             return Err(DropReason::OverRate);
         }
         if let Kind::Initial | Kind::InitialWithCookie = kind {
             // A direct token never expires, so the date does not matter.
-            match self.door.answer(now, 0, from, datagram, self.seat.as_ref(), &mut self.answers)? {
-                Answer::Challenged => {
-                    return self.ration_challenge(now, from, datagram).map(|()| None);
+            match self.server.handle_initial(
+                now,
+                0,
+                from,
+                datagram,
+                self.session.as_ref(),
+                &mut self.replies,
+            )? {
+                Answer::CookieSent => {
+                    return self.limit_cookie_replies(now, from, datagram).map(|()| None);
                 }
-                Answer::Seated => {}
-                Answer::Admit(seat) => seat.occupy(&mut self.seat),
+                Answer::AlreadyAdmitted => {}
+                Answer::Admit(session) => session.install(&mut self.session),
             }
         }
-        let seat = self.seat.as_mut().ok_or(DropReason::UnknownStream)?;
+        let session = self.session.as_mut().ok_or(DropReason::UnknownStream)?;
         if !answered {
-            return seat.open(now, datagram).map(Some);
+            return session.open(now, datagram).map(Some);
         }
         if kind == Kind::Status {
-            let body = seat.open(now, datagram)?;
-            seat.hear_report(body)?;
+            let body = session.open(now, datagram)?;
+            session.handle_report(body)?;
         }
-        seat.tell(
+        session.send_status(
             now,
             RelayStatus { peer_present: true, refusing: false, carrying: true },
-            &mut self.answers,
+            &mut self.replies,
         );
         Ok(None)
     }
 
     /// Removes the last cookie reply from the queue if it is over the rate limit.
-    fn ration_challenge(
+    fn limit_cookie_replies(
         &mut self,
         now: Time,
         from: SocketAddr,
-        knock: &[u8],
+        initial: &[u8],
     ) -> Result<(), DropReason> {
-        if self.challenges.admit(now, wire_len(from, knock.len()), Self::CHALLENGE_BURST) {
+        if self.cookie_replies.admit(now, wire_len(from, initial.len()), Self::COOKIE_REPLY_BURST) {
             return Ok(());
         }
-        self.answers.take_back();
+        self.replies.take_back();
         Err(DropReason::OverRate)
     }
 
     fn poll(&mut self, outbox: &mut Outbox) -> usize {
         let mut bytes = 0;
-        for (answer, datagram) in self.answers.iter() {
+        for (answer, datagram) in self.replies.iter() {
             bytes += wire_len(
                 answer.to,
                 outbox.push(answer.path, answer.to, |out| out.extend(datagram)),
             );
         }
-        self.answers.clear();
+        self.replies.clear();
         bytes
     }
 }

@@ -22,13 +22,31 @@ mod keys;
 mod pool;
 mod server;
 
-pub use client::{Caller, HopClient};
+pub use client::{ClientContext, HopClient};
 pub use first_hop::FirstHop;
-pub use keys::OVERHEAD;
 pub use server::{Answer, HopServer, HopSession};
 
-use crate::TimeDelta;
+use crate::wire::hop::HopReport;
+pub use crate::wire::hop::OVERHEAD;
+use crate::{PathConfig, StreamConfig, TimeDelta};
 
 /// A client replaces its session this often, long before its keys reach the usage limits of AES-GCM
 /// (RFC 9001, section 6.6).
 const RENEW_AFTER: TimeDelta = TimeDelta::from_secs(600);
+
+impl HopReport {
+    /// A report with only the values that come from the configuration.
+    pub fn new(stream: &StreamConfig, path: &PathConfig, hears_peer: bool) -> Self {
+        let (generation, horizon) = (stream.generation, stream.deadline);
+        Self {
+            generation,
+            hears_peer,
+            migrating: false,
+            rate: path.rate,
+            mtu: path.mtu,
+            horizon,
+            loss: 0.0,
+            recoding_ratio: 0,
+        }
+    }
+}

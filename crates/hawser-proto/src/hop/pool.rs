@@ -9,22 +9,22 @@
 
 use std::net::SocketAddr;
 
-use super::client::{Caller, HopClient};
+use super::client::{ClientContext, HopClient};
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind};
 use crate::{DropReason, Obstacle, Outbox, RelayAddress, Role, StreamId, Time, TimeDelta, Token};
 
 /// Number of usable relays to keep sessions with: the active one and a standby.
-const WANTED: usize = 2;
+const WANTED_RELAYS: usize = 2;
 /// A sender that finds the receiver at no relay tries at most this many live relays.
-const SEARCH: usize = 4;
+const MAX_SEARCHED_RELAYS: usize = 4;
 /// Silence from the active relay after which the client sends Initials. That relay forwards a
 /// heartbeat or a report every tick, so this is two missed packets.
-const KNOCK_IN_USE: TimeDelta = TimeDelta::from_millis(45);
+const ACTIVE_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(45);
 /// The same for a standby relay, which only answers a hop report every five ticks.
-const KNOCK_SPARE: TimeDelta = TimeDelta::from_millis(110);
+const STANDBY_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(110);
 /// Silence from the active relay after which the sender fails over to a standby.
-const LEAVE_AFTER: TimeDelta = TimeDelta::from_millis(130);
+const FAILOVER_AFTER: TimeDelta = TimeDelta::from_millis(130);
 /// Silence after which a relay no longer counts as a standby.
 const REPLACE_AFTER: TimeDelta = TimeDelta::from_millis(400);
 /// How long packets are still accepted from a relay that is no longer wanted. Until that relay
@@ -36,30 +36,30 @@ const LINGER: TimeDelta = TimeDelta::from_secs(1);
 const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
 const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
 /// For this long after a migration, the receiver's reports may still describe the previous relay.
-const MOVE_SHOWS_AFTER: TimeDelta = TimeDelta::from_millis(250);
+const MIGRATION_SETTLES_AFTER: TimeDelta = TimeDelta::from_millis(250);
 
 /// One end's view of the relays that a path can use.
 pub struct Pool {
-    caller: Caller,
+    context: ClientContext,
     /// In this stream's order of preference.
     members: Vec<Member>,
     /// Index of the active relay.
-    in_use: usize,
-    moved_at: Time,
+    active: usize,
+    migrated_at: Time,
     /// The relay that has been asked to reserve capacity.
-    moving_to: Option<usize>,
+    migrating_to: Option<usize>,
     /// The relay that sent the last datagram.
     last: usize,
     /// A cookie reply has arrived since the last poll, so an InitialWithCookie may be due.
-    challenged: bool,
+    got_cookie_reply: bool,
 }
 
 struct Member {
     relay: RelayAddress,
     wanted: bool,
     /// Present while this relay is wanted, and for [`LINGER`] after that.
-    dialer: Option<Box<HopClient>>,
-    dialled_at: Time,
+    client: Option<Box<HopClient>>,
+    wanted_since: Time,
     /// Whether the configuration still lists this relay. An unlisted relay is kept while it is the
     /// active one.
     listed: bool,
@@ -72,21 +72,21 @@ struct Member {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Faults {
     silent: bool,
-    lonely: bool,
-    unwilling: bool,
+    peer_absent: bool,
+    refusing: bool,
     back_off_left: TimeDelta,
 }
 
 impl Pool {
-    pub fn new(caller: Caller, relays: Vec<RelayAddress>) -> Self {
+    pub fn new(context: ClientContext, relays: Vec<RelayAddress>) -> Self {
         let mut pool = Self {
-            caller,
+            context,
             members: Vec::new(),
-            in_use: 0,
-            moved_at: Time::default(),
-            moving_to: None,
+            active: 0,
+            migrated_at: Time::default(),
+            migrating_to: None,
             last: 0,
-            challenged: false,
+            got_cookie_reply: false,
         };
         pool.set_relays(relays);
         pool
@@ -94,12 +94,12 @@ impl Pool {
 
     /// Replaces the list of relays. Sessions with relays that stay in the list are kept.
     pub fn set_relays(&mut self, mut relays: Vec<RelayAddress>) {
-        relays.sort_by_cached_key(|relay| rendezvous(self.caller.header.stream, &relay.name));
+        relays.sort_by_cached_key(|relay| rendezvous(self.context.header.stream, &relay.name));
         let listed = relays.len();
-        let in_use = self.in_use().and(self.members.get(self.in_use)).map(|it| it.relay.clone());
-        relays.extend(in_use.clone().filter(|in_use| !relays.contains(in_use)));
-        self.in_use = relays.iter().position(|relay| Some(relay) == in_use.as_ref()).unwrap_or(0);
-        (self.last, self.moving_to) = (self.in_use, None);
+        let active = self.active().and(self.members.get(self.active)).map(|it| it.relay.clone());
+        relays.extend(active.clone().filter(|active| !relays.contains(active)));
+        self.active = relays.iter().position(|relay| Some(relay) == active.as_ref()).unwrap_or(0);
+        (self.last, self.migrating_to) = (self.active, None);
         let mut old = std::mem::take(&mut self.members);
         for (index, relay) in relays.into_iter().enumerate() {
             let member = match old.iter().position(|member| member.relay == relay) {
@@ -107,8 +107,8 @@ impl Pool {
                 None => Member {
                     relay,
                     wanted: false,
-                    dialer: None,
-                    dialled_at: Time::default(),
+                    client: None,
+                    wanted_since: Time::default(),
                     listed: true,
                     back_off_until: Time::default(),
                     back_off_for: TimeDelta::ZERO,
@@ -118,10 +118,10 @@ impl Pool {
         }
     }
 
-    pub fn set_pass(&mut self, pass: Token) {
-        if pass.key.bytes() != self.caller.pass.key.bytes() {
-            self.caller.pass = pass;
-            dialers(&mut self.members).for_each(HopClient::renew);
+    pub fn set_token(&mut self, token: Token) {
+        if token.key.bytes() != self.context.token.key.bytes() {
+            self.context.token = token;
+            clients(&mut self.members).for_each(HopClient::renew);
         }
     }
 
@@ -134,31 +134,32 @@ impl Pool {
     ) -> Result<Option<&'a [u8]>, DropReason> {
         // A relay with several addresses may answer from another one. The tag identifies it.
         let known = self.members.iter().position(|member| member.relay.address == from);
-        self.last = known.unwrap_or(self.in_use);
-        self.challenged |= kind == Kind::CookieReply;
-        let dialer = self.members.get_mut(self.last).and_then(|member| member.dialer.as_mut());
-        dialer.ok_or(DropReason::UnknownStream)?.handle(now, &mut self.caller, kind, datagram)
+        self.last = known.unwrap_or(self.active);
+        self.got_cookie_reply |= kind == Kind::CookieReply;
+        let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());
+        client.ok_or(DropReason::UnknownStream)?.handle(now, &mut self.context, kind, datagram)
     }
 
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
         let mut bytes = 0;
         if tick {
-            if self.caller.header.towards == Role::Receiver {
-                self.choose(now, report.in_touch);
+            if self.context.header.towards == Role::Receiver {
+                self.choose(now, report.hears_peer);
             }
-            self.court(now);
+            self.update_wanted(now);
             for (index, member) in self.members.iter_mut().enumerate() {
-                let Some(dialer) = member.dialer.as_mut().filter(|_| member.wanted) else {
+                let Some(client) = member.client.as_mut().filter(|_| member.wanted) else {
                     continue;
                 };
-                let patience = if index == self.in_use { KNOCK_IN_USE } else { KNOCK_SPARE };
-                let report = HopReport { moving_in: self.moving_to == Some(index), ..report };
-                bytes += dialer.tick(now, &mut self.caller, report, patience, outbox);
+                let silence_limit =
+                    if index == self.active { ACTIVE_SILENCE_LIMIT } else { STANDBY_SILENCE_LIMIT };
+                let report = HopReport { migrating: self.migrating_to == Some(index), ..report };
+                bytes += client.tick(now, &mut self.context, report, silence_limit, outbox);
             }
         }
-        if std::mem::take(&mut self.challenged) {
-            for dialer in dialers(&mut self.members) {
-                bytes += dialer.answer_challenge(&self.caller, report, outbox);
+        if std::mem::take(&mut self.got_cookie_reply) {
+            for client in clients(&mut self.members) {
+                bytes += client.send_pending_initial(&self.context, report, outbox);
             }
         }
         bytes
@@ -166,36 +167,36 @@ impl Pool {
 
     /// Connects to relays in order of preference until enough of them are usable. The client keeps
     /// trying the unusable ones before those, so that the stream returns to them when they recover.
-    fn court(&mut self, now: Time) {
-        let seeks_receiver = self.caller.header.towards == Role::Receiver;
+    fn update_wanted(&mut self, now: Time) {
+        let seeks_receiver = self.context.header.towards == Role::Receiver;
         let (mut good, mut live) = (0, 0);
         for (index, member) in self.members.iter_mut().enumerate() {
-            if good >= WANTED || live >= SEARCH || !member.listed {
-                member.wanted = index == self.in_use;
-                member.dialer.take_if(|dialer| !member.wanted && !dialer.heard_within(now, LINGER));
+            if good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS || !member.listed {
+                member.wanted = index == self.active;
+                member.client.take_if(|client| !member.wanted && !client.heard_within(now, LINGER));
                 continue;
             }
             member.wanted = true;
-            let trusted = member.back_off_until <= now;
-            let dialer = member.dialer.get_or_insert_with(|| {
-                member.dialled_at = now;
-                Box::new(HopClient::new(member.relay.address, &mut self.caller))
+            let not_backed_off = member.back_off_until <= now;
+            let client = member.client.get_or_insert_with(|| {
+                member.wanted_since = now;
+                Box::new(HopClient::new(member.relay.address, &mut self.context))
             });
-            let new = now - member.dialled_at < REPLACE_AFTER && !dialer.standing.refusing;
-            let open = dialer.heard_within(now, REPLACE_AFTER) && !dialer.standing.refusing;
+            let new = now - member.wanted_since < REPLACE_AFTER && !client.status.refusing;
+            let open = client.heard_within(now, REPLACE_AFTER) && !client.status.refusing;
             live += usize::from(new || open);
-            let fit = new || (open && (dialer.standing.peer_present || !seeks_receiver));
-            good += usize::from(fit && trusted);
+            let usable = new || (open && (client.status.peer_present || !seeks_receiver));
+            good += usize::from(usable && not_backed_off);
         }
     }
 
     /// Sender only: chooses the active relay, or starts a migration to a better one.
-    fn choose(&mut self, now: Time, in_touch: bool) {
-        let asked = self.moving_to.take();
+    fn choose(&mut self, now: Time, hears_peer: bool) {
+        let asked = self.migrating_to.take();
         let faults = |(index, member): (usize, &Member)| Some((member.faults(now)?, index));
         let best = self.members.iter().enumerate().filter_map(faults).min();
         // If every relay is silent, this end's own link is down, and failover would not help.
-        let Some((theirs, best)) = best.filter(|(it, index)| !it.silent && *index != self.in_use)
+        let Some((theirs, best)) = best.filter(|(it, index)| !it.silent && *index != self.active)
         else {
             return;
         };
@@ -203,43 +204,43 @@ impl Pool {
         // off from it. So stay with it rather than return to a relay that has failed before, whose
         // status may be false. The exception is a sender that hears no receiver at all: it may have
         // no epoch, so it cannot detect a failing path, and a move costs it nothing.
-        let ours = self.members.get(self.in_use).and_then(|member| member.faults(now));
-        let ours = ours.filter(|it| in_touch || !it.lonely);
-        if ours.is_some_and(|it| {
-            !it.silent && !it.unwilling && it.back_off_left < theirs.back_off_left
-        }) {
+        let ours = self.members.get(self.active).and_then(|member| member.faults(now));
+        let ours = ours.filter(|it| hears_peer || !it.peer_absent);
+        if ours
+            .is_some_and(|it| !it.silent && !it.refusing && it.back_off_left < theirs.back_off_left)
+        {
             return;
         }
-        let serving = self.in_use().is_some_and(|dialer| {
-            let RelayStatus { peer_present, refusing, carrying } = dialer.standing;
-            dialer.heard_within(now, LEAVE_AFTER) && peer_present && (carrying || !refusing)
+        let serving = self.active().is_some_and(|client| {
+            let RelayStatus { peer_present, refusing, carrying } = client.status;
+            client.heard_within(now, FAILOVER_AFTER) && peer_present && (carrying || !refusing)
         });
-        let Some(next) = &mut self.members[best].dialer else { return };
-        if !serving || (asked == Some(best) && next.standing.carrying) {
-            (self.in_use, self.moved_at) = (best, now);
+        let Some(next) = &mut self.members[best].client else { return };
+        if !serving || (asked == Some(best) && next.status.carrying) {
+            (self.active, self.migrated_at) = (best, now);
         } else {
-            self.moving_to = Some(best);
+            self.migrating_to = Some(best);
             if asked != Some(best) {
-                next.hurry();
+                next.report_now();
             }
         }
     }
 
-    pub fn last_was_in_use(&self) -> bool {
-        self.last == self.in_use
+    pub fn last_was_active(&self) -> bool {
+        self.last == self.active
     }
 
     /// Makes the relay that brought the last datagram the active one.
     pub fn follow(&mut self) {
-        self.in_use = self.last;
+        self.active = self.last;
     }
 
     /// Makes the active relay the last choice for a while.
     pub fn back_off(&mut self, now: Time) {
-        let Some(member) = self.members.get_mut(self.in_use) else { return };
+        let Some(member) = self.members.get_mut(self.active) else { return };
         // A silent relay is replaced anyway, and the fault may be in the link to it.
-        let answers = member.faults(now).is_some_and(|faults| !faults.silent);
-        if answers && now - self.moved_at >= MOVE_SHOWS_AFTER {
+        let replies = member.faults(now).is_some_and(|faults| !faults.silent);
+        if replies && now - self.migrated_at >= MIGRATION_SETTLES_AFTER {
             if member.back_off_until <= now {
                 member.back_off_for =
                     (member.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
@@ -250,21 +251,21 @@ impl Pool {
 
     /// Why no relay leads to the other end, if none does. Returns `silence` if none answers.
     pub fn obstacle(&self, now: Time, silence: Obstacle) -> Option<Obstacle> {
-        let judge = |member: &Member| match &member.dialer {
-            Some(dialer) if dialer.heard_within(now, REPLACE_AFTER) => match dialer.standing {
+        let obstacle_at = |member: &Member| match &member.client {
+            Some(client) if client.heard_within(now, REPLACE_AFTER) => match client.status {
                 RelayStatus { refusing: true, carrying: false, .. } => Some(Obstacle::NoRoom),
                 RelayStatus { peer_present, .. } => (!peer_present).then_some(Obstacle::NoPeer),
             },
-            Some(dialer) if dialer.taken => Some(Obstacle::Taken),
+            Some(client) if client.taken => Some(Obstacle::Taken),
             _ => Some(silence),
         };
         // Report the relay through which this end gets furthest.
-        let mut doors = self.members.iter().map(judge);
-        doors.try_fold(Obstacle::NoAddress, |furthest, obstacle| Some(furthest.max(obstacle?)))
+        let mut obstacles = self.members.iter().map(obstacle_at);
+        obstacles.try_fold(Obstacle::NoAddress, |furthest, obstacle| Some(furthest.max(obstacle?)))
     }
 
-    pub fn in_use(&self) -> Option<&HopClient> {
-        self.members.get(self.in_use)?.dialer.as_deref()
+    pub fn active(&self) -> Option<&HopClient> {
+        self.members.get(self.active)?.client.as_deref()
     }
 
     pub fn send(
@@ -274,36 +275,36 @@ impl Pool {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
         let header = self.header(kind);
-        let dialer = self.members.get_mut(self.in_use).and_then(|member| member.dialer.as_mut());
-        dialer.map_or(0, |dialer| dialer.send(header, outbox, write))
+        let client = self.members.get_mut(self.active).and_then(|member| member.client.as_mut());
+        client.map_or(0, |client| client.send(header, outbox, write))
     }
 
     /// Sends through every relay that this end has a session with.
     pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
         let header = self.header(kind);
-        let send = |dialer: &mut HopClient| dialer.send(header, outbox, |out| out.extend(body));
-        dialers(&mut self.members).map(send).sum()
+        let send = |client: &mut HopClient| client.send(header, outbox, |out| out.extend(body));
+        clients(&mut self.members).map(send).sum()
     }
 
     fn header(&self, kind: Kind) -> Header {
-        self.caller.header.with(kind)
+        self.context.header.with(kind)
     }
 }
 
 impl Member {
     fn faults(&self, now: Time) -> Option<Faults> {
-        let dialer = self.dialer.as_ref()?;
+        let client = self.client.as_ref()?;
         Some(Faults {
-            silent: !dialer.heard_within(now, LEAVE_AFTER),
-            lonely: !dialer.standing.peer_present,
-            unwilling: dialer.standing.refusing || !self.listed,
+            silent: !client.heard_within(now, FAILOVER_AFTER),
+            peer_absent: !client.status.peer_present,
+            refusing: client.status.refusing || !self.listed,
             back_off_left: self.back_off_until - now,
         })
     }
 }
 
-fn dialers(members: &mut [Member]) -> impl Iterator<Item = &mut HopClient> {
-    members.iter_mut().filter_map(|member| member.dialer.as_deref_mut())
+fn clients(members: &mut [Member]) -> impl Iterator<Item = &mut HopClient> {
+    members.iter_mut().filter_map(|member| member.client.as_deref_mut())
 }
 
 /// A relay's sort key for a stream, lowest first (rendezvous hashing; Thaler and Ravishankar,

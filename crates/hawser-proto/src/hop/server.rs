@@ -13,17 +13,17 @@ use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
 use crate::{DropReason, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time, TimeDelta, TokenClaims};
 
 /// How long a cookie is accepted after it was issued.
-const COOKIE_LIFE: TimeDelta = TimeDelta::from_secs(4);
-/// Idle timeout of a session. It must be longer than [`COOKIE_LIFE`], or a replayed
+const COOKIE_LIFETIME: TimeDelta = TimeDelta::from_secs(4);
+/// Idle timeout of a session. It must be longer than [`COOKIE_LIFETIME`], or a replayed
 /// InitialWithCookie could restart the session's packet numbers under the same keys.
-const SEAT_LIFE: TimeDelta = TimeDelta::from_secs(5);
+const IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(5);
 /// Idle timeout of a session that the relay is forwarding a stream to. A hop that is cut in one
 /// direction only still delivers. After this time the clock bound has loosened by 12 ms anyway.
-const FED_SEAT_LIFE: TimeDelta = TimeDelta::from_secs(60);
+const FORWARDING_IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(60);
 
 /// Status packets use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
 /// heartbeats.
-const STANDING_PARTS: u64 = 16;
+const STATUS_RATE_DIVISOR: u64 = 16;
 
 /// Checks tokens and issues cookies. It keeps no state for a client until the client has shown a
 /// valid token and proved its address.
@@ -36,9 +36,9 @@ pub struct HopServer {
 /// What the server's owner must do after an Initial or an InitialWithCookie.
 pub enum Answer {
     /// Nothing: the client was sent a cookie reply.
-    Challenged,
+    CookieSent,
     /// The client already has this session. Send it a [`RelayStatus`].
-    Seated,
+    AlreadyAdmitted,
     /// Install this new session, and send the client a [`RelayStatus`].
     Admit(Box<HopSession>),
 }
@@ -50,79 +50,78 @@ impl HopServer {
 
     /// Handles an Initial or an InitialWithCookie. `session` is the existing session for the same
     /// stream, path and role. The steps are those of `docs/protocol.md`, section 3.
-    pub fn answer(
+    pub fn handle_initial(
         &self,
         now: Time,
         unix_seconds: u64,
         from: SocketAddr,
         datagram: &[u8],
-        seat: Option<&HopSession>,
+        session: Option<&HopSession>,
         outbox: &mut Outbox,
     ) -> Result<Answer, DropReason> {
         let header = Header::parse(datagram)?;
         let (signed, mac) = split_tag(datagram)?;
-        let mut reader = Reader::new(signed);
-        reader.take(Header::LEN)?;
-        let knock = Initial::read(&mut reader)?;
-        let Initial { terms, nonce, session } = knock;
-        let mut keys = self.secrets.iter().map(|secret| secret.issue(terms).key);
-        let key =
-            keys.find(|key| key.verifies("call", &[signed], mac)).ok_or(DropReason::Forged)?;
-        if terms.stream != header.stream || terms.role != header.towards.peer() {
+        let mut reader = Reader::after_header(signed)?;
+        let Initial { claims, nonce, issued } = Initial::read(&mut reader)?;
+        let mut token_keys = self.secrets.iter().map(|secret| secret.issue(claims).key);
+        let key = token_keys
+            .find(|key| key.verifies("call", &[signed], mac))
+            .ok_or(DropReason::Forged)?;
+        if claims.stream != header.stream || claims.role != header.towards.peer() {
             return Err(DropReason::Forged);
         }
-        if terms.expires <= unix_seconds {
+        if claims.expires <= unix_seconds {
             return Err(DropReason::ExpiredPass);
         }
-        if seat.is_some_and(|seat| seat.issued() == session && seat.address == from) {
-            return Ok(Answer::Seated);
+        if session.is_some_and(|session| session.issued() == issued && session.address == from) {
+            return Ok(Answer::AlreadyAdmitted);
         }
 
-        let mut challenge = |challenge: CookieReply| {
+        let mut send_reply = |reply: CookieReply| {
             outbox.push(header.path, from, |out| {
                 let start = out.len();
                 out.extend(header.answer(Kind::CookieReply).bytes());
-                challenge.write(out);
+                reply.write(out);
                 out.extend(key.mac("challenge", &[&nonce.to_be_bytes(), &out[start..]]));
             })
         };
         if header.kind == Kind::Initial {
-            challenge(CookieReply::Cookie(self.cookie(&key, now, from, header, nonce)));
-            return Ok(Answer::Challenged);
+            send_reply(CookieReply::Cookie(self.cookie(&key, now, from, header, nonce)));
+            return Ok(Answer::CookieSent);
         }
 
         let InitialWithCookie { cookie_mac, instance, report } =
             InitialWithCookie::read(&mut reader)?;
-        let cookie = self.cookie(&key, session, from, header, nonce);
+        let cookie = self.cookie(&key, issued, from, header, nonce);
         if !bool::from(subtle::ConstantTimeEq::ct_eq(&cookie.mac[..], &cookie_mac))
-            || now - session > COOKIE_LIFE
-            || seat.is_some_and(|seat| seat.issued() >= session)
+            || now - issued > COOKIE_LIFETIME
+            || session.is_some_and(|session| session.issued() >= issued)
         {
             return Err(DropReason::Replayed);
         }
-        if seat.is_some_and(|seat| seat.resists(now, instance, &report)) {
-            challenge(CookieReply::Taken);
+        if session.is_some_and(|session| session.outranks(now, instance, &report)) {
+            send_reply(CookieReply::Taken);
             return Err(DropReason::NoRoom);
         }
         let header = header.answer(Kind::Status);
         Ok(Answer::Admit(Box::new(HopSession {
-            sessions: HopKeySet::new(HopKeys::new(&key, nonce, cookie, header.towards), None),
+            keys: HopKeySet::new(HopKeys::new(&key, nonce, cookie, header.towards), None),
             header,
             address: from,
-            called: None,
+            local_ip: None,
             heard: now,
-            from_caller: Pacer::new(terms.rate),
-            to_caller: Pacer::new(terms.rate.min(report.rate)),
+            inbound: Pacer::new(claims.rate),
+            outbound: Pacer::new(claims.rate.min(report.rate)),
             report,
-            terms,
+            claims,
             instance,
-            tell_at: now,
+            next_status_at: now,
         })))
     }
 
     fn cookie(
         &self,
-        pass_key: &Secret,
+        token_key: &Secret,
         issued: Time,
         to: SocketAddr,
         header: Header,
@@ -132,20 +131,21 @@ impl HopServer {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
             IpAddr::V6(ip) => ip,
         };
-        let (ip, port, place) =
+        let (ip, port, header) =
             (ip.octets(), to.port().to_be_bytes(), header.with(Kind::Initial).bytes());
         let parts: [&[u8]; 5] =
-            [&issued.as_nanos().to_be_bytes(), &ip, &port, &place, &nonce.to_be_bytes()];
+            [&issued.as_nanos().to_be_bytes(), &ip, &port, &header, &nonce.to_be_bytes()];
         let mut mac = self.cookie_key.mac("cookie", &parts);
-        let whereabouts: ObservedAddress = pass_key.derive("whereabouts", &[&ip, &port]).prefix();
-        mac[..whereabouts.len()].copy_from_slice(&whereabouts);
+        let observed_address: ObservedAddress =
+            token_key.derive("whereabouts", &[&ip, &port]).prefix();
+        mac[..observed_address.len()].copy_from_slice(&observed_address);
         Cookie { issued, mac }
     }
 }
 
 /// The server's state for one client.
 pub struct HopSession {
-    sessions: HopKeySet,
+    keys: HopKeySet,
     /// Header template for packets to the client.
     header: Header,
     /// The client's validated address. Only a new cookie changes it, so a copied datagram cannot
@@ -153,43 +153,43 @@ pub struct HopSession {
     pub address: SocketAddr,
     /// The local address that the client sent to. Replies must come from it, or the client's NAT
     /// drops them.
-    pub called: Option<IpAddr>,
+    pub local_ip: Option<IpAddr>,
     /// Arrival time of the last authentic packet from the client.
     pub heard: Time,
     /// Limits what the client sends to its token's rate.
-    pub from_caller: Pacer,
+    pub inbound: Pacer,
     /// Limits what is sent to the client to its hop's rate.
-    pub to_caller: Pacer,
+    pub outbound: Pacer,
     pub report: HopReport,
-    pub terms: TokenClaims,
+    pub claims: TokenClaims,
     instance: u64,
-    tell_at: Time,
+    next_status_at: Time,
 }
 
 impl HopSession {
     /// Replaces the session in `slot`. If that belongs to the same process, its packets in flight
     /// are still accepted.
-    pub fn occupy(mut self, place: &mut Option<Self>) {
-        if let Some(old) = place.take() {
-            self.from_caller.spend_like(&old.from_caller);
+    pub fn install(mut self, slot: &mut Option<Self>) {
+        if let Some(old) = slot.take() {
+            self.inbound.inherit_backlog(&old.inbound);
             if old.instance == self.instance {
-                self.sessions = HopKeySet::new(self.sessions.current, Some(old.sessions));
+                self.keys = HopKeySet::new(self.keys.current, Some(old.keys));
             }
         }
-        *place = Some(self);
+        *slot = Some(self);
     }
 
     /// Returns the body of a datagram that is authentic and not a replay.
     pub fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
-        let body = self.sessions.open(datagram)?;
+        let body = self.keys.open(datagram)?;
         self.heard = now;
         Ok(body)
     }
 
     /// Handles the body of the client's Status packet.
-    pub fn hear_report(&mut self, body: &[u8]) -> Result<(), DropReason> {
+    pub fn handle_report(&mut self, body: &[u8]) -> Result<(), DropReason> {
         self.report = HopReport::read(&mut Reader::new(body))?;
-        self.to_caller.set_rate(self.terms.rate.min(self.report.rate));
+        self.outbound.set_rate(self.claims.rate.min(self.report.rate));
         Ok(())
     }
 
@@ -200,39 +200,40 @@ impl HopSession {
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let (header, session) = (self.header.with(kind), &mut self.sessions.current);
-        let len = outbox.push(header.path, self.address, |out| session.seal(header, out, write));
-        outbox.set_from(outbox.transmits().len() - 1, self.called);
+        let (header, keys) = (self.header.with(kind), &mut self.keys.current);
+        let len = outbox.push(header.path, self.address, |out| keys.seal(header, out, write));
+        outbox.set_from(outbox.transmits().len() - 1, self.local_ip);
         wire_len(self.address, len)
     }
 
     /// Sends the client a Status packet, subject to a rate limit. Anyone can replay the Initial
     /// that asks for one, and a flood of answers would fill the client's hop.
-    pub fn tell(&mut self, now: Time, standing: RelayStatus, outbox: &mut Outbox) {
-        if now >= self.tell_at {
-            let bytes = self.send(Kind::Status, outbox, |out| standing.write(out));
-            self.to_caller.spend(now, bytes);
-            self.tell_at = now + (self.to_caller.time_for(bytes) * STANDING_PARTS).max(TICK / 4);
+    pub fn send_status(&mut self, now: Time, status: RelayStatus, outbox: &mut Outbox) {
+        if now >= self.next_status_at {
+            let bytes = self.send(Kind::Status, outbox, |out| status.write(out));
+            self.outbound.spend(now, bytes);
+            self.next_status_at =
+                now + (self.outbound.time_for(bytes) * STATUS_RATE_DIVISOR).max(TICK / 4);
         }
     }
 
     /// Whether the session is idle, too old to use, or its token has expired. `forwarding` says
     /// whether the relay is forwarding a stream to this client.
-    pub fn has_lapsed(&self, now: Time, unix_seconds: u64, fed: bool) -> bool {
+    pub fn has_expired(&self, now: Time, unix_seconds: u64, forwarding: bool) -> bool {
         let age = now - self.issued();
-        now - self.heard > if fed { FED_SEAT_LIFE } else { SEAT_LIFE }
+        now - self.heard > if forwarding { FORWARDING_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
             || age > RENEW_AFTER * 2
-            || (age > SEAT_LIFE && self.terms.expires <= unix_seconds)
+            || (age > IDLE_TIMEOUT && self.claims.expires <= unix_seconds)
     }
 
     fn issued(&self) -> Time {
-        self.sessions.current.issued
+        self.keys.current.issued
     }
 
     /// Whether this session's client keeps the session against a rival process. This is the
     /// receiver's rule for a second sender. Without it, a rival that the receiver refuses could
     /// still take the first sender's paths.
-    fn resists(&self, now: Time, instance: u64, rival: &HopReport) -> bool {
+    fn outranks(&self, now: Time, instance: u64, rival: &HopReport) -> bool {
         instance != self.instance
             && now - self.heard < TAKEOVER_AFTER
             && rival.rank() <= self.report.rank()

@@ -8,6 +8,7 @@ mod stream;
 
 use std::net::SocketAddr;
 
+pub use self::reassembler::HANDOVER_MARGIN;
 use self::reassembler::Step;
 use self::responder::Responder;
 use self::stream::RecvStream;
@@ -20,20 +21,16 @@ use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
     Alarm, ConnectionEvent, DropReason, Event, Obstacle, Outbox, ReceiverStats, Role, Route,
-    StreamConfig, TAKEOVER_AFTER, TICK, Time, TimeDelta, WallOffset,
+    StreamConfig, TAKEOVER_AFTER, TICK, Time, WallOffset,
 };
-
-/// Time reserved for handing a message to the application. A message with less of its deadline left
-/// is reported as lost.
-pub const HANDOVER_MARGIN: TimeDelta = TimeDelta::from_micros(500);
 
 /// The receiving end of a stream. See the [crate's front page](crate) for how to drive it.
 pub struct Receiver {
     config: StreamConfig,
-    links: Vec<FirstHop>,
-    chatter: Vec<ControlBudget>,
+    hops: Vec<FirstHop>,
+    control_budget: Vec<ControlBudget>,
     live: Option<Box<RecvStream>>,
-    greeter: Responder,
+    responder: Responder,
     /// The highest sender generation that has had an epoch.
     generation: u32,
     /// Arrival time of the last authentic packet from a live epoch's sender.
@@ -42,7 +39,7 @@ pub struct Receiver {
     claims: ClockClaims,
     wall: Option<WallOffset>,
     tick_at: Time,
-    notices: EventQueue,
+    events: EventQueue,
     stats: ReceiverStats,
 }
 
@@ -57,16 +54,16 @@ impl Receiver {
         let pair = config.key.pair_secret(&config.peer, config.id);
         let paths = vec![Default::default(); config.paths.len()];
         Self {
-            links: FirstHop::all(&config, Role::Receiver, &pair, &mut entropy),
-            chatter: config.paths.iter().map(|path| ControlBudget::new(path.rate)).collect(),
+            hops: FirstHop::all(&config, Role::Receiver, &pair, &mut entropy),
+            control_budget: config.paths.iter().map(|path| ControlBudget::new(path.rate)).collect(),
             live: None,
-            greeter: Responder::new(config.paths.len(), pair, entropy),
+            responder: Responder::new(config.paths.len(), pair, entropy),
             generation: 0,
             heard: None,
             claims: ClockClaims::new(&config.paths),
             wall: None,
             tick_at: now,
-            notices: EventQueue::default(),
+            events: EventQueue::default(),
             stats: ReceiverStats { paths, ..ReceiverStats::default() },
             config,
         }
@@ -79,51 +76,51 @@ impl Receiver {
         from: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
-        let Some((header, body)) = FirstHop::receive(&mut self.links, now, from, datagram)? else {
+        let Some((header, body)) = FirstHop::receive(&mut self.hops, now, from, datagram)? else {
             return Ok(());
         };
         let Header { kind, path, .. } = header;
         self.stats.paths[path].bytes += wire_len(from, datagram.len()) as u64;
         match kind {
-            Kind::Initiation => return self.greet(now, path, body),
+            Kind::Initiation => return self.handle_initiation(now, path, body),
             Kind::Control => self.confirm_offer(now, path, body),
             _ => {}
         }
         let live = self.live.as_mut().ok_or(DropReason::WrongEpoch)?;
-        let (stats, notices) = (&mut self.stats.paths[path], &mut self.notices);
+        let (stats, events) = (&mut self.stats.paths[path], &mut self.events);
         match kind {
-            Kind::Control => live.take_heartbeat(now, path, body, self.wall, notices)?,
-            Kind::Source => live.take_source(now, path, body, notices)?,
-            Kind::Repair => live.take_repair(now, path, body, stats, notices)?,
-            Kind::Recoded if !self.links[path].came_the_usual_way() => {
+            Kind::Control => live.handle_heartbeat(now, path, body, self.wall, events)?,
+            Kind::Source => live.handle_source(now, path, body, events)?,
+            Kind::Repair => live.handle_repair(now, path, body, stats, events)?,
+            Kind::Recoded if !self.hops[path].arrived_via_active_relay() => {
                 return Err(DropReason::Stale);
             }
             // A relay wrote this packet, so it does not show that the sender is alive.
-            Kind::Recoded => return live.take_recoded(now, path, body, stats, notices),
+            Kind::Recoded => return live.handle_recoded(now, path, body, stats, events),
             _ => return Err(DropReason::Malformed),
         }
-        if !self.links[path].came_the_usual_way() {
-            self.links[path].follow();
+        if !self.hops[path].arrived_via_active_relay() {
+            self.hops[path].follow();
             live.change_relay(path);
         }
         self.heard = Some(now);
-        self.notices.watch_link(now, now);
+        self.events.watch_link(now, now);
         Ok(())
     }
 
-    fn greet(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
-        let hello = self.greeter.read(now, path, body)?;
-        if self.live.as_ref().is_some_and(|live| live.epoch == hello.current) {
+    fn handle_initiation(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
+        let initiation = self.responder.read(now, path, body)?;
+        if self.live.as_ref().is_some_and(|live| live.epoch == initiation.current) {
             Ok(())
-        } else if u64::from(hello.generation) >= self.least_welcome(now) {
-            self.greeter.welcome(now, path, &hello, &self.config)
+        } else if u64::from(initiation.generation) >= self.min_generation(now) {
+            self.responder.respond(now, path, &initiation, &self.config)
         } else {
-            self.greeter.refuse(now, path, &hello).and(Err(DropReason::NoRoom))
+            self.responder.refuse(now, path, &initiation).and(Err(DropReason::NoRoom))
         }
     }
 
     /// The lowest sender generation that may start an epoch now.
-    fn least_welcome(&self, now: Time) -> u64 {
+    fn min_generation(&self, now: Time) -> u64 {
         let taken =
             self.live.is_some() && self.heard.is_some_and(|heard| now - heard < TAKEOVER_AFTER);
         u64::from(self.generation) + u64::from(taken)
@@ -131,19 +128,19 @@ impl Receiver {
 
     /// Starts an offered epoch, if this control packet decrypts under its keys (key confirmation).
     fn confirm_offer(&mut self, now: Time, path: usize, body: &[u8]) {
-        let Some(offered) = self.greeter.confirm(path, body, self.least_welcome(now)) else {
+        let Some(offered) = self.responder.confirm(path, body, self.min_generation(now)) else {
             return;
         };
         self.end_epoch(false);
         self.generation = offered.generation;
         self.live = Some(Box::new(RecvStream::new(now, &offered.agreement, self.claims.clone())));
-        self.notices.push(ConnectionEvent::NewEpoch(offered.agreement.epoch));
+        self.events.push(ConnectionEvent::NewEpoch(offered.agreement.epoch));
     }
 
     fn end_epoch(&mut self, clean: bool) {
         let Some(live) = self.live.take() else { return };
-        live.add_tallies(&mut self.stats);
-        self.notices.push(ConnectionEvent::EpochEnded {
+        live.add_counters(&mut self.stats);
+        self.events.push(ConnectionEvent::EpochEnded {
             epoch: live.epoch,
             next: live.next(),
             clean,
@@ -158,35 +155,35 @@ impl Receiver {
         if tick {
             self.tick_at = now + TICK;
             if let (Some(live), Some(heard)) = (&mut self.live, self.heard) {
-                live.tick(now, &mut self.notices);
-                self.notices.watch_link(now, heard);
+                live.tick(now, &mut self.events);
+                self.events.watch_link(now, heard);
             }
         }
-        let in_touch = self.live.is_some() && !self.notices.link_is_down();
-        let replies = self.greeter.take_replies();
-        for ((link, path), chatter) in
-            self.links.iter_mut().zip(&self.config.paths).zip(&mut self.chatter)
+        let hears_peer = self.live.is_some() && !self.events.link_is_down();
+        let replies = self.responder.take_replies();
+        for ((hop, path), control_budget) in
+            self.hops.iter_mut().zip(&self.config.paths).zip(&mut self.control_budget)
         {
-            let report = HopReport::new(&self.config, path, in_touch);
-            let bytes = link.poll(now, tick && chatter.has_room(now), report, outbox);
-            chatter.spend(now, bytes);
+            let report = HopReport::new(&self.config, path, hears_peer);
+            let bytes = hop.poll(now, tick && control_budget.has_room(now), report, outbox);
+            control_budget.spend(now, bytes);
             for reply in &replies {
-                link.broadcast(Kind::Response, reply, outbox);
+                hop.broadcast(Kind::Response, reply, outbox);
             }
         }
         if let Some(live) = &mut self.live {
-            live.send_reports(now, tick, &mut self.links, outbox);
+            live.send_reports(now, tick, &mut self.hops, outbox);
         }
     }
 
     /// Returns the next event for the application. Pass a fresh `now`. After handing a message
     /// over, read the clock again: if its `valid_until` has passed, report it as late.
     pub fn poll_event(&mut self, now: Time) -> Option<Event<'_>> {
-        if let Some(notice) = self.notices.pop() {
-            if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = notice {
+        if let Some(event) = self.events.pop() {
+            if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = event {
                 self.stats.paths[path].shut_outs += 1;
             }
-            return Some(Event::Connection(notice));
+            return Some(Event::Connection(event));
         }
         match self.live.as_mut()?.step(now) {
             Step::Deliver { seq, valid_until, repaired } => {
@@ -201,7 +198,7 @@ impl Receiver {
             }
             Step::Finish => {
                 self.end_epoch(true);
-                self.notices.pop().map(Event::Connection)
+                self.events.pop().map(Event::Connection)
             }
             Step::Wait => None,
         }
@@ -223,7 +220,7 @@ impl Receiver {
 
     /// Changes a path's pool, token or address. The epoch continues.
     pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
-        self.links[path].set_route(route);
+        self.hops[path].set_route(route);
         self.tick_at = now;
     }
 
@@ -232,13 +229,13 @@ impl Receiver {
         let (now, mut stats) = (self.tick_at - TICK, self.stats.clone());
         stats.clock_claim_dropped = self.claims.any_dropped;
         if let Some(live) = &self.live {
-            stats.link_up = !self.notices.link_is_down();
-            live.add_tallies(&mut stats);
-            live.add_readings(now, &mut stats);
+            stats.link_up = !self.events.link_is_down();
+            live.add_counters(&mut stats);
+            live.set_gauges(now, &mut stats);
         }
         for (path, stats) in stats.paths.iter_mut().enumerate().filter(|(_, stats)| !stats.heard) {
-            let bad_hello = self.greeter.suspects(now, path).then_some(Obstacle::BadHello);
-            stats.obstacle = self.links[path].obstacle(now).or(bad_hello);
+            let bad_initiation = self.responder.suspects(now, path).then_some(Obstacle::BadHello);
+            stats.obstacle = self.hops[path].obstacle(now).or(bad_initiation);
         }
         stats
     }

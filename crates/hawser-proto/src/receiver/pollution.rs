@@ -14,48 +14,49 @@ use crate::{Time, TimeDelta};
 pub const SENDERS_OWN: Origins = Origins(0);
 
 /// Duration of the first quarantine. It doubles with each further false packet.
-const FIRST_SENTENCE: TimeDelta = TimeDelta::from_secs(4);
-const LONGEST_SENTENCE: TimeDelta = TimeDelta::from_secs(64);
+const FIRST_QUARANTINE: TimeDelta = TimeDelta::from_secs(4);
+const LONGEST_QUARANTINE: TimeDelta = TimeDelta::from_secs(64);
 /// How long every packet is sampled after a suspicion or a quarantine. After that, the quarantine
 /// duration is reset.
-const PROBATION: TimeDelta = TimeDelta::from_secs(60);
+const SAMPLE_ALL_FOR: TimeDelta = TimeDelta::from_secs(60);
 /// At other times one packet in this many is sampled. That finds a relay that sends many false
 /// packets before one of them is needed for decoding.
-const SPOT_CHECK: u32 = 16;
+const SAMPLE_EVERY: u32 = 16;
 /// The most samples that wait for verification. This bounds the work that a relay can cause.
-const MAX_EXHIBITS: usize = 8;
+const MAX_SAMPLES: usize = 8;
 
 /// Decides whether to accept one path's recoded packets.
 #[derive(Debug, Default)]
 pub struct PollutionCheck {
-    shut_until: Time,
-    sentence: TimeDelta,
-    watched_until: Time,
+    quarantined_until: Time,
+    quarantine_for: TimeDelta,
+    sample_all_until: Time,
     unchecked: u32,
     /// Equations that wait for verification. A useful equation includes a missing symbol, so it can
     /// only be verified after that symbol is known.
-    exhibits: Vec<Vec<u8>>,
+    samples: Vec<Vec<u8>>,
 }
 
 impl PollutionCheck {
-    pub fn is_shut_out(&self, now: Time) -> bool {
-        now < self.shut_until
+    pub fn is_quarantined(&self, now: Time) -> bool {
+        now < self.quarantined_until
     }
 
     /// Keeps an equation for verification, if it is selected as a sample.
     pub fn sample(&mut self, now: Time, equation: &[u8]) {
-        self.unchecked = (self.unchecked + 1) % SPOT_CHECK;
-        if (now < self.watched_until || self.unchecked == 0) && self.exhibits.len() < MAX_EXHIBITS {
-            self.exhibits.push(equation.to_vec());
+        self.unchecked = (self.unchecked + 1) % SAMPLE_EVERY;
+        if (now < self.sample_all_until || self.unchecked == 0) && self.samples.len() < MAX_SAMPLES
+        {
+            self.samples.push(equation.to_vec());
         }
     }
 
     /// Verifies the samples whose symbols are now all known. Returns whether all were true.
-    pub fn audit(&mut self, decoder: &mut Decoder) -> bool {
+    pub fn verify_samples(&mut self, decoder: &mut Decoder) -> bool {
         let mut all_true = true;
-        self.exhibits.retain(|exhibit| {
+        self.samples.retain(|sample| {
             let window = decoder.window();
-            let Ok(equation) = Equation::parse(exhibit, window.end) else { return false };
+            let Ok(equation) = Equation::parse(sample, window.end) else { return false };
             let verdict = decoder.audit(&equation);
             all_true &= verdict != Some(false);
             verdict.is_none() && equation.span().start >= window.start
@@ -66,16 +67,17 @@ impl PollutionCheck {
     /// Records that this path and another both contributed to a false symbol. That only increases
     /// sampling. If it caused a quarantine, a malicious relay could get an honest one quarantined.
     pub fn suspect(&mut self, now: Time) {
-        self.watched_until = self.watched_until.max(now + PROBATION);
+        self.sample_all_until = self.sample_all_until.max(now + SAMPLE_ALL_FOR);
     }
 
     /// Quarantines the path after a proven false packet. Returns whether a new quarantine began.
-    pub fn convict(&mut self, now: Time) -> bool {
-        let at_liberty = !self.is_shut_out(now);
-        let earlier = if now < self.watched_until { self.sentence } else { TimeDelta::ZERO };
-        self.sentence = (earlier * 2).clamp(FIRST_SENTENCE, LONGEST_SENTENCE);
-        self.shut_until = now + self.sentence;
-        self.watched_until = self.shut_until + PROBATION;
-        at_liberty
+    pub fn quarantine(&mut self, now: Time) -> bool {
+        let is_new = !self.is_quarantined(now);
+        let earlier =
+            if now < self.sample_all_until { self.quarantine_for } else { TimeDelta::ZERO };
+        self.quarantine_for = (earlier * 2).clamp(FIRST_QUARANTINE, LONGEST_QUARANTINE);
+        self.quarantined_until = now + self.quarantine_for;
+        self.sample_all_until = self.quarantined_until + SAMPLE_ALL_FOR;
+        is_new
     }
 }

@@ -5,8 +5,9 @@
 //! response. Replays on one path then cannot block the handshake on the others.
 
 use crate::crypto::{Entropy, Secret};
-use crate::handshake::{Agreement, Initiation};
+use crate::handshake::Agreement;
 use crate::protection::PacketProtection;
+use crate::wire::handshake::Initiation;
 use crate::{DropReason, Role, StreamConfig, Time, TimeDelta};
 
 /// Minimum interval between answers to one path's initiations: half the sender's retransmission
@@ -41,7 +42,7 @@ pub struct Offered {
     pub generation: u32,
     pub agreement: Agreement,
     /// The response's body, which starts with the initiation's id.
-    welcome: Vec<u8>,
+    response: Vec<u8>,
 }
 
 impl Responder {
@@ -56,7 +57,7 @@ impl Responder {
         path: usize,
         body: &'a [u8],
     ) -> Result<Initiation<'a>, DropReason> {
-        Initiation::parse(&self.pair, body)
+        Initiation::verify(&self.pair, body)
             .inspect_err(|_| self.paths[path].suspect_until = now + SUSPECT_FOR)
     }
 
@@ -66,23 +67,23 @@ impl Responder {
     }
 
     /// Queues a response that offers the initiator a new epoch.
-    pub fn welcome(
+    pub fn respond(
         &mut self,
         now: Time,
         path: usize,
-        hello: &Initiation<'_>,
+        initiation: &Initiation<'_>,
         config: &StreamConfig,
     ) -> Result<(), DropReason> {
         self.allow(now, path)?;
-        let earlier = self.offers().find(|offered| offered.welcome.starts_with(&hello.id));
+        let earlier = self.offers().find(|offered| offered.response.starts_with(&initiation.id));
         let offered = match earlier {
             Some(offered) => offered.clone(),
             None => {
-                let (agreement, welcome) = hello.welcome(config, &self.pair, &self.seed)?;
-                Offered { generation: hello.generation, agreement, welcome }
+                let (agreement, response) = initiation.respond(config, &self.pair, &self.seed)?;
+                Offered { generation: initiation.generation, agreement, response }
             }
         };
-        self.reply(offered.welcome.clone());
+        self.reply(offered.response.clone());
         self.paths[path].offered = Some(offered);
         Ok(())
     }
@@ -92,21 +93,21 @@ impl Responder {
         &mut self,
         now: Time,
         path: usize,
-        hello: &Initiation<'_>,
+        initiation: &Initiation<'_>,
     ) -> Result<(), DropReason> {
         self.allow(now, path)?;
-        self.reply(hello.busy(&self.pair));
+        self.reply(initiation.busy(&self.pair));
         Ok(())
     }
 
     /// Returns the offered epoch, of at least `generation`, whose keys decrypt this control packet.
     /// If there is one, all offers are discarded.
-    pub fn confirm(&mut self, path: usize, note: &[u8], generation: u64) -> Option<Offered> {
+    pub fn confirm(&mut self, path: usize, packet: &[u8], generation: u64) -> Option<Offered> {
         let confirmed = self.offers().find(|Offered { agreement, generation: theirs, .. }| {
             u64::from(*theirs) >= generation
-                && PacketProtection::could_open(agreement, note)
+                && PacketProtection::could_open(agreement, packet)
                 && PacketProtection::new(agreement, Role::Receiver, path)
-                    .open_note(note, &mut Vec::new())
+                    .open_control(packet, &mut Vec::new())
                     .is_ok()
         });
         let confirmed = confirmed?.clone();

@@ -11,8 +11,9 @@ use crate::clock::{ClockBound, ClockClaims};
 use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
 use crate::hop::FirstHop;
-use crate::protection::{EpochTag, PacketProtection, split_source};
+use crate::protection::PacketProtection;
 use crate::wire::control::{Heartbeat, PathReport, Report};
+use crate::wire::packet::{EpochTag, split_source};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
     Alarm, DropReason, Epoch, GUARD, LINK_DOWN_AFTER, Obstacle, Outbox, ReceiverPathStats,
@@ -44,15 +45,15 @@ pub struct RecvStream {
     named: u64,
     /// The reassembler's next symbol number at each recent tick.
     progress: VecDeque<(Time, u64)>,
-    order: Reassembler,
+    reassembler: Reassembler,
     pub clock: ClockBound,
     /// Buffer for a decrypted control frame.
-    note: Vec<u8>,
+    frame: Vec<u8>,
 }
 
 struct Path {
-    channel: PacketProtection,
-    trust: PollutionCheck,
+    protection: PacketProtection,
+    pollution: PollutionCheck,
     recoded: u64,
     /// Arrival time of the last heartbeat.
     heard: Option<Time>,
@@ -67,8 +68,8 @@ impl RecvStream {
     pub fn new(now: Time, agreement: &Agreement, claims: ClockClaims) -> Self {
         let offer = &agreement.offer;
         let path = |path| Path {
-            channel: PacketProtection::new(agreement, Role::Receiver, path),
-            trust: PollutionCheck::default(),
+            protection: PacketProtection::new(agreement, Role::Receiver, path),
+            pollution: PollutionCheck::default(),
             recoded: 0,
             heard: None,
             delay: TimeDelta::ZERO,
@@ -78,36 +79,36 @@ impl RecvStream {
         };
         Self {
             epoch: agreement.epoch,
-            tag: EpochTag::of(agreement),
+            tag: EpochTag::of(agreement.epoch),
             deadline: offer.deadline,
             paths: (0..offer.paths.len()).map(path).collect(),
             decoder: Decoder::new(FIRST_NUMBER, offer.max_symbol()),
             reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
-            order: Reassembler::new(agreement),
+            reassembler: Reassembler::new(agreement),
             clock: ClockBound::new(claims, offer.deadline, offer.clock_error),
-            note: Vec::new(),
+            frame: Vec::new(),
         }
     }
 
-    pub fn take_heartbeat(
+    pub fn handle_heartbeat(
         &mut self,
         now: Time,
         path: usize,
         body: &[u8],
         wall: Option<WallOffset>,
-        notices: &mut EventQueue,
+        events: &mut EventQueue,
     ) -> Result<(), DropReason> {
-        self.paths[path].channel.open_note(body, &mut self.note)?;
-        let heartbeat = Heartbeat::parse(&self.note)?;
-        self.clock.sample(now, path, &heartbeat, wall, |alarm| notices.alarm(alarm));
+        self.paths[path].protection.open_control(body, &mut self.frame)?;
+        let heartbeat = Heartbeat::parse(&self.frame)?;
+        self.clock.sample(now, path, &heartbeat, wall, |alarm| events.alarm(alarm));
         self.make_room(heartbeat.mark.symbol);
-        self.order.mark(heartbeat.mark, heartbeat.closing);
+        self.reassembler.mark(heartbeat.mark, heartbeat.closing);
         if let Some(earlier) =
             heartbeat.earlier.filter(|earlier| earlier.symbol <= heartbeat.mark.symbol)
         {
-            self.order.mark(earlier, false);
+            self.reassembler.mark(earlier, false);
         }
         let path = &mut self.paths[path];
         path.heard = Some(now);
@@ -117,49 +118,49 @@ impl RecvStream {
         Ok(())
     }
 
-    pub fn take_source(
+    pub fn handle_source(
         &mut self,
         now: Time,
         path: usize,
         body: &[u8],
-        notices: &mut EventQueue,
+        events: &mut EventQueue,
     ) -> Result<(), DropReason> {
-        let content = self.paths[path].channel.check_data(Kind::Source, body)?;
+        let content = self.paths[path].protection.check_data(Kind::Source, body)?;
         let (number, symbol) = split_source(content, self.named)?;
         self.make_room(number + 1);
         if self.decoder.add_source(number, symbol) {
-            self.solve(now, notices);
+            self.solve(now, events);
         }
         Ok(())
     }
 
-    pub fn take_repair(
+    pub fn handle_repair(
         &mut self,
         now: Time,
         path: usize,
         body: &[u8],
         stats: &mut ReceiverPathStats,
-        notices: &mut EventQueue,
+        events: &mut EventQueue,
     ) -> Result<(), DropReason> {
-        let content = self.paths[path].channel.check_data(Kind::Repair, body)?;
+        let content = self.paths[path].protection.check_data(Kind::Repair, body)?;
         let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
         self.make_room(equation.span().end);
         let added = self.add_equation(now, &equation, SENDERS_OWN, stats);
         // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
         if !matches!(added, Added::Redundant | Added::Stale) {
             self.reserve.keep(equation.span(), content);
-            self.solve(now, notices);
+            self.solve(now, events);
         }
         Ok(())
     }
 
-    pub fn take_recoded(
+    pub fn handle_recoded(
         &mut self,
         now: Time,
         path: usize,
         body: &[u8],
         stats: &mut ReceiverPathStats,
-        notices: &mut EventQueue,
+        events: &mut EventQueue,
     ) -> Result<(), DropReason> {
         let (tag, content) = EpochTag::split(body)?;
         if tag != self.tag {
@@ -170,14 +171,14 @@ impl RecvStream {
         if span.end > self.named + RECODED_LEAD || span.end - span.start > RECODED_WIDTH {
             return Err(DropReason::Stale);
         }
-        let trust = &mut self.paths[path].trust;
-        trust.sample(now, content);
-        if trust.is_shut_out(now) {
+        let pollution = &mut self.paths[path].pollution;
+        pollution.sample(now, content);
+        if pollution.is_quarantined(now) {
             return Err(DropReason::Tampered);
         }
         self.paths[path].recoded += 1;
         if self.add_equation(now, &equation, Origins(1 << path), stats) == Added::Innovative {
-            self.solve(now, notices);
+            self.solve(now, events);
         }
         Ok(())
     }
@@ -190,7 +191,8 @@ impl RecvStream {
         stats: &mut ReceiverPathStats,
     ) -> Added {
         let added = self.decoder.add_equation(equation, origins);
-        let oldest = self.order.valid_until(now, equation.span().start, &self.decoder, &self.clock);
+        let oldest =
+            self.reassembler.valid_until(now, equation.span().start, &self.decoder, &self.clock);
         stats.repairs += 1;
         stats.late_repairs +=
             u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
@@ -200,15 +202,15 @@ impl RecvStream {
 
     /// Decodes what can be decoded. A symbol counts as decoded only if it authenticates. One that
     /// does not came from a false equation, which only a recoded packet can be.
-    fn solve(&mut self, now: Time, notices: &mut EventQueue) {
+    fn solve(&mut self, now: Time, events: &mut EventQueue) {
         while let Err(suspects) =
-            self.decoder.solve(|number, padded| self.order.check(number, padded))
+            self.decoder.solve(|number, padded| self.reassembler.check(number, padded))
         {
             for path in (0..self.paths.len()).filter(|path| suspects.0 & 1 << path != 0) {
                 if suspects.0 == 1 << path {
-                    self.convict(now, path, notices);
+                    self.quarantine(now, path, events);
                 } else {
-                    self.paths[path].trust.suspect(now);
+                    self.paths[path].pollution.suspect(now);
                 }
             }
             // With no relay involved the sender is at fault, and its repairs would fail again.
@@ -219,15 +221,15 @@ impl RecvStream {
         self.reserve.release(&self.decoder);
     }
 
-    fn convict(&mut self, now: Time, path: usize, notices: &mut EventQueue) {
-        if self.paths[path].trust.convict(now) {
-            notices.alarm(Alarm::RelayShutOut { path });
+    fn quarantine(&mut self, now: Time, path: usize, events: &mut EventQueue) {
+        if self.paths[path].pollution.quarantine(now) {
+            events.alarm(Alarm::RelayShutOut { path });
         }
     }
 
     /// Resets the pollution check, because the path now goes through a different relay.
     pub fn change_relay(&mut self, path: usize) {
-        self.paths[path].trust = PollutionCheck::default();
+        self.paths[path].pollution = PollutionCheck::default();
     }
 
     /// Makes room in the decoder for symbols up to `end`. This matters at very high rates and after
@@ -235,49 +237,49 @@ impl RecvStream {
     /// waits for delivery is never dropped.
     fn make_room(&mut self, end: u64) {
         self.named = self.named.max(end);
-        self.order.abandon_before(self.named - LONGEST_WAIT);
+        self.reassembler.abandon_before(self.named - LONGEST_WAIT);
         if end + RECODED_LEAD >= self.decoder.window().start + MAX_SPAN {
-            let waiting = self.decoder.next_known(self.order.head());
+            let waiting = self.decoder.next_known(self.reassembler.head());
             self.decoder.forget_before(waiting.unwrap_or(u64::MAX).min(end - KEPT));
         }
     }
 
     pub fn step(&mut self, now: Time) -> Step {
-        self.order.step(now, &self.decoder, &self.clock)
+        self.reassembler.step(now, &self.decoder, &self.clock)
     }
 
     pub fn payload(&self) -> &[u8] {
-        self.order.payload()
+        self.reassembler.payload()
     }
 
     pub fn next(&self) -> Seq {
-        self.order.next()
+        self.reassembler.next()
     }
 
     /// Verifies samples, drops old symbols and settles the loss counters.
     ///
     /// Symbols are kept for one deadline after delivery passes them. A known symbol is needed to
     /// cancel it from late repairs, and a missing one can still help to decode newer symbols.
-    pub fn tick(&mut self, now: Time, notices: &mut EventQueue) {
+    pub fn tick(&mut self, now: Time, events: &mut EventQueue) {
         for path in 0..self.paths.len() {
-            if !self.paths[path].trust.audit(&mut self.decoder) {
-                self.convict(now, path, notices);
+            if !self.paths[path].pollution.verify_samples(&mut self.decoder) {
+                self.quarantine(now, path, events);
             }
         }
-        self.progress.push_back((now, self.order.head()));
+        self.progress.push_back((now, self.reassembler.head()));
         while let Some((_, head)) =
             self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.deadline)
         {
-            self.decoder.forget_before(head.min(self.reserve.needs_from(self.order.head())));
+            self.decoder.forget_before(head.min(self.reserve.needs_from(self.reassembler.head())));
         }
-        self.paths.iter_mut().for_each(|path| path.channel.meter.settle());
+        self.paths.iter_mut().for_each(|path| path.protection.replay_window.settle());
     }
 
     pub fn send_reports(
         &mut self,
         now: Time,
         tick: bool,
-        links: &mut [FirstHop],
+        hops: &mut [FirstHop],
         outbox: &mut Outbox,
     ) {
         let is_due = |path: &Path| tick || path.report_at.is_some_and(|at| at <= now);
@@ -286,41 +288,46 @@ impl RecvStream {
         }
         let mut report = Report { at: now, paths: Default::default() };
         for (entry, path) in report.paths.iter_mut().zip(&self.paths) {
-            let (tally, shut_out) = (path.channel.meter.counters(), path.trust.is_shut_out(now));
-            *entry = PathReport { tally, recoded: path.recoded, delay: path.delay, shut_out };
+            let (counters, shut_out) =
+                (path.protection.replay_window.counters(), path.pollution.is_quarantined(now));
+            *entry = PathReport { counters, recoded: path.recoded, delay: path.delay, shut_out };
         }
         let count = self.paths.len();
-        for (path, link) in self.paths.iter_mut().zip(links).filter(|(path, _)| is_due(path)) {
-            link.send(Kind::Control, outbox, |out| {
-                path.channel.seal_note(out, |out| report.write(count, out))
+        for (path, hop) in self.paths.iter_mut().zip(hops).filter(|(path, _)| is_due(path)) {
+            hop.send(Kind::Control, outbox, |out| {
+                path.protection.seal_control(out, |out| report.write(count, out))
             });
-            let hurried = path.report_every < TICK && path.is_heard(now);
-            path.report_at = hurried.then_some(now + path.report_every);
+            let wants_extra = path.report_every < TICK && path.is_heard(now);
+            path.report_at = wants_extra.then_some(now + path.report_every);
         }
     }
 
     pub fn next_wakeup(&self) -> Option<Time> {
-        self.paths.iter().filter_map(|path| path.report_at).chain(self.order.gives_up_at()).min()
+        self.paths
+            .iter()
+            .filter_map(|path| path.report_at)
+            .chain(self.reassembler.gives_up_at())
+            .min()
     }
 
     /// Adds this epoch's packet counters to `stats`.
-    pub fn add_tallies(&self, stats: &mut ReceiverStats) {
+    pub fn add_counters(&self, stats: &mut ReceiverStats) {
         for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
-            let tally = path.channel.meter.counters();
-            stats.arrived += tally.arrived;
-            stats.missing += tally.next - FIRST_NUMBER - tally.arrived;
-            stats.bursts += tally.bursts;
+            let counters = path.protection.replay_window.counters();
+            stats.arrived += counters.arrived;
+            stats.missing += counters.next - FIRST_NUMBER - counters.arrived;
+            stats.bursts += counters.bursts;
         }
     }
 
     /// Sets the values in `stats` that describe the present state.
-    pub fn add_readings(&self, now: Time, stats: &mut ReceiverStats) {
+    pub fn set_gauges(&self, now: Time, stats: &mut ReceiverStats) {
         stats.epoch = Some(self.epoch);
         stats.clock_uncertainty = self.clock.uncertainty();
         stats.clock_claim_dropped = self.clock.claims.any_dropped;
         for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
             stats.heard = path.is_heard(now);
-            stats.shut_out = path.trust.is_shut_out(now);
+            stats.shut_out = path.pollution.is_quarantined(now);
             stats.delay = path.delay;
             stats.obstacle = (path.delay + GUARD >= self.deadline).then_some(Obstacle::TooSlow);
         }

@@ -3,8 +3,8 @@
 use hawser_codec::{Equation, Recoder};
 
 use crate::hop::{self, HopSession};
-use crate::protection::{Data, EpochTag, split_source};
 use crate::replay::ReplayWindow;
+use crate::wire::packet::{DataPacket, EpochTag, split_source};
 use crate::wire::{FIRST_NUMBER, Header, Kind, wire_len};
 use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Role, Time, TimeDelta};
 
@@ -56,7 +56,7 @@ impl ForwardingEntry {
 
     /// What the stream may bring, by either end's pass.
     pub fn rate(&self) -> Rate {
-        self.sender.as_ref().or(self.receiver.as_ref()).map_or(Rate(0), |seat| seat.terms.rate)
+        self.sender.as_ref().or(self.receiver.as_ref()).map_or(Rate(0), |seat| seat.claims.rate)
     }
 
     /// The body of a datagram that is authentic, fresh and within its author's rate.
@@ -73,10 +73,7 @@ impl ForwardingEntry {
         }
         let body = seat.open(now, datagram)?;
         let bytes = wire_len(seat.address, datagram.len());
-        seat.from_caller
-            .admit(arrived, bytes, CALLER_BURST)
-            .then_some(body)
-            .ok_or(DropReason::OverRate)
+        seat.inbound.admit(arrived, bytes, CALLER_BURST).then_some(body).ok_or(DropReason::OverRate)
     }
 
     /// Sends a body on unchanged, and returns what that costs on the wire.
@@ -94,7 +91,7 @@ impl ForwardingEntry {
         }
         // On a thin hop one long datagram is all the backlog allowed, and notes number the losses.
         let slack = if header.kind == Kind::Control { seat.report.mtu.into() } else { 0 };
-        if !seat.to_caller.admit(now, bytes, FORWARD_BACKLOG + seat.to_caller.time_for(slack)) {
+        if !seat.outbound.admit(now, bytes, FORWARD_BACKLOG + seat.outbound.time_for(slack)) {
             return Err(DropReason::OverRate);
         }
         Ok(seat.send(header.kind, outbox, |out| out.extend_from_slice(body)))
@@ -115,7 +112,7 @@ impl ForwardingEntry {
             Recode::Fitted if fitted >= *RECODE_RATE.start() => fitted.min(*RECODE_RATE.end()),
             Recode::Fitted | Recode::Off => return Ok(()),
         };
-        let Data { epoch, content, .. } = Data::parse(body)?;
+        let DataPacket { epoch, content, .. } = DataPacket::parse(body)?;
         self.window.take_if(|window| window.epoch != epoch || window.recode != recode);
         let window = self.window.get_or_insert_with(|| Window {
             epoch,
@@ -165,7 +162,7 @@ impl ForwardingEntry {
         let backlog = if recode == Recode::Fitted { RECODE_BACKLOG } else { FORWARD_BACKLOG };
         let overhead = wire_len(seat.address, hop::OVERHEAD + window.epoch.0.len());
         let room = usize::from(seat.report.mtu).saturating_sub(overhead);
-        while self.credit >= 1.0 && seat.to_caller.backlog(now) <= backlog {
+        while self.credit >= 1.0 && seat.outbound.backlog(now) <= backlog {
             self.credit -= 1.0;
             let mut mixed = false;
             let bytes = seat.send(Kind::Recoded, outbox, |out| {
@@ -173,7 +170,7 @@ impl ForwardingEntry {
                 mixed = window.recoder.write_recoded(rng.u16(..), room, out);
             });
             if mixed {
-                seat.to_caller.spend(now, bytes);
+                seat.outbound.spend(now, bytes);
                 stats.recoded += 1;
                 stats.bytes += bytes as u64;
             } else {
@@ -193,8 +190,8 @@ impl ForwardingEntry {
 
     /// Returns whether either end is still seated.
     pub fn clear_lapsed_seats(&mut self, now: Time, unix_seconds: u64) -> bool {
-        self.sender.take_if(|seat| seat.has_lapsed(now, unix_seconds, false));
-        self.receiver.take_if(|seat| seat.has_lapsed(now, unix_seconds, self.carried.is_some()));
+        self.sender.take_if(|seat| seat.has_expired(now, unix_seconds, false));
+        self.receiver.take_if(|seat| seat.has_expired(now, unix_seconds, self.carried.is_some()));
         self.sender.is_some() || self.receiver.is_some()
     }
 }

@@ -109,8 +109,8 @@ impl Relay {
         let body = crossing.open(now, arrived, author, datagram)?;
         if header.kind == Kind::Status {
             let seat = crossing.seat(author).as_mut().ok_or(DropReason::UnknownStream)?;
-            seat.hear_report(body)?;
-            if author == Role::Sender && seat.report.moving_in {
+            seat.handle_report(body)?;
+            if author == Role::Sender && seat.report.migrating {
                 self.load.carry(now, crossing);
             }
             self.load.tell_standing(now, crossing, author, outbox);
@@ -155,17 +155,17 @@ impl Relay {
         let seat =
             self.crossings.get_mut(&place).and_then(|crossing| crossing.seat(caller).as_ref());
         let (date, first) = (self.wall.unix_seconds(now), outbox.transmits().len());
-        let answer = self.door.answer(now, date, from, datagram, seat, outbox);
+        let answer = self.door.handle_initial(now, date, from, datagram, seat, outbox);
         outbox.set_from(first, to);
         match answer? {
-            Answer::Challenged => return Ok(()),
-            Answer::Seated => {}
+            Answer::CookieSent => return Ok(()),
+            Answer::AlreadyAdmitted => {}
             Answer::Admit(_) if !room && !self.crossings.contains_key(&place) => {
                 return Err(DropReason::NoRoom);
             }
             Answer::Admit(mut seat) => {
-                seat.called = to;
-                seat.occupy(self.crossings.entry(place).or_default().seat(caller));
+                seat.local_ip = to;
+                seat.install(self.crossings.entry(place).or_default().seat(caller));
             }
         }
         let crossing = self.crossings.get_mut(&place).ok_or(DropReason::UnknownStream)?;
@@ -275,7 +275,7 @@ impl Load {
             carrying: crossing.carried.is_some(),
         };
         if let Some(seat) = crossing.seat(end) {
-            seat.tell(now, standing, outbox);
+            seat.send_status(now, standing, outbox);
         }
     }
 }

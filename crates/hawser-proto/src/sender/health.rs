@@ -69,7 +69,7 @@ impl Health {
             delays: Recent::default(),
             min_delay,
             report: PathReport {
-                tally: LossCounters { next: FIRST_NUMBER, ..LossCounters::default() },
+                counters: LossCounters { next: FIRST_NUMBER, ..LossCounters::default() },
                 ..PathReport::default()
             },
             recent_loss: 0.0,
@@ -98,7 +98,8 @@ impl Health {
     }
 
     pub fn take_report(&mut self, now: Time, report: &PathReport) {
-        let (before, after) = (std::mem::replace(&mut self.report, *report).tally, report.tally);
+        let (before, after) =
+            (std::mem::replace(&mut self.report, *report).counters, report.counters);
         self.stumbled = self.watched_since.is_some() && after.missing > before.missing + STUMBLE;
         self.shut_out = report.shut_out;
         if report.delay > TimeDelta::ZERO && self.delays.last() != Some(report.delay) {
@@ -150,7 +151,7 @@ impl Health {
 
     pub fn tick(&mut self, now: Time) {
         self.record.update(now, self.report, self.state != PathState::GivenUp);
-        self.congestion.tick(now, self.report.tally.arrived, self.delays.least_of_last(2));
+        self.congestion.tick(now, self.report.counters.arrived, self.delays.least_of_last(2));
     }
 
     /// Brings the state up to date, and returns whether it changed. `time_allowed` is the longest delay

@@ -214,9 +214,9 @@ impl Sender {
         if self.life == Life::Closed {
             return;
         }
-        let in_touch = self.confirmed_outflow().is_some() && !self.notices.link_is_down();
+        let hears_peer = self.confirmed_outflow().is_some() && !self.notices.link_is_down();
         for (path, link) in self.links.iter_mut().enumerate() {
-            let mut report = HopReport::new(&self.config, &self.config.paths[path], in_touch);
+            let mut report = HopReport::new(&self.config, &self.config.paths[path], hears_peer);
             let mut tick = tick;
             if let Some(outflow) = &self.outflow {
                 tick &= outflow.has_room_for_chatter(now, path);
@@ -224,7 +224,7 @@ impl Sender {
             }
             let mut bytes = link.poll(now, tick, report, outbox);
             if let Some(handshake) = self.handshake.as_ref().filter(|_| tick) {
-                bytes += link.broadcast(Kind::Initiation, handshake.hello(), outbox);
+                bytes += link.broadcast(Kind::Initiation, handshake.initiation(), outbox);
             }
             self.stats.paths[path].bytes += bytes as u64;
             if let Some(outflow) = self.outflow.as_mut().filter(|_| bytes > 0) {

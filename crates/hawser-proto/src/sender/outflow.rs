@@ -150,7 +150,7 @@ impl Outflow {
     }
 
     pub fn take_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
-        self.paths[path].channel.open_note(body, &mut self.note)?;
+        self.paths[path].channel.open_control(body, &mut self.note)?;
         let report = Report::parse(&self.note, self.paths.len())?;
         self.paths[path].echo.offer(Echo { path, left: report.at, arrived: now });
         self.steering.take_report(now, &report);
@@ -237,7 +237,7 @@ impl Outflow {
             stats.bytes += bytes as u64;
             let (path, health) = (&self.paths[index], &mut self.steering.paths[index]);
             if bytes > 0 {
-                health.sent(now, path.channel.counter, bytes);
+                health.sent(now, path.channel.packet_number, bytes);
                 // The relay's additions are on the wire too.
                 self.steering.spending.add_wire(bytes as f64 * (1.0 + health.record.recoded()));
             }
@@ -287,7 +287,7 @@ impl Outflow {
             earlier: earlier.copied(),
         };
         link.send(Kind::Control, outbox, |out| {
-            path.channel.seal_note(out, |out| heartbeat.write(out))
+            path.channel.seal_control(out, |out| heartbeat.write(out))
         })
     }
 

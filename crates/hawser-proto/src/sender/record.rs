@@ -32,14 +32,14 @@ impl Record {
     /// Moves on to the newest report. What happened meanwhile is left out unless it `counts`.
     pub fn update(&mut self, now: Time, after: PathReport, counts: bool) {
         let (before, then) = self.taken;
-        if now - then < TAKE_EVERY || after.tally == before.tally {
+        if now - then < TAKE_EVERY || after.counters == before.counters {
             return;
         }
         self.taken = (after, now);
         if counts {
-            self.lately.update(before.tally, after.tally, now - then);
-            self.history.update(before.tally, after.tally, now - then);
-            let arrived = after.tally.arrived.saturating_sub(before.tally.arrived).max(1);
+            self.lately.update(before.counters, after.counters, now - then);
+            self.history.update(before.counters, after.counters, now - then);
+            let arrived = after.counters.arrived.saturating_sub(before.counters.arrived).max(1);
             let recoded = after.recoded.saturating_sub(before.recoded) as f64 / arrived as f64;
             self.recoded += (recoded.min(1.0) - self.recoded) / 4.0;
         }

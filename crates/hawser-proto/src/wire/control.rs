@@ -1,7 +1,7 @@
 //! Control frames: the sender's heartbeats and the receiver's reports. They are encrypted end to
 //! end under the epoch's keys.
 
-use super::{Reader, flags, span_bytes};
+use super::{Reader, duration_bytes, flags};
 use crate::replay::LossCounters;
 use crate::{DropReason, MAX_PATHS, Seq, Time, TimeDelta, WallOffset};
 
@@ -106,7 +106,7 @@ pub struct Report {
 /// next report replaces a lost one.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PathReport {
-    pub tally: LossCounters,
+    pub counters: LossCounters,
     /// Recoded packets accepted.
     pub recoded: u64,
     /// One-way delay: the upper bound on the last heartbeat's age on arrival. Zero if unknown.
@@ -118,13 +118,18 @@ pub struct PathReport {
 impl Report {
     pub fn write(&self, paths: usize, out: &mut Vec<u8>) {
         out.extend(self.at.as_nanos().to_be_bytes());
-        for PathReport { tally, recoded, delay, shut_out } in &self.paths[..paths] {
-            for number in
-                [tally.next, tally.arrived, tally.missing, tally.bursts, tally.squares, *recoded]
-            {
+        for PathReport { counters, recoded, delay, shut_out } in &self.paths[..paths] {
+            for number in [
+                counters.next,
+                counters.arrived,
+                counters.missing,
+                counters.bursts,
+                counters.squares,
+                *recoded,
+            ] {
                 out.extend(number.to_be_bytes());
             }
-            out.extend(span_bytes(*delay));
+            out.extend(duration_bytes(*delay));
             out.push((*shut_out).into());
         }
     }
@@ -139,11 +144,11 @@ impl Report {
             }
             let (next, arrived) = (reader.u62()?, reader.u62()?);
             let (missing, bursts, squares) = (reader.u62()?, reader.u62()?, reader.u62()?);
-            let tally = LossCounters { next, arrived, missing, bursts, squares };
+            let counters = LossCounters { next, arrived, missing, bursts, squares };
             *path = PathReport {
-                tally,
+                counters,
                 recoded: reader.u62()?,
-                delay: reader.span()?,
+                delay: reader.duration()?,
                 shut_out: reader.flag()?,
             };
         }

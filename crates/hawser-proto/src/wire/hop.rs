@@ -1,29 +1,69 @@
 //! The packets of the hop layer, between an end and its relay or the end that listens.
 
-use super::{Reader, flags, span_bytes};
-use crate::crypto::TAG_LEN;
-use crate::{DropReason, PathConfig, Rate, StreamConfig, Time, TimeDelta, TokenClaims};
+use hawser_codec::widen;
+
+use super::{Header, Reader, duration_bytes, flags, split_tag};
+use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
+use crate::{DropReason, Rate, Time, TimeDelta, TokenClaims};
 
 /// The protocol version. Every Initial carries it.
 const VERSION: u8 = 1;
+
+const PACKET_NUMBER_LEN: usize = 3;
+/// Bytes that the hop layer adds to each body.
+pub const OVERHEAD: usize = Header::LEN + PACKET_NUMBER_LEN + SHORT_TAG_LEN;
+
+/// A packet within a hop session, parsed but not authenticated.
+///
+/// ```text
+/// header:5  packet number:3  body  tag:8
+/// ```
+pub struct HopPacket<'a> {
+    truncated_number: u32,
+    pub body: &'a [u8],
+    /// The bytes that the tag covers: all those before it.
+    pub tagged: &'a [u8],
+    pub tag: &'a [u8; SHORT_TAG_LEN],
+}
+
+impl<'a> HopPacket<'a> {
+    /// Appends the fields before the body.
+    pub fn write_head(header: Header, packet_number: u64, out: &mut Vec<u8>) {
+        out.extend(header.bytes());
+        out.extend(&packet_number.to_be_bytes()[8 - PACKET_NUMBER_LEN..]);
+    }
+
+    pub fn parse(datagram: &'a [u8]) -> Result<Self, DropReason> {
+        let (tagged, tag) = split_tag(datagram)?;
+        let mut reader = Reader::new(tagged);
+        let [.., a, b, c] = reader.array::<{ Header::LEN + PACKET_NUMBER_LEN }>()?;
+        let truncated_number = u32::from_be_bytes([0, a, b, c]);
+        Ok(Self { truncated_number, body: reader.rest(), tagged, tag })
+    }
+
+    /// The full packet number that is closest to `expected` (RFC 9000, appendix A.3).
+    pub fn expand_number(&self, expected: u64) -> u64 {
+        widen(self.truncated_number.into(), 8 * PACKET_NUMBER_LEN as u32, expected)
+    }
+}
 
 /// Asks for a [`Cookie`]. It is longer than its answer, so it cannot be used for amplification
 /// (compare RFC 9000, section 8.1).
 #[derive(Clone, Copy, Debug)]
 pub struct Initial {
-    pub terms: TokenClaims,
+    pub claims: TokenClaims,
     pub nonce: u64,
     /// The issue time of the session that the client wants to keep, or zero for a new session. In
     /// an [`InitialWithCookie`], the issue time of the cookie.
-    pub session: Time,
+    pub issued: Time,
 }
 
 impl Initial {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.push(VERSION);
-        self.terms.write(out);
+        self.claims.write(out);
         out.extend(self.nonce.to_be_bytes());
-        out.extend(self.session.as_nanos().to_be_bytes());
+        out.extend(self.issued.as_nanos().to_be_bytes());
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
@@ -31,9 +71,9 @@ impl Initial {
             return Err(DropReason::Malformed);
         }
         Ok(Self {
-            terms: TokenClaims::read(reader)?,
+            claims: TokenClaims::read(reader)?,
             nonce: reader.u64()?,
-            session: reader.time()?,
+            issued: reader.time()?,
         })
     }
 }
@@ -51,7 +91,7 @@ pub struct Cookie {
 pub type ObservedAddress = [u8; TAG_LEN / 2];
 
 impl Cookie {
-    pub fn whereabouts(&self) -> ObservedAddress {
+    pub fn observed_address(&self) -> ObservedAddress {
         std::array::from_fn(|i| self.mac[i])
     }
 }
@@ -109,9 +149,9 @@ impl InitialWithCookie {
 pub struct HopReport {
     pub generation: u32,
     /// This end hears the other end. It then outranks a rival of the same generation that does not.
-    pub in_touch: bool,
+    pub hears_peer: bool,
     /// The sender wants to migrate to this relay, and asks it to reserve capacity.
-    pub moving_in: bool,
+    pub migrating: bool,
     pub rate: Rate,
     pub mtu: u16,
     /// How long a packet from this end may wait at the relay and still be useful.
@@ -123,45 +163,30 @@ pub struct HopReport {
 }
 
 impl HopReport {
-    /// A report with only the values that come from the configuration.
-    pub fn new(stream: &StreamConfig, path: &PathConfig, in_touch: bool) -> Self {
-        let (generation, horizon) = (stream.generation, stream.deadline);
-        Self {
-            generation,
-            in_touch,
-            moving_in: false,
-            rate: path.rate,
-            mtu: path.mtu,
-            horizon,
-            loss: 0.0,
-            recoding_ratio: 0,
-        }
-    }
-
     /// Orders processes that compete for one session. The higher rank wins.
     pub fn rank(&self) -> (u32, bool) {
-        (self.generation, self.in_touch)
+        (self.generation, self.hears_peer)
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.generation.to_be_bytes());
-        out.push(flags([self.in_touch, self.moving_in]));
+        out.push(flags([self.hears_peer, self.migrating]));
         out.extend(self.rate.0.to_be_bytes());
         out.extend(self.mtu.to_be_bytes());
-        out.extend(span_bytes(self.horizon));
+        out.extend(duration_bytes(self.horizon));
         out.extend(((self.loss * f64::from(u16::MAX)) as u16).to_be_bytes());
         out.push(self.recoding_ratio);
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let (generation, [in_touch, moving_in]) = (reader.u32()?, reader.flags()?);
+        let (generation, [hears_peer, migrating]) = (reader.u32()?, reader.flags()?);
         Ok(Self {
             generation,
-            in_touch,
-            moving_in,
+            hears_peer,
+            migrating,
             rate: Rate(reader.u64()?),
             mtu: reader.u16()?,
-            horizon: reader.span()?,
+            horizon: reader.duration()?,
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
             recoding_ratio: reader.u8()?,
         })

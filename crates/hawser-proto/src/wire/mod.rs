@@ -2,8 +2,11 @@
 //! [`DropReason::Malformed`]. Integers are big-endian.
 
 pub mod control;
+pub mod handshake;
 pub mod hop;
+pub mod packet;
 pub mod symbol;
+pub mod token;
 
 use std::net::SocketAddr;
 
@@ -111,6 +114,11 @@ impl<'a> Reader<'a> {
         Self(bytes)
     }
 
+    /// Starts after a datagram's header.
+    pub fn after_header(datagram: &'a [u8]) -> Result<Self, DropReason> {
+        datagram.get(Header::LEN..).map(Self).ok_or(DropReason::Malformed)
+    }
+
     pub fn take(&mut self, len: usize) -> Result<&'a [u8], DropReason> {
         self.0.split_off(..len).ok_or(DropReason::Malformed)
     }
@@ -155,8 +163,8 @@ impl<'a> Reader<'a> {
         self.u62().map(Time::from_nanos)
     }
 
-    /// The counterpart of [`span_bytes`].
-    pub fn span(&mut self) -> Result<TimeDelta, DropReason> {
+    /// The counterpart of [`duration_bytes`].
+    pub fn duration(&mut self) -> Result<TimeDelta, DropReason> {
         self.u32().map(|micros| TimeDelta::from_micros(micros.into()))
     }
 
@@ -175,8 +183,8 @@ pub fn flags<const N: usize>(set: [bool; N]) -> u8 {
 }
 
 /// Encodes a duration as whole microseconds. It saturates at 71 minutes.
-pub fn span_bytes(span: TimeDelta) -> [u8; 4] {
-    u32::try_from(span.as_micros()).unwrap_or(u32::MAX).to_be_bytes()
+pub fn duration_bytes(duration: TimeDelta) -> [u8; 4] {
+    u32::try_from(duration.as_micros()).unwrap_or(u32::MAX).to_be_bytes()
 }
 
 /// Splits the tag or MAC off the end of a packet.

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use hawser_codec::Equation;
 use hawser_io::{Datagram, Inbox, Socket, now};
-use hawser_proto::puppet::{Cargo, FIRST_NUMBER};
+use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
 use hawser_proto::{Outbox, Role, Time, addressee};
 use serde::de::DeserializeOwned;
 
@@ -207,7 +207,7 @@ impl Ledger {
         recode_all: bool,
     ) -> Option<()> {
         let end = if role == Role::Sender { &mut stream.sender } else { &mut stream.receiver };
-        let Some(cargo) = Cargo::peek(datagram.bytes).ok()? else {
+        let Some(packet) = RelayedPacket::peek(datagram.bytes).ok()? else {
             // A repeated knock's answer is refused, and that is as it should be.
             end.receive(now, datagram.bytes).ok();
             self.at(datagram.arrived_by).into_iter().for_each(|tally| tally.answers += 1);
@@ -216,22 +216,23 @@ impl Ledger {
         if !lost {
             end.receive(now, datagram.bytes).ok()?;
             if let Some(sample) = &mut stream.sample {
-                sample.check(&cargo, &mut self.outcome.checks);
+                sample.check(&packet, &mut self.outcome.checks);
             }
         }
-        let stands_for = match cargo {
-            Cargo::Source { counter, .. } | Cargo::Repair { counter, .. } => Some(counter),
+        let stands_for = match packet {
+            RelayedPacket::Source { packet_number, .. }
+            | RelayedPacket::Repair { packet_number, .. } => Some(packet_number),
             // Only sources were sent, so the newest symbol's number gives its packet's counter.
-            Cargo::Recoded { equation } if recode_all => {
+            RelayedPacket::Recoded { equation } if recode_all => {
                 let span = Equation::parse(equation, FIRST_NUMBER).ok()?.span();
                 Some((span.end - 1).wrapping_sub(FIRST_NUMBER) as u16)
             }
-            Cargo::Recoded { .. } => None,
+            RelayedPacket::Recoded { .. } => None,
         };
-        let sent_at = stands_for.map(|counter| stream.sent_at(counter));
+        let sent_at = stands_for.map(|packet_number| stream.sent_at(packet_number));
         if let Some(tally) = self.at(sent_at.unwrap_or(datagram.arrived_by)) {
             tally.out += 1;
-            tally.recoded += u64::from(matches!(cargo, Cargo::Recoded { .. }));
+            tally.recoded += u64::from(matches!(packet, RelayedPacket::Recoded { .. }));
             if let Some(sent_at) = sent_at {
                 tally.carried += 1;
                 tally.delays.record(datagram.arrived_by.saturating_sub(sent_at));

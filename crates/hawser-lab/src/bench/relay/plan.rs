@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 
-use hawser_proto::puppet::SYMBOL_OVERHEAD;
+use hawser_proto::testing::SYMBOL_OVERHEAD;
 use serde::{Deserialize, Serialize};
 
 use hawser_sim::time::{self, MILLI, Nanos, SECOND};

@@ -1,7 +1,7 @@
 //! Checking what a relay makes of one stream, byte for byte.
 
 use hawser_codec::{Decoder, Equation, Origins, field, widen};
-use hawser_proto::puppet::{Cargo, FIRST_NUMBER};
+use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
 
 use super::plan::SYMBOL_LEN;
 use super::report::Checks;
@@ -29,20 +29,20 @@ impl Sample {
     }
 
     /// Checks a packet against what was sent, and decodes with it.
-    pub fn check(&mut self, cargo: &Cargo<'_>, checks: &mut Checks) {
-        match *cargo {
-            Cargo::Source { number, symbol: bytes, .. } => {
+    pub fn check(&mut self, packet: &RelayedPacket<'_>, checks: &mut Checks) {
+        match *packet {
+            RelayedPacket::Source { number, symbol: bytes, .. } => {
                 let number = widen(number.into(), 32, self.newest);
                 checks.wrong += u64::from(bytes != symbol(self.stream, number));
                 self.advance(number + 1);
                 self.decoder.add_source(number, bytes);
             }
-            Cargo::Repair { equation, .. } | Cargo::Recoded { equation } => {
+            RelayedPacket::Repair { equation, .. } | RelayedPacket::Recoded { equation } => {
                 let Ok(equation) = Equation::parse(equation, self.newest) else {
                     return checks.wrong += 1;
                 };
                 checks.wrong += u64::from(!self.holds(&equation));
-                if let Cargo::Recoded { .. } = cargo {
+                if let RelayedPacket::Recoded { .. } = packet {
                     checks.mixes += 1;
                     checks.terms += equation.terms().filter(|term| term.1 != 0).count() as u64;
                 }
@@ -87,7 +87,7 @@ mod tests {
         recoder.write_recoded(1, 1400, &mut mix);
         let check = |equation: &[u8]| {
             let mut checks = Checks::default();
-            Sample::new(7).check(&Cargo::Recoded { equation }, &mut checks);
+            Sample::new(7).check(&RelayedPacket::Recoded { equation }, &mut checks);
             (checks.decoded, checks.wrong)
         };
         assert_eq!(check(&mix), (1, 0));

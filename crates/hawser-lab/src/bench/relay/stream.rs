@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use fastrand::Rng;
 use hawser_codec::Encoder;
-use hawser_proto::puppet::{FIRST_NUMBER, Puppet};
+use hawser_proto::testing::{FIRST_NUMBER, LoadGenerator};
 use hawser_proto::{Outbox, PoolSecret, Rate, Role, StreamId, TimeDelta, TokenClaims};
 
 use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
@@ -22,8 +22,8 @@ const REMEMBERED_S: f64 = 0.25;
 
 pub struct Stream {
     pub id: u32,
-    pub sender: Puppet,
-    pub receiver: Puppet,
+    pub sender: LoadGenerator,
+    pub receiver: LoadGenerator,
     pub sample: Option<Box<Sample>>,
     encoder: Encoder,
     /// With `recode_all` there are none, so that every packet of the window counts in each mix.
@@ -36,11 +36,11 @@ pub struct Stream {
 impl Stream {
     pub fn new(share: &Share, id: u32, sampled: bool) -> Self {
         let options = &share.options;
-        let puppet = |role| {
+        let generator = |role| {
             let terms = TokenClaims { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
             let pass = PoolSecret::from_bytes(share.secret).issue(terms);
             let entropy = std::array::from_fn(|_| fastrand::u8(..));
-            Puppet::new(
+            LoadGenerator::new(
                 pass,
                 share.relay,
                 TimeDelta::from_nanos(options.horizon()),
@@ -52,8 +52,8 @@ impl Stream {
         let remembered = ((pps * REMEMBERED_S) as usize).clamp(16, 1 << 16).next_power_of_two();
         Self {
             id,
-            sender: puppet(Role::Sender),
-            receiver: puppet(Role::Receiver),
+            sender: generator(Role::Sender),
+            receiver: generator(Role::Receiver),
             sample: sampled.then(|| Box::new(Sample::new(id))),
             encoder: Encoder::new(FIRST_NUMBER, SYMBOL_LEN),
             sends_repairs: !options.recode_all,
@@ -68,31 +68,31 @@ impl Stream {
         let repairs = if self.sends_repairs { due } else { 0 };
         self.encoder.retire_before(self.encoder.window().end.saturating_sub(REPAIR_REACH + 1));
         for _ in repairs..count {
-            let (counter, number) = (self.count(now), self.encoder.window().end);
+            let (packet_number, number) = (self.count(now), self.encoder.window().end);
             let symbol = symbol(self.id, number);
             self.encoder.push(SYMBOL_LEN, |slot| slot.copy_from_slice(symbol));
-            self.sender.send_source(counter, number, symbol, outbox);
+            self.sender.send_source(packet_number, number, symbol, outbox);
         }
         for age in (0..repairs).rev() {
-            let (counter, window) = (self.count(now), self.encoder.window());
+            let (packet_number, window) = (self.count(now), self.encoder.window());
             let new = (window.end - 1 - age).max(window.start + 1);
             let old = (new - REPAIR_REACH).max(window.start);
-            self.sender.send_repair(counter, outbox, |out| {
-                self.encoder.write_repair(counter, &[old..old + 1, new..new + 1], out);
+            self.sender.send_repair(packet_number, outbox, |out| {
+                self.encoder.write_repair(packet_number, &[old..old + 1, new..new + 1], out);
             });
         }
     }
 
     /// When a recent packet was sent.
-    pub fn sent_at(&self, counter: u16) -> Nanos {
-        self.sent_at[usize::from(counter) & (self.sent_at.len() - 1)]
+    pub fn sent_at(&self, packet_number: u16) -> Nanos {
+        self.sent_at[usize::from(packet_number) & (self.sent_at.len() - 1)]
     }
 
     fn count(&mut self, now: Nanos) -> u16 {
-        let counter = self.packets as u16;
-        self.sent_at[usize::from(counter) & (self.sent_at.len() - 1)] = now;
+        let packet_number = self.packets as u16;
+        self.sent_at[usize::from(packet_number) & (self.sent_at.len() - 1)] = now;
         self.packets += 1;
-        counter
+        packet_number
     }
 }
 

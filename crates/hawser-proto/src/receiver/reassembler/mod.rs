@@ -12,7 +12,6 @@ use std::ops::Range;
 
 use hawser_codec::Decoder;
 
-use super::HANDOVER_MARGIN;
 use crate::clock::ClockBound;
 use crate::crypto::Keyring;
 use crate::handshake::Agreement;
@@ -20,7 +19,11 @@ use crate::protection::symbol_keys;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::HighWaterMark;
 use crate::wire::symbol::{FIRST_PIECE, Label, Piece, Sealed};
-use crate::{GUARD, MAX_MESSAGE, Seq, Time};
+use crate::{GUARD, MAX_MESSAGE, Seq, Time, TimeDelta};
+
+/// Time reserved for handing a message to the application. A message with less of its deadline left
+/// is reported as lost.
+pub const HANDOVER_MARGIN: TimeDelta = TimeDelta::from_micros(500);
 
 /// The most high-water marks that are queued; each waits for one deadline. Further marks are
 /// dropped, which is safe because a later mark includes them.
@@ -136,11 +139,11 @@ impl Reassembler {
             self.closing |= closing;
         }
         // Keep a reordered mark too. It may be the only one that dates an outage of a faster path.
-        let place = self.marks.partition_point(|earlier| earlier.seq < mark.seq);
-        if let Some(same) = self.marks.get_mut(place).filter(|later| later.seq == mark.seq) {
+        let index = self.marks.partition_point(|earlier| earlier.seq < mark.seq);
+        if let Some(same) = self.marks.get_mut(index).filter(|later| later.seq == mark.seq) {
             same.at = same.at.min(mark.at);
         } else if mark.seq > self.lost_until && self.marks.len() < MAX_MARKS {
-            self.marks.insert(place, mark);
+            self.marks.insert(index, mark);
         }
     }
 
@@ -182,7 +185,7 @@ impl Reassembler {
                     .valid_until(now, sent_at)
                     .filter(|&until| now + HANDOVER_MARGIN <= until)
                 {
-                    Some(_) if self.next < seq => return self.tell_losses(),
+                    Some(_) if self.next < seq => return self.report_losses(),
                     Some(valid_until) => {
                         self.ready = None;
                         (self.next, self.lost_until) = (Seq(seq.0 + 1), Seq(seq.0 + 1));
@@ -193,13 +196,13 @@ impl Reassembler {
             }
             if !(self.take_piece()
                 || self.open_head(decoder)
-                || self.pass_hole(now, decoder, clock))
+                || self.skip_missing(now, decoder, clock))
             {
                 break;
             }
         }
         if self.next < self.lost_until {
-            self.tell_losses()
+            self.report_losses()
         } else if self.closing && self.next >= self.latest.seq {
             Step::Finish
         } else {
@@ -207,7 +210,7 @@ impl Reassembler {
         }
     }
 
-    fn tell_losses(&mut self) -> Step {
+    fn report_losses(&mut self) -> Step {
         Step::Lose(std::mem::replace(&mut self.next, self.lost_until)..self.lost_until)
     }
 
@@ -266,7 +269,7 @@ impl Reassembler {
 
     /// Handles a missing symbol at `head`: waits for it until the next message's deadline is near,
     /// then skips it. Returns whether there was progress.
-    fn pass_hole(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> bool {
+    fn skip_missing(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> bool {
         if let Some(mark) = self.marks.pop_front_if(|mark| mark.symbol <= self.head) {
             self.lost_until = self.lost_until.max(mark.seq);
             return true;

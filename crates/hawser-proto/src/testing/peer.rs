@@ -1,25 +1,29 @@
 //! A test peer that holds real keys, so that tests and fuzzers can get past authentication.
 //!
 //! It writes arbitrary content with valid tags. The code under test checks every tag as usual.
-//! [`Hops`] has the keys of a malicious relay. [`Voice`] adds the keys of a malicious end.
+//! [`TestHops`] has the keys of a malicious relay. [`TestPeer`] adds the keys of a malicious end.
 
 use std::net::SocketAddr;
 
 use snow::HandshakeState;
 
 use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
-use crate::handshake::{Offer, agree, noise};
+use crate::handshake::{agree, noise};
 use crate::hop::FirstHop;
-use crate::protection::{Data, PacketProtection, symbol_keys};
+use crate::protection::{PacketProtection, symbol_keys};
 use crate::wire::control::{Heartbeat, Report};
-use crate::wire::hop::{CookieReply, HopReport, Initial, InitialWithCookie, RelayStatus};
+use crate::wire::handshake::{Initiation, Offer, Response};
+use crate::wire::hop::{
+    CookieReply, HopPacket, HopReport, Initial, InitialWithCookie, RelayStatus,
+};
+use crate::wire::packet::{ControlPacket, DataPacket};
 use crate::wire::symbol::{Piece, Sealed};
 use crate::wire::{Header, Kind, Reader};
 use crate::{MAX_PATHS, Outbox, PoolSecret, Role, StreamConfig, Time, Token};
 
 /// The content of one hop packet.
 #[derive(Clone, Debug)]
-pub struct Carried {
+pub struct HopPayload {
     /// The packet type's number in `docs/protocol.md`. It must be a valid one.
     pub kind: u8,
     /// The path's index in the configuration.
@@ -29,51 +33,51 @@ pub struct Carried {
 }
 
 /// One end's first hops. They open and keep their sessions normally, and then carry any payload.
-pub struct Hops {
+pub struct TestHops {
     config: StreamConfig,
-    links: Vec<FirstHop>,
+    hops: Vec<FirstHop>,
 }
 
-impl Hops {
+impl TestHops {
     /// Creates the hops of an end with this configuration.
     pub fn new(config: &StreamConfig, role: Role, entropy: [u8; 32]) -> Self {
-        let links = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
-        Self { config: config.clone(), links }
+        let hops = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
+        Self { config: config.clone(), hops }
     }
 
     /// Returns the payload of an authentic datagram, unless the hop layer consumes it.
-    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<Carried> {
-        let (header, body) = FirstHop::receive(&mut self.links, now, from, datagram).ok()??;
-        Some(Carried { kind: header.kind as u8, path: header.path, body: body.to_vec() })
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<HopPayload> {
+        let (header, body) = FirstHop::receive(&mut self.hops, now, from, datagram).ok()??;
+        Some(HopPayload { kind: header.kind as u8, path: header.path, body: body.to_vec() })
     }
 
     /// Sends the hop layer's own packets.
     pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
-        for (link, path) in self.links.iter_mut().zip(&self.config.paths) {
-            link.poll(now, true, HopReport::new(&self.config, path, true), outbox);
+        for (hop, path) in self.hops.iter_mut().zip(&self.config.paths) {
+            hop.poll(now, true, HopReport::new(&self.config, path, true), outbox);
         }
     }
 
     /// Sends any payload under the keys of its path's session.
-    pub fn send(&mut self, carried: &Carried, outbox: &mut Outbox) {
-        self.links[carried.path].send(kind(carried.kind), outbox, |out| out.extend(&carried.body));
+    pub fn send(&mut self, payload: &HopPayload, outbox: &mut Outbox) {
+        self.hops[payload.path].send(kind(payload.kind), outbox, |out| out.extend(&payload.body));
     }
 }
 
 /// One end's handshake and epoch keys. Methods that need an epoch return no bytes until there is
 /// one.
-pub struct Voice {
+pub struct TestPeer {
     config: StreamConfig,
     role: Role,
     pair: Secret,
     entropy: Entropy,
     initiated: Option<HandshakeState>,
     epoch: u64,
-    channels: Vec<PacketProtection>,
+    paths: Vec<PacketProtection>,
     symbols: Option<Keyring>,
 }
 
-impl Voice {
+impl TestPeer {
     /// Creates the keys of an end with this configuration.
     pub fn new(config: &StreamConfig, role: Role) -> Self {
         Self {
@@ -83,7 +87,7 @@ impl Voice {
             entropy: Entropy::new([0; 32]),
             initiated: None,
             epoch: 0,
-            channels: Vec::new(),
+            paths: Vec::new(),
             symbols: None,
         }
     }
@@ -94,42 +98,42 @@ impl Voice {
     }
 
     /// A handshake initiation with any bytes as its offer.
-    pub fn hello(&mut self, generation: u32, current: u64, offer: &[u8]) -> Vec<u8> {
+    pub fn initiation(&mut self, generation: u32, current: u64, offer: &[u8]) -> Vec<u8> {
         let head = [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat();
         let mut noise =
             noise(&self.config, &head, self.entropy.secret(), |it| it.build_initiator());
-        let hello = [head, write_message(&mut noise, offer)].concat();
+        let initiation = [head, write_message(&mut noise, offer)].concat();
         self.initiated = Some(noise);
-        self.sign("hello", &hello)
+        self.sign("hello", &initiation)
     }
 
     /// Starts the epoch that a response to the last initiation offers.
-    pub fn accept(&mut self, welcome: &[u8]) -> Option<()> {
-        let message = welcome.get(8..welcome.len().checked_sub(TAG_LEN)?)?;
+    pub fn accept(&mut self, response: &[u8]) -> Option<()> {
+        let message = response.get(8..response.len().checked_sub(TAG_LEN)?)?;
         self.initiated.as_mut()?.read_message(message, &mut vec![0; message.len()]).ok()?;
-        self.initiated.take().map(|noise| self.take_up(noise))
+        self.initiated.take().map(|noise| self.start_epoch(noise))
     }
 
     /// A handshake response with any bytes as its offer. The epoch starts at once.
-    pub fn welcome(&mut self, hello: &[u8], offer: &[u8]) -> Option<Vec<u8>> {
+    pub fn response(&mut self, initiation: &[u8], offer: &[u8]) -> Option<Vec<u8>> {
         let (head, message) =
-            hello.get(..hello.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
+            initiation.get(..initiation.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
         let mut noise = noise(&self.config, head, self.entropy.secret(), |it| it.build_responder());
         noise.read_message(message, &mut vec![0; message.len()]).ok()?;
-        let welcome = [&message[..8], &write_message(&mut noise, offer)].concat();
-        self.take_up(noise);
-        Some(self.sign("welcome", &welcome))
+        let response = [&message[..8], &write_message(&mut noise, offer)].concat();
+        self.start_epoch(noise);
+        Some(self.sign("welcome", &response))
     }
 
-    fn take_up(&mut self, mut noise: HandshakeState) {
+    fn start_epoch(&mut self, mut noise: HandshakeState) {
         let agreement = agree(&mut noise, Offer::of(&self.config));
-        let channel = |path| PacketProtection::new(&agreement, self.role, path);
-        self.channels = (0..self.config.paths.len()).map(channel).collect();
+        let protection = |path| PacketProtection::new(&agreement, self.role, path);
+        self.paths = (0..self.config.paths.len()).map(protection).collect();
         (self.epoch, self.symbols) = (agreement.epoch.0, Some(symbol_keys(&agreement)));
     }
 
     /// Appends the outer MAC of a handshake message to any bytes. `label` is the key-derivation
-    /// label: `"hello"` for an initiation, or `"welcome"` for a response.
+    /// label: `"initiation"` for an initiation, or `"response"` for a response.
     pub fn sign(&self, label: &str, bytes: &[u8]) -> Vec<u8> {
         [bytes, &self.pair.mac(label, &[bytes])].concat()
     }
@@ -137,19 +141,21 @@ impl Voice {
     /// The body of a control, source or repair packet with any content.
     pub fn body(&mut self, number: u8, path: usize, content: &[u8]) -> Vec<u8> {
         let mut body = Vec::new();
-        match (self.channels.get_mut(path), kind(number)) {
+        match (self.paths.get_mut(path), kind(number)) {
             (None, _) => {}
-            (Some(channel), Kind::Control) => {
-                channel.seal_note(&mut body, |out| out.extend(content))
+            (Some(protection), Kind::Control) => {
+                protection.seal_control(&mut body, |out| out.extend(content))
             }
-            (Some(channel), kind) => channel.tag_data(kind, &mut body, |out| out.extend(content)),
+            (Some(protection), kind) => {
+                protection.tag_data(kind, &mut body, |out| out.extend(content))
+            }
         }
         body
     }
 
     /// A path's next packet number, which may be set to any value below 2^63.
-    pub fn counter(&mut self, path: usize) -> Option<&mut u64> {
-        Some(&mut self.channels.get_mut(path)?.counter)
+    pub fn packet_number(&mut self, path: usize) -> Option<&mut u64> {
+        Some(&mut self.paths.get_mut(path)?.packet_number)
     }
 
     /// A symbol that decrypts to any text.
@@ -168,13 +174,13 @@ pub fn direct_secret(config: &StreamConfig) -> PoolSecret {
 }
 
 /// Appends the MAC of an Initial or an InitialWithCookie to any bytes.
-pub fn sign_call(pass: &Token, bytes: &[u8]) -> Vec<u8> {
-    [bytes, &pass.key.mac("call", &[bytes])].concat()
+pub fn sign_initial(token: &Token, bytes: &[u8]) -> Vec<u8> {
+    [bytes, &token.key.mac("call", &[bytes])].concat()
 }
 
 /// Appends the MAC of a cookie reply, for the Initial with this nonce, to any bytes.
-pub fn sign_challenge(pass: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
-    [bytes, &pass.key.mac("challenge", &[nonce, bytes])].concat()
+pub fn sign_cookie_reply(token: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
+    [bytes, &token.key.mac("challenge", &[nonce, bytes])].concat()
 }
 
 /// Gives `bytes` to every parser in this crate.
@@ -200,10 +206,11 @@ pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
     if let Ok(sealed) = Sealed::parse(bytes, near) {
         assert!(sealed.unpadded_len() <= bytes.len());
     }
-    if let Ok(offer) = Offer::of(config).meet(bytes) {
+    if let Ok(offer) = Offer::parse(bytes).map(|theirs| Offer::of(config).negotiate(&theirs)) {
         assert!(offer.deadline <= config.deadline && offer.max_symbol() >= 428);
     }
-    _ = Data::parse(bytes);
+    _ = (HopPacket::parse(bytes), ControlPacket::parse(bytes), DataPacket::parse(bytes));
+    _ = (Initiation::parse(bytes), Response::parse(bytes));
 }
 
 fn rewrite<T: std::fmt::Debug>(

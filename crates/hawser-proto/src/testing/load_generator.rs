@@ -6,14 +6,12 @@
 use std::net::SocketAddr;
 
 use crate::crypto::{Entropy, SHORT_TAG_LEN};
-use crate::hop::{self, Caller, HopClient};
-use crate::protection::{Data, EpochTag, split_source};
-use crate::wire::hop::HopReport;
+use crate::hop::{ClientContext, HopClient};
+use crate::wire::hop::{HopPacket, HopReport};
+use crate::wire::packet::{DataPacket, EpochTag, split_source};
 use crate::wire::symbol::{self, Piece};
-use crate::wire::{Header, Kind, split_tag};
+use crate::wire::{FIRST_NUMBER, Header, Kind};
 use crate::{DropReason, Outbox, Time, TimeDelta, Token, TokenClaims};
-
-pub use crate::wire::FIRST_NUMBER;
 
 /// Bytes that a symbol adds to a single message.
 pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
@@ -21,65 +19,86 @@ pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
 const EPOCH: EpochTag = EpochTag([0; 2]);
 /// Silence after which an Initial is sent. With no receiver's reports, a sender only hears the
 /// answers to its hop reports.
-const PATIENCE: TimeDelta = TimeDelta::from_millis(300);
+const SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(300);
 
 /// A sender or a receiver, depending on the role in its token.
-pub struct Puppet {
-    caller: Caller,
-    dialer: HopClient,
+pub struct LoadGenerator {
+    context: ClientContext,
+    client: HopClient,
     report: HopReport,
 }
 
 /// A data packet from a relay.
-pub enum Cargo<'a> {
+pub enum RelayedPacket<'a> {
     /// A source packet.
-    Source { counter: u16, number: u32, symbol: &'a [u8] },
+    Source {
+        /// The sender's packet number.
+        packet_number: u16,
+        /// The low 32 bits of the symbol number.
+        number: u32,
+        /// The symbol.
+        symbol: &'a [u8],
+    },
     /// A repair packet.
-    Repair { counter: u16, equation: &'a [u8] },
+    Repair {
+        /// The sender's packet number.
+        packet_number: u16,
+        /// The encoded equation.
+        equation: &'a [u8],
+    },
     /// A packet that the relay recoded.
-    Recoded { equation: &'a [u8] },
+    Recoded {
+        /// The encoded equation.
+        equation: &'a [u8],
+    },
 }
 
-impl Puppet {
+impl LoadGenerator {
     /// Creates one that reports this `horizon` and `recoding_ratio` to `relay`, with the loss that
     /// it measures.
     pub fn new(
-        pass: Token,
+        token: Token,
         relay: SocketAddr,
         horizon: TimeDelta,
         recoding_ratio: u8,
         entropy: [u8; 32],
     ) -> Self {
         let (TokenClaims { stream, role, rate, .. }, mut entropy) =
-            (pass.terms(), Entropy::new(entropy));
+            (token.terms(), Entropy::new(entropy));
         let header = Header { kind: Kind::Status, towards: role.peer(), path: 0, stream };
-        let mut caller = Caller { header, pass, instance: entropy.u64(), entropy };
+        let mut context = ClientContext { header, token, instance: entropy.u64(), entropy };
         let report = HopReport {
             generation: 0,
-            in_touch: true,
-            moving_in: false,
+            hears_peer: true,
+            migrating: false,
             rate,
             mtu: 1400,
             horizon,
             loss: 0.0,
             recoding_ratio,
         };
-        Self { dialer: HopClient::new(relay, &mut caller), caller, report }
+        Self { client: HopClient::new(relay, &mut context), context, report }
     }
 
     /// Whether the relay has said that both ends are present.
     pub fn is_joined(&self) -> bool {
-        self.dialer.standing.peer_present
+        self.client.status.peer_present
     }
 
     /// Sends the hop layer's own packets. Call it every 20 ms.
     pub fn tick(&mut self, now: Time, outbox: &mut Outbox) {
-        self.dialer.tick(now, &mut self.caller, self.report, PATIENCE, outbox);
+        self.client.tick(now, &mut self.context, self.report, SILENCE_LIMIT, outbox);
     }
 
     /// Sends a source.
-    pub fn send_source(&mut self, counter: u16, number: u64, symbol: &[u8], outbox: &mut Outbox) {
-        self.send(Kind::Source, counter, outbox, |out| {
+    pub fn send_source(
+        &mut self,
+        packet_number: u16,
+        number: u64,
+        symbol: &[u8],
+        outbox: &mut Outbox,
+    ) {
+        self.send(Kind::Source, packet_number, outbox, |out| {
             out.extend((number as u32).to_be_bytes());
             out.extend_from_slice(symbol);
         });
@@ -88,49 +107,48 @@ impl Puppet {
     /// Sends the equation that `write` appends.
     pub fn send_repair(
         &mut self,
-        counter: u16,
+        packet_number: u16,
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) {
-        self.send(Kind::Repair, counter, outbox, write);
+        self.send(Kind::Repair, packet_number, outbox, write);
     }
 
     /// Authenticates a datagram from the relay, and updates the session.
     pub fn receive(&mut self, now: Time, datagram: &[u8]) -> Result<(), DropReason> {
         let kind = Header::parse(datagram)?.kind;
-        self.dialer.handle(now, &mut self.caller, kind, datagram).map(drop)
+        self.client.handle(now, &mut self.context, kind, datagram).map(drop)
     }
 
     fn send(
         &mut self,
         kind: Kind,
-        counter: u16,
+        packet_number: u16,
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) {
-        self.dialer.send(self.caller.header.with(kind), outbox, |out| {
+        self.client.send(self.context.header.with(kind), outbox, |out| {
             out.extend(EPOCH.0);
-            out.extend(counter.to_be_bytes());
+            out.extend(packet_number.to_be_bytes());
             write(out);
             out.extend([0; SHORT_TAG_LEN]);
         });
     }
 }
 
-impl<'a> Cargo<'a> {
+impl<'a> RelayedPacket<'a> {
     /// Parses a datagram without authenticating it, so that the caller can count one and drop it.
     pub fn peek(datagram: &'a [u8]) -> Result<Option<Self>, DropReason> {
-        let tagged = split_tag::<SHORT_TAG_LEN>(datagram)?.0;
-        let body = tagged.get(hop::OVERHEAD - SHORT_TAG_LEN..).ok_or(DropReason::Malformed);
+        let body = HopPacket::parse(datagram).map(|packet| packet.body);
         Ok(match Header::parse(datagram)?.kind {
             Kind::Source => {
-                let Data { counter, content, .. } = Data::parse(body?)?;
+                let DataPacket { packet_number, content, .. } = DataPacket::parse(body?)?;
                 let (number, symbol) = split_source(content, FIRST_NUMBER)?;
-                Some(Self::Source { counter, number: number as u32, symbol })
+                Some(Self::Source { packet_number, number: number as u32, symbol })
             }
             Kind::Repair => {
-                let Data { counter, content, .. } = Data::parse(body?)?;
-                Some(Self::Repair { counter, equation: content })
+                let DataPacket { packet_number, content, .. } = DataPacket::parse(body?)?;
+                Some(Self::Repair { packet_number, equation: content })
             }
             Kind::Recoded => Some(Self::Recoded { equation: EpochTag::split(body?)?.1 }),
             _ => None,

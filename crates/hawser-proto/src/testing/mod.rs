@@ -1,0 +1,13 @@
+//! Tools for tests, fuzzers and benchmarks, behind the `testing` feature. A service needs none of
+//! them.
+//!
+//! - [`TestPeer`] and [`TestHops`] hold real keys, and send any content with valid tags.
+//! - [`LoadGenerator`] loads a relay without the cost of end-to-end encryption.
+
+mod load_generator;
+mod peer;
+
+pub use load_generator::*;
+pub use peer::*;
+
+pub use crate::wire::FIRST_NUMBER;

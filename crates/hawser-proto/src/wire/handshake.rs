@@ -1,0 +1,99 @@
+//! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
+//!
+//! ```text
+//! Initiation  generation:4  current epoch:8  noise( e, es, ss, Offer )  mac:16
+//! Response    initiation id:8                noise( e, ee, se, Offer )  mac:16
+//! Busy        initiation id:8                                           mac:16
+//! ```
+
+use super::{Reader, duration_bytes};
+use crate::{DropReason, Epoch, Rate, TimeDelta};
+
+/// A handshake initiation. It may be a replay of an old one.
+pub struct Initiation<'a> {
+    pub generation: u32,
+    /// The sender's epoch, or zero.
+    pub current: Epoch,
+    /// The first bytes of the ephemeral key, which are the same in every retransmission.
+    pub id: [u8; 8],
+    /// The generation and epoch as they were sent, for the Noise prologue.
+    pub head: &'a [u8],
+    /// The Noise message.
+    pub message: &'a [u8],
+}
+
+impl<'a> Initiation<'a> {
+    /// Length of the generation and the current epoch.
+    pub const HEAD_LEN: usize = 12;
+
+    /// The fields before the Noise message.
+    pub fn head_bytes(generation: u32, current: Option<Epoch>) -> Vec<u8> {
+        let current = current.map_or(0, |epoch| epoch.0);
+        [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat()
+    }
+
+    pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(signed);
+        let (generation, current) = (reader.u32()?, Epoch(reader.u64()?));
+        let message = reader.rest();
+        let id = Reader::new(message).array()?;
+        Ok(Self { generation, current, id, head: &signed[..Self::HEAD_LEN], message })
+    }
+}
+
+/// A handshake response, or a Busy reply.
+pub struct Response<'a> {
+    /// The id of the initiation that it answers.
+    pub id: [u8; 8],
+    /// The Noise message. It is empty in a Busy reply.
+    pub message: &'a [u8],
+}
+
+impl<'a> Response<'a> {
+    pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(signed);
+        Ok(Self { id: reader.array()?, message: reader.rest() })
+    }
+}
+
+/// One end's transport parameters or, after negotiation, the values that both ends use.
+#[derive(Clone, Debug)]
+pub struct Offer {
+    pub deadline: TimeDelta,
+    /// The claimed error of the wall clock. After negotiation, the sum of both ends' claims.
+    pub clock_error: Option<TimeDelta>,
+    pub paths: Vec<PathOffer>,
+}
+
+/// One path's part of an [`Offer`].
+#[derive(Clone, Copy, Debug)]
+pub struct PathOffer {
+    pub rate: Rate,
+    pub mtu: u16,
+}
+
+impl Offer {
+    pub fn bytes(&self) -> Vec<u8> {
+        let mut out = duration_bytes(self.deadline).to_vec();
+        out.push(self.clock_error.is_some().into());
+        // Round up, so that encoding never makes the claim stronger.
+        out.extend(duration_bytes(
+            self.clock_error.unwrap_or_default() + TimeDelta::from_nanos(999),
+        ));
+        for PathOffer { rate, mtu } in &self.paths {
+            out.extend(rate.0.to_be_bytes());
+            out.extend(mtu.to_be_bytes());
+        }
+        out
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(bytes);
+        let (deadline, claimed, error) = (reader.duration()?, reader.flag()?, reader.duration()?);
+        let mut paths = Vec::new();
+        while !reader.is_empty() {
+            paths.push(PathOffer { rate: Rate(reader.u64()?), mtu: reader.u16()? });
+        }
+        Ok(Self { deadline, clock_error: claimed.then_some(error), paths })
+    }
+}
