@@ -3,7 +3,7 @@
 mod common;
 
 use common::one_path;
-use hawser_sim::link::{Link, LinkId, Wire};
+use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire};
 use hawser_sim::scenario::{Direction, Hop, Scenario};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
@@ -21,7 +21,7 @@ struct Arrival {
 
 /// Offers `count` datagrams `spacing` apart, and returns all that comes out.
 fn play(scenario: &Scenario, id: LinkId, count: u64, spacing: Nanos) -> (Vec<Arrival>, Wire) {
-    let mut link = Link::new(scenario, id, 0);
+    let mut link = Link::new(scenario, id, 0, &mut Bottlenecks::default());
     link.start(0);
     let mut arrivals = Vec::new();
     let mut note =
@@ -126,7 +126,7 @@ fn the_rate_limit_queues_and_then_drops_and_all_is_counted() {
 
 #[test]
 fn the_mtu_counts_the_headers() {
-    let mut link = Link::new(&one_path("", ""), FAR, 0);
+    let mut link = Link::new(&one_path("", ""), FAR, 0, &mut Bottlenecks::default());
     link.offer(0, (), &[0; 1473]);
     assert_eq!(link.next_due(), None);
     link.offer(0, (), &[0; 1472]);

@@ -40,6 +40,10 @@ fn an_error_names_the_key_and_the_remedy() {
         ("", "[[faults]]\ndo = 'chop'\nat_s = 1", "unknown variant `chop`"),
         ("", "[[faults]]\ndo = 'kill_sender'\nstream = 1\nat_s = 1", "`faults[0].stream` is 1"),
         ("", "[expect]\nontime = 1", "unknown field `ontime`"),
+        ("", "[expect]\nfrom_s = 10", "`expect.from_s` must be less than `seconds`"),
+        ("", "[expect]\ntcp_share = 0.5", "needs a `radio` with `tcp`"),
+        ("", "[expect]\nrate_share = 0.5", "`expect.rate_share` is not supported yet"),
+        ("shared = true", "", "`paths.far.shared` is not supported yet"),
     ] {
         let error = one_path_text(far, rest).parse::<Scenario>().unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");

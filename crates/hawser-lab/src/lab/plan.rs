@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use hawser_daemon::adapters::udp::frame;
 use serde::{Deserialize, Serialize};
 
-use hawser_sim::scenario::{Action, Change, End, Incident, Overrides, Process, Scenario};
+use hawser_sim::scenario::{Action, Change, End, Hop, Incident, Overrides, Process, Scenario};
 use hawser_sim::time;
 
 /// The longest message that fits, with a frame's header, in one UDP datagram.
@@ -220,6 +220,20 @@ impl Seat {
             "each of the {} centres needs the same number of hosts",
             plan.centres
         );
+        // One proxy must hold all the streams of a bottleneck.
+        for path in &plan.scenario.paths {
+            let Some(radio) = &path.radio else { continue };
+            let role = if radio.hop == Hop::Near { Role::Centre } else { Role::Crane };
+            let first_stream = |host| cluster.share(plan, role, host).start;
+            ensure!(
+                (0..cluster.hosts(role).len())
+                    .all(|host| first_stream(host) % radio.sharers() == 0),
+                "the streams that share {}'s radio must be on one {role} host; give each host a \
+                 multiple of {} streams",
+                path.name,
+                radio.sharers()
+            );
+        }
         Ok(())
     }
 

@@ -32,6 +32,8 @@ pub(super) struct Ledger {
     pub(super) unplaced: u64,
     stream: usize,
     deadline: Nanos,
+    /// Shares, delays and gaps leave out the messages that were sent before this time.
+    measured_from: Nanos,
     slot: Nanos,
     weather: Weather,
     entries: VecDeque<Entry>,
@@ -84,6 +86,7 @@ impl Ledger {
             unplaced: 0,
             stream,
             deadline: scenario.deadline(),
+            measured_from: scenario.measured_from(),
             slot: scenario.slot(),
             weather: Weather::new(scenario, stream),
             entries: VecDeque::new(),
@@ -101,7 +104,9 @@ impl Ledger {
         self.retire(at);
         self.entries.push_back(Entry { at, by: at, len: len as u32, fate: Fate::Open });
         self.last_send = at;
-        self.awaited_since.get_or_insert(at);
+        if at >= self.measured_from {
+            self.awaited_since.get_or_insert(at);
+        }
         if matches!(self.healing, Healing::FaultsUntil(healed) if at >= healed) {
             self.healing = Healing::FirstSentAt(at);
         }
@@ -147,10 +152,12 @@ impl Ledger {
         };
         self.settle(at, index, fate);
 
-        self.verdict.delays.record(delay);
         slot(&mut self.verdict.timeline, (sent.at / self.slot) as usize).delays.record(delay);
         self.end_gap(at);
-        self.awaited_since = self.entry(index + 1).map(|next| next.at);
+        if sent.at >= self.measured_from {
+            self.verdict.delays.record(delay);
+            self.awaited_since = self.entry(index + 1).map(|next| next.at);
+        }
         if let Healing::FirstSentAt(first) = self.healing
             && sent.at >= first
         {
@@ -288,7 +295,7 @@ impl Ledger {
         }
         self.first += 1;
         let missed = u64::from(fate != Fate::OnTime);
-        if self.outages.overlap(at..at + self.deadline) {
+        if at < self.measured_from || self.outages.overlap(at..at + self.deadline) {
             self.verdict.left_out += 1;
         } else {
             self.verdict.missed += missed;

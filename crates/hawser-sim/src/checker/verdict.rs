@@ -78,7 +78,8 @@ pub struct Verdict {
     pub sent: u64,
     /// Their bytes.
     pub bytes: u64,
-    /// Those that are left out of the shares, for being sent around a kill or pause of an end.
+    /// Those that are left out of the shares, for being sent before `from_s`, or around a kill or
+    /// pause of an end.
     pub left_out: u64,
     /// Those, of the rest, that were not delivered within the deadline.
     pub missed: u64,

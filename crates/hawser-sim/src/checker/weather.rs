@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use super::outage::Outages;
-use crate::scenario::{Action, BurstShape, Direction, Hop, HopKeys, Scenario, Spells};
+use crate::scenario::{
+    Action, BurstShape, Direction, Hop, HopKeys, Playback, Radio, Scenario, Spells,
+};
 use crate::time::{self, MILLI, Nanos};
 
 /// How long a path is given to come back into use after a fault, unless joining it takes longer.
@@ -13,6 +15,9 @@ const IDLE_DATAGRAMS_PER_SECOND: f64 = 40.0;
 /// A path's own losses can silence it for a while. The checker holds that the paths worked only when
 /// the chance of all of them being silent is below this.
 const DOUBT: f64 = 1e-6;
+
+/// A radio counts as stalled if it has under half its mean capacity for this many milliseconds.
+const STALL_MS: u64 = 50;
 
 /// What the scenario does to one stream's paths.
 #[derive(Debug)]
@@ -27,6 +32,7 @@ pub(super) struct Weather {
 struct PathWeather {
     faults: Vec<Spells>,
     hops: [HopKeys; 2],
+    radio: Option<Playback>,
     /// With full queues and the worst jitter.
     longest_delay: Nanos,
     /// How long it takes to come into use: two round trips, which both ends make to a relay at once.
@@ -35,7 +41,7 @@ struct PathWeather {
 
 impl Weather {
     pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
-        let paths = scenario.paths.iter().map(|path| {
+        let paths = scenario.paths.iter().enumerate().map(|(index, path)| {
             let harmful = scenario.faults.iter().filter(|fault| {
                 let harmless =
                     matches!(fault.action, Action::Replay { .. } | Action::Garbage { .. });
@@ -48,10 +54,14 @@ impl Weather {
             };
             let [near, far] =
                 hops.map(|hop| hop.delay(Direction::Forward) + hop.delay(Direction::Back));
+            // Other flows can keep a shared queue full. A stream's own queue is no excuse.
+            let shared_queue = path.radio.iter().filter(|r| r.fifo && r.sharers() + r.tcp > 1);
+            let shared_queue = time::millis(shared_queue.map(Radio::buffer_ms).sum());
             PathWeather {
                 joining: 2 * if path.relays == 0 { near + far } else { near.max(far) },
                 faults: harmful.map(|fault| scenario.spells(fault)).collect(),
-                longest_delay: hops.iter().map(longest).sum(),
+                radio: Playback::new(scenario, stream, index),
+                longest_delay: shared_queue + hops.iter().map(longest).sum::<Nanos>(),
                 hops,
             }
         });
@@ -80,7 +90,9 @@ impl Weather {
                 && !path.faults.iter().any(|fault| fault.overlaps(since..times.end))
         };
         let silences = self.paths.iter().filter(whole).map(|path| {
+            let radio = path.radio.as_ref().map_or(0, |radio| radio_delay(radio, &times));
             let window = (times.end - times.start).saturating_sub(path.longest_delay);
+            let window = window.saturating_sub(radio);
             let silence = path.hops.iter().map(|hop| chance_of_silence(hop, window, pps));
             let fades_with_others = path.hops.iter().any(|hop| hop.fade_group.is_some());
             (if window == 0 { 1.0 } else { silence.sum::<f64>().min(1.0) }, fades_with_others)
@@ -90,6 +102,17 @@ impl Weather {
         });
         alone * together < DOUBT
     }
+}
+
+/// The most that a radio can add to the delay within `times`. It has no bound if the radio stalled
+/// or lost everything then, or shortly before: a queue takes time to drain.
+fn radio_delay(radio: &Playback, times: &Range<Nanos>) -> Nanos {
+    let millis = times.start.saturating_sub(SETTLING) / MILLI..times.end / MILLI + 1;
+    let level = |from| (from..from + STALL_MS).map(|ms| radio.level(ms)).sum::<f64>();
+    if millis.clone().step_by(STALL_MS as usize).any(|from| level(from) < STALL_MS as f64 / 2.0) {
+        return Nanos::MAX;
+    }
+    millis.map(|ms| radio.extra_delay(ms).unwrap_or(Nanos::MAX)).max().unwrap_or(0)
 }
 
 /// Roughly, and erring high, the chance that a hop spoils every datagram of `window`.

@@ -1,21 +1,32 @@
 //! One direction of one hop of one stream, free of I/O: datagrams and a time in, and out again
 //! later, or twice, or damaged, or never. A link plays its own faults by the clock.
+//!
+//! ```text
+//! usual hop:              MTU, cut -> queue and rate limit -> loss -> delay
+//! hop with a bottleneck:  MTU, cut -> loss -> bottleneck, perhaps shared -> delay
+//! ```
 
 mod attack;
+mod bottleneck;
 mod loss;
 mod queue;
+mod sharing;
+mod tcp;
 mod wire;
 
 use fastrand::Rng;
 
 use self::attack::{Forger, Replayer};
+use self::bottleneck::Outcome;
 use self::loss::{Loss, LossModel};
 use self::queue::Queue;
+use self::sharing::Attachment;
+pub use self::sharing::Bottlenecks;
 pub use self::wire::{Flow, HopTally, Wire};
 use crate::histogram::slot;
-use crate::scenario::{Action, Direction, Hop, HopKeys, Scenario, Spells};
+use crate::scenario::{Action, Direction, Hop, HopKeys, Playback, Scenario, Spells};
 use crate::seed::Seed;
-use crate::time::{self, Nanos};
+use crate::time::{self, MILLI, Nanos};
 
 /// Which link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +58,8 @@ pub struct Link<Tag> {
     loss: Loss,
     /// When the rate limit will have let through all that is queued.
     idle_at: Nanos,
+    /// From the scenario's start, it replaces the rate limit.
+    bottleneck: Option<Attachment<Tag>>,
     last_due: Nanos,
     in_flight: Queue<Tag>,
     replayers: Vec<Replayer<Tag>>,
@@ -56,7 +69,7 @@ pub struct Link<Tag> {
 
 impl<Tag: Copy> Link<Tag> {
     /// A link that carries datagrams from `now`, with no fault until it is [`start`](Self::start)ed.
-    pub fn new(scenario: &Scenario, id: LinkId, now: Nanos) -> Self {
+    pub fn new(scenario: &Scenario, id: LinkId, now: Nanos, shared: &mut Bottlenecks<Tag>) -> Self {
         let plan = Plan::new(scenario, id);
         let (mut replayers, mut forgers) = (Vec::new(), Vec::new());
         for (n, fault) in (0..).zip(scenario.hop_faults(id.path, id.hop)) {
@@ -77,6 +90,7 @@ impl<Tag: Copy> Link<Tag> {
             rng: plan.seed.rng(),
             loss: plan.loss(&conditions, now, Nanos::MAX),
             idle_at: now,
+            bottleneck: plan.radio.as_ref().and_then(|_| shared.attach(scenario, id)),
             last_due: now,
             in_flight: Queue::default(),
             replayers,
@@ -101,26 +115,21 @@ impl<Tag: Copy> Link<Tag> {
             self.change_conditions();
         }
         let bytes = datagram.len() + self.plan.header_bytes;
-        let fate = self.admit(now, bytes);
-        let elapsed = self.origin.and_then(|origin| now.checked_sub(origin));
-        if let Some(elapsed) = elapsed.filter(|&elapsed| elapsed < self.plan.end) {
-            let flow = slot(&mut self.tally.slots, (elapsed / self.plan.slot) as usize);
-            flow.count(bytes, fate.err());
-        }
-        let Ok(departure) = fate else { return };
-
-        let Conditions { delay, jitter, reorder, duplicate, corrupt, .. } = self.conditions;
-        for _ in 0..1 + u8::from(self.chance(duplicate)) {
-            let mut due = departure + delay + self.rng.u64(..=jitter);
-            self.last_due = self.last_due.max(due);
-            if !reorder {
-                due = self.last_due;
+        self.flow_at(now).into_iter().for_each(|flow| flow.count_offered(bytes));
+        let (conditions, elapsed) = (self.conditions, self.elapsed(now));
+        let entry = Entry { at: now, conditions, tag };
+        if bytes > self.plan.mtu {
+            self.leave_queue(entry, Err(Dropped::OverMtu), datagram);
+        } else if conditions.cut {
+            self.leave_queue(entry, Err(Dropped::Cut), datagram);
+        } else if let Some((bottleneck, elapsed)) = self.bottleneck.as_mut().zip(elapsed) {
+            match self.loss.takes(now) {
+                true => self.leave_queue(entry, Err(Dropped::Lost), datagram),
+                false => bottleneck.offer(elapsed, bytes, (entry, queue::copy(datagram))),
             }
-            let damaged = self.chance(corrupt) && !datagram.is_empty();
-            let copy = self.in_flight.push(due, tag, datagram);
-            if damaged {
-                attack::flip_a_bit(copy, &mut self.rng);
-            }
+        } else {
+            let departure = self.limit_rate(now, bytes);
+            self.leave_queue(entry, departure, datagram);
         }
     }
 
@@ -128,11 +137,16 @@ impl<Tag: Copy> Link<Tag> {
     pub fn next_due(&self) -> Option<Nanos> {
         let replayed = self.replayers.iter().filter_map(Replayer::next_due);
         let forged = self.forgers.iter().filter_map(Forger::next_due);
-        replayed.chain(forged).chain(self.in_flight.next_due()).min()
+        let served = self.bottleneck.as_ref().and_then(|b| Some(b.next_due()? + self.origin?));
+        replayed.chain(forged).chain(served).chain(self.in_flight.next_due()).min()
     }
 
     /// Hands `deliver` each datagram that is due by `now`, with the time at which it was due.
     pub fn poll(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
+        while let Some(Outcome { item: (entry, datagram), departure }) = self.poll_bottleneck(now) {
+            self.leave_queue(entry, departure.ok_or(Dropped::QueueFull), &datagram);
+            queue::recycle(datagram);
+        }
         while let Some((due, tag, datagram)) = self.in_flight.pop(now) {
             self.replayers.iter_mut().for_each(|r| r.overhear(self.origin, due, tag, datagram));
             self.forgers.iter_mut().for_each(|forger| forger.overhear(tag, datagram));
@@ -142,20 +156,63 @@ impl<Tag: Copy> Link<Tag> {
         self.forgers.iter_mut().for_each(|forger| forger.poll(now, &mut deliver));
     }
 
-    /// When a datagram of `bytes` leaves the rate limit, or why it goes no further.
-    fn admit(&mut self, now: Nanos, bytes: usize) -> Result<Nanos, Dropped> {
-        if bytes > self.plan.mtu {
-            return Err(Dropped::OverMtu);
-        }
-        if self.conditions.cut {
-            return Err(Dropped::Cut);
-        }
+    /// When a datagram of `bytes` leaves the hop's own rate limit, or why it goes no further.
+    fn limit_rate(&mut self, now: Nanos, bytes: usize) -> Result<Nanos, Dropped> {
         if self.idle_at > now + self.plan.queue {
             return Err(Dropped::QueueFull);
         }
         let on_the_wire = (bytes as f64 * self.conditions.nanos_per_byte) as Nanos;
         self.idle_at = self.idle_at.max(now) + on_the_wire;
         if self.loss.takes(now) { Err(Dropped::Lost) } else { Ok(self.idle_at) }
+    }
+
+    /// The bottleneck's next outcome for this link, with its time on the driver's clock.
+    fn poll_bottleneck(&mut self, now: Nanos) -> Option<Outcome<Queued<Tag>>> {
+        let (bottleneck, origin) = self.bottleneck.as_mut().zip(self.origin)?;
+        let Outcome { item, departure } = bottleneck.poll(now.checked_sub(origin)?)?;
+        Some(Outcome { item, departure: departure.map(|elapsed| origin + elapsed) })
+    }
+
+    /// Counts what the queue did with a datagram, and puts it in flight unless it was dropped.
+    fn leave_queue(&mut self, entry: Entry<Tag>, departure: Result<Nanos, Dropped>, data: &[u8]) {
+        let outcome = departure.and_then(|at| Ok((at, self.extra_delay(at).ok_or(Dropped::Lost)?)));
+        if let Some(flow) = self.flow_at(entry.at) {
+            flow.count_outcome(outcome.map(|(departure, _)| departure - entry.at));
+        }
+        let Ok((departure, extra_delay)) = outcome else { return };
+
+        let Conditions { delay, jitter, reorder, duplicate, corrupt, .. } = entry.conditions;
+        for _ in 0..1 + u8::from(self.chance(duplicate)) {
+            let mut due = departure + delay + extra_delay + self.rng.u64(..=jitter);
+            self.last_due = self.last_due.max(due);
+            if !reorder {
+                due = self.last_due;
+            }
+            let damaged = self.chance(corrupt) && !data.is_empty();
+            let copy = self.in_flight.push(due, entry.tag, data);
+            if damaged {
+                attack::flip_a_bit(copy, &mut self.rng);
+            }
+        }
+    }
+
+    /// What a recording adds to the delay of a datagram that leaves at `at`; `None` is a loss.
+    fn extra_delay(&self, at: Nanos) -> Option<Nanos> {
+        match (&self.plan.radio, self.elapsed(at)) {
+            (Some(radio), Some(elapsed)) => radio.extra_delay(elapsed / MILLI),
+            _ => Some(0),
+        }
+    }
+
+    /// The scenario's time at `at`, unless that is before its start.
+    fn elapsed(&self, at: Nanos) -> Option<Nanos> {
+        at.checked_sub(self.origin?)
+    }
+
+    /// The tally for datagrams that enter at `at`, unless that is outside the scenario.
+    fn flow_at(&mut self, at: Nanos) -> Option<&mut Flow> {
+        let elapsed = self.elapsed(at).filter(|&elapsed| elapsed < self.plan.end)?;
+        Some(slot(&mut self.tally.slots, (elapsed / self.plan.slot) as usize))
     }
 
     fn change_conditions(&mut self) {
@@ -174,6 +231,17 @@ impl<Tag: Copy> Link<Tag> {
         share > 0.0 && self.rng.f64() < share
     }
 }
+
+/// How a datagram entered a link. It keeps the conditions of that time while it queues.
+#[derive(Clone, Copy, Debug)]
+struct Entry<Tag> {
+    at: Nanos,
+    conditions: Conditions,
+    tag: Tag,
+}
+
+/// A datagram in a bottleneck.
+type Queued<Tag> = (Entry<Tag>, Vec<u8>);
 
 /// Why a link did not carry a datagram.
 #[derive(Clone, Copy, Debug)]
@@ -201,6 +269,7 @@ struct Conditions {
 #[derive(Debug)]
 struct Plan {
     usual: HopKeys,
+    radio: Option<Playback>,
     cuts: Vec<Spells>,
     degrades: Vec<(Spells, HopKeys)>,
     path_rate_mbit: f64,
@@ -231,6 +300,9 @@ impl Plan {
         let seed = scenario.seed_for("link", id.stream).child(id.direction as u64);
         Self {
             usual: *path.hop(id.hop),
+            radio: path
+                .radio_on(id.hop, id.direction)
+                .and_then(|_| Playback::new(scenario, id.stream, id.path)),
             cuts,
             degrades,
             path_rate_mbit: path.rate_mbit,

@@ -36,7 +36,8 @@ pub struct Report {
     pub streams: usize,
     /// Messages sent.
     pub sent: u64,
-    /// Those sent around a kill or pause of their own end, which the two shares leave out.
+    /// Those that the two shares leave out: sent before `from_s`, or around a kill or pause of
+    /// their own end.
     pub left_out: u64,
     /// Those of the rest that were not delivered within the deadline.
     pub missed: u64,
@@ -60,6 +61,11 @@ pub struct Report {
     pub epochs: u64,
     /// Bytes on the wire for each byte of messages.
     pub wire_ratio: f64,
+    /// The same for the near hops alone.
+    pub sender_ratio: f64,
+    /// The least share of a bottleneck's capacity that its TCP flows got, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tcp_share: Option<f64>,
     /// The median delay from send to delivery.
     pub p50_ms: f64,
     /// The 99th percentile.
@@ -143,6 +149,8 @@ impl Report {
             offences: verdict.offences.clone(),
             epochs: verdict.epochs,
             wire_ratio: paths.iter().map(|path| path.wire_ratio).sum(),
+            sender_ratio: senders_bytes(scenario, wire) as f64 / verdict.bytes.max(1) as f64,
+            tcp_share: wire.tcp_share(),
             p50_ms: as_millis(verdict.delays.quantile(0.5)),
             p99_ms: as_millis(verdict.delays.quantile(0.99)),
             p999_ms: as_millis(verdict.delays.quantile(0.999)),
@@ -190,6 +198,7 @@ impl Report {
             ("on_time", self.on_time, expect.on_time),
             ("worst_stream_on_time", self.worst_stream_on_time, expect.worst_stream_on_time),
             ("healed_on_time", 1.0 - missed as f64 / sent.max(1) as f64, expect.healed_on_time),
+            ("tcp_share", self.tcp_share.unwrap_or(0.0), expect.tcp_share),
         ] {
             if let Some(least) = least.filter(|&least| value < least) {
                 self.fail(format!("{key} is {value:.6}, below {least}"));
@@ -197,6 +206,8 @@ impl Report {
         }
         for (key, value, most) in [
             ("wire_ratio", self.wire_ratio, expect.wire_ratio),
+            ("sender_ratio", self.sender_ratio, expect.sender_ratio),
+            ("longest_gap_ms", self.longest_gap_ms, expect.longest_gap_ms),
             ("p50_ms", self.p50_ms, expect.p50_ms),
             ("p99_ms", self.p99_ms, expect.p99_ms),
             ("resume_ms", self.resume_ms, expect.resume_ms),
@@ -209,9 +220,14 @@ impl Report {
     }
 }
 
+/// The bytes offered to all the near hops.
+fn senders_bytes(scenario: &Scenario, wire: &Wire) -> u64 {
+    (0..scenario.paths.len()).map(|path| wire.hop(path, Hop::Near).total().bytes).sum()
+}
+
 fn path_reports(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<PathReport> {
     let totals = |path| Hop::BOTH.map(|hop| wire.hop(path, hop).total());
-    let senders_bytes: u64 = (0..scenario.paths.len()).map(|path| totals(path)[0].bytes).sum();
+    let senders_bytes = senders_bytes(scenario, wire);
     let senders_rates: f64 = scenario.paths.iter().map(|path| path.hop_rate_mbit(Hop::Near)).sum();
     let reports = scenario.paths.iter().enumerate().map(|(index, path)| {
         let [near, far] = totals(index);
@@ -274,10 +290,17 @@ impl Report {
         let Self { p50_ms, p99_ms, p999_ms, longest_gap_ms, resume_ms, left_out, .. } = self;
         writeln!(f, "  delay         p50 {p50_ms:.1}, p99 {p99_ms:.1}, p99.9 {p999_ms:.1} ms")?;
         writeln!(f, "  longest gap   {longest_gap_ms:.1} ms")?;
-        if *left_out > 0 {
-            writeln!(f, "  resumed in    {resume_ms:.1} ms  ({left_out} left out of the shares)")?;
+        if *resume_ms > 0.0 {
+            writeln!(f, "  resumed in    {resume_ms:.1} ms")?;
         }
-        writeln!(f, "  wire ratio    {:.3}\n", self.wire_ratio)?;
+        if *left_out > 0 {
+            writeln!(f, "  left out      {left_out} do not count in the shares")?;
+        }
+        if let Some(share) = self.tcp_share {
+            writeln!(f, "  TCP's share   {:.1}% of the bottleneck", share * 100.0)?;
+        }
+        let Self { wire_ratio, sender_ratio, .. } = self;
+        writeln!(f, "  wire ratio    {wire_ratio:.3}  ({sender_ratio:.3} from the senders)\n")?;
         writeln!(f, "  path          of bytes  of rates  wire ratio  dropped  queue full")?;
         for path in &self.paths {
             let PathReport { name, wire_ratio, overflowed, .. } = path;

@@ -75,9 +75,9 @@ impl Page<'_> {
         writeln!(f, "</dl>")?;
         if left_out > 0 {
             let count = Grouped(left_out);
-            let why =
-                "were sent around a kill or pause of their own end, and count only in the chart";
-            writeln!(f, r#"<p class="note">{count} more {why}.</p>"#)?;
+            let when = "before <code>from_s</code>, or around a kill or pause of their own end";
+            let note = format!("{count} more were sent {when}, and count only in the chart.");
+            writeln!(f, r#"<p class="note">{note}</p>"#)?;
         }
         Ok(())
     }

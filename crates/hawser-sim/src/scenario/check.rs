@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Action, ClockKeys, End, Fault, Group, Hop, HopKeys, Path};
+use super::trace::Format;
+use super::{Action, ClockKeys, End, Fault, Group, Hop, HopKeys, Path, Radio};
 use super::{Scenario, ScenarioError, Shape};
 
 type Checked = Result<(), ScenarioError>;
@@ -41,7 +42,7 @@ impl Table {
 }
 
 impl Scenario {
-    /// Checks every value. A scenario that was parsed has passed this.
+    /// Checks every value, and reads the trace files. A scenario that was parsed has passed this.
     pub fn check(&self) -> Checked {
         let top = Table(String::new());
         top.within("seconds", self.seconds, SECONDS)?;
@@ -66,10 +67,19 @@ impl Scenario {
         top.within("transport.target_miss", self.transport.target_miss, 1e-12..=1.0)?;
 
         let (table, expect) = (top.table("expect"), &self.expect);
+        table.within("from_s", expect.from_s, 0.0..=1e7)?;
+        let remedy = "must be less than `seconds`, or no message would count";
+        table.require("from_s", self.measured_from() < self.traffic_end(), remedy)?;
+        let has_tcp = self.paths.iter().flat_map(|path| &path.radio).any(|radio| radio.tcp > 0);
+        let remedy = "needs a `radio` with `tcp`";
+        table.require("tcp_share", has_tcp || expect.tcp_share.is_none(), remedy)?;
+        table.within("tcp_share", expect.tcp_share, SHARE)?;
         table.within("on_time", expect.on_time, SHARE)?;
         table.within("worst_stream_on_time", expect.worst_stream_on_time, SHARE)?;
         table.within("healed_on_time", expect.healed_on_time, SHARE)?;
         table.within("wire_ratio", expect.wire_ratio, 0.0..=1e6)?;
+        table.within("sender_ratio", expect.sender_ratio, 0.0..=1e6)?;
+        table.within("longest_gap_ms", expect.longest_gap_ms, MILLIS)?;
         table.within("p50_ms", expect.p50_ms, MILLIS)?;
         table.within("p99_ms", expect.p99_ms, MILLIS)?;
         table.within("resume_ms", expect.resume_ms, MILLIS)?;
@@ -138,6 +148,7 @@ fn check_path(table: &Table, path: &Path) -> Checked {
     table.within("queue_ms", path.queue_ms, MILLIS)?;
     table.within("mtu", f64::from(path.mtu), 576.0..=65535.0)?;
     table.within("relays", path.relays as f64, 0.0..=1e3)?;
+    path.radio.iter().try_for_each(|radio| check_radio(&table.table("radio"), radio))?;
     Hop::BOTH.into_iter().try_for_each(|hop| {
         let (table, keys) = (table.table(hop), path.hop(hop));
         table.require("delay_ms", keys.delay_ms.is_some(), "is missing; give the one-way delay")?;
@@ -145,6 +156,49 @@ fn check_path(table: &Table, path: &Path) -> Checked {
         table.require("fade_group", timed, "needs `burst_ms`")?;
         check_hop(&table, keys)
     })
+}
+
+fn check_radio(table: &Table, radio: &Radio) -> Checked {
+    for (key, given) in [
+        ("capacity", radio.capacity.is_some()),
+        ("swing", radio.swing.is_some()),
+        ("stalls", radio.stalls.is_some()),
+        ("buffer_ms", radio.buffer_ms.is_some()),
+        ("discard_ms", radio.discard_ms.is_some()),
+        ("sharers", radio.sharers() > 1),
+        ("fifo", radio.fifo),
+        ("tcp", radio.tcp > 0),
+    ] {
+        let remedy = "describes a bottleneck; give its capacity as `mean_mbit`";
+        table.require(key, !given || radio.mean_mbit.is_some(), remedy)?;
+    }
+    table.within("mean_mbit", radio.mean_mbit, MBIT)?;
+    table.within("buffer_ms", radio.buffer_ms, 1.0..=1e5)?;
+    table.within("discard_ms", radio.discard_ms, 1.0..=1e6)?;
+    table.within("sharers", radio.sharers() as f64, 1.0..=1e6)?;
+    table.within("tcp", radio.tcp as f64, 0.0..=1e3)?;
+    if let Some(swing) = radio.swing {
+        table.within("swing.by", swing.by, SHARE)?;
+        table.within("swing.every_ms", swing.every_ms as f64, 1.0..=1e7)?;
+    }
+    if let Some(stalls) = radio.stalls {
+        table.within("stalls.every_ms", stalls.every_ms as f64, 2.0..=1e7)?;
+        table.within(
+            "stalls.mean_ms",
+            stalls.mean_ms as f64,
+            1.0..=stalls.every_ms as f64 / 2.0,
+        )?;
+    }
+    for (key, file, format) in
+        [("capacity", &radio.capacity, Format::Capacity), ("delays", &radio.delays, Format::Delays)]
+    {
+        if let Some(file) = file
+            && let Err(error) = file.samples(format)
+        {
+            return table.require(key, false, &format!("names {file:?}, which {error}"));
+        }
+    }
+    Ok(())
 }
 
 fn check_hop(table: &Table, hop: &HopKeys) -> Checked {

@@ -5,6 +5,9 @@
 mod check;
 mod fault;
 mod path;
+mod radio;
+mod trace;
+mod unsupported;
 
 use std::str::FromStr;
 use std::{fmt, fs, io};
@@ -14,6 +17,9 @@ use serde::{Deserialize, Serialize};
 pub use self::fault::Spells;
 pub use self::fault::{Action, Change, CutDirection, End, Fault, Incident, Process};
 pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
+pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
+pub use self::radio::{Radio, Stalls, Swing};
+pub use self::trace::TraceFile;
 use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos, SECOND};
 use crate::transport::Options;
@@ -113,12 +119,20 @@ pub struct ClockKeys {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Expect {
+    /// Shares, delays and gaps count only the messages that were sent from this time on.
+    pub from_s: Option<f64>,
     /// The least share of messages delivered within the deadline.
     pub on_time: Option<f64>,
     /// The same for the worst stream.
     pub worst_stream_on_time: Option<f64>,
     /// The most bytes on the wire for each byte of messages.
     pub wire_ratio: Option<f64>,
+    /// The same for the near hops alone.
+    pub sender_ratio: Option<f64>,
+    /// The least share of a bottleneck's capacity that its TCP flows get.
+    pub tcp_share: Option<f64>,
+    /// The most time without a delivery, for a stream that is sending.
+    pub longest_gap_ms: Option<f64>,
     /// The most median delay.
     pub p50_ms: Option<f64>,
     /// The most delay at the 99th percentile.
@@ -177,10 +191,22 @@ impl Scenario {
     /// Reads and checks a file.
     pub fn load(file: &std::path::Path) -> Result<Self, ScenarioError> {
         let text = fs::read_to_string(file).map_err(ScenarioError::Unreadable);
-        text.and_then(|text| text.parse()).map_err(|error| ScenarioError::InFile {
+        let folder = file.parent().unwrap_or(file);
+        text.and_then(|text| Self::parse(&text, folder)).map_err(|error| ScenarioError::InFile {
             file: file.display().to_string(),
             error: Box::new(error),
         })
+    }
+
+    /// Parses and checks `text`. The names of trace files start from `folder`.
+    fn parse(text: &str, folder: &std::path::Path) -> Result<Self, ScenarioError> {
+        let mut scenario: Self = toml::from_str(text)
+            .map_err(|error| unsupported::find(text).unwrap_or(ScenarioError::Syntax(error)))?;
+        for radio in scenario.paths.iter_mut().filter_map(|path| path.radio.as_mut()) {
+            radio.capacity.iter_mut().chain(&mut radio.delays).for_each(|f| f.resolve(folder));
+        }
+        scenario.check()?;
+        Ok(scenario)
     }
 
     /// Applies `overrides`. A fault that names a stream beyond the new count wraps round.
@@ -241,6 +267,11 @@ impl Scenario {
         time::millis(self.deadline_ms)
     }
 
+    /// When the measurement of shares, delays and gaps begins.
+    pub fn measured_from(&self) -> Nanos {
+        time::seconds(self.expect.from_s.unwrap_or(0.0))
+    }
+
     /// When the traffic stops.
     pub fn traffic_end(&self) -> Nanos {
         time::seconds(self.seconds)
@@ -284,9 +315,7 @@ impl FromStr for Scenario {
     type Err = ScenarioError;
 
     fn from_str(text: &str) -> Result<Self, ScenarioError> {
-        let scenario: Self = toml::from_str(text).map_err(ScenarioError::Syntax)?;
-        scenario.check()?;
-        Ok(scenario)
+        Self::parse(text, "".as_ref())
     }
 }
 

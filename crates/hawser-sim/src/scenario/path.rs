@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Scenario, is_default};
+use super::{Action, Radio, Scenario, is_default};
 use crate::time::{self, Nanos};
 
 /// One path: two hops, with a pool of relays between them.
@@ -34,6 +34,8 @@ pub struct Path {
     pub near: HopKeys,
     /// From the relay to the receiver.
     pub far: HopKeys,
+    /// A recorded or shared bottleneck on one of the hops.
+    pub radio: Option<Radio>,
 }
 
 fn default_queue_ms() -> f64 {
@@ -55,6 +57,11 @@ impl Path {
             Hop::Near => &self.near,
             Hop::Far => &self.far,
         }
+    }
+
+    /// The radio that acts on this hop and direction, if any.
+    pub fn radio_on(&self, hop: Hop, direction: Direction) -> Option<&Radio> {
+        self.radio.as_ref().filter(|radio| (radio.hop, Direction::Forward) == (hop, direction))
     }
 
     /// A hop's rate while it is not degraded, before any `rate_times`.

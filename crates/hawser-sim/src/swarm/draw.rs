@@ -188,6 +188,7 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         unknown_delay: dice.chance(0.25),
         near,
         far,
+        radio: None,
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use hawser_proto::Outbox;
 
 use super::site::{FIRST_PORT, Node, address};
-use crate::link::{Link, LinkId, Wire};
+use crate::link::{Bottlenecks, Link, LinkId, Wire};
 use crate::scenario::{Direction, End, Hop, Scenario};
 use crate::time::Nanos;
 
@@ -61,8 +61,9 @@ fn link_at(place: usize) -> (usize, Hop, Direction) {
 impl<'a> Network<'a> {
     pub(super) fn new(scenario: &'a Scenario, stream: usize) -> Self {
         let count = scenario.paths.len() * 4;
+        let mut bottlenecks = Bottlenecks::default();
         let link = |(path, hop, direction)| {
-            Link::new(scenario, LinkId { stream, path, hop, direction }, 0)
+            Link::new(scenario, LinkId { stream, path, hop, direction }, 0, &mut bottlenecks)
         };
         Self {
             scenario,

@@ -14,7 +14,7 @@ use hawser_io::{Datagram, Inbox, Options, Socket};
 use super::{SLOT, Setup, Tally};
 use crate::lab::site::anywhere;
 use hawser_sim::histogram::slot;
-use hawser_sim::link::{Link, LinkId, Wire};
+use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire};
 use hawser_sim::scenario::{Direction, Hop};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
@@ -66,13 +66,15 @@ impl<'a> Lane<'a> {
         path: usize,
         port: u16,
         discounts: &'a [AtomicU64],
+        bottlenecks: &mut Bottlenecks<usize>,
     ) -> Result<Self> {
         let options = Options { destinations: true, ..Options::default() };
         let socket = Socket::bind(anywhere(port), &options)
             .with_context(|| format!("the proxy cannot open port {port} for stream {stream}"))?;
         let (Setup { scenario, hop, .. }, now) = (setup, hawser_io::now());
         let [forward, back] = Direction::BOTH.map(|direction| {
-            let link = Link::new(scenario, LinkId { stream, path, hop: *hop, direction }, now);
+            let id = LinkId { stream, path, hop: *hop, direction };
+            let link = Link::new(scenario, id, now, bottlenecks);
             Way { link, last_entry: now }
         });
         let (to_relay, to_end) = if *hop == Hop::Near { (forward, back) } else { (back, forward) };

@@ -26,7 +26,7 @@ use super::process::Process;
 use super::site::Site;
 use super::stage::{self, Stage};
 use hawser_sim::histogram::{Histogram, slot};
-use hawser_sim::link::Wire;
+use hawser_sim::link::{Bottlenecks, Wire};
 use hawser_sim::scenario::{End, Hop, Scenario};
 use hawser_sim::time::Nanos;
 
@@ -162,13 +162,15 @@ pub fn serve() -> Result<()> {
     hawser_io::raise_file_limit()?;
     let mut orders = io::stdin().lock();
     let setup: Setup = read(&mut orders)?;
+    setup.scenario.check()?;
     let zeros = |pool: &Vec<_>| pool.iter().map(|_| AtomicU64::new(0)).collect::<Vec<_>>();
     let discounts: Vec<_> = setup.pools.iter().map(zeros).collect();
     let (mut lanes, mut port) = (Vec::new(), setup.first_port);
+    let mut bottlenecks = Bottlenecks::default();
     for stream in setup.streams.clone() {
         let open = |(path, discounts)| {
-            let lane =
-                Lane::open(&setup, stream, path, port.unwrap_or(0), Vec::as_slice(discounts));
+            let (wanted, discounts) = (port.unwrap_or(0), Vec::as_slice(discounts));
+            let lane = Lane::open(&setup, stream, path, wanted, discounts, &mut bottlenecks);
             port = port.map(|port| port + 1);
             lane
         };
