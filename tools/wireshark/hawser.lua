@@ -1,26 +1,27 @@
 -- A Wireshark dissector for Hawser, version 1. docs/protocol.md and docs/coding.md name the fields.
 --
--- It shows what is in the clear, and needs no keys. Messages, heartbeats and reports are sealed.
+-- It shows the fields that are not encrypted, and needs no keys. Messages, heartbeats and reports are encrypted.
 
 local hawser = Proto("hawser", "Hawser")
 
-local KNOCK, CHALLENGE, JOIN, STATUS, HELLO, WELCOME, NOTE, SOURCE, REPAIR, RECODED =
+local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED =
     0, 1, 2, 3, 4, 5, 6, 7, 8, 9
 local KINDS = {
-    [0] = "Knock", "Challenge", "Join", "Status", "Hello", "Welcome", "Note", "Source", "Repair", "Recoded",
+    [0] = "Initial", "CookieReply", "InitialWithCookie", "Status", "Initiation", "Response",
+    "Control", "Source", "Repair", "Recoded",
 }
 local ROLES = { [0] = "sender", "receiver" }
 local RECEIVER = 1
 
-local HEADER, COUNTER, TAG, MAC = 5, 3, 8, 16
-local KNOCK_LEN, JOIN_LEN, STANDING_LEN, HOP_REPORT_LEN, SHORTEST_NOTE = 59, 105, 17, 38, 68
--- Where a Source's symbol starts, and all that a Source adds to it.
-local SYMBOL_AT = HEADER + COUNTER + 8
+local HEADER, PACKET_NUMBER, TAG, MAC = 5, 3, 8, 16
+local INITIAL_LEN, INITIAL_WITH_COOKIE_LEN, RELAY_STATUS_LEN, HOP_REPORT_LEN, SHORTEST_CONTROL = 59, 105, 17, 38, 68
+-- The offset of a Source's symbol, and the bytes that a Source adds to it.
+local SYMBOL_AT = HEADER + PACKET_NUMBER + 8
 local AROUND_SYMBOL = SYMBOL_AT + 2 * TAG
 
 local fields, widths = {}, {}
 
--- Declares a field of so many bytes. A number has one, two, three, four or eight.
+-- Declares a field of `width` bytes. A number has 1, 2, 3, 4 or 8.
 local function number(name, width, label, ...)
     fields[name], widths[name] = ProtoField["uint" .. 8 * width]("hawser." .. name, label, ...), width
 end
@@ -39,10 +40,10 @@ number("path", 1, "Path", base.DEC, nil, 0x07)
 number("stream", 4, "Stream")
 
 number("version", 1, "Version")
-number("pass.stream", 4, "Pass: stream")
-number("pass.role", 1, "Pass: role", base.DEC, ROLES)
-number("pass.rate", 8, "Pass: rate, bit/s")
-number("pass.expires", 8, "Pass: expires, s since 1970")
+number("token.stream", 4, "Token: stream")
+number("token.role", 1, "Token: role", base.DEC, ROLES)
+number("token.rate", 8, "Token: rate, bit/s")
+number("token.expires", 8, "Token: expires, s since 1970")
 bytes("nonce", 8, "Nonce")
 number("session", 8, "Session to keep, ns")
 number("issued", 8, "Issued, ns")
@@ -50,32 +51,32 @@ bytes("cookie", 16, "Cookie")
 bytes("instance", 8, "Instance")
 bytes("mac", MAC, "MAC")
 
-number("hop.counter", COUNTER, "Hop counter")
+number("hop.packet_number", PACKET_NUMBER, "Hop packet number")
 bytes("hop.tag", TAG, "Hop tag")
 number("generation", 4, "Generation")
-flag("hop.in_touch", 1, "In touch")
-flag("hop.moving_in", 2, "Moving in")
+flag("hop.hears_peer", 1, "Hears peer")
+flag("hop.migrating", 2, "Migrating")
 number("hop.rate", 8, "Rate, bit/s")
 number("hop.mtu", 2, "MTU")
 number("hop.horizon", 4, "Horizon, µs")
-number("hop.loss", 2, "Loss, in 65,535ths")
-number("hop.appetite", 1, "Appetite")
-flag("standing.peer_present", 1, "Peer present")
-flag("standing.refusing", 2, "Refusing")
-flag("standing.carrying", 4, "Carrying")
+number("hop.loss", 2, "Loss, in units of 1/65,535")
+number("hop.recoding_ratio", 1, "Recoding ratio")
+flag("status.peer_present", 1, "Peer present")
+flag("status.refusing", 2, "Refusing")
+flag("status.carrying", 4, "Carrying")
 
 number("current", 8, "Current epoch", base.HEX)
-bytes("id", 8, "Hello's id")
+bytes("id", 8, "Initiation id")
 bytes("noise", nil, "Noise message")
 
 number("epoch", 2, "Epoch tag", base.HEX)
-number("note.counter", 8, "Path counter")
-number("counter", 2, "Path counter, low bits")
+number("control.packet_number", 8, "Packet number")
+number("packet_number", 2, "Packet number, low bits")
 bytes("tag", TAG, "Path tag")
 number("symbol", 4, "Symbol, low bits")
 number("symbol.length", 2, "Symbol's length")
 number("symbol.stamp", 4, "Sent at, low bits of µs")
-bytes("sealed", nil, "Sealed")
+bytes("encrypted", nil, "Encrypted")
 
 number("seed", 2, "Seed", base.HEX)
 for set, label in pairs { seeded = "Seeded set", listed = "Listed set" } do
@@ -85,13 +86,13 @@ for set, label in pairs { seeded = "Seeded set", listed = "Listed set" } do
     number(set .. ".span", 4, "Span")
 end
 bytes("coefficients", nil, "Listed coefficients")
-bytes("payload", nil, "Mixed payload")
+bytes("payload", nil, "Coded payload")
 
 hawser.fields = fields
 local malformed = ProtoExpert.new("hawser.malformed", "Malformed", expert.group.MALFORMED, expert.severity.ERROR)
 hawser.experts = { malformed }
 
--- Reads one datagram into a tree. `at` is the next byte, and `stop` the first that is not for reading.
+-- Reads one datagram into a tree. `at` is the next byte, and `stop` is the end.
 local Reader = {}
 Reader.__index = Reader
 
@@ -100,7 +101,7 @@ function Reader:left()
 end
 
 function Reader:take(width)
-    if width < 1 or width > self:left() then error("it ends too soon", 0) end
+    if width < 1 or width > self:left() then error("truncated", 0) end
     self.at = self.at + width
     return self.tvb(self.at - width, width)
 end
@@ -134,24 +135,24 @@ local function bits(value, shift, count)
     return math.floor(value / 2 ^ shift) % math.floor(2 ^ count)
 end
 
-local function call(r)
-    r:fields("version", "pass.stream", "pass.role", "pass.rate", "pass.expires", "nonce")
+local function initial(r)
+    r:fields("version", "token.stream", "token.role", "token.rate", "token.expires", "nonce")
 end
 
 local function hop_report(r)
     r:field("generation")
-    r:flags("hop.in_touch", "hop.moving_in")
+    r:flags("hop.hears_peer", "hop.migrating")
     r:fields("hop.rate", "hop.mtu", "hop.horizon")
     local loss = r:field("hop.loss"):uint()
-    r:field("hop.appetite")
+    r:field("hop.recoding_ratio")
     return ("hop report, loss %.1f%%"):format(loss / 655.35)
 end
 
-local function standing(r)
-    local flags = r:flags("standing.peer_present", "standing.refusing", "standing.carrying")
-    local words = { "standing" }
-    for place, word in ipairs { "peer present", "refusing", "carrying" } do
-        if bits(flags, place - 1, 1) == 1 then table.insert(words, word) end
+local function relay_status(r)
+    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying")
+    local words = { "relay status" }
+    for index, word in ipairs { "peer present", "refusing", "carrying" } do
+        if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     return table.concat(words, ", ")
 end
@@ -159,9 +160,9 @@ end
 -- The members and the span of a set that is a bitmap of `size` bytes.
 local function bitmap(r, size)
     local map, count, span = r:take(size), 0, 0
-    for place = 0, 8 * size - 1 do
-        if bits(map(math.floor(place / 8), 1):uint(), place % 8, 1) == 1 then
-            count, span = count + 1, place + 1
+    for index = 0, 8 * size - 1 do
+        if bits(map(math.floor(index / 8), 1):uint(), index % 8, 1) == 1 then
+            count, span = count + 1, index + 1
         end
     end
     return count, span
@@ -202,58 +203,58 @@ local function equation(r)
         summary = summary .. " and " .. listed
     end
     r:field("payload", r:left())
-    return "mixes " .. summary
+    return "combines " .. summary
 end
 
 local function symbol(r)
     local low = r:field("symbol"):uint()
     r:fields("symbol.length", "symbol.stamp")
-    r:field("sealed", r:left())
+    r:field("encrypted", r:left())
     return ("symbol %.0f"):format(low)
 end
 
--- Each reads what lies between the header or the hop's counter and the last MAC or tag, and may
+-- Each reads what lies between the header or the hop's packet number and the last MAC or tag, and may
 -- return a summary.
 local BODIES = {
-    [KNOCK] = function(r)
-        call(r)
+    [INITIAL] = function(r)
+        initial(r)
         r:field("session")
     end,
-    [CHALLENGE] = function(r)
+    [COOKIE_REPLY] = function(r)
         if r:left() == 0 then return "taken" end
         r:fields("issued", "cookie")
     end,
-    [JOIN] = function(r)
-        call(r)
+    [INITIAL_WITH_COOKIE] = function(r)
+        initial(r)
         r:fields("issued", "cookie", "instance")
         hop_report(r)
     end,
     [STATUS] = function(r)
-        return r:left() == 1 and standing(r) or hop_report(r)
+        return r:left() == 1 and relay_status(r) or hop_report(r)
     end,
-    [HELLO] = function(r)
+    [INITIATION] = function(r)
         r:fields("generation", "current")
         r:field("noise", r:left() - MAC)
         r:field("mac")
     end,
-    [WELCOME] = function(r)
+    [RESPONSE] = function(r)
         r:field("id")
         local busy = r:left() == MAC
         if not busy then r:field("noise", r:left() - MAC) end
         r:field("mac")
         return busy and "busy" or nil
     end,
-    [NOTE] = function(r)
-        r:fields("epoch", "note.counter")
-        r:field("sealed", r:left())
+    [CONTROL] = function(r)
+        r:fields("epoch", "control.packet_number")
+        r:field("encrypted", r:left())
         return r.towards == RECEIVER and "heartbeat" or "report"
     end,
     [SOURCE] = function(r)
-        r:fields("epoch", "counter")
+        r:fields("epoch", "packet_number")
         return r:before("tag", symbol)
     end,
     [REPAIR] = function(r)
-        r:fields("epoch", "counter")
+        r:fields("epoch", "packet_number")
         return r:before("tag", equation)
     end,
     [RECODED] = function(r)
@@ -267,32 +268,32 @@ local function datagram(r)
     local first = r:flags("kind", "towards", "path")
     local kind, stream = bits(first, 4, 4), r:field("stream"):uint()
     r.towards = bits(first, 3, 1)
-    if not KINDS[kind] then error("there is no such kind", 0) end
-    if kind >= STATUS then r:field("hop.counter") end
+    if not KINDS[kind] then error("unknown kind", 0) end
+    if kind >= STATUS then r:field("hop.packet_number") end
     local summary = r:before(kind >= STATUS and "hop.tag" or "mac", BODIES[kind])
     local words = ("%s, stream %.0f, path %d"):format(KINDS[kind], stream, bits(first, 0, 3))
     return summary and words .. ": " .. summary or words
 end
 
 -- A host that offloads UDP segmentation captures a run of datagrams as one. A Source says where it
--- ends; any other ends where the next of its session begins, with one of the next few counters.
+-- ends; any other ends where the next of its session begins, with one of the next few packet numbers.
 local function end_of(tvb, raw, start)
-    local prefix = HEADER + COUNTER
-    if tvb:len() - start < 2 * STANDING_LEN then return tvb:len() end
+    local prefix = HEADER + PACKET_NUMBER
+    if tvb:len() - start < 2 * RELAY_STATUS_LEN then return tvb:len() end
     if bits(tvb(start, 1):uint(), 4, 4) == SOURCE then
         return math.min(tvb:len(), start + AROUND_SYMBOL + tvb(start + SYMBOL_AT, 2):uint())
     end
-    local lane, stream = tvb(start, 1):uint() % 16, raw:sub(start + 2, start + HEADER)
-    local counter = tvb(start + HEADER, COUNTER):uint()
-    local at = start + STANDING_LEN - 1
+    local direction_and_path, stream = tvb(start, 1):uint() % 16, raw:sub(start + 2, start + HEADER)
+    local packet_number = tvb(start + HEADER, PACKET_NUMBER):uint()
+    local at = start + RELAY_STATUS_LEN - 1
     while true do
         -- Lua counts from 1, so a datagram that starts at `at` has its stream from at + 2.
         local found = raw:find(stream, at + 3, true)
         if not found or found - 2 + prefix > tvb:len() then return tvb:len() end
         at = found - 2
-        local first, ahead = tvb(at, 1):uint(), (tvb(at + HEADER, COUNTER):uint() - counter) % 2 ^ 24
+        local first, ahead = tvb(at, 1):uint(), (tvb(at + HEADER, PACKET_NUMBER):uint() - packet_number) % 2 ^ 24
         local kind = bits(first, 4, 4)
-        if first % 16 == lane and kind >= STATUS and KINDS[kind] and ahead >= 1 and ahead <= 64 then
+        if first % 16 == direction_and_path and kind >= STATUS and KINDS[kind] and ahead >= 1 and ahead <= 64 then
             return at
         end
     end
@@ -317,19 +318,19 @@ function hawser.dissector(tvb, pinfo, root)
     return tvb:len()
 end
 
--- Hawser has no port and no magic number, but some datagrams say a thing twice or have a fixed shape.
+-- Hawser has no port and no magic number, so this looks for packets with a repeated field or a fixed length.
 local function is_hawser(tvb)
     local length = tvb:len()
-    if length < STANDING_LEN then return false end
+    if length < RELAY_STATUS_LEN then return false end
     local first = tvb(0, 1):uint()
     local kind, towards = bits(first, 4, 4), bits(first, 3, 1)
-    if (kind == KNOCK and length == KNOCK_LEN) or (kind == JOIN and length == JOIN_LEN) then
+    if (kind == INITIAL and length == INITIAL_LEN) or (kind == INITIAL_WITH_COOKIE and length == INITIAL_WITH_COOKIE_LEN) then
         return tvb(5, 1):uint() == 1 and tvb(6, 4):uint() == tvb(1, 4):uint()
     elseif kind == STATUS and length == HOP_REPORT_LEN then
         local flags, high_rate, mtu = tvb(12, 1):uint(), tvb(13, 2):uint(), tvb(21, 2):uint()
         return flags < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
-    elseif kind == NOTE and length >= SHORTEST_NOTE then
-        -- A path's counter starts just short of 2³², and takes years to reach 2⁴⁰.
+    elseif kind == CONTROL and length >= SHORTEST_CONTROL then
+        -- A path's packet number starts just below 2³², and takes years to reach 2⁴⁰.
         local high, low = tvb(10, 4):uint(), tvb(14, 4):uint()
         return high < 256 and high * 2 ^ 32 + low >= 2 ^ 32 - 500
     end

@@ -100,10 +100,12 @@ fn send_initial(
 #[test]
 fn a_hop() {
     let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
-    assert_eq!(token.reveal(), BASE64.encode(vector("pass")));
-    assert_eq!(send_initial(secs(5), &vector("knock"), None).1, vector("challenge"));
+    assert_eq!(token.reveal(), BASE64.encode(vector("token")));
+    assert_eq!(send_initial(secs(5), &vector("initial"), None).1, vector("cookie-reply"));
 
-    let (Ok(Answer::Admit(mut session)), _) = send_initial(secs(5), &vector("join"), None) else {
+    let (Ok(Answer::Admit(mut session)), _) =
+        send_initial(secs(5), &vector("initial-cookie"), None)
+    else {
         panic!("the cookie is refused")
     };
     let mut outbox = Outbox::default();
@@ -112,7 +114,7 @@ fn a_hop() {
         RelayStatus { peer_present: true, refusing: false, carrying: true },
         &mut outbox,
     );
-    assert_eq!(outbox.bytes(), vector("standing"));
+    assert_eq!(outbox.bytes(), vector("relay-status"));
 
     let config = config(Role::Sender);
     let report = HopReport::new(&config, &config.paths[PATH], true);
@@ -127,7 +129,7 @@ fn a_taken_session() {
     // The session is held by the same client with another instance id, from a moment earlier.
     let earlier = secs(5) - TimeDelta::from_millis(1);
     let (mut with_cookie, cookie) =
-        (vector("join"), send_initial(earlier, &vector("knock"), None).1);
+        (vector("initial-cookie"), send_initial(earlier, &vector("initial"), None).1);
     with_cookie.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
     with_cookie.truncate(with_cookie.len() - 16);
     let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
@@ -136,7 +138,7 @@ fn a_taken_session() {
         panic!("no holder")
     };
 
-    assert_eq!(send_initial(secs(5), &vector("join"), Some(&holder)).1, vector("taken"));
+    assert_eq!(send_initial(secs(5), &vector("initial-cookie"), Some(&holder)).1, vector("taken"));
 }
 
 #[test]
@@ -164,14 +166,14 @@ fn an_epoch() {
     let pair = receiver.key.pair_secret(&receiver.peer, STREAM);
     assert_eq!(pair.bytes(), &key("pair"));
     let mut initiator = Initiator::new(&sender, &pair, None, Secret::new(key("sender-ephemeral")));
-    let initiation = vector("hello");
+    let initiation = vector("initiation");
     assert_eq!(initiator.initiation(), initiation);
 
     let initiation = Initiation::verify(&pair, &initiation).unwrap();
     assert_eq!(initiation.busy(&pair), vector("busy"));
     let seed = Secret::new(key("receiver-seed"));
     let (theirs, response) = initiation.respond(&receiver, &pair, &seed).unwrap();
-    assert_eq!(response, vector("welcome"));
+    assert_eq!(response, vector("response"));
 
     let Ok(Reply::Response(ours)) = initiator.read(&sender, &pair, &response) else {
         panic!("the response is refused")
@@ -202,7 +204,7 @@ fn a_path_with_no_relay() {
 
 fn agreement() -> Agreement {
     let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("receiver-seed")));
-    let initiation = vector("hello");
+    let initiation = vector("initiation");
     Initiation::verify(&pair, &initiation)
         .unwrap()
         .respond(&config(Role::Receiver), &pair, &seed)

@@ -77,8 +77,8 @@ fn vector(name: &str) -> String {
 }
 
 /// A datagram of this kind, in a session of the vectors' stream and path.
-fn in_session(kind: u8, counter: u8, body: &str) -> String {
-    format!("{kind}900000fa70000{counter:02x}{body}{}", "ee".repeat(8))
+fn in_session(kind: u8, packet_number: u8, body: &str) -> String {
+    format!("{kind}900000fa70000{packet_number:02x}{body}{}", "ee".repeat(8))
 }
 
 /// What tshark shows of these datagrams, under each of `fields`.
@@ -102,32 +102,35 @@ fn the_specifications_datagrams_read_as_it_says() {
         (in_session(9, 0, &format!("d3c3{equation}")), summary)
     };
     let run = [(8, 1, "repair"), (7, 2, "source"), (6, 3, "heartbeat")];
-    let run = run.map(|(kind, counter, name)| in_session(kind, counter, &vector(name))).concat();
+    let run = run
+        .map(|(kind, packet_number, name)| in_session(kind, packet_number, &vector(name)))
+        .concat();
     let (datagrams, summaries): (Vec<_>, Vec<_>) = [
-        whole("knock", "Knock, stream 4007, path 1"),
-        whole("challenge", "Challenge, stream 4007, path 1"),
+        whole("initial", "Initial, stream 4007, path 1"),
+        whole("cookie-reply", "CookieReply, stream 4007, path 1"),
         whole("taken", "path 1: taken"),
-        whole("join", "Join, stream 4007, path 1"),
-        whole("standing", "standing, peer present, carrying"),
+        whole("initial-cookie", "InitialWithCookie, stream 4007, path 1"),
+        whole("relay-status", "relay status, peer present, carrying"),
         whole("hop-report", "hop report, loss 0.0%"),
-        body(4, "hello", "Hello, stream 4007, path 1"),
-        body(5, "welcome", "Welcome, stream 4007, path 1"),
+        body(4, "initiation", "Initiation, stream 4007, path 1"),
+        body(5, "response", "Response, stream 4007, path 1"),
         body(5, "busy", "path 1: busy"),
         body(6, "heartbeat", "path 1: heartbeat"),
         body(7, "source", "symbol 4294966796"),
-        body(8, "repair", "mixes 2 of 2 from 4294966796"),
-        recoded("5..6,37..38,40..43", "mixes 5 of 38 from 5"),
-        recoded("0..2,300..301,302..402", "mixes 103 of 402 from 0"),
-        recoded("16:fa,18:a9", "mixes 4 of 10 from 16"),
-        recoded("64:01,66:02", "mixes 0 of 0 from 64 and 3 of 8 from 64"),
-        recoded("Truncated beef 000003e8 8004", "Malformed: it ends too soon"),
-        ("f900000fa7".into(), "Malformed: there is no such kind"),
-        (run, "mixes 2 of 2 from 4294966796 (and 2 more)"),
+        body(8, "repair", "combines 2 of 2 from 4294966796"),
+        recoded("5..6,37..38,40..43", "combines 5 of 38 from 5"),
+        recoded("0..2,300..301,302..402", "combines 103 of 402 from 0"),
+        recoded("16:fa,18:a9", "combines 4 of 10 from 16"),
+        recoded("64:01,66:02", "combines 0 of 0 from 64 and 3 of 8 from 64"),
+        recoded("Truncated beef 000003e8 8004", "Malformed: truncated"),
+        ("f900000fa7".into(), "Malformed: unknown kind"),
+        (run, "combines 2 of 2 from 4294966796 (and 2 more)"),
     ]
     .into_iter()
     .unzip();
 
-    let fields = ["pass.rate", "issued", "generation", "hop.mtu", "hop.horizon", "hop.appetite"];
+    let fields =
+        ["token.rate", "issued", "generation", "hop.mtu", "hop.horizon", "hop.recoding_ratio"];
     let fields = fields.map(|field| format!("hawser.{field}"));
     let columns = Vec::from_iter(fields.iter().map(String::as_str).chain(["_ws.col.Info"]));
     let shown = dissect(&datagrams, &[], &columns);
