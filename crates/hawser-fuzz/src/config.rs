@@ -1,16 +1,16 @@
-//! Configuration files, and the protocol started from those that are accepted.
+//! Fuzzes the configuration parser, and starts the protocol from each file that it accepts.
 
 use hawser::config::{
     EndpointFile, Isolated, RelayFile, Settings, StreamSettings, from_toml, to_toml,
 };
 use hawser_proto::{Outbox, Receiver, Relay, Role, Sender, WallOffset};
 
-use crate::scene::START;
+use crate::fixture::START;
 
 const HOST: Isolated = Isolated { unix_seconds: 1_800_000_000 };
 
-/// Any text gets settings or an error that can be shown. A good file is still good when it has been
-/// written out again, and the protocol starts from it.
+/// Any text gives settings or a printable error. A valid file is still valid after it is written
+/// out again, and the protocol starts from it.
 pub fn config(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     let (warnings, again) = match Settings::parse(&text, &HOST) {

@@ -9,8 +9,8 @@ const LONGEST: usize = 1_400;
 /// The origin of every equation that may be false.
 const SUSPECT: Origins = Origins(2);
 
-/// What is solved from true equations alone is right, a wrong result is always blamed on a false
-/// one, and no true equation fails an audit.
+/// Symbols decoded from true equations alone are correct. A wrong symbol is always traced to a
+/// false equation, and no true equation fails verification.
 pub fn decoder(input: &[u8]) {
     let tape = &mut Tape(input);
     let first = tape.pick(&[FIRST, 0, u64::MAX - (1 << 24)]);

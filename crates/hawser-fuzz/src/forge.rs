@@ -1,22 +1,22 @@
-//! The wire formats of `docs/protocol.md`, with every field open to the script.
+//! Builds the wire formats of `docs/protocol.md`, with every field chosen by the fuzzer's input.
 
 use hawser_proto::StreamConfig;
 
 use crate::tape::Tape;
 
-pub const KNOCK: u8 = 0;
-pub const CHALLENGE: u8 = 1;
-pub const JOIN: u8 = 2;
+pub const INITIAL: u8 = 0;
+pub const COOKIE_REPLY: u8 = 1;
+pub const INITIAL_WITH_COOKIE: u8 = 2;
 pub const STATUS: u8 = 3;
-pub const HELLO: u8 = 4;
-pub const WELCOME: u8 = 5;
-pub const NOTE: u8 = 6;
+pub const INITIATION: u8 = 4;
+pub const RESPONSE: u8 = 5;
+pub const CONTROL: u8 = 6;
 pub const SOURCE: u8 = 7;
 pub const REPAIR: u8 = 8;
 pub const RECODED: u8 = 9;
 pub const KINDS: usize = 10;
 
-/// The first symbol number and path counter.
+/// The first symbol number, and a path's first packet number.
 pub const FIRST: u64 = (1 << 32) - 500;
 
 /// Integer fields, each given as its size and its honest value.
@@ -28,7 +28,7 @@ pub fn fields(tape: &mut Tape<'_>, fields: &[(usize, u64)]) -> Vec<u8> {
         let value = if honest { value } else { tape.number(value) };
         bytes.extend(&value.to_be_bytes()[8 - size..]);
     }
-    if honest { bytes } else { tape.spoil(bytes) }
+    if honest { bytes } else { tape.corrupt(bytes) }
 }
 
 pub fn offer(tape: &mut Tape<'_>, config: &StreamConfig) -> Vec<u8> {
@@ -45,7 +45,7 @@ pub fn offer(tape: &mut Tape<'_>, config: &StreamConfig) -> Vec<u8> {
     fields(tape, &offer)
 }
 
-/// One that has a relay recode.
+/// A hop report that makes a relay recode.
 pub fn hop_report(tape: &mut Tape<'_>) -> Vec<u8> {
     fields(tape, &[(4, 0), (1, 1), (8, 40_000_000), (2, 1_400), (4, 35_000), (2, 6_000), (1, 4)])
 }
@@ -60,7 +60,7 @@ pub fn equation(tape: &mut Tape<'_>, near: u64) -> Vec<u8> {
         bytes.extend(tape.bytes());
     }
     bytes.resize(bytes.len() + 40 + tape.len(1_300), tape.byte());
-    tape.spoil(bytes)
+    tape.corrupt(bytes)
 }
 
 fn set(tape: &mut Tape<'_>, near: u64, continued: bool, out: &mut Vec<u8>) {

@@ -1,4 +1,4 @@
-//! A real sender and a real receiver, with every relay between them lying.
+//! A real sender and a real receiver, with malicious relays on every path.
 
 use std::collections::HashMap;
 
@@ -8,13 +8,13 @@ use hawser_proto::{
     ConnectionEvent, Epoch, MAX_MESSAGE, Receiver, Sender, StreamConfig, Time, TimeDelta,
 };
 
+use crate::fixture::{Application, End, Fixture, START, mirror, redundancy, stream};
 use crate::forge::{self, FIRST, KINDS, RECODED, REPAIR, SOURCE};
-use crate::scene::{Application, End, START, Scene, mirror, redundancy, stream};
-use crate::tape::{Tape, assert_in_step};
+use crate::tape::{Tape, assert_connects};
 
 /// How far the receiver's clock is ahead of the sender's.
 const OFFSET: TimeDelta = TimeDelta::from_secs(1_000);
-/// The most bytes of messages for one input, which keeps it quick.
+/// The most bytes of messages for one input, to keep each run short.
 const ALLOWANCE: usize = 150_000;
 
 /// Whatever the relays drop, delay, replay, alter or invent, each delivery is the message that was
@@ -22,12 +22,12 @@ const ALLOWANCE: usize = 150_000;
 pub fn liar(input: &[u8]) {
     let tape = &mut Tape(input);
     let mut config = stream(tape);
-    // These relays take no time, and the promise holds only while the operator's claims do.
+    // These relays add no delay, and the promise holds only if the `min_delay` claims are true.
     config.paths.iter_mut().for_each(|it| (it.min_delay, it.min_delay_back) = Default::default());
     let mut world = World {
         sender: start_sender(tape, &config, START),
         receiver: start_receiver(tape, &config, START + OFFSET),
-        paths: vec![Conduct::default(); config.paths.len()],
+        paths: vec![LossPattern::default(); config.paths.len()],
         config,
         forth: Vec::new(),
         back: Vec::new(),
@@ -40,40 +40,40 @@ pub fn liar(input: &[u8]) {
     while !tape.is_over() {
         world.play(tape);
     }
-    assert_in_step(input, world.receiver.end.stats().clock_uncertainty.is_some());
+    assert_connects(input, world.receiver.end.stats().clock_uncertainty.is_some());
 }
 
 struct World {
     config: StreamConfig,
-    sender: Scene<Sender>,
-    receiver: Scene<Receiver>,
-    paths: Vec<Conduct>,
-    /// All that each end has ever sent.
+    sender: Fixture<Sender>,
+    receiver: Fixture<Receiver>,
+    paths: Vec<LossPattern>,
+    /// Every packet that each end has sent.
     forth: Vec<HopPayload>,
     back: Vec<HopPayload>,
     application: Application,
-    /// The sender's.
+    /// The sender's epoch.
     epoch: Epoch,
     sent: HashMap<(Epoch, u64), (Time, Vec<u8>)>,
     allowance: usize,
 }
 
-/// Of each eight datagrams on a path, those that are dropped.
+/// A path's loss pattern in each direction: one bit for each of eight datagrams.
 #[derive(Clone, Copy, Default)]
-struct Conduct {
+struct LossPattern {
     forth: u8,
     back: u8,
 }
 
-fn start_sender(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Scene<Sender> {
+fn start_sender(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Fixture<Sender> {
     let redundancy = redundancy(tape);
-    Scene::new(tape, now, [config, &mirror(config)], |it| {
+    Fixture::new(tape, now, [config, &mirror(config)], |it| {
         Sender::new(it, redundancy, entropy(now), now)
     })
 }
 
-fn start_receiver(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Scene<Receiver> {
-    Scene::new(tape, now, [&mirror(config), config], |it| Receiver::new(it, entropy(now), now))
+fn start_receiver(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Fixture<Receiver> {
+    Fixture::new(tape, now, [&mirror(config), config], |it| Receiver::new(it, entropy(now), now))
 }
 
 /// Different for each start, as real entropy is.
@@ -92,13 +92,13 @@ impl World {
             }
             8..14 => self.wait(tape.pause()),
             14 => (0..tape.below(16)).for_each(|_| self.wait(TimeDelta::from_millis(20))),
-            15..18 => self.paths[path] = Conduct { forth: tape.byte(), back: tape.byte() },
-            18 => self.paths.fill(Conduct { forth: tape.byte(), back: 0 }),
+            15..18 => self.paths[path] = LossPattern { forth: tape.byte(), back: tape.byte() },
+            18 => self.paths.fill(LossPattern { forth: tape.byte(), back: 0 }),
             19..22 => replay(tape, &self.forth, &mut self.receiver),
             22 => replay(tape, &self.back, &mut self.sender),
             23..29 => self.recode(tape, path),
-            29 if tape.flag() => self.sender.meddle(tape),
-            29 => self.receiver.meddle(tape),
+            29 if tape.flag() => self.sender.attack_hop(tape),
+            29 => self.receiver.attack_hop(tape),
             30 if tape.rarely() => self.sender.end.close(self.sender.now),
             31 if tape.rarely() => {
                 self.wait(TimeDelta::from_millis(1));
@@ -116,8 +116,8 @@ impl World {
     fn send(&mut self, size: usize) {
         let Some(left) = self.allowance.checked_sub(size + 100) else { return };
         self.allowance = left;
-        while let Some(notice) = self.sender.end.poll_event() {
-            if let ConnectionEvent::NewEpoch(epoch) = notice {
+        while let Some(event) = self.sender.end.poll_event() {
+            if let ConnectionEvent::NewEpoch(epoch) = event {
                 self.epoch = epoch;
             }
         }
@@ -132,9 +132,9 @@ impl World {
     fn wait(&mut self, pause: TimeDelta) {
         self.receiver.now += pause;
         self.sender.wait(pause);
-        for carried in std::mem::take(&mut self.sender.heard) {
+        for payload in std::mem::take(&mut self.sender.heard) {
             forward(
-                carried,
+                payload,
                 |it| &mut it.forth,
                 &mut self.paths,
                 &mut self.forth,
@@ -142,10 +142,10 @@ impl World {
             );
         }
         self.receiver.wait(TimeDelta::ZERO);
-        for carried in std::mem::take(&mut self.receiver.heard) {
-            forward(carried, |it| &mut it.back, &mut self.paths, &mut self.back, &mut self.sender);
+        for payload in std::mem::take(&mut self.receiver.heard) {
+            forward(payload, |it| &mut it.back, &mut self.paths, &mut self.back, &mut self.sender);
         }
-        let Scene { end, now, .. } = &mut self.receiver;
+        let Fixture { end, now, .. } = &mut self.receiver;
         self.application.drain(end, *now, |epoch, seq, payload, valid_until| {
             let (sent_at, message) = &self.sent[&(epoch, seq.0)];
             assert_eq!(payload, message);
@@ -153,7 +153,7 @@ impl World {
         });
     }
 
-    /// Mixes of recent sources and repairs, whether they were dropped or not, or mere inventions.
+    /// Sends combinations of recent sources and repairs, dropped or not, or false equations.
     fn recode(&mut self, tape: &mut Tape<'_>, path: usize) {
         let (mut recoder, mut near, mut tag) = (Recoder::new(64), FIRST, &[0, 0][..]);
         let recent = &self.forth[self.forth.len().saturating_sub(1 + tape.len(200))..];
@@ -176,7 +176,7 @@ impl World {
             recoder.write_recoded(seed ^ index, 9_000, &mut mix);
             match manner {
                 0 => {}
-                1 => mix = tape.spoil(mix),
+                1 => mix = tape.corrupt(mix),
                 2 => mix.last_mut().into_iter().for_each(|byte| *byte ^= 1),
                 _ => mix = forge::equation(tape, near),
             }
@@ -186,30 +186,30 @@ impl World {
 }
 
 fn forward(
-    carried: HopPayload,
-    way: impl Fn(&mut Conduct) -> &mut u8,
-    paths: &mut [Conduct],
+    payload: HopPayload,
+    way: impl Fn(&mut LossPattern) -> &mut u8,
+    paths: &mut [LossPattern],
     record: &mut Vec<HopPayload>,
-    to: &mut Scene<impl End>,
+    to: &mut Fixture<impl End>,
 ) {
-    let dropping = way(&mut paths[carried.path]);
+    let dropping = way(&mut paths[payload.path]);
     *dropping = dropping.rotate_right(1);
     if *dropping & 1 == 0 {
-        to.send(carried.kind, carried.path, carried.body.clone());
+        to.send(payload.kind, payload.path, payload.body.clone());
     }
-    record.push(carried);
+    record.push(payload);
 }
 
-/// Sends a stretch of the record again: late, altered, on another path or as another kind.
-fn replay(tape: &mut Tape<'_>, record: &[HopPayload], to: &mut Scene<impl End>) {
+/// Replays some recorded packets: late, altered, on another path or with another packet type.
+fn replay(tape: &mut Tape<'_>, record: &[HopPayload], to: &mut Fixture<impl End>) {
     let skipped = tape.len(record.len());
     let from = if tape.rarely() { skipped } else { record.len() - skipped };
-    let crooked = tape.flag();
+    let corrupted = tape.flag();
     for HopPayload { kind, path, body } in record[from..].iter().take(1 + tape.below(32)).cloned() {
-        if crooked {
+        if corrupted {
             let kind = if tape.rarely() { tape.below(KINDS) as u8 } else { kind };
             let path = if tape.rarely() { to.path(tape) } else { path };
-            to.send(kind, path, tape.spoil(body));
+            to.send(kind, path, tape.corrupt(body));
         } else {
             to.send(kind, path, body);
         }

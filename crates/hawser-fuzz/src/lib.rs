@@ -1,18 +1,19 @@
-//! The bodies of the fuzz targets. `scripts/fuzz` runs them under libFuzzer, and this crate's test
-//! replays what that kept.
+//! The fuzz targets. `scripts/fuzz` runs them under libFuzzer, and this crate's test replays the
+//! saved corpus.
 //!
-//! Most read their input as a script of moves by an adversary with real keys. Each field of a move
-//! is honest unless the script says otherwise, so a few bytes reach deep and one more goes wrong
-//! there. Every target panics if a rule that it checks is broken.
+//! Most targets read their input as a script of actions by an attacker with real keys. Each field
+//! of an action has its valid value unless the script changes it. So a short input reaches deep
+//! into the protocol, and one more byte makes something wrong there. A target panics if a rule that
+//! it checks is broken.
 
 mod config;
 mod decoder;
+mod fixture;
 mod forge;
 mod liar;
 mod parsers;
 mod receiver;
 mod relay;
-mod scene;
 mod sender;
 mod tape;
 

@@ -1,4 +1,4 @@
-//! Every parser of bytes from the network, with nothing in front of it.
+//! Fuzzes every parser of network bytes directly, with no authentication before it.
 
 use std::sync::LazyLock;
 
@@ -7,13 +7,13 @@ use hawser_daemon::adapters::udp::frame::Frame;
 use hawser_proto::testing::parse_as_everything;
 use hawser_proto::{StreamConfig, Time};
 
+use crate::fixture::stream;
 use crate::forge::FIRST;
-use crate::scene::stream;
 use crate::tape::Tape;
 
 static STREAM: LazyLock<StreamConfig> = LazyLock::new(|| stream(&mut Tape(&[])));
 
-/// What parses keeps to its format's limits, and reads back the same once it is written again.
+/// A parsed value is within its format's limits, and parses the same after it is written again.
 pub fn parsers(input: &[u8]) {
     let mut tape = Tape(input);
     let near = tape.number(FIRST);

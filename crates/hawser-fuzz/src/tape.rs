@@ -1,12 +1,12 @@
-//! Reading a fuzzer's bytes as choices. Zero is always the honest one, and is what an input that has
-//! run out goes on giving.
+//! Reads a fuzzer's input as a sequence of choices. Zero is always the valid choice, and an
+//! exhausted input gives only zeros.
 
 use hawser_proto::TimeDelta;
 
-/// The empty input is all honest, so it must get in. Otherwise a change to the wire format could
-/// leave a target knocking at the door for ever, and finding nothing.
-pub fn assert_in_step(input: &[u8], got_in: bool) {
-    assert!(got_in || !input.is_empty(), "this target no longer speaks the protocol");
+/// The empty input makes only valid choices, so it must complete the handshake. Without this check,
+/// a change to the wire format could leave a target unable to connect, and finding nothing.
+pub fn assert_connects(input: &[u8], connected: bool) {
+    assert!(connected || !input.is_empty(), "this target no longer speaks the protocol");
 }
 
 pub struct Tape<'a>(pub &'a [u8]);
@@ -78,8 +78,8 @@ impl<'a> Tape<'a> {
         }
     }
 
-    /// Mostly leaves `bytes` alone; otherwise cuts, extends or overwrites them.
-    pub fn spoil(&mut self, mut bytes: Vec<u8>) -> Vec<u8> {
+    /// Mostly leaves `bytes` unchanged; otherwise truncates, extends or overwrites them.
+    pub fn corrupt(&mut self, mut bytes: Vec<u8>) -> Vec<u8> {
         for _ in 0..4 {
             if !self.rarely() {
                 break;

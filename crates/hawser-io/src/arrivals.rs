@@ -1,35 +1,35 @@
-//! When did a datagram arrive, on the monotonic clock?
+//! Converts a datagram's kernel timestamp to its arrival time on the monotonic clock.
 //!
-//! The kernel stamps datagrams with wall time, which can be stepped while they wait. A datagram that
-//! looks older than it is may become a reported loss; one that looks younger may be delivered
-//! silently late. So a stamp is believed only if the wall clock has stood still against the
-//! monotonic one for as long as the datagram can have been waiting. Otherwise the datagram is taken
-//! to have come when the socket was last seen empty.
+//! The kernel's timestamps are in wall time, which can be stepped while a datagram waits. A
+//! datagram that looks too old may be reported as lost; one that looks too young may be delivered
+//! late without a report. So a timestamp is used only if the wall clock has not been stepped for as
+//! long as the datagram can have waited. Otherwise the arrival time is taken as the last time at
+//! which the socket was seen empty.
 
 /// Both clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reading {
     /// Monotonic time at the end of the reading.
     pub now: u64,
-    /// Wall time less monotonic time is at least this,
+    /// Lower limit of wall time minus monotonic time.
     pub least_offset: i64,
-    /// and at most this.
+    /// Upper limit of the same.
     pub most_offset: i64,
     /// Changes whenever the kernel says that the wall clock was set.
     pub steps: u64,
 }
 
-/// Dates the datagrams of one socket, batch by batch.
+/// Computes arrival times for one socket, batch by batch.
 #[derive(Debug)]
 pub(crate) struct Arrivals {
     last: Reading,
-    /// Everything in the socket came after this.
+    /// Every datagram in the socket arrived after this time.
     empty_at: u64,
-    /// The most that the offset has been since then, unless it was stepped.
+    /// The greatest offset since then, or `None` if the wall clock was stepped.
     most_offset: Option<i64>,
 }
 
-/// Dates the datagrams of one batch.
+/// Computes arrival times for one batch.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Dating {
     earliest: u64,
@@ -44,8 +44,8 @@ impl Arrivals {
         Self { last: reading, empty_at: reading.now, most_offset: Some(reading.most_offset) }
     }
 
-    /// Takes note of a batch. The read `began` at that time, `emptied` the socket or not, and was
-    /// followed by the reading `after`.
+    /// Records a batch. The read started at `began`, and was followed by the clock reading `after`.
+    /// `emptied` says whether it emptied the socket.
     pub(crate) fn batch(&mut self, began: u64, emptied: bool, after: Reading) -> Dating {
         let stepped = after.steps != self.last.steps
             || after.least_offset > self.last.most_offset
@@ -69,7 +69,7 @@ impl Arrivals {
         dating
     }
 
-    /// Whether the next batch's stamps can be believed, if no further step comes.
+    /// Whether the next batch's timestamps can be used, if there is no further step.
     pub(crate) fn is_settled(&self) -> bool {
         self.most_offset.is_some()
     }

@@ -1,4 +1,4 @@
-//! The monotonic clock, and where the wall clock stands against it.
+//! The monotonic clock, and the wall clock's offset from it.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -12,8 +12,8 @@ pub fn now() -> u64 {
     read(libc::CLOCK_MONOTONIC) as u64
 }
 
-/// Wall time less monotonic time, in nanoseconds. Time daemons slew both clocks alike, so it changes
-/// only when the wall clock is stepped.
+/// Wall time minus monotonic time, in nanoseconds. Time daemons slew both clocks equally, so it
+/// changes only when the wall clock is stepped.
 pub fn wall_offset() -> i64 {
     // The thread may be descheduled between two reads, so take the tightest of a few tries.
     let tries = [(); 3].map(|()| bracket(0));

@@ -1,4 +1,4 @@
-//! Batched UDP, kernel timestamps and fine timers on Linux. It knows nothing of the protocol.
+//! Batched UDP, kernel timestamps and precise timers on Linux. It knows nothing of the protocol.
 //!
 //! A thread owns a [`Poller`], an [`Inbox`] and any number of [`Socket`]s. Only [`Poller::wait`] and
 //! [`Waker::wait`] block, and nothing allocates after set-up. Every time is in nanoseconds on

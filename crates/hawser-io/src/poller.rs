@@ -1,4 +1,4 @@
-//! Sleeping until a descriptor is readable or a time has come, to well under a millisecond.
+//! Waits until a descriptor is readable or a deadline passes, with sub-millisecond precision.
 
 use std::cell::Cell;
 use std::fs::File;
@@ -8,7 +8,8 @@ use std::ptr;
 
 use crate::{clock, sys};
 
-/// The most descriptors that one wait reports. The kernel takes turns if more are ready.
+/// The most descriptors that one wait reports. If more are ready, the kernel reports them
+/// round-robin.
 const BATCH: usize = 256;
 /// How late the kernel may wake a thread, in nanoseconds. The default is 50,000.
 const TIMER_SLACK: libc::c_ulong = 1_000;
@@ -19,7 +20,7 @@ pub struct Poller {
     epoll: OwnedFd,
     events: Vec<libc::epoll_event>,
     tokens: Vec<u64>,
-    /// Whether `epoll_pwait2`, of Linux 5.11, is to be had.
+    /// Whether `epoll_pwait2` (Linux 5.11) is available.
     fine: bool,
 }
 
@@ -37,7 +38,7 @@ impl Poller {
         self.control(libc::EPOLL_CTL_ADD, source.as_fd(), token)
     }
 
-    /// Takes out a source that is to stay open.
+    /// Removes a source that stays open.
     pub fn remove(&self, source: &impl AsFd) -> io::Result<()> {
         self.control(libc::EPOLL_CTL_DEL, source.as_fd(), 0)
     }
@@ -98,7 +99,7 @@ impl Poller {
 pub struct Waker(File);
 
 impl Waker {
-    /// One that is not readable yet.
+    /// Creates one that is not readable yet.
     pub fn new() -> io::Result<Self> {
         // SAFETY: the call returns a new descriptor or an error.
         let fd = unsafe { sys::own(libc::eventfd(0, libc::EFD_NONBLOCK | libc::EFD_CLOEXEC)) }?;
@@ -107,7 +108,7 @@ impl Waker {
 
     /// Makes it readable until [`clear`](Self::clear).
     pub fn wake(&self) {
-        // This fails only if the count is at its top, and then it is readable already.
+        // This fails only if the counter is at its maximum, and then it is already readable.
         (&self.0).write_all(&1u64.to_ne_bytes()).ok();
     }
 

@@ -1,4 +1,5 @@
-//! Receiving a batch in one system call, with each datagram's age and the drops before it.
+//! Receives a batch in one `recvmmsg` call, with each datagram's arrival time and the drops before
+//! it.
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
@@ -11,12 +12,14 @@ use crate::clock::{self, WallWatch};
 use crate::socket::Socket;
 use crate::sys::{self, RawAddress};
 
-/// The most runs that one call reads.
+/// The most messages that one call reads. With GRO, each is a run of datagrams.
 const BATCH: usize = 32;
-/// Room for any run. The odd part keeps the slots' first bytes out of one another's cache sets.
+/// Buffer size for one run. The extra 25 cache lines put the buffers' starts in different cache
+/// sets.
 const SLOT: usize = (64 << 10) + 25 * 64;
 
-/// Room for a stamp (64 bytes), a drop count (24), a segment size (24) and a destination (40).
+/// Buffer for the control messages: a timestamp (64 bytes), a drop count (24), a segment size (24)
+/// and a destination (40).
 type Control = [u64; 19];
 
 /// The last batch that a thread read. One serves all of the thread's sockets.
@@ -39,15 +42,16 @@ pub struct Datagram<'a> {
     pub from: SocketAddr,
     /// The address that it was sent to, if the socket was opened with `destinations`.
     pub to: Option<IpAddr>,
-    /// When the kernel got it. If the wall clock was stepped this is too early, never too late.
+    /// When the kernel received it. After a step of the wall clock this is too early, never too
+    /// late.
     pub arrived: u64,
-    /// The same, but erring late: for whoever must not take a datagram for older than it is.
+    /// The same, but never too early. Use it where overestimating a datagram's age does harm.
     pub arrived_by: u64,
-    /// How many the kernel dropped between the one before and this one.
+    /// Datagrams that the kernel dropped between the previous one and this one.
     pub dropped_before: u32,
 }
 
-/// Datagrams that the kernel handed over in one piece: all of `segment` bytes but the last.
+/// A run of datagrams that GRO coalesced. All but the last are `segment` bytes long.
 struct Run {
     len: usize,
     segment: usize,
@@ -69,12 +73,12 @@ struct Slots {
 // SAFETY: the pointers lead only into the same inbox, and are set afresh before each use.
 unsafe impl Send for Slots {}
 
-/// How much of the kernel's drop counter for a socket has been passed on.
+/// How much of a socket's kernel drop counter has been reported.
 #[derive(Debug, Default)]
 pub(crate) struct Drops {
     reported: u32,
-    /// The counter as it stood before a read. Once the socket has been emptied, every datagram that
-    /// came before those drops has been read.
+    /// The counter's value before a read. When the socket has been emptied, every datagram that
+    /// arrived before those drops has been read.
     sampled: Option<u32>,
     /// The last read left datagrams waiting, so the socket may have been full.
     backlog: bool,
@@ -133,18 +137,18 @@ impl Inbox {
         self.read_at
     }
 
-    /// How many the kernel is known to have dropped after the last datagram.
+    /// Datagrams that the kernel is known to have dropped after the last one.
     pub fn dropped_after(&self) -> u32 {
         self.dropped_after
     }
 
-    /// All the drops that this batch tells of, before, among and after its datagrams.
+    /// All the drops that this batch reports: before, between and after its datagrams.
     pub fn dropped(&self) -> u64 {
         let before = self.runs.iter().map(|run| u64::from(run.dropped_before));
         before.sum::<u64>() + u64::from(self.dropped_after)
     }
 
-    /// Whether the socket has nothing more to tell. If not, read it again soon.
+    /// Whether the socket has no more datagrams or drops to report. If it has, read it again soon.
     pub fn is_drained(&self) -> bool {
         self.drained
     }
@@ -188,15 +192,15 @@ impl Socket {
 
         for (header, address) in inbox.slots.headers[..count].iter().zip(&inbox.slots.addresses) {
             // SAFETY: `recvmmsg` has just filled this header in.
-            let notes = unsafe { Notes::parse(&header.msg_hdr) };
+            let messages = unsafe { ControlMessages::parse(&header.msg_hdr) };
             inbox.runs.push(Run {
                 len: header.msg_len as usize,
-                segment: notes.segment.filter(|&size| size > 0).unwrap_or(SLOT),
+                segment: messages.segment.filter(|&size| size > 0).unwrap_or(SLOT),
                 from: address.parse(),
-                to: notes.destination,
-                arrived: dating.arrived(notes.stamp),
-                arrived_by: dating.arrived_by(notes.stamp),
-                dropped_before: notes.drops.map_or(0, |counter| self.drops.report(counter)),
+                to: messages.destination,
+                arrived: dating.arrived(messages.stamp),
+                arrived_by: dating.arrived_by(messages.stamp),
+                dropped_before: messages.drops.map_or(0, |counter| self.drops.report(counter)),
             });
         }
         if let Some(counter) = self.drops.sampled.take_if(|_| emptied) {
@@ -208,8 +212,8 @@ impl Socket {
         Ok(())
     }
 
-    /// Asks the kernel for drops that no datagram has told of, because none came after them. If
-    /// there are any, the next [`recv`](Self::recv) that empties the socket reports them.
+    /// Asks the kernel for drops that have not been reported because no datagram came after them.
+    /// If there are any, the next [`recv`](Self::recv) that empties the socket reports them.
     ///
     /// `recv` does this by itself after a backlog. That misses a buffer that fills with less than a
     /// batch, so a caller that must count every drop also calls this from time to time.
@@ -227,20 +231,20 @@ impl Socket {
     }
 }
 
-/// What the kernel says about a run.
+/// The control messages of one run.
 #[derive(Default)]
-struct Notes {
+struct ControlMessages {
     stamp: Option<i64>,
     drops: Option<u32>,
     segment: Option<usize>,
     destination: Option<IpAddr>,
 }
 
-impl Notes {
+impl ControlMessages {
     /// # Safety
     /// The kernel must have filled in `header`, and its control buffer must be unchanged since.
     unsafe fn parse(header: &libc::msghdr) -> Self {
-        let mut notes = Self::default();
+        let mut messages = Self::default();
         // SAFETY: the macros stay within the control buffer. It has room for all four kinds of
         // message, so none is cut short, and each holds the type that is read from it.
         unsafe {
@@ -250,21 +254,21 @@ impl Notes {
                 match ((*next).cmsg_level, (*next).cmsg_type) {
                     (SOL_SOCKET, libc::SCM_TIMESTAMPING) => {
                         let software = sys::nanos(data.cast::<libc::timespec>().read_unaligned());
-                        notes.stamp = (software != 0).then_some(software);
+                        messages.stamp = (software != 0).then_some(software);
                     }
                     (SOL_SOCKET, libc::SO_RXQ_OVFL) => {
-                        notes.drops = Some(data.cast::<u32>().read_unaligned());
+                        messages.drops = Some(data.cast::<u32>().read_unaligned());
                     }
                     (SOL_UDP, libc::UDP_GRO) => {
-                        notes.segment = data.cast::<c_int>().read_unaligned().try_into().ok();
+                        messages.segment = data.cast::<c_int>().read_unaligned().try_into().ok();
                     }
                     (libc::IPPROTO_IP, libc::IP_PKTINFO) => {
                         let info = data.cast::<libc::in_pktinfo>().read_unaligned();
-                        notes.destination = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
+                        messages.destination = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
                     }
                     (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO) => {
                         let info = data.cast::<libc::in6_pktinfo>().read_unaligned();
-                        notes.destination =
+                        messages.destination =
                             Some(IpAddr::from(info.ipi6_addr.s6_addr).to_canonical());
                     }
                     _ => {}
@@ -272,6 +276,6 @@ impl Notes {
                 next = libc::CMSG_NXTHDR(header, next);
             }
         }
-        notes
+        messages
     }
 }

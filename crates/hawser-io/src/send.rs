@@ -1,7 +1,8 @@
-//! Sending a batch in one system call, with each run to one address as one piece (GSO).
+//! Sends a batch in one `sendmmsg` call, with UDP segmentation offload (GSO) for each run of
+//! datagrams to one address.
 //!
-//! The network stack charges by the piece far more than by the byte: a run of sixteen costs about
-//! a sixth as much for each datagram as sending them singly.
+//! The network stack's cost depends far more on the number of sends than on the bytes. In a run of
+//! sixteen, each datagram costs about a sixth of a single send.
 
 use std::io;
 use std::marker::PhantomData;
@@ -19,7 +20,7 @@ use crate::sys::{self, RawAddress};
 /// The most runs and datagrams in one call.
 const BATCH_RUNS: usize = 64;
 const BATCH_DATAGRAMS: usize = 512;
-/// The most datagrams and bytes that every kernel takes in one run.
+/// The most datagrams and bytes in one GSO run that every kernel accepts.
 const RUN_DATAGRAMS: usize = 64;
 const RUN_BYTES: usize = 65_000;
 
@@ -27,14 +28,14 @@ impl Socket {
     /// Sends the datagrams in order, and returns how many were dropped because the kernel had no
     /// room or no route for them.
     ///
-    /// Neighbours with the same address and length travel as one run, which may end with a shorter
-    /// one. They need not be neighbours in memory.
+    /// Consecutive datagrams with the same address and length are sent as one run, which may end
+    /// with a shorter one. They need not be contiguous in memory.
     pub fn send<'a>(&self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> usize {
         self.send_each_from(datagrams.into_iter().map(|(to, bytes)| (None, to, bytes)))
     }
 
-    /// Like [`send`](Self::send), but nothing goes after a datagram that was dropped. Returns how
-    /// many were sent.
+    /// Like [`send`](Self::send), but stops at the first datagram that is dropped. Returns how many
+    /// were sent.
     pub fn send_until_refused<'a>(
         &self,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
@@ -63,13 +64,13 @@ impl Socket {
     }
 }
 
-/// What goes into one call. It lives on the stack.
+/// The arguments of one `sendmmsg` call, on the stack.
 struct Batch<'s, 'a> {
     socket: &'s Socket,
     datagrams: ArrayVec<libc::iovec, BATCH_DATAGRAMS>,
     runs: ArrayVec<Run, BATCH_RUNS>,
     on_refusal: OnRefusal,
-    tally: Tally,
+    counts: SendCounts,
     /// Keeps alive what `datagrams` points to.
     bytes: PhantomData<&'a [u8]>,
 }
@@ -81,7 +82,7 @@ enum OnRefusal {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct SendCounts {
     sent: usize,
     dropped: usize,
 }
@@ -129,7 +130,7 @@ impl<'s, 'a> Batch<'s, 'a> {
             datagrams: ArrayVec::new(),
             runs: ArrayVec::new(),
             on_refusal,
-            tally: Tally::default(),
+            counts: SendCounts::default(),
             bytes: PhantomData,
         }
     }
@@ -137,7 +138,7 @@ impl<'s, 'a> Batch<'s, 'a> {
     fn send(
         &mut self,
         datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
-    ) -> Tally {
+    ) -> SendCounts {
         for (from, to, bytes) in datagrams {
             if self.runs.is_full() || self.datagrams.is_full() {
                 self.flush();
@@ -145,7 +146,7 @@ impl<'s, 'a> Batch<'s, 'a> {
             self.push(from, to, bytes);
         }
         self.flush();
-        self.tally
+        self.counts
     }
 
     fn push(&mut self, from: Option<IpAddr>, to: SocketAddr, bytes: &'a [u8]) {
@@ -171,33 +172,34 @@ impl<'s, 'a> Batch<'s, 'a> {
     fn flush(&mut self) {
         let mut headers: ArrayVec<_, BATCH_RUNS> = ArrayVec::new();
         headers.extend(self.runs.iter().map(|run| self.header(run, run.datagrams.clone())));
-        let (mut next, mut tally) = (0, self.tally);
-        while next < headers.len() && self.goes_on(tally) {
-            // A call that fails part way hides its error; the next one starts there and shows it.
+        let (mut next, mut counts) = (0, self.counts);
+        while next < headers.len() && self.goes_on(counts) {
+            // A call that fails part way does not return its error. The next call starts there and
+            // does.
             match self.call(&mut headers[next..]) {
                 Ok(runs) => {
                     let sent = self.runs[next..][..runs].iter().map(|run| run.datagrams.len());
-                    tally.sent += sent.sum::<usize>();
+                    counts.sent += sent.sum::<usize>();
                     next += runs;
                 }
                 Err(error)
                     if error.raw_os_error() == Some(libc::EMSGSIZE)
                         && self.socket.allow_fragments() => {}
                 Err(error) => {
-                    self.salvage(&self.runs[next], &error, &mut tally);
+                    self.send_singly(&self.runs[next], &error, &mut counts);
                     next += 1;
                 }
             }
         }
-        self.tally = tally;
+        self.counts = counts;
         self.datagrams.clear();
         self.runs.clear();
     }
 
-    /// Sends a refused run's datagrams singly, if it may have been refused for being a run.
-    fn salvage(&self, run: &Run, error: &io::Error, tally: &mut Tally) {
+    /// Sends a rejected run's datagrams one by one, if the error may have been caused by GSO.
+    fn send_singly(&self, run: &Run, error: &io::Error, counts: &mut SendCounts) {
         let code = error.raw_os_error();
-        // EIO: the device cannot do it. The others: this route's MTU needs fragments.
+        // EIO: the device does not support GSO. The others: this route's MTU needs fragmentation.
         let as_a_run = matches!(code, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE))
             && run.datagrams.len() > 1;
         if as_a_run && code == Some(libc::EIO) {
@@ -207,16 +209,16 @@ impl<'s, 'a> Batch<'s, 'a> {
         }
         for place in run.datagrams.clone() {
             let send_singly = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
-            if as_a_run && self.goes_on(*tally) && send_singly() {
-                tally.sent += 1;
+            if as_a_run && self.goes_on(*counts) && send_singly() {
+                counts.sent += 1;
             } else {
-                tally.dropped += 1;
+                counts.dropped += 1;
             }
         }
     }
 
-    fn goes_on(&self, tally: Tally) -> bool {
-        self.on_refusal == OnRefusal::GoOn || tally.dropped == 0
+    fn goes_on(&self, counts: SendCounts) -> bool {
+        self.on_refusal == OnRefusal::GoOn || counts.dropped == 0
     }
 
     fn header(&self, run: &Run, places: Range<usize>) -> libc::mmsghdr {

@@ -21,10 +21,10 @@ pub struct Socket {
     local: SocketAddr,
     pub(crate) arrivals: Arrivals,
     pub(crate) drops: Drops,
-    /// Whether the kernel will cut a run of datagrams up for us (GSO).
+    /// Whether the kernel supports GSO on this socket.
     pub(crate) segments: AtomicBool,
-    /// Whether the kernel has been told never to fragment what is sent over IPv4.
-    whole: AtomicBool,
+    /// Whether fragmentation is turned off for IPv4 (the DF bit is set).
+    dont_fragment: AtomicBool,
 }
 
 /// How to open a [`Socket`].
@@ -37,10 +37,10 @@ pub struct Options {
     /// The bytes to ask for in each of the kernel's two buffers. Without `CAP_NET_ADMIN`, the
     /// kernel grants at most `net.core.rmem_max` and `wmem_max`.
     pub buffer: usize,
-    /// Let the kernel hand over a run of datagrams in one piece (GRO). It is much cheaper, but a
-    /// run that overflows the buffer is counted as one drop.
+    /// Let the kernel coalesce a run of datagrams (GRO). It is much cheaper, but a run that
+    /// overflows the buffer is counted as one drop.
     pub coalesce: bool,
-    /// Tell which of the host's addresses each datagram was sent to.
+    /// Report which of the host's addresses each datagram was sent to.
     pub destinations: bool,
 }
 
@@ -56,17 +56,18 @@ impl Socket {
         Self::open(address, options, false)
     }
 
-    /// Opens `count` sockets at one address. A datagram goes to the socket whose place is the
-    /// big-endian `u32` at byte `key_offset` of its payload, modulo `count`; one too short for that
-    /// goes to the first. A coalesced run goes whole to wherever its first datagram does.
+    /// Opens `count` sockets at one address, with `SO_REUSEPORT`. A datagram goes to the socket
+    /// whose index is the big-endian `u32` at byte `key_offset` of its payload, modulo `count`. A
+    /// datagram that is too short goes to the first socket. A GRO run goes where its first datagram
+    /// does.
     pub fn bind_group(
         address: SocketAddr,
         options: &Options,
         count: usize,
         key_offset: usize,
     ) -> io::Result<Vec<Self>> {
-        // The first socket shares its port only once it has it. So a second process that is given
-        // the same address fails, where it would otherwise join the group and take its traffic.
+        // Set `SO_REUSEPORT` only after the first bind. A second process with the same address then
+        // fails to bind, and cannot join the group and take its traffic.
         let mut group = vec![Self::bind(address, options)?];
         if count > 1 {
             group[0].inner.set_reuse_port(true)?;
@@ -83,9 +84,9 @@ impl Socket {
         self.local
     }
 
-    /// Lets the kernel fragment from now on, as it does by default. False if it could already.
+    /// Allows fragmentation from now on. Returns false if it was already allowed.
     pub(crate) fn allow_fragments(&self) -> bool {
-        self.whole.swap(false, Relaxed)
+        self.dont_fragment.swap(false, Relaxed)
             && set_mtu_discovery(&self.inner, libc::IP_PMTUDISC_WANT).is_ok()
     }
 
@@ -115,12 +116,12 @@ impl Socket {
             set_option(&inner, SOL_SOCKET, privileged, buffer)
                 .or_else(|_| set_option(&inner, SOL_SOCKET, plain, buffer))?;
         }
-        // Not SO_TIMESTAMPNS: that gives a datagram which missed its stamp the time of the read.
+        // Not `SO_TIMESTAMPNS`, which gives a datagram that has no timestamp the time of the read.
         let stamps = libc::SOF_TIMESTAMPING_RX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE;
         set_option(&inner, SOL_SOCKET, libc::SO_TIMESTAMPING, stamps)?;
         set_option(&inner, SOL_SOCKET, libc::SO_RXQ_OVFL, 1)?;
         if options.destinations && address.is_ipv6() {
-            // This tells of IPv4 destinations too, as mapped addresses.
+            // This also reports IPv4 destinations, as mapped addresses.
             set_option(&inner, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1)?;
         } else if options.destinations {
             set_option(&inner, libc::IPPROTO_IP, libc::IP_PKTINFO, 1)?;
@@ -131,12 +132,12 @@ impl Socket {
         }
         let segments = set_option(&inner, libc::SOL_UDP, libc::UDP_SEGMENT, 0).is_ok().into();
         // A datagram that might be fragmented needs an id, from a table that all cores contend for.
-        let whole = set_mtu_discovery(&inner, libc::IP_PMTUDISC_DO).is_ok().into();
+        let dont_fragment = set_mtu_discovery(&inner, libc::IP_PMTUDISC_DO).is_ok().into();
 
         let arrivals = Arrivals::new(clock::first_reading());
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().unwrap_or(address);
-        Ok(Self { inner, local, arrivals, drops: Drops::default(), segments, whole })
+        Ok(Self { inner, local, arrivals, drops: Drops::default(), segments, dont_fragment })
     }
 
     /// Gives the group a classic BPF program, which needs no privilege.

@@ -1,4 +1,4 @@
-//! The small pieces that every system call needs.
+//! Helpers for system calls.
 
 use std::io;
 use std::net::{SocketAddr, SocketAddrV6};
@@ -29,7 +29,7 @@ pub(crate) fn check(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
 
-/// Takes charge of the descriptor that a system call has just returned.
+/// Takes ownership of the descriptor that a system call has just returned.
 ///
 /// # Safety
 /// Unless it is negative, `result` must be an open descriptor that nothing else owns.
@@ -58,7 +58,7 @@ pub(crate) fn nanos(time: libc::timespec) -> i64 {
     time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)
 }
 
-/// A socket address as the kernel has it, in a fifth of the room of a `sockaddr_storage`.
+/// A socket address in the kernel's format, in a fifth of the size of a `sockaddr_storage`.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(crate) union RawAddress {
@@ -97,7 +97,8 @@ impl RawAddress {
         raw
     }
 
-    /// An IPv4 peer of a dual-stack socket comes out as IPv4, so that it equals its configured self.
+    /// An IPv4 peer of a dual-stack socket is returned as IPv4, so that it equals its configured
+    /// address.
     pub(crate) fn parse(&self) -> SocketAddr {
         // SAFETY: all bytes are initialised, and any bytes are a valid value of either member.
         let (v4, v6) = unsafe { (self.v4, self.v6) };
@@ -113,7 +114,7 @@ impl RawAddress {
     }
 }
 
-/// Has the allocator reserve addresses in large steps. It takes no memory until that is used.
+/// Makes the allocator reserve address space in large steps. No memory is used until it is touched.
 ///
 /// glibc otherwise grows a thread's heap a page at a time, each under a lock that stalls the
 /// process's other threads. When many streams start at once, that costs them their first second.

@@ -1,18 +1,19 @@
-//! How often a thread that always has a little to do should do it.
+//! Adaptive batching: how often a lightly loaded thread runs its loop.
 
 use std::ops::RangeInclusive;
 
-/// A turn is stretched until it is this many times as long as the work in it. So a thread that is
-/// idle for half of the time has the shortest.
+/// A turn of the loop is extended to this multiple of the work in it. So a thread that is idle for
+/// at least half of the time uses the shortest turn.
 const TURN_PER_WORK: u64 = 2;
 /// The work is averaged over about this many turns.
 const MEMORY: u64 = 16;
 
-/// The length of a thread's turns, in nanoseconds: short while that is cheap, and longer as the
-/// thread gets busy.
+/// The duration of a thread's loop turns, in nanoseconds. It is short under light load, and grows
+/// with the load.
 ///
-/// A link hands over a frame one datagram at a time. A thread that keeps up with it sends each on
-/// alone, where one that waits a moment sends a run for little more than the price of one.
+/// A link delivers a video frame one datagram at a time. A thread that handles each at once makes
+/// one send for each. A thread that waits briefly sends them as one GSO run, for little more than
+/// the cost of one.
 #[derive(Clone, Debug)]
 pub struct Tempo {
     turns: RangeInclusive<u64>,
@@ -20,18 +21,18 @@ pub struct Tempo {
 }
 
 impl Tempo {
-    /// For turns of these lengths.
+    /// Creates one with this range of turn durations.
     pub fn new(turns: RangeInclusive<u64>) -> Self {
         Self { turns, work: 0 }
     }
 
-    /// Notes that a turn's work took this long.
+    /// Records the duration of one turn's work.
     pub fn worked(&mut self, nanos: u64) {
         // One long stall says little about the turns to come.
         self.work = (self.work * (MEMORY - 1) + nanos.min(*self.turns.end())) / MEMORY;
     }
 
-    /// How long to leave from the start of one turn to the start of the next.
+    /// The interval from the start of one turn to the start of the next.
     pub fn turn(&self) -> u64 {
         (self.work * TURN_PER_WORK).clamp(*self.turns.start(), *self.turns.end())
     }

@@ -1,18 +1,18 @@
-//! A real end, with the adversary on the far side of each of its hops.
+//! The fixture: a real end, with the attacker on the far side of each of its hops.
 
 use std::net::SocketAddr;
 
 use hawser_proto::testing::{HopPayload, TestHops, direct_secret, sign_cookie_reply};
 use hawser_proto::*;
 
-use crate::forge::{self, CHALLENGE, JOIN, KINDS, KNOCK, STATUS};
+use crate::forge::{self, COOKIE_REPLY, INITIAL, INITIAL_WITH_COOKIE, KINDS, STATUS};
 use crate::tape::Tape;
 
 pub const STREAM: StreamId = StreamId(7);
-/// When a scene starts. Stamps wrap a moment later.
+/// The start time of a run. The truncated timestamps wrap 100 ms later.
 pub const START: Time = Time::from_nanos(((1 << 32) - 100_000) * 1_000);
-/// The relays of a pool.
-const DOORS: usize = 5;
+/// Number of relays in a pool.
+const RELAYS: usize = 5;
 
 pub fn address(host: usize) -> SocketAddr {
     SocketAddr::from(([192, 0, 2, host as u8], 7400))
@@ -87,24 +87,25 @@ macro_rules! end {
 
 end!(Sender, Receiver);
 
-pub struct Scene<E> {
+pub struct Fixture<E> {
     pub end: E,
     pub now: Time,
-    /// What the end has sent across its hops, for the target to take.
+    /// The packets that the end has sent on its hops, for the target to take.
     pub heard: Vec<HopPayload>,
-    /// The end's own.
+    /// The end's configuration.
     pub config: StreamConfig,
-    /// The adversary, once for each address that the end may deal with.
-    doors: Vec<TestHops>,
-    /// The one that the adversary sends through, and those that have gone deaf.
-    door: usize,
-    deaf: u8,
-    pass: Token,
-    /// The last knock or join that the end sent.
-    call: Vec<u8>,
+    /// The attacker's hops, one set for each address that the end may use.
+    relays: Vec<TestHops>,
+    /// The relay that the attacker sends through.
+    relay: usize,
+    /// One bit for each relay that drops the end's packets.
+    dropping: u8,
+    token: Token,
+    /// The last Initial, with or without a cookie, that the end sent.
+    last_initial: Vec<u8>,
 }
 
-impl<E: End> Scene<E> {
+impl<E: End> Fixture<E> {
     /// `ours` is the end's configuration and `theirs` its peer's. The script picks their routes.
     pub fn new(
         tape: &mut Tape<'_>,
@@ -112,24 +113,25 @@ impl<E: End> Scene<E> {
         [ours, theirs]: [&StreamConfig; 2],
         start: impl FnOnce(StreamConfig) -> E,
     ) -> Self {
-        let terms =
+        let claims =
             TokenClaims { stream: STREAM, role: E::ROLE, rate: Rate(u64::MAX), expires: u64::MAX };
-        let pass = direct_secret(ours).issue(terms);
-        let (route, facing, doors) = match tape.below(4) {
-            0 | 1 => (Route::Listen, Route::Connect(address(DOORS)), 1),
+        let token = direct_secret(ours).issue(claims);
+        let (route, facing, relays) = match tape.below(4) {
+            0 | 1 => (Route::Listen, Route::Connect(address(RELAYS)), 1),
             2 => (Route::Connect(address(0)), Route::Listen, 1),
-            _ => (pool(&pass, u8::MAX), Route::Listen, DOORS),
+            _ => (pool(&token, u8::MAX), Route::Listen, RELAYS),
         };
         let (config, theirs) = (routed(ours, &route), routed(theirs, &facing));
-        let door = |door| TestHops::new(&theirs, E::ROLE.peer(), [door as u8; 32]);
-        let (end, doors) = (start(config.clone()), (0..doors).map(door).collect());
-        let (heard, call) = (Vec::new(), Vec::new());
-        let mut scene = Self { end, now, heard, config, doors, door: 0, deaf: 0, pass, call };
-        (0..3).for_each(|_| scene.wait(TimeDelta::ZERO));
-        scene
+        let relay = |relay| TestHops::new(&theirs, E::ROLE.peer(), [relay as u8; 32]);
+        let (end, relays) = (start(config.clone()), (0..relays).map(relay).collect());
+        let (heard, last_initial) = (Vec::new(), Vec::new());
+        let mut fixture =
+            Self { end, now, heard, config, relays, relay: 0, dropping: 0, token, last_initial };
+        (0..3).for_each(|_| fixture.wait(TimeDelta::ZERO));
+        fixture
     }
 
-    /// Lets time pass, and then both sides say what they have to.
+    /// Advances the time, and lets both sides send what is due.
     pub fn wait(&mut self, pause: TimeDelta) {
         self.now += pause;
         let mut outbox = Outbox::default();
@@ -137,59 +139,59 @@ impl<E: End> Scene<E> {
         for (transmit, datagram) in outbox.iter() {
             let mtu = self.config.paths[transmit.path].mtu;
             assert!(datagram.len() + 48 <= mtu.into(), "{} bytes at MTU {mtu}", datagram.len());
-            if let KNOCK | JOIN = datagram[0] >> 4 {
-                self.call = datagram.to_vec();
+            if let INITIAL | INITIAL_WITH_COOKIE = datagram[0] >> 4 {
+                self.last_initial = datagram.to_vec();
             }
-            let door =
-                (0..self.doors.len()).find(|&door| address(door) == transmit.to).unwrap_or(0);
-            if self.deaf & 1 << door == 0 {
-                let carried = self.doors[door].receive(self.now, address(DOORS), datagram);
-                // Like an honest end, the adversary answers where the other is to be found.
-                self.door = carried.as_ref().map_or(self.door, |_| door);
-                self.heard.extend(carried);
+            let relay =
+                (0..self.relays.len()).find(|&relay| address(relay) == transmit.to).unwrap_or(0);
+            if self.dropping & 1 << relay == 0 {
+                let payload = self.relays[relay].receive(self.now, address(RELAYS), datagram);
+                // Like a real end, the attacker answers through the relay that it last heard from.
+                self.relay = payload.as_ref().map_or(self.relay, |_| relay);
+                self.heard.extend(payload);
             }
         }
-        for door in 0..self.doors.len() {
-            self.through(door, |hops, now, outbox| hops.poll(now, outbox));
+        for relay in 0..self.relays.len() {
+            self.through(relay, |hops, now, outbox| hops.poll(now, outbox));
         }
     }
 
     pub fn send(&mut self, kind: u8, path: usize, body: Vec<u8>) {
-        self.through(self.door, |hops, _, outbox| {
+        self.through(self.relay, |hops, _, outbox| {
             hops.send(&HopPayload { kind, path, body }, outbox)
         });
     }
 
-    fn through(&mut self, door: usize, act: impl FnOnce(&mut TestHops, Time, &mut Outbox)) {
+    fn through(&mut self, relay: usize, act: impl FnOnce(&mut TestHops, Time, &mut Outbox)) {
         let mut outbox = Outbox::default();
-        act(&mut self.doors[door], self.now, &mut outbox);
-        outbox.iter().for_each(|(_, datagram)| self.end.hear(self.now, address(door), datagram));
+        act(&mut self.relays[relay], self.now, &mut outbox);
+        outbox.iter().for_each(|(_, datagram)| self.end.hear(self.now, address(relay), datagram));
     }
 
     pub fn path(&self, tape: &mut Tape<'_>) -> usize {
         tape.below(self.config.paths.len())
     }
 
-    /// One move of those that need no more than the keys of a hop.
-    pub fn meddle(&mut self, tape: &mut Tape<'_>) {
+    /// One action that needs only the keys of a hop.
+    pub fn attack_hop(&mut self, tape: &mut Tape<'_>) {
         let path = self.path(tape);
         match tape.below(8) {
             0 => self.send(tape.below(KINDS) as u8, path, tape.bytes().to_vec()),
             1 => self.send(STATUS, path, forge::hop_report(tape)),
             2 => self.send(STATUS, path, vec![tape.byte()]),
-            3 => self.end.hear(self.now, address(tape.below(DOORS + 1)), tape.bytes()),
-            4 => self.door = tape.below(self.doors.len()),
-            5 => self.deaf = tape.byte(),
-            6 => self.challenge(tape),
+            3 => self.end.hear(self.now, address(tape.below(RELAYS + 1)), tape.bytes()),
+            4 => self.relay = tape.below(self.relays.len()),
+            5 => self.dropping = tape.byte(),
+            6 => self.send_cookie_reply(tape),
             _ => {
                 let route = match tape.below(4) {
                     0 => Route::Listen,
                     1 => Route::Connect(address(0)),
-                    2 => pool(&self.pass, tape.byte()),
+                    2 => pool(&self.token, tape.byte()),
                     _ => {
-                        let terms =
-                            TokenClaims { expires: tape.number(1 << 40), ..self.pass.terms() };
-                        pool(&direct_secret(&self.config).issue(terms), u8::MAX)
+                        let claims =
+                            TokenClaims { expires: tape.number(1 << 40), ..self.token.terms() };
+                        pool(&direct_secret(&self.config).issue(claims), u8::MAX)
                     }
                 };
                 self.end.reroute(self.now, path, route);
@@ -197,21 +199,21 @@ impl<E: End> Scene<E> {
         }
     }
 
-    /// Answers the end's last call with whatever the script likes.
-    fn challenge(&mut self, tape: &mut Tape<'_>) {
-        let Some(nonce) = self.call.get(27..35) else { return };
-        let first = CHALLENGE << 4 | (self.call[0] & 15) ^ 8;
-        let signed = [&[first], &self.call[1..5], tape.bytes()].concat();
-        let from = address(tape.below(self.doors.len()));
-        self.end.hear(self.now, from, &sign_cookie_reply(&self.pass, nonce, &signed));
+    /// Answers the end's last Initial with any content that the script gives.
+    fn send_cookie_reply(&mut self, tape: &mut Tape<'_>) {
+        let Some(nonce) = self.last_initial.get(27..35) else { return };
+        let first = COOKIE_REPLY << 4 | (self.last_initial[0] & 15) ^ 8;
+        let signed = [&[first], &self.last_initial[1..5], tape.bytes()].concat();
+        let from = address(tape.below(self.relays.len()));
+        self.end.hear(self.now, from, &sign_cookie_reply(&self.token, nonce, &signed));
     }
 }
 
-/// The doors that have their bit set in `members`.
-fn pool(pass: &Token, members: u8) -> Route {
-    let relay = |door: usize| RelayAddress { name: door.to_string(), address: address(door) };
-    let pool = (0..DOORS).filter(|door| members & 1 << door != 0).map(relay).collect();
-    Route::Relays { pool, pass: pass.clone() }
+/// A pool of the relays whose bits are set in `members`.
+fn pool(token: &Token, members: u8) -> Route {
+    let relay = |relay: usize| RelayAddress { name: relay.to_string(), address: address(relay) };
+    let pool = (0..RELAYS).filter(|relay| members & 1 << relay != 0).map(relay).collect();
+    Route::Relays { pool, pass: token.clone() }
 }
 
 /// Checks what a receiver tells its application, as far as that can be done without the sender.
@@ -221,7 +223,7 @@ pub struct Application {
 }
 
 impl Application {
-    /// Takes every event, and shows `check` each delivery.
+    /// Takes every event, and passes each delivery to `check`.
     pub fn drain(
         &mut self,
         receiver: &mut Receiver,
