@@ -1,7 +1,7 @@
 //! Plays a scenario against the protocol in virtual time.
 //!
-//! Streams share nothing in the protocol, so each is played by itself, with its own copy of every
-//! relay, on whichever thread is free. All sums are of integers, so a seed gives the same report
+//! The streams are divided into groups that share nothing. Each group is played in a [`World`] of
+//! its own, on whichever thread is free. All sums are of integers, so a seed gives the same report
 //! whatever the threads do. The protocol takes no time here: what a busy processor costs is for the
 //! driver with real processes to show.
 
@@ -32,14 +32,14 @@ pub struct Outcome {
 
 /// Plays `scenario`, which must have passed its [check](Scenario::check).
 pub fn run(scenario: &Scenario) -> Outcome {
-    let incidents = scenario.incidents();
-    let play = |stream| {
+    let (streams, per_world) = (scenario.stream_count(), scenario.coupled_streams());
+    let play = |first: usize| {
         let began = thread_cpu_time();
-        let played = World::new(scenario, stream).play(&incidents);
+        let played = World::new(scenario, first..streams.min(first + per_world)).play();
         Played { cpu_time: thread_cpu_time() - began, ..played }
     };
-    let streams = (0..scenario.stream_count()).into_par_iter().with_max_len(1);
-    let sum = streams.map(play).reduce_with(Played::merge).unwrap_or_default();
+    let firsts = (0..streams).into_par_iter().step_by(per_world).with_max_len(1);
+    let sum = firsts.map(play).reduce_with(Played::merge).unwrap_or_default();
 
     let mut report = Report::new(scenario, &sum.verdict, &sum.wire);
     if sum.never_up > 0 {

@@ -155,6 +155,13 @@ fn a_seed_gives_one_run_whatever_the_threads() {
 }
 
 #[test]
+fn streams_that_share_their_relays_keep_the_promises() {
+    for name in ["faults/relay-pool", "faults/restarts"] {
+        assert_passes(&Scenario { relay_sharers: Some(5), ..shipped(name) });
+    }
+}
+
+#[test]
 fn a_stream_that_cannot_come_up_fails() {
     let mut scenario = shipped("promises/everyday");
     scenario.paths.iter_mut().for_each(|path| path.far.loss = Some(1.0));

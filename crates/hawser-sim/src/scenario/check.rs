@@ -47,6 +47,7 @@ impl Scenario {
         let top = Table(String::new());
         top.within("seconds", self.seconds, SECONDS)?;
         top.within("deadline_ms", self.deadline_ms, 1.0..=1e6)?;
+        top.within("relay_sharers", self.relay_sharers.map(|count| count as f64), 1.0..=1e4)?;
         top.require("streams", !self.streams.is_empty(), "is empty; give at least one stream")?;
         top.require("paths", (1..=8).contains(&self.paths.len()), "must list 1 to 8 paths")?;
         for (i, group) in self.streams.iter().enumerate() {
@@ -97,7 +98,7 @@ impl Scenario {
             table.require("path", names.contains(&name), &remedy)?;
             relays = self.path_index(name).map_or(0, |path| self.paths[path].relays);
         }
-        let stream = fault.action.clone().stream_mut().map(|stream| *stream as f64);
+        let stream = fault.action.stream().map(|stream| stream as f64);
         table.within("stream", stream, 0.0..=(self.stream_count() - 1) as f64)?;
         match fault.action {
             Action::Degrade { ref set, .. } => check_hop(&table.table("set"), set),

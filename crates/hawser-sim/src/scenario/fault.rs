@@ -139,6 +139,17 @@ pub enum End {
     Receiver,
 }
 
+impl End {
+    /// Both, in the order of `end as usize`.
+    pub const BOTH: [Self; 2] = [Self::Sender, Self::Receiver];
+}
+
+impl fmt::Display for End {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(["sender", "receiver"][*self as usize])
+    }
+}
+
 /// A process that a fault may kill or pause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Process {
@@ -207,6 +218,11 @@ impl Action {
         }
     }
 
+    /// The stream that it acts on, if it acts on only one.
+    pub fn stream(&self) -> Option<usize> {
+        self.clone().stream_mut().copied()
+    }
+
     pub(super) fn stream_mut(&mut self) -> Option<&mut usize> {
         match self {
             Self::KillSender { stream }
@@ -223,7 +239,6 @@ impl Action {
 /// A few words, for a chart or a commentary.
 impl fmt::Display for Action {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let name = |end: &End| ["sender", "receiver"][*end as usize];
         match self {
             Self::Cut { path, direction, .. } => {
                 write!(f, "{path} cut{}", ["", " forwards", " backwards"][*direction as usize])
@@ -238,10 +253,10 @@ impl fmt::Display for Action {
             Self::KillReceiver { stream } => write!(f, "receiver {stream} killed"),
             Self::PauseReceiver { stream } => write!(f, "receiver {stream} paused"),
             Self::StepClock { end, stream, by_ms } => {
-                write!(f, "clock of {} {stream} stepped by {by_ms} ms", name(end))
+                write!(f, "clock of {end} {stream} stepped by {by_ms} ms")
             }
             Self::ChangeAddress { end, stream, path } => {
-                write!(f, "{} {stream} changes address on {path}", name(end))
+                write!(f, "{end} {stream} changes address on {path}")
             }
         }
     }

@@ -40,6 +40,8 @@ pub struct Scenario {
     pub seconds: f64,
     /// From send to hand-over.
     pub deadline_ms: f64,
+    /// In the simulator, so many consecutive streams use the same relay processes; 1 by default.
+    pub relay_sharers: Option<usize>,
     /// The groups of like streams.
     pub streams: Vec<Group>,
     /// The paths, of which each stream has its own copy.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Radio, Scenario, is_default};
+use super::{Action, End, Radio, Scenario, is_default};
 use crate::time::{self, Nanos};
 
 /// One path: two hops, with a pool of relays between them.
@@ -67,6 +67,11 @@ impl Path {
     /// A hop's rate while it is not degraded, before any `rate_times`.
     pub fn hop_rate_mbit(&self, hop: Hop) -> f64 {
         self.hop(hop).rate_mbit.unwrap_or(self.rate_mbit)
+    }
+
+    /// The end that listens, if the path has no relay.
+    pub fn listener(&self) -> Option<End> {
+        (self.relays == 0).then_some(End::Receiver)
     }
 
     /// The bytes of IP and UDP header on each datagram.

@@ -84,11 +84,12 @@ impl Scenario {
         first..self.stream_count().min(first + size)
     }
 
-    /// The size of the smallest blocks of consecutive streams that share no bottleneck with other
-    /// blocks. A driver must play each block on one clock.
+    /// The size of the smallest blocks of consecutive streams that share no bottleneck and no
+    /// simulated relay with other blocks. A driver must play each block on one clock.
     pub fn coupled_streams(&self) -> usize {
         let radios = self.paths.iter().filter_map(|path| path.radio.as_ref());
-        let divides = |size: &usize| radios.clone().all(|r| size.is_multiple_of(r.sharers()));
+        let sharers = radios.map(Radio::sharers).chain(self.relay_sharers);
+        let divides = |size: &usize| sharers.clone().all(|count| size.is_multiple_of(count));
         (1..self.stream_count()).find(divides).unwrap_or(self.stream_count())
     }
 }

@@ -89,6 +89,7 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
         seed,
         seconds,
         deadline_ms,
+        relay_sharers: None,
         streams: vec![group],
         paths,
         faults: Vec::new(),

@@ -1,50 +1,51 @@
-//! What the scenario does to one stream's hosts, in order.
+//! What the scenario's faults do to the hosts of a world, in order. Links play their own faults.
+
+use std::ops::Range;
 
 use crate::scenario::{Action, Change, End, Incident, Process, Scenario};
 use crate::time::Nanos;
 
-/// Something that befalls a host.
+/// One thing that a fault does to a host. Streams are numbered from the world's first.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Happening {
-    End(End, Change),
+pub(super) enum Step {
+    End { stream: usize, end: End, change: Change },
     Relay { path: usize, relay: usize, change: Change },
-    StepClock { end: End, by: i64 },
-    ChangeAddress { end: End, path: usize },
+    Clock { stream: usize, end: End, by: i64 },
+    Address { stream: usize, end: End, path: usize },
 }
 
-/// The happenings of `stream` with their times, the last first.
-pub(super) fn agenda(
-    scenario: &Scenario,
-    incidents: &[Incident],
-    stream: usize,
-) -> Vec<(Nanos, Happening)> {
+/// The steps that concern `streams`, with their scenario times, the last first.
+pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, Step)> {
     let mut agenda = Vec::new();
-    for &Incident { at, process, change } in incidents {
+    for Incident { at, process, change } in scenario.incidents() {
         match process {
-            Process::End { stream: other, .. } if other != stream => {}
-            Process::End { end, .. } => agenda.push((at, Happening::End(end, change))),
+            Process::End { stream, end } if streams.contains(&stream) => {
+                agenda.push((at, Step::End { stream: stream - streams.start, end, change }));
+            }
+            Process::End { .. } => {}
             Process::Relay { path, relay } => {
-                agenda.push((at, Happening::Relay { path, relay, change }))
+                agenda.push((at, Step::Relay { path, relay, change }));
             }
         }
     }
     for fault in &scenario.faults {
-        let spells = scenario.spells(fault).iter();
-        match fault.action {
-            Action::StepClock { end, stream: named, by_ms } if named == stream => {
-                let step =
-                    |at, by_ms: f64| (at, Happening::StepClock { end, by: (by_ms * 1e6) as i64 });
-                agenda.extend(
-                    spells.flat_map(|spell| [step(spell.start, by_ms), step(spell.end, -by_ms)]),
-                );
+        let Some(stream) = fault.action.stream().filter(|it| streams.contains(it)) else {
+            continue;
+        };
+        let stream = stream - streams.start;
+        for spell in scenario.spells(fault).iter() {
+            match fault.action {
+                Action::StepClock { end, by_ms, .. } => {
+                    let step = |by| Step::Clock { stream, end, by };
+                    let by = (by_ms * 1e6) as i64;
+                    agenda.extend([(spell.start, step(by)), (spell.end, step(-by))]);
+                }
+                Action::ChangeAddress { end, ref path, .. } => {
+                    let path = scenario.path_index(path).expect("the scenario was checked");
+                    agenda.push((spell.start, Step::Address { stream, end, path }));
+                }
+                _ => {}
             }
-            Action::ChangeAddress { end, stream: named, ref path } if named == stream => {
-                let path = scenario.path_index(path).expect("the scenario was checked");
-                agenda.extend(
-                    spells.map(|spell| (spell.start, Happening::ChangeAddress { end, path })),
-                );
-            }
-            _ => {}
         }
     }
     agenda.sort_by_key(|(at, _)| *at);

@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::histogram::slot;
 use crate::report::Report;
+use crate::scenario::End;
 
 /// Counters summed over all streams and all lives of their processes, warm-up included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -49,20 +50,19 @@ pub struct PathDiagnostics {
     pub late_repairs: u64,
 }
 
-/// The datagrams that one kind of process refused, counted without a map's cost.
+/// The datagrams that one process dropped, by reason.
 #[derive(Debug, Default)]
-pub(crate) struct Refusals([u64; DropReason::ALL.len()]);
+pub(super) struct Drops([u64; DropReason::ALL.len()]);
 
-impl Refusals {
-    pub(crate) fn note(&mut self, outcome: Result<(), DropReason>) {
-        if let Err(refusal) = outcome {
-            self.0[refusal as usize] += 1;
-        }
+impl Drops {
+    /// Counts `outcome` if it is a drop, and returns it.
+    pub(super) fn count(&mut self, outcome: Result<(), DropReason>) -> Result<(), DropReason> {
+        outcome.inspect_err(|&reason| self.0[reason as usize] += 1)
     }
 }
 
 impl Diagnostics {
-    pub(crate) fn add_sender(&mut self, stats: &SenderStats) {
+    pub(super) fn add_sender(&mut self, stats: &SenderStats) {
         self.shed += stats.shed;
         for (index, theirs) in stats.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
@@ -71,7 +71,7 @@ impl Diagnostics {
         }
     }
 
-    pub(crate) fn add_receiver(&mut self, stats: &ReceiverStats) {
+    pub(super) fn add_receiver(&mut self, stats: &ReceiverStats) {
         self.repaired += stats.repaired;
         for (index, theirs) in stats.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
@@ -81,19 +81,24 @@ impl Diagnostics {
         }
     }
 
-    pub(crate) fn add_relay(&mut self, path: usize, stats: &RelayStats) {
+    pub(super) fn add_relay(&mut self, path: usize, stats: &RelayStats) {
         slot(&mut self.paths, path).recoded += stats.recoded;
     }
 
-    pub(crate) fn add_refusals(&mut self, who: &str, refusals: &Refusals) {
-        for (refusal, count) in
-            DropReason::ALL.iter().zip(refusals.0).filter(|(_, count)| *count > 0)
-        {
-            *self.refusals.entry(format!("{who}.{refusal}")).or_default() += count;
+    pub(super) fn add_drops(&mut self, who: impl fmt::Display, drops: Drops) {
+        for (reason, count) in DropReason::ALL.iter().zip(drops.0).filter(|(_, count)| *count > 0) {
+            *self.refusals.entry(format!("{who}.{reason}")).or_default() += count;
         }
     }
 
-    pub(crate) fn add_alarm(&mut self, alarm: Alarm) {
+    pub(super) fn add_wakeup(&mut self, end: End) {
+        match end {
+            End::Sender => self.sender_wakeups += 1,
+            End::Receiver => self.receiver_wakeups += 1,
+        }
+    }
+
+    pub(super) fn add_alarm(&mut self, alarm: Alarm) {
         use Alarm::{DriftExceeded, MinDelayContradicted, RelayShutOut};
         let blames =
             matches!(alarm, RelayShutOut { .. } | MinDelayContradicted { .. } | DriftExceeded);

@@ -1,10 +1,10 @@
 //! A simulated process, which may be dead or paused, and its sockets.
 
-use std::net::SocketAddr;
-
 use fastrand::Rng;
 
 use super::clock::Clock;
+use super::network::Route;
+use crate::scenario::ClockKeys;
 use crate::time::Nanos;
 
 /// What a kernel may keep for a paused process: a crowded socket's share, Linux's default, or plenty.
@@ -17,8 +17,8 @@ const DATAGRAM_OVERHEAD: usize = 768;
 pub(super) struct Host<Process> {
     pub(super) clock: Clock,
     /// `None` while it is dead.
-    pub(super) process: Option<Process>,
-    pub(super) paused: bool,
+    process: Option<Process>,
+    paused: bool,
     /// What came while it was paused.
     socket: Socket<Waiting>,
     pub(super) socket_bytes: usize,
@@ -29,13 +29,14 @@ pub(super) struct Host<Process> {
 #[derive(Debug)]
 pub(super) struct Waiting {
     pub(super) arrived: Nanos,
-    pub(super) from: SocketAddr,
+    pub(super) route: Route,
     pub(super) datagram: Vec<u8>,
 }
 
 impl<Process> Host<Process> {
     /// A host whose process has yet to start.
-    pub(super) fn new(clock: Clock, mut entropy: Rng) -> Self {
+    pub(super) fn new(keys: ClockKeys, rng: &mut Rng) -> Self {
+        let (clock, mut entropy) = (Clock::new(keys, rng.fork()), rng.fork());
         let socket_bytes = SOCKET_BYTES[entropy.usize(..SOCKET_BYTES.len())];
         Self {
             clock,
@@ -52,6 +53,18 @@ impl<Process> Host<Process> {
         random_bytes(&mut self.entropy)
     }
 
+    pub(super) fn start(&mut self, process: Process) {
+        self.process = Some(process);
+    }
+
+    pub(super) fn pause(&mut self) {
+        self.paused = true;
+    }
+
+    pub(super) fn is_paused(&self) -> bool {
+        self.paused
+    }
+
     /// The process, unless it is dead or paused.
     pub(super) fn running(&mut self) -> Option<&mut Process> {
         self.process.as_mut().filter(|_| !self.paused)
@@ -61,13 +74,13 @@ impl<Process> Host<Process> {
     pub(super) fn takes(
         &mut self,
         arrived: Nanos,
-        from: SocketAddr,
+        route: Route,
         bytes: &[u8],
     ) -> Option<&mut Process> {
         if self.paused {
             self.socket.push(self.socket_bytes, bytes.len(), || Waiting {
                 arrived,
-                from,
+                route,
                 datagram: bytes.to_vec(),
             });
         }

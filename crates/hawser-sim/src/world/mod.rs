@@ -1,443 +1,327 @@
-//! One stream's hosts and links, and the loop that moves their time on.
+//! The hosts and links of some streams, on one clock, and the loop that moves that clock on.
+//!
+//! ```text
+//! Stream (traffic, checker) -> EndHost -> its hop -> RelayHost -> the other end's hop -> EndHost
+//! ```
+//!
+//! All streams of a world share its relays. A stream holds only what its applications do, and
+//! names the hosts at its ends. The hosts own the protocol's state, the clocks and the hops.
 
 mod agenda;
 mod clock;
+mod config;
 mod diagnostics;
+mod end;
 mod host;
 mod network;
-mod site;
+mod relay;
+mod stream;
+mod timers;
 
-use std::iter::Peekable;
-use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
-use fastrand::Rng;
-use hawser_proto::{
-    ConnectionEvent, Epoch, Event, MAX_MESSAGE, Outbox, Receiver, Relay, Sender, Time,
-};
+use hawser_proto::{DropReason, Outbox};
 
-use self::agenda::{Happening, agenda};
-use self::clock::Clock;
-use self::diagnostics::Refusals;
+use self::agenda::{Step, agenda};
+use self::config::Provisioner;
 pub use self::diagnostics::{Diagnostics, PathDiagnostics};
-use self::host::{Host, Socket, Waiting};
-use self::network::{Addressee, Arrivals, Network};
-use self::site::Site;
-use crate::checker::{Checker, Seen, Verdict};
+use self::end::EndHost;
+use self::network::{Arrivals, Network, Node, Route};
+use self::relay::RelayHost;
+use self::stream::Stream;
+use self::timers::{NEVER, Timers};
+use crate::checker::Verdict;
 use crate::link::Wire;
-use crate::payload::Payloads;
-use crate::scenario::{Change, ClockKeys, End, Incident, PATIENCE, Scenario};
+use crate::scenario::{Change, End, PATIENCE, Scenario};
 use crate::time::{MILLI, Nanos};
-use crate::traffic::{Message, Traffic};
 
-/// How often relays are swept.
+/// The interval at which relays free their expired state.
 const SWEEP: Nanos = 100 * MILLI;
 /// How soon an end is woken if it asks for a time that has already come.
 const SPIN: Nanos = 10_000;
-/// The datagrams that a process reads at once.
+/// How many datagrams a process reads in one call.
 const BATCH: usize = 64;
-const NEVER: Nanos = Nanos::MAX;
 
-/// Everything that one stream touches. Times are true, and count from when its processes started.
-pub(crate) struct World<'a> {
-    scenario: &'a Scenario,
-    stream: usize,
-    site: Site,
-    now: Nanos,
-    /// When the scenario's clock started.
-    origin: Nanos,
-    network: Network<'a>,
-    sender: Host<Sender>,
-    receiver: Host<Receiver>,
-    /// By path and place in the pool.
-    relays: Vec<Vec<Host<Relay>>>,
-    /// When each end next wants waking, and the epoch that its application was last told of.
-    wakeups: [Nanos; 2],
-    epochs: [Option<Epoch>; 2],
+/// Some consecutive streams of a scenario, and everything that they touch.
+pub(crate) struct World {
+    scenario: Scenario,
+    now: Now,
+    streams: Vec<Stream>,
+    ends: Vec<EndHost>,
+    /// Path by path.
+    relays: Vec<RelayHost>,
+    network: Network,
+    /// The faults on hosts that are still to come, the last first.
+    agenda: Vec<(Nanos, Step)>,
+    /// When each end wants to be woken.
+    wakeups: Timers,
+    /// When each stream's application sends next.
+    sends: Timers,
     next_sweep: Nanos,
-    /// What the application sent to a paused sender: indices, and messages at true times.
-    ingress: Socket<(u64, Message)>,
-    payloads: Payloads,
-    checker: Checker,
     diagnostics: Diagnostics,
-    sender_refusals: Refusals,
-    receiver_refusals: Refusals,
-    relay_refusals: Refusals,
-    rng: Rng,
     outbox: Outbox,
     arrivals: Arrivals,
-    message: Vec<u8>,
 }
 
-impl<'a> World<'a> {
-    pub(crate) fn new(scenario: &'a Scenario, stream: usize) -> Self {
-        fn host<Process>(keys: ClockKeys, rng: &mut Rng) -> Host<Process> {
-            Host::new(Clock::new(keys, rng.fork()), rng.fork())
-        }
-        let mut rng = scenario.seed_for("hosts", stream).rng();
-        let mut pool = |size| (0..size).map(|_| host(ClockKeys::default(), &mut rng)).collect();
-        Self {
-            scenario,
-            stream,
-            site: Site::new(scenario, stream),
-            now: 0,
-            origin: NEVER,
-            network: Network::new(scenario, stream),
-            relays: scenario.paths.iter().map(|path| pool(path.relays)).collect(),
-            sender: host(scenario.sender_clock, &mut rng),
-            receiver: host(scenario.receiver_clock, &mut rng),
-            wakeups: [NEVER; 2],
-            epochs: [None; 2],
+/// True time, which no host can read. It counts from the creation of the world.
+#[derive(Clone, Copy, Debug)]
+struct Now {
+    at: Nanos,
+    /// When the scenario's clock started; [`NEVER`] until then.
+    origin: Nanos,
+}
+
+impl Now {
+    /// The scenario's time, which is zero before its start.
+    fn elapsed(self) -> Nanos {
+        self.at.saturating_sub(self.origin)
+    }
+}
+
+impl World {
+    /// A world in which nothing runs yet.
+    pub(crate) fn new(scenario: &Scenario, streams: Range<usize>) -> Self {
+        let mut world = Self {
+            scenario: scenario.clone(),
+            now: Now { at: 0, origin: NEVER },
+            streams: Vec::new(),
+            ends: Vec::new(),
+            relays: Vec::new(),
+            network: Network::new(scenario),
+            agenda: agenda(scenario, streams.clone()),
+            wakeups: Timers::default(),
+            sends: Timers::default(),
             next_sweep: SWEEP,
-            ingress: Socket::default(),
-            payloads: Payloads::new(scenario, stream),
-            checker: Checker::new(scenario, stream),
             diagnostics: Diagnostics::default(),
-            sender_refusals: Refusals::default(),
-            receiver_refusals: Refusals::default(),
-            relay_refusals: Refusals::default(),
-            rng,
             outbox: Outbox::default(),
             arrivals: Arrivals::default(),
-            message: vec![0; MAX_MESSAGE],
+        };
+        let provisioner = Provisioner::new(scenario, streams.start);
+        let mut rng = scenario.seed_for("hosts", streams.start).rng();
+        for (path, keys) in scenario.paths.iter().enumerate() {
+            let host = |_| RelayHost::new(path, provisioner.relay(path), &mut rng);
+            world.relays.extend((0..keys.relays).map(host));
         }
+        for number in streams {
+            let (stream, ends) = (world.streams.len(), world.ends.len());
+            let configs = provisioner.ends(number, &world.network, [ends, ends + 1]);
+            for (end, config) in End::BOTH.into_iter().zip(configs) {
+                world.ends.push(EndHost::new(scenario, stream, end, config, &mut rng));
+                world.network.attach(scenario, number, end);
+            }
+            let ends = [vec![ends], vec![ends + 1]];
+            world.streams.push(Stream::new(scenario, number, ends, rng.clone()));
+            rng = rng.fork();
+        }
+        world
     }
 
-    /// Brings the stream up, plays the scenario, and waits for the last losses to be numbered.
-    pub(crate) fn play(mut self, incidents: &[Incident]) -> Played {
-        self.change_everything(Change::Restart);
-        while self.epochs.contains(&None) {
+    /// Brings the streams up, plays the scenario, and waits for the last losses to be numbered.
+    pub(crate) fn play(mut self) -> Played {
+        (0..self.relays.len()).for_each(|relay| self.change_relay(relay, Change::Restart));
+        (0..self.ends.len()).for_each(|end| self.change_end(end, Change::Restart));
+        while !self.streams.iter().all(|stream| self.is_up(stream)) {
             if !self.step(PATIENCE) {
-                return Played { never_up: 1, ..Played::default() };
+                let never_up = self.streams.iter().filter(|stream| !self.is_up(stream)).count();
+                return Played { never_up, ..Played::default() };
             }
         }
-        self.origin = self.now;
-        self.network.start(self.origin);
-
-        let mut traffic = Traffic::new(self.scenario, self.stream).peekable();
-        let mut agenda = agenda(self.scenario, incidents, self.stream);
-        loop {
-            let happening = agenda.last().map(|(at, _)| *at);
-            let Some(next) = traffic.peek().map(|m| m.at).into_iter().chain(happening).min() else {
-                break;
-            };
-            while self.step(self.origin + next) {}
-            match agenda.pop_if(|(at, _)| *at == next) {
-                Some((_, happening)) => self.happen(happening),
-                None => self.send_due(&mut traffic),
-            }
-        }
-
-        let end = self.origin + self.scenario.end();
+        self.start_scenario();
+        let end = self.now.origin + self.scenario.end();
         while self.step(end) {}
-        while !self.checker.is_settled() && self.step(end + PATIENCE) {}
+        while !self.streams.iter().all(|it| it.checker.is_settled()) && self.step(end + PATIENCE) {}
         self.finish()
     }
 
-    fn finish(mut self) -> Played {
-        self.change_everything(Change::Kill);
-        self.diagnostics.add_refusals("sender", &self.sender_refusals);
-        self.diagnostics.add_refusals("receiver", &self.receiver_refusals);
-        self.diagnostics.add_refusals("relay", &self.relay_refusals);
-        let (elapsed, wire) = (self.elapsed(), self.network.wire());
-        let verdict = self.checker.finish(elapsed);
-        Played { verdict, wire, diagnostics: self.diagnostics, ..Played::default() }
+    fn is_up(&self, stream: &Stream) -> bool {
+        stream.hosts.iter().all(|hosts| self.ends[hosts[0]].epoch.is_some())
     }
 
-    /// Does the next thing that the network or a timer has due. If there is none by `limit`, it
-    /// moves on to then and returns false.
+    /// Starts the scenario's clock, and with it the traffic and the faults.
+    fn start_scenario(&mut self) {
+        self.now.origin = self.now.at;
+        self.network.start(self.now.origin);
+        (0..self.streams.len()).for_each(|stream| self.schedule_send(stream));
+    }
+
+    fn finish(mut self) -> Played {
+        self.relays.iter_mut().for_each(|host| host.kill(&mut self.diagnostics));
+        self.ends.iter_mut().for_each(|host| host.kill(&mut self.diagnostics));
+        let mut verdict = Verdict::default();
+        for stream in self.streams {
+            verdict.merge(&stream.checker.finish(self.now.elapsed()));
+        }
+        let (wire, diagnostics) = (self.network.wire(), self.diagnostics);
+        Played { verdict, wire, diagnostics, ..Played::default() }
+    }
+
+    /// Does the next thing that is due. If nothing is due by `limit`, it moves the clock to `limit`
+    /// and returns false.
     fn step(&mut self, limit: Nanos) -> bool {
-        let (network, [sender, receiver]) = (self.network.next_due(), self.wakeups);
-        let next = network.min(sender).min(receiver).min(self.next_sweep);
-        self.now = next.min(limit);
+        let arrival = self.network.next_due();
+        let ((wakeup, end), (send, stream)) = (self.wakeups.first(), self.sends.first());
+        let fault = self.agenda.last().map_or(NEVER, |(at, _)| self.now.origin.saturating_add(*at));
+        let next = arrival.min(wakeup).min(self.next_sweep).min(fault).min(send);
+        self.now.at = next.min(limit);
         if next > limit {
             return false;
-        } else if next == network {
+        } else if next == arrival {
             self.deliver();
-        } else if next == sender {
-            self.diagnostics.sender_wakeups += 1;
-            self.drive_sender();
-        } else if next == receiver {
-            self.diagnostics.receiver_wakeups += 1;
-            self.drive_receiver();
-        } else {
+        } else if next == wakeup {
+            self.diagnostics.add_wakeup(self.ends[end].end);
+            self.drive_end(end);
+        } else if next == self.next_sweep {
             self.next_sweep += SWEEP;
-            for host in self.relays.iter_mut().flatten() {
-                let now = host.clock.read(self.now);
-                host.running().into_iter().for_each(|relay| relay.sweep(now));
-            }
+            self.relays.iter_mut().for_each(|relay| relay.sweep(self.now.at));
+        } else if next == fault {
+            self.agenda.pop().into_iter().for_each(|(_, step)| self.apply(step));
+        } else {
+            self.send_due(stream);
         }
         true
     }
 
-    fn elapsed(&self) -> Nanos {
-        self.now.saturating_sub(self.origin)
-    }
-
     fn deliver(&mut self) {
         let mut arrivals = std::mem::take(&mut self.arrivals);
-        self.network.poll(self.now, &mut arrivals);
-        for arrival in &arrivals.list {
-            self.receive(
-                arrival.to,
-                self.now,
-                arrival.from,
-                &arrivals.bytes[arrival.range.clone()],
-            );
-            self.drive(arrival.to);
+        self.network.poll(self.now.at, &mut arrivals);
+        for (node, route, datagram) in arrivals.iter() {
+            _ = self.receive(node, self.now.at, route, datagram);
+            self.drive(node);
         }
         self.arrivals = arrivals;
     }
 
-    fn receive(&mut self, to: Addressee, arrived: Nanos, from: SocketAddr, datagram: &[u8]) {
-        match to {
-            Addressee::End(End::Sender) => {
-                let now = self.sender.clock.read(self.now);
-                let Some(sender) = self.sender.takes(arrived, from, datagram) else { return };
-                self.sender_refusals.note(sender.handle_datagram(now, from, datagram));
-            }
-            Addressee::End(End::Receiver) => {
-                let now = self.receiver.clock.read(self.now);
-                let Some(receiver) = self.receiver.takes(arrived, from, datagram) else { return };
-                self.receiver_refusals.note(receiver.handle_datagram(now, from, datagram));
-            }
-            Addressee::Relay { path, relay } => {
-                let host = &mut self.relays[path][relay];
-                let (now, stamp) = (host.clock.read(self.now), host.clock.read(arrived));
-                let Some(relay) = host.takes(arrived, from, datagram) else { return };
-                let outcome = relay.handle_datagram(now, stamp, from, datagram, &mut self.outbox);
-                self.relay_refusals.note(outcome);
+    fn receive(
+        &mut self,
+        node: Node,
+        arrived: Nanos,
+        route: Route,
+        datagram: &[u8],
+    ) -> Result<(), DropReason> {
+        let now = self.now.at;
+        match node {
+            Node::End(end) => self.ends[end].receive(now, arrived, route, datagram),
+            Node::Relay(relay) => {
+                self.relays[relay].receive(now, arrived, route, datagram, &mut self.outbox)
             }
         }
     }
 
     /// Lets a process do what follows a batch of input.
-    fn drive(&mut self, who: Addressee) {
-        match who {
-            Addressee::End(End::Sender) => self.drive_sender(),
-            Addressee::End(End::Receiver) => self.drive_receiver(),
-            Addressee::Relay { path, relay: place } => {
-                let host = &mut self.relays[path][place];
-                let now = host.clock.read(self.now);
-                let Some(relay) = host.running() else { return };
-                relay.poll_recoded(now, &mut self.outbox);
-                self.network.send_from_relay(self.now, path, place, &mut self.outbox);
+    fn drive(&mut self, node: Node) {
+        match node {
+            Node::End(end) => self.drive_end(end),
+            Node::Relay(relay) => {
+                self.relays[relay].poll(self.now.at, &mut self.outbox);
+                self.network.send(self.now.at, node, &mut self.outbox);
             }
         }
     }
 
-    fn drive_sender(&mut self) {
-        let clock = self.sender.clock;
-        let Some(sender) = self.sender.running() else { return };
-        sender.poll_transmit(clock.read(self.now), &mut self.outbox);
-        while let Some(notice) = sender.poll_event() {
-            note(notice, &mut self.epochs[End::Sender as usize], &mut self.diagnostics);
-        }
-        let wakeup = sender.next_wakeup();
-        self.send_and_sleep(End::Sender, &clock, wakeup);
-    }
-
-    fn drive_receiver(&mut self) {
-        let (clock, elapsed) = (self.receiver.clock, self.elapsed());
-        let Some(receiver) = self.receiver.running() else { return };
-        let (now, live) = (clock.read(self.now), &mut self.epochs[End::Receiver as usize]);
-        receiver.poll_transmit(now, &mut self.outbox);
-        while let Some(event) = receiver.poll_event(now) {
-            // Outside any epoch, this names one that the checker has never heard of.
-            let epoch = live.map_or(0, |epoch| epoch.0);
-            let seen = match event {
-                Event::Delivered { seq, payload, valid_until } => {
-                    let valid_until = clock.when(valid_until).saturating_sub(self.origin);
-                    Some(Seen::Delivered { epoch, seq: seq.0, payload, valid_until })
-                }
-                Event::Lost(seqs) => Some(Seen::Lost { epoch, seqs: seqs.start.0..seqs.end.0 }),
-                Event::Connection(notice) => note(notice, live, &mut self.diagnostics),
-            };
-            seen.into_iter().for_each(|seen| self.checker.got(elapsed, seen));
-        }
-        let wakeup = receiver.next_wakeup();
-        self.send_and_sleep(End::Receiver, &clock, wakeup);
-    }
-
-    fn send_and_sleep(&mut self, end: End, clock: &Clock, until: Time) {
-        self.network.send_from_end(self.now, end, &mut self.outbox);
-        let mut wakeup = clock.when(until);
-        if wakeup <= self.now {
+    fn drive_end(&mut self, end: usize) {
+        let host = &mut self.ends[end];
+        let checker = &mut self.streams[host.stream].checker;
+        let mut wakeup = host.poll(self.now, &mut self.outbox, checker, &mut self.diagnostics);
+        self.network.send(self.now.at, Node::End(end), &mut self.outbox);
+        if wakeup <= self.now.at {
             self.diagnostics.spins += 1;
-            wakeup = self.now + SPIN;
+            wakeup = self.now.at + SPIN;
         }
-        self.wakeups[end as usize] = wakeup;
+        self.wakeups.set(end, wakeup);
     }
 
-    /// The application sends all that is due now, as one batch.
-    fn send_due(&mut self, traffic: &mut Peekable<Traffic>) {
-        let elapsed = self.elapsed();
-        while let Some(Message { len, .. }) = traffic.next_if(|message| message.at <= elapsed) {
-            let (index, message) = (self.checker.sent(elapsed, len), Message { at: self.now, len });
-            if self.sender.paused {
-                self.ingress.push(self.sender.socket_bytes, len, || (index, message));
-            } else {
-                self.send(index, message);
-            }
+    /// A stream's application sends all that is due now, as one batch.
+    fn send_due(&mut self, stream: usize) {
+        while let Some(len) = self.streams[stream].take_due(self.now.elapsed()) {
+            self.streams[stream].send(self.now, len, &mut self.ends);
         }
-        self.drive_sender();
-    }
-
-    fn send(&mut self, index: u64, Message { at, len }: Message) {
-        let (clock, elapsed) = (self.sender.clock, self.elapsed());
-        let Some(sender) = self.sender.running() else { return };
-        let message = &mut self.message[..len];
-        self.payloads.fill(index, message);
-        let epoch = self.epochs[End::Sender as usize].map_or(0, |epoch| epoch.0);
-        match sender.send(clock.read(self.now), clock.read(at), message) {
-            Ok(seq) => self.checker.numbered(index, epoch, seq.0),
-            Err(_) => self.checker.refused(elapsed, 1),
+        self.schedule_send(stream);
+        for host in 0..self.streams[stream].hosts(End::Sender).len() {
+            self.drive_end(self.streams[stream].hosts(End::Sender)[host]);
         }
     }
 
-    fn happen(&mut self, happening: Happening) {
-        match happening {
-            Happening::End(end, change) => {
-                self.checker.incident(self.elapsed(), end, change);
-                // A process may come back to its old ports, and what is on its way to them, or not.
-                if change == Change::Restart && self.rng.bool() {
-                    (0..self.relays.len()).for_each(|path| self.network.change_address(path, end));
+    fn schedule_send(&mut self, stream: usize) {
+        let next = self.streams[stream].next_due();
+        self.sends.set(stream, next.map_or(NEVER, |elapsed| self.now.origin + elapsed));
+    }
+
+    fn apply(&mut self, step: Step) {
+        match step {
+            Step::End { stream, end, change } => {
+                let stream = &mut self.streams[stream];
+                let host = stream.hosts(end)[0];
+                // A process may come back to its old ports, and to the datagrams in flight to them.
+                if change == Change::Restart && stream.rng.bool() {
+                    let paths = 0..self.scenario.paths.len();
+                    paths.for_each(|path| self.network.change_address(host, path));
                 }
-                self.change_end(end, change);
+                self.change_end(host, change);
             }
-            Happening::Relay { path, relay, change } => self.change_relay(path, relay, change),
-            Happening::StepClock { end, by } => {
-                match end {
-                    End::Sender => self.sender.clock.step += by,
-                    End::Receiver => self.receiver.clock.step += by,
-                }
-                self.tell_wall_offset(end);
-                self.drive(Addressee::End(end));
+            Step::Relay { path, relay, change } => {
+                self.change_relay(self.network.relay_index(path, relay), change);
             }
-            Happening::ChangeAddress { end, path } => self.network.change_address(path, end),
+            Step::Clock { stream, end, by } => {
+                let host = self.streams[stream].hosts(end)[0];
+                self.ends[host].step_wall_clock(by);
+                self.drive_end(host);
+            }
+            Step::Address { stream, end, path } => {
+                self.network.change_address(self.streams[stream].hosts(end)[0], path);
+            }
         }
     }
 
-    fn change_everything(&mut self, change: Change) {
-        for path in 0..self.relays.len() {
-            (0..self.relays[path].len()).for_each(|relay| self.change_relay(path, relay, change));
-        }
-        [End::Sender, End::Receiver].into_iter().for_each(|end| self.change_end(end, change));
-    }
-
-    fn change_relay(&mut self, path: usize, relay: usize, change: Change) {
-        let host = &mut self.relays[path][relay];
+    fn change_relay(&mut self, relay: usize, change: Change) {
+        let host = &mut self.relays[relay];
         match change {
-            Change::Kill => {
-                host.kill().iter().for_each(|r| self.diagnostics.add_relay(path, &r.stats()))
-            }
-            Change::Pause => host.paused = true,
-            Change::Restart => {
-                let config = self.site.relays[path].clone();
-                host.process = Some(Relay::new(config, host.entropy(), host.clock.wall_offset()));
-            }
+            Change::Kill => host.kill(&mut self.diagnostics),
+            Change::Restart => host.start(),
+            Change::Pause => host.host.pause(),
+            Change::Wake => self.wake(Node::Relay(relay)),
+        }
+    }
+
+    fn change_end(&mut self, end: usize, change: Change) {
+        let host = &mut self.ends[end];
+        let stream = host.stream;
+        self.streams[stream].checker.incident(self.now.elapsed(), host.end, change);
+        match change {
+            Change::Kill => host.kill(&mut self.diagnostics),
+            Change::Restart => host.start(self.now.at),
+            Change::Pause => host.host.pause(),
             Change::Wake => {
-                let waiting = host.wake();
-                self.catch_up(Addressee::Relay { path, relay }, waiting);
+                self.wake(Node::End(end));
+                self.streams[stream].send_waiting(self.now, &mut self.ends[end]);
             }
         }
+        self.drive_end(end);
     }
 
-    fn change_end(&mut self, end: End, change: Change) {
-        self.wakeups[end as usize] = NEVER;
-        let Self { sender, receiver, diagnostics, .. } = self;
-        let config = || self.site.ends[end as usize].clone();
-        let mut waiting = Default::default();
-        match (end, change) {
-            (End::Sender, Change::Pause) => sender.paused = true,
-            (End::Receiver, Change::Pause) => receiver.paused = true,
-            (End::Sender, Change::Wake) => waiting = sender.wake(),
-            (End::Receiver, Change::Wake) => waiting = receiver.wake(),
-            (End::Sender, Change::Kill) => {
-                self.ingress = Socket::default();
-                sender.kill().iter().for_each(|dead| diagnostics.add_sender(&dead.stats()));
-            }
-            (End::Receiver, Change::Kill) => {
-                receiver.kill().iter().for_each(|dead| diagnostics.add_receiver(&dead.stats()));
-            }
-            (End::Sender, Change::Restart) => {
-                let (redundancy, now) =
-                    (self.scenario.transport.redundancy(), sender.clock.read(self.now));
-                sender.process = Some(Sender::new(config(), redundancy, sender.entropy(), now));
-            }
-            (End::Receiver, Change::Restart) => {
-                let now = receiver.clock.read(self.now);
-                receiver.process = Some(Receiver::new(config(), receiver.entropy(), now));
-            }
-        }
-        if change == Change::Kill {
-            self.epochs[end as usize] = None;
-        }
-        self.tell_wall_offset(end);
-        self.catch_up(Addressee::End(end), waiting);
-        if (end, change) == (End::Sender, Change::Wake) {
-            self.read_ingress();
-        }
-    }
-
-    /// A process that has woken reads its socket, in batches as a real one would.
-    fn catch_up(&mut self, who: Addressee, waiting: Vec<Waiting>) {
+    /// A paused process runs again. It reads its socket in batches, as a real one does.
+    fn wake(&mut self, node: Node) {
+        let waiting = match node {
+            Node::End(end) => self.ends[end].wake(),
+            Node::Relay(relay) => self.relays[relay].host.wake(),
+        };
         for batch in waiting.chunks(BATCH) {
-            batch.iter().for_each(|old| self.receive(who, old.arrived, old.from, &old.datagram));
-            self.drive(who);
+            for old in batch {
+                _ = self.receive(node, old.arrived, old.route, &old.datagram);
+            }
+            self.drive(node);
         }
-        self.drive(who);
-    }
-
-    fn read_ingress(&mut self) {
-        let Socket { waiting, overflow, .. } = std::mem::take(&mut self.ingress);
-        waiting.into_iter().for_each(|(index, message)| self.send(index, message));
-        if overflow > 0
-            && self.sender.running().is_some_and(|sender| sender.skip(overflow).is_err())
-        {
-            self.checker.refused(self.elapsed(), overflow);
-        }
-        self.drive_sender();
-    }
-
-    fn tell_wall_offset(&mut self, end: End) {
-        let [senders, receivers] =
-            [self.sender.clock.wall_offset(), self.receiver.clock.wall_offset()];
-        match (end, self.sender.running(), self.receiver.running()) {
-            (End::Sender, Some(sender), _) => sender.set_wall_offset(senders),
-            (End::Receiver, _, Some(receiver)) => receiver.set_wall_offset(receivers),
-            _ => {}
-        }
+        self.drive(node);
     }
 }
 
-/// Follows an end's epoch, and returns what its application makes of a notice.
-fn note(
-    notice: ConnectionEvent,
-    live: &mut Option<Epoch>,
-    diagnostics: &mut Diagnostics,
-) -> Option<Seen<'static>> {
-    Some(match notice {
-        ConnectionEvent::NewEpoch(epoch) => Seen::NewEpoch { epoch: live.insert(epoch).0 },
-        ConnectionEvent::EpochEnded { epoch, next, .. } => {
-            *live = None;
-            Seen::EpochEnded { epoch: epoch.0, next: next.0 }
-        }
-        ConnectionEvent::LinkDown => Seen::LinkDown,
-        ConnectionEvent::LinkUp => Seen::LinkUp,
-        ConnectionEvent::Alarm(alarm) => {
-            diagnostics.add_alarm(alarm);
-            return None;
-        }
-    })
-}
-
-/// What came of some streams.
+/// The results of one world, or the sum of several.
 #[derive(Debug, Default)]
 pub(crate) struct Played {
     pub(crate) verdict: Verdict,
     pub(crate) wire: Wire,
     pub(crate) diagnostics: Diagnostics,
+    /// How many streams had no epoch when the time to come up ran out.
     pub(crate) never_up: usize,
     pub(crate) cpu_time: Duration,
 }

@@ -1,190 +1,249 @@
-//! One stream's links, and where each datagram goes when it leaves one.
+//! The links of a world, and the routing between them.
+//!
+//! On each path every end has a hop of its own: an uplink and a downlink. The relays sit where the
+//! hops meet. A datagram that leaves an uplink or a relay is routed by its destination address,
+//! either to a relay or into an end's downlink.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 
 use hawser_proto::Outbox;
 
-use super::site::{FIRST_PORT, Node, address};
+use super::timers::{NEVER, Timers};
 use crate::link::{Bottlenecks, Link, LinkId, Wire};
 use crate::scenario::{Direction, End, Hop, Scenario};
 use crate::time::Nanos;
 
-/// The ports at both ends of a hop, or of a whole path that has no relay. The dialler is the end
-/// that dials out, and the listener a relay, or the receiver where there is none.
-#[derive(Clone, Copy, Debug)]
-struct Ports {
-    dialler: u16,
-    listener: u16,
+/// An end's port until its address changes, and the port of a pool's first relay.
+const FIRST_PORT: u16 = 7000;
+/// The first byte of every address in a world.
+const IPV4_PREFIX: u8 = 10;
+const IPV6_PREFIX: u128 = 0xfd << 120;
+
+/// A host, by its place among the world's ends or relays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Node {
+    End(usize),
+    Relay(usize),
 }
 
-/// Who a datagram has reached.
+/// The addresses of a datagram.
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Addressee {
-    End(End),
-    Relay { path: usize, relay: usize },
-}
-
-/// A datagram that has reached somebody.
-#[derive(Debug)]
-pub(super) struct Arrival {
-    pub(super) to: Addressee,
+pub(super) struct Route {
     pub(super) from: SocketAddr,
-    pub(super) range: std::ops::Range<usize>,
+    pub(super) to: SocketAddr,
 }
 
-/// Datagrams that have left a link, with their bytes.
-#[derive(Debug, Default)]
-pub(super) struct Arrivals {
-    pub(super) list: Vec<Arrival>,
-    pub(super) bytes: Vec<u8>,
+/// All links of a world.
+pub(super) struct Network {
+    paths: Vec<PathLayout>,
+    /// End by end, and within an end path by path.
+    hops: Vec<EndHop>,
+    /// When each link next has work. Link `2n` is the uplink of hop `n`, and `2n + 1` its downlink.
+    due: Timers,
+    relay_addresses: Vec<SocketAddr>,
+    bottlenecks: Bottlenecks<Route>,
 }
 
-/// Four links for each path.
-#[derive(Debug)]
-pub(super) struct Network<'a> {
-    scenario: &'a Scenario,
-    links: Vec<Link<Ports>>,
-    /// Each link's next due time, together so that the least is quick to find.
-    due: Vec<Nanos>,
-    /// Each end's present port on each path.
-    ports: Vec<[u16; 2]>,
+struct PathLayout {
+    ipv6: bool,
+    /// The pool's places among the world's relays.
+    relays: Range<usize>,
 }
 
-fn place(path: usize, hop: Hop, direction: Direction) -> usize {
-    path * 4 + hop as usize * 2 + direction as usize
+/// One end's connection to one path.
+struct EndHop {
+    address: SocketAddr,
+    /// The end listens, so its address is fixed.
+    listens: bool,
+    /// The uplink and the downlink.
+    links: [Link<Route>; 2],
 }
 
-fn link_at(place: usize) -> (usize, Hop, Direction) {
-    (place / 4, Hop::BOTH[place / 2 % 2], Direction::BOTH[place % 2])
-}
+const UP: usize = 0;
+const DOWN: usize = 1;
 
-impl<'a> Network<'a> {
-    pub(super) fn new(scenario: &'a Scenario, stream: usize) -> Self {
-        let count = scenario.paths.len() * 4;
-        let mut bottlenecks = Bottlenecks::default();
-        let link = |(path, hop, direction)| {
-            Link::new(scenario, LinkId { stream, path, hop, direction }, 0, &mut bottlenecks)
+impl Network {
+    /// A network with the scenario's relays, and no end yet.
+    pub(super) fn new(scenario: &Scenario) -> Self {
+        let (paths, hops, due, relay_addresses, bottlenecks) = Default::default();
+        let mut network = Self { paths, hops, due, relay_addresses, bottlenecks };
+        for (path, keys) in scenario.paths.iter().enumerate() {
+            let first = network.relay_addresses.len();
+            network.paths.push(PathLayout { ipv6: keys.ipv6, relays: first..first + keys.relays });
+            let ip = network.ip(path, 0);
+            let pool = (FIRST_PORT..).take(keys.relays).map(|port| SocketAddr::new(ip, port));
+            network.relay_addresses.extend(pool);
+        }
+        network
+    }
+
+    /// Gives the next end its hops, which are those of `end` of the scenario's stream `stream`.
+    pub(super) fn attach(&mut self, scenario: &Scenario, stream: usize, end: End) {
+        let host = self.hops.len() / self.paths.len();
+        let (hop, directions) = match end {
+            End::Sender => (Hop::Near, [Direction::Forward, Direction::Back]),
+            End::Receiver => (Hop::Far, [Direction::Back, Direction::Forward]),
         };
-        Self {
-            scenario,
-            links: (0..count).map(link_at).map(link).collect(),
-            due: vec![Nanos::MAX; count],
-            ports: vec![[FIRST_PORT; 2]; scenario.paths.len()],
+        for (path, keys) in scenario.paths.iter().enumerate() {
+            let link = |direction| {
+                Link::new(
+                    scenario,
+                    LinkId { stream, path, hop, direction },
+                    0,
+                    &mut self.bottlenecks,
+                )
+            };
+            let links = directions.map(link);
+            let listens = keys.listener() == Some(end);
+            self.hops.push(EndHop { address: self.first_address(host, path), listens, links });
         }
     }
 
+    /// The address that an end has on a path until it changes.
+    pub(super) fn first_address(&self, end: usize, path: usize) -> SocketAddr {
+        SocketAddr::new(self.ip(path, end + 1), FIRST_PORT)
+    }
+
+    /// The addresses of a path's relays.
+    pub(super) fn pool(&self, path: usize) -> &[SocketAddr] {
+        &self.relay_addresses[self.paths[path].relays.clone()]
+    }
+
+    /// The place among the world's relays of the one that has place `relay` in its pool.
+    pub(super) fn relay_index(&self, path: usize, relay: usize) -> usize {
+        self.paths[path].relays.start + relay
+    }
+
+    /// An address ends with one byte for its path and two for its host. Host 0 has the relays,
+    /// which differ in their ports. End `n` is host `n + 1`.
+    fn ip(&self, path: usize, host: usize) -> IpAddr {
+        let [high, low] = u16::try_from(host).expect("a world has under 2^16 ends").to_be_bytes();
+        let v4 = Ipv4Addr::new(IPV4_PREFIX, path as u8, high, low);
+        match self.paths[path].ipv6 {
+            false => v4.into(),
+            true => Ipv6Addr::from_bits(IPV6_PREFIX | u128::from(v4.to_bits())).into(),
+        }
+    }
+
+    /// The host that has this IP address (or, for a relay, this IP address and port), and its path.
+    fn locate(&self, address: SocketAddr) -> Option<(Node, usize)> {
+        let [prefix, path, high, low] = match address.ip() {
+            IpAddr::V4(ip) => ip.octets(),
+            IpAddr::V6(ip) => (ip.to_bits() as u32).to_be_bytes(),
+        };
+        let path = usize::from(path);
+        let relays = self.paths.get(path).filter(|_| prefix == IPV4_PREFIX)?.relays.clone();
+        let node = match usize::from(u16::from_be_bytes([high, low])).checked_sub(1) {
+            None => Node::Relay({ relays }.nth(address.port().checked_sub(FIRST_PORT)?.into())?),
+            Some(end) if self.hop(end, path) < self.hops.len() => Node::End(end),
+            Some(_) => return None,
+        };
+        Some((node, path))
+    }
+
+    fn hop(&self, end: usize, path: usize) -> usize {
+        end * self.paths.len() + path
+    }
+
+    /// Tells the links that the scenario's clock starts at `origin`.
     pub(super) fn start(&mut self, origin: Nanos) {
-        for place in 0..self.links.len() {
-            self.links[place].start(origin);
-            self.note_due(place);
+        for link in 0..self.hops.len() * 2 {
+            self.with_link(link, |link| link.start(origin));
         }
     }
 
     /// Gives an end a new port, unless it listens. What is sent to the old one is lost.
-    pub(super) fn change_address(&mut self, path: usize, end: End) {
-        if end == End::Sender || self.scenario.paths[path].relays > 0 {
-            let port = &mut self.ports[path][end as usize];
-            *port = port.checked_add(1).unwrap_or(FIRST_PORT);
+    pub(super) fn change_address(&mut self, end: usize, path: usize) {
+        let hop = self.hop(end, path);
+        let EndHop { address, listens, .. } = &mut self.hops[hop];
+        if !*listens {
+            address.set_port(address.port().checked_add(1).unwrap_or(FIRST_PORT));
         }
     }
 
-    /// Sends, and clears, what an end has written.
-    pub(super) fn send_from_end(&mut self, now: Nanos, end: End, outbox: &mut Outbox) {
+    /// Sends, and clears, what a host has written.
+    pub(super) fn send(&mut self, now: Nanos, node: Node, outbox: &mut Outbox) {
         for (transmit, datagram) in outbox.iter() {
-            let (path, theirs) = (transmit.path, transmit.to.port());
-            let ours = self.ports[path][end as usize];
-            let (place, listens) = match end {
-                End::Sender => (place(path, Hop::Near, Direction::Forward), false),
-                End::Receiver => (place(path, Hop::Far, Direction::Back), self.is_direct(path)),
-            };
-            let (dialler, listener) = if listens { (theirs, ours) } else { (ours, theirs) };
-            self.offer(now, place, Ports { dialler, listener }, datagram);
+            match node {
+                Node::End(end) => {
+                    let hop = self.hop(end, transmit.path);
+                    let route = Route { from: self.hops[hop].address, to: transmit.to };
+                    self.with_link(2 * hop + UP, |link| link.offer(now, route, datagram));
+                }
+                Node::Relay(relay) => {
+                    let route = Route { from: self.relay_addresses[relay], to: transmit.to };
+                    self.forward(now, route, datagram);
+                }
+            }
         }
         outbox.clear();
     }
 
-    /// Sends, and clears, what a relay has written.
-    pub(super) fn send_from_relay(
-        &mut self,
-        now: Nanos,
-        path: usize,
-        relay: usize,
-        outbox: &mut Outbox,
-    ) {
-        let sender = address(self.scenario, path, Node::End(End::Sender), 0).ip();
-        for (transmit, datagram) in outbox.iter() {
-            let place = match transmit.to.ip() == sender {
-                true => place(path, Hop::Near, Direction::Back),
-                false => place(path, Hop::Far, Direction::Forward),
-            };
-            let ports = Ports { dialler: transmit.to.port(), listener: FIRST_PORT + relay as u16 };
-            self.offer(now, place, ports, datagram);
+    /// Puts a datagram into the downlink of the end that it is for. Returns the relay, if it is for
+    /// one.
+    fn forward(&mut self, now: Nanos, route: Route, datagram: &[u8]) -> Option<Node> {
+        match self.locate(route.to)? {
+            (Node::End(end), path) => {
+                let link = 2 * self.hop(end, path) + DOWN;
+                self.with_link(link, |link| link.offer(now, route, datagram));
+                None
+            }
+            (relay, _) => Some(relay),
         }
-        outbox.clear();
     }
 
     pub(super) fn next_due(&self) -> Nanos {
-        self.due.iter().copied().fold(Nanos::MAX, Nanos::min)
+        self.due.first().0
     }
 
-    /// Replaces `arrivals` with what one of the links that are due delivers.
+    /// Replaces `arrivals` with what the earliest link delivers by `now`.
     pub(super) fn poll(&mut self, now: Nanos, arrivals: &mut Arrivals) {
-        arrivals.list.clear();
-        arrivals.bytes.clear();
-        let Some(due) = self.due.iter().position(|&due| due <= now) else { return };
-        let (path, hop, direction) = link_at(due);
-        let (scenario, direct, ours) = (self.scenario, self.is_direct(path), self.ports[path]);
-        let (dialling, inbound) = match hop {
-            Hop::Near => (End::Sender, direction == Direction::Forward),
-            Hop::Far => (End::Receiver, direction == Direction::Back),
-        };
-
-        if direct && inbound {
-            // The same direction's other hop.
-            let onward = due ^ 2;
-            let [link, next] = self.links.get_disjoint_mut([due, onward]).expect("two hops");
-            link.poll(now, |_, ports, datagram| next.offer(now, ports, datagram));
-            self.note_due(onward);
-            return self.note_due(due);
-        }
-        self.links[due].poll(now, |_, Ports { dialler, listener }, datagram| {
-            let (to, from, from_port) = match (inbound, direct, dialling) {
-                (true, ..) => {
-                    let relay = (listener - FIRST_PORT).into();
-                    (Addressee::Relay { path, relay }, Node::End(dialling), dialler)
-                }
-                (_, true, End::Receiver) => {
-                    (Addressee::End(dialling), Node::End(End::Sender), dialler)
-                }
-                _ if dialler != ours[dialling as usize] => return,
-                (_, true, _) => (Addressee::End(dialling), Node::End(End::Receiver), listener),
-                _ => (Addressee::End(dialling), Node::Relay, listener),
-            };
-            let start = arrivals.bytes.len();
-            arrivals.bytes.extend_from_slice(datagram);
-            let (from, range) =
-                (address(scenario, path, from, from_port), start..arrivals.bytes.len());
-            arrivals.list.push(Arrival { to, from, range });
+        let (link, Arrivals { list, bytes }) = (self.due.first().1, arrivals);
+        list.clear();
+        bytes.clear();
+        self.with_link(link, |link| {
+            link.poll(now, |_, route, datagram| {
+                list.push((None, route, bytes.len()..bytes.len() + datagram.len()));
+                bytes.extend_from_slice(datagram);
+            });
         });
-        self.note_due(due);
+        let (hop, end) = (link / 2, Node::End(link / 2 / self.paths.len()));
+        for (node, route, range) in list {
+            *node = match link % 2 {
+                UP => self.forward(now, *route, &bytes[range.clone()]),
+                _ => (route.to == self.hops[hop].address).then_some(end),
+            };
+        }
     }
 
+    /// What the links were offered.
     pub(super) fn wire(&self) -> Wire {
         let mut wire = Wire::default();
-        self.links.iter().for_each(|link| wire.add(link));
+        self.hops.iter().flat_map(|hop| &hop.links).for_each(|link| wire.add(link));
         wire
     }
 
-    fn offer(&mut self, now: Nanos, place: usize, ports: Ports, datagram: &[u8]) {
-        self.links[place].offer(now, ports, datagram);
-        self.note_due(place);
+    /// Changes a link, and then sets its timer.
+    fn with_link(&mut self, number: usize, change: impl FnOnce(&mut Link<Route>)) {
+        let link = &mut self.hops[number / 2].links[number % 2];
+        change(link);
+        self.due.set(number, link.next_due().unwrap_or(NEVER));
     }
+}
 
-    fn note_due(&mut self, place: usize) {
-        self.due[place] = self.links[place].next_due().unwrap_or(Nanos::MAX);
-    }
+/// The datagrams that have left one link.
+#[derive(Debug, Default)]
+pub(super) struct Arrivals {
+    /// The host that each has reached, if any, its addresses, and its place in `bytes`.
+    list: Vec<(Option<Node>, Route, Range<usize>)>,
+    bytes: Vec<u8>,
+}
 
-    fn is_direct(&self, path: usize) -> bool {
-        self.scenario.paths[path].relays == 0
+impl Arrivals {
+    /// Those that have reached a host.
+    pub(super) fn iter(&self) -> impl Iterator<Item = (Node, Route, &[u8])> {
+        let list = self.list.iter();
+        list.filter_map(|(node, route, range)| Some(((*node)?, *route, &self.bytes[range.clone()])))
     }
 }

@@ -1,0 +1,85 @@
+//! The keys, tokens and configuration that an operator would give the hosts of a world.
+
+use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, TimeDelta};
+use hawser_proto::{StreamConfig, StreamId, TokenClaims};
+
+use super::clock::UNIX_START;
+use super::host::random_bytes;
+use super::network::Network;
+use crate::scenario::{End, Scenario};
+use crate::{time, transport};
+
+/// The lifetime of a token, in seconds: longer than any run and any step of a wall clock.
+const TOKEN_LIFE_S: u64 = 4_000_000_000;
+
+/// Writes the configurations of one world.
+pub(super) struct Provisioner<'a> {
+    scenario: &'a Scenario,
+    /// One for each path.
+    secrets: Vec<PoolSecret>,
+}
+
+impl<'a> Provisioner<'a> {
+    pub(super) fn new(scenario: &'a Scenario, first_stream: usize) -> Self {
+        let mut rng = scenario.seed_for("secrets", first_stream).rng();
+        let secret = |_| PoolSecret::from_bytes(random_bytes(&mut rng));
+        Self { scenario, secrets: scenario.paths.iter().map(secret).collect() }
+    }
+
+    pub(super) fn relay(&self, path: usize) -> RelayConfig {
+        RelayConfig {
+            secrets: vec![self.secrets[path].clone()],
+            max_streams: self.scenario.stream_count(),
+            max_rate: None,
+            recode: self.scenario.transport.recode(),
+        }
+    }
+
+    /// The configurations of a stream's sender and receiver, which are `hosts` on `network`.
+    pub(super) fn ends(
+        &self,
+        stream: usize,
+        network: &Network,
+        hosts: [usize; 2],
+    ) -> [StreamConfig; 2] {
+        let scenario = self.scenario;
+        let mut rng = scenario.seed_for("keys", stream).rng();
+        let keys = [(); 2].map(|()| PrivateKey::from_bytes(random_bytes(&mut rng)));
+        End::BOTH.map(|end| {
+            let paths = scenario.paths.iter().enumerate().map(|(path, keys)| {
+                let route = match keys.listener() {
+                    None => self.through_relays(stream, path, end, network),
+                    Some(listener) if listener == end => Route::Listen,
+                    Some(other) => {
+                        Route::Connect(network.first_address(hosts[other as usize], path))
+                    }
+                };
+                transport::path_config(scenario, stream, path, end, route)
+            });
+            let claim = scenario.clock(end).claimed_error_ms;
+            StreamConfig {
+                id: StreamId(stream as u32),
+                key: keys[end as usize].clone(),
+                peer: keys[1 - end as usize].public(),
+                deadline: TimeDelta::from_nanos(scenario.deadline()),
+                generation: 0,
+                clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),
+                paths: paths.collect(),
+            }
+        })
+    }
+
+    fn through_relays(&self, stream: usize, path: usize, end: End, network: &Network) -> Route {
+        let pool = network.pool(path).iter().enumerate().map(|(relay, &address)| RelayAddress {
+            name: format!("{}-{relay}", self.scenario.paths[path].name),
+            address,
+        });
+        let claims = TokenClaims {
+            stream: StreamId(stream as u32),
+            role: transport::role(end),
+            rate: transport::rate(self.scenario, stream, path, end),
+            expires: UNIX_START + TOKEN_LIFE_S,
+        };
+        Route::Relays { pool: pool.collect(), pass: self.secrets[path].issue(claims) }
+    }
+}
