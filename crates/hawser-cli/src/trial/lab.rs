@@ -9,7 +9,8 @@ use std::{env, fs};
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hawser_lab::lab::{
-    self, CentreRestart, Cluster, Plan, Progress, Record, Resize, Role, Seat, Settings, Summary,
+    self, CentreRestart, Cluster, Placement, Plan, Progress, Record, Resize, Role, Settings,
+    Summary,
 };
 use hawser_sim::time::SECOND;
 use indicatif::ProgressBar;
@@ -55,7 +56,7 @@ enum Part {
     #[command(hide = true)]
     Proxy,
     #[command(hide = true)]
-    Tether {
+    Guard {
         #[arg(long)]
         parent: u32,
         #[arg(long)]
@@ -148,8 +149,8 @@ pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitC
         Some(Part::Network(args)) => network::run(args)?,
         Some(Part::Host(host)) => host.run()?,
         Some(Part::Proxy) => lab::serve_proxy()?,
-        Some(Part::Tether { parent, clock_ahead_s, arguments }) => {
-            match lab::tether(parent, clock_ahead_s, &arguments)? {}
+        Some(Part::Guard { parent, clock_ahead_s, arguments }) => {
+            match lab::exec_guarded(parent, clock_ahead_s, &arguments)? {}
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -167,16 +168,16 @@ impl Host {
     fn run(self) -> anyhow::Result<()> {
         let Self { role, index, start, out, .. } = self;
         let hosts = [self.centre_hosts, self.relay_hosts, self.crane_hosts];
-        let seat = Seat { cluster: Cluster { start, hosts }, role, index };
+        let placement = Placement { cluster: Cluster { start, hosts }, role, index };
         fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
-        let record = self.options.play(&self.scenario, Some(&seat))?;
+        let record = self.options.play(&self.scenario, Some(&placement))?;
         println!("{}", record.save(&out)?.display());
         Ok(())
     }
 }
 
 impl Options {
-    fn play(&self, file: &Path, seat: Option<&Seat>) -> anyhow::Result<Record> {
+    fn play(&self, file: &Path, placement: Option<&Placement>) -> anyhow::Result<Record> {
         let Self { bytes, pps, relays, centres, own_clocks, pps_per_thread, .. } = *self;
         ensure!(pps_per_thread.is_none_or(|pps| pps >= 1.0), "--pps-per-thread must be at least 1");
         let scenario = Resize { bytes, pps, relays }.apply(self.play.load(file)?)?;
@@ -187,7 +188,7 @@ impl Options {
 
         let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
         let plan = Plan { scenario, centres, centre_restart };
-        let record = lab::play(&plan, seat, &settings, &mut |_: Progress| bar.inc(1));
+        let record = lab::play(&plan, placement, &settings, &mut |_: Progress| bar.inc(1));
         bar.finish_and_clear();
         record
     }

@@ -1,4 +1,4 @@
-//! The commands that put Hawser on trial, and how they give their verdicts.
+//! The commands that test and measure Hawser, and how they print their results.
 
 pub mod bench;
 pub mod demo;

@@ -87,8 +87,7 @@ fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
         r#"do = "pause_sender", stream = 2, at_s = 1, for_s = 0.2"#,
         r#"do = "cut", path = "fibre", at_s = 2"#,
     ]);
-    let probe =
-        format!("lab tether --parent {} --clock-ahead-s=1 -- --version", std::process::id());
+    let probe = format!("lab guard --parent {} --clock-ahead-s=1 -- --version", std::process::id());
     let probe = fixture.command(&probe).output().unwrap();
     if String::from_utf8_lossy(&probe.stderr).contains("cannot make a time namespace") {
         return eprintln!("SKIPPED: this machine does not permit time namespaces");
@@ -130,8 +129,9 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     let fault = "--centres 2 --restart-centre 1 --restart-at 1 --restart-after 1";
     let common = format!("lab host lab.toml --start {start} --out out {fault} {}", lists.join(" "));
 
-    let seats = roles.iter().flat_map(|(role, hosts)| (0..hosts.len()).map(move |k| (role, k)));
-    let mut hosts = Vec::from_iter(seats.map(|(role, index)| {
+    let placements =
+        roles.iter().flat_map(|(role, hosts)| (0..hosts.len()).map(move |k| (role, k)));
+    let mut hosts = Vec::from_iter(placements.map(|(role, index)| {
         let mut command = fixture.command(&format!("{common} --role {role} --index {index}"));
         command.stdout(Stdio::null()).spawn().unwrap()
     }));

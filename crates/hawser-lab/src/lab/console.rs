@@ -11,8 +11,8 @@ use hawser_io::{Options, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
 use super::cluster::stamp::Stamp;
-use super::stage::Stage;
-use super::witness::Witness;
+use super::run_state::RunState;
+use super::shared_checker::SharedChecker;
 use hawser_sim::histogram::Histogram;
 use hawser_sim::payload::Payloads;
 use hawser_sim::scenario::Scenario;
@@ -21,7 +21,7 @@ use hawser_sim::traffic::Traffic;
 
 /// A thread wakes at most this often, so a send may be this much later than planned.
 const SLOT: Nanos = 250_000;
-/// A thread looks at least this often whether the run is over.
+/// The longest sleep before a thread checks whether the run is over.
 const LONGEST_SLEEP: Nanos = 100 * MILLI;
 
 /// One stream's sending application.
@@ -30,33 +30,33 @@ pub struct Console<'a, 'peers> {
     traffic: Peekable<Traffic>,
     payloads: Payloads,
     sent: u64,
-    /// The stream's judge, if it is on this host. If not, the messages carry `stamp`.
-    witness: Option<&'a Witness<'peers>>,
+    /// The stream's checker, if it is on this host. If not, each message carries `stamp`.
+    checker: Option<&'a SharedChecker<'peers>>,
     stamp: Stamp,
 }
 
-/// How faithfully consoles sent.
+/// How closely the consoles kept to the planned traffic.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
-    /// Messages that the kernel would not take.
+    /// Messages that the kernel did not accept.
     pub drops: u64,
     /// How long after its planned time each send began.
     pub lateness: Histogram<4>,
 }
 
 impl Load {
-    /// Adds another thread's or another host's.
+    /// Adds the counts of another thread or host.
     pub fn merge(&mut self, other: &Self) {
         self.drops += other.drops;
         self.lateness.merge(&other.lateness);
     }
 }
 
-/// The messages of one send: a frame, or a lone message.
+/// The messages of one send: a video frame, or a single message.
 #[derive(Default)]
 struct Burst {
     bytes: Vec<u8>,
-    places: Vec<Range<usize>>,
+    positions: Vec<Range<usize>>,
 }
 
 /// Plays these consoles' traffic from `origin` to its end, on this thread.
@@ -64,15 +64,16 @@ pub fn play(
     mut consoles: Vec<Console<'_, '_>>,
     home: Ipv4Addr,
     origin: Nanos,
-    stage: &Stage,
+    run_state: &RunState,
 ) -> Result<Load> {
     let socket = Socket::bind((home, 0).into(), &Options::default())?;
     let (mut timer, mut burst, mut load) = (Poller::new()?, Burst::default(), Load::default());
-    let turn = |place, console: &mut Console| Some(Reverse((console.traffic.peek()?.at, place)));
+    let turn =
+        |position, console: &mut Console| Some(Reverse((console.traffic.peek()?.at, position)));
     let mut turns: BinaryHeap<_> =
-        consoles.iter_mut().enumerate().filter_map(|(place, c)| turn(place, c)).collect();
+        consoles.iter_mut().enumerate().filter_map(|(position, c)| turn(position, c)).collect();
     let mut woke = 0;
-    while let Some(&Reverse((planned, place))) = turns.peek().filter(|_| !stage.is_over()) {
+    while let Some(&Reverse((planned, position))) = turns.peek().filter(|_| !run_state.is_over()) {
         let time = now();
         if time < origin + planned {
             timer.wait(Some((origin + planned).max(woke + SLOT).min(time + LONGEST_SLEEP)))?;
@@ -80,11 +81,11 @@ pub fn play(
             continue;
         }
         turns.pop();
-        let console = &mut consoles[place];
+        let console = &mut consoles[position];
         console.prepare(planned, &mut burst);
         console.send(&socket, origin, &mut burst, &mut load);
         load.lateness.record(console.stamp.at - planned);
-        turns.extend(turn(place, console));
+        turns.extend(turn(position, console));
     }
     Ok(load)
 }
@@ -95,45 +96,47 @@ impl<'a, 'peers> Console<'a, 'peers> {
         scenario: &Scenario,
         stream: usize,
         gateway: SocketAddr,
-        witness: Option<&'a Witness<'peers>>,
+        checker: Option<&'a SharedChecker<'peers>>,
     ) -> Self {
         let traffic = Traffic::new(scenario, stream).peekable();
         let payloads = Payloads::new(scenario, stream);
-        Self { gateway, traffic, payloads, sent: 0, witness, stamp: Stamp::default() }
+        Self { gateway, traffic, payloads, sent: 0, checker, stamp: Stamp::default() }
     }
 
     /// Writes the messages that are planned for this time.
     fn prepare(&mut self, planned: Nanos, burst: &mut Burst) {
-        burst.places.clear();
+        burst.positions.clear();
         while let Some(message) = self.traffic.next_if(|message| message.at == planned) {
-            let start = burst.places.last().map_or(0, |place| place.end);
-            let place = start..start + message.len;
-            burst.bytes.resize(burst.bytes.len().max(place.end), 0);
-            let index = self.sent + burst.places.len() as u64;
-            self.payloads.fill(index, &mut burst.bytes[place.clone()]);
-            burst.places.push(place);
+            let start = burst.positions.last().map_or(0, |position| position.end);
+            let position = start..start + message.len;
+            burst.bytes.resize(burst.bytes.len().max(position.end), 0);
+            let index = self.sent + burst.positions.len() as u64;
+            self.payloads.fill(index, &mut burst.bytes[position.clone()]);
+            burst.positions.push(position);
         }
     }
 
     /// Sends them back to back, in one call.
     fn send(&mut self, socket: &Socket, origin: Nanos, burst: &mut Burst, load: &mut Load) {
-        let Burst { bytes, places } = burst;
-        // Held until the call has returned, so that the checker hears of no delivery before its send.
-        let evidence = self.witness.map(Witness::lock);
+        let Burst { bytes, positions } = burst;
+        // Hold the lock until the call returns, so that the checker sees no delivery before its
+        // send.
+        let locked = self.checker.map(SharedChecker::lock);
         let at = now();
         self.stamp.at = at - origin;
-        if evidence.is_none() {
-            for (index, place) in (self.sent..).zip(&*places) {
-                self.stamp.lay(index, &mut bytes[place.clone()]);
+        if locked.is_none() {
+            for (index, position) in (self.sent..).zip(&*positions) {
+                self.stamp.apply(index, &mut bytes[position.clone()]);
             }
         }
-        let dropped = socket.send(places.iter().map(|place| (self.gateway, &bytes[place.clone()])));
+        let dropped =
+            socket.send(positions.iter().map(|position| (self.gateway, &bytes[position.clone()])));
         let by = now();
-        if let Some(mut evidence) = evidence {
-            evidence.sent(at..by, places.iter().map(Range::len));
+        if let Some(mut locked) = locked {
+            locked.sent(at..by, positions.iter().map(Range::len));
         }
         self.stamp.returned(by - origin);
-        self.sent += places.len() as u64;
+        self.sent += positions.len() as u64;
         load.drops += dropped as u64;
     }
 }

@@ -1,4 +1,5 @@
-//! The receiving applications: each reads a receiver's frames and shows them to its stream's judge.
+//! The receiving applications: each reads a receiver's frames and passes them to its stream's
+//! checker.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -7,17 +8,19 @@ use anyhow::{Context, Result};
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_io::{Inbox, Options, Poller, Socket, now};
 
-use super::stage::Stage;
-use super::witness::{Evidence, Witness};
+use super::run_state::RunState;
+use super::shared_checker::{LockedChecker, SharedChecker};
 use hawser_sim::checker::Seen;
 use hawser_sim::time::{MILLI, Nanos};
 
-/// How often the sockets are read. A hand-over's time is the kernel's, so this adds no delay.
+/// Interval between reads of the sockets. Delivery times come from kernel timestamps, so this adds
+/// no delay.
 const ROUND: Nanos = 4 * MILLI;
 
-/// What a host's cranes have been told so far. It is for showing progress, not for judging.
+/// Running totals for a host's cranes. They are only for showing progress; the checker does not use
+/// them.
 #[derive(Debug, Default)]
-pub struct Score {
+pub struct ProgressCounters {
     /// Streams that have had an epoch.
     pub up: AtomicU64,
     /// Messages handed over.
@@ -30,24 +33,28 @@ pub struct Score {
 pub struct Crane<'a, 'peers> {
     stream: usize,
     socket: Socket,
-    witness: &'a Witness<'peers>,
+    checker: &'a SharedChecker<'peers>,
     /// How far the receiver's clock is ahead of the host's.
     pub clock_ahead: Nanos,
     /// The epoch, and the number that comes next in it.
     next: Option<(u64, u64)>,
     /// The socket has overflowed since the last numbered frame.
-    blind: bool,
+    overflowed: bool,
 }
 
 /// Reads for these cranes, on this thread, until the run is over. Returns how many frames their
 /// sockets dropped.
-pub fn listen(mut cranes: Vec<Crane<'_, '_>>, stage: &Stage, score: &Score) -> Result<u64> {
+pub fn listen(
+    mut cranes: Vec<Crane<'_, '_>>,
+    run_state: &RunState,
+    counters: &ProgressCounters,
+) -> Result<u64> {
     let (mut timer, mut inbox, mut drops) = (Poller::new()?, Inbox::new()?, 0);
     loop {
-        // One more round after the end takes in all that was handed over before it.
-        let (began, last) = (now(), stage.is_over());
+        // One more round after the end reads everything that was delivered before it.
+        let (began, last) = (now(), run_state.is_over());
         for crane in &mut cranes {
-            drops += crane.drain(&mut inbox, score)?;
+            drops += crane.drain(&mut inbox, counters)?;
         }
         if last {
             return Ok(drops);
@@ -58,10 +65,10 @@ pub fn listen(mut cranes: Vec<Crane<'_, '_>>, stage: &Stage, score: &Score) -> R
 
 impl<'a, 'peers> Crane<'a, 'peers> {
     /// Opens the socket of the crane of `stream`.
-    pub fn new(stream: usize, home: Ipv4Addr, witness: &'a Witness<'peers>) -> Result<Self> {
+    pub fn new(stream: usize, home: Ipv4Addr, checker: &'a SharedChecker<'peers>) -> Result<Self> {
         let socket = Socket::bind((home, 0).into(), &Options::default())
             .with_context(|| format!("cannot open a socket for the crane of stream {stream}"))?;
-        Ok(Self { stream, socket, witness, clock_ahead: 0, next: None, blind: false })
+        Ok(Self { stream, socket, checker, clock_ahead: 0, next: None, overflowed: false })
     }
 
     /// Where its receiver is to send.
@@ -69,71 +76,78 @@ impl<'a, 'peers> Crane<'a, 'peers> {
         self.socket.local_addr()
     }
 
-    fn drain(&mut self, inbox: &mut Inbox, score: &Score) -> Result<u64> {
+    fn drain(&mut self, inbox: &mut Inbox, counters: &ProgressCounters) -> Result<u64> {
         let mut drops = 0;
         loop {
             self.socket.recv(inbox)?;
             drops += inbox.dropped();
-            let (mut evidence, mut delivered) = (self.witness.lock(), 0);
+            let (mut locked, mut delivered) = (self.checker.lock(), 0);
             for datagram in inbox.iter() {
-                self.blind |= datagram.dropped_before > 0;
+                self.overflowed |= datagram.dropped_before > 0;
                 let frame = Frame::parse(datagram.bytes)
                     .with_context(|| format!("the crane of stream {} got no frame", self.stream))?;
                 delivered += u64::from(matches!(frame.body, Body::Message { .. }));
-                self.show(&mut evidence, datagram.arrived, frame, score);
+                self.show(&mut locked, datagram.arrived, frame, counters);
             }
-            self.blind |= inbox.dropped_after() > 0;
-            score.delivered.fetch_add(delivered, Relaxed);
+            self.overflowed |= inbox.dropped_after() > 0;
+            counters.delivered.fetch_add(delivered, Relaxed);
             if inbox.is_drained() {
                 return Ok(drops);
             }
         }
     }
 
-    fn show(&mut self, evidence: &mut Evidence<'_>, at: Nanos, frame: Frame<'_>, score: &Score) {
+    fn show(
+        &mut self,
+        locked: &mut LockedChecker<'_>,
+        at: Nanos,
+        frame: Frame<'_>,
+        counters: &ProgressCounters,
+    ) {
         let epoch = frame.epoch.0;
         let seen = match frame.body {
             Body::Message { seq, valid_until, payload } => {
-                self.advance(evidence, at, epoch, seq.0, seq.0.saturating_add(1));
+                self.advance(locked, at, epoch, seq.0, seq.0.saturating_add(1));
                 let valid_until = valid_until.as_nanos().saturating_sub(self.clock_ahead);
                 Seen::Delivered { epoch, seq: seq.0, payload, valid_until }
             }
             Body::Lost(seqs) => {
-                self.advance(evidence, at, epoch, seqs.start.0, seqs.end.0);
-                score.lost.fetch_add(seqs.end.0 - seqs.start.0, Relaxed);
+                self.advance(locked, at, epoch, seqs.start.0, seqs.end.0);
+                counters.lost.fetch_add(seqs.end.0 - seqs.start.0, Relaxed);
                 Seen::Lost { epoch, seqs: seqs.start.0..seqs.end.0 }
             }
             Body::Late(seqs) => {
                 let late = (seqs.start.0..seqs.end.0).map(|seq| Seen::Late { epoch, seq });
-                return late.for_each(|seen| evidence.got(at, seen));
+                return late.for_each(|seen| locked.got(at, seen));
             }
             Body::NewEpoch => {
-                score.up.fetch_add(self.next.replace((epoch, 0)).is_none().into(), Relaxed);
+                counters.up.fetch_add(self.next.replace((epoch, 0)).is_none().into(), Relaxed);
                 Seen::NewEpoch { epoch }
             }
             Body::EpochEnded { next, .. } => {
-                self.advance(evidence, at, epoch, next.0, next.0);
+                self.advance(locked, at, epoch, next.0, next.0);
                 Seen::EpochEnded { epoch, next: next.0 }
             }
             Body::LinkDown => Seen::LinkDown,
             Body::LinkUp => Seen::LinkUp,
         };
-        evidence.got(at, seen);
+        locked.got(at, seen);
     }
 
-    /// Moves on to `end`. Numbers before `first` that this crane's own socket dropped are the lab's
-    /// fault: they count as missed and as the emulator's drops, but not as the transport's breach.
+    /// Advances the next expected number to `end`. If this crane's own socket dropped the numbers
+    /// before `first`, the lab is at fault: they count as missed and as the emulator's drops, but
+    /// not as a breach by the transport.
     fn advance(
         &mut self,
-        evidence: &mut Evidence<'_>,
+        locked: &mut LockedChecker<'_>,
         at: Nanos,
         epoch: u64,
         first: u64,
         end: u64,
     ) {
         let Some((_, next)) = self.next.as_mut().filter(|next| next.0 == epoch) else { return };
-        if std::mem::take(&mut self.blind) && *next < first {
-            evidence.got(at, Seen::Lost { epoch, seqs: *next..first });
+        if std::mem::take(&mut self.overflowed) && *next < first {
+            locked.got(at, Seen::Lost { epoch, seqs: *next..first });
         }
         *next = end;
     }

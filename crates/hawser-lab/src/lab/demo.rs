@@ -1,4 +1,4 @@
-//! A short built-in lab, told in words that need no knowledge of the transport.
+//! A short built-in lab, with output that needs no knowledge of the transport.
 
 use std::fmt;
 
@@ -14,7 +14,7 @@ emulated paths: fibre (8 ms), 5G (25 ms) and microwave (40 ms). Both radio paths
 packets, twenty at a time. Every packet is due within 60 ms. These are real processes and sockets.
 ";
 
-/// A run is put down to the machine when the emulation itself is this late.
+/// If the emulator itself runs this late, the demo says that the machine was too busy.
 const SPOILED_MS: f64 = 3.0;
 
 /// What the demo plays.

@@ -1,4 +1,4 @@
-//! Plays one host's share of a plan, from the first process to the record.
+//! Runs one host's part of a plan, from starting the processes to writing the record.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufReader;
@@ -12,29 +12,30 @@ use hawser_daemon::log::{Event, Line};
 use hawser_io::{Poller, now};
 use nix::unistd::Pid;
 
-use super::cluster::hearsay::Hearsay;
+use super::cluster::inferred_sends::InferredSendLog;
 use super::cluster::network::Network;
 use super::console::{self, Console};
-use super::crane::{self, Crane, Score};
-use super::crew::{self, Member};
-use super::plan::{Plan, Seat};
-use super::proxy::{Order, Proxy, Setup};
+use super::crane::{self, Crane, ProgressCounters};
+use super::layout::Layout;
+use super::plan::{Placement, Plan};
+use super::proxy::{Proxy, ProxyCommand, Setup};
 use super::record::Record;
-use super::site::Site;
-use super::stage::{self, Stage};
+use super::run_state::{self, RunState};
+use super::services::{self, Service};
+use super::shared_checker::SharedChecker;
 use super::usage::{Job, Reading, Ticks, Usage};
-use super::witness::Witness;
 use super::{Progress, Settings};
 use hawser_sim::checker::Checker;
 use hawser_sim::scenario::{End, Hop, Incident, PATIENCE, Process};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
-/// How often the host looks at its processes.
+/// Interval between checks that the processes are alive.
 const TICK: Nanos = 50 * MILLI;
-/// From when every stream is up until the start: time for the word to reach every thread.
+/// Delay between the last stream coming up and the start, so that every thread learns the start
+/// time.
 const LEAD: Nanos = 250 * MILLI;
-/// How long after the end the hosts of a cluster carry on, for the last losses to be numbered. They
-/// cannot ask one another.
+/// How long the hosts of a cluster continue after the end, so that the last losses are reported.
+/// They have no channel to agree on when to stop.
 const LINGER: Nanos = 3 * SECOND;
 /// The most readings of each process's memory.
 const READINGS: u64 = 60;
@@ -42,76 +43,76 @@ const READINGS: u64 = 60;
 /// What all of a host's threads share.
 struct Host<'a> {
     plan: &'a Plan,
-    site: &'a Site,
+    layout: &'a Layout,
     settings: &'a Settings,
     network: Option<&'a Network>,
-    /// Of the streams whose cranes are here.
-    witnesses: Vec<Witness<'a>>,
-    stage: &'a Stage,
-    score: Score,
-    notices: Mutex<Notices>,
+    /// One for each stream whose crane is on this host.
+    checkers: Vec<SharedChecker<'a>>,
+    run_state: &'a RunState,
+    counters: ProgressCounters,
+    log: Mutex<EndpointLog>,
 }
 
-/// What the endpoints have said on their standard output.
+/// What the endpoints have logged.
 #[derive(Default)]
-struct Notices {
+struct EndpointLog {
     senders_up: BTreeSet<usize>,
     alarms: BTreeMap<String, u64>,
 }
 
 /// A host's processes, which only its first thread starts and stops.
 struct Processes {
-    members: Vec<Member>,
+    services: Vec<Service>,
     proxies: Vec<Proxy>,
     timer: Poller,
 }
 
-/// Plays the share of the host at `seat`, or with none, everything.
+/// Runs the part of the host at `placement`, or the whole plan if that is `None`.
 pub fn play(
     plan: &Plan,
-    seat: Option<&Seat>,
+    placement: Option<&Placement>,
     settings: &Settings,
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Record> {
     plan.check()?;
-    seat.map_or(Ok(()), |seat| seat.check(plan))?;
+    placement.map_or(Ok(()), |placement| placement.check(plan))?;
     hawser_io::raise_file_limit()?;
-    let site = &Site::new(plan, seat)?;
-    let network = seat.map(|seat| Network::new(plan, seat)).transpose()?;
+    let layout = &Layout::new(plan, placement)?;
+    let network = placement.map(|placement| Network::new(plan, placement)).transpose()?;
     let network = network.as_ref();
-    let stage = &Stage::default();
-    let witnesses = witnesses(plan, site, stage, network);
-    let (score, notices) = Default::default();
-    let host = Host { plan, site, settings, network, witnesses, stage, score, notices };
+    let run_state = &RunState::default();
+    let checkers = checkers(plan, layout, run_state, network);
+    let (counters, log) = Default::default();
+    let host = Host { plan, layout, settings, network, checkers, run_state, counters, log };
 
-    let mut record = Record::new(plan.clone(), seat.cloned());
+    let mut record = Record::new(plan.clone(), placement.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
-    for (stream, witness) in site.streams(End::Receiver).zip(host.witnesses) {
-        let verdict = witness.finish(now());
+    for (stream, checker) in layout.streams(End::Receiver).zip(host.checkers) {
+        let verdict = checker.finish(now());
         record.stream_missed.insert(stream, verdict.missed_share());
         record.verdict.merge(&verdict);
     }
-    record.alarms = host.notices.into_inner()?.alarms;
+    record.alarms = host.log.into_inner()?.alarms;
     Ok(record)
 }
 
-fn witnesses<'a>(
+fn checkers<'a>(
     plan: &Plan,
-    site: &Site,
-    stage: &'a Stage,
+    layout: &Layout,
+    run_state: &'a RunState,
     network: Option<&'a Network>,
-) -> Vec<Witness<'a>> {
+) -> Vec<SharedChecker<'a>> {
     let (scenario, incidents) = (&plan.scenario, plan.incidents());
-    let witness = |stream| {
-        let afar = network.map(|network| {
+    let checker = |stream| {
+        let remote = network.map(|network| {
             let sender = Process::End { stream, end: End::Sender };
             let own = incidents.iter().filter(|incident| incident.process == sender);
             let own = own.map(|incident| (incident.at, incident.change)).collect();
-            (Hearsay::new(scenario, stream, own), network.centre_of(stream))
+            (InferredSendLog::new(scenario, stream, own), network.centre_of(stream))
         });
-        Witness::new(Checker::new(scenario, stream), stage, afar)
+        SharedChecker::new(Checker::new(scenario, stream), run_state, remote)
     };
-    site.streams(End::Receiver).map(witness).collect()
+    layout.streams(End::Receiver).map(checker).collect()
 }
 
 impl<'a> Host<'a> {
@@ -122,31 +123,33 @@ impl<'a> Host<'a> {
         record: &mut Record,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<()> {
-        let Self { plan, site, settings, stage, score, .. } = self;
-        let curtain = stage.curtain();
+        let Self { plan, layout, settings, run_state, counters, .. } = self;
+        let stop_guard = run_state.stop_guard();
         let prober = self.network.map(|network| network.prober(plan)).transpose()?;
-        let prober = prober.map(|prober| scope.spawn(|| prober.run(stage)));
+        let prober = prober.map(|prober| scope.spawn(|| prober.run(run_state)));
 
-        let cranes = site.streams(End::Receiver).zip(&self.witnesses);
-        let cranes = cranes.map(|(stream, witness)| Crane::new(stream, site.home, witness));
+        let cranes = layout.streams(End::Receiver).zip(&self.checkers);
+        let cranes = cranes.map(|(stream, checker)| Crane::new(stream, layout.home, checker));
         let mut cranes = cranes.collect::<Result<Vec<_>>>()?;
         let mut processes = self.prepare(&mut cranes)?;
         // An application does a third of the work of a transport's end, or less.
-        let threads = |end| settings.threads(plan.work(site.streams(end))).get().div_ceil(3);
-        let listen = |cranes| scope.spawn(|| crane::listen(cranes, stage, score));
-        let listeners =
-            Vec::from_iter(stage::deal(cranes, threads(End::Receiver)).into_iter().map(listen));
-        for member in &mut processes.members {
-            self.follow(scope, member.job, member.process.start()?);
+        let threads = |end| settings.threads(plan.work(layout.streams(end))).get().div_ceil(3);
+        let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
+        let listeners = Vec::from_iter(
+            run_state::round_robin(cranes, threads(End::Receiver)).into_iter().map(listen),
+        );
+        for service in &mut processes.services {
+            self.follow(scope, service.job, service.process.start()?);
         }
 
         let origin = self.await_start(&mut processes)?;
-        let consoles = site.streams(End::Sender).map(|stream| {
-            Console::new(&plan.scenario, stream, site.gateway(stream), self.witness(stream))
+        let consoles = layout.streams(End::Sender).map(|stream| {
+            Console::new(&plan.scenario, stream, layout.gateway(stream), self.checker(stream))
         });
         let play =
-            |consoles| scope.spawn(move || console::play(consoles, site.home, origin, stage));
-        let players = stage::deal(consoles.collect(), threads(End::Sender)).into_iter().map(play);
+            |consoles| scope.spawn(move || console::play(consoles, layout.home, origin, run_state));
+        let players =
+            run_state::round_robin(consoles.collect(), threads(End::Sender)).into_iter().map(play);
         let players = Vec::from_iter(players);
 
         self.wait_until(&mut processes, origin)?;
@@ -154,15 +157,15 @@ impl<'a> Host<'a> {
         let ticks = Ticks::now();
         record.usage = self.play_faults(scope, &mut processes, origin, progress)?;
         record.machine = ticks.since();
-        stage::join(players)?.iter().for_each(|load| record.load.merge(load));
+        run_state::join(players)?.iter().for_each(|load| record.load.merge(load));
         self.await_settling(&mut processes, origin)?;
 
         for proxy in &mut processes.proxies {
-            record.tally.merge(&proxy.finish()?);
+            record.proxy_stats.merge(&proxy.finish()?);
         }
-        drop((processes, curtain));
-        record.tally.drops += stage::join(listeners)?.iter().sum::<u64>();
-        if let (Some(network), Some(probes)) = (self.network, stage::join(prober)?.pop()) {
+        drop((processes, stop_guard));
+        record.proxy_stats.drops += run_state::join(listeners)?.iter().sum::<u64>();
+        if let (Some(network), Some(probes)) = (self.network, run_state::join(prober)?.pop()) {
             record.probes = network.label(probes);
         }
         Ok(())
@@ -170,20 +173,20 @@ impl<'a> Host<'a> {
 
     /// Starts the proxies, and prepares the endpoints and relays.
     fn prepare(&self, cranes: &mut [Crane<'_, 'a>]) -> Result<Processes> {
-        let Self { plan, site, settings, .. } = self;
-        let (mut members, mut proxies) = (crew::relays(plan, site, settings)?, Vec::new());
+        let Self { plan, layout, settings, .. } = self;
+        let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
         for (end, hop) in [(End::Receiver, Hop::Far), (End::Sender, Hop::Near)] {
-            if site.streams(end).is_empty() {
+            if layout.streams(end).is_empty() {
                 continue;
             }
-            let proxy = Proxy::start(&settings.program, &Setup::new(plan, site, settings, hop))?;
-            members.extend(crew::endpoints(plan, site, settings, end, &proxy, cranes)?);
+            let proxy = Proxy::start(&settings.program, &Setup::new(plan, layout, settings, hop))?;
+            services.extend(services::endpoints(plan, layout, settings, end, &proxy, cranes)?);
             proxies.push(proxy);
         }
-        Ok(Processes { members, proxies, timer: Poller::new()? })
+        Ok(Processes { services, proxies, timer: Poller::new()? })
     }
 
-    /// Settles when the scenario's clock starts, which is still ahead, and tells everyone.
+    /// Chooses the start time of the scenario's clock, and tells the threads and proxies.
     fn await_start(&self, processes: &mut Processes) -> Result<Nanos> {
         let origin = match self.network {
             Some(network) => network.origin,
@@ -196,12 +199,12 @@ impl<'a> Host<'a> {
                 now() + LEAD
             }
         };
-        self.stage.origin.get_or_init(|| origin);
-        processes.tell_proxies(&Order::Start(origin))?;
+        self.run_state.origin.get_or_init(|| origin);
+        processes.tell_proxies(&ProxyCommand::Start(origin))?;
         Ok(origin)
     }
 
-    /// Strikes and meters the processes until the scenario's end.
+    /// Injects the faults and measures the processes, until the scenario's end.
     fn play_faults<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
@@ -216,22 +219,22 @@ impl<'a> Host<'a> {
         for second in 1..=seconds {
             let elapsed = end.min(second * SECOND);
             while let Some(incident) = incidents.next_if(|incident| incident.at <= elapsed) {
-                self.strike(scope, processes, origin, incident)?;
+                self.inject(scope, processes, origin, incident)?;
             }
             self.wait_until(processes, origin + elapsed)?;
             if (seconds - second).is_multiple_of(seconds.div_ceil(READINGS)) {
                 usage.iter_mut().zip(processes.read()).for_each(|(usage, (_, r))| usage.add(r));
             }
             let [delivered, lost] =
-                [&self.score.delivered, &self.score.lost].map(|n| n.load(Relaxed));
+                [&self.counters.delivered, &self.counters.lost].map(|n| n.load(Relaxed));
             progress(Progress { elapsed, delivered, lost });
         }
-        incidents.try_for_each(|incident| self.strike(scope, processes, origin, incident))?;
+        incidents.try_for_each(|incident| self.inject(scope, processes, origin, incident))?;
         Ok(usage)
     }
 
-    /// Waits for an incident's time and brings it about, if its process is on this host.
-    fn strike<'scope>(
+    /// Waits for an incident's time and applies it, if its process is on this host.
+    fn inject<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         processes: &mut Processes,
@@ -239,16 +242,18 @@ impl<'a> Host<'a> {
         incident: Incident,
     ) -> Result<()> {
         self.wait_until(processes, origin + incident.at)?;
-        let Some(member) = crew::victim(&mut processes.members, &incident) else { return Ok(()) };
-        for &held in &member.holds {
+        let Some(service) = services::target_of(&mut processes.services, &incident) else {
+            return Ok(());
+        };
+        for &held in &service.targets {
             if let Process::End { stream, end } = held
-                && let Some(witness) = self.witness(stream)
+                && let Some(checker) = self.checker(stream)
             {
-                witness.lock().incident(now(), end, incident.change);
+                checker.lock().incident(now(), end, incident.change);
             }
         }
-        if let Some(output) = member.undergo(incident.change)? {
-            self.follow(scope, member.job, output);
+        if let Some(output) = service.apply(incident.change)? {
+            self.follow(scope, service.job, output);
         }
         Ok(())
     }
@@ -257,50 +262,48 @@ impl<'a> Host<'a> {
     fn await_settling(&self, processes: &mut Processes, origin: Nanos) -> Result<()> {
         let end = origin + self.plan.scenario.end();
         let give_up = end + if self.network.is_some() { LINGER } else { PATIENCE };
-        let settled = |witness: &Witness<'_>| witness.lock().is_settled(now());
+        let settled = |checker: &SharedChecker<'_>| checker.lock().is_settled(now());
         // A message that was handed over late has this long to be reported as such.
         self.wait_until(processes, end + LEAD)?;
-        while now() < give_up && (self.witnesses.is_empty() || !self.witnesses.iter().all(settled))
-        {
+        while now() < give_up && (self.checkers.is_empty() || !self.checkers.iter().all(settled)) {
             self.wait_until(processes, now() + TICK)?;
         }
         Ok(())
     }
 
-    /// Sleeps, but sees meanwhile that no process has died and that the proxies' discounts are right.
+    /// Sleeps until `time`. Meanwhile it checks that no process has died, and updates the proxies'
+    /// delay discounts.
     fn wait_until(&self, processes: &mut Processes, time: Nanos) -> Result<()> {
         while now() < time {
-            processes.members.iter_mut().try_for_each(|member| member.process.check())?;
+            processes.services.iter_mut().try_for_each(|service| service.process.check())?;
             processes.proxies.iter_mut().try_for_each(|proxy| proxy.process.check())?;
             if let Some(network) = self.network {
-                processes.tell_proxies(&Order::Discount(network.discounts()))?;
+                processes.tell_proxies(&ProxyCommand::Discount(network.discounts()))?;
             }
             processes.timer.wait(Some(time.min(now() + TICK)))?;
         }
         Ok(())
     }
 
-    /// Reads one life of a member's output, on a thread that ends with it.
+    /// Reads a service's log on a new thread, until the process exits.
     fn follow<'scope>(
         &'scope self,
         scope: &'scope Scope<'scope, '_>,
         job: Job,
         output: BufReader<ChildStdout>,
     ) {
-        scope.spawn(move || crew::lines(output).for_each(|line| self.hear(job, line)));
+        scope.spawn(move || services::lines(output).for_each(|line| self.hear(job, line)));
     }
 
     fn hear(&self, job: Job, line: Line) {
         let Some(stream) = line.stream.and_then(|name| name.parse().ok()) else { return };
-        match (line.event, self.witness(stream)) {
+        match (line.event, self.checker(stream)) {
             (Event::NewEpoch { .. }, _) if job == Job::Sender => {
-                self.notices().senders_up.insert(stream);
+                self.log().senders_up.insert(stream);
             }
-            (Event::Alarm { alarm, .. }, _) => {
-                *self.notices().alarms.entry(alarm).or_default() += 1
-            }
-            (Event::Refused { count, .. }, Some(witness)) => {
-                witness.lock().refused(now(), count);
+            (Event::Alarm { alarm, .. }, _) => *self.log().alarms.entry(alarm).or_default() += 1,
+            (Event::Refused { count, .. }, Some(checker)) => {
+                checker.lock().refused(now(), count);
             }
             _ => {}
         }
@@ -308,28 +311,28 @@ impl<'a> Host<'a> {
 
     /// How many of the ends here have yet to have an epoch.
     fn ends_down(&self) -> usize {
-        let ends = self.site.streams(End::Sender).len() + self.witnesses.len();
-        ends - self.notices().senders_up.len() - self.score.up.load(Relaxed) as usize
+        let ends = self.layout.streams(End::Sender).len() + self.checkers.len();
+        ends - self.log().senders_up.len() - self.counters.up.load(Relaxed) as usize
     }
 
-    fn notices(&self) -> MutexGuard<'_, Notices> {
-        self.notices.lock().expect("no thread panics while it takes a note")
+    fn log(&self) -> MutexGuard<'_, EndpointLog> {
+        self.log.lock().expect("no thread panics while it holds the log")
     }
 
-    fn witness(&self, stream: usize) -> Option<&Witness<'a>> {
-        self.witnesses.get(stream.checked_sub(self.site.streams(End::Receiver).start)?)
+    fn checker(&self, stream: usize) -> Option<&SharedChecker<'a>> {
+        self.checkers.get(stream.checked_sub(self.layout.streams(End::Receiver).start)?)
     }
 }
 
 impl Processes {
     /// A reading of every process, the lab's own included, always in the same order.
     fn read(&self) -> impl Iterator<Item = (Job, Reading)> {
-        let members = self.members.iter().map(|member| (member.job, member.process.reading()));
+        let services = self.services.iter().map(|service| (service.job, service.process.reading()));
         let proxies = self.proxies.iter().map(|proxy| (Job::Proxy, proxy.process.reading()));
-        members.chain(proxies).chain([(Job::Load, Reading::of(Pid::this()))])
+        services.chain(proxies).chain([(Job::Load, Reading::of(Pid::this()))])
     }
 
-    fn tell_proxies(&mut self, order: &Order) -> Result<()> {
-        self.proxies.iter_mut().try_for_each(|proxy| proxy.process.tell(order))
+    fn tell_proxies(&mut self, command: &ProxyCommand) -> Result<()> {
+        self.proxies.iter_mut().try_for_each(|proxy| proxy.process.tell(command))
     }
 }

@@ -1,7 +1,7 @@
 //! The real-process driver: it plays a scenario against the `hawser` program, over real sockets.
 //!
 //! ```text
-//!  console -> sender -> near proxy ===> relays ===> far proxy -> receiver -> crane and judge
+//!  console -> sender -> near proxy ===> relays ===> far proxy -> receiver -> crane, checker
 //!  \______ a centre's host _______/  a relay's host  \__________ a crane's host __________/
 //! ```
 //!
@@ -9,23 +9,23 @@
 //! lab on one machine is one host with every role. `docs/lab.md` says how to run both kinds.
 
 mod cluster;
+mod config_files;
 mod console;
 mod crane;
-mod crew;
 pub mod demo;
-pub mod guest;
+pub mod emulator;
 mod host;
-mod operator;
+mod layout;
+mod parent_guard;
 mod plan;
 pub(crate) mod process;
 mod proxy;
 mod record;
-mod site;
-mod stage;
+mod run_state;
+mod services;
+mod shared_checker;
 mod summary;
-mod tether;
 mod usage;
-mod witness;
 
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
@@ -33,29 +33,29 @@ use std::path::PathBuf;
 use std::thread;
 
 pub use self::host::play;
-pub use self::plan::{CentreRestart, Cluster, Plan, Resize, Role, Seat};
+pub use self::parent_guard::exec_guarded;
+pub use self::plan::{CentreRestart, Cluster, Placement, Plan, Resize, Role};
 pub use self::proxy::serve as serve_proxy;
 pub use self::record::Record;
 pub use self::summary::{JobUsage, NetworkSummary, Summary};
-pub use self::tether::tether;
 pub use self::usage::{Job, Machine};
 use hawser_sim::time::Nanos;
 
-/// How one host goes about its share. Hosts need not agree on this.
+/// One host's local settings. They may differ between hosts.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The `hawser` program.
     pub program: PathBuf,
-    /// A process gets a thread for each so many messages a second of the streams that it carries.
-    /// With none, that follows from how many cores there are to spare.
+    /// A process gets one thread for each this many messages a second. If `None`, the value is
+    /// derived from the number of cores.
     pub pps_per_thread: Option<f64>,
     /// Each endpoint runs in a time namespace of its own, with its own monotonic clock.
     pub own_clocks: bool,
 }
 
 impl Settings {
-    /// At the least, a thread takes short turns and adds next to no delay. At the most it is cheaper
-    /// for each message, and still well under a core, so that it has room for bursts.
+    /// At the lower limit a thread adds almost no delay. At the upper limit it costs less for each
+    /// message, and still uses well under one core, which leaves room for bursts.
     const PPS_PER_THREAD: RangeInclusive<f64> = 16_000.0..=50_000.0;
 
     /// The defaults, for this `hawser` program.
@@ -74,7 +74,7 @@ impl Settings {
     }
 }
 
-/// How a run stands, told once a second.
+/// A run's progress, reported once a second.
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
     /// The scenario's time.

@@ -98,9 +98,10 @@ impl Plan {
                 "the centre must be killed and restarted within the {} s of traffic",
                 scenario.seconds
             );
-            let strikes = |i: &Incident| matches!(i.process, Process::End { end: End::Sender, .. });
+            let hits_sender =
+                |i: &Incident| matches!(i.process, Process::End { end: End::Sender, .. });
             ensure!(
-                !scenario.incidents().iter().any(strikes),
+                !scenario.incidents().iter().any(hits_sender),
                 "a centre cannot be restarted in a scenario that also kills or pauses senders"
             );
         }
@@ -171,9 +172,9 @@ pub struct Cluster {
     pub hosts: [Vec<SocketAddr>; 3],
 }
 
-/// One host's place in a cluster.
+/// One host's role and index in a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Seat {
+pub struct Placement {
     /// The same for every host.
     pub cluster: Cluster,
     /// What this one does.
@@ -188,8 +189,8 @@ impl Cluster {
         &self.hosts[role as usize]
     }
 
-    /// The streams, or the places in [`Plan::relays`], that one host holds. Blocks keep a crane's
-    /// host to few centres, and a relay's host to few paths.
+    /// The streams, or the indices into [`Plan::relays`], that one host runs. With contiguous
+    /// blocks, a crane's host talks to few centres, and a relay's host serves few paths.
     pub(super) fn share(&self, plan: &Plan, role: Role, index: usize) -> Range<usize> {
         let total = match role {
             Role::Relay => plan.relays().len(),
@@ -200,12 +201,13 @@ impl Cluster {
 
     /// The host of `role` that holds each stream, or each of [`Plan::relays`], and its place there.
     pub(super) fn holders(&self, plan: &Plan, role: Role) -> Vec<(usize, usize)> {
-        let places = |host| (0..self.share(plan, role, host).len()).map(move |place| (host, place));
-        (0..self.hosts(role).len()).flat_map(places).collect()
+        let positions =
+            |host| (0..self.share(plan, role, host).len()).map(move |position| (host, position));
+        (0..self.hosts(role).len()).flat_map(positions).collect()
     }
 }
 
-impl Seat {
+impl Placement {
     /// Checks that the hosts can share `plan` out.
     pub(super) fn check(&self, plan: &Plan) -> Result<()> {
         let Self { cluster, role, index } = self;

@@ -1,4 +1,4 @@
-//! One child of the lab, through all of its lives: starting, signalling and metering it.
+//! A child process of the lab: starting, restarting, signalling and measuring it.
 
 use std::fs::File;
 use std::io::{BufReader, Write};
@@ -13,12 +13,13 @@ use nix::unistd::Pid;
 
 use super::usage::Reading;
 
-/// Returns a command that runs `program`, which is `hawser`, tied to the life of the calling thread.
-fn tethered(program: &Path, clock_ahead_s: Option<u64>) -> Command {
+/// Returns a command that runs `program`, which is `hawser`, and is killed when the calling thread
+/// ends.
+fn guarded(program: &Path, clock_ahead_s: Option<u64>) -> Command {
     let mut command = Command::new(program);
-    command.args(["lab", "tether", "--parent", &process::id().to_string()]);
+    command.args(["lab", "guard", "--parent", &process::id().to_string()]);
     command.args(clock_ahead_s.map(|seconds| format!("--clock-ahead-s={seconds}")));
-    // In a group of its own, it does not hear the terminal's Ctrl-C and start a shutdown of its own.
+    // In its own process group, it does not get the terminal's Ctrl-C and shut down by itself.
     command.arg("--").process_group(0).stdout(Stdio::piped());
     command
 }
@@ -28,7 +29,7 @@ pub struct Process {
     name: String,
     command: Command,
     child: Option<Child>,
-    /// What its earlier lives used.
+    /// What it used before its last restart.
     earlier: Reading,
 }
 
@@ -43,25 +44,25 @@ impl Process {
     ) -> Result<Self> {
         let mut file = File::from(memfd_create("config", MFdFlags::MFD_CLOEXEC)?);
         file.write_all(config.as_bytes())?;
-        let mut command = tethered(program, clock_ahead_s);
+        let mut command = guarded(program, clock_ahead_s);
         command.args([service, "/dev/stdin"]).stdin(file);
         Ok(Self { name, command, child: None, earlier: Reading::default() })
     }
 
-    /// Prepares `hawser lab proxy`, which is told things through [`tell`](Self::tell).
+    /// Prepares `hawser lab proxy`, which takes commands through [`tell`](Self::tell).
     pub fn proxy(program: &Path) -> Self {
         Self::assistant(program, "the proxy", ["lab", "proxy"])
     }
 
     /// Prepares `hawser ARGUMENTS`, likewise.
     pub fn assistant(program: &Path, name: &str, arguments: [&str; 2]) -> Self {
-        let mut command = tethered(program, None);
+        let mut command = guarded(program, None);
         command.args(arguments).stdin(Stdio::piped());
         Self { name: name.into(), command, child: None, earlier: Reading::default() }
     }
 
     /// Discards its standard error.
-    pub fn hush(&mut self) {
+    pub fn discard_stderr(&mut self) {
         self.command.stderr(Stdio::null());
     }
 
@@ -109,7 +110,7 @@ impl Process {
         Ok(())
     }
 
-    /// What it has used, over all of its lives.
+    /// What it has used, including before any restarts.
     pub fn reading(&self) -> Reading {
         let life = self.pid().map(Reading::of).unwrap_or_default();
         let peak_kib = life.peak_kib.max(self.earlier.peak_kib);

@@ -1,4 +1,4 @@
-//! What one host found, and the file that takes it to the merge.
+//! One host's results, and the file that carries them to `hawser lab merge`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,26 +13,26 @@ use serde::{Deserialize, Serialize};
 
 use super::cluster::probe::Probes;
 use super::console::Load;
-use super::plan::{Plan, Role, Seat};
-use super::proxy::Tally;
+use super::plan::{Placement, Plan, Role};
+use super::proxy::ProxyStats;
 use super::usage::{Machine, Usage};
 use hawser_sim::checker::Verdict;
 use hawser_sim::scenario::Scenario;
 
 const SUFFIX: &str = ".record.json.gz";
 
-/// One host's findings. Streams are judged where they end, so this holds sums and no messages, and
-/// its size depends neither on the traffic nor on the length of the run.
+/// One host's results. Each stream is checked at its receiving host, so this holds only totals. Its
+/// size does not depend on the traffic or on the length of the run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub(super) plan: Plan,
-    pub(super) seat: Option<Seat>,
+    pub(super) placement: Option<Placement>,
     /// On the streams whose cranes were here.
     pub(super) verdict: Verdict,
     /// The share that each of them missed.
     pub(super) stream_missed: BTreeMap<usize, f64>,
     pub(super) load: Load,
-    pub(super) tally: Tally,
+    pub(super) proxy_stats: ProxyStats,
     pub(super) usage: Vec<Usage>,
     pub(super) machine: Machine,
     /// By the role and index of the peer.
@@ -47,14 +47,14 @@ impl Record {
         &self.plan.scenario
     }
 
-    pub(super) fn new(plan: Plan, seat: Option<Seat>) -> Self {
+    pub(super) fn new(plan: Plan, placement: Option<Placement>) -> Self {
         Self {
             plan,
-            seat,
+            placement,
             verdict: Verdict::default(),
             stream_missed: BTreeMap::new(),
             load: Load::default(),
-            tally: Tally::default(),
+            proxy_stats: ProxyStats::default(),
             usage: Vec::new(),
             machine: Machine::default(),
             probes: Vec::new(),
@@ -65,7 +65,9 @@ impl Record {
 
     /// Its host's name, such as `crane-3`.
     pub(super) fn host(&self) -> String {
-        self.seat.as_ref().map_or("lab".into(), |seat| format!("{}-{}", seat.role, seat.index))
+        self.placement
+            .as_ref()
+            .map_or("lab".into(), |placement| format!("{}-{}", placement.role, placement.index))
     }
 
     /// Writes it into `folder`, under its host's name, and returns the file.

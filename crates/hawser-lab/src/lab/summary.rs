@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::cluster::probe::{Probes, STALL};
 use super::console::Load;
 use super::plan::{Cluster, Plan, Role};
-use super::proxy::Tally;
+use super::proxy::ProxyStats;
 use super::record::Record;
 use super::usage::{Job, Machine, Usage};
 use hawser_sim::checker::Verdict;
@@ -101,9 +101,9 @@ impl Summary {
         let first = records.first().context("there are no records")?;
         let (plan, scenario) = (&first.plan, &first.plan.scenario);
         fn cluster(record: &Record) -> Option<&Cluster> {
-            record.seat.as_ref().map(|seat| &seat.cluster)
+            record.placement.as_ref().map(|placement| &placement.cluster)
         }
-        let (mut verdict, mut tally, mut load) = <(Verdict, Tally, Load)>::default();
+        let (mut verdict, mut proxy_stats, mut load) = <(Verdict, ProxyStats, Load)>::default();
         let (mut usage, mut alarms) = (BTreeMap::<_, JobUsage>::new(), BTreeMap::new());
         for record in records {
             ensure!(
@@ -111,7 +111,7 @@ impl Summary {
                 "the records are of different runs, or the hosts were given different options"
             );
             verdict.merge(&record.verdict);
-            tally.merge(&record.tally);
+            proxy_stats.merge(&record.proxy_stats);
             load.merge(&record.load);
             record.usage.iter().for_each(|u| usage.entry(u.job).or_default().add(u, plan));
             for (alarm, count) in &record.alarms {
@@ -119,7 +119,7 @@ impl Summary {
             }
         }
 
-        let mut report = Report::new(scenario, &verdict, &tally.wire);
+        let mut report = Report::new(scenario, &verdict, &proxy_stats.wire);
         if let down @ 1.. = records.iter().map(|record| record.ends_down_at_start).sum::<usize>() {
             report.fail(format!("{down} ends were not up at the start; give a later --start"));
         }
@@ -136,16 +136,16 @@ impl Summary {
                 .collect(),
             usage,
             machines: records.iter().map(|record| (record.host(), record.machine)).collect(),
-            relay_load: relay_load(plan, &tally),
+            relay_load: relay_load(plan, &proxy_stats),
             alarms,
-            emulator_late_p99_ms: as_millis(tally.lateness.quantile(0.99)),
-            emulator_late_max_ms: as_millis(tally.lateness.quantile(1.0)),
-            emulator_stalls_ms: tally
+            emulator_late_p99_ms: as_millis(proxy_stats.lateness.quantile(0.99)),
+            emulator_late_max_ms: as_millis(proxy_stats.lateness.quantile(1.0)),
+            emulator_stalls_ms: proxy_stats
                 .stalls
                 .iter()
                 .map(|(&s, &late)| (s, as_millis(late)))
                 .collect(),
-            emulator_drops: tally.drops + load.drops,
+            emulator_drops: proxy_stats.drops + load.drops,
             load_late_p99_ms: as_millis(load.lateness.quantile(0.99)),
             network: network.transpose()?,
             report,
@@ -167,9 +167,9 @@ fn missed_by_second(report: &Report) -> BTreeMap<u64, u64> {
     seconds
 }
 
-fn relay_load(plan: &Plan, tally: &Tally) -> BTreeMap<String, Vec<u64>> {
+fn relay_load(plan: &Plan, proxy_stats: &ProxyStats) -> BTreeMap<String, Vec<u64>> {
     let pools = plan.scenario.paths.iter().enumerate().map(|(index, path)| {
-        let mut counts = tally.relayed.get(index).cloned().unwrap_or_default();
+        let mut counts = proxy_stats.relayed.get(index).cloned().unwrap_or_default();
         counts.resize(path.relays, 0);
         counts.sort_unstable();
         let rate = |count| (count as f64 / plan.scenario.seconds) as u64;
@@ -186,8 +186,8 @@ impl JobUsage {
         self.cores += cores;
         self.most_cores = self.most_cores.max(cores);
         self.peak_rss_mib += mib(usage.peak_kib);
-        for (place, &kib) in usage.resident_kib.iter().enumerate() {
-            *slot(&mut self.rss_mib, place) += mib(kib);
+        for (position, &kib) in usage.resident_kib.iter().enumerate() {
+            *slot(&mut self.rss_mib, position) += mib(kib);
         }
     }
 }
@@ -196,12 +196,14 @@ impl NetworkSummary {
     /// Also fails `report` if some streams cannot have been judged properly. A relay's host may be
     /// missing: it judges nothing, and losing one is a fault worth playing.
     fn new(cluster: &Cluster, records: &[Record], report: &mut Report) -> Result<Self> {
-        let seats = records.iter().filter_map(|record| record.seat.as_ref());
-        let seats: Vec<_> = seats.map(|seat| (seat.role, seat.index)).collect();
+        let placements = records.iter().filter_map(|record| record.placement.as_ref());
+        let placements: Vec<_> =
+            placements.map(|placement| (placement.role, placement.index)).collect();
         let mut missing_hosts = Vec::new();
         for role in Role::ALL {
             for index in 0..cluster.hosts(role).len() {
-                let count = seats.iter().filter(|&&seat| seat == (role, index)).count();
+                let count =
+                    placements.iter().filter(|&&placement| placement == (role, index)).count();
                 ensure!(count <= 1, "there are {count} records of {role} host {index}");
                 missing_hosts.extend((count == 0).then(|| format!("{role}-{index}")));
                 if count == 0 && role != Role::Relay {
@@ -212,7 +214,7 @@ impl NetworkSummary {
 
         let probes = records.iter().flat_map(|record| &record.probes);
         let probes: Vec<_> =
-            probes.filter(|&&(role, host, _)| seats.contains(&(role, host))).collect();
+            probes.filter(|&&(role, host, _)| placements.contains(&(role, host))).collect();
         let clocks = probes.iter().filter(|(role, ..)| *role == Role::Centre);
         if let Some((_, host, _)) = clocks.clone().find(|(.., probes)| probes.answered == 0) {
             report.fail(format!("centre host {host} answered no probe, so its clock is unknown"));

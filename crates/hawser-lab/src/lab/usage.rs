@@ -1,4 +1,4 @@
-//! The CPU time and memory that the lab's processes use, as the kernel tells it.
+//! The CPU time and memory that the lab's processes use, from the kernel's accounting.
 
 use std::time::Duration;
 use std::{fmt, fs};
@@ -38,7 +38,7 @@ impl fmt::Display for Job {
     }
 }
 
-/// One look at a process.
+/// One measurement of a process.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Reading {
     /// User and system time so far.
@@ -101,7 +101,7 @@ pub struct Ticks {
     stolen: u64,
 }
 
-/// How a whole machine fared while the traffic ran, as shares of all its processors' time.
+/// A whole machine's CPU use while the traffic ran, as fractions of all its processors' time.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Machine {
     /// Spent on anything, the lab or not.

@@ -78,7 +78,7 @@ fn prepare_relay(program: &Path, options: &Options, secret: PoolSecret) -> Resul
     let mut relay = Process::service(program, "the relay".into(), "relay", &to_toml(&file)?, None)?;
     if options.recode_all {
         // It would warn that this is only for sizing a relay.
-        relay.hush();
+        relay.discard_stderr();
     }
     Ok(relay)
 }

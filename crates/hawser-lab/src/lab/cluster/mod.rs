@@ -1,9 +1,10 @@
-//! What a lab needs only when it spans machines, whose clocks differ and which cannot ask one another.
+//! What a lab needs only when it spans machines, which have different clocks and no control
+//! channel.
 //!
-//! Each host [`probe`]s its peers, and so has a view of the real [`network`]. A console's messages
-//! carry a [`stamp`], from which the checker at the crane learns of the sends by [`hearsay`].
+//! Each host [`probe`]s its peers to measure the real [`network`]. A console's messages carry a
+//! [`stamp`], from which the crane's host reconstructs the [`inferred_sends`].
 
-pub mod hearsay;
+pub mod inferred_sends;
 pub mod network;
 pub mod probe;
 pub mod stamp;

@@ -1,11 +1,11 @@
-//! What one host of a cluster knows of the others: whom it probes, and what it makes of the answers.
+//! One host's view of the other hosts: which ones it probes, and the delays that it derives.
 
 use anyhow::{Context, Result};
 use hawser_io::{Options, Socket, now, wall_offset};
 
 use super::probe::{Peer, Prober, Probes};
-use crate::lab::plan::{Plan, Role, Seat};
-use crate::lab::site::anywhere;
+use crate::lab::layout::anywhere;
+use crate::lab::plan::{Placement, Plan, Role};
 use hawser_sim::time::{Nanos, SECOND};
 
 /// One host's view of the real network.
@@ -13,7 +13,7 @@ use hawser_sim::time::{Nanos, SECOND};
 pub struct Network {
     /// The cluster's start time, on this host's monotonic clock.
     pub origin: Nanos,
-    seat: Seat,
+    placement: Placement,
     /// An end's host probes every relay's host, and a crane's also those of its streams' consoles.
     peers: Vec<Peer>,
     /// The role and index of each.
@@ -25,9 +25,9 @@ pub struct Network {
 }
 
 impl Network {
-    /// The view from `seat`.
-    pub fn new(plan: &Plan, seat: &Seat) -> Result<Self> {
-        let cluster = &seat.cluster;
+    /// The view from `placement`.
+    pub fn new(plan: &Plan, placement: &Placement) -> Result<Self> {
+        let cluster = &placement.cluster;
         let origin = cluster.start.saturating_mul(SECOND).checked_sub_signed(wall_offset());
         let origin = origin.filter(|&origin| origin > now());
         let origin = origin.context("the start time has passed; give a later --start")?;
@@ -38,24 +38,24 @@ impl Network {
         let mut names = Vec::new();
         for ((path, _), host) in plan.relays().into_iter().zip(hosts(Role::Relay)) {
             relay_hosts[path].push(host);
-            names.extend((seat.role != Role::Relay).then_some((Role::Relay, host)));
+            names.extend((placement.role != Role::Relay).then_some((Role::Relay, host)));
         }
-        if seat.role == Role::Crane {
-            let streams = cluster.share(plan, Role::Crane, seat.index);
+        if placement.role == Role::Crane {
+            let streams = cluster.share(plan, Role::Crane, placement.index);
             names.extend(streams.map(|stream| (Role::Centre, centre_hosts[stream])));
         }
         names.dedup();
         let peers =
             names.iter().map(|&(role, host)| Peer::new(cluster.hosts(role)[host])).collect();
-        Ok(Self { origin, seat: seat.clone(), peers, names, relay_hosts, centre_hosts })
+        Ok(Self { origin, placement: placement.clone(), peers, names, relay_hosts, centre_hosts })
     }
 
     /// Opens this host's first port, for probes.
     pub fn prober(&self, plan: &Plan) -> Result<Prober<'_>> {
-        let address = anywhere(self.seat.address().port());
+        let address = anywhere(self.placement.address().port());
         let socket = Socket::bind(address, &Options::default())
             .with_context(|| format!("cannot open {address} for probes"))?;
-        let (run, length) = (self.seat.cluster.start, plan.scenario.traffic_end());
+        let (run, length) = (self.placement.cluster.start, plan.scenario.traffic_end());
         Ok(Prober::new(socket, &self.peers, run, self.origin, length))
     }
 
@@ -66,9 +66,9 @@ impl Network {
 
     /// What to take out of the emulated delay to each relay, by path.
     ///
-    /// A round trip does not show how it is split, and taking too much would make a path quicker
-    /// than the least delay that the transport was told. So this takes 40% of the quickest round
-    /// trip yet seen, which is safe unless the two ways differ by more than half.
+    /// An RTT does not show how it is split between the directions. Subtracting too much would make
+    /// a path faster than its configured `min_delay`. So this subtracts 40% of the lowest RTT,
+    /// which is safe unless one direction takes over 1.5 times as long as the other.
     pub fn discounts(&self) -> Vec<Vec<Nanos>> {
         let discount = |&host| {
             let round_trip = self.peer(Role::Relay, host).and_then(Peer::least_round_trip);
@@ -83,6 +83,9 @@ impl Network {
     }
 
     fn peer(&self, role: Role, host: usize) -> Option<&Peer> {
-        self.names.iter().position(|&name| name == (role, host)).map(|place| &self.peers[place])
+        self.names
+            .iter()
+            .position(|&name| name == (role, host))
+            .map(|position| &self.peers[position])
     }
 }

@@ -1,5 +1,5 @@
-//! Measures what lies between the hosts of a lab: the real network's delay, loss and stalls, and
-//! the distance between their clocks. Probes carry times and nothing else.
+//! Measures the real network between a lab's hosts (delay, loss and stalls), and the offsets
+//! between their clocks.
 
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -9,19 +9,19 @@ use anyhow::Result;
 use hawser_io::{Inbox, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
-use crate::lab::stage::Stage;
+use crate::lab::run_state::RunState;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// The time between one host's probes, which go to its peers in turn.
 const PERIOD: Nanos = 2 * MILLI;
-/// Whatever takes this much longer than it should has met a stall.
+/// An extra delay above this counts as a stall.
 pub const STALL: Nanos = 5 * MILLI;
 /// A probe that is not answered within this time is lost.
-const PATIENCE: Nanos = SECOND;
+const PROBE_TIMEOUT: Nanos = SECOND;
 /// Two clocks are taken to drift apart by at most one part in this many.
 const DRIFT: u64 = 10_000;
-/// The quickest round trip means little until this many have been seen, for a route's first packets
-/// are often slow.
+/// The lowest RTT is used only after this many samples, because the first packets on a route are
+/// often slow.
 const SETTLED_AFTER: u64 = 16;
 
 /// What is known of one peer so far. The prober writes it, and any thread may read it.
@@ -44,7 +44,7 @@ impl Peer {
     /// A peer whose clock is known exactly.
     #[cfg(test)]
     pub fn ahead_by(ahead: i64) -> Self {
-        Self { ahead: ahead.into(), ..Self::new(crate::lab::site::anywhere(0)) }
+        Self { ahead: ahead.into(), ..Self::new(crate::lab::layout::anywhere(0)) }
     }
 
     /// The quickest round trip, once there have been enough to go by.
@@ -82,7 +82,7 @@ pub struct Probes {
     pub clock_error: Nanos,
 }
 
-/// A question or its answer. Times are since the start of the traffic, on the writer's clock.
+/// A probe or its reply. Times are since the start of the traffic, on the writer's clock.
 #[derive(Clone, Copy)]
 struct Probe {
     /// The common start time, which tells this run's probes from any other's.
@@ -138,11 +138,11 @@ impl<'a> Prober<'a> {
     }
 
     /// Runs until the run is over, and returns what the probes to each peer met.
-    pub fn run(mut self, stage: &Stage) -> Result<Vec<Probes>> {
+    pub fn run(mut self, run_state: &RunState) -> Result<Vec<Probes>> {
         let (mut poller, mut inbox) = (Poller::new()?, Inbox::new()?);
         poller.add(&self.socket, 0)?;
         let (mut turns, mut next) = ((0..self.peers.len()).cycle(), now());
-        while !stage.is_over() {
+        while !run_state.is_over() {
             if now() >= next {
                 next = now() + PERIOD;
                 if let Some(peer) = turns.next() {
@@ -167,11 +167,11 @@ impl<'a> Prober<'a> {
         Ok(self.peers.into_iter().map(|(_, _, probes)| probes).collect())
     }
 
-    fn ask(&mut self, place: usize) {
+    fn ask(&mut self, position: usize) {
         let asked = self.since_start(now());
         let counted = self.is_counted(asked);
-        let (peer, best, probes) = &mut self.peers[place];
-        Probe { run: self.run, peer: place as i64, asked, heard: 0, answered: 0 }
+        let (peer, best, probes) = &mut self.peers[position];
+        Probe { run: self.run, peer: position as i64, asked, heard: 0, answered: 0 }
             .send(&self.socket, peer.address);
         let error = best.map_or(0, |best| best.error_at(asked));
         peer.clock_error.store(error, Relaxed);
@@ -189,7 +189,7 @@ impl<'a> Prober<'a> {
         let there = probe.heard.wrapping_sub(probe.asked);
         let back = arrived.wrapping_sub(probe.answered);
         let round_trip = there.wrapping_add(back).cast_unsigned();
-        if round_trip > PATIENCE {
+        if round_trip > PROBE_TIMEOUT {
             return;
         }
         let least = peer.least_round_trip.fetch_min(round_trip, Relaxed).min(round_trip);
@@ -229,16 +229,17 @@ mod tests {
     fn the_distance_between_two_clocks_is_found_within_the_stated_error() {
         let bind = || Socket::bind(hawser_testkit::reserve_address(), &Options::default()).unwrap();
         let (ours, theirs) = (bind(), bind());
-        let (peers, stage) = ([Peer::new(theirs.local_addr())], Stage::default());
+        let (peers, run_state) = ([Peer::new(theirs.local_addr())], RunState::default());
         let (start, ahead) = (now(), 700 * MILLI);
         let probes = thread::scope(|scope| {
-            scope.spawn(|| Prober::new(theirs, &[], 1, start - ahead, 0).run(&stage));
-            let asker = scope.spawn(|| Prober::new(ours, &peers, 1, start, u64::MAX).run(&stage));
+            scope.spawn(|| Prober::new(theirs, &[], 1, start - ahead, 0).run(&run_state));
+            let asker =
+                scope.spawn(|| Prober::new(ours, &peers, 1, start, u64::MAX).run(&run_state));
             while peers[0].least_round_trip().is_none() && now() < start + 20 * SECOND {
                 thread::yield_now();
             }
             thread::sleep(Duration::from_millis(300));
-            drop(stage.curtain());
+            drop(run_state.stop_guard());
             asker.join().unwrap().unwrap()[0]
         });
         assert!((1..=probes.sent).contains(&probes.answered), "{probes:?}");

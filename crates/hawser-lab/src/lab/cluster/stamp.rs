@@ -1,7 +1,7 @@
-//! Times that a message carries to a checker on another host.
+//! Send times that a message carries to a checker on another host.
 //!
-//! A stamp is laid over three words of the payload by exclusive or, with a check of its own. Lifting
-//! it off again leaves the plain payload, so every byte is still checked.
+//! A stamp and its checksum are XORed into three words of the payload. Removing the stamp restores
+//! the original payload, so every byte is still checked.
 
 use hawser_sim::payload::Payloads;
 use hawser_sim::seed::Seed;
@@ -19,19 +19,19 @@ pub struct Stamp {
 }
 
 impl Stamp {
-    /// Lays the stamp over message `index`, which has at least 32 bytes.
-    pub fn lay(self, index: u64, message: &mut [u8]) {
+    /// XORs the stamp into message `index`, which has at least 32 bytes.
+    pub fn apply(self, index: u64, message: &mut [u8]) {
         let check =
             Seed(index).child(self.at).child(self.previous_by).child(self.slowest_us.into());
         let words = [self.at, self.previous_by, check.0 << 32 | u64::from(self.slowest_us)];
-        for (place, word) in message[8..32].as_chunks_mut().0.iter_mut().zip(words) {
-            *place = (u64::from_le_bytes(*place) ^ word).to_le_bytes();
+        for (position, word) in message[8..32].as_chunks_mut().0.iter_mut().zip(words) {
+            *position = (u64::from_le_bytes(*position) ^ word).to_le_bytes();
         }
     }
 
-    /// Takes the stamp off, and returns it with the message's index. If the message is damaged, so
-    /// that it has no true stamp, it is left wrong.
-    pub fn lift(payloads: &Payloads, message: &mut [u8]) -> Option<(u64, Self)> {
+    /// Removes the stamp, and returns it with the message's index. A corrupted message has no valid
+    /// stamp, and stays corrupted.
+    pub fn remove(payloads: &Payloads, message: &mut [u8]) -> Option<(u64, Self)> {
         let index = payloads.index(message)?;
         let head = message.first_chunk_mut::<32>()?;
         let mut plain = [0; 32];
@@ -40,11 +40,11 @@ impl Stamp {
             u64::from_le_bytes(head.as_chunks().0[n]) ^ u64::from_le_bytes(plain.as_chunks().0[n])
         };
         let stamp = Self { at: word(1), previous_by: word(2), slowest_us: word(3) as u32 };
-        stamp.lay(index, head);
+        stamp.apply(index, head);
         (*head == plain).then_some((index, stamp))
     }
 
-    /// Takes note that the send that this stamped had returned `by` then.
+    /// Records that the send with this stamp had returned `by` this time.
     pub fn returned(&mut self, by: Nanos) {
         let took = (by - self.at).div_ceil(1_000).try_into().unwrap_or(u32::MAX);
         self.slowest_us = self.slowest_us.max(took);

@@ -1,8 +1,9 @@
 //! The process that emulates one hop of every path, for the streams that have an end on its host.
 //!
-//! The lab speaks to it in lines of JSON: a [`Setup`], answered by the ports, and then [`Order`]s.
+//! The lab controls it with lines of JSON: a [`Setup`], which is answered with the ports, and then
+//! [`ProxyCommand`]s.
 
-mod lane;
+mod hop;
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
@@ -18,22 +19,22 @@ use hawser_io::{Inbox, Poller, Tempo, now};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use self::lane::{Departures, Lane};
+use self::hop::{Departures, EmulatedHop};
 use super::Settings;
 use super::cluster::probe::STALL;
+use super::layout::Layout;
 use super::plan::Plan;
 use super::process::Process;
-use super::site::Site;
-use super::stage::{self, Stage};
+use super::run_state::{self, RunState};
 use hawser_sim::histogram::{Histogram, slot};
 use hawser_sim::link::{Bottlenecks, Wire};
 use hawser_sim::scenario::{End, Hop, Scenario};
 use hawser_sim::time::Nanos;
 
-/// A thread goes round its lanes at most this often, so that it works in batches. Datagrams leave
-/// up to this much late, and never early.
+/// A thread serves its hops at most this often, so that it works in batches. Datagrams leave up to
+/// this much late, and never early.
 const SLOT: Nanos = 250_000;
-/// The same for a busy thread. Otherwise the proxies cost more than all that they are there to test.
+/// The same for a busy thread. Otherwise the proxies use more CPU than the processes under test.
 const BUSY_SLOT: Nanos = 750_000;
 
 /// What a proxy is to emulate.
@@ -51,45 +52,45 @@ pub struct Setup {
     pub pools: Vec<Vec<SocketAddr>>,
     /// The first of its ports; with none, it takes any.
     pub first_port: Option<u16>,
-    /// How many threads share the lanes.
+    /// The number of threads.
     pub threads: usize,
 }
 
 impl Setup {
-    /// For the streams whose end beside `hop` is at `site`.
-    pub fn new(plan: &Plan, site: &Site, settings: &Settings, hop: Hop) -> Self {
-        let streams = site.streams(if hop == Hop::Near { End::Sender } else { End::Receiver });
+    /// For the streams whose end beside `hop` is at `layout`.
+    pub fn new(plan: &Plan, layout: &Layout, settings: &Settings, hop: Hop) -> Self {
+        let streams = layout.streams(if hop == Hop::Near { End::Sender } else { End::Receiver });
         Self {
             scenario: plan.scenario.clone(),
             hop,
             threads: settings.threads(plan.work(streams.clone())).get(),
             streams,
-            home: site.home,
-            pools: site.pools.clone(),
-            first_port: site.proxy_port,
+            home: layout.home,
+            pools: layout.pools.clone(),
+            first_port: layout.proxy_port,
         }
     }
 }
 
 /// What the lab tells a running proxy.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Order {
+pub enum ProxyCommand {
     /// The scenario's clock starts at this time on the host's.
     Start(Nanos),
     /// The real network takes this long to reach each relay, by path, so the hop takes that much less.
     Discount(Vec<Vec<Nanos>>),
-    /// Stop, and answer with the [`Tally`].
+    /// Stop, and answer with the [`ProxyStats`].
     Finish,
 }
 
-/// What proxies carried, and how faithfully.
+/// What the proxies carried, and how accurately.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct ProxyStats {
     /// What the hops were offered.
     pub wire: Wire,
     /// How long after their time datagrams left.
     pub lateness: Histogram<4>,
-    /// The latest that any left, by the second, for the seconds in which that was a [`STALL`].
+    /// The greatest lateness in each second in which it was over [`STALL`].
     pub stalls: BTreeMap<u64, Nanos>,
     /// Datagrams that the kernel dropped, at a full socket or on their way out.
     pub drops: u64,
@@ -97,7 +98,7 @@ pub struct Tally {
     pub relayed: Vec<Vec<u64>>,
 }
 
-impl Tally {
+impl ProxyStats {
     /// Counts a datagram that left `late`, in this second of the scenario.
     fn left(&mut self, second: u64, late: Nanos) {
         self.lateness.record(late);
@@ -147,89 +148,91 @@ impl Proxy {
 
     /// Where the end of `stream` reaches one relay through this proxy.
     pub fn address(&self, stream: usize, path: usize, relay: usize) -> SocketAddr {
-        (lane::alias(relay), self.ports[stream - self.first_stream][path]).into()
+        (hop::alias(relay), self.ports[stream - self.first_stream][path]).into()
     }
 
     /// Stops it.
-    pub fn finish(&mut self) -> Result<Tally> {
-        self.process.tell(&Order::Finish)?;
+    pub fn finish(&mut self) -> Result<ProxyStats> {
+        self.process.tell(&ProxyCommand::Finish)?;
         read(&mut self.answers).context("the proxy did not report")
     }
 }
 
-/// Is the proxy process, on standard input and output.
+/// Runs the proxy process, with commands on standard input and replies on standard output.
 pub fn serve() -> Result<()> {
     hawser_io::raise_file_limit()?;
-    let mut orders = io::stdin().lock();
-    let setup: Setup = read(&mut orders)?;
+    let mut commands = io::stdin().lock();
+    let setup: Setup = read(&mut commands)?;
     setup.scenario.check()?;
     let zeros = |pool: &Vec<_>| pool.iter().map(|_| AtomicU64::new(0)).collect::<Vec<_>>();
     let discounts: Vec<_> = setup.pools.iter().map(zeros).collect();
-    let (mut lanes, mut port) = (Vec::new(), setup.first_port);
+    let (mut hops, mut port) = (Vec::new(), setup.first_port);
     let mut bottlenecks = Bottlenecks::default();
     for stream in setup.streams.clone() {
         let open = |(path, discounts)| {
             let (wanted, discounts) = (port.unwrap_or(0), Vec::as_slice(discounts));
-            let lane = Lane::open(&setup, stream, path, wanted, discounts, &mut bottlenecks);
+            let hop = EmulatedHop::open(&setup, stream, path, wanted, discounts, &mut bottlenecks);
             port = port.map(|port| port + 1);
-            lane
+            hop
         };
-        lanes.push(discounts.iter().enumerate().map(open).collect::<Result<Vec<_>>>()?);
+        hops.push(discounts.iter().enumerate().map(open).collect::<Result<Vec<_>>>()?);
     }
-    let ports = |lanes: &Vec<Lane<'_>>| lanes.iter().map(Lane::port).collect::<Vec<_>>();
-    answer(&lanes.iter().map(ports).collect::<Vec<_>>())?;
+    let ports =
+        |hops: &Vec<EmulatedHop<'_>>| hops.iter().map(EmulatedHop::port).collect::<Vec<_>>();
+    answer(&hops.iter().map(ports).collect::<Vec<_>>())?;
 
-    let (stage, end) = (&Stage::default(), setup.scenario.end());
-    let tallies = thread::scope(|scope| {
-        let curtain = stage.curtain();
+    let (run_state, end) = (&RunState::default(), setup.scenario.end());
+    let thread_stats = thread::scope(|scope| {
+        let stop_guard = run_state.stop_guard();
         // A thread takes whole streams, so that a cut path leaves none of them idle.
-        let hands = stage::deal(lanes, setup.threads).into_iter();
-        let hands = hands.map(|streams| streams.into_iter().flatten().collect());
-        let threads: Vec<_> = hands.map(|l| scope.spawn(move || carry(l, stage, end))).collect();
+        let groups = run_state::round_robin(hops, setup.threads).into_iter();
+        let groups = groups.map(|streams| streams.into_iter().flatten().collect());
+        let threads: Vec<_> =
+            groups.map(|l| scope.spawn(move || carry(l, run_state, end))).collect();
         loop {
-            match read(&mut orders)? {
-                Order::Start(origin) => drop(stage.origin.set(origin)),
-                Order::Discount(new) => {
+            match read(&mut commands)? {
+                ProxyCommand::Start(origin) => drop(run_state.origin.set(origin)),
+                ProxyCommand::Discount(new) => {
                     let pairs = discounts.iter().flatten().zip(new.into_iter().flatten());
                     pairs.for_each(|(discount, new)| discount.store(new, Relaxed));
                 }
-                Order::Finish => break,
+                ProxyCommand::Finish => break,
             }
         }
-        drop(curtain);
-        stage::join(threads)
+        drop(stop_guard);
+        run_state::join(threads)
     })?;
-    let mut total = Tally::default();
-    tallies.iter().for_each(|tally| total.merge(tally));
+    let mut total = ProxyStats::default();
+    thread_stats.iter().for_each(|proxy_stats| total.merge(proxy_stats));
     answer(&total)
 }
 
-/// One thread's work. It never waits on a socket: the kernel dates each datagram, so it is soon
-/// enough to read one before it is due, and nobody who sends to a proxy pays for waking it.
-fn carry(mut lanes: Vec<Lane<'_>>, stage: &Stage, end: Nanos) -> Result<Tally> {
+/// One thread's loop. It never waits on a socket. The kernel timestamps each datagram, so it only
+/// has to be read before it is due, and a sender never pays the cost of waking the proxy.
+fn carry(mut hops: Vec<EmulatedHop<'_>>, run_state: &RunState, end: Nanos) -> Result<ProxyStats> {
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
-    let (mut departures, mut tally) = (Departures::default(), Tally::default());
-    let mut wakeups: Vec<_> = lanes.iter().map(Lane::next_wakeup).collect();
+    let (mut departures, mut proxy_stats) = (Departures::default(), ProxyStats::default());
+    let mut wakeups: Vec<_> = hops.iter().map(EmulatedHop::next_wakeup).collect();
     let (mut started, mut tempo) = (false, Tempo::new(SLOT..=BUSY_SLOT));
-    while !stage.is_over() {
-        if let Some(&origin) = stage.origin.get().filter(|_| !started) {
-            lanes.iter_mut().for_each(|lane| lane.start(origin..origin + end));
+    while !run_state.is_over() {
+        if let Some(&origin) = run_state.origin.get().filter(|_| !started) {
+            hops.iter_mut().for_each(|hop| hop.start(origin..origin + end));
             started = true;
         }
         let began = now();
         let mut time = began;
-        for (lane, wakeup) in lanes.iter_mut().zip(&mut wakeups) {
+        for (hop, wakeup) in hops.iter_mut().zip(&mut wakeups) {
             if *wakeup <= time {
-                time = lane.work(time, &mut inbox, &mut departures, &mut tally)?;
-                *wakeup = lane.next_wakeup();
+                time = hop.work(time, &mut inbox, &mut departures, &mut proxy_stats)?;
+                *wakeup = hop.next_wakeup();
             }
         }
         let earliest = wakeups.iter().copied().min().unwrap_or(0);
         tempo.worked(time - began);
         timer.wait(Some(earliest.max(began + tempo.turn())))?;
     }
-    lanes.iter().for_each(|lane| lane.add_to(&mut tally.wire));
-    Ok(tally)
+    hops.iter().for_each(|hop| hop.add_to(&mut proxy_stats.wire));
+    Ok(proxy_stats)
 }
 
 fn read<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {

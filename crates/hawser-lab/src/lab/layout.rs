@@ -1,22 +1,24 @@
-//! What one host holds, and at which addresses. A lab on one machine is a host that holds everything.
+//! Which streams and relays one host runs, and at which addresses. In a lab on one machine, one
+//! host runs everything.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 
-use super::plan::{Plan, Role, Seat};
+use super::plan::{Placement, Plan, Role};
 use hawser_sim::scenario::End;
 
-/// The ports that the lab chooses for itself, since a restarted process must get its own back. Some
-/// hosts hand out any above these to whoever asks. Those on loopback are taken from the top, and
-/// those that face a network upwards from the host's first.
+/// The ports that the lab assigns, because a restarted process must get the same port again. Some
+/// hosts use all higher ports as ephemeral ports. Loopback ports are taken from the top of the
+/// range, and network ports upwards from the host's first port.
 const PORTS: Range<u16> = 1_024..16_384;
 
 /// One host's share of a plan.
 #[derive(Debug)]
-pub struct Site {
-    /// A loopback address drawn for this run, so that labs never meet at a port.
+pub struct Layout {
+    /// A random loopback address for this run, so that two labs never use the same address and
+    /// port.
     pub home: Ipv4Addr,
     /// The streams whose ends are here, by `End`.
     streams: [Range<usize>; 2],
@@ -30,9 +32,9 @@ pub struct Site {
     pub proxy_port: Option<u16>,
 }
 
-impl Site {
-    /// The share of the host at `seat`, or with none, everything.
-    pub fn new(plan: &Plan, seat: Option<&Seat>) -> Result<Self> {
+impl Layout {
+    /// The layout of the host at `placement`, or of the whole plan if that is `None`.
+    pub fn new(plan: &Plan, placement: Option<&Placement>) -> Result<Self> {
         let home = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
         let ports = PORTS.rev().map(|port| SocketAddr::from((home, port)));
         let mut free = ports.filter(|address| UdpSocket::bind(address).is_ok());
@@ -42,27 +44,29 @@ impl Site {
         };
 
         let all_relays = plan.relays();
-        let share = |role, everything| match seat {
+        let share = |role, everything| match placement {
             None => 0..everything,
-            Some(seat) if seat.role == role => seat.cluster.share(plan, role, seat.index),
+            Some(placement) if placement.role == role => {
+                placement.cluster.share(plan, role, placement.index)
+            }
             Some(_) => 0..0,
         };
         let count = plan.scenario.stream_count();
         let streams = [Role::Centre, Role::Crane].map(|role| share(role, count));
-        let addresses = match seat {
-            Some(seat) => relay_addresses(plan, seat)?,
+        let addresses = match placement {
+            Some(placement) => relay_addresses(plan, placement)?,
             None => take(all_relays.len())?,
         };
         let mut pools = vec![Vec::new(); plan.scenario.paths.len()];
         all_relays.iter().zip(&addresses).for_each(|(&(path, _), &at)| pools[path].push(at));
-        let relays = share(Role::Relay, all_relays.len()).map(|place| {
-            let ((path, relay), address) = (all_relays[place], addresses[place]);
-            (path, relay, if seat.is_some() { anywhere(address.port()) } else { address })
+        let relays = share(Role::Relay, all_relays.len()).map(|position| {
+            let ((path, relay), address) = (all_relays[position], addresses[position]);
+            (path, relay, if placement.is_some() { anywhere(address.port()) } else { address })
         });
 
-        let lanes = (streams[0].len() + streams[1].len()) * pools.len();
-        let proxy_port = seat.map(|seat| {
-            port_after(seat.address(), lanes).and_then(|_| port_after(seat.address(), 0))
+        let hops = (streams[0].len() + streams[1].len()) * pools.len();
+        let proxy_port = placement.map(|placement| {
+            port_after(placement.address(), hops).and_then(|_| port_after(placement.address(), 0))
         });
         let (gateways, proxy_port) = (take(streams[0].len())?, proxy_port.transpose()?);
         Ok(Self { home, streams, gateways, relays: relays.collect(), pools, proxy_port })
@@ -84,18 +88,18 @@ pub fn anywhere(port: u16) -> SocketAddr {
     (Ipv4Addr::UNSPECIFIED, port).into()
 }
 
-fn relay_addresses(plan: &Plan, seat: &Seat) -> Result<Vec<SocketAddr>> {
-    let holders = seat.cluster.holders(plan, Role::Relay).into_iter();
-    let addresses = holders.map(|(host, place)| {
-        let host = seat.cluster.hosts(Role::Relay)[host];
-        Ok(SocketAddr::new(host.ip(), port_after(host, place)?))
+fn relay_addresses(plan: &Plan, placement: &Placement) -> Result<Vec<SocketAddr>> {
+    let holders = placement.cluster.holders(plan, Role::Relay).into_iter();
+    let addresses = holders.map(|(host, position)| {
+        let host = placement.cluster.hosts(Role::Relay)[host];
+        Ok(SocketAddr::new(host.ip(), port_after(host, position)?))
     });
     addresses.collect()
 }
 
 /// A host's first port is for probes, and its others follow.
-fn port_after(host: SocketAddr, place: usize) -> Result<u16> {
-    let port = usize::from(host.port()) + 1 + place;
+fn port_after(host: SocketAddr, position: usize) -> Result<u16> {
+    let port = usize::from(host.port()) + 1 + position;
     let limit = PORTS.end;
     ensure!(
         port < limit.into(),

@@ -11,7 +11,7 @@ use hawser::config::{
 };
 use hawser_proto::{PoolSecret, PrivateKey, Recode, Route, StreamId, TimeDelta, TokenClaims};
 
-use super::guest::Guest;
+use super::emulator::UserStream;
 use super::proxy::Proxy;
 use hawser_sim::scenario::{Direction, End, Scenario};
 use hawser_sim::transport::{self, role};
@@ -20,9 +20,9 @@ use hawser_sim::transport::{self, role};
 const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));
 
 /// Writes the files for a scenario.
-pub struct Operator<'a>(pub &'a Scenario);
+pub struct ConfigWriter<'a>(pub &'a Scenario);
 
-impl Operator<'_> {
+impl ConfigWriter<'_> {
     /// The file of a relay of `path`.
     pub fn relay(&self, path: usize, listen: SocketAddr, threads: NonZeroUsize) -> Result<String> {
         let mut file = RelayFile::new(listen, vec![Secret::Inline(self.pool_secret(path))]);
@@ -59,22 +59,25 @@ impl Operator<'_> {
         })?)
     }
 
-    /// The file of the endpoint that holds every guest at one `side`, which is named for the end
-    /// that a forward stream has there.
-    pub fn guesthouse(
+    /// The file of the endpoint that has all the user's streams at one `side`. A side is named
+    /// after the end that a forward stream has there.
+    pub fn emulator_endpoint(
         &self,
         side: End,
-        guests: &[Guest],
+        user_streams: &[UserStream],
         home: Ipv4Addr,
         proxy: &Proxy,
     ) -> Result<String> {
-        let streams = guests.iter().enumerate().map(|(stream, guest)| {
-            let sends = (side == End::Sender) == (guest.direction == Direction::Forward);
-            let (end, gateway) =
-                if sends { (End::Sender, guest.entry) } else { (End::Receiver, guest.exit) };
+        let streams = user_streams.iter().enumerate().map(|(stream, user_stream)| {
+            let sends = (side == End::Sender) == (user_stream.direction == Direction::Forward);
+            let (end, gateway) = if sends {
+                (End::Sender, user_stream.entry)
+            } else {
+                (End::Receiver, user_stream.exit)
+            };
             let path = |path| self.path(stream, path, [side, end], home, proxy);
             StreamEntry {
-                name: guest.name.clone(),
+                name: user_stream.name.clone(),
                 gateway: Some(gateway),
                 framed: false,
                 paths: (0..self.0.paths.len()).map(path).collect(),
@@ -98,7 +101,7 @@ impl Operator<'_> {
         }
     }
 
-    /// An `end` is at the other's `side` if its stream runs backwards.
+    /// `side` and `end` differ if the stream runs in the backward direction.
     fn path(
         &self,
         stream: usize,
@@ -107,7 +110,7 @@ impl Operator<'_> {
         home: Ipv4Addr,
         proxy: &Proxy,
     ) -> PathEntry {
-        // A file gives the route in its own way, below.
+        // The route is set below, in the file's own form.
         let mut told = transport::path_config(self.0, stream, path, side, Route::Listen);
         if side != end {
             std::mem::swap(&mut told.min_delay, &mut told.min_delay_back);

@@ -1,4 +1,4 @@
-//! The two moments that all of a process's threads must hear of: the start and the end.
+//! The start and end of a run, shared by all threads of a process.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -10,28 +10,29 @@ use hawser_sim::time::Nanos;
 
 /// How far a run has got.
 #[derive(Debug, Default)]
-pub struct Stage {
+pub struct RunState {
     /// When the scenario's clock starts, on the host's.
     pub origin: OnceLock<Nanos>,
     over: AtomicBool,
 }
 
-impl Stage {
+impl RunState {
     /// Whether the threads are to finish.
     pub fn is_over(&self) -> bool {
         self.over.load(Relaxed)
     }
 
-    /// Ends the run when dropped, so that no error leaves a scope waiting for its threads.
-    pub fn curtain(&self) -> Curtain<'_> {
-        Curtain(self)
+    /// Returns a guard that ends the run when dropped, so that an error never leaves a scope
+    /// waiting for its threads.
+    pub fn stop_guard(&self) -> StopGuard<'_> {
+        StopGuard(self)
     }
 }
 
-/// See [`Stage::curtain`].
-pub struct Curtain<'a>(&'a Stage);
+/// See [`RunState::stop_guard`].
+pub struct StopGuard<'a>(&'a RunState);
 
-impl Drop for Curtain<'_> {
+impl Drop for StopGuard<'_> {
     fn drop(&mut self) {
         self.0.over.store(true, Relaxed);
     }
@@ -47,9 +48,13 @@ pub fn join<'scope, T>(
     threads.into_iter().map(outcome).collect()
 }
 
-/// Deals `items` out into at most `hands` hands, in turn, so that busy neighbours are parted.
-pub fn deal<T>(items: Vec<T>, hands: usize) -> Vec<Vec<T>> {
-    let mut dealt: Vec<_> = (0..hands.min(items.len())).map(|_| Vec::new()).collect();
-    items.into_iter().enumerate().for_each(|(place, item)| dealt[place % hands].push(item));
-    dealt
+/// Distributes `items` round-robin into at most `groups` groups, so that busy neighbours are
+/// separated.
+pub fn round_robin<T>(items: Vec<T>, groups: usize) -> Vec<Vec<T>> {
+    let mut buckets: Vec<_> = (0..groups.min(items.len())).map(|_| Vec::new()).collect();
+    items
+        .into_iter()
+        .enumerate()
+        .for_each(|(position, item)| buckets[position % groups].push(item));
+    buckets
 }

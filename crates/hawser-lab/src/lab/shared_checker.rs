@@ -1,48 +1,52 @@
-//! A stream's judge, as the threads of the host that holds its crane share it.
+//! A stream's checker, shared by the threads of the host that runs its crane.
 
 use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
-use super::cluster::hearsay::Hearsay;
+use super::cluster::inferred_sends::InferredSendLog;
 use super::cluster::probe::Peer;
-use super::stage::Stage;
+use super::run_state::RunState;
 use hawser_sim::checker::{Checker, Seen, Verdict};
 use hawser_sim::scenario::{Change, End};
 use hawser_sim::time::Nanos;
 
-/// Takes evidence on one stream. Times are on the host's monotonic clock.
+/// A checker behind a lock. Times are on the host's monotonic clock.
 #[derive(Debug)]
-pub struct Witness<'a>(Mutex<Evidence<'a>>);
+pub struct SharedChecker<'a>(Mutex<LockedChecker<'a>>);
 
-/// A [`Witness`] that is one thread's for the moment.
+/// The locked state of a [`SharedChecker`].
 #[derive(Debug)]
-pub struct Evidence<'a> {
+pub struct LockedChecker<'a> {
     checker: Checker,
-    stage: &'a Stage,
-    /// For a stream whose console is on another host. The checker then keeps that host's clock.
-    afar: Option<(Hearsay, &'a Peer)>,
+    run_state: &'a RunState,
+    /// Present if the stream's console is on another host. The checker then uses that host's clock.
+    remote: Option<(InferredSendLog, &'a Peer)>,
 }
 
-impl<'a> Witness<'a> {
-    /// `afar` is for a stream whose console is on another host.
-    pub fn new(checker: Checker, stage: &'a Stage, afar: Option<(Hearsay, &'a Peer)>) -> Self {
-        Self(Mutex::new(Evidence { checker, stage, afar }))
+impl<'a> SharedChecker<'a> {
+    /// `remote` is for a stream whose console is on another host.
+    pub fn new(
+        checker: Checker,
+        run_state: &'a RunState,
+        remote: Option<(InferredSendLog, &'a Peer)>,
+    ) -> Self {
+        Self(Mutex::new(LockedChecker { checker, run_state, remote }))
     }
 
-    /// Waits for this thread's turn.
-    pub fn lock(&self) -> MutexGuard<'_, Evidence<'a>> {
-        self.0.lock().expect("no thread panics while it checkers")
+    /// Locks the checker.
+    pub fn lock(&self) -> MutexGuard<'_, LockedChecker<'a>> {
+        self.0.lock().expect("no thread panics while it holds the checker")
     }
 
-    /// Closes the books.
+    /// Ends the run, and returns the verdict.
     pub fn finish(self, at: Nanos) -> Verdict {
-        let mut evidence = self.0.into_inner().expect("no thread panics while it checkers");
-        let at = evidence.catch_up(at);
-        evidence.checker.finish(at)
+        let mut locked = self.0.into_inner().expect("no thread panics while it holds the checker");
+        let at = locked.catch_up(at);
+        locked.checker.finish(at)
     }
 }
 
-impl Evidence<'_> {
+impl LockedChecker<'_> {
     /// The console, which is on this host, sent messages of these sizes in a call that took `times`.
     pub fn sent(&mut self, times: Range<Nanos>, sizes: impl Iterator<Item = usize>) {
         let (at, by) = (self.elapsed(times.start), self.elapsed(times.end));
@@ -63,44 +67,42 @@ impl Evidence<'_> {
         if let Seen::Delivered { valid_until, .. } = &mut seen {
             *valid_until = self.elapsed(*valid_until);
         }
-        match &mut self.afar {
+        match &mut self.remote {
             None => self.checker.got(at, seen),
-            Some((hearsay, centre)) => {
-                hearsay.got(&mut self.checker, at, centre.clock_error(), seen)
-            }
+            Some((sends, centre)) => sends.got(&mut self.checker, at, centre.clock_error(), seen),
         }
     }
 
     /// This host is about to do something to the process that holds one of the stream's ends.
     pub fn incident(&mut self, at: Nanos, end: End, change: Change) {
         let at = self.elapsed(at);
-        match &mut self.afar {
+        match &mut self.remote {
             None => self.checker.incident(at, end, change),
-            Some((hearsay, _)) => hearsay.incident(&mut self.checker, at, change),
+            Some((sends, _)) => sends.incident(&mut self.checker, at, change),
         }
     }
 
     /// Whether every message is accounted for. Ask only after the scenario's end.
     pub fn is_settled(&mut self, at: Nanos) -> bool {
         self.catch_up(at);
-        self.afar.as_mut().is_none_or(|(hearsay, _)| hearsay.is_complete())
+        self.remote.as_mut().is_none_or(|(sends, _)| sends.is_complete())
             && self.checker.is_settled()
     }
 
     /// Returns the checker's time.
     fn catch_up(&mut self, at: Nanos) -> Nanos {
         let at = self.elapsed(at);
-        if let Some((hearsay, _)) = &mut self.afar {
-            hearsay.catch_up(&mut self.checker, at);
+        if let Some((sends, _)) = &mut self.remote {
+            sends.catch_up(&mut self.checker, at);
         }
         at
     }
 
-    /// The checker's time at the host's `time`; zero before the start. The console may start before
-    /// this host does, so the offset goes in before the origin comes out.
+    /// Converts the host's `time` to the checker's; zero before the start. The console may start
+    /// before this host does, so add the clock offset before subtracting the origin.
     fn elapsed(&self, time: Nanos) -> Nanos {
-        let ahead = self.afar.as_ref().map_or(0, |(_, centre)| centre.ahead());
-        let origin = self.stage.origin.get();
+        let ahead = self.remote.as_ref().map_or(0, |(_, centre)| centre.ahead());
+        let origin = self.run_state.origin.get();
         origin.map_or(0, |&origin| time.saturating_add_signed(ahead).saturating_sub(origin))
     }
 }
@@ -120,21 +122,22 @@ mod tests {
         let scenario = crate::lab::demo::plan().scenario.with(short).unwrap();
         let (origin, payloads) = (9 * SECOND, Payloads::new(&scenario, 0));
         for ahead in [-70 * MILLI as i64, 70 * MILLI as i64] {
-            let (stage, centre) = (Stage::default(), Peer::ahead_by(ahead));
-            stage.origin.set(origin).unwrap();
-            let afar = (Hearsay::new(&scenario, 0, [].into()), &centre);
-            let witness = Witness::new(Checker::new(&scenario, 0), &stage, Some(afar));
-            witness.lock().got(0, Seen::NewEpoch { epoch: 1 });
+            let (run_state, centre) = (RunState::default(), Peer::ahead_by(ahead));
+            run_state.origin.set(origin).unwrap();
+            let remote = (InferredSendLog::new(&scenario, 0, [].into()), &centre);
+            let checker = SharedChecker::new(Checker::new(&scenario, 0), &run_state, Some(remote));
+            checker.lock().got(0, Seen::NewEpoch { epoch: 1 });
             for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {
                 let payload = &mut vec![0; message.len];
                 payloads.fill(seq, payload);
-                Stamp { at: message.at, previous_by: message.at, slowest_us: 0 }.lay(seq, payload);
+                Stamp { at: message.at, previous_by: message.at, slowest_us: 0 }
+                    .apply(seq, payload);
                 let sent = (origin + message.at).saturating_sub_signed(ahead);
                 let valid_until = sent + scenario.deadline();
                 let seen = Seen::Delivered { epoch: 1, seq, payload, valid_until };
-                witness.lock().got(sent + 8 * MILLI, seen);
+                checker.lock().got(sent + 8 * MILLI, seen);
             }
-            let verdict = witness.finish(origin + SECOND);
+            let verdict = checker.finish(origin + SECOND);
             assert_eq!((verdict.missed, verdict.breaches()), (0, 0));
             assert_eq!([0.001, 1.0].map(|share| verdict.delays.quantile(share)), [8 * MILLI; 2]);
         }

@@ -1,9 +1,9 @@
-//! Judging a stream whose console is on another host.
+//! Reconstructs the send log of a stream whose console is on another host.
 //!
-//! The checker must be told of each send before it is told what became of it. Here the sends are
-//! worked out: their order and sizes from the seed, and their times from the [`Stamp`]s of those
-//! that arrive. A message that never arrives is taken to have been sent when it was planned.
-//! Everything waits for the next send's stamp, which says how long this one can have taken.
+//! The checker must learn of each send before its outcome. The order and sizes of the sends come
+//! from the scenario's seed, and their times from the [`Stamp`]s in the messages that arrive. A
+//! message that never arrives is assumed to have been sent at its planned time. Events wait for the
+//! next send's stamp, which bounds how long this send took.
 
 use std::collections::VecDeque;
 use std::iter::Peekable;
@@ -16,19 +16,19 @@ use hawser_sim::scenario::{Change, End, Scenario};
 use hawser_sim::time::{Nanos, SECOND};
 use hawser_sim::traffic::Traffic;
 
-/// The most events that wait; then they are judged by the plan alone.
+/// The most events that wait for a stamp. Beyond that, the planned send times are used.
 const MOST_WAITING: usize = 1 << 16;
-/// How long a send is given when no later stamp tells.
+/// The assumed duration of a send when no later stamp bounds it.
 const UNKNOWN: Nanos = SECOND;
 
-/// Stands between what a crane gets and its checker. Times are on the console's clock.
+/// Sits between a crane and its checker, and inserts the sends. Times are on the console's clock.
 #[derive(Debug)]
-pub struct Hearsay {
+pub struct InferredSendLog {
     payloads: Payloads,
     traffic: Peekable<Traffic>,
     /// How many sends the checker has been told of, and the time of the last.
     told: (u64, Nanos),
-    /// What is planned for the sender's process, and the checker has not heard of.
+    /// Planned incidents of the sender's process that the checker has not been given yet.
     incidents: VecDeque<(Nanos, Change)>,
     waiting: VecDeque<(Nanos, Event)>,
     /// The payloads of the deliveries that wait, without their stamps.
@@ -38,7 +38,7 @@ pub struct Hearsay {
 
 #[derive(Debug)]
 enum Event {
-    Delivered { epoch: u64, seq: u64, place: Range<usize>, valid_until: Nanos },
+    Delivered { epoch: u64, seq: u64, position: Range<usize>, valid_until: Nanos },
     Other(Seen<'static>),
     Receiver(Change),
 }
@@ -52,7 +52,7 @@ struct Batch {
     events: usize,
 }
 
-impl Hearsay {
+impl InferredSendLog {
     /// For `stream`, whose sender will go through `incidents`.
     pub fn new(scenario: &Scenario, stream: usize, incidents: VecDeque<(Nanos, Change)>) -> Self {
         Self {
@@ -70,8 +70,12 @@ impl Hearsay {
     pub fn got(&mut self, checker: &mut Checker, at: Nanos, clock_error: Nanos, seen: Seen<'_>) {
         let other = match seen {
             Seen::Delivered { epoch, seq, payload, valid_until } => {
-                let place = self.keep(checker, clock_error, payload);
-                return self.wait(checker, at, Event::Delivered { epoch, seq, place, valid_until });
+                let position = self.keep(checker, clock_error, payload);
+                return self.wait(
+                    checker,
+                    at,
+                    Event::Delivered { epoch, seq, position, valid_until },
+                );
             }
             Seen::Lost { epoch, seqs } => Seen::Lost { epoch, seqs },
             Seen::Late { epoch, seq } => Seen::Late { epoch, seq },
@@ -88,7 +92,8 @@ impl Hearsay {
         self.wait(checker, at, Event::Receiver(change));
     }
 
-    /// Waits for no more stamps: tells the checker of all that was planned by `at`, and all that came.
+    /// Stops waiting for stamps: gives the checker every send planned by `at`, and every waiting
+    /// event.
     pub fn catch_up(&mut self, checker: &mut Checker, at: Nanos) {
         self.close_batch(checker, |at| at + UNKNOWN);
         while self.traffic.peek().is_some_and(|message| message.at <= at) {
@@ -105,12 +110,12 @@ impl Hearsay {
         self.traffic.peek().is_none()
     }
 
-    /// Keeps a payload, learns what its stamp tells, and returns its place in `bytes`.
+    /// Stores a payload, reads its stamp, and returns its position in `bytes`.
     fn keep(&mut self, checker: &mut Checker, clock_error: Nanos, payload: &[u8]) -> Range<usize> {
         let mut start = self.bytes.len();
         self.bytes.extend_from_slice(payload);
         let next = self.batch.as_ref().map_or(self.told.0, |batch| batch.indices.end);
-        let stamped = Stamp::lift(&self.payloads, &mut self.bytes[start..]);
+        let stamped = Stamp::remove(&self.payloads, &mut self.bytes[start..]);
         if let Some((index, stamp)) = stamped.filter(|&(index, _)| index >= next) {
             if self.batch.as_ref().is_some_and(|batch| batch.at != stamp.at) {
                 self.close_batch(checker, |at| stamp.bounds(at) + clock_error);
@@ -157,8 +162,8 @@ impl Hearsay {
             let Some((at, event)) = self.waiting.pop_front() else { return };
             self.tell_incidents(checker, at);
             match event {
-                Event::Delivered { epoch, seq, place, valid_until } => {
-                    let payload = &self.bytes[place];
+                Event::Delivered { epoch, seq, position, valid_until } => {
+                    let payload = &self.bytes[position];
                     checker.got(at, Seen::Delivered { epoch, seq, payload, valid_until });
                 }
                 Event::Other(seen) => checker.got(at, seen),
@@ -196,15 +201,15 @@ mod tests {
         let short = Overrides { seconds: Some(1.0), ..Overrides::default() };
         let scenario = crate::lab::demo::plan().scenario.with(short).unwrap();
         let (mut checker, payloads) = (Checker::new(&scenario, 0), Payloads::new(&scenario, 0));
-        let mut hearsay = Hearsay::new(&scenario, 0, VecDeque::new());
-        hearsay.got(&mut checker, 0, 0, Seen::NewEpoch { epoch: 1 });
+        let mut sends = InferredSendLog::new(&scenario, 0, VecDeque::new());
+        sends.got(&mut checker, 0, 0, Seen::NewEpoch { epoch: 1 });
         let mut stamp = Stamp::default();
         for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {
             let fate = if seq == 1_000 { fate } else { Fate::Takes(20 * MILLI) };
             let mut payload = vec![0; message.len];
             payloads.fill(seq, &mut payload);
             stamp.at = (message.at + 3 * MILLI).max(stamp.previous_by);
-            stamp.lay(seq, &mut payload);
+            stamp.apply(seq, &mut payload);
             let (call, delay) = match fate {
                 Fate::Takes(delay) => (1_000, delay),
                 Fate::StalledInSend => (50 * MILLI, 70 * MILLI),
@@ -220,9 +225,9 @@ mod tests {
                 Fate::Lost => Seen::Lost { epoch: 1, seqs: seq..seq + 1 },
                 _ => Seen::Delivered { epoch: 1, seq, payload: &payload, valid_until },
             };
-            hearsay.got(&mut checker, stamp.at + delay, MILLI / 10, seen);
+            sends.got(&mut checker, stamp.at + delay, MILLI / 10, seen);
         }
-        hearsay.catch_up(&mut checker, scenario.end());
+        sends.catch_up(&mut checker, scenario.end());
         checker.finish(scenario.end())
     }
 
@@ -246,7 +251,7 @@ mod tests {
     }
 
     #[test]
-    fn breaches_show_from_afar() {
+    fn breaches_are_found_from_another_host() {
         assert_eq!(findings(Fate::Takes(61 * MILLI)), (1, vec![Offence::SilentlyLate]));
         assert_eq!(findings(Fate::Vanishes), (1, vec![Offence::Missing]));
         for byte in 0..32 {

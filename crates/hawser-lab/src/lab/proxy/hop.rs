@@ -1,8 +1,8 @@
-//! One hop of one path of one stream, in both directions, on one socket.
+//! Emulates one hop of one path of one stream, in both directions, on one socket.
 //!
-//! To the relays a lane looks like a NAT in front of the end. To the end it looks like the whole
-//! pool: each relay has a loopback address of its own, at the lane's port. So the port tells the
-//! stream, the address tells the relay, and no byte of a datagram is ever read.
+//! To the relays it looks like a NAT in front of the end. To the end it looks like the whole pool:
+//! each relay has its own loopback address, at this socket's port. So the port identifies the
+//! stream, the address identifies the relay, and the payload is never read.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
@@ -11,15 +11,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use hawser_io::{Datagram, Inbox, Options, Socket};
 
-use super::{SLOT, Setup, Tally};
-use crate::lab::site::anywhere;
+use super::{ProxyStats, SLOT, Setup};
+use crate::lab::layout::anywhere;
 use hawser_sim::histogram::slot;
 use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire};
 use hawser_sim::scenario::{Direction, Hop};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 const FIRST_ALIAS: u32 = Ipv4Addr::new(127, 0, 1, 1).to_bits();
-/// The longest that a socket goes unread, which the smallest usual buffer can bear.
+/// The longest interval between reads of a socket. The smallest usual buffer does not overflow in
+/// this time.
 const LONGEST_UNREAD: Nanos = 8 * MILLI;
 
 /// The address at which an end reaches this relay of a pool.
@@ -28,7 +29,7 @@ pub fn alias(relay: usize) -> Ipv4Addr {
 }
 
 /// A socket and the two links behind it.
-pub struct Lane<'a> {
+pub struct EmulatedHop<'a> {
     setup: &'a Setup,
     path: usize,
     socket: Socket,
@@ -40,7 +41,7 @@ pub struct Lane<'a> {
     /// The real network's delay to each relay.
     discounts: &'a [AtomicU64],
     next_read: Nanos,
-    /// The times that the tally covers.
+    /// The period that the statistics cover.
     counted: Range<Nanos>,
 }
 
@@ -50,7 +51,7 @@ struct Way {
     last_entry: Nanos,
 }
 
-/// The datagrams that leave in one call. One serves all of a thread's lanes.
+/// The datagrams that leave in one call. All of a thread's hops share one.
 #[derive(Default)]
 pub struct Departures {
     bytes: Vec<u8>,
@@ -58,8 +59,8 @@ pub struct Departures {
     datagrams: Vec<(Nanos, usize, Range<usize>)>,
 }
 
-impl<'a> Lane<'a> {
-    /// Opens the lane at `port`; zero takes any.
+impl<'a> EmulatedHop<'a> {
+    /// Opens the socket at `port`; zero means any port.
     pub fn open(
         setup: &'a Setup,
         stream: usize,
@@ -118,13 +119,13 @@ impl<'a> Lane<'a> {
         mut now: Nanos,
         inbox: &mut Inbox,
         departures: &mut Departures,
-        tally: &mut Tally,
+        proxy_stats: &mut ProxyStats,
     ) -> Result<Nanos> {
         if self.next_read <= now {
             let next_read = now + self.unread_for();
             self.socket.recv(inbox)?;
             now = inbox.read_at();
-            tally.drops += inbox.dropped();
+            proxy_stats.drops += inbox.dropped();
             inbox.iter().for_each(|datagram| self.admit(datagram));
             self.next_read = if inbox.is_drained() { next_read } else { now };
         }
@@ -133,18 +134,19 @@ impl<'a> Lane<'a> {
         let pool = &self.setup.pools[self.path];
         for (relay, datagrams) in departures.take(&mut self.to_relay, now) {
             if second.is_some() && self.setup.hop == Hop::Near {
-                *slot(slot(&mut tally.relayed, self.path), relay) += datagrams.len() as u64;
+                *slot(slot(&mut proxy_stats.relayed, self.path), relay) += datagrams.len() as u64;
             }
-            tally.drops += self.socket.send(datagrams.map(|bytes| (pool[relay], bytes))) as u64;
+            proxy_stats.drops +=
+                self.socket.send(datagrams.map(|bytes| (pool[relay], bytes))) as u64;
         }
-        now = departures.gone(now, second, tally);
+        now = departures.gone(now, second, proxy_stats);
 
         for (relay, datagrams) in departures.take(&mut self.to_end, now) {
             let Some(end) = self.end else { break };
             let datagrams = datagrams.map(|bytes| (end, bytes));
-            tally.drops += self.socket.send_from(alias(relay), datagrams) as u64;
+            proxy_stats.drops += self.socket.send_from(alias(relay), datagrams) as u64;
         }
-        Ok(departures.gone(now, second, tally))
+        Ok(departures.gone(now, second, proxy_stats))
     }
 
     /// Adds what its links were offered.
@@ -197,18 +199,20 @@ impl Departures {
         });
         let Self { bytes, datagrams } = &*self;
         let runs = datagrams.chunk_by(|a, b| a.1 == b.1);
-        runs.map(move |run| (run[0].1, run.iter().map(move |(.., place)| &bytes[place.clone()])))
+        runs.map(move |run| {
+            (run[0].1, run.iter().map(move |(.., position)| &bytes[position.clone()]))
+        })
     }
 
     /// Notes how late they were, if this is a `second` of the scenario. Returns the time, which is
     /// `now` if there were none.
-    fn gone(&mut self, now: Nanos, second: Option<u64>, tally: &mut Tally) -> Nanos {
+    fn gone(&mut self, now: Nanos, second: Option<u64>, proxy_stats: &mut ProxyStats) -> Nanos {
         if self.datagrams.is_empty() {
             return now;
         }
         let now = hawser_io::now();
         if let Some(second) = second {
-            self.datagrams.iter().for_each(|(due, ..)| tally.left(second, now - due));
+            self.datagrams.iter().for_each(|(due, ..)| proxy_stats.left(second, now - due));
         }
         self.bytes.clear();
         self.datagrams.clear();

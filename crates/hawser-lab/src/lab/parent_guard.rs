@@ -1,8 +1,7 @@
-//! Ties a child process's life to the lab's, however the lab ends.
+//! Makes a child process die with the lab, however the lab ends.
 //!
-//! Every child starts as `hawser lab tether`, asks the kernel to kill it when its parent dies, and
-//! then becomes the program that was wanted. A lab that is itself killed runs no clean-up code, so
-//! nothing weaker would do.
+//! Every child starts as `hawser lab guard`, sets `PR_SET_PDEATHSIG`, and then executes the real
+//! command. A lab that is killed runs no clean-up code, so only the kernel can do this.
 
 use std::convert::Infallible;
 use std::os::unix::process::{CommandExt, parent_id};
@@ -16,7 +15,11 @@ use nix::sys::signal::Signal;
 
 /// Replaces this process by `hawser ARGUMENTS`, which dies with the process `parent`. With
 /// `clock_ahead_s`, its monotonic clock is so many seconds ahead of the machine's.
-pub fn tether(parent: u32, clock_ahead_s: Option<u64>, arguments: &[String]) -> Result<Infallible> {
+pub fn exec_guarded(
+    parent: u32,
+    clock_ahead_s: Option<u64>,
+    arguments: &[String],
+) -> Result<Infallible> {
     if let Some(seconds) = clock_ahead_s {
         move_clock(seconds).context("cannot make a time namespace; run without --own-clocks")?;
     }
