@@ -1,6 +1,6 @@
 //! A small run of the independent checker, and proof that it can fail: its record, doctored in each way.
 //!
-//! This is a program of its own so that no other test shares the processors with it.
+//! This is a program of its own, so that on a small machine no other test runs beside it.
 
 use std::sync::LazyLock;
 

@@ -48,7 +48,9 @@ impl Fixture {
     }
 
     pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_hawser"));
+        // A shell starts its background jobs with SIGINT ignored, and their children inherit that.
+        let mut command = Command::new("env");
+        command.args(["--default-signal=INT", env!("CARGO_BIN_EXE_hawser")]);
         command.args(arguments.split_whitespace()).current_dir(&self.0);
         command
     }
