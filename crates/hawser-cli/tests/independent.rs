@@ -1,4 +1,4 @@
-//! A small run of the independent checker, and proof that it can fail: its record, doctored in each way.
+//! A small run of the independent checker, and proof that it can fail: its record, falsified in each way.
 //!
 //! This is a program of its own, so that on a small machine no other test runs beside it.
 
@@ -25,11 +25,11 @@ fn every_promise_is_kept_through_every_kind_of_fault() {
 }
 
 #[track_caller]
-fn expect_breach(promise: Promise, doctor: impl FnOnce(&mut Record)) {
+fn expect_violation(promise: Promise, falsify: impl FnOnce(&mut Record)) {
     let mut record = RECORD.clone();
     // Otherwise, on a machine so slow that a crane's own socket overflowed, omissions are excused.
     record.cranes.iter_mut().for_each(|crane| crane.overflowed = false);
-    doctor(&mut record);
+    falsify(&mut record);
     let verdict = check(&record);
     assert!(verdict.broken().contains(&promise), "{verdict}");
 }
@@ -44,12 +44,12 @@ fn last_messages(crane: &Crane) -> [usize; 2] {
     [places.next().unwrap(), places.next().unwrap()]
 }
 
-/// Doctors the plain crane's record, and then the framed one's.
+/// Falsifies the plain crane's record, and then the framed one's.
 #[track_caller]
-fn expect_breach_at_both(promise: Promise, doctor: impl Fn(&mut Vec<Got>, [usize; 2])) {
+fn expect_violation_at_both(promise: Promise, falsify: impl Fn(&mut Vec<Got>, [usize; 2])) {
     for id in [PLAIN, FRAMED] {
         let places = last_messages(&RECORD.cranes[id]);
-        expect_breach(promise, |record| doctor(&mut record.cranes[id].got, places));
+        expect_violation(promise, |record| falsify(&mut record.cranes[id].got, places));
     }
 }
 
@@ -58,13 +58,16 @@ fn drop_frames(record: &mut Record, is_dropped: impl Fn(What) -> bool) {
 }
 
 fn drop_lines(record: &mut Record, event: &str) {
-    record.lives.iter_mut().for_each(|life| life.lines.retain(|line| line.event != event));
+    record
+        .instances
+        .iter_mut()
+        .for_each(|instance| instance.lines.retain(|line| line.event != event));
 }
 
 #[test]
 fn a_wrong_or_shortened_message_is_caught() {
-    expect_breach_at_both(Promise::Bytes, |got, [last, _]| got[last].what = What::Garbled);
-    expect_breach_at_both(Promise::Bytes, |got, [last, _]| {
+    expect_violation_at_both(Promise::Bytes, |got, [last, _]| got[last].what = What::Garbled);
+    expect_violation_at_both(Promise::Bytes, |got, [last, _]| {
         if let What::Message { label, .. } = &mut got[last].what {
             label.len -= 1;
         }
@@ -73,18 +76,18 @@ fn a_wrong_or_shortened_message_is_caught() {
 
 #[test]
 fn a_repeated_reordered_or_missing_message_is_caught() {
-    expect_breach_at_both(Promise::Numbers, |got, [_, other]| got.insert(other, got[other]));
-    expect_breach_at_both(Promise::Numbers, |got, [last, other]| got.swap(last, other));
-    expect_breach_at_both(Promise::Numbers, |got, [_, other]| _ = got.remove(other));
+    expect_violation_at_both(Promise::Numbers, |got, [_, other]| got.insert(other, got[other]));
+    expect_violation_at_both(Promise::Numbers, |got, [last, other]| got.swap(last, other));
+    expect_violation_at_both(Promise::Numbers, |got, [_, other]| _ = got.remove(other));
 }
 
 #[test]
 fn an_unreported_loss_is_caught_even_at_the_very_end() {
-    expect_breach(Promise::Numbers, |record| drop_lines(record, "lost"));
-    expect_breach(Promise::Numbers, |record| {
+    expect_violation(Promise::Numbers, |record| drop_lines(record, "lost"));
+    expect_violation(Promise::Numbers, |record| {
         drop_frames(record, |what| matches!(what, What::Lost { .. }))
     });
-    expect_breach(Promise::Numbers, |record| {
+    expect_violation(Promise::Numbers, |record| {
         let sent = record.cranes[FRAMED].sent.iter_mut();
         sent.for_each(|sent| sent.extend(sent.last().copied()));
     });
@@ -93,15 +96,20 @@ fn an_unreported_loss_is_caught_even_at_the_very_end() {
 #[test]
 fn a_gap_is_excused_only_where_a_crane_stopped_reading() {
     let is_unread = |got: &Got| matches!(got.what, What::Unread);
-    let deaf = RECORD.cranes.iter().position(|crane| crane.got.iter().any(is_unread)).unwrap();
-    expect_breach(Promise::Numbers, |record| record.cranes[deaf].got.retain(|got| !is_unread(got)));
-    let [_, afterwards] = last_messages(&RECORD.cranes[deaf]);
-    expect_breach(Promise::Numbers, |record| _ = record.cranes[deaf].got.remove(afterwards));
+    let not_reading =
+        RECORD.cranes.iter().position(|crane| crane.got.iter().any(is_unread)).unwrap();
+    expect_violation(Promise::Numbers, |record| {
+        record.cranes[not_reading].got.retain(|got| !is_unread(got))
+    });
+    let [_, afterwards] = last_messages(&RECORD.cranes[not_reading]);
+    expect_violation(Promise::Numbers, |record| {
+        _ = record.cranes[not_reading].got.remove(afterwards)
+    });
 }
 
 #[test]
 fn a_silently_late_message_or_a_false_validity_is_caught() {
-    expect_breach(Promise::Deadline, |record| {
+    expect_violation(Promise::Deadline, |record| {
         drop_lines(record, "late");
         record.cranes[PLAIN].got.iter_mut().for_each(|got| got.at += DEADLINE);
     });
@@ -115,58 +123,66 @@ fn a_silently_late_message_or_a_false_validity_is_caught() {
             }
         }
     };
-    expect_breach(Promise::Deadline, revalidate(|_, arrival| arrival - MS));
-    expect_breach(Promise::Deadline, revalidate(|until, _| until + 10 * MS));
+    expect_violation(Promise::Deadline, revalidate(|_, arrival| arrival - MS));
+    expect_violation(Promise::Deadline, revalidate(|until, _| until + 10 * MS));
 }
 
 #[test]
 fn mixed_unannounced_or_needless_epochs_are_caught() {
-    expect_breach(Promise::Epochs, |record| {
+    expect_violation(Promise::Epochs, |record| {
         let got = &mut record.cranes[FRAMED].got;
         got.insert(got.len() - 1, *got.iter().find(|got| is_message(got)).unwrap());
     });
-    expect_breach(Promise::Epochs, |record| {
+    expect_violation(Promise::Epochs, |record| {
         drop_frames(record, |what| matches!(what, What::NewEpoch))
     });
-    expect_breach(Promise::Epochs, |record| {
+    expect_violation(Promise::Epochs, |record| {
         drop_frames(record, |what| matches!(what, What::Ended { clean: false, .. }))
     });
-    expect_breach(Promise::Epochs, |record| {
-        let senders = record.lives.iter_mut().filter(|life| matches!(life.node, Node::Sender(..)));
-        senders.for_each(|life| life.lines.clear());
+    expect_violation(Promise::Epochs, |record| {
+        let senders = record
+            .instances
+            .iter_mut()
+            .filter(|instance| matches!(instance.node, Node::Sender(..)));
+        senders.for_each(|instance| instance.lines.clear());
     });
-    expect_breach(Promise::Epochs, |record| {
-        record.acts.iter_mut().for_each(|act| act.kind = Kind::Stall)
+    expect_violation(Promise::Epochs, |record| {
+        record.phases.iter_mut().for_each(|phase| phase.kind = Kind::Stall)
     });
 }
 
 #[test]
 fn a_silent_blackout_or_refusal_is_caught() {
-    expect_breach(Promise::Blackout, |record| {
+    expect_violation(Promise::Blackout, |record| {
         drop_frames(record, |what| matches!(what, What::LinkDown))
     });
-    expect_breach(Promise::Blackout, |record| {
+    expect_violation(Promise::Blackout, |record| {
         drop_frames(record, |what| matches!(what, What::LinkUp))
     });
-    expect_breach(Promise::Refusals, |record| drop_lines(record, "refused"));
+    expect_violation(Promise::Refusals, |record| drop_lines(record, "refused"));
 }
 
 #[test]
 fn a_takeover_by_a_lower_generation_is_caught() {
-    expect_breach(Promise::Generations, |record| {
-        record.lives.iter_mut().for_each(|life| life.generation = u32::MAX - life.generation);
+    expect_violation(Promise::Generations, |record| {
+        record
+            .instances
+            .iter_mut()
+            .for_each(|instance| instance.generation = u32::MAX - instance.generation);
     });
 }
 
 #[test]
 fn a_stuck_stream_a_crash_or_a_bad_datagram_is_caught() {
-    expect_breach(Promise::Progress, |record| {
-        let from = record.acts[record.acts.len() - 2].from;
+    expect_violation(Promise::Progress, |record| {
+        let from = record.phases[record.phases.len() - 2].from;
         record.cranes[FRAMED].got.retain(|got| got.at < from);
     });
-    expect_breach(Promise::Progress, |record| record.lives[0].crash = Some("aborted".into()));
-    expect_breach(Promise::Wire, |record| record.wire.oversize = 1);
-    expect_breach(Promise::Wire, |record| record.wire.readable = 1);
+    expect_violation(Promise::Progress, |record| {
+        record.instances[0].crash = Some("aborted".into())
+    });
+    expect_violation(Promise::Wire, |record| record.wire.oversize = 1);
+    expect_violation(Promise::Wire, |record| record.wire.readable = 1);
 }
 
 #[test]

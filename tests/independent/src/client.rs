@@ -9,11 +9,11 @@ use crate::net::{self, Reader, now};
 use crate::payload;
 use crate::record::{Got, Label, MS, Sent, What};
 
-/// What the script tells the consoles of one berth.
+/// What the script tells the consoles of one group.
 #[derive(Default)]
-pub struct Orders {
+pub struct Controls {
     pub sending: [AtomicBool; 2],
-    pub hushed: AtomicBool,
+    pub silenced: AtomicBool,
     /// So many full messages are to go to the first crane at once; zero again when they have.
     pub burst: AtomicU32,
 }
@@ -26,7 +26,7 @@ pub struct Client {
     pub gateways: [SocketAddrV4; 2],
     pub socket: UdpSocket,
     /// While set, the crane does not read, and its socket holds next to nothing.
-    pub deaf: AtomicBool,
+    pub not_reading: AtomicBool,
     pub last_message_at: AtomicU64,
     /// How many each console has sent, and up to which of them the frames have accounted for.
     pub sent: [AtomicU64; 2],
@@ -36,7 +36,7 @@ pub struct Client {
 /// Sends commands, video frames and now and then an odd size, until `over`.
 pub fn consoles(
     clients: &[Client],
-    orders: &Orders,
+    controls: &Controls,
     over: &AtomicBool,
     mut rng: Rng,
 ) -> Vec<[Vec<Sent>; 2]> {
@@ -45,7 +45,7 @@ pub fn consoles(
     let mut bytes = Vec::new();
     let mut send = |place: usize, len: u32| {
         let client = &clients[place];
-        for console in (0..2).filter(|&console| orders.sending[console].load(Relaxed)) {
+        for console in (0..2).filter(|&console| controls.sending[console].load(Relaxed)) {
             let sent: &mut Vec<Sent> = &mut record[place][console];
             payload::write(
                 client.id,
@@ -60,17 +60,17 @@ pub fn consoles(
     };
     let mut due: Vec<u64> = clients.iter().map(|_| now() + rng.u64(..5 * MS)).collect();
     while !over.load(Relaxed) {
-        let burst = orders.burst.load(Relaxed);
+        let burst = controls.burst.load(Relaxed);
         if burst > 0 {
             (0..burst).for_each(|_| send(0, 1200));
-            orders.burst.store(0, Relaxed);
+            controls.burst.store(0, Relaxed);
         }
         let (place, &time) =
-            due.iter().enumerate().min_by_key(|(_, time)| **time).expect("a berth has cranes");
+            due.iter().enumerate().min_by_key(|(_, time)| **time).expect("a group has cranes");
         net::sleep_until(time);
         // A console that was held up does not make up for it, which would be over its rate.
         due[place] = time.max(now() - 5 * MS) + if clients[place].busy { 5 * MS } else { 50 * MS };
-        if !orders.hushed.load(Relaxed) {
+        if !controls.silenced.load(Relaxed) {
             send(place, 96);
             (0..rng.u32(4..=12)).for_each(|_| send(place, 1200));
             let longest = if rng.u8(..100) == 0 { 9000 } else { 1200 };
@@ -93,17 +93,17 @@ pub fn cranes(clients: &[Client], over: &AtomicBool) -> Vec<(Vec<Got>, bool)> {
         let was_over = over.load(Relaxed);
         for place in reader.ready() {
             let (client, (got, overflowed)) = (&clients[place], &mut record[place]);
-            let (dropped, deafness) = &mut drops[place];
-            let is_deaf = client.deaf.load(Relaxed);
-            if is_deaf != (deafness.end == u64::MAX) {
-                let buffer = if is_deaf { 0 } else { net::BUFFER };
+            let (dropped, stop_reading) = &mut drops[place];
+            let stops = client.not_reading.load(Relaxed);
+            if stops != (stop_reading.end == u64::MAX) {
+                let buffer = if stops { 0 } else { net::BUFFER };
                 net::set_buffer(&client.socket, buffer).expect("it is a socket");
-                *deafness = if is_deaf { now()..u64::MAX } else { deafness.start..now() };
+                *stop_reading = if stops { now()..u64::MAX } else { stop_reading.start..now() };
             }
-            while !is_deaf && let Some(datagram) = reader.read(&client.socket) {
+            while !stops && let Some(datagram) = reader.read(&client.socket) {
                 if datagram.dropped > std::mem::replace(dropped, datagram.dropped) {
                     let at = got.last().map_or(0, |last| last.at);
-                    if at < deafness.end && datagram.at > deafness.start {
+                    if at < stop_reading.end && datagram.at > stop_reading.start {
                         got.push(Got { at, epoch: 0, what: What::Unread });
                     } else {
                         *overflowed = true;

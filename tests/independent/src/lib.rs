@@ -7,17 +7,17 @@
 mod client;
 mod net;
 mod payload;
+mod processes;
 mod proxy;
-mod quay;
 pub mod record;
+mod run;
 mod script;
-mod site;
 mod verdict;
 
 use std::path::PathBuf;
 
-pub use quay::play;
 pub use record::Record;
+pub use run::play;
 pub use verdict::{Promise, Verdict, check};
 
 /// Check the hawser program against its promises while its processes fail under load

@@ -91,7 +91,7 @@ impl Lane {
     }
 }
 
-/// Runs one berth's hops until `over`.
+/// Runs one group's hops until `over`.
 pub fn run(hops: &[Hop], cuts: &AtomicU16, over: &AtomicBool, mut rng: Rng) -> Wire {
     let mut reader = Reader::new();
     // The fronts come first. Then, as in a NAT, a socket towards the relay for each address that has dialled.

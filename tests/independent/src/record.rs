@@ -11,9 +11,9 @@ pub struct Record {
     /// Each stream, by its id.
     pub cranes: Vec<Crane>,
     /// Each process that was started, in that order.
-    pub lives: Vec<Life>,
+    pub instances: Vec<Instance>,
     /// The faults, in order.
-    pub acts: Vec<Act>,
+    pub phases: Vec<Phase>,
     /// What the proxies saw.
     pub wire: Wire,
 }
@@ -22,7 +22,7 @@ pub struct Record {
 #[derive(Clone, Default)]
 pub struct Crane {
     /// The group of streams with which it shares its processes.
-    pub berth: usize,
+    pub group: usize,
     /// Whether its gateway sends frames, or bare messages.
     pub framed: bool,
     /// Whether it sends at the full rate.
@@ -98,26 +98,26 @@ pub struct Label {
     pub len: u32,
 }
 
-/// A process's place on the quay.
+/// A process's role in the run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Node {
     /// The relay of a path.
     Relay(usize),
-    /// The sending endpoint of a berth, and which of its two consoles.
+    /// The sending endpoint of a group, and which of its two consoles.
     Sender(usize, usize),
-    /// The receiving endpoint of a berth.
+    /// The receiving endpoint of a group.
     Receiver(usize),
 }
 
 /// One process, from its start to its end.
 #[derive(Clone)]
-pub struct Life {
+pub struct Instance {
     /// Its place.
     pub node: Node,
     /// A sender's generation.
     pub generation: u32,
     /// Just before it was started.
-    pub born: u64,
+    pub started: u64,
     /// Just before it was sent SIGKILL, if it was.
     pub killed: Option<u64>,
     /// How it ended, if that was unasked for or a failure.
@@ -151,13 +151,13 @@ impl Line {
 
 /// A fault, or several that overlap.
 #[derive(Clone)]
-pub struct Act {
+pub struct Phase {
     /// What was done.
     pub name: String,
     /// What is promised meanwhile.
     pub kind: Kind,
-    /// The berth that it struck, if it spared the others.
-    pub berth: Option<usize>,
+    /// The group that it struck, if it spared the others.
+    pub group: Option<usize>,
     /// When it began.
     pub from: u64,
     /// When the last fault was undone.
@@ -176,7 +176,7 @@ pub enum Kind {
     /// Two paths are cut, so misses are expected, but not slow reports of them.
     LastPath,
     /// One crane stops reading, which must not hurt those that share its gateway's process.
-    Deaf,
+    NotReading,
     /// No path works for seconds.
     Blackout,
     /// An end is held up or out of reach, but keeps its epoch.
@@ -196,7 +196,7 @@ pub enum Kind {
 impl Kind {
     /// Whether both ends, and a path between them, work throughout.
     pub fn spares_a_path(self) -> bool {
-        matches!(self, Self::Cut | Self::Relay | Self::LastPath | Self::Deaf)
+        matches!(self, Self::Cut | Self::Relay | Self::LastPath | Self::NotReading)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The faults: a deck with every kind in it, shuffled by the seed.
+//! The faults: a schedule with every kind in it, shuffled by the seed.
 
 use fastrand::Rng;
 
@@ -8,12 +8,12 @@ use crate::record::Kind;
 /// More messages than an ingress socket holds.
 const FLOOD: u32 = 10_000;
 
-/// A process, whichever console holds the berth at the time.
+/// A process, whichever console holds the group at the time.
 #[derive(Clone, Copy, Debug)]
 pub enum Who {
     Relay(usize),
     Sender(usize),
-    /// The berth's other console.
+    /// The group's other console.
     Rival(usize),
     Receiver(usize),
 }
@@ -24,25 +24,25 @@ pub enum Step {
     Start(Who),
     Pause(Who),
     Wake(Who),
-    /// Cuts these hops of one berth, or of all.
+    /// Cuts these hops of one group, or of all.
     Cut(Option<usize>, u16),
     Mend(Option<usize>, u16),
-    /// The berth's other console gets a higher generation, and becomes its sender.
+    /// The group's other console gets a higher generation, and becomes its sender.
     Promote(usize),
     Burst(usize, u32),
-    /// The berth's consoles fall silent, and stay so until a while after the last step.
-    Hush(usize),
-    /// The berth's last crane stops reading, or starts again.
-    Deaf(usize, bool),
+    /// The group's consoles fall silent, and stay so until a while after the last step.
+    Silence(usize),
+    /// The group's last crane stops reading, or starts again.
+    NotReading(usize, bool),
 }
 
 /// Steps, each at so many milliseconds from the start.
 type Steps = Vec<(u64, Step)>;
 
-pub struct Scene {
+pub struct Fault {
     pub name: String,
     pub kind: Kind,
-    pub berth: Option<usize>,
+    pub group: Option<usize>,
     pub steps: Steps,
 }
 
@@ -54,8 +54,8 @@ fn pause(who: Who, ms: u64) -> Steps {
     vec![(0, Step::Pause(who)), (ms, Step::Wake(who))]
 }
 
-fn sever(berth: Option<usize>, hops: u16, ms: u64) -> Steps {
-    vec![(0, Step::Cut(berth, hops)), (ms, Step::Mend(berth, hops))]
+fn sever(group: Option<usize>, hops: u16, ms: u64) -> Steps {
+    vec![(0, Step::Cut(group, hops)), (ms, Step::Mend(group, hops))]
 }
 
 fn after(ms: u64, steps: Steps) -> Steps {
@@ -76,32 +76,37 @@ fn stutter(who: Who, ms: u64, rng: &mut Rng) -> Steps {
 }
 
 /// Sends a stopped sender more than its ingress socket holds, and then nothing.
-pub fn overflow(berth: usize) -> Scene {
-    let sender = Who::Sender(berth);
+pub fn overflow(group: usize) -> Fault {
+    let sender = Who::Sender(group);
     let steps =
-        [Step::Pause(sender), Step::Hush(berth), Step::Burst(berth, FLOOD), Step::Wake(sender)];
+        [Step::Pause(sender), Step::Silence(group), Step::Burst(group, FLOOD), Step::Wake(sender)];
     let steps = steps.map(|step| (0, step)).into();
-    Scene {
+    Fault {
         name: "ingress overflows, then silence".into(),
         kind: Kind::Stall,
-        berth: Some(berth),
+        group: Some(group),
         steps,
     }
 }
 
 /// An application behind a gateway stops reading, until its socket has long overflowed.
-pub fn deafness(berth: usize, ms: u64) -> Scene {
-    let steps = vec![(0, Step::Deaf(berth, true)), (ms, Step::Deaf(berth, false))];
-    Scene { name: "a crane stops reading".into(), kind: Kind::Deaf, berth: Some(berth), steps }
+pub fn stop_reading(group: usize, ms: u64) -> Fault {
+    let steps = vec![(0, Step::NotReading(group, true)), (ms, Step::NotReading(group, false))];
+    Fault {
+        name: "a crane stops reading".into(),
+        kind: Kind::NotReading,
+        group: Some(group),
+        steps,
+    }
 }
 
-/// Faults last about `hold` milliseconds. Only odd berths have their receivers killed, since bare messages can
+/// Faults last about `hold` milliseconds. Only odd groups have their receivers killed, since bare messages can
 /// be numbered only from their gateway's lines, of which a kill may lose the last.
-pub fn deck(berths: usize, hold: u64, rng: &mut Rng) -> Vec<Scene> {
-    let mut deck = vec![overflow(rng.usize(..berths))];
-    let mut add = |name: &str, kind, berth, mut steps: Steps| {
+pub fn schedule(groups: usize, hold: u64, rng: &mut Rng) -> Vec<Fault> {
+    let mut schedule = vec![overflow(rng.usize(..groups))];
+    let mut add = |name: &str, kind, group, mut steps: Steps| {
         steps.sort_by_key(|&(at, _)| at);
-        deck.push(Scene { name: name.into(), kind, berth, steps });
+        schedule.push(Fault { name: name.into(), kind, group, steps });
     };
     for (path, name) in PATHS.iter().map(|path| path.name).enumerate() {
         add(
@@ -127,13 +132,13 @@ pub fn deck(berths: usize, hold: u64, rng: &mut Rng) -> Vec<Scene> {
     add("only the microwave", Kind::LastPath, None, sever(None, quick_paths, hold));
     add("blackout", Kind::Blackout, None, sever(None, every_path(FAR), 2000 + 2 * hold));
 
-    let any = rng.usize(..berths);
+    let any = rng.usize(..groups);
     let (sender, receiver) = (Who::Sender(any), Who::Receiver(any));
     let mut stall = |name, steps| add(name, Kind::Stall, Some(any), steps);
     stall("sender cut off", sever(Some(any), every_path(NEAR), hold));
     stall(
         "tail lost, then silence",
-        [sever(Some(any), every_path(NEAR), 90), vec![(30, Step::Hush(any))]].concat(),
+        [sever(Some(any), every_path(NEAR), 90), vec![(30, Step::Silence(any))]].concat(),
     );
     stall(
         "sender paused in mid-burst",
@@ -146,7 +151,7 @@ pub fn deck(berths: usize, hold: u64, rng: &mut Rng) -> Vec<Scene> {
     stall("sender stutters", stutter(sender, hold, rng));
     stall("receiver stutters", stutter(receiver, 2 * hold, rng));
 
-    let (any, odd) = (rng.usize(..berths), rng.usize(..berths / 2) * 2 + 1);
+    let (any, odd) = (rng.usize(..groups), rng.usize(..groups / 2) * 2 + 1);
     let down = [0, hold][rng.usize(..2)];
     add("sender restarts", Kind::Restart, Some(any), restart(Who::Sender(any), down));
     add("receiver restarts", Kind::Restart, Some(odd), restart(Who::Receiver(odd), hold - down));
@@ -157,7 +162,7 @@ pub fn deck(berths: usize, hold: u64, rng: &mut Rng) -> Vec<Scene> {
         "centre restarts",
         Kind::Centre,
         None,
-        (0..berths).flat_map(|all| restart(Who::Sender(all), 100)).collect(),
+        (0..groups).flat_map(|all| restart(Who::Sender(all), 100)).collect(),
     );
     let leaves = (1000 + hold, Step::Kill(Who::Rival(any)));
     add("second sender", Kind::Rival, Some(any), vec![(0, Step::Start(Who::Rival(any))), leaves]);
@@ -184,6 +189,6 @@ pub fn deck(berths: usize, hold: u64, rng: &mut Rng) -> Vec<Scene> {
         }
         add("storm", Kind::Storm, None, storm);
     }
-    rng.shuffle(&mut deck);
-    deck
+    rng.shuffle(&mut schedule);
+    schedule
 }

@@ -2,7 +2,7 @@
 
 use super::stream::{Epoch, Stream};
 use super::{Promise, Verdict, act_at};
-use crate::record::{DEADLINE, Kind, Life, MS, Node, What};
+use crate::record::{DEADLINE, Instance, Kind, MS, Node, What};
 
 /// A process that is killed may not have written the lines of its last moments.
 const UNWRITTEN: u64 = 2000 * MS;
@@ -13,35 +13,36 @@ pub fn check(stream: &Stream, verdict: &mut Verdict) {
     if stream.is_whole {
         endings(stream, verdict);
         for console in 0..2 {
-            for life in stream.lives(Node::Sender(stream.crane.berth, console)) {
-                refusals(stream, console, life, verdict);
+            for instance in stream.instances(Node::Sender(stream.crane.group, console)) {
+                refusals(stream, console, instance, verdict);
             }
         }
     }
 }
 
 fn progress(stream: &Stream, verdict: &mut Verdict) {
-    let (_, acts) = stream.record.acts.split_last().expect("a run ends on an act of silence");
-    for act in acts {
-        let fresh = act.healed + DEADLINE..=act.until;
+    let (_, phases) = stream.record.phases.split_last().expect("a run ends on a silent phase");
+    for phase in phases {
+        let fresh = phase.healed + DEADLINE..=phase.until;
         let mut messages =
             stream.frames.iter().filter(|got| matches!(got.what, What::Message { .. }));
         let resumed = messages.any(|got| fresh.contains(&got.at));
-        verdict
-            .demand(Promise::Progress, resumed, || stream.evidence(act.healed, "it never resumed"));
-        if act.kind == Kind::Blackout && stream.is_whole {
+        verdict.demand(Promise::Progress, resumed, || {
+            stream.evidence(phase.healed, "it never resumed")
+        });
+        if phase.kind == Kind::Blackout && stream.is_whole {
             let news = stream
                 .frames
                 .iter()
                 .filter(|got| matches!(got.what, What::LinkDown | What::LinkUp));
             let mut news = news
-                .filter(|got| got.at > act.from)
+                .filter(|got| got.at > phase.from)
                 .map(|got| (got.at, matches!(got.what, What::LinkUp)));
             // A later fault's `link_up` must not pass for this one's.
-            let is_reported = news.any(|(at, is_up)| at <= act.until && !is_up)
+            let is_reported = news.any(|(at, is_up)| at <= phase.until && !is_up)
                 && news.next().is_some_and(|(_, is_up)| is_up);
             verdict.demand(Promise::Blackout, is_reported, || {
-                stream.evidence(act.from, "no link_down and link_up")
+                stream.evidence(phase.from, "no link_down and link_up")
             });
         }
     }
@@ -49,9 +50,9 @@ fn progress(stream: &Stream, verdict: &mut Verdict) {
 
 /// Each epoch carries the sends of one process, which knows of it, and which had the right to the crane.
 fn senders(stream: &Stream, verdict: &mut Verdict) {
-    let berth = stream.crane.berth;
+    let group = stream.crane.group;
     let mut taken = [0, 0];
-    let mut before: Option<(&Epoch, &Life)> = None;
+    let mut before: Option<(&Epoch, &Instance)> = None;
     for epoch in &stream.epochs {
         let Some((console, zero)) = epoch.origin else { continue };
         let evidence = |what| move || stream.evidence(epoch.began, what);
@@ -61,11 +62,12 @@ fn senders(stream: &Stream, verdict: &mut Verdict) {
             evidence("it numbers sends of an earlier epoch"),
         );
         taken[console] = zero + epoch.next;
-        let life = |index| {
-            stream.life_at(Node::Sender(berth, console), stream.sent(console, index)?.after)
+        let instance = |index| {
+            stream.life_at(Node::Sender(group, console), stream.sent(console, index)?.after)
         };
-        let sender = life(zero)
-            .filter(|first| life(taken[console] - 1).is_some_and(|last| last.born == first.born));
+        let sender = instance(zero).filter(|first| {
+            instance(taken[console] - 1).is_some_and(|last| last.started == first.started)
+        });
         verdict.demand(
             Promise::Epochs,
             sender.is_some(),
@@ -92,8 +94,9 @@ fn senders(stream: &Stream, verdict: &mut Verdict) {
 }
 
 fn endings(stream: &Stream, verdict: &mut Verdict) {
-    let receiver =
-        |time| stream.life_at(Node::Receiver(stream.crane.berth), time).map(|life| life.born);
+    let receiver = |time| {
+        stream.life_at(Node::Receiver(stream.crane.group), time).map(|instance| instance.started)
+    };
     for (old, new) in stream.epochs.iter().zip(stream.epochs.iter().skip(1)) {
         let evidence = |what| move || stream.evidence(new.began, what);
         let is_told = old.ended.is_some() || receiver(old.began) != receiver(new.began);
@@ -104,10 +107,11 @@ fn endings(stream: &Stream, verdict: &mut Verdict) {
             evidence("a false clean end"),
         );
         // The rest of an epoch that ends is never numbered, so a cut or a pause must not end one.
-        let act = act_at(stream.record, new.began);
+        let phase = act_at(stream.record, new.began);
         let keeps_epochs =
-            act.kind.spares_a_path() || matches!(act.kind, Kind::Blackout | Kind::Stall);
-        let has_cause = !keeps_epochs && act.berth.is_none_or(|berth| berth == stream.crane.berth);
+            phase.kind.spares_a_path() || matches!(phase.kind, Kind::Blackout | Kind::Stall);
+        let has_cause =
+            !keeps_epochs && phase.group.is_none_or(|group| group == stream.crane.group);
         verdict.demand(
             Promise::Epochs,
             has_cause,
@@ -131,12 +135,12 @@ fn endings(stream: &Stream, verdict: &mut Verdict) {
 }
 
 /// A sender's lines tell when it had no epoch. All that it was sent meanwhile and did not number must be refused.
-fn refusals(stream: &Stream, console: usize, life: &Life, verdict: &mut Verdict) {
+fn refusals(stream: &Stream, console: usize, instance: &Instance, verdict: &mut Verdict) {
     let sent = &stream.crane.sent[console];
     let sent_by = |time| sent.partition_point(|sent| sent.before <= time) as u64;
-    let written = life.killed.map_or(u64::MAX, |killed| killed.saturating_sub(UNWRITTEN));
+    let written = instance.killed.map_or(u64::MAX, |killed| killed.saturating_sub(UNWRITTEN));
     let (mut since, mut owed, mut refused, mut is_open) = (None, 0, 0, false);
-    for line in stream.lines(life) {
+    for line in stream.lines(instance) {
         match line.event.as_str() {
             "ready" | "epoch_ended" => (since, is_open) = (Some(sent_by(line.time_ns)), false),
             "new_epoch" => {
@@ -160,7 +164,7 @@ fn refusals(stream: &Stream, console: usize, life: &Life, verdict: &mut Verdict)
     owed += since.map_or(0, |since| sent_by(written).saturating_sub(since));
     verdict.demand(Promise::Refusals, refused >= owed, || {
         stream.evidence(
-            life.born,
+            instance.started,
             format!("{owed} sends got no number, but only {refused} were refused"),
         )
     });

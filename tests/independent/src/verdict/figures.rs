@@ -5,7 +5,7 @@ use std::fmt;
 
 use super::stream::Stream;
 use super::{act_at, when};
-use crate::record::{Act, DEADLINE, Kind, MS, What, Wire};
+use crate::record::{DEADLINE, Kind, MS, Phase, What, Wire};
 
 #[derive(Clone, Copy, Default)]
 struct Share {
@@ -81,29 +81,29 @@ pub struct Figures {
 impl Figures {
     pub fn add(&mut self, stream: &Stream) {
         self.partial_records += usize::from(!stream.is_whole);
-        let strikes = |act: &Act| act.berth.is_none_or(|berth| berth == stream.crane.berth);
+        let strikes = |phase: &Phase| phase.group.is_none_or(|group| group == stream.crane.group);
         let was_deaf = stream.frames.iter().any(|got| matches!(got.what, What::Unread));
         let mut one_path_out = Share::default();
-        for (place, act) in stream.record.acts.iter().enumerate() {
-            // The first act starts every process at once, which is not a restart.
-            if strikes(act) && place > 0 {
-                self.add_resume(stream, act);
+        for (place, phase) in stream.record.phases.iter().enumerate() {
+            // The first phase starts every process at once, which is not a restart.
+            if strikes(phase) && place > 0 {
+                self.add_resume(stream, phase);
             }
-            let total = match act.kind {
+            let total = match phase.kind {
                 _ if !stream.crane.busy => continue,
                 Kind::Cut => &mut self.cut,
                 Kind::Relay => &mut self.relay,
-                _ if !strikes(act) => &mut self.bystanders,
-                Kind::Deaf if !was_deaf => &mut self.beside_deaf,
+                _ if !strikes(phase) => &mut self.bystanders,
+                Kind::NotReading if !was_deaf => &mut self.beside_deaf,
                 _ => continue,
             };
-            let share = share(stream, act);
+            let share = share(stream, phase);
             total.add(share);
-            if matches!(act.kind, Kind::Cut | Kind::Relay) {
+            if matches!(phase.kind, Kind::Cut | Kind::Relay) {
                 one_path_out.add(share);
-                self.by_act.entry(act.name.clone()).or_default().add(share);
+                self.by_act.entry(phase.name.clone()).or_default().add(share);
             } else if share.missed > 0 {
-                let name = format!("{}, bystanders with misses", act.name);
+                let name = format!("{}, bystanders with misses", phase.name);
                 self.by_act.entry(name).or_default().add(share);
             }
         }
@@ -116,10 +116,10 @@ impl Figures {
             let Some((console, zero)) = epoch.origin else { continue };
             for &(number, at) in &epoch.losses {
                 let Some(sent) = stream.sent(console, zero + number) else { continue };
-                let (due, act) = (sent.after + DEADLINE, act_at(stream.record, at));
+                let (due, phase) = (sent.after + DEADLINE, act_at(stream.record, at));
                 let place = || stream.evidence(at, number);
-                if strikes(act) && sent.before < act.until && !act.kind.spares_a_path() {
-                    self.loss_report_after.add(at.saturating_sub(due.max(act.healed)), place);
+                if strikes(phase) && sent.before < phase.until && !phase.kind.spares_a_path() {
+                    self.loss_report_after.add(at.saturating_sub(due.max(phase.healed)), place);
                 } else {
                     self.loss_report.add(at.saturating_sub(due), place);
                 }
@@ -127,17 +127,17 @@ impl Figures {
         }
     }
 
-    fn add_resume(&mut self, stream: &Stream, act: &Act) {
-        let (longest, start) = match act.kind {
-            Kind::Restart => (&mut self.resume, act.healed),
-            Kind::Centre => (&mut self.resume_centre, act.healed),
-            Kind::Handover => (&mut self.handover, act.from),
+    fn add_resume(&mut self, stream: &Stream, phase: &Phase) {
+        let (longest, start) = match phase.kind {
+            Kind::Restart => (&mut self.resume, phase.healed),
+            Kind::Centre => (&mut self.resume_centre, phase.healed),
+            Kind::Handover => (&mut self.handover, phase.from),
             _ => return,
         };
         let fresh = stream
             .epochs
             .iter()
-            .filter(|epoch| epoch.began > act.from)
+            .filter(|epoch| epoch.began > phase.from)
             .find_map(|epoch| epoch.messages);
         let time = fresh.map_or(u64::MAX, |(first, _)| first.saturating_sub(start));
         longest.add(time, || format!("crane {} {}", stream.id, when(stream.record, start)));
@@ -186,11 +186,11 @@ impl Figures {
     }
 }
 
-/// Of the messages that were sent, or still on their way, during `act`.
-fn share(stream: &Stream, act: &Act) -> Share {
+/// Of the messages that were sent, or still on their way, during `phase`.
+fn share(stream: &Stream, phase: &Phase) -> Share {
     let mut share = Share::default();
     for (sent, on_time) in stream.crane.sent.iter().zip(&stream.on_time) {
-        let [first, onset, end] = [act.from - DEADLINE, act.from + DEADLINE, act.until]
+        let [first, onset, end] = [phase.from - DEADLINE, phase.from + DEADLINE, phase.until]
             .map(|time| sent.partition_point(|sent| sent.before < time));
         let missed_before =
             |end| on_time[first..end].iter().filter(|on_time| !**on_time).count() as u64;

@@ -1,6 +1,6 @@
 //! Holds a record against the promises.
 //!
-//! A *breach* is of safety or progress, and no machine is slow enough to excuse one. A *figure* is a rate or a
+//! A *violation* is of safety or progress, and no machine is slow enough to excuse one. A *figure* is a rate or a
 //! time, which means something only on a quiet machine.
 
 mod bare;
@@ -11,10 +11,10 @@ mod stream;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crate::record::{Act, MS, Record};
+use crate::record::{MS, Phase, Record};
 use figures::Figures;
 
-/// What can be breached.
+/// What can be violated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// A message has the bytes and length that were sent.
@@ -40,8 +40,8 @@ pub enum Promise {
 /// The outcome of [`check`]. It prints as a line for each promise.
 #[derive(Default)]
 pub struct Verdict {
-    /// How often each promise was breached, and the first few times.
-    breaches: BTreeMap<Promise, (u64, Vec<String>)>,
+    /// How often each promise was violated, and the first few times.
+    violations: BTreeMap<Promise, (u64, Vec<String>)>,
     /// How often each promise was put to the test.
     trials: BTreeMap<Promise, u64>,
     figures: Figures,
@@ -53,16 +53,18 @@ pub fn check(record: &Record) -> Verdict {
     for id in 0..record.cranes.len() {
         stream::check(record, id, &mut verdict);
     }
-    for life in &record.lives {
-        verdict.demand(Promise::Progress, life.crash.is_none(), || {
-            format!("{:?}: {:?}", life.node, life.crash)
+    for instance in &record.instances {
+        verdict.demand(Promise::Progress, instance.crash.is_none(), || {
+            format!("{:?}: {:?}", instance.node, instance.crash)
         });
         // The claims of least delay are true, the clock is shared and the relays are honest.
-        let alarm =
-            life.lines.iter().find(|line| line.event == "alarm" && line.alarm != "receiver_taken");
+        let alarm = instance
+            .lines
+            .iter()
+            .find(|line| line.event == "alarm" && line.alarm != "receiver_taken");
         verdict.demand(Promise::Wire, alarm.is_none(), || {
             alarm.map_or(String::new(), |line| {
-                format!("{:?}: {} {}", life.node, line.alarm, when(record, line.time_ns))
+                format!("{:?}: {} {}", instance.node, line.alarm, when(record, line.time_ns))
             })
         });
     }
@@ -77,21 +79,21 @@ pub fn check(record: &Record) -> Verdict {
     verdict
 }
 
-/// The last act to have begun by `time`.
-fn act_at(record: &Record, time: u64) -> &Act {
-    &record.acts[record.acts.partition_point(|act| act.from <= time).saturating_sub(1)]
+/// The last phase to have begun by `time`.
+fn act_at(record: &Record, time: u64) -> &Phase {
+    &record.phases[record.phases.partition_point(|phase| phase.from <= time).saturating_sub(1)]
 }
 
 fn when(record: &Record, time: u64) -> String {
-    let act = act_at(record, time);
-    format!("at {time}, {} ms into \"{}\"", time.saturating_sub(act.from) / MS, act.name)
+    let phase = act_at(record, time);
+    format!("at {time}, {} ms into \"{}\"", time.saturating_sub(phase.from) / MS, phase.name)
 }
 
 impl Verdict {
     fn demand(&mut self, promise: Promise, is_kept: bool, evidence: impl FnOnce() -> String) {
         *self.trials.entry(promise).or_default() += 1;
         if !is_kept {
-            let (count, examples) = self.breaches.entry(promise).or_default();
+            let (count, examples) = self.violations.entry(promise).or_default();
             *count += 1;
             if examples.len() < 5 {
                 examples.push(evidence());
@@ -99,9 +101,9 @@ impl Verdict {
         }
     }
 
-    /// The promises that were breached.
+    /// The promises that were violated.
     pub fn broken(&self) -> Vec<Promise> {
-        self.breaches.keys().copied().collect()
+        self.violations.keys().copied().collect()
     }
 
     /// Whether every rate and time limit was met, and the record is whole.
@@ -113,13 +115,13 @@ impl Verdict {
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.figures.write_acts(f)?;
-        for (promise, (_, examples)) in &self.breaches {
+        for (promise, (_, examples)) in &self.violations {
             examples.iter().try_for_each(|example| writeln!(f, "{promise:?}: {example}"))?;
         }
         for (promise, trials) in &self.trials {
-            let count = self.breaches.get(promise).map_or(0, |(count, _)| *count);
+            let count = self.violations.get(promise).map_or(0, |(count, _)| *count);
             let outcome = if count == 0 { "kept  " } else { "BROKEN" };
-            writeln!(f, "{outcome} {promise:?}: {count} breaches in {trials} checks")?;
+            writeln!(f, "{outcome} {promise:?}: {count} violations in {trials} checks")?;
         }
         let lines = self.figures.lines();
         lines.iter().try_for_each(|(is_met, line)| {

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use super::{Promise, Verdict, bare, epochs, when};
-use crate::record::{Crane, DEADLINE, Got, Label, Life, Line, MS, Node, Record, Sent, What};
+use crate::record::{Crane, DEADLINE, Got, Instance, Label, Line, MS, Node, Record, Sent, What};
 
 /// For the error of turning wall time into monotonic time, here and in Hawser.
 const CLOCK_ERROR: u64 = 20_000;
@@ -43,8 +43,11 @@ pub fn check(record: &Record, id: usize, verdict: &mut Verdict) {
         Stream { record, id, crane, frames: &crane.got, is_whole, epochs: Vec::new(), on_time };
     let numbered;
     if !crane.framed {
-        let lines =
-            || stream.lives(Node::Receiver(crane.berth)).flat_map(|life| stream.lines(life));
+        let lines = || {
+            stream
+                .instances(Node::Receiver(crane.group))
+                .flat_map(|instance| stream.lines(instance))
+        };
         if !is_whole
             || lines().any(|line| ["lost_among", "lines_dropped"].contains(&line.event.as_str()))
         {
@@ -60,17 +63,17 @@ pub fn check(record: &Record, id: usize, verdict: &mut Verdict) {
 }
 
 impl<'a> Stream<'a> {
-    pub fn lives(&self, node: Node) -> impl Iterator<Item = &'a Life> + use<'a> {
-        self.record.lives.iter().filter(move |life| life.node == node)
+    pub fn instances(&self, node: Node) -> impl Iterator<Item = &'a Instance> + use<'a> {
+        self.record.instances.iter().filter(move |instance| instance.node == node)
     }
 
-    pub fn life_at(&self, node: Node, time: u64) -> Option<&'a Life> {
-        self.lives(node).take_while(|life| life.born <= time).last()
+    pub fn life_at(&self, node: Node, time: u64) -> Option<&'a Instance> {
+        self.instances(node).take_while(|instance| instance.started <= time).last()
     }
 
-    pub fn lines(&self, life: &'a Life) -> impl Iterator<Item = &'a Line> + use<'a> {
+    pub fn lines(&self, instance: &'a Instance) -> impl Iterator<Item = &'a Line> + use<'a> {
         let name = self.id.to_string();
-        life.lines.iter().filter(move |line| line.stream == name || line.stream.is_empty())
+        instance.lines.iter().filter(move |line| line.stream == name || line.stream.is_empty())
     }
 
     pub fn sent(&self, console: usize, index: u64) -> Option<&'a Sent> {
@@ -209,7 +212,7 @@ impl<'a> Stream<'a> {
         self.on_time[console][label.index as usize] = got.at <= sent.before + DEADLINE;
     }
 
-    /// Whether the crane was deaf to what followed the hand-over at `time`, and so to its being taken back.
+    /// Whether the crane did not read what followed the hand-over at `time`, and so to its being taken back.
     fn was_last_heard(&self, time: u64) -> bool {
         let since = &self.frames[self.frames.partition_point(|got| got.at < time)..];
         since
@@ -220,9 +223,9 @@ impl<'a> Stream<'a> {
 
     /// Whether the receiver was killed with nothing said after the hand-over at `time`, and so could not take it back.
     fn were_last_words(&self, time: u64) -> bool {
-        let receiver = self.life_at(Node::Receiver(self.crane.berth), time);
+        let receiver = self.life_at(Node::Receiver(self.crane.group), time);
         let spoke_until =
             |killed| self.frames.iter().any(|got| (time + MS..killed).contains(&got.at));
-        receiver.and_then(|life| life.killed).is_some_and(|killed| !spoke_until(killed))
+        receiver.and_then(|instance| instance.killed).is_some_and(|killed| !spoke_until(killed))
     }
 }

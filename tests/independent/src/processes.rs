@@ -13,36 +13,36 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::Options;
-use crate::client::{Client, Orders};
+use crate::client::{Client, Controls};
 use crate::net::{self, now};
 use crate::proxy::{FAR, Hop, NEAR, PATHS};
-use crate::record::{Life, MS, Node};
+use crate::record::{Instance, MS, Node};
 
 /// Up to eight cranes, which share a sending process, a receiving process and the threads that drive them.
 #[derive(Default)]
-pub struct Berth {
+pub struct Group {
     pub clients: Vec<Client>,
     pub hops: Vec<Hop>,
-    pub orders: Orders,
+    pub controls: Controls,
     pub cuts: AtomicU16,
 }
 
-pub struct Site {
+pub struct Processes {
     hawser: PathBuf,
     directory: PathBuf,
     /// A sender's lacks its generation, which is filled in at each start.
     files: HashMap<Node, String>,
     running: HashMap<Node, (usize, Child)>,
-    lives: Vec<Life>,
+    instances: Vec<Instance>,
 }
 
-impl Site {
-    /// Makes every key, file and socket. The first crane of each even berth takes bare messages.
-    pub fn lay_out(options: &Options, directory: &Path) -> Result<(Self, Vec<Berth>)> {
+impl Processes {
+    /// Makes every key, file and socket. The first crane of each even group takes bare messages.
+    pub fn lay_out(options: &Options, directory: &Path) -> Result<(Self, Vec<Group>)> {
         let hawser = options.hawser.canonicalize().context("no hawser program; see --hawser")?;
         let (files, running) = Default::default();
-        let mut site =
-            Self { hawser, directory: directory.into(), files, running, lives: Vec::new() };
+        let mut processes =
+            Self { hawser, directory: directory.into(), files, running, instances: Vec::new() };
         // An address of this run's own, and ports below those that the kernel hands out, last through restarts.
         let host =
             Ipv4Addr::new(127, fastrand::u8(128..255), fastrand::u8(..), fastrand::u8(1..255));
@@ -54,20 +54,20 @@ impl Site {
         let relays = [address(), address(), address()];
         for (path, listen) in relays.iter().enumerate() {
             let secret = format!("{}.secret", PATHS[path].name);
-            site.ask(&format!("keygen --pool {secret}"))?;
+            processes.ask(&format!("keygen --pool {secret}"))?;
             let threads = options.cranes.div_ceil(25).min(8);
             let file = format!(
                 "listen = '{listen}'\nthreads = {threads}\nsecrets = [{{ file = '{secret}' }}]\n"
             );
-            site.files.insert(Node::Relay(path), file);
+            processes.files.insert(Node::Relay(path), file);
         }
-        let public = [site.ask("keygen sender.key")?, site.ask("keygen receiver.key")?];
-        let mut berths: Vec<Berth> =
-            (0..options.cranes.div_ceil(8).max(2)).map(|_| Berth::default()).collect();
+        let public = [processes.ask("keygen sender.key")?, processes.ask("keygen receiver.key")?];
+        let mut groups: Vec<Group> =
+            (0..options.cranes.div_ceil(8).max(2)).map(|_| Group::default()).collect();
         for id in 0..options.cranes {
-            let place = usize::from(id) % berths.len();
-            let berth = &mut berths[place];
-            let framed = place % 2 == 1 || !berth.clients.is_empty();
+            let place = usize::from(id) % groups.len();
+            let group = &mut groups[place];
+            let framed = place % 2 == 1 || !group.clients.is_empty();
             let (gateways, egress) = ([address(), address()], address());
             let mut ends = [String::new(), String::new()];
             for (side, role) in [(NEAR, "sender"), (FAR, "receiver")] {
@@ -76,7 +76,7 @@ impl Site {
                 for (path, relay) in relays.into_iter().enumerate() {
                     let (name, rate, front) = (PATHS[path].name, PATHS[path].mbit, address());
                     let delay: u64 = PATHS[path].delay_ms.iter().sum();
-                    let pass = site.ask(&format!(
+                    let pass = processes.ask(&format!(
                         "pass {name}.secret --id {id} --role {role} --rate {rate}Mbit/s"
                     ))?;
                     writeln!(
@@ -87,12 +87,12 @@ impl Site {
                         end,
                         "pass = '{pass}'\nrelays = [{{ name = '{name}', address = '{front}' }}]"
                     )?;
-                    berth.hops.push(Hop { path, side, front: net::bind(front)?, relay });
+                    group.hops.push(Hop { path, side, front: net::bind(front)?, relay });
                 }
             }
             let mut add = |node, keys: String, end: &str| {
                 write!(
-                    site.files.entry(node).or_default(),
+                    processes.files.entry(node).or_default(),
                     "[[stream]]\nname = '{id}'\nid = {id}\n{keys}\n{end}"
                 )
             };
@@ -111,19 +111,19 @@ impl Site {
             let (busy, socket) = (options.busy.is_none_or(|busy| id < busy), net::bind(egress)?);
             let (sent, accounted, last_message_at) =
                 (Default::default(), Default::default(), AtomicU64::new(0));
-            berth.clients.push(Client {
+            group.clients.push(Client {
                 id,
                 framed,
                 busy,
                 gateways,
                 socket,
-                deaf: false.into(),
+                not_reading: false.into(),
                 last_message_at,
                 sent,
                 accounted,
             });
         }
-        Ok((site, berths))
+        Ok((processes, groups))
     }
 
     fn command(&self) -> Command {
@@ -142,8 +142,8 @@ impl Site {
         Ok(String::from_utf8(output.stdout)?.trim().into())
     }
 
-    fn file(&self, life: usize, extension: &str) -> PathBuf {
-        self.directory.join(format!("{life}.{extension}"))
+    fn file(&self, instance: usize, extension: &str) -> PathBuf {
+        self.directory.join(format!("{instance}.{extension}"))
     }
 
     /// Starts `node`, unless it is running.
@@ -151,27 +151,27 @@ impl Site {
         if self.running.contains_key(&node) {
             return Ok(());
         }
-        let life = self.lives.len();
+        let instance = self.instances.len();
         fs::write(
-            self.file(life, "toml"),
+            self.file(instance, "toml"),
             self.files[&node].replace('?', &generation.to_string()),
         )?;
         let mut command = self.command();
         command
             .arg(if matches!(node, Node::Relay(_)) { "relay" } else { "endpoint" })
-            .arg(self.file(life, "toml"));
+            .arg(self.file(instance, "toml"));
         command
-            .stdout(File::create(self.file(life, "out"))?)
-            .stderr(File::create(self.file(life, "err"))?);
-        self.lives.push(Life {
+            .stdout(File::create(self.file(instance, "out"))?)
+            .stderr(File::create(self.file(instance, "err"))?);
+        self.instances.push(Instance {
             node,
             generation,
-            born: now(),
+            started: now(),
             killed: None,
             crash: None,
             lines: Vec::new(),
         });
-        self.running.insert(node, (life, command.spawn()?));
+        self.running.insert(node, (instance, command.spawn()?));
         Ok(())
     }
 
@@ -184,9 +184,9 @@ impl Site {
     }
 
     pub fn kill(&mut self, node: Node) -> Result<()> {
-        if let Some((life, mut child)) = self.running.remove(&node) {
-            self.lives[life].crash = child.try_wait()?.map(|status| status.to_string());
-            self.lives[life].killed = Some(now());
+        if let Some((instance, mut child)) = self.running.remove(&node) {
+            self.instances[instance].crash = child.try_wait()?.map(|status| status.to_string());
+            self.instances[instance].killed = Some(now());
             child.kill()?;
             child.wait()?;
         }
@@ -197,34 +197,34 @@ impl Site {
     pub fn stop(&mut self, nodes: &[Node], limit: u64) -> Result<()> {
         nodes.iter().try_for_each(|&node| self.signal(node, Signal::SIGTERM))?;
         for node in nodes {
-            let Some((life, mut child)) = self.running.remove(node) else { continue };
+            let Some((instance, mut child)) = self.running.remove(node) else { continue };
             while child.try_wait()?.is_none() && now() < limit {
                 net::sleep_until(now() + 10 * MS);
             }
             child.kill()?;
-            self.lives[life].crash =
+            self.instances[instance].crash =
                 Some(child.wait()?).filter(|end| !end.success()).map(|end| end.to_string());
         }
         Ok(())
     }
 
-    /// Every life, with what it wrote.
-    pub fn lives(&self) -> Result<Vec<Life>> {
-        let mut lives = self.lives.clone();
-        for (place, life) in lives.iter_mut().enumerate() {
+    /// Every instance, with what it wrote.
+    pub fn instances(&self) -> Result<Vec<Instance>> {
+        let mut instances = self.instances.clone();
+        for (place, instance) in instances.iter_mut().enumerate() {
             // A kill can leave half a line.
             let text = fs::read_to_string(self.file(place, "out"))?;
             let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
-            life.lines = whole.map(serde_json::from_str).collect::<Result<_, _>>()?;
-            if let Some(crash) = &mut life.crash {
+            instance.lines = whole.map(serde_json::from_str).collect::<Result<_, _>>()?;
+            if let Some(crash) = &mut instance.crash {
                 write!(crash, ": {}", fs::read_to_string(self.file(place, "err"))?)?;
             }
         }
-        Ok(lives)
+        Ok(instances)
     }
 }
 
-impl Drop for Site {
+impl Drop for Processes {
     fn drop(&mut self) {
         for (_, child) in self.running.values_mut() {
             let _ = child.kill().and_then(|()| child.wait());
