@@ -19,4 +19,4 @@ mod video;
 mod watch;
 mod wireshark;
 
-use support::{fixture, lab_network, load, namespace, quickstart, test_network};
+use support::{background, fixture, lab_network, load, namespace, proxy, quickstart, test_network};

@@ -1,6 +1,5 @@
 //! The mistakes that no one file shows. The process that meets one must say so, and what to do.
 
-use std::net::UdpSocket;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +8,7 @@ use hawser_daemon::log::Event;
 use hawser_testkit::{TIMEOUT, eventually};
 
 use crate::fixture::{Fixture, Service};
+use crate::proxy::{Direction, Proxy};
 use crate::quickstart::{PATHS, Quickstart, SENDER};
 
 /// Replaces a file with the one that another run of `hawser init` writes.
@@ -114,9 +114,8 @@ fn a_draining_relay_is_not_taken_for_a_missing_one() {
 #[test]
 fn a_deadline_that_is_shorter_than_the_path_is_named_at_both_ends() {
     let quickstart = Quickstart::new();
-    let (relay, front) = (quickstart.port + 2, quickstart.port + 5);
-    delay(front, relay, Duration::from_millis(70));
-    quickstart.fixture.edit("sender.toml", &format!(":{relay}"), &format!(":{front}"));
+    let proxy = Proxy::insert(&quickstart, "sender", "fibre");
+    delay_to_relay(&proxy, Duration::from_millis(70));
     let _relay = quickstart.start_relay("fibre");
     quickstart
         .start_ends()
@@ -124,26 +123,18 @@ fn a_deadline_that_is_shorter_than_the_path_is_named_at_both_ends() {
         .for_each(|end| expect_obstacle(end, "too_slow", &["fibre"], "Raise `deadline`"));
 }
 
-/// Stands before a relay, and holds up what goes to it. It ends when its caller has long gone.
-fn delay(front: u16, relay: u16, by: Duration) {
-    let socket = UdpSocket::bind(("127.0.0.1", front)).unwrap();
-    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let (onward, (line, held)) = (socket.try_clone().unwrap(), mpsc::channel());
-    thread::spawn(move || {
-        let (mut bytes, mut caller) = ([0; 2_048], None);
-        while let Ok((len, from)) = socket.recv_from(&mut bytes) {
-            if from.port() != relay {
-                caller = Some(from);
-                line.send((Instant::now() + by, bytes[..len].to_vec())).unwrap();
-            } else if let Some(caller) = caller {
-                socket.send_to(&bytes[..len], caller).ok();
-            }
+fn delay_to_relay(proxy: &Proxy, delay: Duration) {
+    let ((hold, held), release) = (mpsc::channel(), proxy.injector(Direction::ToRelay));
+    proxy.filter(move |direction, datagram| {
+        if direction == Direction::ToRelay {
+            hold.send((Instant::now() + delay, datagram.to_vec())).unwrap();
         }
+        direction == Direction::ToEnd
     });
     thread::spawn(move || {
-        for (due, datagram) in held {
+        while let Ok((due, datagram)) = held.recv_timeout(TIMEOUT) {
             thread::sleep(due.saturating_duration_since(Instant::now()));
-            onward.send_to(&datagram, ("127.0.0.1", relay)).ok();
+            release(&datagram);
         }
     });
 }

@@ -2,8 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use hawser::Epoch;
@@ -11,16 +10,29 @@ use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_testkit::{Author, eventually};
 use parking_lot::Mutex;
 
-/// The applications at both ends. The receiver's gateway must be framed.
+use crate::background::Background;
+
+/// The applications at both ends, with messages of many lengths.
 pub struct Load {
-    shared: Arc<Shared>,
-    threads: Vec<JoinHandle<()>>,
+    source: Source,
+    sink: Sink,
 }
 
-struct Shared {
-    input: Mutex<UdpSocket>,
-    received: Mutex<Received>,
-    over: AtomicBool,
+/// The sending application. It sends until it is dropped.
+pub struct Source {
+    socket: Arc<Mutex<UdpSocket>>,
+    author: Author,
+    len: MessageLen,
+    _thread: Background,
+}
+
+/// The length of the message with this index.
+pub type MessageLen = fn(u64) -> usize;
+
+/// A receiving application. Its gateway must be framed.
+pub struct Sink {
+    received: Arc<Mutex<Received>>,
+    _thread: Background,
 }
 
 /// What the receiving application has been told.
@@ -32,9 +44,10 @@ pub struct Received {
     pub delivered: u64,
     /// Reported lost or late.
     pub missed: u64,
+    /// The indices of the first and the last message. Unlike numbers, they run on across epochs.
+    pub first_index: Option<u64>,
+    pub last_index: Option<u64>,
     next: u64,
-    /// The index of the last message, which unlike its number runs on across epochs.
-    last_index: Option<u64>,
     violations: Vec<String>,
 }
 
@@ -46,65 +59,88 @@ impl Load {
         output: UdpSocket,
         per_second: u32,
     ) -> Self {
-        let (author, received) = (Author::new(), Mutex::default());
-        let shared = Arc::new(Shared { input: input.into(), received, over: false.into() });
-        let (sending, reading) = (shared.clone(), shared.clone());
-        let send = move || {
-            let mut due = Instant::now();
-            for index in (0..).take_while(|_| !sending.over.load(Ordering::Relaxed)) {
-                let message = author.message(index, message_len(index));
-                sending.input.lock().send_to(&message, gateway).ok();
-                // A thread that was held up does not make up for it, or the reader would overflow.
-                due = Instant::now().max(due + Duration::from_secs(1) / per_second);
-                thread::sleep(due.saturating_duration_since(Instant::now()));
-            }
-        };
-        output.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
-        socket2::SockRef::from(&output).set_recv_buffer_size(4 << 20).unwrap();
-        let read = move || {
-            let mut bytes = [0; 2_048];
-            while !reading.over.load(Ordering::Relaxed) {
-                if let Ok(len) = output.recv(&mut bytes) {
-                    reading.received.lock().check(author, Frame::parse(&bytes[..len]).unwrap());
-                }
-            }
-        };
-        Self { shared, threads: vec![thread::spawn(send), thread::spawn(read)] }
+        let len = |index| Author::HEADER + fastrand::Rng::with_seed(index).usize(..1_200);
+        let source = Source::start(input, gateway, per_second, len);
+        Self { sink: Sink::start(output, &source), source }
     }
 
     /// Moves the sending application, as to another network.
     pub fn send_from(&self, input: UdpSocket) {
-        *self.shared.input.lock() = input;
+        *self.source.socket.lock() = input;
+    }
+
+    #[track_caller]
+    pub fn received(&self) -> Received {
+        self.sink.received()
+    }
+
+    #[track_caller]
+    pub fn flows_in(&self, epochs: usize) {
+        self.sink.flows_in(epochs);
+    }
+}
+
+impl Source {
+    pub fn start(socket: UdpSocket, gateway: SocketAddr, per_second: u32, len: MessageLen) -> Self {
+        let (socket, author) = (Arc::new(Mutex::new(socket)), Author::new());
+        let (sending, mut index, mut due) = (socket.clone(), 0, Instant::now());
+        let send = move || {
+            sending.lock().send_to(&author.message(index, len(index)), gateway).ok();
+            index += 1;
+            // A thread that was held up does not make up for it, or the reader would overflow.
+            due = Instant::now().max(due + Duration::from_secs(1) / per_second);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+        };
+        Self { socket, author, len, _thread: Background::repeat(send) }
+    }
+}
+
+impl Sink {
+    /// Reads `socket`, and expects the messages of `source` there.
+    pub fn start(socket: UdpSocket, source: &Source) -> Self {
+        socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
+        socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20).unwrap();
+        let (received, &Source { author, len, .. }) = (Arc::<Mutex<Received>>::default(), source);
+        let (reading, mut buffer) = (received.clone(), [0; 2_048]);
+        let read = move || {
+            if let Ok(size) = socket.recv(&mut buffer) {
+                let frame = Frame::parse(&buffer[..size]).unwrap();
+                reading.lock().check(frame, |payload| author.verify(payload, len));
+            }
+        };
+        Self { received, _thread: Background::repeat(read) }
     }
 
     /// What has been received so far. It panics if any of that broke a promise.
     #[track_caller]
     pub fn received(&self) -> Received {
-        let received = self.shared.received.lock().clone();
+        let received = self.received.lock().clone();
         assert_eq!(received.violations, [""; 0]);
         received
+    }
+
+    /// Waits for more messages to be delivered.
+    #[track_caller]
+    pub fn flows(&self) {
+        let before = self.received().delivered;
+        eventually("messages are delivered", || self.received().delivered >= before + 50);
     }
 
     /// Waits for more messages to be delivered, within the stream's `epochs`th epoch.
     #[track_caller]
     pub fn flows_in(&self, epochs: usize) {
         eventually("the epoch begins", || self.received().epochs.len() >= epochs);
-        let before = self.received().delivered;
-        eventually("messages are delivered", || self.received().delivered >= before + 50);
+        self.flows();
         assert_eq!(self.received().epochs.len(), epochs);
     }
 }
 
-impl Drop for Load {
-    fn drop(&mut self) {
-        self.shared.over.store(true, Ordering::Relaxed);
-        let panics = self.threads.drain(..).filter_map(|thread| thread.join().err()).count();
-        assert!(panics == 0 || thread::panicking());
-    }
-}
-
 impl Received {
-    fn check(&mut self, author: Author, Frame { epoch, body, .. }: Frame<'_>) {
+    fn check(
+        &mut self,
+        Frame { epoch, body, .. }: Frame<'_>,
+        verify: impl Fn(&[u8]) -> Result<u64, String>,
+    ) {
         let numbers = match body {
             Body::NewEpoch => {
                 self.require(!self.epochs.contains(&epoch), "an epoch came twice");
@@ -113,9 +149,10 @@ impl Received {
                 return;
             }
             Body::Message { seq, payload, .. } => {
-                match author.verify(payload, message_len) {
+                match verify(payload) {
                     Ok(index) => {
                         self.require(Some(index) > self.last_index, "out of order");
+                        self.first_index.get_or_insert(index);
                         self.last_index = Some(index);
                     }
                     Err(found) => self.require(false, &format!("wrong bytes: {found}")),
@@ -144,8 +181,4 @@ impl Received {
             self.violations.push(format!("at {}: {violation}", self.next));
         }
     }
-}
-
-fn message_len(index: u64) -> usize {
-    Author::HEADER + fastrand::Rng::with_seed(index).usize(..1_200)
 }

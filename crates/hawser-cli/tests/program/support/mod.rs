@@ -1,8 +1,10 @@
 //! What the tests share. None of these files has tests of its own.
 
+pub mod background;
 pub mod fixture;
 pub mod lab_network;
 pub mod load;
 pub mod namespace;
+pub mod proxy;
 pub mod quickstart;
 pub mod test_network;

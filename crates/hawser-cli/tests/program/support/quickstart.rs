@@ -1,11 +1,12 @@
 //! What `hawser init` writes: one stream over three relays, here on ports of the test's own.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
 
 use hawser_daemon::monitor::Target;
 use hawser_testkit::{eventually, reserve_ports};
 
 use crate::fixture::{Fixture, Service};
+use crate::load::{MessageLen, Source};
 
 pub const PATHS: [&str; 3] = ["fibre", "5g", "microwave"];
 
@@ -45,6 +46,16 @@ impl Quickstart {
     /// What `hawser status` prints for one process.
     pub fn status(&self, offset: u16) -> String {
         self.fixture.run(&format!("status {}", self.address(offset)))
+    }
+
+    /// Starts the sending application.
+    pub fn source(&self, per_second: u32, len: MessageLen) -> Source {
+        Source::start(
+            UdpSocket::bind("127.0.0.1:0").unwrap(),
+            self.address(SENDER),
+            per_second,
+            len,
+        )
     }
 
     pub fn start_relay(&self, path: &str) -> Service {

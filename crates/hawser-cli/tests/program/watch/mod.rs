@@ -4,16 +4,11 @@ mod commands;
 mod metrics;
 mod prometheus;
 
-use std::net::UdpSocket;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread;
-use std::time::Duration;
-
 use hawser_daemon::monitor::{self, EndpointStatus, Target};
-use hawser_testkit::Author;
 
 use crate::fixture::output;
-use crate::quickstart::{Quickstart, SENDER};
+use crate::load::Source;
+use crate::quickstart::Quickstart;
 
 const GUIDE: &str = include_str!("../../../../../docs/monitoring.md");
 const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
@@ -25,17 +20,9 @@ fn endpoint_status(target: &Target) -> EndpointStatus {
     }
 }
 
-/// Sends a message every few milliseconds, until the result is dropped.
-fn traffic(quickstart: &Quickstart) -> mpsc::Sender<()> {
-    let (socket, gateway) = (UdpSocket::bind("127.0.0.1:0").unwrap(), quickstart.address(SENDER));
-    let message = Author::new().message(0, 900);
-    let (running, stopped) = mpsc::channel();
-    thread::spawn(move || {
-        while stopped.recv_timeout(Duration::from_millis(3)) == Err(RecvTimeoutError::Timeout) {
-            socket.send_to(&message, gateway).unwrap();
-        }
-    });
-    running
+/// Sends a message every 3 ms, until the result is dropped.
+fn traffic(quickstart: &Quickstart) -> Source {
+    quickstart.source(333, |_| 900)
 }
 
 /// Waits for something to be there, and gives it.
