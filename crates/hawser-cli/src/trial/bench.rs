@@ -37,7 +37,7 @@ struct Relay {
     /// Packets a second into the relay, over all streams
     #[arg(long, value_name = "N", default_value = "500000", value_parser = positive)]
     pps: f64,
-    /// The packets in each mix [default: the last 33 ms of them; 64 with --recode-all]
+    /// The packets in each combination [default: the last 33 ms of them; 64 with --recode-all]
     #[arg(long, value_name = "N", value_parser = Within::<u16>::from(1..=256))]
     window: Option<u16>,
     /// Make every packet out a fresh dense combination of the window

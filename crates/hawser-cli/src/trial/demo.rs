@@ -7,7 +7,7 @@ use hawser_lab::lab::{self, Settings, Summary, demo};
 
 use super::{exit_code, page};
 
-/// Watch two cranes ride out a dead relay, a restart and a cut fibre, in twenty seconds
+/// Watch two cranes survive a dead relay, a restart and a cut fibre, in twenty seconds
 ///
 /// It runs real senders, relays and receivers on this machine, and ends with a verdict on each promise.
 #[derive(clap::Args)]

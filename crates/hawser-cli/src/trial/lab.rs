@@ -76,7 +76,7 @@ struct Host {
     /// What this host does
     #[arg(long, value_parser = PossibleValuesParser::new(["centre", "relay", "crane"]).try_map(role))]
     role: Role,
-    /// Its place in the list of that role's hosts, from 0
+    /// Its index in the list of that role's hosts, from 0
     #[arg(long, value_name = "K")]
     index: usize,
     /// The hosts of the consoles and senders: the first centre's, then the second's, and so on

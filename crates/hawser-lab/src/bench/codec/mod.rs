@@ -1,5 +1,5 @@
-//! What coding costs on one core: for a single stream, which stays in the cache, and for thousands
-//! served in turn, which do not.
+//! The cost of coding on one core: for a single stream, which stays in the cache, and for thousands
+//! of streams served round-robin, which do not.
 
 mod naive;
 mod script;
@@ -19,15 +19,15 @@ use self::naive::Naive;
 use self::script::Script;
 pub use self::script::Traffic;
 
-/// A 1,200-byte message with its seal.
+/// The size of the symbol for a 1,200-byte message.
 const SYMBOL_LEN: usize = 1250;
-/// Live runs start just below this number, so these do too.
+/// Real symbol numbers start just below 2^32, so these do too.
 const FIRST: u64 = (1 << 32) - 100;
 
 /// Everything that was timed.
 #[derive(Debug, Serialize)]
 pub struct Report {
-    /// The nanoseconds that each kernel takes to mix 64 symbols that are in the cache.
+    /// Each kernel's time to combine 64 symbols that are in the cache, in nanoseconds.
     pub kernels_ns: BTreeMap<&'static str, f64>,
     /// For each number of streams, at each window.
     pub costs: Vec<Costs>,
@@ -65,9 +65,9 @@ impl fmt::Display for Report {
 /// The costs at one window and one number of streams. Times are in nanoseconds.
 #[derive(Debug, Serialize)]
 pub struct Costs {
-    /// The streams that took turns.
+    /// The number of streams, served round-robin.
     pub streams: usize,
-    /// The symbols in each mix.
+    /// The encoding window, in symbols.
     pub window: u64,
     /// To add a symbol to the window and write a repair over all of it.
     pub encode_ns: f64,
@@ -119,7 +119,7 @@ fn measure(window: u64, streams: usize) -> Costs {
     }
 }
 
-/// The time for each kernel that this processor can run to mix 64 symbols that are in the cache.
+/// Times each kernel that this processor supports, on 64 symbols that are in the cache.
 fn measure_kernels() -> BTreeMap<&'static str, f64> {
     let symbols = random_symbols(64);
     let terms: Vec<_> = symbols.window().zip(1..).map(|(n, c)| (c, symbols.symbol(n))).collect();
@@ -167,7 +167,8 @@ fn recode(window: u64, streams: usize, rounds: u64, repair_every: Option<u64>) -
     symbols.write_repair(0, &[symbols.window()], &mut repair);
     let mut hold = |recoder: &mut Recoder, round: u64| {
         if repair_every.is_some_and(|every| round.is_multiple_of(every)) {
-            // Renumbering one repair saves making them all. Its truth has no bearing on the time.
+            // Renumber one repair in place of making them all. The time does not depend on whether
+            // the equation is true.
             let first = FIRST + round + 1 - window;
             repair[2..6].copy_from_slice(&(first as u32).to_be_bytes());
             recoder.hold_equation(&Equation::parse(&repair, first).expect("a repair"), round);

@@ -1,4 +1,4 @@
-//! The yardstick for decoding.
+//! The baseline for decoding.
 
 use std::collections::VecDeque;
 

@@ -8,10 +8,11 @@ use serde::Serialize;
 
 use super::{FIRST, in_turn, random_symbols};
 
-/// One burst of losses comes in each period.
+/// There is one loss burst in this many symbols.
 const PERIOD: u64 = 200;
 const BURST: Range<u64> = 20..40;
-/// How far a slow path's sources trail a quick path's repairs: 17 ms at 2,000 a second.
+/// How many symbols a slow path's sources are behind a fast path's repairs: 17 ms at 2,000 a
+/// second.
 const LAG: u64 = 34;
 
 /// What a decoder is given. There is always one repair for every two sources.

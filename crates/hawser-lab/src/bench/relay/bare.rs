@@ -1,4 +1,4 @@
-//! The yardstick for a relay: a loop that receives a packet and sends it, and does nothing else.
+//! The baseline for a relay: a loop that receives a packet and sends it, and does nothing else.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,12 +13,12 @@ use rustix::net::sockopt::set_socket_recv_buffer_size;
 use super::plan::{SYMBOL_LEN, destination};
 use hawser_sim::time::{MILLI, Nanos};
 
-/// Enough that the forwarder never waits, which would make it look dearer than it is.
+/// Enough sending threads that the forwarder never sleeps, which would add to its measured cost.
 const FEEDERS: usize = 3;
-/// Each feeder's packets on their way. Few enough that none overflows, which would too.
+/// Packets in flight for each sending thread. There are few enough that no socket overflows.
 const IN_FLIGHT: usize = 256;
-/// After this much silence, they are taken to be lost.
-const PATIENCE: Nanos = 20 * MILLI;
+/// After this much silence, the packets in flight count as lost.
+const LOSS_TIMEOUT: Nanos = 20 * MILLI;
 const WARM_UP: Nanos = 100 * MILLI;
 const LENGTH: Nanos = 900 * MILLI;
 
@@ -65,7 +65,7 @@ fn feed(forwarder: SocketAddr, streams: u32, done: &AtomicBool) -> Result<()> {
         in_flight = IN_FLIGHT - inbox.iter().count();
         if in_flight < IN_FLIGHT {
             heard = now();
-        } else if now() - heard > PATIENCE {
+        } else if now() - heard > LOSS_TIMEOUT {
             (in_flight, heard) = (0, now());
         }
         if inbox.is_drained() {

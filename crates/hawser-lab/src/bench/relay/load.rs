@@ -14,7 +14,7 @@ use hawser_proto::{Outbox, Role, Time, addressee};
 use serde::de::DeserializeOwned;
 
 use super::plan::{LOSS, Share, Stage, destination};
-use super::report::{Outcome, Tally};
+use super::report::{Outcome, StageCounts};
 use super::stream::Stream;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
@@ -23,16 +23,17 @@ const FRAMES_PER_SECOND: f64 = 240.0;
 /// The streams of each process that are decoded.
 const SAMPLED: usize = 2;
 const TICK: Nanos = 20 * MILLI;
-/// It sleeps by the clock, not on its socket, or the relay would pay for waking it.
-const NAP: Duration = Duration::from_micros(20);
-/// What is this late is not offered at all, and is missing from `in_pps`.
+/// The load sleeps on a timer and not on its socket, or the relay would pay for waking it.
+const POLL_INTERVAL: Duration = Duration::from_micros(20);
+/// A packet that is this late is not sent, and does not count in `in_pps`.
 const MOST_BEHIND: Nanos = 20 * MILLI;
-/// The most frames sent, or batches read, before the other gets its turn.
+/// The most frames sent in a row before reading, and the most batches read before sending.
 const TURN: usize = 32;
 const JOIN_WITHIN: Nanos = 20 * SECOND;
 const LINGER: Nanos = 100 * MILLI;
 
-/// Reads its share, says when its streams have joined, reads when to start, and writes the outcome.
+/// Reads its share, reports when its streams are connected, reads the start time, and writes the
+/// results.
 pub fn serve() -> Result<()> {
     let mut load = Load::new(read()?)?;
     let give_up = now() + JOIN_WITHIN;
@@ -47,7 +48,7 @@ pub fn serve() -> Result<()> {
     }
     load.play(start.join().expect("reading does not panic")?)?;
     println!("{}", serde_json::to_string(&load.ledger.outcome)?);
-    // Its CPU time is yet to be read, perhaps.
+    // Stay alive until the parent has read this process's CPU time.
     read()
 }
 
@@ -96,7 +97,7 @@ impl Load {
     fn play(&mut self, start: Nanos) -> Result<()> {
         let stages = self.share.options.stages(start);
         self.ledger.stages.clone_from(&stages);
-        self.ledger.outcome.tallies.resize_with(stages.len(), Tally::default);
+        self.ledger.outcome.stage_counts.resize_with(stages.len(), StageCounts::default);
         let mut order = Vec::from_iter(0..self.streams.len());
         self.rng.shuffle(&mut order);
         let mut order = order.into_iter().cycle();
@@ -113,11 +114,11 @@ impl Load {
                 for index in order.by_ref().take(((now() as f64 - due) / gap).min(TURN as f64) as _)
                 {
                     self.send_frame(index, pps / frames);
-                    // Uneven gaps, so that the load cannot fall into step with the relay's turns.
+                    // Random gaps, so that the load cannot synchronise with the relay's loop.
                     due += gap * (0.5 + self.rng.f64());
                 }
                 if self.exchange()? && due + gap > now() as f64 {
-                    thread::sleep(NAP);
+                    thread::sleep(POLL_INTERVAL);
                 }
             }
         }
@@ -133,9 +134,9 @@ impl Load {
         let size = if mean >= 2.0 { mean * (0.5 + self.rng.f64()) } else { mean };
         let at = now();
         self.streams[index].write_frame(at, (size + self.rng.f64()) as u64, &mut self.outbox);
-        if let Some(tally) = self.ledger.at(at) {
-            tally.offered += self.outbox.transmits().len() as u64;
-            tally.frames += 1;
+        if let Some(counts) = self.ledger.at(at) {
+            counts.offered += self.outbox.transmits().len() as u64;
+            counts.frames += 1;
         }
         self.flush(Ipv4Addr::LOCALHOST);
     }
@@ -147,7 +148,7 @@ impl Load {
 
     fn attend(&mut self) -> Result<()> {
         if self.exchange()? {
-            thread::sleep(NAP);
+            thread::sleep(POLL_INTERVAL);
         }
         Ok(())
     }
@@ -191,12 +192,13 @@ impl Load {
 }
 
 impl Ledger {
-    fn at(&mut self, time: Nanos) -> Option<&mut Tally> {
+    fn at(&mut self, time: Nanos) -> Option<&mut StageCounts> {
         let place = self.stages.iter().position(|stage| time < stage.end)?;
-        self.outcome.tallies.get_mut(place)
+        self.outcome.stage_counts.get_mut(place)
     }
 
-    /// Counts a datagram and, unless the hop is to lose it, checks it. `None` if it is not sound.
+    /// Counts a datagram, and checks it unless the emulated hop drops it. Returns `None` if it is
+    /// invalid.
     fn take(
         &mut self,
         now: Time,
@@ -208,9 +210,9 @@ impl Ledger {
     ) -> Option<()> {
         let end = if role == Role::Sender { &mut stream.sender } else { &mut stream.receiver };
         let Some(packet) = RelayedPacket::peek(datagram.bytes).ok()? else {
-            // A repeated knock's answer is refused, and that is as it should be.
+            // The answer to a repeated Initial is rejected, as it should be.
             end.receive(now, datagram.bytes).ok();
-            self.at(datagram.arrived_by).into_iter().for_each(|tally| tally.answers += 1);
+            self.at(datagram.arrived_by).into_iter().for_each(|counts| counts.answers += 1);
             return Some(());
         };
         if !lost {
@@ -222,7 +224,7 @@ impl Ledger {
         let stands_for = match packet {
             RelayedPacket::Source { packet_number, .. }
             | RelayedPacket::Repair { packet_number, .. } => Some(packet_number),
-            // Only sources were sent, so the newest symbol's number gives its packet's counter.
+            // Only sources were sent, so the newest symbol's number gives its packet number.
             RelayedPacket::Recoded { equation } if recode_all => {
                 let span = Equation::parse(equation, FIRST_NUMBER).ok()?.span();
                 Some((span.end - 1).wrapping_sub(FIRST_NUMBER) as u16)
@@ -230,12 +232,12 @@ impl Ledger {
             RelayedPacket::Recoded { .. } => None,
         };
         let sent_at = stands_for.map(|packet_number| stream.sent_at(packet_number));
-        if let Some(tally) = self.at(sent_at.unwrap_or(datagram.arrived_by)) {
-            tally.out += 1;
-            tally.recoded += u64::from(matches!(packet, RelayedPacket::Recoded { .. }));
+        if let Some(counts) = self.at(sent_at.unwrap_or(datagram.arrived_by)) {
+            counts.out += 1;
+            counts.recoded += u64::from(matches!(packet, RelayedPacket::Recoded { .. }));
             if let Some(sent_at) = sent_at {
-                tally.carried += 1;
-                tally.delays.record(datagram.arrived_by.saturating_sub(sent_at));
+                counts.carried += 1;
+                counts.delays.record(datagram.arrived_by.saturating_sub(sent_at));
             }
         }
         Some(())

@@ -1,8 +1,8 @@
 //! Sizing a relay: a real relay process, loaded over loopback by other processes.
 //!
-//! Each load process plays both ends of its share of the streams, with real passes, sessions and
-//! tags. The receivers lose some of what they are sent and report it, so the relay recodes as it
-//! would on a radio hop. CPU time is the relay process's, user and kernel, as the kernel counts it.
+//! Each load process runs both ends of its share of the streams, with real tokens, sessions and
+//! tags. The receivers drop some packets and report that loss, so the relay recodes as it would on
+//! a radio hop. CPU time is the relay process's user and system time.
 
 mod bare;
 mod load;
@@ -33,8 +33,7 @@ use self::report::{Outcome, Spent};
 use crate::lab::process::Process;
 use hawser_sim::time::{MILLI, Nanos};
 
-/// The packets a second that one load process is trusted with. Sent singly, they take it most
-/// of a core.
+/// The most packets a second for one load process. Sent singly, they take most of a core.
 const PPS_PER_LOAD: f64 = 62_500.0;
 
 /// Runs the benchmark. `program` is `hawser`.

@@ -8,17 +8,17 @@ use serde::{Deserialize, Serialize};
 
 use hawser_sim::time::{self, MILLI, Nanos, SECOND};
 
-/// A 1,200-byte message with its seal.
+/// The size of the symbol for a 1,200-byte message.
 pub const SYMBOL_LEN: usize = 1200 + SYMBOL_OVERHEAD;
-/// The share that each receiver's hop loses.
+/// The loss rate of each receiver's hop.
 pub const LOSS: f64 = 0.05;
-/// The recoded datagrams that a sender asks for, for each that is lost.
+/// The recoded packets that a sender asks for, for each packet that is lost.
 pub const RECODING_RATIO: u8 = 3;
 /// What a 60 ms deadline leaves on a 25 ms path.
 const HORIZON: Nanos = 33 * MILLI;
 /// Time for the receivers to measure their loss, and for the relay's windows to fill.
 const WARM_UP: Nanos = SECOND;
-/// How long after a surge the relay is given before it is judged again, and then for how long.
+/// How long the relay has to recover after a surge, and then how long it is measured.
 const GRACE: Nanos = 50 * MILLI;
 const RECOVERY: Nanos = 500 * MILLI;
 
@@ -29,7 +29,8 @@ pub struct Options {
     pub streams: usize,
     /// Packets a second into the relay, over all streams.
     pub pps: f64,
-    /// The packets in each mix. Without it, the last 33 ms of them, or 64 with `recode_all`.
+    /// The packets in each combination. The default is the last 33 ms of them, or 64 with
+    /// `recode_all`.
     pub window: Option<u16>,
     /// Every packet out is a fresh dense combination of the window.
     pub recode_all: bool,
@@ -43,7 +44,7 @@ pub struct Options {
     pub surge: Option<f64>,
 }
 
-/// A stretch of the run at one rate.
+/// A period of the run at one rate.
 #[derive(Clone, Copy)]
 pub struct Stage {
     pub end: Nanos,
@@ -51,7 +52,7 @@ pub struct Stage {
 }
 
 impl Stage {
-    /// The places of the stages that are reported.
+    /// The indices of the stages that are reported.
     pub const STEADY: usize = 1;
     pub const SURGE: usize = 2;
     pub const RECOVERY: usize = 4;

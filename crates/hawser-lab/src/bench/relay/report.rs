@@ -1,4 +1,4 @@
-//! What the load processes count, and what it comes to.
+//! The load processes' counters, and the report made from them.
 
 use std::fmt;
 
@@ -12,18 +12,18 @@ use hawser_sim::time::{MILLI, Nanos, SECOND};
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Outcome {
     /// For each stage.
-    pub tallies: Vec<Tally>,
+    pub stage_counts: Vec<StageCounts>,
     pub checks: Checks,
 }
 
 /// The packets of one stage. One that is passed on belongs to the stage in which it was sent.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Tally {
+pub(super) struct StageCounts {
     pub offered: u64,
     pub frames: u64,
     pub out: u64,
     pub recoded: u64,
-    /// Those offered that came out, as themselves or as the mix that replaced them.
+    /// Offered packets that the relay forwarded, or replaced by a recoded packet.
     pub carried: u64,
     /// The relay's answers to the hops' reports.
     pub answers: u64,
@@ -49,8 +49,8 @@ pub(super) struct Spent {
 
 impl Outcome {
     pub fn merge(&mut self, other: Self) {
-        for (stage, part) in other.tallies.iter().enumerate() {
-            let sum = slot(&mut self.tallies, stage);
+        for (stage, part) in other.stage_counts.iter().enumerate() {
+            let sum = slot(&mut self.stage_counts, stage);
             sum.offered += part.offered;
             sum.frames += part.frames;
             sum.out += part.out;
@@ -77,7 +77,8 @@ pub struct Report {
     pub steady: Flow,
     /// Datagrams that failed their tag, and the sample's false packets and wrongly decoded symbols.
     pub wrong: u64,
-    /// Symbols of the sample that were decoded from mixes, and compared with what was sent.
+    /// Symbols of the sampled streams that were decoded from recoded packets, and compared with
+    /// what was sent.
     pub decoded: u64,
     /// The mean number of symbols in the sample's recoded packets, warm-up included.
     pub mix_symbols: f64,
@@ -128,7 +129,7 @@ impl Report {
     /// `spent` has a reading before the first stage, and after each.
     pub(super) fn new(
         options: &Options,
-        Outcome { tallies, checks }: &Outcome,
+        Outcome { stage_counts, checks }: &Outcome,
         spent: &[Spent],
         peak_kib: u64,
         bare_forwarder_ns_per_packet: f64,
@@ -136,7 +137,7 @@ impl Report {
         let stages = options.stages(0);
         let flow = |stage: usize| {
             let length = stages[stage].end - stages[stage - 1].end;
-            Flow::new(&tallies[stage], length, spent[stage], spent[stage + 1])
+            Flow::new(&stage_counts[stage], length, spent[stage], spent[stage + 1])
         };
         Self {
             streams: options.streams,
@@ -155,19 +156,19 @@ impl Report {
 }
 
 impl Flow {
-    fn new(tally: &Tally, length: Nanos, before: Spent, after: Spent) -> Self {
+    fn new(counts: &StageCounts, length: Nanos, before: Spent, after: Spent) -> Self {
         let rate = |count| ratio(count, length) * SECOND as f64;
-        let delay = |share| ratio(tally.delays.quantile(share), MILLI);
+        let delay = |share| ratio(counts.delays.quantile(share), MILLI);
         let cores = ratio(after.relay - before.relay, after.at - before.at);
         Self {
-            in_pps: rate(tally.offered),
-            out_pps: rate(tally.out),
-            recoded_pps: rate(tally.recoded),
-            reports_per_second: rate(tally.answers),
-            frame_packets: ratio(tally.offered, tally.frames),
-            dropped: ratio(tally.offered.saturating_sub(tally.carried), tally.offered),
+            in_pps: rate(counts.offered),
+            out_pps: rate(counts.out),
+            recoded_pps: rate(counts.recoded),
+            reports_per_second: rate(counts.answers),
+            frame_packets: ratio(counts.offered, counts.frames),
+            dropped: ratio(counts.offered.saturating_sub(counts.carried), counts.offered),
             cores,
-            cpu_ns_per_packet: cores * ratio(length, tally.out),
+            cpu_ns_per_packet: cores * ratio(length, counts.out),
             added_delay_p50_ms: delay(0.5),
             added_delay_p99_ms: delay(0.99),
             load_cores: ratio(after.load - before.load, after.at - before.at),

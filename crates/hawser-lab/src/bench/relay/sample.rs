@@ -1,4 +1,4 @@
-//! Checking what a relay makes of one stream, byte for byte.
+//! Checks the relay's output for one stream, byte for byte.
 
 use hawser_codec::{Decoder, Equation, Origins, field, widen};
 use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
@@ -10,7 +10,7 @@ use super::stream::symbol;
 /// A symbol that is still missing this far behind the newest is supplied, as another path would
 /// have by then. Otherwise a relay that adds nothing could not be decoded after the first loss.
 const OTHER_PATH_LAG: u64 = 24;
-/// More than any mix reaches back.
+/// More symbols than any recoded packet spans.
 const MEMORY: u64 = 1024;
 
 pub struct Sample {

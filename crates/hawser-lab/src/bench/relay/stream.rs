@@ -11,13 +11,13 @@ use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
 use super::sample::Sample;
 use hawser_sim::time::Nanos;
 
-/// So high that it is never the hop's rate that spares the relay any work.
+/// High enough that the hop's rate limit never saves the relay any work.
 const RATE: Rate = Rate(100_000_000_000);
 /// One packet in so many is a repair, as on a radio path that carries the sources.
 const REPAIR_EVERY: u64 = 3;
-/// A repair mixes the newest symbol with the one this far before it.
+/// A repair combines the newest symbol with the one this far before it.
 const REPAIR_REACH: u64 = 2;
-/// A packet's time of sending is remembered for this share of a second, at least.
+/// A packet's send time is kept for at least this many seconds.
 const REMEMBERED_S: f64 = 0.25;
 
 pub struct Stream {
@@ -26,10 +26,11 @@ pub struct Stream {
     pub receiver: LoadGenerator,
     pub sample: Option<Box<Sample>>,
     encoder: Encoder,
-    /// With `recode_all` there are none, so that every packet of the window counts in each mix.
+    /// With `recode_all` there are no repairs, so that every packet of the window counts in each
+    /// combination.
     sends_repairs: bool,
     packets: u64,
-    /// A ring, by each packet's counter.
+    /// A ring, indexed by packet number.
     sent_at: Box<[Nanos]>,
 }
 
@@ -96,7 +97,7 @@ impl Stream {
     }
 }
 
-/// A stream's symbol: a stretch of noise, from a place that depends on both.
+/// A stream's symbol: random bytes, from an offset that depends on the stream and the number.
 pub fn symbol(stream: u32, number: u64) -> &'static [u8] {
     const PLACES: usize = 1 << 16;
     static NOISE: LazyLock<Vec<u8>> =
