@@ -6,7 +6,7 @@ use std::fs;
 use std::ops::Range;
 
 use common::{one_path, one_path_text};
-use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire};
+use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire, capacity_mbit};
 use hawser_sim::scenario::{Direction, Hop, Scenario, ScenarioError};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
@@ -207,6 +207,15 @@ fn random_swings_and_stalls_keep_the_mean_capacity() {
 }
 
 #[test]
+fn the_capacity_for_the_page_follows_the_recording_the_sharers_and_the_cuts() {
+    let mut scenario = load("mean_mbit = 20, capacity = 'trace', tcp = 1", &half_silent()).unwrap();
+    scenario.faults = one_path("", "[[faults]]\ndo = 'cut'\npath = 'only'\nat_s = 0.85").faults;
+    let slots = Vec::from_iter(capacity_mbit(&scenario, 0, 0).take(10));
+    assert_eq!(slots, [0.0, 0.0, 0.0, 0.0, 0.0, 20.0, 20.0, 20.0, 10.0, 0.0]);
+    assert_eq!(capacity_mbit(&one_path("rate_mbit = 8", ""), 0, 0).next(), Some(8.0));
+}
+
+#[test]
 fn an_error_names_the_trace_the_line_and_the_remedy() {
     const CAPACITY: &str = "mean_mbit = 1, capacity = 'trace'";
     for (keys, trace, expected) in [
@@ -257,4 +266,12 @@ fn expectations_count_from_their_start_and_cover_tcp_and_the_senders() {
     let failures = run(&met.replace("0.7", "0.99").replace("= 5", "= 1")).failures;
     let keys = Vec::from_iter(failures.iter().flat_map(|failure| failure.split(' ').next()));
     assert_eq!(keys, ["on_time", "tcp_share", "sender_ratio", "longest_gap_ms"]);
+}
+
+#[test]
+fn every_random_network_is_a_valid_scenario_file() {
+    for seed in 0..2_000 {
+        let scenario = hawser_sim::swarm::draw_network(seed);
+        assert_eq!(scenario.to_string().parse::<Scenario>().unwrap(), scenario);
+    }
 }

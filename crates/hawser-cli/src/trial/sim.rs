@@ -9,6 +9,10 @@ use indicatif::ProgressBar;
 
 use super::{page, play, print};
 
+/// The arguments that have no meaning for random scenarios.
+const ONE_SCENARIO: [&str; 8] =
+    ["scenario", "seconds", "streams", "policy", "recode", "budget", "target_miss", "report"];
+
 /// Play a scenario in virtual time, and judge it
 ///
 /// The protocol is the one that endpoints and relays run. A seed gives the same run every time.
@@ -16,13 +20,15 @@ use super::{page, play, print};
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file
-    #[arg(required_unless_present = "swarm")]
+    #[arg(required_unless_present = "random")]
     scenario: Option<PathBuf>,
     /// Play N random scenarios, from --seed or 0 on, and print a failing one as a file
-    #[arg(long, value_name = "N", conflicts_with_all = [
-        "scenario", "seconds", "streams", "policy", "recode", "budget", "target_miss", "report",
-    ])]
+    #[arg(long, value_name = "N", group = "random", conflicts_with_all = ONE_SCENARIO)]
     swarm: Option<u32>,
+    /// Play N random networks, from --seed or 0 on, by default and with copies; fail if the default
+    /// is worse on over 1 in 100, or ever by a factor of five, and print the worst as a file
+    #[arg(long, value_name = "N", group = "random", conflicts_with_all = ONE_SCENARIO)]
+    against_copies: Option<u32>,
     #[command(flatten)]
     play: play::Args,
     #[command(flatten)]
@@ -38,9 +44,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         args.page.write(&scenario, &outcome.report, "Simulated, in virtual time.")?;
         return Ok(code);
     }
-    let (first, runs) = (args.play.seed.unwrap_or(0), args.swarm.unwrap_or(0).into());
+    let runs = args.swarm.or(args.against_copies).unwrap_or(0).into();
+    let first = args.play.seed.unwrap_or(0);
     let end = first.checked_add(runs).context("`--seed` is too large; the seeds would wrap")?;
     let progress = ProgressBar::new(runs);
+    if args.against_copies.is_some() {
+        let comparison = swarm::against_copies(first..end, || progress.inc(1));
+        progress.finish_and_clear();
+        return print(args.play.json, &comparison, comparison.pass);
+    }
     let swarm = swarm::run(first..end, || progress.inc(1));
     progress.finish_and_clear();
     print(args.play.json, &swarm, swarm.pass)

@@ -80,6 +80,21 @@ fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
 }
 
 #[test]
+fn the_proxies_play_a_recorded_bottleneck_that_streams_share_with_tcp() {
+    let fixture = Fixture::new();
+    let radio = r#"{ mean_mbit = 60, capacity = "c", delays = "d", sharers = 3, tcp = 1 }"#;
+    fixture.write("lab.toml", &format!("{SCENARIO}radio = {radio}\n"));
+    fixture.edit("lab.toml", "far = { delay_ms = 6,", "far = { delay_ms = 6, loss = 1,");
+    fixture.write("c", "0\n0\n3\n");
+    fixture.write("d", "0 10\n");
+    let report = safe_report(&fixture, "lab lab.toml --json");
+    // The only path that works takes 25 ms, and the recording adds 10.
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert!(number(&report["p50_ms"]) >= 35.0, "{report:#}");
+    assert!(number(&report["tcp_share"]) > 0.2, "{report:#}");
+}
+
+#[test]
 fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
     let fixture = fixture(&[
         r#"do = "kill_sender", stream = 0, at_s = 0.5, for_s = 0.2"#,

@@ -9,6 +9,7 @@
 mod attack;
 mod bottleneck;
 mod loss;
+mod plan;
 mod queue;
 mod sharing;
 mod tcp;
@@ -18,15 +19,16 @@ use fastrand::Rng;
 
 use self::attack::{Forger, Replayer};
 use self::bottleneck::Outcome;
-use self::loss::{Loss, LossModel};
+use self::loss::Loss;
+pub use self::plan::capacity_mbit;
+use self::plan::{Conditions, Plan};
 use self::queue::Queue;
 use self::sharing::Attachment;
 pub use self::sharing::Bottlenecks;
 pub use self::wire::{Flow, HopTally, Wire};
 use crate::histogram::slot;
-use crate::scenario::{Action, Direction, Hop, HopKeys, Playback, Scenario, Spells};
-use crate::seed::Seed;
-use crate::time::{self, MILLI, Nanos};
+use crate::scenario::{Action, Direction, Hop, Scenario};
+use crate::time::{MILLI, Nanos};
 
 /// Which link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -250,99 +252,4 @@ enum Dropped {
     Cut,
     QueueFull,
     Lost,
-}
-
-/// What a link is like for the moment.
-#[derive(Clone, Copy, Debug)]
-struct Conditions {
-    cut: bool,
-    nanos_per_byte: f64,
-    delay: Nanos,
-    jitter: Nanos,
-    reorder: bool,
-    loss: LossModel,
-    duplicate: f64,
-    corrupt: f64,
-}
-
-/// What the scenario has in store for a link.
-#[derive(Debug)]
-struct Plan {
-    usual: HopKeys,
-    radio: Option<Playback>,
-    cuts: Vec<Spells>,
-    degrades: Vec<(Spells, HopKeys)>,
-    path_rate_mbit: f64,
-    rate_times: f64,
-    queue: Nanos,
-    mtu: usize,
-    header_bytes: usize,
-    end: Nanos,
-    slot: Nanos,
-    seed: Seed,
-    /// Shared by all the stream's links in this direction.
-    fade_seed: Seed,
-}
-
-impl Plan {
-    fn new(scenario: &Scenario, id: LinkId) -> Self {
-        let (mut cuts, mut degrades) = (Vec::new(), Vec::new());
-        for fault in scenario.hop_faults(id.path, id.hop) {
-            match fault.action {
-                Action::Cut { direction, .. } if direction.stops(id.direction) => {
-                    cuts.push(scenario.spells(fault));
-                }
-                Action::Degrade { set, .. } => degrades.push((scenario.spells(fault), set)),
-                _ => {}
-            }
-        }
-        let path = &scenario.paths[id.path];
-        let seed = scenario.seed_for("link", id.stream).child(id.direction as u64);
-        Self {
-            usual: *path.hop(id.hop),
-            radio: path
-                .radio_on(id.hop, id.direction)
-                .and_then(|_| Playback::new(scenario, id.stream, id.path)),
-            cuts,
-            degrades,
-            path_rate_mbit: path.rate_mbit,
-            rate_times: scenario.group(id.stream).rate_times.unwrap_or(1.0),
-            queue: time::millis(path.queue_ms),
-            mtu: path.mtu.into(),
-            header_bytes: path.header_bytes(),
-            end: scenario.end(),
-            slot: scenario.slot(),
-            seed: seed.child(id.path as u64).child(id.hop as u64),
-            fade_seed: seed.named("fade"),
-        }
-    }
-
-    /// The conditions at `elapsed`, or before the start. Later degrades in the file prevail.
-    fn conditions(&self, direction: Direction, elapsed: Option<Nanos>) -> Conditions {
-        let in_force = |spells: &Spells| elapsed.is_some_and(|elapsed| spells.contains(elapsed));
-        let degrades = self.degrades.iter().filter(|(spells, _)| in_force(spells));
-        let keys = degrades.fold(self.usual, |keys, (_, set)| keys.degraded(set));
-        Conditions {
-            cut: self.cuts.iter().any(in_force),
-            nanos_per_byte: 8e3 / (keys.rate_mbit.unwrap_or(self.path_rate_mbit) * self.rate_times),
-            delay: keys.delay(direction),
-            jitter: time::millis(keys.jitter_ms.unwrap_or(0.0)),
-            reorder: keys.reorder.unwrap_or(false),
-            loss: LossModel::new(&keys),
-            duplicate: keys.duplicate.unwrap_or(0.0),
-            corrupt: keys.corrupt.unwrap_or(0.0),
-        }
-    }
-
-    fn next_change(&self, elapsed: Nanos) -> Option<Nanos> {
-        let faults = self.cuts.iter().chain(self.degrades.iter().map(|(spells, _)| spells));
-        let spells = faults.filter_map(|spells| spells.current_or_next(elapsed));
-        spells.map(|spell| if spell.start > elapsed { spell.start } else { spell.end }).min()
-    }
-
-    /// The loss process that begins at `now`, which is `elapsed` into the scenario.
-    fn loss(&self, conditions: &Conditions, now: Nanos, elapsed: Nanos) -> Loss {
-        let shared = conditions.loss.fade_group.map(|group| self.fade_seed.child(group.into()));
-        Loss::new(conditions.loss, now, shared.unwrap_or(self.seed).child(elapsed).rng())
-    }
 }

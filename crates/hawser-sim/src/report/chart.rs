@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use super::page::Escaped;
 use super::{Moment, Report};
+use crate::link::capacity_mbit;
 use crate::scenario::{Fault, Scenario};
 use crate::time::as_seconds;
 
@@ -39,6 +40,8 @@ struct Series {
     name: String,
     class: String,
     values: Vec<Option<f64>>,
+    /// The value of the worst stream or datagram in each slot, for a faint line. It may be empty.
+    extremes: Vec<Option<f64>>,
 }
 
 impl Display for Chart<'_> {
@@ -48,7 +51,7 @@ impl Display for Chart<'_> {
         let panels = self.panels();
         let first = FAULT_ROW * faults.len() as f64;
         let bottom = first + panels.iter().map(|panel| HEADING + panel.height).sum::<f64>();
-        let label = "Delay, misses, traffic and loss over time";
+        let label = "Delay, misses, traffic, capacity, queueing and loss over time";
         writeln!(f, r#"<svg viewBox="0 0 {WIDTH} {}" aria-label="{label}">"#, bottom + 24.0)?;
 
         for (row, fault) in faults.iter().enumerate() {
@@ -73,11 +76,12 @@ impl Display for Chart<'_> {
 }
 
 impl Chart<'_> {
-    fn panels(&self) -> [Panel; 4] {
+    fn panels(&self) -> [Panel; 6] {
         let series = |name: &str, class: &str, value: &dyn Fn(&Moment) -> Option<f64>| Series {
             name: name.into(),
             class: class.into(),
             values: self.report.timeline.iter().map(value).collect(),
+            extremes: Vec::new(),
         };
         let by_path = |value: &dyn Fn(&Moment, usize) -> Option<f64>| {
             let paths = self.report.paths.iter().enumerate();
@@ -104,6 +108,13 @@ impl Chart<'_> {
         let loss = by_path(&|moment, path| {
             (moment.path_bytes[path] > 0).then(|| moment.path_dropped[path] * 100.0)
         });
+        let mut capacity = by_path(&|_, _| None);
+        let mut queueing = by_path(&|moment, path| Some(moment.path_queueing[path]?.mean_ms));
+        let longest = by_path(&|moment, path| Some(moment.path_queueing[path]?.max_ms));
+        for (path, longest) in longest.into_iter().enumerate() {
+            (capacity[path].values, capacity[path].extremes) = self.capacity(path);
+            queueing[path].extremes = longest.values;
+        }
         let deadline = self.scenario.deadline_ms;
         [
             Panel {
@@ -112,8 +123,28 @@ impl Chart<'_> {
             },
             panel("Packets that missed the deadline", 48.0, 10.0, misses),
             panel("Traffic for each stream, Mbit/s", 90.0, 0.1, traffic),
+            panel(
+                "Capacity for each stream, Mbit/s: mean, and lowest (faint)",
+                90.0,
+                0.1,
+                capacity,
+            ),
+            panel("Queueing delay, ms: mean, and longest (faint)", 90.0, 10.0, queueing),
             panel("Loss on each path before repair, %", 90.0, 10.0, loss),
         ]
+    }
+
+    /// The capacity of a path in each slot: the mean of the streams, and the lowest.
+    fn capacity(&self, path: usize) -> (Vec<Option<f64>>, Vec<Option<f64>>) {
+        let mut slots = vec![(0.0, f64::MAX); self.report.timeline.len()];
+        for stream in 0..self.report.streams {
+            let capacities = capacity_mbit(self.scenario, stream, path);
+            for ((sum, lowest), mbit) in slots.iter_mut().zip(capacities) {
+                (*sum, *lowest) = (*sum + mbit, lowest.min(mbit));
+            }
+        }
+        let streams = self.report.streams as f64;
+        slots.into_iter().map(|(sum, lowest)| (Some(sum / streams), Some(lowest))).unzip()
     }
 
     /// Its spells as bars, and its name in the first if there is room, or else beside it.
@@ -161,15 +192,19 @@ impl Chart<'_> {
             x -= 32.0;
         }
 
-        let values = panel.series.iter().flat_map(|series| series.values.iter().flatten());
-        let most = values.fold(panel.least_top, |most, &value| most.max(value));
+        let values = panel.series.iter().flat_map(|s| s.values.iter().chain(&s.extremes));
+        let most = values.flatten().fold(panel.least_top, |most, &value| most.max(value));
         let y = |value: f64| top + panel.height * (1.0 - value / most);
-        for value in ticks(most, panel.height / 24.0) {
+        // With under 2.5 steps, the first round number could lie above the top.
+        for value in ticks(most, (panel.height / 24.0).max(2.5)) {
             let (x, y) = (left - 6.0, y(value));
             write!(f, r#"<path class="grid" d="M{left} {y:.1}H{right}"/>"#)?;
             writeln!(f, r#"<text class="end" x="{x}" y="{:.1}">{value}</text>"#, y + 4.0)?;
         }
-        for Series { class, values, .. } in &panel.series {
+        let faint = panel.series.iter().filter(|series| !series.extremes.is_empty());
+        let faint = faint.map(|series| (format!("{} faint", series.class), &series.extremes));
+        let plain = panel.series.iter().map(|series| (series.class.clone(), &series.values));
+        for (class, values) in faint.chain(plain) {
             write!(f, r#"<path class="{class}" d=""#)?;
             let slots = Vec::from_iter(self.slots().zip(values));
             for run in slots.split(|(_, value)| value.is_none()).filter(|run| !run.is_empty()) {
@@ -212,9 +247,13 @@ impl Chart<'_> {
             write!(f, r#"H{start:.1}z"><title>{} sent from {:.1} s"#, moment.sent, moment.at_s)?;
             for panel in panels {
                 write!(f, "\n{}:", panel.title)?;
-                for Series { name, values, .. } in &panel.series {
+                for Series { name, values, extremes, .. } in &panel.series {
+                    let round = |value: f64| (value * 10.0).round() / 10.0;
                     if let Some(value) = values[index] {
-                        write!(f, "  {} {}", Escaped(name), (value * 10.0).round() / 10.0)?;
+                        write!(f, "  {} {}", Escaped(name), round(value))?;
+                    }
+                    if let Some(&Some(extreme)) = extremes.get(index) {
+                        write!(f, " ({})", round(extreme))?;
                     }
                 }
             }

@@ -12,7 +12,7 @@ use serde::Serialize;
 pub use self::page::Page;
 pub use self::promise::{Promise, Standing};
 use crate::checker::{Offence, Verdict};
-use crate::link::Wire;
+use crate::link::{Flow, Wire};
 use crate::scenario::{Hop, Scenario};
 use crate::time::{as_millis, as_seconds, millis};
 
@@ -123,6 +123,26 @@ pub struct Moment {
     pub path_bytes: Vec<u64>,
     /// The share of datagrams that each path dropped.
     pub path_dropped: Vec<f64>,
+    /// The queueing delay on each path, unless it carried nothing.
+    pub path_queueing: Vec<Option<Queueing>>,
+}
+
+/// How long datagrams waited in a path's queues, their own time at its rate included.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Queueing {
+    /// The sum of the means of the two hops.
+    pub mean_ms: f64,
+    /// The sum of their maxima, over all streams.
+    pub max_ms: f64,
+}
+
+impl Queueing {
+    fn of([near, far]: [Flow; 2]) -> Option<Self> {
+        Some(Self {
+            mean_ms: as_millis(near.mean_queueing()? + far.mean_queueing()?),
+            max_ms: as_millis(near.max_queueing + far.max_queueing),
+        })
+    }
 }
 
 impl Report {
@@ -256,6 +276,7 @@ fn timeline(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<Moment> 
             p50_ms: as_millis(slot.delays.quantile(0.5)),
             p99_ms: as_millis(slot.delays.quantile(0.99)),
             max_ms: as_millis(slot.delays.quantile(1.0)),
+            path_queueing: flows.clone().map(Queueing::of).collect(),
             path_bytes: flows.map(|[near, far]| near.bytes.max(far.bytes)).collect(),
             path_dropped: dropped.collect(),
         }

@@ -1,7 +1,9 @@
 //! Plays many short random scenarios, to find the failures that nobody thought to write down.
 
+mod against_copies;
 mod draw;
 mod faults;
+mod networks;
 mod shrink;
 
 use std::collections::BTreeMap;
@@ -12,7 +14,9 @@ use std::panic::catch_unwind;
 use rayon::prelude::*;
 use serde::Serialize;
 
+pub use self::against_copies::{Comparison, Worse, against_copies};
 pub use self::draw::draw;
+pub use self::networks::draw_network;
 use crate::scenario::Scenario;
 
 /// What came of a swarm.

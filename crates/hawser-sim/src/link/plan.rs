@@ -1,0 +1,139 @@
+//! What a scenario says about one link at each time.
+
+use std::ops::Range;
+
+use super::LinkId;
+use super::loss::{Loss, LossModel};
+use crate::scenario::{
+    Action, BYTES_PER_MBIT_MS, Direction, Hop, HopKeys, Playback, Scenario, Spells,
+};
+use crate::seed::Seed;
+use crate::time::{self, MILLI, Nanos};
+
+/// A link's parameters at one time.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Conditions {
+    pub(super) cut: bool,
+    pub(super) nanos_per_byte: f64,
+    pub(super) delay: Nanos,
+    pub(super) jitter: Nanos,
+    pub(super) reorder: bool,
+    pub(super) loss: LossModel,
+    pub(super) duplicate: f64,
+    pub(super) corrupt: f64,
+}
+
+/// A link's parameters, and the faults that change them.
+#[derive(Debug)]
+pub(super) struct Plan {
+    usual: HopKeys,
+    pub(super) radio: Option<Playback>,
+    cuts: Vec<Spells>,
+    degrades: Vec<(Spells, HopKeys)>,
+    path_rate_mbit: f64,
+    rate_times: f64,
+    pub(super) queue: Nanos,
+    pub(super) mtu: usize,
+    pub(super) header_bytes: usize,
+    pub(super) end: Nanos,
+    pub(super) slot: Nanos,
+    pub(super) seed: Seed,
+    /// Shared by all the stream's links in this direction.
+    fade_seed: Seed,
+}
+
+impl Plan {
+    pub(super) fn new(scenario: &Scenario, id: LinkId) -> Self {
+        let (mut cuts, mut degrades) = (Vec::new(), Vec::new());
+        for fault in scenario.hop_faults(id.path, id.hop) {
+            match fault.action {
+                Action::Cut { direction, .. } if direction.stops(id.direction) => {
+                    cuts.push(scenario.spells(fault));
+                }
+                Action::Degrade { set, .. } => degrades.push((scenario.spells(fault), set)),
+                _ => {}
+            }
+        }
+        let path = &scenario.paths[id.path];
+        let seed = scenario.seed_for("link", id.stream).child(id.direction as u64);
+        Self {
+            usual: *path.hop(id.hop),
+            radio: path
+                .radio_on(id.hop, id.direction)
+                .and_then(|_| Playback::new(scenario, id.stream, id.path)),
+            cuts,
+            degrades,
+            path_rate_mbit: path.rate_mbit,
+            rate_times: scenario.group(id.stream).rate_times.unwrap_or(1.0),
+            queue: time::millis(path.queue_ms),
+            mtu: path.mtu.into(),
+            header_bytes: path.header_bytes(),
+            end: scenario.end(),
+            slot: scenario.slot(),
+            seed: seed.child(id.path as u64).child(id.hop as u64),
+            fade_seed: seed.named("fade"),
+        }
+    }
+
+    /// The conditions at `elapsed`, or before the start. Later degrades in the file prevail.
+    pub(super) fn conditions(&self, direction: Direction, elapsed: Option<Nanos>) -> Conditions {
+        let in_force = |spells: &Spells| elapsed.is_some_and(|elapsed| spells.contains(elapsed));
+        let degrades = self.degrades.iter().filter(|(spells, _)| in_force(spells));
+        let keys = degrades.fold(self.usual, |keys, (_, set)| keys.degraded(set));
+        Conditions {
+            cut: self.cuts.iter().any(in_force),
+            nanos_per_byte: 8e3 / (keys.rate_mbit.unwrap_or(self.path_rate_mbit) * self.rate_times),
+            delay: keys.delay(direction),
+            jitter: time::millis(keys.jitter_ms.unwrap_or(0.0)),
+            reorder: keys.reorder.unwrap_or(false),
+            loss: LossModel::new(&keys),
+            duplicate: keys.duplicate.unwrap_or(0.0),
+            corrupt: keys.corrupt.unwrap_or(0.0),
+        }
+    }
+
+    pub(super) fn next_change(&self, elapsed: Nanos) -> Option<Nanos> {
+        let faults = self.cuts.iter().chain(self.degrades.iter().map(|(spells, _)| spells));
+        let spells = faults.filter_map(|spells| spells.current_or_next(elapsed));
+        spells.map(|spell| if spell.start > elapsed { spell.start } else { spell.end }).min()
+    }
+
+    /// The loss process that begins at `now`, which is `elapsed` into the scenario.
+    pub(super) fn loss(&self, conditions: &Conditions, now: Nanos, elapsed: Nanos) -> Loss {
+        let shared = conditions.loss.fade_group.map(|group| self.fade_seed.child(group.into()));
+        Loss::new(conditions.loss, now, shared.unwrap_or(self.seed).child(elapsed).rng())
+    }
+
+    /// The bytes that a forward link can carry within `times`, if `flows` share its bottleneck.
+    fn capacity_bytes(&self, times: Range<Nanos>, flows: usize) -> f64 {
+        let (mut bytes, mut from) = (0.0, times.start);
+        while from < times.end {
+            let until = self.next_change(from).map_or(times.end, |change| change.min(times.end));
+            let conditions = self.conditions(Direction::Forward, Some(from));
+            let bottleneck = self.radio.as_ref().and_then(|radio| {
+                (from / MILLI..until / MILLI).map(|ms| radio.bytes(ms)).sum::<Option<f64>>()
+            });
+            bytes += match bottleneck {
+                _ if conditions.cut => 0.0,
+                Some(shared) => shared / flows as f64,
+                None => (until - from) as f64 / conditions.nanos_per_byte,
+            };
+            from = until;
+        }
+        bytes
+    }
+}
+
+/// The forward capacity of one stream's path in Mbit/s, for slot after slot of the timeline. It is that of
+/// the slower hop, and zero during a cut. A shared bottleneck counts with one flow's equal share.
+pub fn capacity_mbit(scenario: &Scenario, stream: usize, path: usize) -> impl Iterator<Item = f64> {
+    let direction = Direction::Forward;
+    let plans = Hop::BOTH.map(|hop| Plan::new(scenario, LinkId { stream, path, hop, direction }));
+    let tcp = scenario.paths[path].radio.as_ref().map_or(0, |radio| radio.tcp);
+    let (flows, slot) = (scenario.sharers(stream, path).len() + tcp, scenario.slot());
+    (0..).step_by(slot as usize).map(move |start| {
+        let [near, far] =
+            plans.each_ref().map(|plan| plan.capacity_bytes(start..start + slot, flows));
+        near.min(far) / BYTES_PER_MBIT_MS / time::as_millis(slot)
+    })
+}
