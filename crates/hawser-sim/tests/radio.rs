@@ -253,6 +253,19 @@ fn a_recorded_stall_costs_messages_but_is_not_blamed_on_the_transport() {
 }
 
 #[test]
+fn simulated_streams_compete_for_a_shared_bottleneck() {
+    // Each stream's messages alone are 0.8 Mbit/s, so 3 Mbit/s carry one stream but not four.
+    let on_time = |sharers| {
+        let mut scenario = load(&format!("mean_mbit = 3, sharers = {sharers}"), "").unwrap();
+        scenario.streams[0].count = 4;
+        scenario.transport.policy = Some(hawser_proto::Policy::Copies);
+        hawser_sim::run(&scenario).report.on_time
+    };
+    assert_eq!(on_time(1), 1.0);
+    assert!(on_time(4) < 0.9);
+}
+
+#[test]
 fn expectations_count_from_their_start_and_cover_tcp_and_the_senders() {
     let cut = "[[faults]]\ndo = 'cut'\npath = 'only'\nat_s = 1\nfor_s = 1";
     let run = |expect: &str| {

@@ -38,7 +38,6 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(file) = &args.scenario {
         let scenario = args.play.load(file)?;
-        anyhow::ensure!(scenario.coupled_streams() == 1, "only `hawser lab` can play `sharers`");
         let outcome = hawser_sim::run(&scenario);
         let code = print(args.play.json, &outcome, outcome.report.pass)?;
         args.page.write(&scenario, &outcome.report, "Simulated, in virtual time.")?;

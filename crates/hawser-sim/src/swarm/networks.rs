@@ -26,6 +26,7 @@ pub fn draw_network(seed: u64) -> Scenario {
         seconds: SECONDS,
         deadline_ms,
         streams: vec![group],
+        relay_sharers: None,
         paths,
         faults: Vec::new(),
         sender_clock: Default::default(),
