@@ -13,6 +13,7 @@ pub mod checker;
 pub mod histogram;
 pub mod link;
 pub mod payload;
+mod recovery;
 pub mod report;
 mod run;
 pub mod scenario;

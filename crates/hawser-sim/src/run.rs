@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
+use crate::recovery::excess_misses;
 use crate::report::Report;
 use crate::scenario::{PATIENCE, Scenario};
 use crate::time::SECOND;
@@ -32,15 +33,7 @@ pub struct Outcome {
 
 /// Plays `scenario`, which must have passed its [check](Scenario::check).
 pub fn run(scenario: &Scenario) -> Outcome {
-    let (streams, per_world) = (scenario.stream_count(), scenario.coupled_streams());
-    let play = |first: usize| {
-        let began = thread_cpu_time();
-        let played = World::new(scenario, first..streams.min(first + per_world)).play();
-        Played { cpu_time: thread_cpu_time() - began, ..played }
-    };
-    let firsts = (0..streams).into_par_iter().step_by(per_world).with_max_len(1);
-    let sum = firsts.map(play).reduce_with(Played::merge).unwrap_or_default();
-
+    let sum = play(scenario);
     let mut report = Report::new(scenario, &sum.verdict, &sum.wire);
     if sum.never_up > 0 {
         report.fail(format!("{} streams were not up after {} s", sum.never_up, PATIENCE / SECOND));
@@ -49,8 +42,28 @@ pub fn run(scenario: &Scenario) -> Outcome {
     if let Some(most) = scenario.expect.blaming_alarms.filter(|&most| alarms > most) {
         report.fail(format!("blaming_alarms is {alarms}, above {most}"));
     }
+    // The reruns cost time, and a run that has failed already does not need them.
+    if scenario.expect.recovers_fully
+        && report.pass
+        && let Some([with, without]) = excess_misses(scenario, &sum.verdict, |it| play(it).verdict)
+    {
+        report.fail(format!(
+            "more was missed after healing than without the faults (on average {with:.1} against {without:.1})"
+        ));
+    }
     let sim_cpu_us_per_packet = sum.cpu_time.as_secs_f64() * 1e6 / report.sent.max(1) as f64;
     Outcome { report, diagnostics: sum.diagnostics, sim_cpu_us_per_packet }
+}
+
+fn play(scenario: &Scenario) -> Played {
+    let (streams, per_world) = (scenario.stream_count(), scenario.coupled_streams());
+    let play_world = |first: usize| {
+        let began = thread_cpu_time();
+        let played = World::new(scenario, first..streams.min(first + per_world)).play();
+        Played { cpu_time: thread_cpu_time() - began, ..played }
+    };
+    let firsts = (0..streams).into_par_iter().step_by(per_world).with_max_len(1);
+    firsts.map(play_world).reduce_with(Played::merge).unwrap_or_default()
 }
 
 fn thread_cpu_time() -> Duration {

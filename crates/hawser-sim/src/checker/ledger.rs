@@ -3,17 +3,20 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::availability::Availability;
 use super::outage::{Outages, Resumption};
+use super::stall::{Stalls, TAKEOVER};
 use super::verdict::{Example, Offence, Verdict};
-use super::weather::Weather;
 use crate::histogram::slot;
 use crate::scenario::Scenario;
-use crate::time::{MILLI, Nanos, SECOND, as_millis, as_seconds};
+use crate::time::{MILLI, Nanos, SECOND, as_millis, as_seconds, millis};
 
 /// How long after its deadline a loss may be reported while a path works.
 const LOSS_GRACE: Nanos = 100 * MILLI;
 /// A loss reported this long after its deadline must have been in a blackout.
 const BLACKOUT: Nanos = SECOND;
+/// Promise 6: the time in which delivery must resume, unless the scenario gives another.
+const RESUME_MS: f64 = 500.0;
 /// How long an entry stays after its deadline, in case a driver tells of a kill a little late.
 const NEWS_GRACE: Nanos = 250 * MILLI;
 /// How long an entry waits to be reported as late; the process may be paused meanwhile.
@@ -30,12 +33,15 @@ pub(super) struct Ledger {
     pub(super) link_down_until: Option<Nanos>,
     /// Sends that are known to have failed visibly or been reported lost, but not which.
     pub(super) unplaced: u64,
+    /// A host with a higher generation than the epoch's is waiting for the stream.
+    pub(super) outranked: bool,
     stream: usize,
     deadline: Nanos,
     /// Shares, delays and gaps leave out the messages that were sent before this time.
     measured_from: Nanos,
     slot: Nanos,
-    weather: Weather,
+    availability: Availability,
+    stalls: Stalls,
     entries: VecDeque<Entry>,
     /// The index of the first entry.
     first: u64,
@@ -64,6 +70,8 @@ struct Entry {
 enum Fate {
     Open,
     OnTime,
+    /// In time, but while the stream belonged to another host.
+    Outranked,
     /// Late, and so far not reported as such.
     Late,
     Missed,
@@ -81,14 +89,16 @@ impl Ledger {
     pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
         Self {
             verdict: Verdict::default(),
-            outages: Outages::default(),
+            outages: Outages::new(millis(scenario.expect.resume_ms.unwrap_or(RESUME_MS))),
             link_down_until: None,
             unplaced: 0,
+            outranked: false,
             stream,
             deadline: scenario.deadline(),
             measured_from: scenario.measured_from(),
             slot: scenario.slot(),
-            weather: Weather::new(scenario, stream),
+            availability: Availability::new(scenario, stream),
+            stalls: Stalls::new(scenario, stream),
             entries: VecDeque::new(),
             first: 0,
             open: 0,
@@ -134,11 +144,8 @@ impl Ledger {
     pub(super) fn delivered(&mut self, at: Nanos, index: u64, epoch: u64, valid_until: Nanos) {
         let sent = self.entries[(index - self.first) as usize];
         let (delay, due) = (at.saturating_sub(sent.at), sent.by + self.deadline);
-        if valid_until > due {
-            let detail = format!("message {index}, by {} ms", as_millis(valid_until - due));
-            self.charge(at, Offence::FalseValidUntil, 1, detail);
-        }
-        match self.outages.delivered(at, sent.at, epoch) {
+        self.check_valid_until(at, index, due, valid_until);
+        match (!self.outranked).then(|| self.outages.delivered(at, sent.at, epoch)).flatten() {
             Some(Resumption::After(wait)) => self.verdict.resume = self.verdict.resume.max(wait),
             Some(Resumption::InDeadEpoch) => {
                 self.charge(at, Offence::MixedEpochs, 1, format!("{epoch:016x} outlived a kill"));
@@ -146,6 +153,7 @@ impl Ledger {
             None => {}
         }
         let fate = match delay <= self.deadline {
+            true if self.outranked => Fate::Outranked,
             true => Fate::OnTime,
             false if at > due => Fate::Late,
             false => Fate::Missed,
@@ -164,6 +172,28 @@ impl Ledger {
             self.verdict.heal = at.saturating_sub(first);
             self.healing = Healing::Done;
         }
+    }
+
+    /// A receiver that has lost the stream delivered message `index`, with the right bytes. It does
+    /// not count, but it must still be in time.
+    pub(super) fn delivered_by_displaced(&mut self, at: Nanos, index: u64, valid_until: Nanos) {
+        let due = self.entries[(index - self.first) as usize].by + self.deadline;
+        self.check_valid_until(at, index, due, valid_until);
+        if at > due {
+            self.charge(at, Offence::SilentlyLate, 1, format!("message {index}"));
+        }
+    }
+
+    fn check_valid_until(&mut self, at: Nanos, index: u64, due: Nanos, valid_until: Nanos) {
+        if valid_until > due {
+            let detail = format!("message {index}, by {} ms", as_millis(valid_until - due));
+            self.charge(at, Offence::FalseValidUntil, 1, detail);
+        }
+    }
+
+    /// Whether both ends have been running, and have surely heard each other just before `at`.
+    pub(super) fn some_path_just_worked(&self, at: Nanos) -> bool {
+        self.availability.some_path_worked(at.saturating_sub(TAKEOVER)..at, &self.outages)
     }
 
     /// Message `index`, which is unsettled, was reported lost.
@@ -217,6 +247,7 @@ impl Ledger {
         if let Healing::FirstSentAt(first) = self.healing {
             self.verdict.heal = at.saturating_sub(first);
         }
+        self.verdict.stall = self.stalls.longest();
         self.verdict.worst_stream = (self.verdict.missed_share(), self.stream);
         self.verdict
     }
@@ -255,7 +286,7 @@ impl Ledger {
     fn check_promptness(&mut self, at: Nanos, index: u64, sent: Nanos) {
         let allowed = self.deadline + LOSS_GRACE;
         let worked =
-            |from: Nanos| self.weather.some_path_worked(from..from + allowed, &self.outages);
+            |from: Nanos| self.availability.some_path_worked(from..from + allowed, &self.outages);
         if at > sent + allowed && (worked(sent) || worked(at - allowed)) {
             let detail = format!("message {index}, {} ms after its send", as_millis(at - sent));
             self.charge(at, Offence::LossOverdue, 1, detail);
@@ -277,7 +308,7 @@ impl Ledger {
             let done = match entry.fate {
                 Fate::Open => false,
                 Fate::Late => age > LATE_GRACE,
-                Fate::OnTime | Fate::Missed => age > NEWS_GRACE,
+                Fate::OnTime | Fate::Outranked | Fate::Missed => age > NEWS_GRACE,
             };
             if !done && self.entries.len() < CAPACITY {
                 break;
@@ -288,14 +319,20 @@ impl Ledger {
     }
 
     fn retire_first(&mut self, now: Nanos) {
-        let Some(Entry { at, fate, .. }) = self.entries.pop_front() else { return };
+        let Some(Entry { at, len, fate, .. }) = self.entries.pop_front() else { return };
         if fate == Fate::Late {
             let detail = format!("message {}, sent at {} s", self.first, as_seconds(at));
             self.charge(now, Offence::SilentlyLate, 1, detail);
         }
         self.first += 1;
-        let missed = u64::from(fate != Fate::OnTime);
-        if at < self.measured_from || self.outages.overlap(at..at + self.deadline) {
+        let restored = self.outages.restored_by(at + self.deadline).unwrap_or(0);
+        match fate {
+            _ if at < restored => {}
+            Fate::OnTime => self.stalls.delivered(at),
+            _ => self.stalls.missed(at, len as usize, restored, &self.availability.paths),
+        }
+        let missed = u64::from(!matches!(fate, Fate::OnTime | Fate::Outranked));
+        if at < self.measured_from || self.outages.leaves_out(at..at + self.deadline) {
             self.verdict.left_out += 1;
         } else {
             self.verdict.missed += missed;
@@ -303,6 +340,6 @@ impl Ledger {
         let slot = slot(&mut self.verdict.timeline, (at / self.slot) as usize);
         slot.sent += 1;
         slot.missed += missed;
-        self.outages.forget(at.saturating_sub(self.weather.memory()));
+        self.outages.forget(at.saturating_sub(self.availability.memory()));
     }
 }

@@ -4,16 +4,21 @@
 //! step with the sends, so one delivery that carries its index ties them all; whatever comes out
 //! before that is held, and judged then.
 
+mod availability;
 mod ledger;
 mod outage;
+mod rivals;
+mod stall;
 mod verdict;
-mod weather;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use self::ledger::Ledger;
+pub use self::rivals::Peer;
+use self::rivals::Rivals;
 pub use self::verdict::{Example, Offence, Slot, Verdict};
+use crate::histogram::slot;
 use crate::payload::Payloads;
 use crate::scenario::{Change, End, Scenario};
 use crate::time::Nanos;
@@ -51,17 +56,17 @@ pub enum Seen<'a> {
 pub struct Checker {
     payloads: Payloads,
     ledger: Ledger,
-    epoch: Option<Numbering>,
+    rivals: Rivals,
+    /// The live epoch of each receiving host.
+    epochs: Vec<Option<Numbering>>,
     past_epochs: VecDeque<u64>,
     /// The index of number zero in the latest epochs, where the sender said.
     told: VecDeque<(u64, u64)>,
-    /// The receiver was killed in this epoch, so nobody is left to report its end.
-    orphaned: bool,
     unreturned: usize,
 }
 
 /// The live epoch, as the receiving application has seen it.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Numbering {
     id: u64,
     next: u64,
@@ -69,6 +74,10 @@ struct Numbering {
     base: Option<u64>,
     held: Vec<(Nanos, Held)>,
     undelivered: VecDeque<Range<u64>>,
+    /// The receiver was killed, so nobody is left to report the epoch's end.
+    orphaned: bool,
+    /// The sender has left it, perhaps for a rival receiver, which then settles the messages.
+    displaced: bool,
 }
 
 /// What came out before its epoch was tied.
@@ -85,10 +94,10 @@ impl Checker {
         Self {
             payloads: Payloads::new(scenario, stream),
             ledger: Ledger::new(scenario, stream),
-            epoch: None,
+            rivals: Rivals::default(),
+            epochs: Vec::new(),
             past_epochs: VecDeque::new(),
             told: VecDeque::new(),
-            orphaned: false,
             unreturned: 0,
         }
     }
@@ -109,7 +118,7 @@ impl Checker {
     /// The sending application was told which number message `index` got. This is optional, unless
     /// all messages are too short to carry their index.
     pub fn numbered(&mut self, index: u64, epoch: u64, seq: u64) {
-        if self.told.back().is_none_or(|told| told.0 != epoch) {
+        if !self.told.iter().rev().any(|told| told.0 == epoch) {
             remember(&mut self.told, (epoch, index.wrapping_sub(seq)));
         }
     }
@@ -125,23 +134,64 @@ impl Checker {
 
     /// The driver is about to do something to the process that holds one of the stream's ends.
     pub fn incident(&mut self, at: Nanos, end: End, change: Change) {
-        self.orphaned |= (end, change) == (End::Receiver, Change::Kill);
-        self.ledger.outages.note(at, end, change, self.epoch.as_ref().map(|epoch| epoch.id));
+        self.incident_at(at, Peer::sole(end), change);
     }
 
     /// The receiving application was handed something.
     pub fn got(&mut self, at: Nanos, seen: Seen<'_>) {
+        self.got_at(at, Peer::sole(End::Receiver), seen);
+    }
+
+    /// Like [`incident`](Self::incident), where an end may have rival hosts. The driver must also
+    /// tell of each host's first start, as a restart.
+    pub fn incident_at(&mut self, at: Nanos, peer: Peer, change: Change) {
+        match (peer.end, change) {
+            (End::Sender, Change::Kill) => self.sender_left(peer),
+            (End::Receiver, Change::Kill) => {
+                slot(&mut self.epochs, peer.host).iter_mut().for_each(|live| live.orphaned = true);
+            }
+            _ => {}
+        }
+        self.rivals.incident(at, peer, change, &mut self.ledger);
+    }
+
+    /// Like [`got`](Self::got), where an end may have rival hosts. The driver must also show the
+    /// starts and ends of epochs that the sending applications see.
+    pub fn got_at(&mut self, at: Nanos, peer: Peer, seen: Seen<'_>) {
         match seen {
-            Seen::NewEpoch { epoch } => self.new_epoch(at, epoch),
+            Seen::NewEpoch { epoch } => self.rivals.began(at, peer, epoch, &mut self.ledger),
+            Seen::EpochEnded { .. } => {
+                if peer.end == End::Sender {
+                    self.sender_left(peer);
+                }
+                self.rivals.ended(at, peer, &mut self.ledger);
+            }
+            _ => {}
+        }
+        match seen {
+            _ if peer.end == End::Sender => {}
+            Seen::NewEpoch { epoch } => self.new_epoch(at, peer.host, epoch),
+            Seen::LinkDown | Seen::LinkUp if !self.rivals.is_paired(peer) => {}
             Seen::LinkDown => self.ledger.link_down_until = Some(Nanos::MAX),
             Seen::LinkUp => self.link_up(at),
             Seen::Delivered { epoch, .. }
             | Seen::Lost { epoch, .. }
             | Seen::Late { epoch, .. }
-            | Seen::EpochEnded { epoch, .. } => match self.epoch.take_if(|live| live.id == epoch) {
-                Some(live) => self.epoch = self.got_in_epoch(at, live, seen),
-                None => self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{epoch:016x}")),
-            },
+            | Seen::EpochEnded { epoch, .. } => {
+                match slot(&mut self.epochs, peer.host).take_if(|live| live.id == epoch) {
+                    Some(live) => self.epochs[peer.host] = self.got_in_epoch(at, live, seen),
+                    None => {
+                        self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{epoch:016x}"))
+                    }
+                }
+            }
+        }
+    }
+
+    fn sender_left(&mut self, sender: Peer) {
+        if self.rivals.contested() == Some(End::Receiver) {
+            let epoch = self.rivals.epoch(sender);
+            self.epochs.iter_mut().flatten().for_each(|it| it.displaced |= Some(it.id) == epoch);
         }
     }
 
@@ -153,27 +203,25 @@ impl Checker {
 
     /// Closes the books: what has not been accounted for by `at` is missing.
     pub fn finish(mut self, at: Nanos) -> Verdict {
-        if let Some(live) = self.epoch.take() {
+        for live in std::mem::take(&mut self.epochs).into_iter().flatten() {
             self.close(at, &live);
         }
         self.ledger.finish(at)
     }
 
-    fn new_epoch(&mut self, at: Nanos, id: u64) {
-        if let Some(old) = self.epoch.take() {
-            if !self.orphaned {
+    fn new_epoch(&mut self, at: Nanos, host: usize, id: u64) {
+        if let Some(old) = slot(&mut self.epochs, host).take() {
+            if !old.orphaned {
                 self.ledger.charge(at, Offence::FalseEpochEnd, 1, format!("{:016x}", old.id));
             }
             self.close(at, &old);
         }
-        if self.past_epochs.contains(&id) {
+        if self.past_epochs.contains(&id) || self.epochs.iter().flatten().any(|it| it.id == id) {
             self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{id:016x} began twice"));
         }
-        self.orphaned = false;
         self.link_up(at);
         self.ledger.verdict.epochs += 1;
-        let (held, undelivered) = Default::default();
-        self.epoch = Some(Numbering { id, next: 0, base: None, held, undelivered });
+        self.epochs[host] = Some(Numbering { id, ..Numbering::default() });
     }
 
     fn link_up(&mut self, at: Nanos) {
@@ -203,7 +251,7 @@ impl Checker {
             Seen::Delivered { seq, payload, valid_until, .. } => {
                 if self.advance(at, &mut live, seq..seq.saturating_add(1), true) {
                     match live.base {
-                        Some(base) => self.delivered(at, live.id, base, seq, payload, valid_until),
+                        Some(base) => self.delivered(at, &live, base, seq, payload, valid_until),
                         // It is long enough to carry an index, and yet tied nothing.
                         None if self.payloads.index(payload).is_some() => {
                             self.ledger.charge(at, Offence::WrongBytes, 1, format!("number {seq}"));
@@ -220,6 +268,7 @@ impl Checker {
                     let lost = &mut self.ledger.verdict.lost;
                     *lost = lost.saturating_add(seqs.end - seqs.start);
                     match live.base {
+                        _ if live.displaced => {}
                         Some(base) => self.lost(at, base, seqs),
                         None => self.hold(at, &mut live, Held::Lost(seqs)),
                     }
@@ -280,10 +329,10 @@ impl Checker {
         };
         live.base = told.or_else(shown);
         let Some(base) = live.base else { return };
-        for (at, held) in live.held.drain(..) {
+        for (at, held) in std::mem::take(&mut live.held) {
             match held {
                 Held::Delivered { seq, payload, valid_until } => {
-                    self.delivered(at, live.id, base, seq, &payload, valid_until);
+                    self.delivered(at, live, base, seq, &payload, valid_until);
                 }
                 Held::Lost(seqs) => self.lost(at, base, seqs),
                 Held::Late(seq) => self.ledger.reported_late(base.wrapping_add(seq)),
@@ -303,25 +352,30 @@ impl Checker {
     fn delivered(
         &mut self,
         at: Nanos,
-        epoch: u64,
+        live: &Numbering,
         base: u64,
         seq: u64,
         bytes: &[u8],
         until: Nanos,
     ) {
         let index = base.saturating_add(seq);
-        if !self.are_unsettled(at, index..index.saturating_add(1)) {
+        if !live.displaced && !self.are_unsettled(at, index..index.saturating_add(1)) {
             return;
         }
         if self.ledger.len(index) == Some(bytes.len()) && self.payloads.matches(index, bytes) {
-            return self.ledger.delivered(at, index, epoch, until);
+            return match live.displaced {
+                false => self.ledger.delivered(at, index, live.id, until),
+                true => self.ledger.delivered_by_displaced(at, index, until),
+            };
         }
         // An intact message from before this epoch's first is another epoch's.
         let stale = |&other: &u64| other < base && self.payloads.matches(other, bytes);
         let stale = self.payloads.index(bytes).filter(stale).is_some();
         let offence = if stale { Offence::MixedEpochs } else { Offence::WrongBytes };
         self.ledger.charge(at, offence, 1, format!("number {seq}, message {index}"));
-        self.ledger.spoiled(at, index);
+        if !live.displaced {
+            self.ledger.spoiled(at, index);
+        }
     }
 
     fn lost(&mut self, at: Nanos, base: u64, seqs: Range<u64>) {

@@ -7,10 +7,14 @@ use crate::scenario::{Change, End};
 use crate::time::Nanos;
 
 /// One stream's outages, oldest first. Faults that strike before delivery has resumed make one.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Outages {
     recent: VecDeque<Outage>,
     is_down: [bool; 2],
+    /// The times when an end was not running. The last ends at `Nanos::MAX` while one is not.
+    downtimes: VecDeque<Range<Nanos>>,
+    /// The time that delivery is given to resume after each of those.
+    resume_limit: Nanos,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +44,15 @@ pub(super) enum Resumption {
 }
 
 impl Outages {
+    pub(super) fn new(resume_limit: Nanos) -> Self {
+        let (recent, downtimes) = Default::default();
+        Self { recent, is_down: [false; 2], downtimes, resume_limit }
+    }
+
+    pub(super) fn is_down(&self, end: End) -> bool {
+        self.is_down[end as usize]
+    }
+
     pub(super) fn note(&mut self, at: Nanos, end: End, change: Change, epoch: Option<u64>) {
         let down = matches!(change, Change::Kill | Change::Pause);
         self.is_down[end as usize] = down;
@@ -48,6 +61,11 @@ impl Outages {
             self.recent.push_back(outage);
         }
         let back = (self.is_down == [false; 2]).then_some(at);
+        match self.downtimes.back_mut().filter(|last| last.end == Nanos::MAX) {
+            Some(last) => last.end = back.unwrap_or(Nanos::MAX),
+            None if down => self.downtimes.push_back(at..Nanos::MAX),
+            None => {}
+        }
         let Some(outage) = self.open() else { return };
         outage.back = back;
         if down {
@@ -55,6 +73,16 @@ impl Outages {
         }
         if change == Change::Kill {
             outage.kill = Some(Kill { first: outage.kill.map_or(at, |kill| kill.first), epoch });
+        }
+    }
+
+    /// The epoch has ended with both its ends alive, so its last messages get no numbers.
+    pub(super) fn abandon_epoch(&mut self, at: Nanos) {
+        if let Some(outage) = self.open() {
+            outage.kill.get_or_insert(Kill { first: at, epoch: None });
+        } else {
+            self.note(at, End::Sender, Change::Kill, None);
+            self.note(at, End::Sender, Change::Restart, None);
         }
     }
 
@@ -79,6 +107,18 @@ impl Outages {
         self.unresumed_at(times.start).any(|outage| outage.began <= times.end)
     }
 
+    /// Whether the shares leave out a message that lives for `times`. They do from when an end stops
+    /// until delivery resumes, but for no longer than the limit after both ends run again.
+    pub(super) fn leaves_out(&self, times: Range<Nanos>) -> bool {
+        let until = self.restored_by(times.end).map(|at| at.saturating_add(self.resume_limit));
+        until.is_some_and(|until| times.start <= until) && self.overlap(times)
+    }
+
+    /// The end of the last downtime that had begun by `time`.
+    pub(super) fn restored_by(&self, time: Nanos) -> Option<Nanos> {
+        self.downtimes.iter().rfind(|down| down.start <= time).map(|down| down.end)
+    }
+
     /// The kill, if there has been one, that may have ended the epoch of a message sent at `sent`.
     pub(super) fn kill_after(&self, sent: Nanos) -> Option<Nanos> {
         self.unresumed_at(sent).find_map(|outage| Some(outage.kill?.first))
@@ -88,6 +128,9 @@ impl Outages {
     pub(super) fn forget(&mut self, time: Nanos) {
         while self.recent.pop_front_if(|first| first.resumed.is_some_and(|at| at < time)).is_some()
         {
+        }
+        while self.downtimes.get(1).is_some_and(|second| second.start < time) {
+            self.downtimes.pop_front();
         }
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{Histogram, slot};
+use crate::scenario::Scenario;
 use crate::time::Nanos;
 
 /// How many offences a verdict describes; the rest are only counted.
@@ -42,6 +43,12 @@ pub enum Offence {
     /// Promise 6.
     #[error("an epoch's end went unreported, or was reported at the wrong number")]
     FalseEpochEnd,
+    /// Promise 7.
+    #[error("an end accepted a lower generation than it had already had")]
+    LowerGeneration,
+    /// Promise 7.
+    #[error("a rival of no higher generation ended the epoch of a peer that could be heard")]
+    NeedlessHandover,
     /// Promise 2.
     #[error("a loss was not reported within 100 ms of its deadline, though a path worked")]
     LossOverdue,
@@ -54,7 +61,7 @@ impl Offence {
     /// Whether it breaches a safety promise, which holds however slow the machine. The others are
     /// lapses: they fail a run too, but a starved process cannot help them.
     pub fn is_breach(self) -> bool {
-        !matches!(self, Self::LossOverdue | Self::BlackoutUnreported)
+        !matches!(self, Self::NeedlessHandover | Self::LossOverdue | Self::BlackoutUnreported)
     }
 }
 
@@ -101,6 +108,8 @@ pub struct Verdict {
     pub resume: Nanos,
     /// The longest from the first send after the last fault to a delivery of it or a later one.
     pub heal: Nanos,
+    /// The longest time in which nothing was delivered although both ends and some path worked.
+    pub stall: Nanos,
     /// How often each promise was broken.
     pub offences: BTreeMap<Offence, u64>,
     /// The first few.
@@ -138,6 +147,7 @@ impl Verdict {
         self.longest_gap = self.longest_gap.max(other.longest_gap);
         self.resume = self.resume.max(other.resume);
         self.heal = self.heal.max(other.heal);
+        self.stall = self.stall.max(other.stall);
         for (&offence, count) in &other.offences {
             *self.offences.entry(offence).or_default() += count;
         }
@@ -155,6 +165,19 @@ impl Verdict {
     /// The share of the messages that count that was not delivered within the deadline.
     pub fn missed_share(&self) -> f64 {
         self.missed as f64 / (self.sent - self.left_out).max(1) as f64
+    }
+
+    /// How many messages were sent and missed in the slots that begin at or after `from`. None is
+    /// left out.
+    pub fn since(&self, scenario: &Scenario, from: Nanos) -> (u64, u64) {
+        let slots = self.timeline.iter().skip(from.div_ceil(scenario.slot()) as usize);
+        slots.fold((0, 0), |(sent, missed), slot| (sent + slot.sent, missed + slot.missed))
+    }
+
+    /// The share of those that was delivered within the deadline.
+    pub fn on_time_since(&self, scenario: &Scenario, from: Nanos) -> f64 {
+        let (sent, missed) = self.since(scenario, from);
+        1.0 - missed as f64 / sent.max(1) as f64
     }
 
     /// How often a safety promise was broken.

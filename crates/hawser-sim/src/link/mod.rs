@@ -8,6 +8,7 @@
 
 mod attack;
 mod bottleneck;
+mod hold;
 mod loss;
 mod plan;
 mod queue;
@@ -19,6 +20,7 @@ use fastrand::Rng;
 
 use self::attack::{Forger, Replayer};
 use self::bottleneck::Outcome;
+use self::hold::Holder;
 use self::loss::Loss;
 pub use self::plan::capacity_mbit;
 use self::plan::{Conditions, Plan};
@@ -66,6 +68,7 @@ pub struct Link<Tag> {
     in_flight: Queue<Tag>,
     replayers: Vec<Replayer<Tag>>,
     forgers: Vec<Forger<Tag>>,
+    holders: Vec<Holder<Tag>>,
     tally: HopTally,
 }
 
@@ -73,11 +76,16 @@ impl<Tag: Copy> Link<Tag> {
     /// A link that carries datagrams from `now`, with no fault until it is [`start`](Self::start)ed.
     pub fn new(scenario: &Scenario, id: LinkId, now: Nanos, shared: &mut Bottlenecks<Tag>) -> Self {
         let plan = Plan::new(scenario, id);
-        let (mut replayers, mut forgers) = (Vec::new(), Vec::new());
+        let (mut replayers, mut forgers, mut holders) = (Vec::new(), Vec::new(), Vec::new());
         for (n, fault) in (0..).zip(scenario.hop_faults(id.path, id.hop)) {
             let (spells, rng) = (scenario.spells(fault), plan.seed.named("forger").child(n).rng());
             match fault.action {
                 Action::Replay { ago_s, .. } => replayers.push(Replayer::new(spells, ago_s)),
+                Action::Hold { direction, hold_s, release_ms, .. }
+                    if direction.stops(id.direction) =>
+                {
+                    holders.push(Holder::new(spells, hold_s, release_ms));
+                }
                 Action::Garbage { pps, .. } => {
                     forgers.push(Forger::new(spells, pps, plan.mtu - plan.header_bytes, rng));
                 }
@@ -97,6 +105,7 @@ impl<Tag: Copy> Link<Tag> {
             in_flight: Queue::default(),
             replayers,
             forgers,
+            holders,
             tally: HopTally::default(),
             conditions,
             plan,
@@ -122,7 +131,7 @@ impl<Tag: Copy> Link<Tag> {
         let entry = Entry { at: now, conditions, tag };
         if bytes > self.plan.mtu {
             self.leave_queue(entry, Err(Dropped::OverMtu), datagram);
-        } else if conditions.cut {
+        } else if conditions.cut || bytes > conditions.real_mtu {
             self.leave_queue(entry, Err(Dropped::Cut), datagram);
         } else if let Some((bottleneck, elapsed)) = self.bottleneck.as_mut().zip(elapsed) {
             match self.loss.takes(now) {
@@ -140,7 +149,8 @@ impl<Tag: Copy> Link<Tag> {
         let replayed = self.replayers.iter().filter_map(Replayer::next_due);
         let forged = self.forgers.iter().filter_map(Forger::next_due);
         let served = self.bottleneck.as_ref().and_then(|b| Some(b.next_due()? + self.origin?));
-        replayed.chain(forged).chain(served).chain(self.in_flight.next_due()).min()
+        let held = self.holders.iter().filter_map(Holder::next_due);
+        replayed.chain(forged).chain(served).chain(held).chain(self.in_flight.next_due()).min()
     }
 
     /// Hands `deliver` each datagram that is due by `now`, with the time at which it was due.
@@ -150,10 +160,15 @@ impl<Tag: Copy> Link<Tag> {
             queue::recycle(datagram);
         }
         while let Some((due, tag, datagram)) = self.in_flight.pop(now) {
+            let origin = self.origin.unwrap_or(Nanos::MAX);
+            if self.holders.iter_mut().any(|holder| holder.takes(origin, due, tag, datagram)) {
+                continue;
+            }
             self.replayers.iter_mut().for_each(|r| r.overhear(self.origin, due, tag, datagram));
             self.forgers.iter_mut().for_each(|forger| forger.overhear(tag, datagram));
             deliver(due, tag, datagram);
         }
+        self.holders.iter_mut().for_each(|holder| holder.poll(now, &mut deliver));
         self.replayers.iter_mut().for_each(|r| r.poll(self.origin, now, &mut deliver));
         self.forgers.iter_mut().for_each(|forger| forger.poll(now, &mut deliver));
     }
@@ -221,8 +236,12 @@ impl<Tag: Copy> Link<Tag> {
         let origin = self.origin.expect("conditions change only after the start");
         let elapsed = self.next_change - origin;
         let conditions = self.plan.conditions(self.id.direction, Some(elapsed));
+        let reseeded = self.plan.reseed_at(elapsed);
+        if reseeded {
+            self.rng = self.plan.seed.rng();
+        }
         // Starting anew at zero makes outages fall at the same times however long the warm-up took.
-        if elapsed == 0 || conditions.loss != self.conditions.loss {
+        if elapsed == 0 || reseeded || conditions.loss != self.conditions.loss {
             self.loss = self.plan.loss(&conditions, self.next_change, elapsed);
         }
         self.conditions = conditions;

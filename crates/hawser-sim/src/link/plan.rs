@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::LinkId;
 use super::loss::{Loss, LossModel};
 use crate::scenario::{
-    Action, BYTES_PER_MBIT_MS, Direction, Hop, HopKeys, Playback, Scenario, Spells,
+    Action, BYTES_PER_MBIT_MS, Direction, Hop, HopKeys, Playback, Reseed, Scenario, Spells,
 };
 use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos};
@@ -14,6 +14,8 @@ use crate::time::{self, MILLI, Nanos};
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Conditions {
     pub(super) cut: bool,
+    /// Longer datagrams are dropped silently.
+    pub(super) real_mtu: usize,
     pub(super) nanos_per_byte: f64,
     pub(super) delay: Nanos,
     pub(super) jitter: Nanos,
@@ -40,6 +42,7 @@ pub(super) struct Plan {
     pub(super) seed: Seed,
     /// Shared by all the stream's links in this direction.
     fade_seed: Seed,
+    reseed: Option<Reseed>,
 }
 
 impl Plan {
@@ -72,6 +75,7 @@ impl Plan {
             slot: scenario.slot(),
             seed: seed.child(id.path as u64).child(id.hop as u64),
             fade_seed: seed.named("fade"),
+            reseed: scenario.reseed,
         }
     }
 
@@ -82,6 +86,7 @@ impl Plan {
         let keys = degrades.fold(self.usual, |keys, (_, set)| keys.degraded(set));
         Conditions {
             cut: self.cuts.iter().any(in_force),
+            real_mtu: keys.real_mtu.map_or(usize::MAX, usize::from),
             nanos_per_byte: 8e3 / (keys.rate_mbit.unwrap_or(self.path_rate_mbit) * self.rate_times),
             delay: keys.delay(direction),
             jitter: time::millis(keys.jitter_ms.unwrap_or(0.0)),
@@ -95,7 +100,16 @@ impl Plan {
     pub(super) fn next_change(&self, elapsed: Nanos) -> Option<Nanos> {
         let faults = self.cuts.iter().chain(self.degrades.iter().map(|(spells, _)| spells));
         let spells = faults.filter_map(|spells| spells.current_or_next(elapsed));
-        spells.map(|spell| if spell.start > elapsed { spell.start } else { spell.end }).min()
+        let edges = spells.map(|spell| if spell.start > elapsed { spell.start } else { spell.end });
+        edges.chain(self.reseed.map(|reseed| reseed.at)).min()
+    }
+
+    /// Takes new seeds if a rerun asks for them at `elapsed`. Returns whether it did.
+    pub(super) fn reseed_at(&mut self, elapsed: Nanos) -> bool {
+        let Some(reseed) = self.reseed.take_if(|reseed| reseed.at == elapsed) else { return false };
+        self.seed = self.seed.named("reseed").child(reseed.number);
+        self.fade_seed = self.fade_seed.named("reseed").child(reseed.number);
+        true
     }
 
     /// The loss process that begins at `now`, which is `elapsed` into the scenario.

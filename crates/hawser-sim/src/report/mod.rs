@@ -14,7 +14,7 @@ pub use self::promise::{Promise, Standing};
 use crate::checker::{Offence, Verdict};
 use crate::link::{Flow, Wire};
 use crate::scenario::{Hop, Scenario};
-use crate::time::{as_millis, as_seconds, millis};
+use crate::time::{as_millis, as_seconds};
 
 /// A run fails if more than this share of its messages is handed over late, even if reported.
 const MOST_LATE: f64 = 1e-5;
@@ -47,6 +47,8 @@ pub struct Report {
     pub worst_stream_on_time: f64,
     /// Which stream that is.
     pub worst_stream: usize,
+    /// The share of all messages that was delivered within the deadline, with none left out.
+    pub overall_on_time: f64,
     /// Numbers reported lost.
     pub lost: u64,
     /// Sends that failed visibly, for want of an epoch.
@@ -78,6 +80,8 @@ pub struct Report {
     pub resume_ms: f64,
     /// The longest from the first send after the last fault to a delivery of it or a later one.
     pub heal_ms: f64,
+    /// The longest time in which nothing was delivered although both ends and some path worked.
+    pub stall_ms: f64,
     /// Each path.
     pub paths: Vec<PathReport>,
     /// The run from moment to moment. It is long, so it is not part of the JSON.
@@ -162,6 +166,7 @@ impl Report {
             on_time: 1.0 - verdict.missed_share(),
             worst_stream_on_time: 1.0 - verdict.worst_stream.0,
             worst_stream: verdict.worst_stream.1,
+            overall_on_time: verdict.on_time_since(scenario, 0),
             lost: verdict.lost,
             refused: verdict.refused,
             late_reported: verdict.late_reported,
@@ -177,11 +182,12 @@ impl Report {
             longest_gap_ms: as_millis(verdict.longest_gap),
             resume_ms: as_millis(verdict.resume),
             heal_ms: as_millis(verdict.heal),
+            stall_ms: as_millis(verdict.stall),
             paths,
             timeline: timeline(scenario, verdict, wire),
         };
         report.check_promises(verdict);
-        report.check_expectations(scenario);
+        report.check_expectations(scenario, verdict);
         report
     }
 
@@ -209,15 +215,13 @@ impl Report {
         }
     }
 
-    fn check_expectations(&mut self, scenario: &Scenario) {
+    fn check_expectations(&mut self, scenario: &Scenario, verdict: &Verdict) {
         let expect = scenario.expect;
-        let healed = as_seconds(scenario.healed_at() + millis(expect.heal_ms.unwrap_or(0.0)));
-        let since = self.timeline.iter().filter(|moment| moment.at_s >= healed);
-        let (sent, missed) = since.fold((0, 0), |sum, m| (sum.0 + m.sent, sum.1 + m.missed));
+        let healed_on_time = verdict.on_time_since(scenario, scenario.recovered_at());
         for (key, value, least) in [
             ("on_time", self.on_time, expect.on_time),
             ("worst_stream_on_time", self.worst_stream_on_time, expect.worst_stream_on_time),
-            ("healed_on_time", 1.0 - missed as f64 / sent.max(1) as f64, expect.healed_on_time),
+            ("healed_on_time", healed_on_time, expect.healed_on_time),
             ("tcp_share", self.tcp_share.unwrap_or(0.0), expect.tcp_share),
         ] {
             if let Some(least) = least.filter(|&least| value < least) {
@@ -232,6 +236,7 @@ impl Report {
             ("p99_ms", self.p99_ms, expect.p99_ms),
             ("resume_ms", self.resume_ms, expect.resume_ms),
             ("heal_ms", self.heal_ms, expect.heal_ms),
+            ("stall_ms", self.stall_ms, expect.stall_ms),
         ] {
             if let Some(most) = most.filter(|&most| value > most) {
                 self.fail(format!("{key} is {value:.3}, above {most}"));
@@ -315,7 +320,11 @@ impl Report {
             writeln!(f, "  resumed in    {resume_ms:.1} ms")?;
         }
         if *left_out > 0 {
-            writeln!(f, "  left out      {left_out} do not count in the shares")?;
+            let overall = self.overall_on_time * 100.0;
+            writeln!(f, "  left out      {left_out}; with them, {overall:.4}% were on time")?;
+        }
+        if self.stall_ms > 0.0 {
+            writeln!(f, "  stalled       {:.1} ms while a path worked", self.stall_ms)?;
         }
         if let Some(share) = self.tcp_share {
             writeln!(f, "  TCP's share   {:.1}% of the bottleneck", share * 100.0)?;

@@ -84,6 +84,7 @@ impl Scenario {
         table.within("p50_ms", expect.p50_ms, MILLIS)?;
         table.within("p99_ms", expect.p99_ms, MILLIS)?;
         table.within("resume_ms", expect.resume_ms, MILLIS)?;
+        table.within("stall_ms", expect.stall_ms, MILLIS)?;
         table.within("heal_ms", expect.heal_ms, MILLIS)
     }
 
@@ -104,6 +105,22 @@ impl Scenario {
             Action::Degrade { ref set, .. } => check_hop(&table.table("set"), set),
             Action::Replay { ago_s, .. } => table.within("ago_s", ago_s, 1e-6..=600.0),
             Action::Garbage { pps, .. } => table.within("pps", pps, PPS),
+            Action::Hold { hold_s, release_ms, .. } => {
+                table.within("hold_s", hold_s, SECONDS)?;
+                table.within("release_ms", release_ms, 1e-3..=1e6)
+            }
+            Action::Rival { end, stream, ref cut, .. } => {
+                table.require(
+                    "every_s",
+                    fault.every_s.is_none(),
+                    "is not for a rival; add another",
+                )?;
+                let known = cut.iter().all(|name| self.path_index(name).is_some());
+                table.require("cut", known, "must list names of paths")?;
+                let at_the_other_end = |other: &Fault| matches!(other.action, Action::Rival { end: e, stream: s, .. } if s == stream && e != end);
+                let remedy = "must be the same for all rivals of a stream";
+                table.require("end", !self.faults.iter().any(at_the_other_end), remedy)
+            }
             Action::StepClock { by_ms, .. } => table.within("by_ms", by_ms, -1e12..=1e12),
             Action::KillRelay { relay, .. } | Action::PauseRelay { relay, .. } => {
                 let remedy = format!("is {relay}, but the path has {relays}, numbered from 0");
@@ -212,6 +229,7 @@ fn check_hop(table: &Table, hop: &HopKeys) -> Checked {
     table.within("burst_packets", hop.burst_packets, 1.0..=1e6)?;
     let one_kind = hop.burst_ms.is_none() || hop.burst_packets.is_none();
     table.require("burst_ms", one_kind, "and `burst_packets` exclude each other; keep one")?;
+    table.within("real_mtu", hop.real_mtu.map(f64::from), 68.0..=65535.0)?;
     table.within("duplicate", hop.duplicate, SHARE)?;
     table.within("corrupt", hop.corrupt, SHARE)
 }

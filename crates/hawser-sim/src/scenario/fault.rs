@@ -57,6 +57,17 @@ pub enum Action {
         hop: Hop,
         pps: f64,
     },
+    /// The hop keeps what it would deliver for `hold_s`, and then releases one datagram every
+    /// `release_ms`. It delivers nothing else.
+    Hold {
+        path: String,
+        #[serde(default)]
+        hop: Hop,
+        #[serde(default)]
+        direction: CutDirection,
+        hold_s: f64,
+        release_ms: f64,
+    },
     /// A relay dies, and starts afresh.
     KillRelay {
         path: String,
@@ -103,9 +114,21 @@ pub enum Action {
         stream: usize,
         path: String,
     },
+    /// Another host runs an end with the same keys. Its hops on the paths in `cut` do not work.
+    Rival {
+        end: End,
+        #[serde(default)]
+        stream: usize,
+        generation: u32,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        cut: Vec<String>,
+    },
 }
 
-/// Which directions a cut stops.
+/// The generation of a stream's own ends, so that a rival's can be lower, equal or higher.
+pub const OWN_GENERATION: u32 = 1;
+
+/// Which directions a cut or a hold stops.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum CutDirection {
@@ -201,6 +224,7 @@ impl Action {
             | Self::Degrade { path, .. }
             | Self::Replay { path, .. }
             | Self::Garbage { path, .. }
+            | Self::Hold { path, .. }
             | Self::KillRelay { path, .. }
             | Self::PauseRelay { path, .. }
             | Self::ChangeAddress { path, .. } => Some(path),
@@ -213,6 +237,7 @@ impl Action {
             Self::Cut { hop, .. }
             | Self::Degrade { hop, .. }
             | Self::Replay { hop, .. }
+            | Self::Hold { hop, .. }
             | Self::Garbage { hop, .. } => Some(*hop),
             _ => None,
         }
@@ -230,6 +255,7 @@ impl Action {
             | Self::KillReceiver { stream }
             | Self::PauseReceiver { stream }
             | Self::StepClock { stream, .. }
+            | Self::Rival { stream, .. }
             | Self::ChangeAddress { stream, .. } => Some(stream),
             _ => None,
         }
@@ -246,6 +272,10 @@ impl fmt::Display for Action {
             Self::Degrade { path, .. } => write!(f, "{path} degraded"),
             Self::Replay { path, .. } => write!(f, "replays on {path}"),
             Self::Garbage { path, .. } => write!(f, "forgeries on {path}"),
+            Self::Hold { path, .. } => write!(f, "{path} holds datagrams back"),
+            Self::Rival { end, stream, generation, .. } => {
+                write!(f, "rival of {end} {stream}, generation {generation}")
+            }
             Self::KillRelay { path, relay } => write!(f, "{path} relay {relay} killed"),
             Self::PauseRelay { path, relay } => write!(f, "{path} relay {relay} paused"),
             Self::KillSender { stream } => write!(f, "sender {stream} killed"),
@@ -287,6 +317,12 @@ impl Spells {
     pub(crate) fn current_or_next(&self, time: Nanos) -> Option<Range<Nanos>> {
         let over = time.checked_sub(self.first + self.length).map_or(0, |t| t / self.period + 1);
         (over < self.count && time < self.end).then(|| self.nth(over))
+    }
+
+    /// The last spell that began before `time`.
+    pub(crate) fn last_before(&self, time: Nanos) -> Option<Range<Nanos>> {
+        let begun = time.checked_sub(self.first + 1)? / self.period;
+        Some(self.nth(begun.min(self.count.checked_sub(1)?)))
     }
 
     pub(crate) fn contains(&self, time: Nanos) -> bool {
@@ -356,12 +392,18 @@ impl Scenario {
         last.map(|spell| spell.end).max().unwrap_or(0)
     }
 
-    /// When `fault` is in force.
+    /// When the stream must have recovered from the last fault: `heal_ms` after it.
+    pub fn recovered_at(&self) -> Nanos {
+        self.healed_at() + time::millis(self.expect.heal_ms.unwrap_or(0.0))
+    }
+
+    /// When `fault` is in force. A change that is never undone counts as one instant.
     pub fn spells(&self, fault: &Fault) -> Spells {
         let (first, end) = (time::seconds(fault.at_s), self.end());
         let period = fault.every_s.map_or(end, time::seconds);
         let length = match fault.action {
             Action::ChangeAddress { .. } => 1,
+            Action::Rival { .. } if fault.for_s.is_none() => 1,
             _ => fault.for_s.map_or(end, time::seconds),
         };
         let count = self.traffic_end().saturating_sub(first).div_ceil(period);

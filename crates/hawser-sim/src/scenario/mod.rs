@@ -5,6 +5,7 @@
 mod check;
 mod fault;
 mod path;
+mod physics;
 mod radio;
 mod trace;
 mod unsupported;
@@ -15,7 +16,9 @@ use std::{fmt, fs, io};
 use serde::{Deserialize, Serialize};
 
 pub use self::fault::Spells;
-pub use self::fault::{Action, Change, CutDirection, End, Fault, Incident, Process};
+pub use self::fault::{
+    Action, Change, CutDirection, End, Fault, Incident, OWN_GENERATION, Process,
+};
 pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
 pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
 pub use self::radio::{Radio, Stalls, Swing};
@@ -61,6 +64,18 @@ pub struct Scenario {
     /// What a run must achieve, beyond the safety promises.
     #[serde(default)]
     pub expect: Expect,
+    /// Set for a rerun, and never by a file.
+    #[serde(skip)]
+    pub reseed: Option<Reseed>,
+}
+
+/// Gives the links other losses and jitter from some time on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reseed {
+    /// From when.
+    pub at: Nanos,
+    /// Each number gives other ones.
+    pub number: u64,
 }
 
 /// A group of like streams.
@@ -145,6 +160,11 @@ pub struct Expect {
     pub heal_ms: Option<f64>,
     /// The least share on time of the messages sent from `heal_ms` after the last fault.
     pub healed_on_time: Option<f64>,
+    /// The most time in which nothing is delivered although both ends and some path work.
+    pub stall_ms: Option<f64>,
+    /// From `heal_ms` after the last fault, no more is missed than without the faults.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub recovers_fully: bool,
     /// The most alarms that blame a relay, a least delay or a clock's rate.
     pub blaming_alarms: Option<u64>,
 }
@@ -294,6 +314,7 @@ impl Scenario {
     pub fn sim_only_key(&self) -> Option<&'static str> {
         let faults = self.faults.iter().filter_map(|fault| match fault.action {
             Action::StepClock { .. } => Some("step_clock"),
+            Action::Rival { .. } => Some("rival"),
             Action::ChangeAddress { .. } => Some("change_address"),
             _ => None,
         });
@@ -302,6 +323,7 @@ impl Scenario {
             ("receiver_clock", !is_default(&self.receiver_clock)),
             ("min_bytes", self.streams.iter().any(|group| group.min_bytes.is_some())),
             ("blaming_alarms", self.expect.blaming_alarms.is_some()),
+            ("recovers_fully", self.expect.recovers_fully),
             ("ipv6", self.paths.iter().any(|path| path.ipv6)),
         ];
         keys.into_iter().filter_map(|(key, used)| used.then_some(key)).chain(faults).next()

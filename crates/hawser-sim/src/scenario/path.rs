@@ -145,6 +145,8 @@ pub struct HopKeys {
     pub duplicate: Option<f64>,
     /// The share with one bit flipped.
     pub corrupt: Option<f64>,
+    /// Longer datagrams are dropped, and the transport is not told: an MTU black hole.
+    pub real_mtu: Option<u16>,
 }
 
 /// How the lengths of bursts vary.
@@ -175,6 +177,7 @@ impl HopKeys {
             fade_group: set.fade_group.or(self.fade_group),
             duplicate: set.duplicate.or(self.duplicate),
             corrupt: set.corrupt.or(self.corrupt),
+            real_mtu: set.real_mtu.or(self.real_mtu),
         }
     }
 

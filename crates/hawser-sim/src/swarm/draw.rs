@@ -4,11 +4,11 @@
 //! operator's claims allow, so one path must be fit to carry the stream once the faults are over,
 //! and what the transport is told is true.
 
-use fastrand::Rng;
 use hawser_proto::{MAX_MESSAGE, Policy};
 
+use super::dice::{Dice, round};
 use super::faults::draw_faults;
-use crate::scenario::{Action, BurstShape, ClockKeys, Direction, Expect, Group, Hop, HopKeys};
+use crate::scenario::{Action, BurstShape, ClockKeys, Expect, Group, Hop, HopKeys};
 use crate::scenario::{Path, Scenario, Shape};
 use crate::seed::Seed;
 use crate::time;
@@ -22,38 +22,6 @@ const MOST_DRIFT_PPM: f64 = 100.0;
 const HEAL_MS: f64 = 1_000.0;
 /// Promise 6.
 const RESUME_MS: f64 = 500.0;
-
-/// A generator, with the draws that scenarios need. Figures are rounded, to read well in a file.
-pub(super) struct Dice(pub(super) Rng);
-
-impl Dice {
-    pub(super) fn chance(&mut self, share: f64) -> bool {
-        self.0.f64() < share
-    }
-
-    /// With this chance, whatever `draw` gives.
-    pub(super) fn maybe<T>(&mut self, share: f64, draw: impl FnOnce(&mut Self) -> T) -> Option<T> {
-        self.chance(share).then(|| draw(self))
-    }
-
-    pub(super) fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
-        choices[self.0.usize(..choices.len())]
-    }
-
-    pub(super) fn uniform(&mut self, least: f64, most: f64) -> f64 {
-        round(least + (most - least) * self.0.f64())
-    }
-
-    /// Each doubling is as likely as the next.
-    pub(super) fn scale(&mut self, least: f64, most: f64) -> f64 {
-        round(least * (most / least).powf(self.0.f64()))
-    }
-}
-
-/// To four significant figures.
-pub(super) fn round(value: f64) -> f64 {
-    format!("{value:.3e}").parse().unwrap_or(value)
-}
 
 /// The scenario that `seed` stands for.
 pub fn draw(seed: u64) -> Scenario {
@@ -101,6 +69,7 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
             budget: dice.maybe(0.1, |dice| dice.uniform(1.5, 4.0)),
             target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
         },
+        reseed: None,
         expect: Expect { heal_ms: Some(heal_ms), blaming_alarms: Some(0), ..Expect::default() },
     };
     scenario.faults = draw_faults(dice, &scenario, stormy_s);
@@ -135,30 +104,15 @@ fn group(dice: &mut Dice, seconds: f64, off_s: Option<f64>) -> Group {
     };
     // A few runs are dear, so that windows fill and overflow.
     let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 };
-    let most_pps = (work / seconds / (mean_bytes(&group) / 1e3).max(1.0)).max(20.0);
+    let most_pps = (work / seconds / (group.mean_bytes() / 1e3).max(1.0)).max(20.0);
     group.pps = dice.scale((most_pps / 10.0).max(20.0), most_pps);
     group
-}
-
-fn mean_bytes(group: &Group) -> f64 {
-    let bytes = group.bytes as f64;
-    if group.min_bytes.is_some() { bytes / (bytes + 3.0).ln() * 1.2 } else { bytes }
-}
-
-/// The rate at which a path carries the stream with room to spare, and its longest message, or its
-/// largest frame, in a tenth of the deadline.
-fn ample_mbit(group: &Group, deadline_ms: f64) -> f64 {
-    let on_the_wire = |bytes: f64| (bytes * 1.25 + 150.0) * 8e-6;
-    let frames = group.cameras.zip(group.fps).map(|(cameras, fps)| cameras as f64 * fps);
-    let bunch = frames.map_or(1.0, |frames| (1.5 * group.pps / frames).max(1.0));
-    let steady = 3.0 * group.pps * on_the_wire(mean_bytes(group));
-    0.5 + steady.max(bunch * on_the_wire(group.bytes as f64) / (deadline_ms / 1e4))
 }
 
 fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: bool) -> Path {
     let good = good || dice.chance(0.4);
     let rate_mbit =
-        round(ample_mbit(group, deadline_ms) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
+        round(group.ample_mbit(deadline_ms) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
     let mut hop = || {
         let most_ms = if good { deadline_ms.min(200.0) * 0.2 } else { deadline_ms * 0.6 };
         let mut hop = HopKeys {
@@ -235,29 +189,22 @@ fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {
 /// Whether some path is fit to carry the stream while nothing is broken, even by the cautious bound
 /// on a message's age that its return trip gives.
 pub(super) fn is_viable(scenario: &Scenario) -> bool {
-    let ample = ample_mbit(&scenario.streams[0], scenario.deadline_ms);
     // Without repairs, a long message needs every one of its pieces to come.
     let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
     let pieces = 1 + scenario.streams[0].bytes / (mtu - 200);
     let unrepaired = scenario.transport.policy == Some(Policy::Copies);
     let most_loss = if unrepaired { (0.25 / pieces as f64).min(0.05) } else { 0.05 };
     scenario.paths.iter().enumerate().any(|(index, path)| {
-        let hops = Hop::BOTH.map(|hop| path.hop(hop));
-        let delay = |way| hops.iter().map(|hop| hop.delay(way)).sum::<u64>();
-        let claimed =
-            if path.unknown_delay { 0 } else { scenario.least_delay(index, Direction::Back) };
-        let round_trip = delay(Direction::Forward) + delay(Direction::Back);
-        let jitter_ms: f64 = hops.iter().filter_map(|hop| hop.jitter_ms).sum();
-        let age_ms = time::as_millis(round_trip - claimed) + 2.0 * jitter_ms;
         let mild = |hop: &HopKeys| {
-            hop.loss.unwrap_or(0.0) + hop.corrupt.unwrap_or(0.0) <= most_loss
+            hop.spoiled_share() <= most_loss
                 && hop.burst_ms.is_none_or(|ms| ms <= 10.0)
                 && hop.burst_packets.is_none_or(|run| run <= 2.0)
         };
-        age_ms + 3.0 <= 0.7 * scenario.deadline_ms
-            && time::as_millis(round_trip) + 2.0 * jitter_ms <= 160.0
-            && hops.into_iter().all(mild)
-            && Hop::BOTH.into_iter().all(|hop| path.hop_rate_mbit(hop) >= ample)
+        time::as_millis(path.longest_round_trip()) <= 160.0
+            && Hop::BOTH.into_iter().all(|hop| mild(path.hop(hop)))
+            && (0..scenario.stream_count()).all(|stream| {
+                scenario.is_fast_enough(stream, index) && scenario.rivals_reach(stream, index)
+            })
     })
 }
 

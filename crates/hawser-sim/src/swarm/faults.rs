@@ -1,6 +1,7 @@
 //! Draws a random scenario's faults, which overlap freely and all heal.
 
-use super::draw::{Dice, impairments, round};
+use super::dice::{Dice, round};
+use super::draw::impairments;
 use crate::scenario::{Action, CutDirection, End, Fault, Hop, HopKeys, Path, Scenario};
 use crate::time;
 use crate::traffic::Traffic;

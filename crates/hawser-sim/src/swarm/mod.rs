@@ -1,12 +1,13 @@
-//! Plays many short random scenarios, to find the failures that nobody thought to write down.
+//! Plays many random scenarios, to find the failures that nobody thought to write down.
 
 mod against_copies;
+mod dice;
 mod draw;
 mod faults;
 mod networks;
 mod shrink;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -19,7 +20,7 @@ pub use self::draw::draw;
 pub use self::networks::draw_network;
 use crate::scenario::Scenario;
 
-/// What came of a swarm.
+/// The results of a swarm.
 #[derive(Clone, Debug, Serialize)]
 pub struct Swarm {
     /// Whether every run passed.
@@ -34,11 +35,20 @@ pub struct Swarm {
     pub failed: u64,
     /// The seeds of those, by the first reason that each gave.
     pub failed_seeds: BTreeMap<String, Vec<u64>>,
-    /// The one with the lowest seed, less all that it does not need in order to fail.
+    /// The one with the lowest seed, shrunk, as a scenario file.
     pub replay: Option<String>,
 }
 
-/// What came of one run.
+/// A failing scenario, without all that it does not need in order to fail.
+#[derive(Clone, Debug)]
+pub struct Shrunk {
+    /// A file name that puts like failures together: the reason, the faults left, and the seed.
+    pub name: String,
+    /// A scenario file, which starts with the reasons as comments.
+    pub file: String,
+}
+
+/// The result of one run.
 struct Trial {
     sent: u64,
     on_time: u64,
@@ -60,10 +70,12 @@ impl Trial {
         }
     }
 
-    /// The first reason for failing, with each figure and what follows a bracket left out.
+    /// The first reason for failing, without its figures and without what follows a bracket.
     fn kind(&self) -> Option<String> {
         let reason = self.failures.first()?.split(" (").next()?;
-        let words = reason.split(' ').filter(|word| !word.contains(|c: char| c.is_ascii_digit()));
+        let words = reason.split_whitespace();
+        let words =
+            words.map(|word| if word.contains(|c: char| c.is_ascii_digit()) { "N" } else { word });
         Some(words.collect::<Vec<_>>().join(" "))
     }
 }
@@ -75,31 +87,53 @@ pub fn run(seeds: Range<u64>, progress: impl Fn() + Sync) -> Swarm {
         progress();
         (trial.sent, trial.on_time, Vec::from_iter(trial.kind().map(|kind| (seed, kind))))
     };
-    let (sent, on_time, failures) = seeds
-        .clone()
-        .into_par_iter()
-        .map(play)
+    let runs = seeds.end - seeds.start;
+    // Runs differ a thousandfold in cost, so threads take few at a time.
+    let numbers = (0..runs as usize).into_par_iter().with_max_len(16);
+    let (sent, on_time, failures) = numbers
+        .map(|number| play(seeds.start + number as u64))
         .reduce(|| (0, 0, Vec::new()), |a, b| (a.0 + b.0, a.1 + b.1, [a.2, b.2].concat()));
     let mut failed_seeds = BTreeMap::<_, Vec<_>>::new();
-    failures
-        .iter()
-        .for_each(|(seed, kind)| failed_seeds.entry(kind.clone()).or_default().push(*seed));
+    for (seed, kind) in &failures {
+        failed_seeds.entry(kind.clone()).or_default().push(*seed);
+    }
     Swarm {
         pass: failures.is_empty(),
-        runs: seeds.end - seeds.start,
+        runs,
         sent,
         on_time,
         failed: failures.len() as u64,
         failed_seeds,
-        replay: failures.first().map(|(seed, kind)| replay(*seed, kind)),
+        replay: failures.first().map(|(seed, kind)| Shrunk::new(*seed, kind).file),
     }
 }
 
-fn replay(seed: u64, kind: &str) -> String {
-    let fails_alike = |scenario: &Scenario| Trial::of(scenario).kind().as_deref() == Some(kind);
-    let scenario = shrink::shrink(draw(seed), fails_alike);
-    let reasons = Trial::of(&scenario).failures.join("\n");
-    reasons.lines().map(|line| format!("# {line}\n")).collect::<String>() + &scenario.to_string()
+impl Swarm {
+    /// Shrinks the first `most` failures of each kind.
+    pub fn shrink(&self, most: usize) -> Vec<Shrunk> {
+        let kinds = self.failed_seeds.iter();
+        let failures =
+            kinds.flat_map(|(kind, seeds)| seeds.iter().take(most).map(move |s| (*s, kind)));
+        let failures = Vec::from_iter(failures).into_par_iter().with_max_len(1);
+        failures.map(|(seed, kind)| Shrunk::new(seed, kind)).collect()
+    }
+}
+
+impl Shrunk {
+    fn new(seed: u64, kind: &str) -> Self {
+        let fails_alike = |scenario: &Scenario| Trial::of(scenario).kind().as_deref() == Some(kind);
+        let scenario = shrink::shrink(draw(seed), fails_alike);
+        let text = scenario.to_string();
+        let faults: BTreeSet<_> =
+            text.lines().filter_map(|line| line.strip_prefix("do = ")).collect();
+        let name = format!("{kind:.24} {faults:?} {seed}");
+        let words = name.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+        let reasons = Trial::of(&scenario).failures.join("\n");
+        Self {
+            name: words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join("-") + ".toml",
+            file: reasons.lines().map(|line| format!("# {line}\n")).collect::<String>() + &text,
+        }
+    }
 }
 
 /// The summary is all comments, so that the whole is a scenario file that replays the failure.
@@ -112,7 +146,7 @@ impl fmt::Display for Swarm {
             "# {verdict}: {failed} of {runs} runs failed; {on_time} of {sent} messages were in time"
         )?;
         for (kind, seeds) in &self.failed_seeds {
-            let (kind, first) = (kind.replace('\n', " "), &seeds[..seeds.len().min(8)]);
+            let first = &seeds[..seeds.len().min(8)];
             write!(f, "\n#   {} times: {kind}; first seeds {first:?}", seeds.len())?;
         }
         self.replay.iter().try_for_each(|file| write!(f, "\n#\n{file}"))

@@ -3,7 +3,7 @@
 //! The swarm's scenarios attack the protocol's logic. These attack its use of capacity: links are
 //! often slower than configured, deeply buffered, shared or stalling. No path has to be good.
 
-use super::draw::{Dice, round};
+use super::dice::{Dice, round};
 use crate::scenario::{Action, BurstShape, CutDirection, Direction, Fault, Group, Hop, HopKeys};
 use crate::scenario::{Path, Radio, Scenario, Shape, Stalls, Swing};
 use crate::seed::Seed;
@@ -32,6 +32,7 @@ pub fn draw_network(seed: u64) -> Scenario {
         sender_clock: Default::default(),
         receiver_clock: Default::default(),
         transport: Default::default(),
+        reseed: None,
         expect: Default::default(),
     };
     scenario.faults = faults(dice, &scenario);

@@ -8,10 +8,33 @@ use crate::time::Nanos;
 /// One thing that a fault does to a host. Streams are numbered from the world's first.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Step {
-    End { stream: usize, end: End, change: Change },
-    Relay { path: usize, relay: usize, change: Change },
-    Clock { stream: usize, end: End, by: i64 },
-    Address { stream: usize, end: End, path: usize },
+    End {
+        stream: usize,
+        end: End,
+        change: Change,
+    },
+    Relay {
+        path: usize,
+        relay: usize,
+        change: Change,
+    },
+    Clock {
+        stream: usize,
+        end: End,
+        by: i64,
+    },
+    Address {
+        stream: usize,
+        end: End,
+        path: usize,
+    },
+    /// The stream's rival with this number, counted from 1 in the order of the file.
+    Rival {
+        stream: usize,
+        end: End,
+        number: usize,
+        change: Change,
+    },
 }
 
 /// The steps that concern `streams`, with their scenario times, the last first.
@@ -28,11 +51,13 @@ pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, 
             }
         }
     }
+    let mut rivals = vec![0; streams.len()];
     for fault in &scenario.faults {
         let Some(stream) = fault.action.stream().filter(|it| streams.contains(it)) else {
             continue;
         };
         let stream = stream - streams.start;
+        rivals[stream] += usize::from(matches!(fault.action, Action::Rival { .. }));
         for spell in scenario.spells(fault).iter() {
             match fault.action {
                 Action::StepClock { end, by_ms, .. } => {
@@ -43,6 +68,11 @@ pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, 
                 Action::ChangeAddress { end, ref path, .. } => {
                     let path = scenario.path_index(path).expect("the scenario was checked");
                     agenda.push((spell.start, Step::Address { stream, end, path }));
+                }
+                Action::Rival { end, .. } => {
+                    let step = |change| Step::Rival { stream, end, number: rivals[stream], change };
+                    agenda.push((spell.start, step(Change::Restart)));
+                    agenda.extend(fault.for_s.map(|_| (spell.end, step(Change::Kill))));
                 }
                 _ => {}
             }

@@ -6,7 +6,7 @@ use hawser_proto::{StreamConfig, StreamId, TokenClaims};
 use super::clock::UNIX_START;
 use super::host::random_bytes;
 use super::network::Network;
-use crate::scenario::{End, Scenario};
+use crate::scenario::{End, OWN_GENERATION, Scenario};
 use crate::{time, transport};
 
 /// The lifetime of a token, in seconds: longer than any run and any step of a wall clock.
@@ -62,7 +62,7 @@ impl<'a> Provisioner<'a> {
                 key: keys[end as usize].clone(),
                 peer: keys[1 - end as usize].public(),
                 deadline: TimeDelta::from_nanos(scenario.deadline()),
-                generation: 0,
+                generation: OWN_GENERATION,
                 clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),
                 paths: paths.collect(),
             }

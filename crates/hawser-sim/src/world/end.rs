@@ -9,7 +9,7 @@ use super::diagnostics::{Diagnostics, Drops};
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
 use super::timers::NEVER;
-use crate::checker::{Checker, Seen};
+use crate::checker::{Checker, Peer, Seen};
 use crate::scenario::{End, Scenario};
 use crate::time::Nanos;
 
@@ -19,11 +19,13 @@ pub(super) struct EndHost {
     /// Its stream's place in the world.
     pub(super) stream: usize,
     pub(super) end: End,
+    /// Its place among the hosts at that end: zero, unless it is a rival.
+    pub(super) place: usize,
     /// The epoch that its application was last told of.
     pub(super) epoch: Option<Epoch>,
     /// What the application sent while the sender was paused.
     pub(super) ingress: Socket<Unsent>,
-    config: StreamConfig,
+    pub(super) config: StreamConfig,
     redundancy: Redundancy,
     drops: Drops,
 }
@@ -56,12 +58,18 @@ impl EndHost {
             host: Host::new(scenario.clock(end), rng),
             stream,
             end,
+            place: 0,
             epoch: None,
             ingress: Socket::default(),
             config,
             redundancy: scenario.transport.redundancy(),
             drops: Drops::default(),
         }
+    }
+
+    /// How the checker knows it.
+    pub(super) fn peer(&self) -> Peer {
+        Peer { end: self.end, host: self.place, generation: self.config.generation }
     }
 
     /// The sender, if this host is running one.
@@ -140,7 +148,7 @@ impl EndHost {
         diagnostics: &mut Diagnostics,
     ) -> Nanos {
         let clock = self.host.clock;
-        let local = clock.read(now.at);
+        let (local, peer) = (clock.read(now.at), self.peer());
         let mut translate = |event, live: &mut Option<Epoch>| {
             Some(match event {
                 ConnectionEvent::NewEpoch(epoch) => Seen::NewEpoch { epoch: live.insert(epoch).0 },
@@ -161,7 +169,8 @@ impl EndHost {
             Some(Process::Sender(sender)) => {
                 sender.poll_transmit(local, outbox);
                 while let Some(event) = sender.poll_event() {
-                    translate(event, &mut self.epoch);
+                    let seen = translate(event, &mut self.epoch);
+                    seen.into_iter().for_each(|seen| checker.got_at(now.elapsed(), peer, seen));
                 }
                 clock.when(sender.next_wakeup())
             }
@@ -180,7 +189,7 @@ impl EndHost {
                         }
                         Event::Connection(event) => translate(event, &mut self.epoch),
                     };
-                    seen.into_iter().for_each(|seen| checker.got(now.elapsed(), seen));
+                    seen.into_iter().for_each(|seen| checker.got_at(now.elapsed(), peer, seen));
                 }
                 clock.when(receiver.next_wakeup())
             }

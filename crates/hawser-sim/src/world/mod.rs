@@ -21,7 +21,7 @@ mod timers;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_proto::{DropReason, Outbox};
+use hawser_proto::{DropReason, Outbox, StreamConfig};
 
 use self::agenda::{Step, agenda};
 use self::config::Provisioner;
@@ -33,7 +33,7 @@ use self::stream::Stream;
 use self::timers::{NEVER, Timers};
 use crate::checker::Verdict;
 use crate::link::Wire;
-use crate::scenario::{Change, End, PATIENCE, Scenario};
+use crate::scenario::{Action, Change, End, PATIENCE, Scenario};
 use crate::time::{MILLI, Nanos};
 
 /// The interval at which relays free their expired state.
@@ -103,7 +103,7 @@ impl World {
             let host = |_| RelayHost::new(path, provisioner.relay(path), &mut rng);
             world.relays.extend((0..keys.relays).map(host));
         }
-        for number in streams {
+        for number in streams.clone() {
             let (stream, ends) = (world.streams.len(), world.ends.len());
             let configs = provisioner.ends(number, &world.network, [ends, ends + 1]);
             for (end, config) in End::BOTH.into_iter().zip(configs) {
@@ -114,13 +114,37 @@ impl World {
             world.streams.push(Stream::new(scenario, number, ends, rng.clone()));
             rng = rng.fork();
         }
+        for fault in &scenario.faults {
+            if let Action::Rival { end, stream, generation, ref cut } = fault.action
+                && streams.contains(&stream)
+            {
+                let rival = world.add_rival(stream - streams.start, end, generation);
+                for (path, keys) in scenario.paths.iter().enumerate() {
+                    world.network.set_cut(rival, path, [cut.contains(&keys.name); 2]);
+                }
+            }
+        }
         world
+    }
+
+    /// Adds a host, not yet running, with a copy of the configuration of a stream's own end.
+    fn add_rival(&mut self, stream: usize, end: End, generation: u32) -> usize {
+        let Stream { number, hosts, rng, .. } = &mut self.streams[stream];
+        let hosts = &mut hosts[end as usize];
+        let config = StreamConfig { generation, ..self.ends[hosts[0]].config.clone() };
+        let mut rival = EndHost::new(&self.scenario, stream, end, config, rng);
+        rival.place = hosts.len();
+        hosts.push(self.ends.len());
+        self.ends.push(rival);
+        self.network.attach(&self.scenario, *number, end);
+        self.ends.len() - 1
     }
 
     /// Brings the streams up, plays the scenario, and waits for the last losses to be numbered.
     pub(crate) fn play(mut self) -> Played {
         (0..self.relays.len()).for_each(|relay| self.change_relay(relay, Change::Restart));
-        (0..self.ends.len()).for_each(|end| self.change_end(end, Change::Restart));
+        // The rivals come after the streams' own ends.
+        (0..2 * self.streams.len()).for_each(|end| self.change_end(end, Change::Restart));
         while !self.streams.iter().all(|stream| self.is_up(stream)) {
             if !self.step(PATIENCE) {
                 let never_up = self.streams.iter().filter(|stream| !self.is_up(stream)).count();
@@ -259,6 +283,9 @@ impl World {
                 }
                 self.change_end(host, change);
             }
+            Step::Rival { stream, end, number, change } => {
+                self.change_end(self.streams[stream].hosts(end)[number], change);
+            }
             Step::Relay { path, relay, change } => {
                 self.change_relay(self.network.relay_index(path, relay), change);
             }
@@ -286,7 +313,7 @@ impl World {
     fn change_end(&mut self, end: usize, change: Change) {
         let host = &mut self.ends[end];
         let stream = host.stream;
-        self.streams[stream].checker.incident(self.now.elapsed(), host.end, change);
+        self.streams[stream].checker.incident_at(self.now.elapsed(), host.peer(), change);
         match change {
             Change::Kill => host.kill(&mut self.diagnostics),
             Change::Restart => host.start(self.now.at),

@@ -58,6 +58,8 @@ struct EndHop {
     listens: bool,
     /// The uplink and the downlink.
     links: [Link<Route>; 2],
+    /// Whether each of them drops everything, whatever the scenario's faults do.
+    cut: [bool; 2],
 }
 
 const UP: usize = 0;
@@ -96,7 +98,12 @@ impl Network {
             };
             let links = directions.map(link);
             let listens = keys.listener() == Some(end);
-            self.hops.push(EndHop { address: self.first_address(host, path), listens, links });
+            self.hops.push(EndHop {
+                address: self.first_address(host, path),
+                listens,
+                links,
+                cut: [false; 2],
+            });
         }
     }
 
@@ -162,6 +169,12 @@ impl Network {
         }
     }
 
+    /// Cuts or repairs the uplink and the downlink of one end on one path.
+    pub(super) fn set_cut(&mut self, end: usize, path: usize, cut: [bool; 2]) {
+        let hop = self.hop(end, path);
+        self.hops[hop].cut = cut;
+    }
+
     /// Sends, and clears, what a host has written.
     pub(super) fn send(&mut self, now: Nanos, node: Node, outbox: &mut Outbox) {
         for (transmit, datagram) in outbox.iter() {
@@ -169,7 +182,7 @@ impl Network {
                 Node::End(end) => {
                     let hop = self.hop(end, transmit.path);
                     let route = Route { from: self.hops[hop].address, to: transmit.to };
-                    self.with_link(2 * hop + UP, |link| link.offer(now, route, datagram));
+                    self.offer(2 * hop + UP, now, route, datagram);
                 }
                 Node::Relay(relay) => {
                     let route = Route { from: self.relay_addresses[relay], to: transmit.to };
@@ -185,8 +198,7 @@ impl Network {
     fn forward(&mut self, now: Nanos, route: Route, datagram: &[u8]) -> Option<Node> {
         match self.locate(route.to)? {
             (Node::End(end), path) => {
-                let link = 2 * self.hop(end, path) + DOWN;
-                self.with_link(link, |link| link.offer(now, route, datagram));
+                self.offer(2 * self.hop(end, path) + DOWN, now, route, datagram);
                 None
             }
             (relay, _) => Some(relay),
@@ -222,6 +234,12 @@ impl Network {
         let mut wire = Wire::default();
         self.hops.iter().flat_map(|hop| &hop.links).for_each(|link| wire.add(link));
         wire
+    }
+
+    fn offer(&mut self, link: usize, now: Nanos, route: Route, datagram: &[u8]) {
+        if !self.hops[link / 2].cut[link % 2] {
+            self.with_link(link, |link| link.offer(now, route, datagram));
+        }
     }
 
     /// Changes a link, and then sets its timer.

@@ -14,23 +14,29 @@ const SETTLING: Nanos = 500 * MILLI;
 const IDLE_DATAGRAMS_PER_SECOND: f64 = 40.0;
 /// A path's own losses can silence it for a while. The checker holds that the paths worked only when
 /// the chance of all of them being silent is below this.
-const DOUBT: f64 = 1e-6;
+pub(super) const DOUBT: f64 = 1e-6;
+/// The most queueing that is excused. The transport is told each hop's rate, so it can keep a deeper
+/// queue from filling.
+const MOST_QUEUE_MS: f64 = 50.0;
 
 /// A radio counts as stalled if it has under half its mean capacity for this many milliseconds.
 const STALL_MS: u64 = 50;
 
 /// What the scenario does to one stream's paths.
 #[derive(Debug)]
-pub(super) struct Weather {
-    paths: Vec<PathWeather>,
+pub(super) struct Availability {
+    pub(super) paths: Vec<PathAvailability>,
     /// The messages a second that each path can count on, until the traffic stops.
     pps: f64,
     traffic_end: Nanos,
 }
 
 #[derive(Debug)]
-struct PathWeather {
-    faults: Vec<Spells>,
+pub(super) struct PathAvailability {
+    /// The faults that harm it, each with the time that its queues need to drain afterwards.
+    faults: Vec<(Spells, Nanos)>,
+    /// Every host at the stream's ends can use it.
+    reachable: bool,
     hops: [HopKeys; 2],
     radio: Option<Playback>,
     /// With full queues and the worst jitter.
@@ -39,27 +45,31 @@ struct PathWeather {
     joining: Nanos,
 }
 
-impl Weather {
+impl Availability {
     pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
         let paths = scenario.paths.iter().enumerate().map(|(index, path)| {
             let harmful = scenario.faults.iter().filter(|fault| {
                 let harmless =
-                    matches!(fault.action, Action::Replay { .. } | Action::Garbage { .. });
+                    matches!(fault.action, Action::Replay { .. } | Action::Garbage { .. })
+                        || fault.action.stream().is_some_and(|named| named != stream);
                 !harmless && fault.action.path() == Some(&path.name)
             });
             let hops = Hop::BOTH.map(|hop| *path.hop(hop));
             let longest = |hop: &HopKeys| {
-                hop.delay(Direction::Forward)
-                    + time::millis(hop.jitter_ms.unwrap_or(0.0) + path.queue_ms)
+                hop.longest_delay(Direction::Forward)
+                    + time::millis(path.queue_ms.min(MOST_QUEUE_MS))
             };
             let [near, far] =
                 hops.map(|hop| hop.delay(Direction::Forward) + hop.delay(Direction::Back));
             // Other flows can keep a shared queue full. A stream's own queue is no excuse.
             let shared_queue = path.radio.iter().filter(|r| r.fifo && r.sharers() + r.tcp > 1);
             let shared_queue = time::millis(shared_queue.map(Radio::buffer_ms).sum());
-            PathWeather {
+            PathAvailability {
                 joining: 2 * if path.relays == 0 { near + far } else { near.max(far) },
-                faults: harmful.map(|fault| scenario.spells(fault)).collect(),
+                faults: harmful
+                    .map(|fault| (scenario.spells(fault), scenario.drain_time(fault)))
+                    .collect(),
+                reachable: scenario.rivals_reach(stream, index),
                 radio: Playback::new(scenario, stream, index),
                 longest_delay: shared_queue + hops.iter().map(longest).sum::<Nanos>(),
                 hops,
@@ -83,17 +93,21 @@ impl Weather {
     pub(super) fn some_path_worked(&self, times: Range<Nanos>, outages: &Outages) -> bool {
         let pps = if times.end < self.traffic_end { self.pps } else { 0.0 };
         let pps = pps.max(IDLE_DATAGRAMS_PER_SECOND);
-        let whole = |path: &&PathWeather| {
+        let whole = |path: &&PathAvailability| {
             let since = times.start.saturating_sub(SETTLING.max(path.joining));
-            times.start >= path.joining
+            path.clear_since(times.clone()).is_some_and(|clear| clear + path.joining <= times.start)
                 && !outages.overlap(since..times.end)
-                && !path.faults.iter().any(|fault| fault.overlaps(since..times.end))
+                && !path.faults.iter().any(|(fault, _)| fault.overlaps(since..times.end))
         };
         let silences = self.paths.iter().filter(whole).map(|path| {
             let radio = path.radio.as_ref().map_or(0, |radio| radio_delay(radio, &times));
             let window = (times.end - times.start).saturating_sub(path.longest_delay);
             let window = window.saturating_sub(radio);
-            let silence = path.hops.iter().map(|hop| chance_of_silence(hop, window, pps));
+            let datagrams = (time::as_seconds(window) * pps).floor();
+            let silence = path
+                .hops
+                .iter()
+                .map(|hop| chance_of_silence(hop, hop.spoiled_share(), window, datagrams));
             let fades_with_others = path.hops.iter().any(|hop| hop.fade_group.is_some());
             (if window == 0 { 1.0 } else { silence.sum::<f64>().min(1.0) }, fades_with_others)
         });
@@ -101,6 +115,16 @@ impl Weather {
             if shared { (alone, chance.min(together)) } else { (alone * chance, together) }
         });
         alone * together < DOUBT
+    }
+}
+
+impl PathAvailability {
+    /// Since when the path has been free of faults and their queues, if it is so throughout `times`.
+    pub(super) fn clear_since(&self, times: Range<Nanos>) -> Option<Nanos> {
+        let ends = self.faults.iter().filter_map(|(fault, drain)| {
+            fault.last_before(times.end).map(|spell| spell.end + drain)
+        });
+        Some(ends.max().unwrap_or(0)).filter(|&clear| self.reachable && clear <= times.start)
     }
 }
 
@@ -115,10 +139,9 @@ fn radio_delay(radio: &Playback, times: &Range<Nanos>) -> Nanos {
     millis.map(|ms| radio.extra_delay(ms).unwrap_or(Nanos::MAX)).max().unwrap_or(0)
 }
 
-/// Roughly, and erring high, the chance that a hop spoils every datagram of `window`.
-fn chance_of_silence(hop: &HopKeys, window: Nanos, pps: f64) -> f64 {
-    let share = (hop.loss.unwrap_or(0.0) + hop.corrupt.unwrap_or(0.0)).min(1.0);
-    let datagrams = (time::as_seconds(window) * pps).floor();
+/// Roughly, and erring high, the chance that a hop which spoils `share` of its datagrams spoils all
+/// the `datagrams` of `window`.
+pub(super) fn chance_of_silence(hop: &HopKeys, share: f64, window: Nanos, datagrams: f64) -> f64 {
     let bursts = match (hop.burst_ms, hop.burst_packets) {
         _ if share == 0.0 => return 0.0,
         (Some(ms), _) => (time::as_millis(window) / ms).min(datagrams),

@@ -1,0 +1,98 @@
+//! What a scenario's paths can physically do, whatever the transport is.
+
+use super::{Action, Direction, End, Fault, Group, Hop, HopKeys, Path, Scenario};
+use crate::time::{self, Nanos};
+
+impl Group {
+    /// The mean size of a message, or a little more.
+    pub(crate) fn mean_bytes(&self) -> f64 {
+        let bytes = self.bytes as f64;
+        if self.min_bytes.is_some() { bytes / (bytes + 3.0).ln() * 1.2 } else { bytes }
+    }
+
+    /// The rate at which a path carries one stream three times over, and sends its longest message
+    /// or its largest frame in a tenth of the deadline.
+    pub(crate) fn ample_mbit(&self, deadline_ms: f64) -> f64 {
+        let on_the_wire = |bytes: f64| (bytes * 1.25 + 150.0) * 8e-6;
+        let frames = self.cameras.zip(self.fps).map(|(cameras, fps)| cameras as f64 * fps);
+        let bunch = frames.map_or(1.0, |frames| (1.5 * self.pps / frames).max(1.0));
+        let steady = 3.0 * self.pps * on_the_wire(self.mean_bytes());
+        0.5 + steady.max(bunch * on_the_wire(self.bytes as f64) / (deadline_ms / 1e4))
+    }
+}
+
+impl HopKeys {
+    /// The delay one way, with the worst jitter.
+    pub(crate) fn longest_delay(&self, direction: Direction) -> Nanos {
+        self.delay(direction) + time::millis(self.jitter_ms.unwrap_or(0.0))
+    }
+
+    /// The round trip, with the worst jitter.
+    pub(crate) fn longest_round_trip(&self) -> Nanos {
+        Direction::BOTH.map(|direction| self.longest_delay(direction)).iter().sum()
+    }
+
+    /// The share of datagrams that is lost or corrupted.
+    pub(crate) fn spoiled_share(&self) -> f64 {
+        (self.loss.unwrap_or(0.0) + self.corrupt.unwrap_or(0.0)).min(1.0)
+    }
+}
+
+impl Path {
+    /// The round trip from end to end, with the worst jitter.
+    pub(crate) fn longest_round_trip(&self) -> Nanos {
+        self.near.longest_round_trip() + self.far.longest_round_trip()
+    }
+
+    /// Whether a rival at `end` can use this path. Only one host can have a listener's address.
+    pub(crate) fn is_open_to_rival(&self, end: End, cut: &[String]) -> bool {
+        !cut.contains(&self.name) && self.listener() != Some(end)
+    }
+}
+
+impl Scenario {
+    /// Whether `path` is fast enough to carry `stream` by itself while it has no fault. Its losses
+    /// are not considered.
+    ///
+    /// It must have an [ample](Group::ample_mbit) rate and the MTU that the transport is told. The
+    /// age that a receiver can prove is the round trip less the claimed return delay
+    /// (`docs/clocks.md`). That must leave 3 ms for timers, and 30% of the deadline for sending.
+    pub(crate) fn is_fast_enough(&self, stream: usize, path: usize) -> bool {
+        let (keys, group) = (&self.paths[path], self.group(stream));
+        let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, Direction::Back) };
+        let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
+        let ample = |hop| self.rate(stream, path, hop) >= group.ample_mbit(self.deadline_ms) * 1e6;
+        age_ms + 3.0 <= 0.7 * self.deadline_ms
+            && keys.radio.is_none()
+            && Hop::BOTH.into_iter().all(|hop| ample(hop) && keys.hop(hop).real_mtu.is_none())
+    }
+
+    /// Whether every rival end of `stream` can use `path`.
+    pub(crate) fn rivals_reach(&self, stream: usize, path: usize) -> bool {
+        let path = &self.paths[path];
+        self.faults.iter().all(|fault| match &fault.action {
+            Action::Rival { end, stream: named, cut, .. } if *named == stream => {
+                path.is_open_to_rival(*end, cut)
+            }
+            _ => true,
+        })
+    }
+
+    /// How long after its end `fault` can still delay datagrams. A hop keeps their order, so they
+    /// wait behind those that met a longer delay or a lower rate.
+    pub(crate) fn drain_time(&self, fault: &Fault) -> Nanos {
+        let Action::Degrade { path, hop, set } = &fault.action else { return 0 };
+        let index = self.path_index(path).expect("the scenario was checked");
+        let path = &self.paths[index];
+        let rates = self.hop_faults(index, *hop).filter_map(|fault| match fault.action {
+            Action::Degrade { set, .. } => set.rate_mbit,
+            _ => None,
+        });
+        let queue_ms = rates.map(|mbit| path.queue_ms + f64::from(path.mtu) * 8e-3 / mbit);
+        let degraded = path.hop(*hop).degraded(set);
+        let [forward, back] = Direction::BOTH.map(|direction| {
+            degraded.longest_delay(direction).saturating_sub(path.hop(*hop).delay(direction))
+        });
+        forward.max(back) + time::millis(queue_ms.fold(0.0, f64::max))
+    }
+}
