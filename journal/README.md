@@ -26,5 +26,6 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [lab-across-machines](lab-across-machines.md) | Judge each stream where it ends. |
 | [scale](scale.md) | Why nothing coordinates, and what broke on the way to 4,000 cranes. |
 | [fleet-keys](fleet-keys.md) | A fleet's keys are derived, not stored. |
+| [clock-claims](clock-claims.md) | `init` writes the one claim that the ends can verify. |
 | [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |

@@ -128,6 +128,7 @@ impl From<SendError> for Failure {
             SendError::TooLong => HAWSER_TOO_LONG,
             SendError::TooFast => HAWSER_TOO_FAST,
             SendError::Closed => HAWSER_CLOSED,
+            _ => unreachable!("{error:?} has no C status"),
         };
         Self(status, error.to_string().into())
     }

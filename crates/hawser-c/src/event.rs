@@ -88,6 +88,7 @@ impl hawser_event {
                 *text = c_string(&alarm.to_string());
                 Self { text: text.as_ptr(), ..of(HAWSER_ALARM) }
             }
+            _ => unreachable!("{event:?} has no C event"),
         }
     }
 

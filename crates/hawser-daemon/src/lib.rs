@@ -3,11 +3,13 @@
 //! - [`adapters`] carry the traffic of applications that do not link Hawser (`hawser endpoint`).
 //! - [`relay`] forwards and recodes (`hawser relay`).
 //! - [`monitor`] serves their status and metrics, or those of any [`hawser::Endpoint`].
+//! - [`diagnosis`] names what is wrong with them.
 //! - [`log`] defines and writes their JSON lines.
 //! - [`commands`] is the command line interface.
 
 pub mod adapters;
 pub mod commands;
+pub mod diagnosis;
 pub mod log;
 pub mod monitor;
 pub mod relay;

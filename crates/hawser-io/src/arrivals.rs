@@ -69,6 +69,11 @@ impl Arrivals {
         dating
     }
 
+    /// Takes note that everything in the socket came after `time`.
+    pub(crate) fn was_empty_at(&mut self, time: u64) {
+        self.empty_at = self.empty_at.max(time);
+    }
+
     /// Whether the next batch's timestamps can be used, if there is no further step.
     pub(crate) fn is_settled(&self) -> bool {
         self.most_offset.is_some()

@@ -1,6 +1,6 @@
 //! The monotonic clock, and the wall clock's offset from it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 
@@ -19,6 +19,28 @@ pub fn wall_offset() -> i64 {
     let tries = [(); 3].map(|()| bracket(0));
     let tightest = tries.iter().min_by_key(|reading| reading.most_offset - reading.least_offset);
     tightest.map_or(0, |reading| reading.least_offset.midpoint(reading.most_offset))
+}
+
+/// The offset from this process's `CLOCK_MONOTONIC` to a time scale that belongs to this boot of this
+/// kernel, in nanoseconds. `None` if `/proc` does not show the boot id.
+///
+/// The scale is the kernel's monotonic clock plus 60 bits of its random boot id. So all processes of
+/// one kernel agree on it exactly, and those of two kernels disagree by years. The chance that two
+/// kernels agree to within a second is under 2 in 10⁹.
+pub fn boot_offset() -> Option<i64> {
+    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let boot_id = u128::from_str_radix(&boot_id.trim().replace('-', ""), 16).ok()?;
+    // Each half has a few fixed bits, in different places (RFC 9562, section 5.4).
+    let origin = ((boot_id >> 64) as u64 ^ boot_id as u64) >> 4;
+    Some(origin as i64 - time_namespace_offset().unwrap_or(0))
+}
+
+/// How far this process's monotonic clock is ahead of the kernel's. See `time_namespaces(7)`.
+fn time_namespace_offset() -> Option<i64> {
+    let offsets = fs::read_to_string("/proc/self/timens_offsets").ok()?;
+    let mut fields = offsets.strip_prefix("monotonic")?.split_whitespace();
+    let mut number = || fields.next()?.parse::<i64>().ok();
+    Some(number()? * 1_000_000_000 + number()?)
 }
 
 fn read(clock: libc::clockid_t) -> i64 {

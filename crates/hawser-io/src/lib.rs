@@ -35,7 +35,7 @@ mod socket;
 mod sys;
 mod tempo;
 
-pub use clock::{now, wall_offset};
+pub use clock::{boot_offset, now, wall_offset};
 pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};
 pub use socket::{Options, Socket};

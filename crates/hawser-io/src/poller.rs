@@ -19,9 +19,18 @@ const TIMER_SLACK: libc::c_ulong = 1_000;
 pub struct Poller {
     epoll: OwnedFd,
     events: Vec<libc::epoll_event>,
-    tokens: Vec<u64>,
+    last: Scan,
+    previous: Scan,
     /// Whether `epoll_pwait2` (Linux 5.11) is available.
     fine: bool,
+}
+
+/// What one wait found.
+#[derive(Default)]
+struct Scan {
+    tokens: Vec<u64>,
+    /// When the wait began, if `tokens` is known to list every readable descriptor of the set.
+    complete_from: Cell<Option<u64>>,
 }
 
 impl Poller {
@@ -30,11 +39,14 @@ impl Poller {
         // SAFETY: the call returns a new descriptor or an error.
         let epoll = unsafe { sys::own(libc::epoll_create1(libc::EPOLL_CLOEXEC)) }?;
         let events = vec![libc::epoll_event { events: 0, u64: 0 }; BATCH];
-        Ok(Self { epoll, events, tokens: Vec::with_capacity(BATCH), fine: true })
+        Ok(Self { epoll, events, last: Scan::default(), previous: Scan::default(), fine: true })
     }
 
     /// Adds `source`, to be reported as `token`.
     pub fn add(&self, source: &impl AsFd, token: u64) -> io::Result<()> {
+        // Earlier waits did not look at this descriptor.
+        self.last.complete_from.set(None);
+        self.previous.complete_from.set(None);
         self.control(libc::EPOLL_CTL_ADD, source.as_fd(), token)
     }
 
@@ -47,13 +59,23 @@ impl Poller {
     /// the tokens of what is readable. It tightens the calling thread's timer slack.
     pub fn wait(&mut self, until: Option<u64>) -> io::Result<&[u64]> {
         tighten_timer_slack();
+        let began = clock::now();
         let count = match self.fetch(until) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => 0,
-            result => result?,
+            Err(error) if error.kind() == ErrorKind::Interrupted => None,
+            result => Some(result?),
         };
-        self.tokens.clear();
-        self.tokens.extend(self.events[..count].iter().map(|event| event.u64));
-        Ok(&self.tokens)
+        std::mem::swap(&mut self.last, &mut self.previous);
+        let Scan { tokens, complete_from } = &mut self.last;
+        complete_from.set(count.is_some_and(|count| count < BATCH).then_some(began));
+        tokens.clear();
+        tokens.extend(self.events[..count.unwrap_or(0)].iter().map(|event| event.u64));
+        Ok(tokens)
+    }
+
+    /// A time after which everything that is now waiting at `token` arrived. It is known if the wait
+    /// before the last one found that descriptor unreadable. `token` must be in the set.
+    pub fn empty_at(&self, token: u64) -> Option<u64> {
+        self.previous.complete_from.get().filter(|_| !self.previous.tokens.contains(&token))
     }
 
     fn control(&self, operation: libc::c_int, fd: BorrowedFd<'_>, token: u64) -> io::Result<()> {
@@ -154,6 +176,30 @@ fn tighten_timer_slack() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_descriptor_is_known_to_have_been_empty_only_if_a_wait_saw_that() {
+        let mut poller = Poller::new().unwrap();
+        let wakers = Vec::from_iter((0..=BATCH).map(|_| Waker::new().unwrap()));
+        let wait = |poller: &mut Poller| poller.wait(Some(0)).unwrap().len();
+        wait(&mut poller);
+        (0..).zip(&wakers).for_each(|(token, waker)| poller.add(waker, token).unwrap());
+        let before = clock::now();
+        wait(&mut poller);
+        assert_eq!(poller.empty_at(0), None, "it was not in the set");
+
+        let arrival = clock::now();
+        wakers[0].wake();
+        wait(&mut poller);
+        assert!((before..=arrival).contains(&poller.empty_at(0).unwrap()));
+
+        wakers.iter().for_each(Waker::wake);
+        assert_eq!(wait(&mut poller), BATCH);
+        assert_eq!(poller.empty_at(0), None, "it was readable");
+        wait(&mut poller);
+        let unknown = (0..=BATCH as u64).all(|token| poller.empty_at(token).is_none());
+        assert!(unknown, "one was readable, but did not fit in the batch");
+    }
 
     #[test]
     fn a_wait_ends_at_its_time_or_when_woken_on_old_kernels_and_new() {

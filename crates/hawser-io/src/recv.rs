@@ -212,6 +212,15 @@ impl Socket {
         Ok(())
     }
 
+    /// Says that everything in the socket came after `time`, as [`Poller::empty_at`] can tell.
+    /// After a step of the wall clock, datagrams are dated to when the socket was last seen empty.
+    /// Without this call that is its last read, which for an idle socket is long ago.
+    ///
+    /// [`Poller::empty_at`]: crate::Poller::empty_at
+    pub fn was_empty_at(&mut self, time: u64) {
+        self.arrivals.was_empty_at(time);
+    }
+
     /// Asks the kernel for drops that have not been reported because no datagram came after them.
     /// If there are any, the next [`recv`](Self::recv) that empties the socket reports them.
     ///

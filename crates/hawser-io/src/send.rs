@@ -185,6 +185,10 @@ impl<'s, 'a> Batch<'s, 'a> {
                 Err(error)
                     if error.raw_os_error() == Some(libc::EMSGSIZE)
                         && self.socket.allow_fragments() => {}
+                // This error is about an earlier datagram, so the run is tried again.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
+                    self.socket.port_unreachable.store(true, Relaxed);
+                }
                 Err(error) => {
                     self.send_singly(&self.runs[next], &error, &mut counts);
                     next += 1;

@@ -25,6 +25,8 @@ pub struct Socket {
     pub(crate) segments: AtomicBool,
     /// Whether fragmentation is turned off for IPv4 (the DF bit is set).
     dont_fragment: AtomicBool,
+    /// Whether a send has consumed a "port unreachable" error that has not been passed on.
+    pub(crate) port_unreachable: AtomicBool,
 }
 
 /// How to open a [`Socket`].
@@ -84,6 +86,26 @@ impl Socket {
         self.local
     }
 
+    /// Turns on [`take_port_unreachable`](Self::take_port_unreachable), for a socket that only sends.
+    ///
+    /// `connect` would do that too, but would also fix the source address for good.
+    pub fn watch_for_closed_ports(&self) -> io::Result<()> {
+        // The kernel queues a copy of each error in the receive buffer, which is never read.
+        set_option(&self.inner, SOL_SOCKET, libc::SO_RCVBUF, 0)?;
+        if self.local.is_ipv6() {
+            set_option(&self.inner, libc::IPPROTO_IPV6, libc::IPV6_RECVERR, 1)?;
+        }
+        set_option(&self.inner, libc::IPPROTO_IP, libc::IP_RECVERR, 1)
+    }
+
+    /// Whether an ICMP "port unreachable" has arrived since the last call. On loopback it arrives
+    /// before the send returns. Another host sends it later, and at a limited rate.
+    pub fn take_port_unreachable(&self) -> bool {
+        let pending = self.inner.take_error().ok().flatten();
+        self.port_unreachable.swap(false, Relaxed)
+            || pending.is_some_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Allows fragmentation from now on. Returns false if it was already allowed.
     pub(crate) fn allow_fragments(&self) -> bool {
         self.dont_fragment.swap(false, Relaxed)
@@ -137,7 +159,8 @@ impl Socket {
         let arrivals = Arrivals::new(clock::first_reading());
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().unwrap_or(address);
-        Ok(Self { inner, local, arrivals, drops: Drops::default(), segments, dont_fragment })
+        let (drops, port_unreachable) = Default::default();
+        Ok(Self { inner, local, arrivals, drops, segments, dont_fragment, port_unreachable })
     }
 
     /// Gives the group a classic BPF program, which needs no privilege.

@@ -76,7 +76,7 @@ pub enum Alarm {
         path: usize,
     },
     /// The samples contradict the claim of synchronised clocks, which is no longer used.
-    #[error("the clocks are not as well synchronised as clock_error claims; it is now ignored")]
+    #[error("the clocks contradict clock_error or same_host, which is now ignored; correct it")]
     ClockClaimContradicted,
     /// The samples contradict one another, so a clock has broken the drift limit.
     #[error("a monotonic clock jumped or ran over 200 ppm off; limit the time daemon's slew rate")]

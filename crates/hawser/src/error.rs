@@ -1,12 +1,17 @@
-//! Why a service could not start, or could not do as it was told.
+//! Why a service could not start, or could not carry out a request.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-/// Why a service could not start, or could not do as it was told.
+use crate::config::ConfigError;
+
+/// Why a service could not start, or could not carry out a request.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// A setting is out of its range.
+    #[error(transparent)]
+    Invalid(#[from] ConfigError),
     /// A socket could not be opened.
     #[error("{place}: cannot open {address}: {cause}{}", remedy(cause))]
     Bind {

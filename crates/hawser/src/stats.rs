@@ -2,7 +2,11 @@
 
 use std::ops::AddAssign;
 
-use hawser_proto::{DropReason, ReceiverStats, Role, SenderStats, StreamId, Time};
+pub use hawser_proto::{
+    Delays, DropReason, Obstacle, PathState, ReceiverPathStats, ReceiverStats, SenderPathStats,
+    SenderStats,
+};
+use hawser_proto::{Role, StreamConfig, StreamId, Time, TimeDelta};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +30,8 @@ pub struct StreamSnapshot {
     pub passes_expire: Option<u64>,
     /// The names of its paths, in the order of the protocol's figures.
     pub paths: Vec<String>,
+    /// Its deadline and its claims about clocks.
+    pub clock: ClockSettings,
     /// The protocol's figures.
     pub protocol: ProtocolStats,
     /// What went wrong between the protocol and the application.
@@ -42,6 +48,28 @@ impl StreamSnapshot {
     }
 }
 
+/// The settings that a stream's delays are to be judged by.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockSettings {
+    /// This end's deadline.
+    pub deadline: TimeDelta,
+    /// Whether at least two paths have a `min_delay_back`, so that one remains after a cut.
+    pub has_min_delays: bool,
+    /// This end's `clock_error`, which is zero with `same_host`.
+    pub clock_error: Option<TimeDelta>,
+}
+
+impl ClockSettings {
+    pub(crate) fn of(config: &StreamConfig) -> Self {
+        let stated = config.paths.iter().filter(|path| path.min_delay_back > TimeDelta::ZERO);
+        Self {
+            deadline: config.deadline,
+            has_min_delays: stated.count() > 1,
+            clock_error: config.clock_error,
+        }
+    }
+}
+
 /// The protocol's figures for one end.
 #[derive(Clone, Debug)]
 pub enum ProtocolStats {
@@ -51,7 +79,7 @@ pub enum ProtocolStats {
     Receiver(ReceiverStats),
 }
 
-/// Messages that came to grief between the protocol and the application.
+/// Messages that failed between the protocol and the application.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Handover {
     /// A sender would not take them, and they got no numbers.
@@ -61,6 +89,10 @@ pub struct Handover {
     pub lost: u64,
     /// They were handed over, and then reported late.
     pub late: u64,
+    /// A gateway sent them to a port at which nothing listens.
+    pub unreachable: u64,
+    /// Whether nothing listens at a receiver's gateway, to judge by the latest messages.
+    pub no_listener: bool,
 }
 
 /// What became of the datagrams on the paths.
@@ -86,8 +118,8 @@ impl Datagrams {
 
     /// Counts a datagram as dropped if `outcome` is an error.
     pub fn note_outcome(&mut self, outcome: Result<(), DropReason>) {
-        if let Err(refusal) = outcome {
-            self.refused[refusal as usize] += 1;
+        if let Err(reason) = outcome {
+            self.refused[reason as usize] += 1;
         }
     }
 

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use hawser_daemon::log::trace;
 use hawser_sim::swarm::{self, Shrunk};
 use indicatif::ProgressBar;
 
@@ -19,7 +20,7 @@ const KEPT: usize = 30;
 /// Play a scenario in virtual time, and judge it
 ///
 /// The protocol is the one that endpoints and relays run. A seed gives the same run every time.
-/// The exit code is zero only if the run passes.
+/// The exit code is zero only if the run passes. HAWSER_LOG=debug prints why paths change state.
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file
@@ -45,6 +46,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    trace::Filter::from_env()?.print_to_stderr();
     if let Some(seed) = args.draw {
         return print(false, &swarm::draw(seed), true);
     }

@@ -141,6 +141,18 @@ fn a_file_written_by_hand_is_neither_replaced_nor_removed() {
 }
 
 #[test]
+fn files_that_would_not_survive_a_long_cut_are_not_written() {
+    let fixture = small_fleet();
+    let before = hosts(&fixture);
+    fixture.edit("inventory.toml", "min_delay = \"25ms\"", "");
+    fixture.edit("inventory.toml", "min_delay = \"40ms\"", "");
+    fixture.refuses(RUN, &["inventory.toml: pool.min_delay", "long cut", "`clock_error`"]);
+    assert_eq!(hosts(&fixture), before);
+    fixture.edit("inventory.toml", "passes_expire", "clock_error = '100us'\npasses_expire");
+    fixture.run(RUN);
+}
+
+#[test]
 fn a_bad_inventory_is_named_and_changes_nothing() {
     let fixture = small_fleet();
     let (good, before) = (fixture.read("inventory.toml"), hosts(&fixture));

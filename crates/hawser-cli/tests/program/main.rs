@@ -1,10 +1,12 @@
 //! The `hawser` program, as an operator meets it.
 
 mod bench;
+mod clocks;
 mod docs;
 mod fleet;
 mod lab;
 mod links;
+mod log;
 mod mistakes;
 mod operations;
 mod package;

@@ -1,5 +1,6 @@
 //! The mistakes that no one file shows. The process that meets one must say so, and what to do.
 
+use std::net::UdpSocket;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,7 +10,7 @@ use hawser_testkit::{TIMEOUT, eventually};
 
 use crate::fixture::{Fixture, Service};
 use crate::proxy::{Direction, Proxy};
-use crate::quickstart::{PATHS, Quickstart, SENDER};
+use crate::quickstart::{PATHS, Quickstart, RECEIVER, SENDER};
 
 /// Replaces a file with the one that another run of `hawser init` writes.
 fn swap_for_a_strangers(fixture: &Fixture, file: &str) {
@@ -20,7 +21,7 @@ fn swap_for_a_strangers(fixture: &Fixture, file: &str) {
 /// Waits until it reports this obstacle on just these paths, in a message that has these words.
 #[track_caller]
 fn expect_obstacle(service: &Service, obstacle: &str, paths: &[&str], words: &str) {
-    let wanted = |event: &Event| matches!(event, Event::Obstacle(it) if it.obstacle == obstacle && it.paths == paths);
+    let wanted = |event: &Event| matches!(event, Event::Obstacle(it) if it.fault.name() == obstacle && it.paths == paths);
     let Event::Obstacle(advice) = service.wait_for(wanted) else { unreachable!() };
     assert!(advice.message.contains(words), "{}", advice.message);
 }
@@ -137,4 +138,29 @@ fn delay_to_relay(proxy: &Proxy, delay: Duration) {
             release(&datagram);
         }
     });
+}
+
+#[test]
+fn a_gateway_at_which_nothing_listens_is_counted_and_named_until_the_application_starts() {
+    let quickstart = Quickstart::new();
+    let (_relays, [_sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
+    let console = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let send = || console.send_to(b"stop", quickstart.address(SENDER)).unwrap();
+    eventually("the status says so", || {
+        send();
+        quickstart.status(RECEIVER).contains("recv  no listener")
+    });
+    expect_obstacle(&receiver, "no_listener", &[], "nothing listens at its `gateway`");
+    eventually("all count as missed", || quickstart.status(RECEIVER).contains(" 100.00%"));
+    let metrics = quickstart.target(RECEIVER).get("/metrics").unwrap();
+    let count = metrics.split_once("hawser_handover_failures_total{reason=\"unreachable\"} ");
+    assert!(!count.unwrap().1.starts_with('0'));
+
+    let application = UdpSocket::bind(quickstart.address(RECEIVER)).unwrap();
+    eventually("the status recovers", || {
+        send();
+        !quickstart.status(RECEIVER).contains("listen")
+    });
+    receiver.wait_for(|it| matches!(it, Event::ObstacleGone { paths, .. } if paths.is_empty()));
+    assert_eq!(application.recv(&mut [0; 9]).unwrap(), 4);
 }

@@ -35,8 +35,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 if !args.allow_outages && endpoint.warnings.iter().any(ConfigError::is_outage) =>
             {
                 for warning in &endpoint.warnings {
-                    let gravity = if warning.is_outage() { "error" } else { "warning" };
-                    eprintln!("{gravity}: {warning}");
+                    let severity = if warning.is_outage() { "error" } else { "warning" };
+                    eprintln!("{severity}: {warning}");
                 }
                 outcome = ExitCode::FAILURE;
             }

@@ -23,7 +23,8 @@ const PATHS: [(&str, Rate, &str); 3] = [
 
 /// Write keys and commented configuration for a sender, a receiver and three relays
 ///
-/// They run as they are on this machine. Change the addresses to spread them over several.
+/// They run as they are on this machine. To spread them over several, change the addresses and
+/// run `hawser check`, which says what else to change.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where to write them; no file is ever overwritten
@@ -157,14 +158,18 @@ peer = "{peer}"
 # A message is delivered within this time of being sent, or reported lost.
 deadline = "60ms"
 
+# Both ends run on this machine, so they read one clock. The ends verify that. When you move one to
+# another machine, remove this line at both ends and state each path's min_delay.
+same_host = true
+
 {application}
 
 # One to eight paths follow, in the same order at both ends.
 #   rate       what this stream may send on this end's hop
 #   relays     the path's pool, by address or DNS name; both ends list the same relays
 #   pass       admits this end to the pool; it lasts a year, and `hawser pass` issues the next
-#   min_delay  the least one-way delay from end to end. On real links, state it: a receiver that
-#              cannot prove a message to be in time reports it lost
+#   min_delay  the least one-way delay from end to end. Between machines, state it, or a long
+#              cut of the fastest path makes the slower ones useless. Never overstate it
 #   interface  keeps the path on its own link, whatever the routing table says
 "#
     )

@@ -65,6 +65,13 @@ pub fn plan(inventory: &Inventory, key: &FleetKey) -> Result<Plan, ConfigError> 
 impl Plan {
     fn add(&mut self, name: String, file: &EndpointFile) -> Result<(), ConfigError> {
         let about = |error| ConfigError::new("", format!("in the {name} that it gives, {error}"));
+        if file.streams.iter().any(StreamEntry::lacks_clock_claim) {
+            let message = "a stream has fewer than two pools with one, so a long cut of its fastest \
+                path could make over 0.1% of messages miss the deadline; add each pool's \
+                `min_delay` (its least one-way delay), or `clock_error` if the clocks are \
+                synchronised; see docs/clocks.md";
+            return Err(ConfigError::new("pool.min_delay", message));
+        }
         let settings = file.resolve(&FarHost::default()).map_err(about)?;
         // Every crane's file has the same warnings.
         if self.warnings.is_empty() {

@@ -4,18 +4,26 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::str::FromStr;
+use std::time::{Duration, SystemTime};
 
-use hawser_proto::{Alarm, ConnectionEvent, Epoch, Seq, Time};
+use hawser::config::text;
+use hawser::runtime::backlog::{Record, StreamEvent};
+use hawser_proto::{ConnectionEvent, Epoch, Seq, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::monitor::Advice;
-use hawser::config::text;
+use crate::diagnosis::{Diagnosis, Fault};
 
 /// One line. `Display` gives its JSON, without the newline, and `FromStr` reads it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Line {
     /// When it happened, in nanoseconds of the host's `CLOCK_MONOTONIC`.
     pub time_ns: u64,
+    /// The same moment on the wall clock, in UTC, as in RFC 3339.
+    #[serde(default)]
+    pub time: String,
+    /// How much it matters.
+    #[serde(default)]
+    pub level: Level,
     /// The stream's name; a line about the whole process has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
@@ -24,9 +32,26 @@ pub struct Line {
     pub event: Event,
 }
 
+/// How much a line matters.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum Level {
+    /// Detail for a developer.
+    Debug,
+    /// Normal operation.
+    #[default]
+    Info,
+    /// Messages were lost, or may be.
+    Warn,
+    /// The operator must correct something.
+    Error,
+}
+
 /// What a line reports, under the key `event`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
+#[non_exhaustive]
 pub enum Event {
     /// Every socket of the process is open. An endpoint says so once for each stream.
     Ready {
@@ -51,8 +76,8 @@ pub enum Event {
     },
     /// These messages missed their deadline and will never be delivered.
     Lost(Numbers),
-    /// Some of these messages were lost. It stands for many `lost` lines that the output was too
-    /// slow for.
+    /// Some of these messages were lost. It stands for many `lost` lines, when the output is too
+    /// slow or the stream is over its rate limit.
     LostAmong {
         /// From the first that was lost to the last.
         #[serde(flatten)]
@@ -76,20 +101,21 @@ pub enum Event {
     /// Something that an operator should look at.
     Alarm {
         /// A fixed name for programs to match on.
-        alarm: String,
+        alarm: Fault,
         /// The name of the path, if it is about one.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         path: Option<String>,
         /// What is wrong and what to do, for people.
         message: String,
     },
-    /// Something has been in the way for a few seconds.
-    Obstacle(Advice),
-    /// It is no longer in the way of just these paths.
+    /// A fault has lasted for a few seconds.
+    Obstacle(Diagnosis),
+    /// That fault has ended, or now affects other paths.
     ObstacleGone {
-        /// As in its [`Advice`].
-        obstacle: String,
-        /// As in its [`Advice`].
+        /// As in its [`Diagnosis`].
+        #[serde(rename = "obstacle")]
+        fault: Fault,
+        /// As in its [`Diagnosis`].
         paths: Vec<String>,
     },
     /// The file was read again, and is in force. A relay has no streams of its own to count.
@@ -114,7 +140,12 @@ pub enum Event {
         /// How many it still carries, which now lose this path.
         streams: usize,
     },
-    /// The output was not read quickly enough, so some lines were never written.
+    /// A [`tracing`] event that [`HAWSER_LOG`](super::trace) selects.
+    Trace {
+        /// Its spans, its module, its text and its fields.
+        message: String,
+    },
+    /// The output was too slow, or there were too many `trace` lines, so some lines were never written.
     LinesDropped {
         /// How many since the last such line.
         count: u64,
@@ -147,7 +178,16 @@ pub struct Numbers {
 impl Line {
     /// A line about the stream of this name, or about the process.
     pub fn new(time: Time, stream: Option<&str>, event: Event) -> Self {
-        Self { time_ns: time.as_nanos(), stream: stream.map(str::to_owned), event }
+        let since_1970 = time.as_nanos().saturating_add_signed(hawser_io::wall_offset());
+        let wall = SystemTime::UNIX_EPOCH + Duration::from_nanos(since_1970);
+        let (wall, level) = (humantime::format_rfc3339_micros(wall).to_string(), event.level());
+        Self {
+            time_ns: time.as_nanos(),
+            time: wall,
+            level,
+            stream: stream.map(str::to_owned),
+            event,
+        }
     }
 }
 
@@ -165,10 +205,53 @@ impl FromStr for Line {
     }
 }
 
+impl Level {
+    /// The severity of RFC 5424, section 6.2.1.
+    pub(super) fn syslog_priority(self) -> u8 {
+        match self {
+            Self::Debug => 7,
+            Self::Info => 6,
+            Self::Warn => 4,
+            Self::Error => 3,
+        }
+    }
+}
+
 impl Event {
-    /// The protocol's notice, for a stream whose paths have these names.
-    pub fn from_notice(notice: ConnectionEvent, paths: &[impl AsRef<str>]) -> Self {
-        match notice {
+    fn level(&self) -> Level {
+        match self {
+            Self::Alarm { .. } | Self::ReloadFailed { .. } => Level::Error,
+            Self::Ready { .. }
+            | Self::NewEpoch { .. }
+            | Self::EpochEnded { clean: true, .. }
+            | Self::LinkUp
+            | Self::ObstacleGone { .. }
+            | Self::Reloaded(_)
+            | Self::Rerouted { .. }
+            | Self::Draining { .. }
+            | Self::Drained { streams: 0 } => Level::Info,
+            Self::Trace { .. } => Level::Debug,
+            _ => Level::Warn,
+        }
+    }
+
+    /// The event for a record of a stream whose paths have these names.
+    pub(super) fn of_record(Record { epoch, event, .. }: Record, paths: &[String]) -> Self {
+        match event {
+            StreamEvent::Lost { among, count } => match Numbers::new(epoch, among) {
+                all if all.count == count => Self::Lost(all),
+                among => Self::LostAmong { among, lost: count },
+            },
+            StreamEvent::Late(range) => Self::Late(Numbers::new(epoch, range)),
+            StreamEvent::Connection(event) => Self::of_connection(event, paths),
+            StreamEvent::Refused { count, why } => Self::Refused { count, reason: why.to_string() },
+            StreamEvent::Dropped(count) => Self::LinesDropped { count },
+        }
+    }
+
+    /// The event for a connection event of a stream whose paths have these names.
+    pub fn of_connection(event: ConnectionEvent, paths: &[impl AsRef<str>]) -> Self {
+        match event {
             ConnectionEvent::NewEpoch(epoch) => Self::NewEpoch { epoch },
             ConnectionEvent::EpochEnded { epoch, next, clean } => {
                 Self::EpochEnded { epoch, next: next.0, clean }
@@ -176,15 +259,15 @@ impl Event {
             ConnectionEvent::LinkDown => Self::LinkDown,
             ConnectionEvent::LinkUp => Self::LinkUp,
             ConnectionEvent::Alarm(alarm) => {
-                let (name, path) = match alarm {
-                    Alarm::MinDelayContradicted { path } => ("min_delay_contradicted", Some(path)),
-                    Alarm::ClockClaimContradicted => ("clock_claim_contradicted", None),
-                    Alarm::DriftExceeded => ("drift_exceeded", None),
-                    Alarm::RelayShutOut { path } => ("relay_shut_out", Some(path)),
-                    Alarm::ReceiverTaken => ("receiver_taken", None),
-                };
-                let path = path.and_then(|path| paths.get(path)).map(|name| name.as_ref().into());
-                Self::Alarm { alarm: name.to_owned(), path, message: alarm.to_string() }
+                let (fault, index) = Fault::of_alarm(alarm);
+                let path =
+                    index.and_then(|index| paths.get(index)).map(|it| it.as_ref().to_owned());
+                let mut message = alarm.to_string();
+                // The protocol knows a path only by its index.
+                if let (Some(index), Some(name)) = (index, &path) {
+                    message = message.replace(&format!("path {index}"), &format!("path {name}"));
+                }
+                Self::Alarm { alarm: fault, path, message }
             }
         }
     }
@@ -204,13 +287,15 @@ impl Numbers {
 
 #[cfg(test)]
 mod tests {
+    use hawser_proto::Alarm;
+
     use super::*;
 
     #[test]
     fn a_loss_is_written_as_documented() {
         let lost = Event::Lost(Numbers::new(Epoch(0xabc), Seq(10)..Seq(13)));
-        let line = Line::new(Time::from_nanos(5), Some("video"), lost);
-        let json = r#"{"time_ns":5,"stream":"video","event":"lost","epoch":"0000000000000abc","first":10,"count":3}"#;
+        let line = Line { time: "T".into(), ..Line::new(Time::from_nanos(5), Some("video"), lost) };
+        let json = r#"{"time_ns":5,"time":"T","level":"warn","stream":"video","event":"lost","epoch":"0000000000000abc","first":10,"count":3}"#;
         assert_eq!(line.to_string(), json);
         assert_eq!(json.parse::<Line>().unwrap(), line);
     }
@@ -218,9 +303,11 @@ mod tests {
     #[test]
     fn an_alarm_names_its_path() {
         let alarm = ConnectionEvent::Alarm(Alarm::RelayShutOut { path: 1 });
-        let Event::Alarm { alarm, path, .. } = Event::from_notice(alarm, &["fibre", "5g"]) else {
+        let Event::Alarm { alarm, path, message } = Event::of_connection(alarm, &["fibre", "5g"])
+        else {
             panic!("not an alarm");
         };
-        assert_eq!((&*alarm, path.as_deref()), ("relay_shut_out", Some("5g")));
+        assert_eq!((alarm.name(), path.as_deref()), ("relay_shut_out", Some("5g")));
+        assert!(message.contains("path 5g"), "{message}");
     }
 }

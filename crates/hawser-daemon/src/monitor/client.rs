@@ -11,20 +11,21 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, fs};
 
-use super::server::Hurried;
-use super::{SOCKET_PREFIX, Status};
+use super::server::SOCKET_PREFIX;
+use super::status::Status;
+use super::timed_socket::TimedSocket;
 
 /// Longer than a process takes to say that its workers are not answering.
-const PATIENCE: Duration = Duration::from_secs(5);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Some ten times the status of 8,000 streams.
 const LONGEST_ANSWER: u64 = 128 << 20;
 
 /// A process to ask. Parse one from the `host:port` of its metrics, or [find](Self::local) them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Target(Place);
+pub struct Target(Location);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Place {
+enum Location {
     Local { pid: u32, socket: String },
     Tcp(String),
 }
@@ -34,20 +35,26 @@ impl Target {
     pub fn local() -> io::Result<Vec<Self>> {
         let table = fs::read("/proc/thread-self/net/unix")?;
         let table = String::from_utf8_lossy(&table);
-        let place = |line: &str| {
+        let location = |line: &str| {
             let socket = line.rsplit_once(" @")?.1;
             let pid = socket.strip_prefix(SOCKET_PREFIX)?.split_once('-')?.0.parse().ok()?;
-            Some(Place::Local { pid, socket: socket.to_owned() })
+            Some(Location::Local { pid, socket: socket.to_owned() })
         };
         // A socket is listed again for each connection to it.
-        Ok(table.lines().filter_map(place).collect::<BTreeSet<_>>().into_iter().map(Self).collect())
+        Ok(table
+            .lines()
+            .filter_map(location)
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .map(Self)
+            .collect())
     }
 
     /// The process's id, if it was found on this machine.
     pub fn pid(&self) -> Option<u32> {
         match self.0 {
-            Place::Local { pid, .. } => Some(pid),
-            Place::Tcp(_) => None,
+            Location::Local { pid, .. } => Some(pid),
+            Location::Tcp(_) => None,
         }
     }
 
@@ -70,11 +77,11 @@ impl Target {
     fn ask(&self, method: &str, page: &str) -> io::Result<String> {
         let request = format!("{method} {page} HTTP/1.0\r\n\r\n");
         let answer = match &self.0 {
-            Place::Local { socket, .. } => {
+            Location::Local { socket, .. } => {
                 let address = net::SocketAddr::from_abstract_name(socket)?;
                 exchange(UnixStream::connect_addr(&address)?, &request)
             }
-            Place::Tcp(address) => exchange(connect(address)?, &request),
+            Location::Tcp(address) => exchange(connect(address)?, &request),
         }?;
         let mut headers = [httparse::EMPTY_HEADER; 64];
         let mut response = httparse::Response::new(&mut headers);
@@ -91,13 +98,13 @@ impl Target {
 fn connect(address: &str) -> io::Result<TcpStream> {
     let mut outcome = Err(io::ErrorKind::NotFound.into());
     for address in address.to_socket_addrs()? {
-        outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
+        outcome = outcome.or_else(|_| TcpStream::connect_timeout(&address, ANSWER_TIMEOUT));
     }
     outcome
 }
 
-fn exchange(socket: impl AsFd + Read, request: &str) -> io::Result<String> {
-    let (mut socket, mut answer) = (Hurried::new(socket, PATIENCE), String::new());
+fn exchange(socket: impl AsFd, request: &str) -> io::Result<String> {
+    let (mut socket, mut answer) = (TimedSocket::new(socket, ANSWER_TIMEOUT), String::new());
     socket.write_all(request.as_bytes())?;
     match socket.take(LONGEST_ANSWER).read_to_string(&mut answer) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
@@ -111,15 +118,15 @@ impl FromStr for Target {
     type Err = Infallible;
 
     fn from_str(address: &str) -> Result<Self, Infallible> {
-        Ok(Self(Place::Tcp(address.to_owned())))
+        Ok(Self(Location::Tcp(address.to_owned())))
     }
 }
 
 impl fmt::Display for Target {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.0 {
-            Place::Local { pid, .. } => write!(f, "process {pid}"),
-            Place::Tcp(address) => f.write_str(address),
+            Location::Local { pid, .. } => write!(f, "process {pid}"),
+            Location::Tcp(address) => f.write_str(address),
         }
     }
 }

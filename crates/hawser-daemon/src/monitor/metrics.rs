@@ -8,10 +8,11 @@ use std::fmt::{Display, Write};
 
 use hawser_proto::{Delays, Role};
 
-use super::{
-    EndpointStatus, Messages, PathFigures, PathState, RelayStatus, Service, Status, StreamStatus,
-    Trouble,
+use super::counters::{Kind, Sample};
+use super::status::{
+    EndpointStatus, PathFigures, PathState, RelayStatus, Service, Status, StreamStatus,
 };
+use crate::diagnosis::Fault;
 use hawser::config::text::Text;
 
 pub(super) fn render(status: &Status) -> String {
@@ -32,30 +33,30 @@ pub(super) fn render(status: &Status) -> String {
     families.into_values().collect()
 }
 
-/// A place to put samples, each of which gets the prefix and the labels.
+/// Collects samples, and gives each of them the prefix and the labels.
 struct Page<'a> {
     /// The text of each family, whose samples must stand together.
     families: &'a mut BTreeMap<String, String>,
     prefix: &'static str,
-    /// Each has a comma before it.
+    /// The labels so far, each with a comma before it.
     labels: String,
 }
 
 impl Page<'_> {
     fn relay(&mut self, relay: &RelayStatus) -> &'static str {
         for (state, count) in [("active", relay.active_streams), ("spare", relay.spare_streams)] {
-            self.with("state", state).put("relay_streams", "Streams that hold a place.", count);
+            self.with("state", state).put(
+                "relay_streams",
+                "Streams with a session at this relay.",
+                count,
+            );
         }
         self.put(
             "relay_draining",
             "1 while it asks its streams to move.",
             u8::from(relay.draining),
         );
-        self.put("relay_forwarded_total", "Datagrams forwarded, either way.", relay.forwarded);
-        self.put("relay_recoded_total", "Recoded datagrams added.", relay.recoded);
-        self.put("relay_bytes_total", "Bytes forwarded and added.", relay.bytes);
-        let help = "Batches not recoded, because it was behind.";
-        self.put("relay_shed_batches_total", help, relay.shed_batches);
+        self.counters(Kind::Relay, &relay.counts.samples());
         "relay"
     }
 
@@ -64,9 +65,9 @@ impl Page<'_> {
             [(Role::Sender, endpoint.senders), (Role::Receiver, endpoint.receivers)]
         {
             self.with("role", &role.to_text()).put("streams", "Streams held.", count);
-            self.messages(role, &endpoint.messages);
+            self.counters(role.into(), &endpoint.messages.samples());
         }
-        for trouble in Trouble::ALL {
+        for trouble in Fault::OF_STREAMS {
             let (help, count) = ("Streams that have the trouble.", endpoint.troubled(trouble));
             self.with("trouble", trouble.name()).put("troubled_streams", help, count);
         }
@@ -94,7 +95,7 @@ impl Page<'_> {
     }
 
     fn stream(&mut self, stream: &StreamStatus) {
-        self.messages(stream.role, &stream.messages);
+        self.counters(stream.role.into(), &stream.messages.samples());
         self.clock(stream.clock_uncertainty_ms);
         let help = "The share of the last minute's messages that missed the deadline.";
         self.put("miss_ratio", help, stream.miss_ratio);
@@ -113,21 +114,17 @@ impl Page<'_> {
         }
     }
 
-    fn messages(&mut self, role: Role, messages: &Messages) {
-        let &Messages { received, repaired, lost, undelivered, late, .. } = messages;
-        if role == Role::Sender {
-            self.put("sent_messages_total", "Messages that got a number.", messages.sent);
-            self.put("sent_bytes_total", "The bytes of the messages sent.", messages.sent_bytes);
-            self.put("shed_messages_total", "Messages sent, but put on no path.", messages.shed);
-            self.put("refused_messages_total", "Messages not taken.", messages.refused);
-            return;
-        }
-        for (outcome, count) in [("received", received), ("repaired", repaired), ("lost", lost)] {
-            self.with("outcome", outcome).put("messages_total", "What became of messages.", count);
-        }
-        for (reason, count) in [("undelivered", undelivered), ("late", late)] {
-            let help = "Messages that came in time, but did not reach the application in time.";
-            self.with("reason", reason).put("handover_failures_total", help, count);
+    fn counters(&mut self, kind: Kind, samples: &[Sample]) {
+        for sample in samples.iter().filter(|sample| sample.kinds.contains(&kind)) {
+            let Some((label, value)) = sample.label else {
+                self.put(sample.metric, sample.help, sample.value);
+                continue;
+            };
+            // A metric has one help text, so it explains every value of the label.
+            let family = samples.iter().filter(|other| other.metric == sample.metric);
+            let parts = family.filter_map(|it| Some(format!("{}: {}", it.label?.1, it.help)));
+            let help = Vec::from_iter(parts).join(" ");
+            self.with(label, value).put(sample.metric, &help, sample.value);
         }
     }
 
@@ -137,28 +134,10 @@ impl Page<'_> {
     }
 
     fn path(&mut self, role: Role, figures: &PathFigures) {
-        let counts = &figures.counts;
-        self.put("path_bytes_total", "Bytes sent or got, with IP and UDP headers.", counts.bytes);
-        self.put("path_repairs_total", "Repairs sent, or repairs and recodes got.", counts.repairs);
+        self.counters(role.into(), &figures.counts.samples());
         self.maybe("path_loss_ratio", "The recent share lost, before repair.", figures.loss);
         self.maybe("path_burst_length", "The recent mean number lost in a row.", figures.burst);
         self.maybe("path_delay_seconds", "One-way delay.", figures.delay_ms.map(|ms| ms / 1e3));
-        if role == Role::Sender {
-            self.put("path_sources_total", "Sources sent.", counts.sources);
-            return;
-        }
-        self.put("path_arrived_total", "The sender's datagrams that came.", counts.arrived);
-        self.put("path_missing_total", "The sender's datagrams that did not come.", counts.missing);
-        self.put("path_bursts_total", "The runs in which datagrams went missing.", counts.bursts);
-        let help = "Repairs that told the decoder something new.";
-        self.put("path_useful_repairs_total", help, counts.useful_repairs);
-        let help = "Repairs that mixed a symbol past its deadline.";
-        self.put("path_late_repairs_total", help, counts.late_repairs);
-        self.put(
-            "path_shut_outs_total",
-            "Times that its relay was proved to lie.",
-            counts.shut_outs,
-        );
     }
 
     fn delays(&mut self, delays: &Delays) {

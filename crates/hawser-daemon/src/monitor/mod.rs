@@ -1,75 +1,70 @@
-//! How a running endpoint or relay is watched; `docs/monitoring.md` is the guide.
+//! The status and metrics of a running endpoint or relay. `docs/monitoring.md` is the guide.
 //!
-//! Each answers HTTP in two places. Its TCP address is for Prometheus and health checks, and can
-//! change nothing. Its abstract Unix socket is how the processes of a machine are found with no
-//! configuration, and the kernel says who is calling there, so it also takes an operator's orders.
+//! A [`Monitor`] serves HTTP on two sockets. Its TCP address is for Prometheus and health checks, and
+//! is read-only. Its abstract Unix socket lets a [`Target`] find a machine's processes with no
+//! configuration. The kernel identifies the user there, so it also accepts an operator's commands.
 //!
 //! Nothing here runs on a worker's thread, except the copying of its counters.
 
-mod advice;
 mod client;
-mod counts;
-mod ledger;
+mod connections;
+mod counters;
+mod history;
 mod metrics;
+mod sampler;
 mod server;
 mod status;
 #[cfg(test)]
 mod tests;
-mod watcher;
+mod timed_socket;
 
-use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
 
 use hawser::{EndpointControl, Error};
 
-use crate::relay::RelayControl;
-pub use advice::Advice;
+use self::sampler::{Sampler, Subject};
+use self::server::Server;
+use crate::relay::Relay;
 pub use client::Target;
-pub use counts::{Messages, PathCounts};
-use server::Server;
+pub use counters::{Messages, PathCounts, RelayCounts};
 pub use status::{
     EndpointStatus, PathFigures, PathState, PathStatus, PathSummary, RelayStatus, Service, Status,
-    StreamStatus, Trouble,
+    StreamStatus,
 };
-use watcher::Watcher;
 
 /// Where metrics are served if the file does not say, and no other process has it.
 pub const DEFAULT_ADDRESS: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 9740);
 
-/// What the name of each process's Unix socket starts with.
-const SOCKET_PREFIX: &str = "hawser/";
-
-/// What is watched.
-#[derive(Clone)]
-pub(crate) enum Subject {
-    Endpoint(EndpointControl),
-    /// A relay, and where it listens.
-    Relay(RelayControl, SocketAddr),
-}
-
-/// A bound address. It is taken before a service starts, so that a clash stops nothing half-way.
-pub(crate) struct Post(TcpListener);
-
-/// Answers for a service until it is dropped.
+/// Serves one service's status and metrics until it is dropped.
 pub struct Monitor {
     _server: Server,
-    _watcher: Watcher,
+    _sampler: Sampler,
 }
 
+/// A monitor's TCP socket. An endpoint binds it before it starts its streams, so that a second copy
+/// of the process fails without disturbing the first one's peers.
+pub(crate) struct Listener(TcpListener);
+
 impl Monitor {
-    /// Serves the metrics of an endpoint, such as that of a program that links the library. Without
-    /// an `address`, it uses [`DEFAULT_ADDRESS`] or else any free port.
+    /// Monitors an endpoint, such as that of a program that links the library. Without an `address`,
+    /// it uses [`DEFAULT_ADDRESS`] or else any free port.
     pub fn of_endpoint(
         control: EndpointControl,
         address: Option<SocketAddr>,
     ) -> Result<Self, Error> {
-        Ok(Post::take(address)?.watch(Subject::Endpoint(control))?)
+        Listener::bind(address)?.serve_endpoint(control)
+    }
+
+    /// Monitors a relay, at the `metrics` address of its settings.
+    pub fn of_relay(relay: &Relay) -> Result<Self, Error> {
+        let subject = Subject::Relay(relay.control(), relay.local_addr());
+        Listener::bind(relay.settings().metrics)?.serve(subject)
     }
 }
 
-impl Post {
-    /// An address that the operator gave must be had. The default gives way to any free port.
-    pub fn take(address: Option<SocketAddr>) -> Result<Self, Error> {
+impl Listener {
+    /// Fails if a given address is in use. If the default one is, any free port will do.
+    pub fn bind(address: Option<SocketAddr>) -> Result<Self, Error> {
         let listener = match address {
             Some(address) => TcpListener::bind(address),
             None => TcpListener::bind(DEFAULT_ADDRESS)
@@ -79,11 +74,13 @@ impl Post {
         listener.map(Self).map_err(|cause| Error::Bind { place: "metrics".into(), address, cause })
     }
 
-    pub fn watch(self, subject: Subject) -> io::Result<Monitor> {
-        let watcher = Watcher::start(subject.clone(), self.0.local_addr()?)?;
-        Ok(Monitor {
-            _server: Server::start(self.0, watcher.window(), subject)?,
-            _watcher: watcher,
-        })
+    pub fn serve_endpoint(self, control: EndpointControl) -> Result<Monitor, Error> {
+        self.serve(Subject::Endpoint(control))
+    }
+
+    fn serve(self, subject: Subject) -> Result<Monitor, Error> {
+        let sampler = Sampler::start(subject.clone(), self.0.local_addr()?)?;
+        let server = Server::start(self.0, sampler.handle(), subject)?;
+        Ok(Monitor { _server: server, _sampler: sampler })
     }
 }

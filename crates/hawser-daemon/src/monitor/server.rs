@@ -1,26 +1,28 @@
-//! Just enough HTTP: one request for each connection, a few connections at a time, and none for long.
+//! A minimal HTTP server: one request for each connection, and one thread for each connection.
 
 use std::io::{self, Read, Write};
 use std::net::TcpListener;
-use std::os::fd::AsFd;
+use std::os::fd::OwnedFd;
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self, UnixListener, UnixStream};
+use std::os::unix::net::{self, UnixListener};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use hawser_io::{Poller, Waker};
-use rustix::net::SendFlags;
-use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_peercred};
-
-use super::watcher::Window;
-use super::{SOCKET_PREFIX, Subject, metrics};
 use hawser::runtime::clock::entropy;
+use hawser_io::{Poller, Waker};
+use rustix::net::sockopt::socket_peercred;
 
-/// The most connections at a time to each listener. More are closed at once.
-const CONNECTIONS: usize = 16;
+use super::connections::{Client, Connection, Connections};
+use super::metrics;
+use super::sampler::{SamplerHandle, Subject};
+use super::timed_socket::TimedSocket;
+
+/// What the name of each process's Unix socket starts with.
+pub(super) const SOCKET_PREFIX: &str = "hawser/";
+
 /// The time for a request to come, and again for its answer to be taken.
-const PATIENCE: Duration = Duration::from_secs(5);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const LONGEST_REQUEST: usize = 8 << 10;
 /// The streams that have series of their own, unless a scrape asks for another number.
 const NAMED_STREAMS: usize = 32;
@@ -36,10 +38,14 @@ pub(super) struct Server {
     thread: Option<JoinHandle<()>>,
 }
 
-/// Answers one listener's connections. Each holds a reference, which is how they are counted.
-struct Desk {
-    window: Window,
+/// Answers the requests of one class of client. Each class has its own table of connections, so that
+/// neither the network nor another user can keep the operator out.
+struct Handler {
+    sampler: SamplerHandle,
     subject: Subject,
+    connections: Connections,
+    /// Whether these clients may drain a relay.
+    trusted: bool,
 }
 
 struct Answer {
@@ -49,7 +55,7 @@ struct Answer {
 }
 
 impl Server {
-    pub fn start(tcp: TcpListener, window: Window, subject: Subject) -> io::Result<Self> {
+    pub fn start(tcp: TcpListener, handle: SamplerHandle, subject: Subject) -> io::Result<Self> {
         // The id alone would not do: containers that share a network may each have a process 1.
         let [a, b, c, d, ..] = entropy()?;
         let name = format!(
@@ -64,18 +70,24 @@ impl Server {
         poller.add(&tcp, TCP)?;
         poller.add(&unix, UNIX)?;
         poller.add(&stop, STOP)?;
-        // Two, so that a flood from the network does not lock the operator out.
-        let [public, local] =
-            [(); 2].map(|()| Arc::new(Desk { window: window.clone(), subject: subject.clone() }));
+        let [network, users, operators] = [false, false, true].map(|trusted| {
+            let (sampler, subject) = (handle.clone(), subject.clone());
+            Arc::new(Handler { sampler, subject, connections: Connections::default(), trusted })
+        });
         let thread = thread::Builder::new().name("monitor".into()).spawn(move || {
             loop {
                 let ready = poller.wait(None).expect("waiting on a valid descriptor cannot fail");
                 for &token in ready {
                     let admitted = match token {
-                        TCP => tcp.accept().and_then(|(caller, _)| public.admit(caller, false)),
-                        UNIX => unix.accept().and_then(|(caller, _)| {
-                            let trusted = is_operator(&caller);
-                            local.admit(caller, trusted)
+                        TCP => tcp.accept().and_then(|(socket, from)| {
+                            network.admit(Client::Address(from.ip()), socket.into())
+                        }),
+                        UNIX => unix.accept().and_then(|(socket, _)| {
+                            // Whoever could stop the process with a signal may also drain it.
+                            let user = socket_peercred(&socket)?.uid;
+                            let is_operator = user.is_root() || user == rustix::process::geteuid();
+                            let handler = if is_operator { &operators } else { &users };
+                            handler.admit(Client::User(user.as_raw()), socket.into())
                         }),
                         _ => return,
                     };
@@ -98,27 +110,21 @@ impl Drop for Server {
     }
 }
 
-/// Whoever could stop the process with a signal may also drain it.
-fn is_operator(caller: &UnixStream) -> bool {
-    socket_peercred(caller).is_ok_and(|it| it.uid.is_root() || it.uid == rustix::process::geteuid())
-}
-
-impl Desk {
-    fn admit<S>(self: &Arc<Self>, caller: S, trusted: bool) -> io::Result<()>
-    where
-        S: Read + AsFd + Send + 'static,
-    {
-        if Arc::strong_count(self) <= CONNECTIONS {
-            let desk = self.clone();
-            // A caller that is slow or has gone gets no answer.
-            thread::Builder::new().spawn(move || desk.serve(caller, trusted).ok())?;
+impl Handler {
+    fn admit(self: &Arc<Self>, client: Client, socket: OwnedFd) -> io::Result<()> {
+        if let Some(connection) = self.connections.admit(client, socket) {
+            let handler = self.clone();
+            // A client that is slow or has gone gets no answer.
+            thread::Builder::new().spawn(move || handler.serve(&connection).ok())?;
         }
         Ok(())
     }
 
-    fn serve(&self, mut caller: impl Read + AsFd, trusted: bool) -> io::Result<()> {
-        let (method, target) = read_request(&mut Hurried::new(&mut caller, PATIENCE))?;
-        let Answer { status, kind, body } = self.answer(&method, &target, trusted);
+    fn serve(&self, connection: &Connection) -> io::Result<()> {
+        let socket = || TimedSocket::new(connection.socket(), CLIENT_TIMEOUT);
+        let (method, target) = read_request(&mut socket())?;
+        let answer = connection.while_busy(|| self.answer(&method, &target));
+        let Answer { status, kind, body } = answer.ok_or(io::ErrorKind::ConnectionAborted)?;
         let mut text = format!(
             "HTTP/1.1 {status}\r\nContent-Type: {kind}\r\nContent-Length: {}\r\n\
              Connection: close\r\n\r\n",
@@ -127,16 +133,16 @@ impl Desk {
         if method != "HEAD" {
             text += &body;
         }
-        Hurried::new(caller, PATIENCE).write_all(text.as_bytes())
+        socket().write_all(text.as_bytes())
     }
 
-    fn answer(&self, method: &str, target: &str, trusted: bool) -> Answer {
+    fn answer(&self, method: &str, target: &str) -> Answer {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
         match (method, path) {
             ("GET" | "HEAD", "/metrics" | "/status" | "/health" | "/ready") => {
-                self.tell(path, query)
+                self.page(path, query)
             }
-            ("PUT" | "DELETE", "/drain") if trusted => self.drain(method == "PUT"),
+            ("PUT" | "DELETE", "/drain") if self.trusted => self.drain(method == "PUT"),
             (_, "/drain") => {
                 plain("403 Forbidden", "only root or the relay's user, on its machine")
             }
@@ -144,12 +150,12 @@ impl Desk {
         }
     }
 
-    fn tell(&self, path: &str, query: &str) -> Answer {
+    fn page(&self, path: &str, query: &str) -> Answer {
         let streams = query.split('&').find_map(|pair| pair.strip_prefix("streams="));
         let Ok(streams) = streams.map(str::parse).transpose() else {
             return plain("400 Bad Request", "`streams` must be a number");
         };
-        let Some(status) = self.window.look() else {
+        let Some(status) = self.sampler.status() else {
             return plain("503 Service Unavailable", "a worker is not answering");
         };
         match path {
@@ -184,10 +190,10 @@ fn plain(status: &'static str, line: &str) -> Answer {
 }
 
 /// The request's method and target.
-fn read_request(caller: &mut impl Read) -> io::Result<(String, String)> {
+fn read_request(client: &mut impl Read) -> io::Result<(String, String)> {
     let (mut bytes, mut filled) = ([0; LONGEST_REQUEST], 0);
     loop {
-        match caller.read(&mut bytes[filled..])? {
+        match client.read(&mut bytes[filled..])? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),
             more => filled += more,
         }
@@ -198,41 +204,5 @@ fn read_request(caller: &mut impl Read) -> io::Result<(String, String)> {
         {
             return Ok((method.to_owned(), target.to_owned()));
         }
-    }
-}
-
-/// A socket with one time limit for all its calls, so that a trickle of bytes cannot prolong it.
-pub(super) struct Hurried<S> {
-    socket: S,
-    until: Instant,
-}
-
-impl<S: AsFd> Hurried<S> {
-    pub fn new(socket: S, limit: Duration) -> Self {
-        Self { socket, until: Instant::now() + limit }
-    }
-
-    fn limit(&self, direction: Timeout) -> io::Result<()> {
-        let left = self.until.checked_duration_since(Instant::now());
-        Ok(set_socket_timeout(&self.socket, direction, Some(left.ok_or(io::ErrorKind::TimedOut)?))?)
-    }
-}
-
-impl<S: AsFd + Read> Read for Hurried<S> {
-    fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.limit(Timeout::Recv)?;
-        self.socket.read(bytes)
-    }
-}
-
-impl<S: AsFd> Write for Hurried<S> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.limit(Timeout::Send)?;
-        // A C program that links the library may not be ignoring SIGPIPE.
-        Ok(rustix::net::send(&self.socket, bytes, SendFlags::NOSIGNAL)?)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -9,7 +9,8 @@ use std::net::SocketAddr;
 use hawser_proto::{Delays, Role};
 use serde::{Deserialize, Serialize};
 
-use super::{Advice, Messages, PathCounts};
+use super::counters::{Messages, PathCounts, RelayCounts};
+use crate::diagnosis::{Diagnosis, Fault};
 use hawser::config::text;
 
 /// One process.
@@ -55,14 +56,9 @@ pub struct RelayStatus {
     pub active_streams: usize,
     /// Those that only keep it as a spare.
     pub spare_streams: usize,
-    /// Datagrams forwarded.
-    pub forwarded: u64,
-    /// Recoded datagrams added.
-    pub recoded: u64,
-    /// The bytes of both.
-    pub bytes: u64,
-    /// Batches that it forwarded without recoding, because it was behind.
-    pub shed_batches: u64,
+    /// What it has sent.
+    #[serde(flatten)]
+    pub counts: RelayCounts,
     /// Recent datagrams forwarded each second.
     pub forwarded_per_s: f64,
     /// Recent datagrams recoded each second.
@@ -79,10 +75,10 @@ pub struct EndpointStatus {
     /// How many streams receive.
     pub receivers: usize,
     /// How many streams have each trouble.
-    pub troubles: BTreeMap<Trouble, usize>,
-    /// What is in the way of their paths, and what to do.
-    #[serde(default)]
-    pub advice: Vec<Advice>,
+    pub troubles: BTreeMap<Fault, usize>,
+    /// What is wrong, and what to do.
+    #[serde(default, rename = "advice")]
+    pub diagnoses: Vec<Diagnosis>,
     /// What became of their messages.
     pub messages: Messages,
     /// How old the delivered ones were. Only the metrics show it whole.
@@ -110,8 +106,8 @@ pub struct StreamStatus {
     pub role: Role,
     /// The live epoch.
     pub epoch: Option<String>,
-    /// What is wrong with it, worst first.
-    pub troubles: Vec<Trouble>,
+    /// Its faults from [`Fault::OF_STREAMS`], worst first.
+    pub troubles: Vec<Fault>,
     /// What became of its messages.
     pub messages: Messages,
     /// Recent messages each second.
@@ -124,22 +120,6 @@ pub struct StreamStatus {
     pub clock_uncertainty_ms: Option<f64>,
     /// In the order of the configuration.
     pub paths: Vec<PathStatus>,
-}
-
-/// What can be wrong with a stream, worst first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Trouble {
-    /// There is no epoch, or the other end is not heard on any path.
-    Down,
-    /// More than one in a thousand of the last minute's messages missed the deadline.
-    DeadlineMissed,
-    /// One more cut would break the promise.
-    Exposed,
-    /// The samples have contradicted a `min_delay` or a `clock_error`.
-    ClockClaim,
-    /// A path is not working.
-    Degraded,
 }
 
 /// One path of one stream.
@@ -174,6 +154,7 @@ pub struct PathSummary {
 /// How a path is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[non_exhaustive]
 pub enum PathState {
     /// It delivers.
     Working,
@@ -198,27 +179,10 @@ pub struct PathFigures {
     pub burst: Option<f64>,
     /// The one-way delay, by the receiver's clock bound.
     pub delay_ms: Option<f64>,
-    /// Receiver: the recent share of its repairs that told the decoder something new.
+    /// Receiver: the recent share of its repairs that increased the decoder's rank.
     pub useful_share: Option<f64>,
     /// Receiver: the recent share of its repairs that mixed a symbol past its deadline.
     pub late_share: Option<f64>,
-}
-
-impl Trouble {
-    /// Every one, worst first.
-    pub const ALL: [Self; 5] =
-        [Self::Down, Self::DeadlineMissed, Self::Exposed, Self::ClockClaim, Self::Degraded];
-
-    /// Its name in the metrics and in JSON.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Down => "down",
-            Self::DeadlineMissed => "deadline_missed",
-            Self::Exposed => "exposed",
-            Self::ClockClaim => "clock_claim",
-            Self::Degraded => "degraded",
-        }
-    }
 }
 
 impl PathState {
@@ -243,7 +207,7 @@ impl Status {
         match &self.service {
             Service::Relay(relay) => !relay.draining,
             Service::Endpoint(endpoint) => {
-                endpoint.troubled(Trouble::Down) < endpoint.senders + endpoint.receivers
+                endpoint.troubled(Fault::Down) < endpoint.senders + endpoint.receivers
             }
         }
     }
@@ -268,20 +232,20 @@ impl StreamStatus {
 
 impl EndpointStatus {
     /// How many streams have this trouble.
-    pub fn troubled(&self, trouble: Trouble) -> usize {
+    pub fn troubled(&self, trouble: Fault) -> usize {
         self.troubles.get(&trouble).copied().unwrap_or(0)
     }
 
-    /// The troubles take turns at the places, so that a yard of cranes that are switched off does not
-    /// hide one that is missing its deadline.
+    /// Keeps `most` streams, selected round-robin by fault, so that a common fault cannot hide a
+    /// rare one. Streams with no fault come last.
     pub(super) fn keep_worst(&mut self, most: usize) {
         let kinds = self.streams.chunk_by(|a, b| a.troubles.first() == b.troubles.first());
-        let turns = kinds.flat_map(|kind| kind.iter().enumerate());
-        let turns = turns.map(|(turn, stream)| (stream.troubles.is_empty(), turn));
-        let mut claims: Vec<_> = turns.zip(0_usize..).collect();
-        claims.sort_unstable();
-        let mut places: Vec<_> = claims.into_iter().take(most).map(|(_, place)| place).collect();
-        places.sort_unstable();
-        self.streams = places.into_iter().map(|place| self.streams[place].clone()).collect();
+        let ranks = kinds.flat_map(|kind| kind.iter().enumerate());
+        let ranks = ranks.map(|(rank, stream)| (stream.troubles.is_empty(), rank));
+        let mut order: Vec<_> = ranks.zip(0_usize..).collect();
+        order.sort_unstable();
+        let mut kept: Vec<_> = order.into_iter().take(most).map(|(_, index)| index).collect();
+        kept.sort_unstable();
+        self.streams = kept.into_iter().map(|index| self.streams[index].clone()).collect();
     }
 }

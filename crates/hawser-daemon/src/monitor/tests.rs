@@ -1,10 +1,11 @@
-//! The ledger, on made-up snapshots in made-up time.
+//! The history, on made-up snapshots in made-up time.
 
 use hawser_proto::{Epoch, Obstacle, ReceiverPathStats, ReceiverStats, StreamId, Time, TimeDelta};
 
-use super::ledger::Ledger;
-use super::{EndpointStatus, PathState, Trouble};
-use hawser::stats::{Handover, ProtocolStats, StreamSnapshot};
+use super::history::History;
+use super::{EndpointStatus, PathState};
+use crate::diagnosis::Fault;
+use hawser::stats::{ClockSettings, Handover, ProtocolStats, StreamSnapshot};
 
 fn at(seconds: u64) -> Time {
     Time::default() + TimeDelta::from_secs(seconds)
@@ -22,6 +23,11 @@ fn receiver(name: &str, change: impl FnOnce(&mut ReceiverStats)) -> StreamSnapsh
         opened: at(0),
         passes_expire: None,
         paths: ["fibre", "5g", "microwave"].map(String::from).into(),
+        clock: ClockSettings {
+            deadline: TimeDelta::from_millis(60),
+            has_min_delays: true,
+            clock_error: None,
+        },
         protocol: ProtocolStats::Receiver(stats),
         handover: Handover::default(),
     }
@@ -33,9 +39,9 @@ fn names(endpoint: &EndpointStatus) -> Vec<&str> {
 
 #[test]
 fn totals_never_fall_though_streams_come_and_go() {
-    let mut ledger = Ledger::default();
+    let mut history = History::default();
     let having = |name, received| receiver(name, |it| it.received = received);
-    let mut total = |now, streams: &[_]| ledger.update(at(now), streams).messages.received;
+    let mut total = |now, streams: &[_]| history.update(at(now), streams).messages.received;
     assert_eq!(total(1, &[having("a", 100), having("b", 10)]), 110);
     assert_eq!(total(2, &[having("b", 20)]), 120);
     let successor = StreamSnapshot { opened: at(2), ..having("b", 5) };
@@ -44,10 +50,10 @@ fn totals_never_fall_though_streams_come_and_go() {
 
 #[test]
 fn a_straggler_takes_back_a_loss_without_a_counter_falling() {
-    let mut ledger = Ledger::default();
+    let mut history = History::default();
     let shown = [5, 3, 6].map(|missing| {
         let stream = receiver("a", |it| it.paths[0].missing = missing);
-        ledger.update(at(1), &[stream]).paths[0].figures.counts.missing
+        history.update(at(1), &[stream]).paths[0].figures.counts.missing
     });
     assert_eq!(shown, [5, 5, 6]);
 }
@@ -55,12 +61,12 @@ fn a_straggler_takes_back_a_loss_without_a_counter_falling() {
 #[test]
 fn a_miss_is_remembered_for_a_minute_however_often_one_looks() {
     for step in [1, 5] {
-        let mut ledger = Ledger::default();
+        let mut history = History::default();
         let mut troubled = |now: u64| {
             let stream = receiver("a", |it| {
                 (it.received, it.lost) = (2_000 * now, if now >= 100 { 500 } else { 0 });
             });
-            ledger.update(at(now), &[stream]).streams[0].troubles == [Trouble::DeadlineMissed]
+            history.update(at(now), &[stream]).streams[0].troubles == [Fault::DeadlineMissed]
         };
         let times: Vec<_> = (0..300).step_by(step).filter(|&now| troubled(now)).collect();
         assert_eq!(times, Vec::from_iter((100..160).step_by(step)));
@@ -70,20 +76,20 @@ fn a_miss_is_remembered_for_a_minute_however_often_one_looks() {
 #[test]
 fn a_message_that_the_application_got_late_is_a_miss_too() {
     let mut stream = receiver("a", |it| it.received = 1_000);
-    stream.handover = Handover { refused: 0, lost: 3, late: 2 };
-    assert_eq!(Ledger::default().update(at(1), &[stream]).streams[0].miss_ratio, 0.005);
+    stream.handover = Handover { lost: 3, late: 2, ..Handover::default() };
+    assert_eq!(History::default().update(at(1), &[stream]).streams[0].miss_ratio, 0.005);
 }
 
 #[test]
 fn recent_figures_forget_the_past() {
-    let mut ledger = Ledger::default();
+    let mut history = History::default();
     let mut look = |now, (arrived, missing, bursts)| {
         let stream = receiver("a", |it| {
             let path = &mut it.paths[1];
             (path.arrived, path.missing, path.bursts) = (arrived, missing, bursts);
             path.bytes = arrived * 1_000;
         });
-        let figures = ledger.update(at(now), &[stream]).paths.remove(1).figures;
+        let figures = history.update(at(now), &[stream]).paths.remove(1).figures;
         (figures.loss, figures.burst, figures.bits_per_s)
     };
     assert_eq!(look(5, (500, 500, 1)), (Some(0.5), Some(500.0), 800_000.0));
@@ -102,10 +108,10 @@ fn streams_are_told_worst_first_and_one_trouble_does_not_hide_another() {
         receiver("lossier", |it| (it.received, it.lost) = (900, 100)),
     ];
     streams.extend(["off-1", "off-2", "off-3"].map(|name| receiver(name, |it| it.link_up = false)));
-    let mut endpoint = Ledger::default().update(at(1), &streams);
+    let mut endpoint = History::default().update(at(1), &streams);
     let order = "off-1 off-2 off-3 lossier lossy last-path boastful cut lied-to well";
     assert_eq!(names(&endpoint).join(" "), order);
-    assert_eq!(Trouble::ALL.map(|trouble| endpoint.troubled(trouble)), [3, 2, 1, 1, 3]);
+    assert_eq!(Fault::OF_STREAMS.map(|trouble| endpoint.troubled(trouble)), [3, 0, 2, 1, 1, 3]);
     assert_eq!(
         PathState::ALL.map(|it| endpoint.paths[0].states.get(&it).copied()),
         [Some(4), Some(2), None, Some(1)]
@@ -122,21 +128,21 @@ fn paths_with_names_of_their_own_are_not_summarised_without_end() {
         let paths = stream.paths.iter().map(|path| format!("{path}-{number}")).collect();
         StreamSnapshot { paths, ..stream }
     };
-    let endpoint = Ledger::default().update(at(1), &Vec::from_iter((0..4_000).map(stream)));
+    let endpoint = History::default().update(at(1), &Vec::from_iter((0..4_000).map(stream)));
     assert_eq!(endpoint.paths.len(), 33);
     assert_eq!(endpoint.paths.iter().map(|path| path.figures.counts.bytes).sum::<u64>(), 4_000);
 }
 
 #[test]
-fn an_obstacle_draws_one_piece_of_advice_however_many_streams_it_hinders() {
+fn an_obstacle_gives_one_diagnosis_however_many_streams_have_it() {
     let stream = |number| {
         receiver(&format!("crane-{number}"), |it| {
             it.paths[0].obstacle = (number > 0).then_some(Obstacle::NoRelay);
             it.paths[2].obstacle = (number > 9).then_some(Obstacle::NoRelay);
         })
     };
-    let endpoint = Ledger::default().update(at(1), &Vec::from_iter((0..4_000).map(stream)));
-    let [advice] = &endpoint.advice[..] else { panic!("{:?}", endpoint.advice) };
+    let endpoint = History::default().update(at(1), &Vec::from_iter((0..4_000).map(stream)));
+    let [diagnosis] = &endpoint.diagnoses[..] else { panic!("{:?}", endpoint.diagnoses) };
     let start = "the receiver of crane-1 and 3998 more, on fibre, microwave: no relay answers";
-    assert!(advice.message.starts_with(start), "{}", advice.message);
+    assert!(diagnosis.message.starts_with(start), "{}", diagnosis.message);
 }

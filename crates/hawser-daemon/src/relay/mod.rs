@@ -10,9 +10,8 @@ use std::sync::Arc;
 use hawser_io::{Options, Socket};
 use hawser_proto::{Rate, RelayConfig, STREAM_ID_OFFSET};
 
-use crate::monitor::{Monitor, Post, Subject};
 use hawser::Error;
-use hawser::config::RelaySettings;
+use hawser::config::{RelaySettings, validate_relay};
 use hawser::runtime::pool::{OnPanic, WorkerHandle, WorkerPool};
 pub use snapshot::RelaySnapshot;
 use worker::Worker;
@@ -20,7 +19,7 @@ use worker::Worker;
 /// Unless the operator says, there is a thread for each core, up to this many.
 const USUAL_THREADS: usize = 8;
 
-/// A running relay.
+/// A running relay. For its metrics, also start a [`Monitor`](crate::monitor::Monitor).
 ///
 /// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
 /// process, so that a supervisor starts it again.
@@ -28,7 +27,6 @@ pub struct Relay {
     address: SocketAddr,
     settings: RelaySettings,
     pool: WorkerPool<Worker>,
-    _monitor: Monitor,
 }
 
 /// Watches and changes a running [`Relay`], from any thread. Each call waits for the workers, which
@@ -41,6 +39,7 @@ pub struct RelayControl {
 impl Relay {
     /// Opens the sockets and starts the threads.
     pub fn start(settings: RelaySettings) -> Result<Self, Error> {
+        settings.validate()?;
         let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let threads =
             settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
@@ -49,12 +48,10 @@ impl Relay {
         let options = Options { dscp: settings.dscp, destinations, ..Options::default() };
         let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
-        let (address, post) = (sockets[0].local_addr(), Post::take(settings.metrics)?);
+        let address = sockets[0].local_addr();
         let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
         let pool = WorkerPool::start("relay", workers, OnPanic::Abort)?;
-        let monitor =
-            post.watch(Subject::Relay(RelayControl { workers: pool.handles() }, address))?;
-        Ok(Self { address, settings, pool, _monitor: monitor })
+        Ok(Self { address, settings, pool })
     }
 
     /// Where it listens.
@@ -69,6 +66,7 @@ impl Relay {
 
     /// Takes new settings while the streams go on. After an error nothing has changed.
     pub fn reload(&mut self, new: RelaySettings) -> Result<(), Error> {
+        new.validate()?;
         let old = &self.settings;
         let fixed = [
             ("listen", old.listen == new.listen),
@@ -111,6 +109,7 @@ impl RelayControl {
 
     /// Changes the secrets, the limits or the recoding, while the streams go on.
     pub fn reconfigure(&self, config: &RelayConfig) -> Result<(), Error> {
+        validate_relay(config)?;
         self.workers.iter().try_for_each(|worker| {
             let share = share(config, self.workers.len());
             worker.call(|worker| worker.relay.reconfigure(share))
@@ -142,7 +141,7 @@ mod tests {
     use hawser_proto::PoolSecret;
 
     use super::*;
-    use crate::monitor::Target;
+    use crate::monitor::{Monitor, Target};
     use hawser::config::{RelayFile, Secret, System};
 
     #[test]
@@ -151,6 +150,7 @@ mod tests {
         let mut file = RelayFile::new(hawser_testkit::reserve_address(), secrets);
         file.threads = NonZeroUsize::new(2);
         let relay = Relay::start(file.resolve(&System::beside("".as_ref())).unwrap()).unwrap();
+        let _monitor = Monitor::of_relay(&relay).unwrap();
         let is_this = |target: &Target| target.pid() == Some(std::process::id());
         let target = Target::local().unwrap().into_iter().find(is_this).unwrap();
 

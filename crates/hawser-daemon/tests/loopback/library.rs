@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq};
+use hawser::config::StreamSettings;
+use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq, TimeDelta};
 use hawser_proto::Role::{Receiver, Sender};
 
 use crate::test_network::*;
@@ -121,4 +122,71 @@ fn a_port_that_is_taken_is_named() {
         error.contains("stream `crane-1`, path `0`") && error.contains("another port"),
         "{error}"
     );
+}
+
+#[test]
+fn invalid_settings_are_an_error_and_leave_the_other_streams_running() {
+    const FOR_EVER: TimeDelta = TimeDelta::from_nanos(u64::MAX);
+    type Mistake = fn(&mut StreamSettings);
+    let mistakes: [(&str, Mistake); 13] = [
+        ("mtu", |it| it.config.paths[0].mtu = 100),
+        ("mtu", |it| it.config.paths[0].mtu = u16::MAX),
+        ("rate", |it| it.config.paths[0].rate.0 = 0),
+        ("min_delay_back", |it| it.config.paths[0].min_delay_back = FOR_EVER),
+        ("path", |it| it.config.paths.clear()),
+        ("path", |it| it.config.paths = vec![it.config.paths[0].clone(); 9]),
+        ("sockets", |it| it.sockets.clear()),
+        ("dscp", |it| it.sockets[0].dscp = Some(64)),
+        ("deadline", |it| it.config.deadline = TimeDelta::ZERO),
+        ("deadline", |it| it.config.deadline = FOR_EVER),
+        ("clock_error", |it| it.config.clock_error = Some(FOR_EVER)),
+        ("target_miss", |it| it.redundancy.target_miss = Some(f64::NAN)),
+        ("budget", |it| it.redundancy.budget = Some(-1.0)),
+    ];
+    let relay = start_relay(V4, 1);
+    let paths = [Path::through(&relay)];
+    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let mut lines = [Line::new(1, &mut console, &mut crane)];
+    for (key, mistake) in mistakes {
+        for role in [Sender, Receiver] {
+            let mut bad = stream(2, role, &paths);
+            mistake(&mut bad);
+            for error in [console.add(bad.clone()).err(), Endpoint::open(settings(1, [bad])).err()]
+            {
+                let names_key =
+                    matches!(&error, Some(Error::Invalid(it)) if it.key().ends_with(key));
+                assert!(names_key, "{key}: {error:?}");
+            }
+        }
+    }
+    let error = Endpoint::open(settings(1_000_000, [stream(2, Sender, &paths)])).err();
+    assert!(matches!(error, Some(Error::Invalid(_))));
+    exercise(&mut lines);
+}
+
+#[test]
+fn settings_at_the_ends_of_their_ranges_stop_no_worker() {
+    let longest = TimeDelta::from_secs(60);
+    let relay = start_relay(V4, 1);
+    for (mtu, rate, deadline, clock_error) in [
+        (576, 1, TimeDelta::from_secs(1), longest),
+        (9_000, u64::MAX, TimeDelta::from_secs(1), TimeDelta::ZERO),
+        (576, u64::MAX, TimeDelta::from_nanos(1), longest),
+    ] {
+        let paths = [Path::Direct(reserve_address_on(V4)), Path::through(&relay)];
+        let [crane, mut console] = [Receiver, Sender].map(|role| {
+            let mut end = stream(1, role, &paths);
+            (end.config.paths[0].mtu, end.config.paths[0].rate.0) = (mtu, rate);
+            (end.config.deadline, end.config.clock_error) = (deadline, Some(clock_error));
+            end.config.paths[0].min_delay_back = longest;
+            Endpoint::open(settings(1, [end])).unwrap()
+        });
+        let sender = console.sender(&name(1)).unwrap();
+        sender.wait_for_epoch(hawser_testkit::TIMEOUT).unwrap();
+        for len in [0, 1_000, hawser::MAX_MESSAGE] {
+            sender.send(&vec![7; len]).unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        [crane, console].iter().for_each(|end| end.control().ping().unwrap());
+    }
 }

@@ -40,6 +40,7 @@ fn a_relay_takes_a_new_configuration_as_it_runs() {
     let relay = start_relay(V4, 2);
     let configure = |recode| relay.control().reconfigure(&RelayConfig { recode, ..relay_config() });
     let recoded = || relay.control().snapshot().unwrap().protocol.recoded;
+    assert!(matches!(configure(Recode::All { window: 0 }), Err(hawser::Error::Invalid(_))));
     configure(Recode::Off).unwrap();
     let paths = [Path::through(&relay)];
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));

@@ -125,6 +125,7 @@ pub fn stream(id: u32, role: Role, paths: &[Path]) -> StreamSettings {
             clock_error: None,
             paths: paths.iter().map(config).collect(),
         },
+        same_host: false,
         redundancy: Default::default(),
         sockets: paths.iter().enumerate().map(socket).collect(),
         gateway: None,
@@ -221,7 +222,7 @@ impl Line {
                 Event::Lost(range) => self.checker.lost(range),
                 Event::Late(seq) => assert_eq!(seq.0 + 1, self.checker.next),
                 Event::Connection(notice) => self.notices.push(notice),
-                Event::Skipped(_) => panic!("too few events for any to be skipped"),
+                other => panic!("unexpected: {other:?}"),
             }
         }
         self.checker.next == self.sent

@@ -130,6 +130,7 @@ impl<'a, 'peers> Crane<'a, 'peers> {
             }
             Body::LinkDown => Seen::LinkDown,
             Body::LinkUp => Seen::LinkUp,
+            other => unreachable!("the checker does not know {other:?}"),
         };
         locked.got(at, seen);
     }

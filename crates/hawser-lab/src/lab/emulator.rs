@@ -167,7 +167,7 @@ fn faults(scenario: &Scenario) -> Vec<(Nanos, EmulatorEvent<'_>)> {
 fn follow(job: Job, output: BufReader<ChildStdout>, line_sender: &SyncSender<Line>) {
     let (mut lines, line_sender) =
         (services::lines(output).filter(move |_| job != Job::Relay), line_sender.clone());
-    thread::spawn(move || lines.try_for_each(|line| line_sender.send(line)).is_ok());
+    thread::spawn(move || lines.all(|line| line_sender.send(line).is_ok()));
 }
 
 impl Lab<'_> {

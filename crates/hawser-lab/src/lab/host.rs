@@ -301,7 +301,9 @@ impl<'a> Host<'a> {
             (Event::NewEpoch { .. }, _) if job == Job::Sender => {
                 self.log().senders_up.insert(stream);
             }
-            (Event::Alarm { alarm, .. }, _) => *self.log().alarms.entry(alarm).or_default() += 1,
+            (Event::Alarm { alarm, .. }, _) => {
+                *self.log().alarms.entry(alarm.to_string()).or_default() += 1
+            }
             (Event::Refused { count, .. }, Some(checker)) => {
                 checker.lock().refused(now(), count);
             }

@@ -22,6 +22,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser_proto::{DropReason, Outbox, StreamConfig};
+use tracing::span::EnteredSpan;
 
 use self::agenda::{Step, agenda};
 use self::config::Provisioner;
@@ -225,7 +226,10 @@ impl World {
     ) -> Result<(), DropReason> {
         let now = self.now.at;
         match node {
-            Node::End(end) => self.ends[end].receive(now, arrived, route, datagram),
+            Node::End(end) => {
+                let _span = self.enter_span(end);
+                self.ends[end].receive(now, arrived, route, datagram)
+            }
             Node::Relay(relay) => {
                 self.relays[relay].receive(now, arrived, route, datagram, &mut self.outbox)
             }
@@ -243,7 +247,14 @@ impl World {
         }
     }
 
+    /// Gives the protocol's trace events the scenario's time and their host.
+    fn enter_span(&self, end: usize) -> EnteredSpan {
+        let (ms, EndHost { stream, end, .. }) = (self.now.elapsed() / MILLI, &self.ends[end]);
+        tracing::debug_span!(target: "hawser::span", "sim", ms, stream, ?end).entered()
+    }
+
     fn drive_end(&mut self, end: usize) {
+        let _span = self.enter_span(end);
         let host = &mut self.ends[end];
         let checker = &mut self.streams[host.stream].checker;
         let mut wakeup = host.poll(self.now, &mut self.outbox, checker, &mut self.diagnostics);
@@ -272,6 +283,7 @@ impl World {
     }
 
     fn apply(&mut self, step: Step) {
+        tracing::debug!(ms = self.now.elapsed() / MILLI, ?step, "fault");
         match step {
             Step::End { stream, end, change } => {
                 let stream = &mut self.streams[stream];

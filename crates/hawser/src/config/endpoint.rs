@@ -4,17 +4,15 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{MAX_PATHS, PathConfig, Redundancy, Role, StreamConfig, StreamId, TimeDelta};
+use hawser_proto::{Redundancy, Role, StreamConfig, StreamId, TimeDelta};
 
 use super::error::Table;
 use super::text::Text;
 use super::{
     ConfigError, DEFAULT_DEADLINE, EndpointFile, Host, PathSocket, PoolEntry, StreamEntry,
-    check_threads,
+    check_threads, clock_claims,
 };
 
-/// A stream keeps its messages for its deadline, and may wait as long to stop.
-const LONGEST_DEADLINE: TimeDelta = TimeDelta::from_secs(60);
 const SHORTEST_LOOK_UP: TimeDelta = TimeDelta::from_millis(100);
 
 /// An endpoint's file, checked and ready to run.
@@ -38,8 +36,11 @@ pub struct StreamSettings {
     pub name: String,
     /// Which end.
     pub role: Role,
-    /// What the protocol is told.
+    /// The protocol's configuration.
     pub config: StreamConfig,
+    /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
+    /// holds if the other end runs on this host too, and is found to be false otherwise.
+    pub same_host: bool,
     /// How a sender spends its paths; a receiver has the default.
     pub redundancy: Redundancy,
     /// The name and socket of each of `config.paths`.
@@ -71,7 +72,7 @@ impl EndpointFile {
             let message = "there is none; add a [[stream]] table, as `hawser init` writes them";
             return Err(ConfigError::new("stream", message));
         }
-        let threads = check_threads(self.threads)?;
+        check_threads(self.threads)?;
         if self.look_up_every.is_some_and(|span| span < SHORTEST_LOOK_UP) {
             let message = format!("too often; give at least {}", SHORTEST_LOOK_UP.to_text());
             return Err(ConfigError::new("look_up_every", message));
@@ -83,7 +84,7 @@ impl EndpointFile {
         let streams = streams.collect::<Result<Vec<_>, _>>()?;
         check_ports(&streams)?;
         Ok(EndpointSettings {
-            threads,
+            threads: self.threads,
             metrics: self.metrics,
             streams,
             warnings: resolver.warnings,
@@ -108,13 +109,13 @@ impl EndpointSettings {
             return Ok(());
         };
         let message = "missing; give the application's UDP address, such as \"127.0.0.1:7000\"";
-        Err(table_of(&stream.name).error("gateway", message))
+        Err(Table::of_stream(&stream.name).error("gateway", message))
     }
 }
 
 impl<H: Host> Resolver<'_, H> {
     /// What holds for one stream of thousands usually holds for all, so only the first few warnings
-    /// of each gravity are kept.
+    /// of each severity are kept.
     pub fn warn(&mut self, warning: ConfigError) {
         const MOST: usize = 20;
         let like = self.warnings.iter().filter(|kept| kept.is_outage() == warning.is_outage());
@@ -124,17 +125,11 @@ impl<H: Host> Resolver<'_, H> {
     }
 
     fn stream(&mut self, entry: &StreamEntry) -> Result<StreamSettings, ConfigError> {
-        let table = table_of(&entry.name);
+        let table = Table::of_stream(&entry.name);
         let key = entry.key.get(self.host, &table, "key")?;
         if key.public() == entry.peer {
             let message = "this is this end's own public key; give the other end's";
             return Err(table.error("peer", message));
-        }
-        if !(1..=MAX_PATHS).contains(&entry.paths.len()) {
-            let count = entry.paths.len();
-            let message =
-                format!("there are {count}; give 1 to {MAX_PATHS} [[stream.path]] tables");
-            return Err(table.error("path", message));
         }
         let (mut paths, mut sockets) = (Vec::new(), Vec::<PathSocket>::new());
         for path in &entry.paths {
@@ -147,52 +142,30 @@ impl<H: Host> Resolver<'_, H> {
             paths.push(config);
             sockets.push(socket);
         }
+        // A stated `clock_error` holds wherever the ends run, so it comes first.
+        let same_host = entry.same_host && entry.clock_error.is_none();
         let config = StreamConfig {
             id: StreamId(entry.id),
             key,
             peer: entry.peer,
-            deadline: self.deadline(&table, entry, &paths)?,
+            deadline: entry.deadline.unwrap_or(DEFAULT_DEADLINE),
             generation: entry.generation.unwrap_or_default(),
-            clock_error: entry.clock_error,
+            clock_error: entry.clock_error.or(same_host.then_some(TimeDelta::ZERO)),
             paths,
         };
-        Ok(StreamSettings {
+        let stream = StreamSettings {
             name: entry.name.clone(),
             role: entry.role,
             config,
+            same_host,
             redundancy: redundancy(&table, entry)?,
             sockets,
             gateway: gateway(&table, entry)?,
-        })
+        };
+        stream.validate()?;
+        clock_claims::warnings(entry, &stream).into_iter().for_each(|warning| self.warn(warning));
+        Ok(stream)
     }
-
-    fn deadline(
-        &mut self,
-        table: &Table,
-        entry: &StreamEntry,
-        paths: &[PathConfig],
-    ) -> Result<TimeDelta, ConfigError> {
-        let deadline = entry.deadline.unwrap_or(DEFAULT_DEADLINE);
-        if deadline > LONGEST_DEADLINE {
-            let message = format!("too long; give at most {}", LONGEST_DEADLINE.to_text());
-            return Err(table.error("deadline", message));
-        }
-        let too_slow = |path: &PathConfig| path.min_delay >= deadline;
-        if paths.iter().all(too_slow) {
-            let problem = "is no longer than any path's min_delay, so nothing could be delivered";
-            let message = format!("{} {problem}; raise it", deadline.to_text());
-            return Err(table.error("deadline", message));
-        }
-        for (path, _) in entry.paths.iter().zip(paths).filter(|(_, path)| too_slow(path)) {
-            let message = "this path cannot meet the deadline; remove it, or raise the deadline";
-            self.warn(table.entry("path", &path.name).error("min_delay", message));
-        }
-        Ok(deadline)
-    }
-}
-
-fn table_of(stream: &str) -> Table {
-    Table::default().entry("stream", stream)
 }
 
 fn redundancy(table: &Table, entry: &StreamEntry) -> Result<Redundancy, ConfigError> {
@@ -204,13 +177,6 @@ fn redundancy(table: &Table, entry: &StreamEntry) -> Result<Redundancy, ConfigEr
     ];
     if let (Role::Receiver, Some((key, _))) = (role, keys.iter().find(|(_, given)| *given)) {
         return Err(table.error(key, "the sender decides this; move it to the sender's file"));
-    }
-    if target_miss.is_some_and(|share| !(share > 0.0 && share < 1.0)) {
-        return Err(table.error("target_miss", "give a share between 0 and 1, such as 0.001"));
-    }
-    if budget.is_some_and(|ratio| !(1.0..f64::INFINITY).contains(&ratio)) {
-        let message = "give the wire bytes for each byte of messages: at least 1, such as 2.5";
-        return Err(table.error("budget", message));
     }
     Ok(Redundancy { policy: policy.unwrap_or_default(), target_miss, budget })
 }
@@ -231,7 +197,7 @@ fn gateway(table: &Table, entry: &StreamEntry) -> Result<Option<GatewaySettings>
 fn check_identities(streams: &[StreamEntry]) -> Result<(), ConfigError> {
     let (mut names, mut ids) = (HashSet::new(), HashMap::new());
     for StreamEntry { name, id, role, .. } in streams {
-        let table = table_of(name);
+        let table = Table::of_stream(name);
         table.check_name(name)?;
         if !names.insert(name) {
             return Err(table.error("name", "two streams have this name; rename one"));
@@ -249,7 +215,7 @@ fn check_ports(streams: &[StreamSettings]) -> Result<(), ConfigError> {
     let mut bound = HashMap::<u16, Vec<(SocketAddr, &str)>>::new();
     let mut outputs = HashMap::new();
     for stream in streams {
-        let table = table_of(&stream.name);
+        let table = Table::of_stream(&stream.name);
         let mut claim = |address: SocketAddr, table: &Table, key| {
             if address.port() == 0 {
                 return Ok(());

@@ -86,6 +86,10 @@ fn redact(message: &str) -> String {
 pub(super) struct Table(String);
 
 impl Table {
+    pub fn of_stream(name: &str) -> Self {
+        Self::default().entry("stream", name)
+    }
+
     /// The entry called `name` in this table's list `key`.
     pub fn entry(&self, key: &str, name: &str) -> Self {
         Self(format!("{}{key}[{name}].", self.0))

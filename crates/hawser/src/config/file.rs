@@ -33,7 +33,7 @@ pub struct EndpointFile {
     #[serde(default, with = "text::optional")]
     pub look_up_every: Option<TimeDelta>,
     /// Where metrics and the health check are served; by default
-    /// [on loopback](crate::monitor::DEFAULT_ADDRESS).
+    /// on loopback.
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
     /// Pools that paths refer to by name.
@@ -76,6 +76,9 @@ pub struct StreamEntry {
     /// A claim that this host's wall clock is within this much of true time.
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
+    /// Both ends run on one host, and so read one clock. The ends verify this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub same_host: bool,
     /// A sender's choice of what goes on which path.
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
@@ -86,7 +89,7 @@ pub struct StreamEntry {
     /// Where a sender takes the application's datagrams in, or a receiver sends them.
     #[serde(default, with = "text::optional")]
     pub gateway: Option<SocketAddr>,
-    /// A receiver's gateway sends [frames](crate::frame), not bare messages.
+    /// A receiver's gateway sends frames, not bare messages.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub framed: bool,
     /// In the same order at both ends.
@@ -106,6 +109,7 @@ impl StreamEntry {
             deadline: None,
             generation: None,
             clock_error: None,
+            same_host: false,
             policy: None,
             target_miss: None,
             budget: None,
@@ -224,7 +228,7 @@ pub struct RelayFile {
     /// Worker threads; by default derived from the cores.
     pub threads: Option<NonZeroUsize>,
     /// Where metrics and the health check are served; by default
-    /// [on loopback](crate::monitor::DEFAULT_ADDRESS).
+    /// on loopback.
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
     /// The pool's secret, or two while it is being rotated.
@@ -264,6 +268,7 @@ impl RelayFile {
 /// A [`Recode`](hawser_proto::Recode) as a file has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[non_exhaustive]
 pub enum RecodeEntry {
     /// `"fitted"`
     Fitted,
@@ -275,6 +280,7 @@ pub enum RecodeEntry {
 
 /// A secret: its text, or `{ file = "..." }`.
 #[derive(Clone, Debug)]
+#[non_exhaustive]
 pub enum Secret<T> {
     /// Written in the configuration itself.
     Inline(T),

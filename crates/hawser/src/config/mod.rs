@@ -5,6 +5,7 @@
 //! secrets, looks up names, checks that the parts agree, and gives [`EndpointSettings`] or
 //! [`RelaySettings`]. Only the second step sees the machine, and only through a [`Host`].
 
+mod clock_claims;
 mod endpoint;
 mod error;
 mod file;
@@ -15,8 +16,8 @@ mod source;
 #[cfg(test)]
 mod tests;
 pub mod text;
+mod validate;
 
-use std::num::NonZeroUsize;
 use std::path::Path;
 
 use serde::Serialize;
@@ -29,10 +30,16 @@ pub use file::{
     DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_STREAMS, DEFAULT_MTU,
     EndpointFile, PathEntry, PoolEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry,
 };
+pub use hawser_proto::{
+    MAX_PATHS, MTU_RANGE, PathConfig, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Recode,
+    Redundancy, RelayAddress, RelayConfig, Role, Route, StreamConfig, StreamId, Token, TokenClaims,
+};
 pub use host::{Host, Isolated, System};
 pub use path::{Interface, PathSocket};
 pub use relay::RelaySettings;
 pub use source::EndpointSource;
+pub(crate) use validate::check_threads;
+pub use validate::validate_relay;
 
 /// What a configuration file of either kind resolves to.
 #[derive(Clone, Debug)]
@@ -103,23 +110,6 @@ pub fn from_toml<T: DeserializeOwned>(text: &str) -> Result<T, ConfigError> {
 /// Writes TOML, inline secrets included.
 pub fn to_toml(file: &impl Serialize) -> Result<String, ConfigError> {
     toml::to_string(file).map_err(|error| ConfigError::new("", error.to_string()))
-}
-
-/// Each thread has sockets and buffers of its own, so a slip of the finger must not ask for millions.
-fn check_threads(threads: Option<NonZeroUsize>) -> Result<Option<NonZeroUsize>, ConfigError> {
-    const MOST: usize = 256;
-    if threads.is_some_and(|threads| threads.get() > MOST) {
-        let message = format!("too many; give at most {MOST}, and no more than there are cores");
-        return Err(ConfigError::new("threads", message));
-    }
-    Ok(threads)
-}
-
-fn check_dscp(table: &error::Table, dscp: Option<u8>) -> Result<Option<u8>, ConfigError> {
-    if dscp.is_some_and(|dscp| dscp >= 64) {
-        return Err(table.error("dscp", "out of range; use 0 to 63 (expedited forwarding is 46)"));
-    }
-    Ok(dscp)
 }
 
 type Document<'a> = toml::Spanned<toml::de::DeTable<'a>>;

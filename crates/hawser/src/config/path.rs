@@ -3,12 +3,12 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, SystemTime};
 
-use hawser_proto::{MTU_RANGE, PathConfig, RelayAddress, Route, Token};
+use hawser_proto::{PathConfig, RelayAddress, Route, Token};
 
 use super::endpoint::Resolver;
 use super::error::Table;
 use super::text::Text;
-use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry, check_dscp};
+use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
 
 /// A pass that expires within this many seconds draws a warning.
 const EXPIRY_NOTICE: u64 = 30 * 24 * 3600;
@@ -48,11 +48,6 @@ impl<H: Host> Resolver<'_, H> {
         path: &PathEntry,
     ) -> Result<(PathConfig, PathSocket), ConfigError> {
         let mtu = path.mtu.unwrap_or(DEFAULT_MTU);
-        if !MTU_RANGE.contains(&mtu) {
-            let (least, most) = MTU_RANGE.into_inner();
-            return Err(table.error("mtu", format!("{mtu} is out of range; use {least} to {most}")));
-        }
-        let dscp = check_dscp(table, path.dscp)?;
         // Linux keeps an interface's name, and a zero after it, in 16 bytes.
         if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
             return Err(table.error("interface", "no interface's name; use one from `ip link`"));
@@ -74,7 +69,7 @@ impl<H: Host> Resolver<'_, H> {
         let min_delay_back = path.min_delay_back.unwrap_or(min_delay);
         Ok((
             PathConfig { rate: path.rate, mtu, min_delay, min_delay_back, route },
-            PathSocket { name: path.name.clone(), bind, interface, dscp },
+            PathSocket { name: path.name.clone(), bind, interface, dscp: path.dscp },
         ))
     }
 
@@ -129,11 +124,11 @@ impl<H: Host> Resolver<'_, H> {
         let literal = |entry: &RelayEntry| entry.address.parse::<SocketAddr>().ok();
         let mut family = bind.or(entries.iter().find_map(literal).map(|address| address.ip()));
         let mut pool = Vec::<RelayAddress>::new();
-        for (place, entry) in entries.iter().enumerate() {
+        for (index, entry) in entries.iter().enumerate() {
             let name = entry.name();
             let repeats =
                 |other: &RelayEntry| other.name() == name || other.address == entry.address;
-            if entries[..place].iter().any(repeats) {
+            if entries[..index].iter().any(repeats) {
                 let message = format!("`{name}` repeats a name or an address; list a relay once");
                 return Err(table.error("relays", message));
             }

@@ -6,16 +6,7 @@ use std::num::NonZeroUsize;
 use hawser_proto::{Recode, RelayConfig, TimeDelta};
 
 use super::error::Table;
-use super::text::Text;
-use super::{
-    ConfigError, DEFAULT_DRAIN, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile, check_dscp,
-    check_threads,
-};
-
-/// The widest window that `recode = { all = ... }` may ask for.
-const WIDEST_WINDOW: u16 = 256;
-/// The packaged unit waits only a little longer for a relay to stop.
-const LONGEST_DRAIN: TimeDelta = TimeDelta::from_secs(60);
+use super::{ConfigError, DEFAULT_DRAIN, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile};
 
 /// A relay's file, checked and ready to run.
 #[derive(Clone, Debug)]
@@ -40,23 +31,15 @@ impl RelayFile {
     /// Reads the secrets and checks the values.
     pub fn resolve(&self, host: &impl Host) -> Result<RelaySettings, ConfigError> {
         let table = Table::default();
-        if self.secrets.is_empty() {
-            let message = "with none, no stream could join; make one with `hawser keygen --pool`";
-            return Err(table.error("secrets", message));
-        }
         let secrets = self.secrets.iter().map(|secret| secret.get(host, &table, "secrets"));
         let mut warnings = Vec::new();
         let recode = match self.recode {
             None | Some(RecodeEntry::Fitted) => Recode::Fitted,
             Some(RecodeEntry::Off) => Recode::Off,
-            Some(RecodeEntry::All(window @ 1..=WIDEST_WINDOW)) => {
+            Some(RecodeEntry::All(window)) => {
                 let message = "`all` is for sizing a relay; use \"fitted\" for real traffic";
                 warnings.push(table.error("recode", message));
                 Recode::All { window }
-            }
-            Some(RecodeEntry::All(window)) => {
-                let message = format!("no window is {window} wide; use 1 to {WIDEST_WINDOW}");
-                return Err(table.error("recode.all", message));
             }
         };
         let config = RelayConfig {
@@ -65,14 +48,10 @@ impl RelayFile {
             max_rate: self.max_rate,
             recode,
         };
-        let threads = check_threads(self.threads)?;
-        let dscp = check_dscp(&table, self.dscp)?;
+        let &Self { listen, threads, metrics, dscp, .. } = self;
         let drain = self.drain.unwrap_or(DEFAULT_DRAIN);
-        if drain > LONGEST_DRAIN {
-            let message = format!("too long; give at most {}", LONGEST_DRAIN.to_text());
-            return Err(table.error("drain", message));
-        }
-        let (listen, metrics) = (self.listen, self.metrics);
-        Ok(RelaySettings { listen, threads, metrics, dscp, drain, config, warnings })
+        let settings = RelaySettings { listen, threads, metrics, dscp, drain, config, warnings };
+        settings.validate()?;
+        Ok(settings)
     }
 }

@@ -13,13 +13,13 @@ const RETURN_MARGIN: TimeDelta = TimeDelta::from_micros(50);
 /// takes over 500 Mbit/s.
 const CAPACITY: usize = 4 << 20;
 
-/// Events in order: first `settled`, then `fresh`.
+/// Events in order: first `backlog`, then `live`.
 #[derive(Debug, Default)]
 pub(super) struct ReceiveQueue {
     /// What came before the oldest message that can still be delivered.
-    settled: Backlog,
-    fresh: VecDeque<Entry>,
-    /// The payloads of the messages in `fresh`.
+    backlog: Backlog,
+    live: VecDeque<Entry>,
+    /// The payloads of the messages in `live`.
     bytes: VecDeque<u8>,
     epoch: u64,
     /// Messages that waited too long.
@@ -32,7 +32,7 @@ struct Entry {
     item: Item,
 }
 
-/// What the application is to be told next.
+/// What the application gets next.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Item {
     Message { seq: Seq, valid_until: Time, len: usize },
@@ -47,24 +47,24 @@ impl ReceiveQueue {
                 Item::Message { seq, valid_until, len: payload.len() }
             }
             Event::Lost(range) => Item::Event(StreamEvent::lost(range)),
-            Event::Connection(notice) => {
-                if let ConnectionEvent::NewEpoch(epoch) = notice {
+            Event::Connection(event) => {
+                if let ConnectionEvent::NewEpoch(epoch) = event {
                     self.epoch = epoch.0;
                 }
-                Item::Event(StreamEvent::Connection(notice))
+                Item::Event(StreamEvent::Connection(event))
             }
         };
-        self.fresh.push_back(Entry { epoch: Epoch(self.epoch), item });
-        self.settle(now);
+        self.live.push_back(Entry { epoch: Epoch(self.epoch), item });
+        self.expire(now);
     }
 
     /// Takes the oldest event. If it is a message, `payload` is set to its bytes.
     pub fn pop(&mut self, now: Time, payload: &mut Vec<u8>) -> Option<Item> {
-        self.settle(now);
-        if let Some(report) = self.settled.pop() {
-            return Some(Item::Event(report.event));
+        self.expire(now);
+        if let Some(record) = self.backlog.pop() {
+            return Some(Item::Event(record.event));
         }
-        let item = self.fresh.pop_front()?.item;
+        let item = self.live.pop_front()?.item;
         if let Item::Message { len, .. } = item {
             let (front, back) = self.bytes.as_slices();
             let in_front = len.min(front.len());
@@ -76,15 +76,15 @@ impl ReceiveQueue {
         Some(item)
     }
 
-    /// Moves entries to `settled` until `fresh` starts with a message that can be delivered.
-    fn settle(&mut self, now: Time) {
+    /// Moves entries to `backlog` until `live` starts with a message that can be delivered.
+    fn expire(&mut self, now: Time) {
         loop {
-            let full = self.bytes.len() + self.fresh.len() * size_of::<Entry>() > CAPACITY;
-            let is_settled = |entry: &mut Entry| match entry.item {
+            let full = self.bytes.len() + self.live.len() * size_of::<Entry>() > CAPACITY;
+            let is_done = |entry: &mut Entry| match entry.item {
                 Item::Message { valid_until, .. } => full || is_too_late(now, valid_until),
                 Item::Event(_) => true,
             };
-            let Some(Entry { epoch, item }) = self.fresh.pop_front_if(is_settled) else { return };
+            let Some(Entry { epoch, item }) = self.live.pop_front_if(is_done) else { return };
             let event = match item {
                 Item::Message { seq, len, .. } => {
                     self.bytes.drain(..len);
@@ -93,7 +93,7 @@ impl ReceiveQueue {
                 }
                 Item::Event(event) => event,
             };
-            self.settled.push(Record { at: now, epoch, event });
+            self.backlog.push(Record { at: now, epoch, event });
         }
     }
 }

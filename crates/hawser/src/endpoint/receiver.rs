@@ -31,6 +31,7 @@ pub struct Receiver {
 /// What a stream tells its application. Within an epoch, messages and losses cover every number
 /// exactly once, ascending.
 #[derive(Debug)]
+#[non_exhaustive]
 pub enum Event<'a> {
     /// A message, intact and in time.
     Message(Message<'a>),
@@ -78,7 +79,7 @@ struct Shared {
 struct State {
     queue: ReceiveQueue,
     /// The waker has been woken since the application last found nothing, or is about to be.
-    announced: bool,
+    woken: bool,
     closed: bool,
     late: u64,
 }
@@ -137,7 +138,7 @@ impl Receiver {
             }
             // No message is read while reports wait, so their ranges have no gaps.
             Item::Event(StreamEvent::Lost { among, .. }) => Event::Lost(among),
-            Item::Event(StreamEvent::Connection(notice)) => Event::Connection(notice),
+            Item::Event(StreamEvent::Connection(event)) => Event::Connection(event),
             Item::Event(StreamEvent::Dropped(count)) => Event::Skipped(count),
             Item::Event(StreamEvent::Late(range)) => Event::Late(range.start),
             Item::Event(StreamEvent::Refused { .. }) => unreachable!("a gateway's event"),
@@ -151,12 +152,11 @@ impl Receiver {
         }
     }
 
-    /// The next notice, for a receiver that is posted nothing else.
-    pub(super) fn pop_notice(&self) -> Result<ConnectionEvent, RecvError> {
+    /// The next connection event, for a receiver that is given nothing else.
+    pub(super) fn pop_connection_event(&self) -> Result<ConnectionEvent, RecvError> {
         loop {
-            if let Item::Event(StreamEvent::Connection(notice)) = self.shared.pop(&mut Vec::new())?
-            {
-                return Ok(notice);
+            if let Item::Event(StreamEvent::Connection(event)) = self.shared.pop(&mut Vec::new())? {
+                return Ok(event);
             }
         }
     }
@@ -169,7 +169,7 @@ impl Shared {
             Some(item) => Ok(item),
             None if state.closed => Err(RecvError::Closed),
             None => {
-                state.announced = false;
+                state.woken = false;
                 self.waker.clear();
                 Err(RecvError::Empty)
             }
@@ -220,20 +220,20 @@ impl fmt::Debug for Message<'_> {
 }
 
 impl QueueSink {
-    fn post(&mut self, event: hawser_proto::Event<'_>) {
+    fn push(&mut self, event: hawser_proto::Event<'_>) {
         let mut state = self.shared.state.lock();
         state.queue.push(now(), event);
-        self.must_wake |= !std::mem::replace(&mut state.announced, true);
+        self.must_wake |= !std::mem::replace(&mut state.woken, true);
     }
 
-    /// Posts a notice and wakes the application, even if it has left earlier ones unread.
-    pub fn announce(&mut self, notice: ConnectionEvent) {
-        self.post(hawser_proto::Event::Connection(notice));
+    /// Queues a connection event and wakes the application, even if it has left earlier ones unread.
+    pub fn push_and_wake(&mut self, event: ConnectionEvent) {
+        self.push(hawser_proto::Event::Connection(event));
         self.shared.waker.wake();
     }
 
-    /// Wakes the application, once for all that has been posted.
-    fn ring(&mut self) {
+    /// Wakes the application, once for all that has been queued.
+    fn wake_application(&mut self) {
         if std::mem::take(&mut self.must_wake) {
             self.shared.waker.wake();
         }
@@ -242,16 +242,16 @@ impl QueueSink {
 
 impl EventSink for QueueSink {
     fn put(&mut self, event: hawser_proto::Event<'_>, _: &mut Deliveries) {
-        self.post(event);
+        self.push(event);
     }
 
     fn flush(&mut self, _: &mut Deliveries) {
-        self.ring();
+        self.wake_application();
     }
 
     fn counts(&self) -> Handover {
         let state = self.shared.state.lock();
-        Handover { refused: 0, lost: state.queue.expired, late: state.late }
+        Handover { lost: state.queue.expired, late: state.late, ..Handover::default() }
     }
 }
 
@@ -268,18 +268,18 @@ pub(super) mod tests {
 
     use super::*;
 
-    pub fn post(sink: &mut QueueSink, seq: u64, valid_until: Time) {
-        sink.post(hawser_proto::Event::Delivered { seq: Seq(seq), payload: b"hi", valid_until });
-        sink.ring();
+    pub fn push(sink: &mut QueueSink, seq: u64, valid_until: Time) {
+        sink.push(hawser_proto::Event::Delivered { seq: Seq(seq), payload: b"hi", valid_until });
+        sink.wake_application();
     }
 
     #[test]
     fn a_message_held_past_its_time_is_reported_late_and_one_behind_it_lost() {
         let (mut receiver, mut sink) = Receiver::new().unwrap();
         let soon = now() + TimeDelta::from_millis(500);
-        post(&mut sink, 0, soon);
-        post(&mut sink, 1, soon);
-        post(&mut sink, 2, soon + TimeDelta::from_secs(100));
+        push(&mut sink, 0, soon);
+        push(&mut sink, 1, soon);
+        push(&mut sink, 2, soon + TimeDelta::from_secs(100));
 
         let held = receiver.recv();
         assert!(matches!(&held, Some(Event::Message(message)) if **message == *b"hi"));
@@ -290,7 +290,7 @@ pub(super) mod tests {
         assert!(matches!(receiver.recv(), Some(Event::Lost(range)) if range == only(Seq(1))));
         assert!(matches!(receiver.recv(), Some(Event::Message(message)) if message.seq == Seq(2)));
         assert!(matches!(receiver.try_recv(), Err(RecvError::Empty)));
-        assert_eq!(sink.counts(), Handover { refused: 0, lost: 1, late: 1 });
+        assert_eq!(sink.counts(), Handover { lost: 1, late: 1, ..Handover::default() });
     }
 
     #[test]
@@ -299,7 +299,7 @@ pub(super) mod tests {
         let readable = |receiver: &Receiver| receiver.shared.waker.wait(Some(0));
         for seq in 0..2 {
             assert!(!readable(&receiver));
-            post(&mut sink, seq, now() + TimeDelta::from_secs(100));
+            push(&mut sink, seq, now() + TimeDelta::from_secs(100));
             assert!(readable(&receiver));
             assert!(receiver.try_recv().is_ok());
             assert_eq!(receiver.try_recv().unwrap_err(), RecvError::Empty);

@@ -27,7 +27,7 @@ const CAPACITY: usize = 1 << 20;
 #[derive(Debug)]
 pub struct Sender {
     shared: Arc<Shared>,
-    pub(super) notices: Receiver,
+    pub(super) events: Receiver,
 }
 
 /// What the receiver will know a message as, whether it is delivered or lost.
@@ -41,6 +41,7 @@ pub struct Sent {
 
 /// Why a message was not taken. It got no number, and the receiver will not hear of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum SendError {
     /// The handshake has not finished.
     #[error("there is no epoch: the receiver has not answered")]
@@ -76,7 +77,7 @@ pub(super) struct QueueSource {
     shared: Arc<Shared>,
     batch: Packed<(Sent, Time)>,
     epoch: Option<Epoch>,
-    notices: QueueSink,
+    events: QueueSink,
 }
 
 impl Sender {
@@ -84,10 +85,10 @@ impl Sender {
         let state = Mutex::new(State { next: Err(SendError::NoEpoch), refused: 0 });
         let shared =
             Arc::new(Shared { state, changed: Condvar::new(), queue: BatchQueue::new(CAPACITY)? });
-        let (notices, sink) = Receiver::new()?;
+        let (events, sink) = Receiver::new()?;
         let batch = Packed::default();
-        let source = QueueSource { shared: shared.clone(), batch, epoch: None, notices: sink };
-        Ok((Self { shared, notices }, source))
+        let source = QueueSource { shared: shared.clone(), batch, epoch: None, events: sink };
+        Ok((Self { shared, events }, source))
     }
 
     /// Sends a message. Its deadline runs from the start of this call.
@@ -117,16 +118,16 @@ impl Sender {
         state.next.map(|sent| sent.epoch)
     }
 
-    /// The next notice, if one is waiting. If over a thousand are left unread, the oldest and the
+    /// The next connection event, if one is waiting. If over a thousand are left unread, the oldest and the
     /// newest are kept.
     pub fn try_notice(&self) -> Option<ConnectionEvent> {
-        self.notices.pop_notice().ok()
+        self.events.pop_connection_event().ok()
     }
 }
 
 impl AsFd for Sender {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.notices.as_fd()
+        self.events.as_fd()
     }
 }
 
@@ -141,11 +142,11 @@ impl MessageSource for QueueSource {
         }
     }
 
-    fn notify(&mut self, notice: ConnectionEvent) {
-        // Under one lock, so that whoever sees the notice or its effect sees the other too.
+    fn notify(&mut self, event: ConnectionEvent) {
+        // Under one lock, so that whoever sees the connection event or its effect sees the other too.
         let mut state = self.shared.state.lock();
-        self.notices.announce(notice);
-        self.epoch = match notice {
+        self.events.push_and_wake(event);
+        self.epoch = match event {
             ConnectionEvent::NewEpoch(epoch) => Some(epoch),
             ConnectionEvent::EpochEnded { .. } => None,
             ConnectionEvent::LinkDown | ConnectionEvent::LinkUp | ConnectionEvent::Alarm(_) => {

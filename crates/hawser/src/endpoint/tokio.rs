@@ -23,24 +23,24 @@ use super::{Event, RecvError, SendError, Sent};
 #[derive(Debug)]
 pub struct Receiver {
     receiver: super::Receiver,
-    bell: Bell,
+    readiness: Readiness,
 }
 
-/// A [`Sender`](crate::Sender) whose epoch and notices can be awaited.
+/// A [`Sender`](crate::Sender) whose epoch and connection events can be awaited.
 #[derive(Debug)]
 pub struct Sender {
     sender: super::Sender,
-    bell: Bell,
+    readiness: Readiness,
 }
 
 /// A handle's descriptor, in the runtime's care.
 #[derive(Debug)]
-struct Bell(AsyncFd<OwnedFd>);
+struct Readiness(AsyncFd<OwnedFd>);
 
 impl Receiver {
     /// Registers the handle with the current runtime. Panics outside one that has I/O enabled.
     pub fn new(receiver: super::Receiver) -> io::Result<Self> {
-        Ok(Self { bell: Bell::new(&receiver)?, receiver })
+        Ok(Self { readiness: Readiness::new(&receiver)?, receiver })
     }
 
     /// Waits for the next event. There is none once the stream is closed.
@@ -49,7 +49,7 @@ impl Receiver {
     /// whose task was woken too late comes as a loss, and cancelling this loses nothing. One that is
     /// held past its time, across an `await` or not, is followed by [`Event::Late`].
     pub async fn recv(&mut self) -> Option<Event<'_>> {
-        let item = self.bell.until(|| self.receiver.pop()).await?;
+        let item = self.readiness.until(|| self.receiver.pop()).await?;
         Some(self.receiver.hand_over(item))
     }
 }
@@ -57,7 +57,7 @@ impl Receiver {
 impl Sender {
     /// Registers the handle with the current runtime. Panics outside one that has I/O enabled.
     pub fn new(sender: super::Sender) -> io::Result<Self> {
-        Ok(Self { bell: Bell::new(&sender)?, sender })
+        Ok(Self { readiness: Readiness::new(&sender)?, sender })
     }
 
     /// Sends a message. This never has to wait.
@@ -65,30 +65,30 @@ impl Sender {
         self.sender.send(message)
     }
 
-    /// Waits until there is an epoch, and so messages can be sent. It takes no notice away.
+    /// Waits until there is an epoch, and so messages can be sent. It takes no connection event away.
     pub async fn wait_for_epoch(&mut self) -> Result<Epoch, SendError> {
         let epoch = || match self.sender.wait_for_epoch(Duration::ZERO) {
             Ok(epoch) => Ok(epoch),
             Err(SendError::NoEpoch) => Err(RecvError::Empty),
             Err(_) => Err(RecvError::Closed),
         };
-        self.bell.until(epoch).await.ok_or(SendError::Closed)
+        self.readiness.until(epoch).await.ok_or(SendError::Closed)
     }
 
-    /// Waits for the next notice. There is none once the stream is closed. Cancelling this loses
+    /// Waits for the next connection event. There is none once the stream is closed. Cancelling this loses
     /// nothing.
     pub async fn notice(&mut self) -> Option<ConnectionEvent> {
-        self.bell.until(|| self.sender.notices.pop_notice()).await
+        self.readiness.until(|| self.sender.events.pop_connection_event()).await
     }
 }
 
-impl Bell {
+impl Readiness {
     #[allow(deprecated, reason = "it is unsound only for a descriptor that it does not own")]
     fn new(handle: &impl AsFd) -> io::Result<Self> {
         AsyncFd::with_interest(handle.as_fd().try_clone_to_owned()?, Interest::READABLE).map(Self)
     }
 
-    /// Tries now and after each ring, until there is something or the stream or the runtime ends.
+    /// Tries now and after each wake_application, until there is something or the stream or the runtime ends.
     async fn until<T>(&self, mut attempt: impl FnMut() -> Result<T, RecvError>) -> Option<T> {
         // A stream that always has something must not starve the runtime's other tasks.
         coop::consume_budget().await;
@@ -109,7 +109,7 @@ mod tests {
     use hawser_proto::{Seq, Time, TimeDelta};
 
     use super::*;
-    use crate::endpoint::receiver::tests::post;
+    use crate::endpoint::receiver::tests::push;
     use crate::now;
     use crate::runtime::MessageSource;
     use crate::runtime::backlog::only;
@@ -130,13 +130,13 @@ mod tests {
             let mut waiting = pin!(receiver.recv());
             assert!(is_pending(waiting.as_mut()));
             let soon = now() + TimeDelta::from_millis(50);
-            post(&mut sink, 0, soon);
+            push(&mut sink, 0, soon);
             block_until(soon);
             assert!(matches!(waiting.await, Some(Event::Lost(range)) if range == only(Seq(0))));
         }
 
         let soon = now() + TimeDelta::from_millis(500);
-        post(&mut sink, 1, soon);
+        push(&mut sink, 1, soon);
         let held = receiver.recv().await;
         assert!(matches!(held, Some(Event::Message(_))));
         tokio::time::sleep((soon - now()).into()).await;
@@ -150,19 +150,19 @@ mod tests {
     async fn an_epoch_is_seen_behind_notices_that_nobody_has_read() {
         let (sender, mut source) = crate::Sender::new().unwrap();
         let mut sender = Sender::new(sender).unwrap();
-        let notices = [ConnectionEvent::LinkDown, ConnectionEvent::NewEpoch(Epoch(7))];
+        let events = [ConnectionEvent::LinkDown, ConnectionEvent::NewEpoch(Epoch(7))];
         let notify = async {
-            for notice in notices {
+            for event in events {
                 tokio::time::sleep(Duration::from_millis(10)).await;
-                source.notify(notice);
+                source.notify(event);
             }
         };
         let waiting = tokio::time::timeout(Duration::from_secs(30), sender.wait_for_epoch());
         let began = now();
         assert_eq!(tokio::join!(waiting, notify).0, Ok(Ok(Epoch(7))));
         assert!(now() - began < TimeDelta::from_secs(30), "only the timer woke it");
-        for notice in notices {
-            assert_eq!(sender.notice().await, Some(notice));
+        for event in events {
+            assert_eq!(sender.notice().await, Some(event));
         }
     }
 }

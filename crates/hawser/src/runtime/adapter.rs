@@ -23,6 +23,9 @@ pub trait MessageSource: AsFd + Send {
     /// receive buffer, for sources that read a socket.
     fn feed(&mut self, sender: &mut Sender, inbox: &mut Inbox);
 
+    /// Says that every waiting message arrived after `time`. It may be called before `feed`.
+    fn was_empty_at(&mut self, _time: Time) {}
+
     /// Takes a connection event. Each one arrives here before the next call of `feed`.
     fn notify(&mut self, event: ConnectionEvent);
 

@@ -90,17 +90,17 @@ impl Backlog {
         let mut dropped = 0;
         if record.event.begins_epoch() {
             if let Some(start) =
-                overflow.into_iter().find(|&place| self.0[place].event.begins_epoch())
+                overflow.into_iter().find(|&index| self.0[index].event.begins_epoch())
             {
                 dropped = self.0.drain(start..).map(|record| record.event.records()).sum();
             }
-        } else if let Some(place) = overflow.into_iter().find(|&place| {
-            self.0[place].epoch == record.epoch && self.0[place].event.is_same_kind(&record.event)
+        } else if let Some(index) = overflow.into_iter().find(|&index| {
+            self.0[index].epoch == record.epoch && self.0[index].event.is_same_kind(&record.event)
         }) {
-            if self.0[place].event.merge(&record.event) {
+            if self.0[index].event.merge(&record.event) {
                 return 0;
             }
-            self.0.remove(place);
+            self.0.remove(index);
             dropped = 1;
         }
         self.0.push_back(record);
@@ -125,7 +125,7 @@ impl StreamEvent {
     }
 
     /// Extends this to cover `next` too. Returns false if one record cannot express both.
-    fn merge(&mut self, next: &Self) -> bool {
+    pub fn merge(&mut self, next: &Self) -> bool {
         match (self, next) {
             (Self::Lost { among, count }, Self::Lost { among: more, count: added }) => {
                 among.end = more.end;

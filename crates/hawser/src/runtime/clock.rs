@@ -1,6 +1,7 @@
 //! Time and randomness, which the protocol takes as arguments.
 
 use std::io;
+use std::sync::LazyLock;
 
 use hawser_proto::{Time, TimeDelta, WallOffset};
 
@@ -14,6 +15,14 @@ pub fn entropy() -> io::Result<[u8; 32]> {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).map_err(|error| io::Error::other(error.to_string()))?;
     Ok(bytes)
+}
+
+/// What a stream with `same_host` gives the protocol in place of the wall clock's offset. Ends on one
+/// kernel agree on it exactly. Ends on two disagree by years, so the receiver drops the claim at its
+/// first samples, before the claim can let a late message through.
+pub(super) fn boot_offset() -> Option<WallOffset> {
+    static OFFSET: LazyLock<Option<i64>> = LazyLock::new(hawser_io::boot_offset);
+    OFFSET.map(WallOffset)
 }
 
 /// A timer for periodic work.

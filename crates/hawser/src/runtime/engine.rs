@@ -13,16 +13,16 @@ use super::pool::{OnPanic, WorkerHandle, WorkerPool, owner};
 use super::stream::{Key, key};
 use super::worker::Worker;
 use crate::Error;
-use crate::config::StreamSettings;
+use crate::config::{StreamSettings, check_threads};
 use crate::stats::EndpointSnapshot;
 
-/// Unless the operator says, there is a thread for each so many streams. Fewer and busier threads
+/// By default there is one thread for this many streams. Fewer and busier threads
 /// would cost less for each packet, but take longer turns.
 const STREAMS_PER_THREAD: usize = 8;
 /// Packets wait while a worker copies counters, so it copies those of only so many streams at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
-/// Or of more, if its turns take this long for each, which is some twenty times the copying. An
-/// overloaded endpoint would otherwise answer too slowly just when its figures are wanted.
+/// A worker with long turns copies one stream for each such part of a turn, if that is more. An
+/// overloaded endpoint would otherwise answer too slowly. The copying takes a twentieth of this.
 const TURN_FOR_EACH_SNAPSHOT: TimeDelta = TimeDelta::from_micros(40);
 
 /// Running streams. Dropping it closes them.
@@ -48,12 +48,14 @@ impl Engine {
         streams: Vec<(StreamSettings, Adapter)>,
         on_panic: OnPanic,
     ) -> Result<Self, Error> {
+        check_threads(threads)?;
         let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let wanted = streams.len().div_ceil(STREAMS_PER_THREAD);
         let threads = threads.map_or_else(|| wanted.clamp(1, cores()), NonZeroUsize::get);
         let mut workers = (0..threads).map(|_| Worker::new()).collect::<Result<Vec<_>, _>>()?;
         let mut running = HashMap::new();
         for (settings, adapter) in streams {
+            settings.validate()?;
             if running.insert(settings.name.clone(), settings.clone()).is_some() {
                 return Err(Error::Duplicate(settings.name));
             }
@@ -67,6 +69,7 @@ impl Engine {
 
     /// Starts one more stream, without disturbing the others.
     pub fn add(&self, settings: StreamSettings, adapter: Adapter) -> Result<(), Error> {
+        settings.validate()?;
         let mut running = self.control.streams.lock();
         if running.contains_key(&settings.name) {
             return Err(Error::Duplicate(settings.name));
@@ -124,7 +127,7 @@ impl EndpointControl {
         self.workers.iter().try_for_each(WorkerHandle::ping)
     }
 
-    /// Closes, all at once, the streams that are not to be kept, and says how many they were.
+    /// Closes every stream for which `keep` is false, all at once, and returns their number.
     pub fn retain(&self, keep: impl Fn(&StreamSettings) -> bool) -> usize {
         let mut streams = self.streams.lock();
         let keys: Vec<_> = streams.extract_if(|_, it| !keep(it)).map(|(_, it)| key(&it)).collect();
@@ -143,8 +146,8 @@ impl EndpointControl {
         // Receivers go last, so that one whose sender is here too hears how its epoch ended.
         for role in [Role::Sender, Role::Receiver] {
             let (guard, all_gone) = mpsc::channel();
-            for (place, worker) in self.workers.iter().enumerate() {
-                let here = |key: &Key| key.1 == role && owner(key.0, self.workers.len()) == place;
+            for (index, worker) in self.workers.iter().enumerate() {
+                let here = |key: &Key| key.1 == role && owner(key.0, self.workers.len()) == index;
                 let keys: Vec<_> = keys.iter().copied().filter(here).collect();
                 let guard = guard.clone();
                 // A worker that has stopped has no streams left to close.

@@ -13,14 +13,14 @@ impl EndpointControl {
     pub fn reroute(&self, stream: &str, path: &str, route: Route) -> Result<(), Error> {
         let mut streams = self.streams.lock();
         let running = streams.get_mut(stream).ok_or_else(|| Error::NoStream(stream.to_owned()))?;
-        let place = running.sockets.iter().position(|socket| socket.name == path);
-        let place = place.ok_or_else(|| Error::NoPath(path.to_owned()))?;
+        let index = running.sockets.iter().position(|socket| socket.name == path);
+        let index = index.ok_or_else(|| Error::NoPath(path.to_owned()))?;
         let mut new = running.clone();
-        new.config.paths[place].route = route;
+        new.config.paths[index].route = route;
         self.change_paths(running, &new)
     }
 
-    /// Gives each running stream the routes, passes and bindings of its namesake among `wanted`, if
+    /// Gives each running stream the routes, passes and bindings of the stream of its name in `wanted`, if
     /// they differ in nothing else, and says how many changed. Every epoch is kept.
     ///
     /// A program that links the library follows the DNS, or takes up new passes, by calling this
@@ -45,12 +45,13 @@ impl EndpointControl {
         running: &mut StreamSettings,
         new: &StreamSettings,
     ) -> Result<(), Error> {
-        for (place, (socket, path)) in new.sockets.iter().zip(&new.config.paths).enumerate() {
-            if (socket, path) != (&running.sockets[place], &running.config.paths[place]) {
+        new.validate()?;
+        for (index, (socket, path)) in new.sockets.iter().zip(&new.config.paths).enumerate() {
+            if (socket, path) != (&running.sockets[index], &running.config.paths[index]) {
                 let copy = new.clone();
-                self.worker(key(new)).call(move |worker| worker.reroute(&copy, place))??;
-                running.sockets[place] = socket.clone();
-                running.config.paths[place] = path.clone();
+                self.worker(key(new)).call(move |worker| worker.reroute(&copy, index))??;
+                running.sockets[index] = socket.clone();
+                running.config.paths[index] = path.clone();
             }
         }
         Ok(())

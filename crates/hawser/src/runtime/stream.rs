@@ -8,13 +8,13 @@ use std::sync::mpsc;
 
 use hawser_io::Inbox;
 use hawser_proto::{DropReason, Receiver, Role, Route, Sender, StreamId, Time, WallOffset};
+use tracing::span::EnteredSpan;
 
 use super::adapter::{Adapter, Deliveries, EventSink, MessageSource};
-use super::clock::entropy;
-use super::clock::now;
+use super::clock::{boot_offset, entropy, now};
 use super::sockets::Sockets;
 use crate::config::StreamSettings;
-use crate::stats::{ProtocolStats, StreamSnapshot};
+use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
 
 /// Identifies one end of a stream. Every datagram carries the key of the end that it is for.
 pub(super) type Key = (StreamId, Role);
@@ -38,6 +38,8 @@ pub(super) struct Stream {
     paths: Vec<String>,
     /// When each path's pass expires, if it has one.
     expiries: Vec<Option<u64>>,
+    same_host: bool,
+    clock: ClockSettings,
     opened: Time,
     closing: Option<CloseGuard>,
 }
@@ -68,6 +70,8 @@ impl Stream {
             name: settings.name.clone(),
             paths: settings.sockets.iter().map(|socket| socket.name.clone()).collect(),
             expiries: settings.config.paths.iter().map(|path| expiry(&path.route)).collect(),
+            same_host: settings.same_host,
+            clock: ClockSettings::of(&settings.config),
             opened: now(),
             closing: None,
         })
@@ -87,14 +91,23 @@ impl Stream {
         from: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
+        let _span = self.enter_span();
         match &mut self.end {
             End::Sending(sender, _) => sender.handle_datagram(now, from, datagram),
             End::Receiving(receiver, _) => receiver.handle_datagram(now, from, datagram),
         }
     }
 
+    /// See [`MessageSource::was_empty_at`].
+    pub fn source_was_empty_at(&mut self, time: Time) {
+        if let End::Sending(_, source) = &mut self.end {
+            source.was_empty_at(time);
+        }
+    }
+
     /// Takes the application's messages.
     pub fn feed(&mut self, inbox: &mut Inbox) {
+        let _span = self.enter_span();
         if let End::Sending(sender, source) = &mut self.end {
             // A datagram of this very turn may have changed the epoch.
             forward_events(sender, &mut **source);
@@ -105,6 +118,7 @@ impl Stream {
     /// Moves out all that the protocol has for the paths and for the application, and returns when
     /// it next wants to be served.
     pub fn serve(&mut self, sockets: &mut Sockets, batch: &mut Deliveries) -> Time {
+        let _span = self.enter_span();
         match &mut self.end {
             End::Sending(sender, source) => {
                 sockets.load(&self.sockets, |outbox| sender.poll_transmit(now(), outbox));
@@ -122,7 +136,7 @@ impl Stream {
         }
     }
 
-    /// Does the application's chores, and returns whether there is anything to feed.
+    /// Does the adapter's periodic work, and returns whether there is anything to feed.
     pub fn maintain(&mut self, batch: &mut Deliveries) -> bool {
         match &mut self.end {
             End::Sending(_, source) => source.maintain(),
@@ -134,6 +148,10 @@ impl Stream {
     }
 
     pub fn set_wall_offset(&mut self, offset: WallOffset) {
+        // With no offset at all, the protocol does not use the claim.
+        let Some(offset) = (if self.same_host { boot_offset() } else { Some(offset) }) else {
+            return;
+        };
         match &mut self.end {
             End::Sending(sender, _) => sender.set_wall_offset(offset),
             End::Receiving(receiver, _) => receiver.set_wall_offset(offset),
@@ -141,6 +159,8 @@ impl Stream {
     }
 
     pub fn reroute(&mut self, path: usize, route: Route) {
+        let _span = self.enter_span();
+        tracing::debug!(path = self.paths[path], "rerouted");
         self.expiries[path] = expiry(&route);
         match &mut self.end {
             End::Sending(sender, _) => sender.set_route(now(), path, route),
@@ -150,6 +170,8 @@ impl Stream {
 
     /// Starts to close. What the application has sent by now still goes.
     pub fn close(&mut self, guard: CloseGuard, inbox: &mut Inbox) {
+        let _span = self.enter_span();
+        tracing::debug!("closing");
         self.closing = Some(guard);
         if let End::Sending(sender, source) = &mut self.end {
             forward_events(sender, &mut **source);
@@ -167,6 +189,11 @@ impl Stream {
             }
     }
 
+    /// Names this stream in the protocol's trace events. With tracing off, it costs one comparison.
+    fn enter_span(&self) -> EnteredSpan {
+        tracing::debug_span!(target: "hawser::span", "stream", name = self.name).entered()
+    }
+
     pub fn snapshot(&self) -> StreamSnapshot {
         let (protocol, handover) = match &self.end {
             End::Sending(sender, source) => {
@@ -178,7 +205,16 @@ impl Stream {
         };
         let (name, paths) = (self.name.clone(), self.paths.clone());
         let (opened, passes_expire) = (self.opened, self.expiries.iter().flatten().copied().min());
-        StreamSnapshot { name, id: self.key.0, opened, passes_expire, paths, protocol, handover }
+        StreamSnapshot {
+            name,
+            id: self.key.0,
+            opened,
+            passes_expire,
+            paths,
+            clock: self.clock,
+            protocol,
+            handover,
+        }
     }
 }
 
@@ -190,7 +226,7 @@ fn expiry(route: &Route) -> Option<u64> {
 }
 
 fn forward_events(sender: &mut Sender, source: &mut dyn MessageSource) {
-    while let Some(notice) = sender.poll_event() {
-        source.notify(notice);
+    while let Some(event) = sender.poll_event() {
+        source.notify(event);
     }
 }

@@ -70,6 +70,9 @@ impl Work for Worker {
         }
         for &token in ready {
             if let PollKey::Source(slot) = token.into() {
+                if let Some(time) = self.poller.empty_at(token) {
+                    self.streams.slots[slot].source_was_empty_at(Time::from_nanos(time));
+                }
                 self.streams.slots[slot].feed(&mut self.inbox);
                 // At once, while its window is in the cache.
                 self.serve(slot);

@@ -170,6 +170,7 @@ impl Received {
             }
             Body::Late(range) => return self.missed += range.end.0 - range.start.0,
             Body::LinkDown | Body::LinkUp => return,
+            other => panic!("unexpected: {other:?}"),
         };
         self.require(self.epochs.last() == Some(&epoch), "not of the live epoch");
         self.require(numbers.start == self.next, "a number was skipped or repeated");

@@ -4,10 +4,15 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixStream};
 use std::process::Command;
+use std::{fs, thread};
 
 use hawser_daemon::monitor::Target;
 use hawser_testkit::{TIMEOUT, reserve_ports};
+use rustix::process::Uid;
+use rustix::thread::set_thread_res_uid;
 
 use super::{GUIDE, endpoint_status, eventually, metric_names, output, traffic};
 use crate::fixture::Fixture;
@@ -136,4 +141,24 @@ fn the_network_can_neither_drain_a_relay_nor_hold_its_door() {
         assert_eq!(idler.read(&mut [0]).unwrap(), 0);
     }
     assert_eq!(eventually("it answers again", || target.get("/ready").ok()), "ok\n");
+}
+
+#[test]
+fn idle_connections_keep_out_neither_a_health_check_nor_the_operator() {
+    let quickstart = Quickstart::new();
+    let relay = quickstart.start_relay("fibre");
+    let sockets = fs::read_to_string("/proc/thread-self/net/unix").unwrap();
+    let prefix = format!("hawser/{}-", relay.pid());
+    let name = sockets.split(['@', '\n']).find(|name| name.starts_with(&prefix)).unwrap();
+    let local = net::SocketAddr::from_abstract_name(name).unwrap();
+    let connect = || {
+        // Only root can become another user. Anybody else tests with connections of their own.
+        set_thread_res_uid(None, Uid::from_raw(65_534), None).ok();
+        let tcp = || TcpStream::connect(quickstart.address(FIBRE)).unwrap();
+        [(); 100].map(|()| (tcp(), UnixStream::connect_addr(&local).unwrap()))
+    };
+    let _idle = thread::scope(|scope| scope.spawn(connect).join().unwrap());
+
+    assert_eq!(quickstart.target(FIBRE).get("/health").unwrap(), "ok\n");
+    quickstart.fixture.run(&format!("drain {}", quickstart.address(FIBRE)));
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use hawser_io::{Options, Socket};
-use hawser_proto::{ConnectionEvent, Epoch, Event, StreamId};
+use hawser_proto::{ConnectionEvent, Epoch, Event, StreamId, Time, TimeDelta};
 
 use super::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
 use crate::log::StreamLog;
@@ -22,15 +22,20 @@ use hawser::stats::Handover;
 /// Once this many bytes are waiting they are sent. It keeps the time from the receiver's check to
 /// the hand-over well within the receiver's margin.
 const FLUSH_BYTES: usize = 32 << 10;
+/// The longest gap between ICMP errors while a port stays closed. Linux sends one a second to
+/// another host (`net.ipv4.icmp_ratelimit`).
+const ICMP_INTERVAL: TimeDelta = TimeDelta::from_secs(2);
 
 pub(super) struct Egress {
     stream: StreamId,
     gateway: GatewaySettings,
     socket: Socket,
     log: StreamLog,
-    /// The frames, other than messages, that must go before the next message can.
-    owed: Backlog,
+    /// Frames that report events. They must be sent before the next message.
+    pending: Backlog,
     counts: Handover,
+    /// When the kernel last said that nothing listens at the gateway.
+    unreachable_at: Time,
 }
 
 impl Egress {
@@ -43,31 +48,45 @@ impl Egress {
         };
         let options = Options { buffer: 256 << 10, ..Options::default() };
         let socket = Socket::bind((from, 0).into(), &options)?;
-        let (owed, counts) = Default::default();
-        Ok(Self { stream, gateway, socket, log, owed, counts })
+        socket.watch_for_closed_ports()?;
+        let (pending, counts, unreachable_at) = Default::default();
+        Ok(Self { stream, gateway, socket, log, pending, counts, unreachable_at })
     }
 
     fn report(&mut self, event: StreamEvent) {
-        let report = self.log.write(event);
+        let record = self.log.write(event);
         if self.gateway.framed {
-            self.owed.push(report);
+            self.pending.push(record);
         }
     }
 
-    /// Sends the frames that are owed, and returns whether they all went.
-    fn pay(&mut self) -> bool {
+    /// Sends the pending frames, and returns whether the kernel took them all.
+    fn send_pending(&mut self) -> bool {
         let mut bytes = Vec::new();
-        while let Some(report) = self.owed.front() {
-            if let Some(body) = body(&report.event) {
+        while let Some(record) = self.pending.front() {
+            if let Some(body) = body(&record.event) {
                 bytes.clear();
-                self.write_frame(report.epoch, body, &mut bytes);
+                self.write_frame(record.epoch, body, &mut bytes);
                 if self.socket.send([(self.gateway.address, &bytes[..])]) > 0 {
                     return false;
                 }
+                // So that this frame's error is not counted against the next messages.
+                self.socket.take_port_unreachable();
             }
-            self.owed.pop();
+            self.pending.pop();
         }
         true
+    }
+
+    /// Counts the `sent` messages of a batch as unreachable if nothing listens. They are not reported
+    /// as numbered losses: an ICMP error names no message, so some of them may have been delivered.
+    fn check_listener(&mut self, now: Time, sent: usize) {
+        if self.socket.take_port_unreachable() {
+            self.counts.unreachable += sent as u64;
+            (self.counts.no_listener, self.unreachable_at) = (true, now);
+        } else if sent > 0 && now - self.unreachable_at > ICMP_INTERVAL {
+            self.counts.no_listener = false;
+        }
     }
 
     fn write_frame(&self, epoch: Epoch, body: Body<'_>, out: &mut Vec<u8>) {
@@ -101,23 +120,25 @@ impl EventSink for Egress {
                 return;
             }
             Event::Lost(range) => StreamEvent::lost(range),
-            Event::Connection(notice) => StreamEvent::Connection(notice),
+            Event::Connection(event) => StreamEvent::Connection(event),
         };
-        // The messages before it go first, and so does any event of them.
+        // Earlier messages go first, and so does any report that they were late or lost.
         self.flush(batch);
         self.report(event);
     }
 
     fn flush(&mut self, batch: &mut Deliveries) {
-        let paid = self.pay();
+        self.log.poll();
+        let caught_up = self.send_pending();
         if batch.is_empty() {
             return;
         }
         let datagrams = || batch.iter().map(|(_, bytes)| (self.gateway.address, bytes));
-        let sent = if paid { self.socket.send_until_refused(datagrams()) } else { 0 };
+        let sent = if caught_up { self.socket.send_until_refused(datagrams()) } else { 0 };
         let handed_over = now();
-        for (place, ((seq, valid_until), _)) in batch.iter().enumerate() {
-            if place >= sent {
+        self.check_listener(handed_over, sent);
+        for (index, ((seq, valid_until), _)) in batch.iter().enumerate() {
+            if index >= sent {
                 self.counts.lost += 1;
                 self.report(StreamEvent::lost(only(seq)));
             } else if handed_over > valid_until {
@@ -126,7 +147,7 @@ impl EventSink for Egress {
             }
         }
         batch.clear();
-        self.pay();
+        self.send_pending();
     }
 
     fn counts(&self) -> Handover {
@@ -137,7 +158,7 @@ impl EventSink for Egress {
 /// The frame for this event, if it has one.
 fn body(event: &StreamEvent) -> Option<Body<'static>> {
     Some(match *event {
-        // No message goes while frames are owed, so their ranges have no gaps.
+        // No message goes while frames are pending, so their ranges have no gaps.
         StreamEvent::Lost { ref among, .. } => Body::Lost(among.clone()),
         StreamEvent::Late(ref range) => Body::Late(range.clone()),
         StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) => Body::NewEpoch,
@@ -159,29 +180,29 @@ mod tests {
     use std::net::UdpSocket;
     use std::time::Duration;
 
-    use hawser_proto::{Seq, Time, TimeDelta};
+    use hawser_proto::Seq;
 
     use super::*;
-    use crate::log::Log;
+    use crate::log::{Log, Losses};
 
-    struct Bench {
+    struct Fixture {
         application: UdpSocket,
         egress: Egress,
         batch: Deliveries,
     }
 
-    impl Bench {
+    impl Fixture {
         fn new() -> Self {
             let application = UdpSocket::bind(hawser_testkit::reserve_address()).unwrap();
             application.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
             let gateway =
                 GatewaySettings { address: application.local_addr().unwrap(), framed: true };
-            let log = Log::new().0.stream("crane", Vec::new());
+            let log = StreamLog::new(&Log::new().0.logger, "crane", Vec::new(), Losses::Exact);
             let egress = Egress::open(StreamId(1), gateway, log).unwrap();
-            let mut bench = Self { application, egress, batch: Deliveries::default() };
-            bench.begin(Epoch(5));
-            bench.expect(Epoch(5), [Body::NewEpoch]);
-            bench
+            let mut fixture = Self { application, egress, batch: Deliveries::default() };
+            fixture.begin(Epoch(5));
+            fixture.expect(Epoch(5), [Body::NewEpoch]);
+            fixture
         }
 
         fn begin(&mut self, epoch: Epoch) {
@@ -213,29 +234,30 @@ mod tests {
 
     #[test]
     fn a_message_that_ran_out_during_the_hand_over_is_reported_late_within_its_epoch() {
-        let mut bench = Bench::new();
-        let (stale, fresh) = (bench.deliver(0, b"old", now()), bench.deliver(1, b"new", far_off()));
-        bench.begin(Epoch(6));
-        bench.expect(Epoch(5), [stale, fresh, Body::Late(only(Seq(0)))]);
-        bench.expect(Epoch(6), [Body::NewEpoch]);
+        let mut fixture = Fixture::new();
+        let (stale, fresh) =
+            (fixture.deliver(0, b"old", now()), fixture.deliver(1, b"new", far_off()));
+        fixture.begin(Epoch(6));
+        fixture.expect(Epoch(5), [stale, fresh, Body::Late(only(Seq(0)))]);
+        fixture.expect(Epoch(6), [Body::NewEpoch]);
     }
 
     #[test]
     fn what_cannot_be_handed_over_is_a_loss_in_its_place() {
-        let mut bench = Bench::new();
-        let first = bench.deliver(0, b"first", far_off());
-        bench.deliver(1, &[0; MAX_DATAGRAM], far_off());
-        bench.expect(Epoch(5), [first, Body::Lost(only(Seq(1)))]);
+        let mut fixture = Fixture::new();
+        let first = fixture.deliver(0, b"first", far_off());
+        fixture.deliver(1, &[0; MAX_DATAGRAM], far_off());
+        fixture.expect(Epoch(5), [first, Body::Lost(only(Seq(1)))]);
 
         let unreachable = "[::1]:9".parse().unwrap();
-        let address = std::mem::replace(&mut bench.egress.gateway.address, unreachable);
+        let address = std::mem::replace(&mut fixture.egress.gateway.address, unreachable);
         for seq in 2..5 {
-            bench.deliver(seq, b"refused", far_off());
-            bench.expect(Epoch(5), []);
+            fixture.deliver(seq, b"refused", far_off());
+            fixture.expect(Epoch(5), []);
         }
-        bench.egress.gateway.address = address;
-        let last = bench.deliver(5, b"last", far_off());
-        bench.expect(Epoch(5), [Body::Lost(Seq(2)..Seq(5)), last]);
-        assert_eq!(bench.egress.counts(), Handover { refused: 0, lost: 4, late: 0 });
+        fixture.egress.gateway.address = address;
+        let last = fixture.deliver(5, b"last", far_off());
+        fixture.expect(Epoch(5), [Body::Lost(Seq(2)..Seq(5)), last]);
+        assert_eq!(fixture.egress.counts(), Handover { lost: 4, late: 0, ..Handover::default() });
     }
 }

@@ -56,6 +56,7 @@ pub struct Frame<'a> {
 
 /// What a frame says. Within an epoch, messages and losses cover every number once, ascending.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub enum Body<'a> {
     /// A message, intact.
     Message {
@@ -87,6 +88,7 @@ pub enum Body<'a> {
 
 /// Why a datagram is not a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum BadFrame {
     /// It is shorter than a header.
     #[error("shorter than a frame's header; is the gateway set to `framed = true`?")]

@@ -1,7 +1,7 @@
 //! From the application's datagrams to a sender.
 //!
-//! A message's deadline runs from when the kernel got it, so time spent in the socket counts. What
-//! the socket had no room for gets its numbers all the same, in its place, and so is reported lost.
+//! A message's deadline runs from when the kernel got it, so time spent in the socket counts.
+//! Datagrams that overflow the socket are numbered in their order too, and so are reported lost.
 
 use std::io;
 use std::net::SocketAddr;
@@ -15,7 +15,7 @@ use hawser::runtime::MessageSource;
 use hawser::runtime::backlog::StreamEvent;
 use hawser::stats::Handover;
 
-/// The most batches that one turn takes, so that a hasty application cannot starve the others.
+/// The most batches that one turn takes, so that a fast application cannot starve the others.
 const BATCHES: usize = 8;
 
 pub(super) struct Ingress {
@@ -83,13 +83,18 @@ impl MessageSource for Ingress {
         }
     }
 
-    fn notify(&mut self, notice: ConnectionEvent) {
+    fn was_empty_at(&mut self, time: Time) {
+        self.socket.was_empty_at(time.as_nanos());
+    }
+
+    fn notify(&mut self, event: ConnectionEvent) {
         self.log_refusals();
-        self.log.write(StreamEvent::Connection(notice));
+        self.log.write(StreamEvent::Connection(event));
     }
 
     fn maintain(&mut self) -> bool {
         self.log_refusals();
+        self.log.poll();
         std::mem::take(&mut self.unaudited) && self.socket.audit_drops().unwrap_or(false)
     }
 

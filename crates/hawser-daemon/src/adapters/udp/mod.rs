@@ -1,19 +1,19 @@
-//! The endpoint for applications that speak UDP: datagrams go in at a local port and come out at
-//! the far end, and all else is told in JSON lines.
+//! The UDP gateway. An application sends datagrams to a local port, and they come out of a UDP
+//! socket at the other end. Losses and connection events go to the log and, if asked, into
+//! [frames](frame).
 
 mod egress;
 pub mod frame;
 mod ingress;
 mod reload;
 
-use std::io::Write;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
 use hawser_proto::Role;
 
-use crate::log::{Event, Log};
-use crate::monitor::{Monitor, Post, Subject};
+use crate::log::{Event, Log, Logger, Losses, Output, StreamLog};
+use crate::monitor::{Listener, Monitor};
 use egress::Egress;
 use hawser::config::{EndpointSettings, StreamSettings};
 use hawser::runtime::pool::OnPanic;
@@ -37,13 +37,10 @@ pub struct Gateway {
 impl Gateway {
     /// Opens the sockets and starts every stream. Each [line](crate::log::Line) goes to `out`
     /// from a thread of its own, starting with a `ready` for each stream.
-    pub fn start(
-        settings: EndpointSettings,
-        out: impl Write + Send + 'static,
-    ) -> Result<Self, Error> {
+    pub fn start(settings: EndpointSettings, out: impl Into<Output>) -> Result<Self, Error> {
         // If this fails and it matters, opening a socket will say so.
         hawser_io::raise_file_limit().ok();
-        let post = Post::take(settings.metrics)?;
+        let listener = Listener::bind(settings.metrics)?;
         let (log, writer) = Log::new();
         let (mut streams, mut ready) = (Vec::new(), Vec::new());
         for stream in settings.streams {
@@ -51,11 +48,13 @@ impl Gateway {
             ready.push((stream.name.clone(), address));
             streams.push((stream, adapter));
         }
-        // These go first, but are written only once all is well and the writer has started.
-        ready.into_iter().for_each(|(name, address)| log.ready(&name, address));
+        // These lines come first, but are not written unless everything below succeeds.
+        for (name, address) in ready {
+            log.logger.write(Some(&name), Event::Ready { address });
+        }
         let engine = Engine::start(settings.threads, streams, OnPanic::Abort)?;
-        let monitor = post.watch(Subject::Endpoint(engine.control.clone()))?;
-        writer.start(out)?;
+        let monitor = listener.serve_endpoint(engine.control.clone())?;
+        writer.start(out.into())?;
         let (threads, metrics) = (settings.threads, settings.metrics);
         Ok(Self { engine, log, threads, metrics, _monitor: monitor })
     }
@@ -64,13 +63,13 @@ impl Gateway {
     pub fn add(&self, stream: StreamSettings) -> Result<(), Error> {
         let (name, (adapter, address)) = (stream.name.clone(), open(&stream, &self.log)?);
         self.engine.add(stream, adapter)?;
-        self.log.ready(&name, address);
+        self.log.logger.write(Some(&name), Event::Ready { address });
         Ok(())
     }
 
-    /// Writes a line about the whole process among those of the streams.
-    pub fn announce(&self, event: Event) {
-        self.log.line(None, event);
+    /// A handle for adding lines to its log.
+    pub fn logger(&self) -> Logger {
+        self.log.logger.clone()
     }
 
     /// A handle for watching and changing the streams.
@@ -86,8 +85,9 @@ impl Gateway {
 /// Opens the application's side of a stream, and returns it with its address.
 fn open(stream: &StreamSettings, log: &Log) -> Result<(Adapter, SocketAddr), Error> {
     let gateway = stream.gateway.ok_or_else(|| Error::NoGateway(stream.name.clone()))?;
-    let log =
-        log.stream(&stream.name, stream.sockets.iter().map(|path| path.name.clone()).collect());
+    let paths = stream.sockets.iter().map(|path| path.name.clone()).collect();
+    let losses = if gateway.framed { Losses::Summarised } else { Losses::Exact };
+    let log = StreamLog::new(&log.logger, &stream.name, paths, losses);
     let opened = match stream.role {
         Role::Sender => Ingress::bind(gateway.address, log).map(|ingress| {
             let address = ingress.address();

@@ -22,9 +22,9 @@ impl Gateway {
             return Err(Error::NeedsRestart("metrics"));
         }
         let old = self.engine.control.running();
-        rehearse(&old, &settings.streams)?;
+        try_sockets(&old, &settings.streams)?;
         self.change_to(&settings.streams).inspect_err(|_| {
-            // What the rehearsal could not foresee, such as the last descriptor. If going back fails
+            // What the trial could not foresee, such as the last descriptor. If going back fails
             // too, the first error is still the one to mend.
             self.change_to(&Vec::from_iter(old.into_values())).ok();
         })
@@ -48,7 +48,10 @@ impl Gateway {
 
 /// Opens and closes each socket that is new, so that a port that is taken or an interface that is
 /// misspelt is found before any stream has been touched.
-fn rehearse(old: &HashMap<String, StreamSettings>, wanted: &[StreamSettings]) -> Result<(), Error> {
+fn try_sockets(
+    old: &HashMap<String, StreamSettings>,
+    wanted: &[StreamSettings],
+) -> Result<(), Error> {
     let listening = old.values().flat_map(|stream| &stream.sockets).map(|socket| socket.bind);
     let ours = listening.chain(old.values().filter_map(ingress));
     let ours: HashSet<_> = ours.map(|address| address.port()).collect();
@@ -59,6 +62,7 @@ fn rehearse(old: &HashMap<String, StreamSettings>, wanted: &[StreamSettings]) ->
     };
     let mut tried: HashSet<_> = old.values().flat_map(|stream| &stream.sockets).collect();
     for stream in wanted.iter().filter(|&stream| old.get(&stream.name) != Some(stream)) {
+        stream.validate()?;
         stream.gateway.ok_or_else(|| Error::NoGateway(stream.name.clone()))?;
         if let Some(address) = ingress(stream) {
             UdpSocket::bind(trial(address)).map_err(|cause| cannot_open(stream, address, cause))?;

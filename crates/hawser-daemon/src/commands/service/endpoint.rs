@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use crate::adapters::udp::Gateway;
 use crate::log::Changes;
-use crate::log::Event;
+use crate::log::{Event, Logger, Output, trace};
 use anyhow::Context;
 use hawser::Error;
 use hawser::config::{ConfigError, EndpointSource};
 use parking_lot::Mutex;
 
-use crate::commands::service::{self, Orders, adviser, warn};
+use super::diagnose;
+use super::process::{self, Signals, warn};
 
 /// The file is resolved at least this often during an outage, as just after a boot.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
@@ -30,50 +31,52 @@ pub struct Args {
 }
 
 pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
-    let Orders { stops, reloads } = Orders::catch()?;
+    let Signals { stops, reloads } = Signals::catch()?;
+    let trace = trace::Filter::from_env()?;
     let mut source = EndpointSource::read(&config)?;
     let settings = source.resolve()?;
     settings.require_gateways().map_err(|error| error.in_file(&config))?;
     let warnings = settings.warnings.clone();
     warn(&warnings);
-    let gateway = Gateway::start(settings, std::io::stdout())
-        .with_context(|| config.display().to_string())?;
-    let (control, watched) = (gateway.control(), gateway.control());
-    service::ready(move || control.ping())?;
+    let gateway =
+        Gateway::start(settings, Output::stdout()).with_context(|| config.display().to_string())?;
+    let (control, logger) = (gateway.control(), gateway.logger());
+    trace.write_to(logger.clone());
+    diagnose::endpoint(control.clone(), logger.clone())?;
+    process::ready(move || control.ping())?;
 
     let gateway = Arc::new(Mutex::new(Some(gateway)));
-    let shared = gateway.clone();
-    adviser::of_endpoint(watched, move |event| announce(&shared, event))?;
-    let keeper = Keeper { config, source, warnings, gateway: gateway.clone() };
-    service::spawn("keeper", move || keeper.run(&reloads))?;
-    service::wait_for_stop(&stops);
+    let reloader = Reloader { config, source, warnings, logger, gateway: gateway.clone() };
+    process::spawn("reloader", move || reloader.run(&reloads))?;
+    process::wait_for_stop(&stops);
     gateway.lock().take().into_iter().for_each(Gateway::shutdown);
     Ok(ExitCode::SUCCESS)
 }
 
 /// Keeps the gateway in line with its file, the DNS and the interfaces. It has a thread of its
 /// own, so that a slow DNS holds up neither a packet nor a stop.
-struct Keeper {
+struct Reloader {
     config: PathBuf,
-    /// The file that is in force, and what was last said of it.
+    /// The file that is in force, and the warnings that were last printed for it.
     source: EndpointSource,
     warnings: Vec<ConfigError>,
+    logger: Logger,
     /// Taken away when the service stops.
     gateway: Arc<Mutex<Option<Gateway>>>,
 }
 
-impl Keeper {
+impl Reloader {
     fn run(mut self, reloads: &mpsc::Receiver<()>) {
         loop {
             let mut wait = Duration::from(self.source.look_up_every());
             if self.warnings.iter().any(ConfigError::is_outage) {
                 wait = wait.min(RETRY_EVERY);
             }
-            if service::came(reloads, wait) {
-                let outcome = service::reload(|| self.reload());
-                announce(&self.gateway, outcome);
+            if process::arrives_within(reloads, wait) {
+                let outcome = process::reload(|| self.reload());
+                self.logger.write(None, outcome);
             } else if let Err(error) = self.look_up_again() {
-                service::complain("warning", format_args!("{error:#}"));
+                process::print_to_stderr("warning", format_args!("{error:#}"));
             }
         }
     }
@@ -94,7 +97,7 @@ impl Keeper {
         warn(settings.warnings.iter().filter(|warning| !self.warnings.contains(warning)));
         self.warnings = settings.warnings;
         if rerouted > 0 {
-            announce(&self.gateway, Event::Rerouted { streams: rerouted });
+            self.logger.write(None, Event::Rerouted { streams: rerouted });
         }
         Ok(())
     }
@@ -105,11 +108,5 @@ impl Keeper {
     ) -> anyhow::Result<T> {
         let outcome = self.gateway.lock().as_mut().map_or(Err(Error::Stopped), act);
         outcome.with_context(|| self.config.display().to_string())
-    }
-}
-
-fn announce(gateway: &Mutex<Option<Gateway>>, event: Event) {
-    if let Some(gateway) = &*gateway.lock() {
-        gateway.announce(event);
     }
 }

@@ -1,19 +1,20 @@
 //! `hawser relay`
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use crate::log::Changes;
-use crate::log::{Event, Line};
+use crate::log::{Event, Log, Logger, Output, trace};
+use crate::monitor::Monitor;
 use crate::relay::Relay;
 use anyhow::Context;
 use hawser::config::RelaySettings;
 use parking_lot::Mutex;
 
-use crate::commands::service::{self, Orders, Stop, adviser, warn};
+use super::diagnose;
+use super::process::{self, Signals, Stop, warn};
 
 /// How often a draining relay counts its streams.
 const COUNT_EVERY: Duration = Duration::from_millis(50);
@@ -30,24 +31,29 @@ pub struct Args {
 }
 
 pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
-    let Orders { stops, reloads } = Orders::catch()?;
+    let Signals { stops, reloads } = Signals::catch()?;
+    let trace = trace::Filter::from_env()?;
     let settings = RelaySettings::load(&config)?;
     warn(&settings.warnings);
     let relay = Relay::start(settings).with_context(|| config.display().to_string())?;
-    announce(Event::Ready { address: relay.local_addr() });
+    let _monitor = Monitor::of_relay(&relay).with_context(|| config.display().to_string())?;
+    let (log, writer) = Log::new();
+    writer.start(Output::stdout())?;
+    log.logger.write(None, Event::Ready { address: relay.local_addr() });
+    trace.write_to(log.logger.clone());
     let control = relay.control();
-    service::ready(move || control.ping())?;
-    adviser::of_relay(relay.control(), announce)?;
+    process::ready(move || control.ping())?;
+    diagnose::relay(relay.control(), log.logger.clone())?;
 
     let relay = Arc::new(Mutex::new(relay));
-    let kept = relay.clone();
-    service::spawn("keeper", move || {
+    let (shared, logger) = (relay.clone(), log.logger.clone());
+    process::spawn("reloader", move || {
         for () in reloads {
-            announce(service::reload(|| reload(&kept, &config)));
+            logger.write(None, process::reload(|| reload(&shared, &config)));
         }
     })?;
-    if service::wait_for_stop(&stops) == Stop::Terminate {
-        drain(&relay.lock(), &stops)?;
+    if process::wait_for_stop(&stops) == Stop::Terminate {
+        drain(&relay.lock(), &stops, &log.logger)?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -60,20 +66,19 @@ fn reload(relay: &Mutex<Relay>, config: &Path) -> anyhow::Result<Changes> {
 }
 
 /// Goes on forwarding until the streams have moved, the time is up, or another stop comes.
-fn drain(relay: &Relay, stops: &mpsc::Receiver<Stop>) -> Result<(), hawser::Error> {
+fn drain(
+    relay: &Relay,
+    stops: &mpsc::Receiver<Stop>,
+    logger: &Logger,
+) -> Result<(), hawser::Error> {
     let (control, give_up) = (relay.control(), Instant::now() + relay.settings().drain.into());
     let count = || control.snapshot().map(|snapshot| snapshot.protocol.active_streams);
     control.set_draining(true)?;
     let mut streams = count()?;
-    announce(Event::Draining { streams });
-    while streams > 0 && Instant::now() < give_up && !service::came(stops, COUNT_EVERY) {
+    logger.write(None, Event::Draining { streams });
+    while streams > 0 && Instant::now() < give_up && !process::arrives_within(stops, COUNT_EVERY) {
         streams = count()?;
     }
-    announce(Event::Drained { streams });
+    logger.write(None, Event::Drained { streams });
     Ok(())
-}
-
-/// An output that has been closed loses its lines, but is no reason to stop.
-fn announce(event: Event) {
-    writeln!(std::io::stdout(), "{}", Line::new(hawser::now(), None, event)).ok();
 }

@@ -55,5 +55,5 @@ fn print(answers: &[Answer], json: bool) -> io::Result<()> {
     }
     let lines = table::stack(&view::tables(answers), usize::MAX);
     lines.iter().try_for_each(|line| writeln!(out, "{}", line.to_string().trim_end()))?;
-    view::advice(answers).try_for_each(|advice| writeln!(out, "\n{advice}"))
+    view::diagnoses(answers).try_for_each(|diagnosis| writeln!(out, "\n{diagnosis}"))
 }

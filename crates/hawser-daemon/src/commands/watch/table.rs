@@ -92,8 +92,8 @@ pub fn fit(tables: &mut [Table], height: usize) {
     };
     while tables.iter().map(lines).sum::<usize>() > height + 1 {
         let last = tables.len() - 1;
-        let excess = |(place, table): &(usize, &mut Table)| {
-            table.rows.len() * if *place == last { 1 } else { LAST_TABLES_SHARE }
+        let excess = |(index, table): &(usize, &mut Table)| {
+            table.rows.len() * if *index == last { 1 } else { LAST_TABLES_SHARE }
         };
         if tables.iter_mut().enumerate().max_by_key(excess).and_then(|it| it.1.rows.pop()).is_none()
         {

@@ -95,7 +95,7 @@ fn draw(frame: &mut Frame, answers: &[Answer]) {
         lines.push("Waiting for an endpoint or a relay.".into());
     }
     lines.resize_with(height, Default::default);
-    lines.push(match view::advice(answers).next() {
+    lines.push(match view::diagnoses(answers).next() {
         Some(_) => "q leaves. A path is blocked: `hawser status` says why.".yellow().into(),
         None => {
             "q leaves. MISSED is of the last minute. Each path: its loss and delay.".dim().into()

@@ -2,9 +2,9 @@
 
 use std::fmt::Display;
 
+use crate::diagnosis::Fault;
 use crate::monitor::{
     EndpointStatus, PathState, PathStatus, PathSummary, RelayStatus, Service, Status, StreamStatus,
-    Trouble,
 };
 use hawser_proto::{MAX_PATHS, Role};
 
@@ -16,10 +16,11 @@ pub fn tables(answers: &[Answer]) -> [Table; 3] {
     [processes(answers), paths(&endpoints), streams(&endpoints)]
 }
 
-/// What to do about each obstacle. These are sentences, and too long for a table.
-pub fn advice(answers: &[Answer]) -> impl Iterator<Item = String> {
+/// What to do about each fault. These are sentences, and too long for a table.
+pub fn diagnoses(answers: &[Answer]) -> impl Iterator<Item = String> {
     endpoints(answers).flat_map(|(pid, endpoint)| {
-        let messages = endpoint.advice.iter().map(|it| it.message.replace(char::is_control, " "));
+        let messages =
+            endpoint.diagnoses.iter().map(|it| it.message.replace(char::is_control, " "));
         messages.map(move |message| format!("{pid}: {message}"))
     })
 }
@@ -164,8 +165,8 @@ fn worst_first(rows: impl Iterator<Item = Vec<Cell>>) -> Vec<Vec<Cell>> {
     rows
 }
 
-fn tone(trouble: Trouble) -> Tone {
-    if trouble <= Trouble::DeadlineMissed { Tone::Bad } else { Tone::Doubtful }
+fn tone(trouble: Fault) -> Tone {
+    if trouble <= Fault::DeadlineMissed { Tone::Bad } else { Tone::Doubtful }
 }
 
 fn plain(text: impl Display) -> Cell {

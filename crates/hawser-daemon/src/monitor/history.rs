@@ -1,22 +1,22 @@
-//! From an endpoint's snapshots to its status: totals that never fall though streams come and go,
-//! and enough of the past to say how each stream has done lately.
+//! Turns an endpoint's snapshots into its status. It keeps totals that never decrease when a stream
+//! is removed, and checkpoints from which each stream's recent rates are measured.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use hawser_proto::{Delays, Role, Time, TimeDelta};
 
-use super::counts::Counts;
-use super::{
-    Advice, EndpointStatus, Messages, PathCounts, PathFigures, PathState, PathStatus, PathSummary,
-    StreamStatus, Trouble,
+use super::counters::{Counts, Messages, PathCounts};
+use super::status::{
+    EndpointStatus, PathFigures, PathState, PathStatus, PathSummary, StreamStatus,
 };
+use crate::diagnosis::{Diagnosis, Fault};
 use hawser::stats::{ProtocolStats, StreamSnapshot};
 
-/// How often a mark is made to measure from. Recent figures run from the last but one.
-pub(super) const MARK_EVERY: TimeDelta = TimeDelta::from_secs(5);
-/// The marks that a miss is remembered for: a minute, which is longer than any usual scrape takes
-/// to come round.
-const MISS_MARKS: usize = 12;
+/// The interval between checkpoints. Recent figures are measured from the second newest.
+pub(super) const CHECKPOINT_EVERY: TimeDelta = TimeDelta::from_secs(5);
+/// A miss is remembered for this many checkpoints. That is a minute, which is longer than any usual
+/// scrape interval.
+const MISS_CHECKPOINTS: usize = 12;
 /// The share of messages that the promise allows to miss.
 const ALLOWED_MISS: f64 = 0.001;
 /// The most summaries of paths. A file may give every stream's paths names of their own.
@@ -25,26 +25,26 @@ const MOST_PATHS: usize = 32;
 const OTHER_PATHS: &str = "(other)";
 
 #[derive(Default)]
-pub(super) struct Ledger {
-    accounts: HashMap<String, Account>,
+pub(super) struct History {
+    streams: HashMap<String, StreamHistory>,
     messages: Messages,
     delays: Delays,
     paths: Vec<(Role, String, PathCounts)>,
 }
 
-/// One stream's past.
-struct Account {
-    /// Tells it from an earlier stream of the same name.
+/// One stream's counters and checkpoints.
+struct StreamHistory {
+    /// Distinguishes this stream from an earlier one of the same name.
     opened: Time,
     counts: Counts,
     recent: Recent<Counts>,
-    /// The messages numbered and missed by each of the last marks.
+    /// The messages numbered and missed, at each of the last checkpoints.
     misses: VecDeque<(u64, u64)>,
-    /// The place of each of its paths among the ledger's.
+    /// For each of its paths, the index of its summary in [`History::paths`].
     summaries: Vec<usize>,
 }
 
-/// The last two marks of some counters.
+/// The last two checkpoints of some counters.
 pub(super) struct Recent<T>([(Time, T); 2]);
 
 impl<T: Clone> Recent<T> {
@@ -52,9 +52,9 @@ impl<T: Clone> Recent<T> {
         Self([(start, zero.clone()), (start, zero)])
     }
 
-    /// Returns whether it was time for a mark.
-    pub fn note(&mut self, now: Time, counts: &T) -> bool {
-        let due = now >= self.0[1].0 + MARK_EVERY;
+    /// Makes a checkpoint if one is due, and returns whether it did.
+    pub fn record(&mut self, now: Time, counts: &T) -> bool {
+        let due = now >= self.0[1].0 + CHECKPOINT_EVERY;
         if due {
             self.0.swap(0, 1);
             self.0[1] = (now, counts.clone());
@@ -62,25 +62,25 @@ impl<T: Clone> Recent<T> {
         due
     }
 
-    /// The mark to measure from, and the seconds since it.
+    /// The checkpoint to measure from, and the seconds since it.
     pub fn baseline(&self, now: Time) -> (&T, f64) {
         (&self.0[0].1, (now - self.0[0].0).max(TimeDelta::from_millis(1)).as_secs_f64())
     }
 }
 
-impl Ledger {
-    /// Takes in a snapshot of every stream, and tells how they are.
+impl History {
+    /// Takes a snapshot of every stream, and returns the status.
     pub fn update(&mut self, now: Time, snapshots: &[StreamSnapshot]) -> EndpointStatus {
-        let mut before = std::mem::take(&mut self.accounts);
+        let mut before = std::mem::take(&mut self.streams);
         let mut streams = Vec::with_capacity(snapshots.len());
         let mut members = Vec::new();
         for snapshot in snapshots {
             let known = before.remove(&snapshot.name).filter(|it| it.opened == snapshot.opened);
-            let mut account = known.unwrap_or_else(|| self.open(snapshot));
-            self.enter(now, snapshot, &mut account);
-            streams.push(account.status(now, snapshot));
-            members.push(account.summaries.clone());
-            self.accounts.insert(snapshot.name.clone(), account);
+            let mut past = known.unwrap_or_else(|| self.open(snapshot));
+            self.accumulate(now, snapshot, &mut past);
+            streams.push(past.status(now, snapshot));
+            members.push(past.summaries.clone());
+            self.streams.insert(snapshot.name.clone(), past);
         }
         let paths = self.summarise(&streams, &members);
         // Stable, so that streams that are alike stay in the order of their names.
@@ -89,8 +89,8 @@ impl Ledger {
         EndpointStatus {
             senders: with_role(Role::Sender),
             receivers: with_role(Role::Receiver),
-            troubles: census(streams.iter().flat_map(|stream| stream.troubles.iter().copied())),
-            advice: Advice::on(snapshots),
+            troubles: count_each(streams.iter().flat_map(|stream| stream.troubles.iter().copied())),
+            diagnoses: Diagnosis::of_streams(snapshots),
             messages: self.messages,
             delays: self.delays,
             clock_uncertainty_ms: streams
@@ -103,9 +103,9 @@ impl Ledger {
         }
     }
 
-    fn open(&mut self, stream: &StreamSnapshot) -> Account {
+    fn open(&mut self, stream: &StreamSnapshot) -> StreamHistory {
         let zero = Counts::zero(stream.paths.len());
-        Account {
+        StreamHistory {
             opened: stream.opened,
             recent: Recent::new(stream.opened, zero.clone()),
             counts: zero,
@@ -115,8 +115,8 @@ impl Ledger {
     }
 
     fn summary(&mut self, role: Role, name: &str) -> usize {
-        if let Some(place) = self.paths.iter().position(|it| it.0 == role && it.1 == name) {
-            return place;
+        if let Some(index) = self.paths.iter().position(|it| it.0 == role && it.1 == name) {
+            return index;
         }
         if self.paths.len() >= MOST_PATHS && name != OTHER_PATHS {
             return self.summary(role, OTHER_PATHS);
@@ -125,31 +125,31 @@ impl Ledger {
         self.paths.len() - 1
     }
 
-    fn enter(&mut self, now: Time, stream: &StreamSnapshot, account: &mut Account) {
-        let growth = Counts::of(stream).since(&account.counts);
-        self.messages.add(&growth.messages);
-        self.delays.add(&growth.delays);
-        for (&place, growth) in account.summaries.iter().zip(&growth.paths) {
-            self.paths[place].2.add(growth);
+    fn accumulate(&mut self, now: Time, stream: &StreamSnapshot, past: &mut StreamHistory) {
+        let increase = Counts::of(stream).since(&past.counts);
+        self.messages.add(&increase.messages);
+        self.delays.add(&increase.delays);
+        for (&index, increase) in past.summaries.iter().zip(&increase.paths) {
+            self.paths[index].2.add(increase);
         }
-        account.counts.add(&growth);
-        if account.recent.note(now, &account.counts) {
-            let messages = &account.counts.messages;
-            account.misses.push_back((messages.numbered(), messages.missed()));
-            if account.misses.len() > MISS_MARKS + 1 {
-                account.misses.pop_front();
+        past.counts.add(&increase);
+        if past.recent.record(now, &past.counts) {
+            let messages = &past.counts.messages;
+            past.misses.push_back((messages.numbered(), messages.missed()));
+            if past.misses.len() > MISS_CHECKPOINTS + 1 {
+                past.misses.pop_front();
             }
         }
     }
 
     fn summarise(&self, streams: &[StreamStatus], members: &[Vec<usize>]) -> Vec<PathSummary> {
         let mut groups = vec![Vec::new(); self.paths.len()];
-        for (stream, places) in streams.iter().zip(members) {
-            if !stream.troubles.contains(&Trouble::Down) {
-                places
+        for (stream, indices) in streams.iter().zip(members) {
+            if !stream.troubles.contains(&Fault::Down) {
+                indices
                     .iter()
                     .zip(&stream.paths)
-                    .for_each(|(&place, path)| groups[place].push(path));
+                    .for_each(|(&index, path)| groups[index].push(path));
             }
         }
         let summary = |((role, name, counts), group): (&(Role, String, _), Vec<&PathStatus>)| {
@@ -160,7 +160,7 @@ impl Ledger {
             PathSummary {
                 name: name.clone(),
                 role: *role,
-                states: census(group.iter().map(|path| path.state)),
+                states: count_each(group.iter().map(|path| path.state)),
                 figures: PathFigures {
                     counts: *counts,
                     bits_per_s: group.iter().fold(0.0, |sum, path| sum + path.figures.bits_per_s),
@@ -176,17 +176,17 @@ impl Ledger {
     }
 }
 
-impl Account {
+impl StreamHistory {
     fn status(&self, now: Time, stream: &StreamSnapshot) -> StreamStatus {
         let (baseline, seconds) = self.recent.baseline(now);
-        let (lately, messages) = (self.counts.since(baseline), self.counts.messages);
+        let (recent, messages) = (self.counts.since(baseline), self.counts.messages);
         let (numbered, missed) = self.misses[0];
         let miss_ratio = share(messages.missed() - missed, messages.numbered() - numbered);
         let miss_ratio = miss_ratio.unwrap_or(0.0).min(1.0);
-        let paths = Vec::from_iter(lately.paths.iter().enumerate().map(|(place, lately)| {
-            let mut path = path_status(stream, place, lately);
-            path.figures.counts = self.counts.paths[place];
-            path.figures.bits_per_s = (lately.bytes * 8) as f64 / seconds;
+        let paths = Vec::from_iter(recent.paths.iter().enumerate().map(|(index, recent)| {
+            let mut path = path_status(stream, index, recent);
+            path.figures.counts = self.counts.paths[index];
+            path.figures.bits_per_s = (recent.bytes * 8) as f64 / seconds;
             path
         }));
         let (epoch, clock_uncertainty) = match &stream.protocol {
@@ -198,11 +198,11 @@ impl Account {
             id: stream.id.0,
             role: stream.role(),
             epoch: epoch.map(|epoch| epoch.to_string()),
-            troubles: troubles(&stream.protocol, &paths, miss_ratio),
+            troubles: troubles(stream, &paths, miss_ratio),
             messages,
-            messages_per_s: lately.messages.numbered() as f64 / seconds,
+            messages_per_s: recent.messages.numbered() as f64 / seconds,
             miss_ratio,
-            delay_p99_ms: lately.delays.quantile(0.99).map(millis),
+            delay_p99_ms: recent.delays.quantile(0.99).map(millis),
             clock_uncertainty_ms: clock_uncertainty.map(millis),
             paths,
         }
@@ -210,11 +210,11 @@ impl Account {
 }
 
 /// All but the counts and the rate. What was last known of a path that has stopped is not shown.
-fn path_status(stream: &StreamSnapshot, place: usize, lately: &PathCounts) -> PathStatus {
+fn path_status(stream: &StreamSnapshot, index: usize, recent: &PathCounts) -> PathStatus {
     let mut figures = PathFigures::default();
     let (state, next_hop) = match &stream.protocol {
         ProtocolStats::Sender(stats) => {
-            let path = &stats.paths[place];
+            let path = &stats.paths[index];
             let state = match path.state {
                 hawser_proto::PathState::Working => PathState::Working,
                 hawser_proto::PathState::Silent => PathState::Silent,
@@ -228,13 +228,13 @@ fn path_status(stream: &StreamSnapshot, place: usize, lately: &PathCounts) -> Pa
             (state, path.next_hop)
         }
         ProtocolStats::Receiver(stats) => {
-            let path = &stats.paths[place];
+            let path = &stats.paths[index];
             if path.heard {
-                figures.loss = share(lately.missing, lately.missing + lately.arrived);
-                figures.burst = share(lately.missing, lately.bursts).filter(|&burst| burst > 0.0);
+                figures.loss = share(recent.missing, recent.missing + recent.arrived);
+                figures.burst = share(recent.missing, recent.bursts).filter(|&burst| burst > 0.0);
                 figures.delay_ms = Some(millis(path.delay));
-                figures.useful_share = share(lately.useful_repairs, lately.repairs);
-                figures.late_share = share(lately.late_repairs, lately.repairs);
+                figures.useful_share = share(recent.useful_repairs, recent.repairs);
+                figures.late_share = share(recent.late_repairs, recent.repairs);
             }
             let state = match (path.heard, path.shut_out) {
                 (_, true) => PathState::ShutOut,
@@ -244,29 +244,30 @@ fn path_status(stream: &StreamSnapshot, place: usize, lately: &PathCounts) -> Pa
             (state, None)
         }
     };
-    PathStatus { name: stream.paths[place].clone(), state, next_hop, figures }
+    PathStatus { name: stream.paths[index].clone(), state, next_hop, figures }
 }
 
-fn troubles(stats: &ProtocolStats, paths: &[PathStatus], miss_ratio: f64) -> Vec<Trouble> {
+fn troubles(stream: &StreamSnapshot, paths: &[PathStatus], miss_ratio: f64) -> Vec<Fault> {
     let working = paths.iter().filter(|path| path.state == PathState::Working).count();
-    let (up, survives_a_cut, clock_claim_dropped) = match stats {
+    let (up, survives_a_cut, clock_claim_dropped) = match &stream.protocol {
         ProtocolStats::Sender(stats) => {
             (stats.epoch.is_some() && working > 0, stats.survives_a_cut, false)
         }
         // Only the sender knows whether two paths would do. One never does.
         ProtocolStats::Receiver(stats) => (stats.link_up, working > 1, stats.clock_claim_dropped),
     };
-    let has = |trouble: &Trouble| match trouble {
-        Trouble::Down => !up,
-        Trouble::DeadlineMissed => miss_ratio > ALLOWED_MISS,
-        Trouble::Exposed => up && !survives_a_cut,
-        Trouble::ClockClaim => clock_claim_dropped,
-        Trouble::Degraded => up && working < paths.len(),
-    };
-    Trouble::ALL.into_iter().filter(has).collect()
+    let faults = [
+        (Fault::Down, !up),
+        (Fault::NoListener, stream.handover.no_listener),
+        (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
+        (Fault::Exposed, up && !survives_a_cut),
+        (Fault::ClockClaim, clock_claim_dropped),
+        (Fault::Degraded, up && working < paths.len()),
+    ];
+    faults.into_iter().filter_map(|(fault, present)| present.then_some(fault)).collect()
 }
 
-fn census<T: Ord>(things: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+fn count_each<T: Ord>(things: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
     let mut counts = BTreeMap::new();
     things.for_each(|thing| *counts.entry(thing).or_default() += 1);
     counts

@@ -1,6 +1,7 @@
-//! The one thread that asks the workers for their counters: every few seconds, and when somebody
-//! wants to know. However many ask, the workers are disturbed only so often; and if a worker is
-//! stuck, it is this thread that waits, while those who asked are told so.
+//! The one thread that asks the workers for their counters, every few seconds and on request.
+//!
+//! Results are cached, so many requests disturb the workers no more than one does. If a worker is
+//! stuck, only this thread blocks, and requests time out.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,88 +10,99 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hawser_proto::{RelayStats, Time, TimeDelta};
+use hawser_proto::{Time, TimeDelta};
 
-use super::ledger::{Ledger, MARK_EVERY, Recent};
-use super::{RelayStatus, Service, Status, Subject};
-use crate::relay::RelaySnapshot;
+use super::counters::{RelayCounts, Source};
+use super::history::{CHECKPOINT_EVERY, History, Recent};
+use super::status::{RelayStatus, Service, Status};
+use crate::relay::{RelayControl, RelaySnapshot};
 use hawser::runtime::clock::Interval;
-use hawser::{Error, now};
+use hawser::{EndpointControl, Error, now};
 
 /// A status is served again until it is this old.
 const FRESH_FOR: TimeDelta = TimeDelta::from_millis(250);
 /// Workers that take longer than this to answer are not carrying their streams either.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// The most questions that wait. More are turned away.
-const WAITING: usize = 64;
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most requests that may wait. Further ones fail at once.
+const MOST_REQUESTS: usize = 64;
 
-pub(super) struct Watcher {
-    window: Window,
+/// The service that is monitored.
+#[derive(Clone)]
+pub(super) enum Subject {
+    Endpoint(EndpointControl),
+    /// A relay, and where it listens.
+    Relay(RelayControl, SocketAddr),
+}
+
+/// The running thread, which stops when this is dropped.
+pub(super) struct Sampler {
+    handle: SamplerHandle,
     thread: Option<JoinHandle<()>>,
 }
 
-/// Asks the watcher, from any thread.
+/// Asks the sampler, from any thread.
 #[derive(Clone)]
-pub(super) struct Window(mpsc::SyncSender<Request>);
+pub(super) struct SamplerHandle(mpsc::SyncSender<Request>);
 
 enum Request {
-    Look(mpsc::SyncSender<Arc<Status>>),
+    Status(mpsc::SyncSender<Arc<Status>>),
     Stop,
 }
 
-struct Sampler {
+struct SamplerThread {
     subject: Subject,
     metrics: SocketAddr,
     started: Time,
-    ledger: Ledger,
-    relayed: Recent<RelayStats>,
+    history: History,
+    relayed: Recent<RelayCounts>,
 }
 
-impl Watcher {
+impl Sampler {
     pub fn start(subject: Subject, metrics: SocketAddr) -> io::Result<Self> {
         let started = now();
-        let relayed = Recent::new(started, RelayStats::default());
-        let sampler = Sampler { subject, metrics, started, ledger: Ledger::default(), relayed };
-        let (window, requests) = mpsc::sync_channel(WAITING);
-        let thread = thread::Builder::new().name("watcher".into());
+        let relayed = Recent::new(started, RelayCounts::default());
+        let sampler =
+            SamplerThread { subject, metrics, started, history: History::default(), relayed };
+        let (handle, requests) = mpsc::sync_channel(MOST_REQUESTS);
+        let thread = thread::Builder::new().name("sampler".into());
         let thread = Some(thread.spawn(move || sampler.run(&requests))?);
-        Ok(Self { window: Window(window), thread })
+        Ok(Self { handle: SamplerHandle(handle), thread })
     }
 
-    pub fn window(&self) -> Window {
-        self.window.clone()
+    pub fn handle(&self) -> SamplerHandle {
+        self.handle.clone()
     }
 }
 
-impl Drop for Watcher {
+impl Drop for Sampler {
     fn drop(&mut self) {
         // Either fails only after a panic, which has been printed already.
-        self.window.0.send(Request::Stop).ok();
+        self.handle.0.send(Request::Stop).ok();
         self.thread.take().map(JoinHandle::join);
     }
 }
 
-impl Window {
-    /// How the service is now, unless a worker is stuck or has stopped.
-    pub fn look(&self) -> Option<Arc<Status>> {
+impl SamplerHandle {
+    /// The current status, or `None` if a worker is stuck or has stopped.
+    pub fn status(&self) -> Option<Arc<Status>> {
         let (reply, answer) = mpsc::sync_channel(1);
-        self.0.try_send(Request::Look(reply)).ok()?;
-        answer.recv_timeout(PATIENCE).ok()
+        self.0.try_send(Request::Status(reply)).ok()?;
+        answer.recv_timeout(ANSWER_TIMEOUT).ok()
     }
 }
 
-impl Sampler {
+impl SamplerThread {
     fn run(mut self, requests: &mpsc::Receiver<Request>) {
-        // A little slow, so that each round finds every stream due for a mark.
-        let mut rounds = Interval::new(MARK_EVERY + FRESH_FOR);
+        // Slightly longer than the interval, so that every stream is due for a checkpoint.
+        let mut timer = Interval::new(CHECKPOINT_EVERY + FRESH_FOR);
         let mut last: Option<(Time, Arc<Status>)> = None;
         loop {
-            let reply = match requests.recv_timeout((rounds.next() - now()).into()) {
-                Ok(Request::Look(reply)) => Some(reply),
+            let reply = match requests.recv_timeout((timer.next() - now()).into()) {
+                Ok(Request::Status(reply)) => Some(reply),
                 Err(RecvTimeoutError::Timeout) => None,
                 Ok(Request::Stop) | Err(RecvTimeoutError::Disconnected) => return,
             };
-            if rounds.is_due(now()) || last.as_ref().is_none_or(|(at, _)| now() - *at > FRESH_FOR) {
+            if timer.is_due(now()) || last.as_ref().is_none_or(|(at, _)| now() - *at > FRESH_FOR) {
                 last = self.sample().ok().map(|status| (now(), Arc::new(status)));
             }
             if let (Some(reply), Some((_, status))) = (reply, &last) {
@@ -104,7 +116,7 @@ impl Sampler {
         let (datagrams, service) = match &self.subject {
             Subject::Endpoint(control) => {
                 let snapshot = control.snapshot()?;
-                let endpoint = self.ledger.update(now(), &snapshot.streams);
+                let endpoint = self.history.update(now(), &snapshot.streams);
                 (snapshot.datagrams, Service::Endpoint(Box::new(endpoint)))
             }
             &Subject::Relay(ref control, listen) => {
@@ -113,7 +125,7 @@ impl Sampler {
                 (snapshot.datagrams, Service::Relay(relay))
             }
         };
-        let refused = datagrams.refused().map(|(refusal, count)| (refusal.to_string(), count));
+        let refused = datagrams.refused().map(|(reason, count)| (reason.to_string(), count));
         let spilled = [("overflowed", datagrams.overflowed), ("unsent", datagrams.unsent)];
         Ok(Status {
             version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -129,20 +141,19 @@ impl Sampler {
 
     fn relay_status(&mut self, snapshot: &RelaySnapshot, listen: SocketAddr) -> RelayStatus {
         let (now, stats) = (now(), &snapshot.protocol);
-        self.relayed.note(now, stats);
+        let counts = RelayCounts::read(Source::Relay(snapshot));
+        self.relayed.record(now, &counts);
         let (before, seconds) = self.relayed.baseline(now);
+        let recent = counts.since(before);
         RelayStatus {
             listen,
             draining: stats.draining,
             active_streams: stats.active_streams,
             spare_streams: stats.streams.saturating_sub(stats.active_streams),
-            forwarded: stats.forwarded,
-            recoded: stats.recoded,
-            bytes: stats.bytes,
-            shed_batches: snapshot.shed_batches,
-            forwarded_per_s: (stats.forwarded - before.forwarded) as f64 / seconds,
-            recoded_per_s: (stats.recoded - before.recoded) as f64 / seconds,
-            bits_per_s: ((stats.bytes - before.bytes) * 8) as f64 / seconds,
+            counts,
+            forwarded_per_s: recent.forwarded as f64 / seconds,
+            recoded_per_s: recent.recoded as f64 / seconds,
+            bits_per_s: (recent.bytes * 8) as f64 / seconds,
         }
     }
 }

@@ -1,0 +1,5 @@
+//! Clocks: what the files claim about them, and what happens when they are stepped.
+
+mod claims;
+mod long_cut;
+mod step;

@@ -1,0 +1,118 @@
+//! What every service process needs: signals, notifications to systemd, and standard error.
+
+use std::fmt::Display;
+use std::io::Write;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+use crate::log::Changes;
+use crate::log::Event;
+use anyhow::Context;
+use hawser::config::ConfigError;
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+/// The signals, caught.
+pub struct Signals {
+    /// SIGTERM and SIGINT.
+    pub stops: mpsc::Receiver<Stop>,
+    /// SIGHUP. Any number that come during one reload ask for one more.
+    pub reloads: mpsc::Receiver<()>,
+}
+
+/// How a service was asked to stop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stop {
+    /// By SIGTERM, as a supervisor does.
+    Terminate,
+    /// By SIGINT, as someone at a terminal does.
+    Interrupt,
+}
+
+impl Signals {
+    /// Call this before the file is read, so that an early signal does not kill the process.
+    pub fn catch() -> anyhow::Result<Self> {
+        let mut signals = signal_hook::iterator::Signals::new([SIGHUP, SIGINT, SIGTERM])
+            .context("cannot catch signals")?;
+        let ((stop, stops), (reload, reloads)) = (mpsc::sync_channel(2), mpsc::sync_channel(1));
+        spawn("signals", move || {
+            for signal in signals.forever() {
+                // A full queue already holds the same request.
+                match signal {
+                    SIGHUP => _ = reload.try_send(()),
+                    SIGINT => _ = stop.try_send(Stop::Interrupt),
+                    _ => _ = stop.try_send(Stop::Terminate),
+                }
+            }
+        })?;
+        Ok(Self { stops, reloads })
+    }
+}
+
+/// Starts a thread that lasts as long as the process.
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
+    let thread = thread::Builder::new().name(name.to_owned()).spawn(work);
+    thread.map(drop).context("cannot start a thread")
+}
+
+/// Tells systemd that the service is up. If it keeps a watchdog, that is fed each time that `ping`
+/// returns, so the service is restarted if any one worker is stuck.
+pub fn ready(ping: impl Fn() -> Result<(), hawser::Error> + Send + 'static) -> anyhow::Result<()> {
+    /// So that one or two slow answers do not cause a restart.
+    const PINGS_IN_A_TIMEOUT: u32 = 4;
+    if let Some(timeout) = sd_notify::watchdog_enabled() {
+        spawn("watchdog", move || {
+            while ping().is_ok() {
+                notify(&[NotifyState::Watchdog]);
+                thread::sleep(timeout / PINGS_IN_A_TIMEOUT);
+            }
+        })?;
+    }
+    notify(&[NotifyState::Ready, NotifyState::Status("running")]);
+    Ok(())
+}
+
+/// Runs a reload, tells systemd and the operator how it went, and returns the line for programs.
+pub fn reload(reload: impl FnOnce() -> anyhow::Result<Changes>) -> Event {
+    let since = NotifyState::monotonic_usec_now();
+    notify(&Vec::from_iter([NotifyState::Reloading].into_iter().chain(since)));
+    let (status, event) = match reload() {
+        Ok(changes) => ("running".to_owned(), Event::Reloaded(changes)),
+        Err(error) => {
+            let status = format!("not reloaded, so the old configuration runs on: {error:#}");
+            print_to_stderr("error", &status);
+            // A line break would end the status and begin another assignment.
+            (status.replace('\n', " "), Event::ReloadFailed { message: format!("{error:#}") })
+        }
+    };
+    notify(&[NotifyState::Ready, NotifyState::Status(&status)]);
+    event
+}
+
+/// Waits for the signal to stop, and tells systemd that it has come.
+pub fn wait_for_stop(stops: &mpsc::Receiver<Stop>) -> Stop {
+    let stop = stops.recv().unwrap_or(Stop::Terminate);
+    notify(&[NotifyState::Stopping, NotifyState::Status("stopping")]);
+    stop
+}
+
+/// Waits for at most `timeout`, and returns whether a signal arrived.
+pub fn arrives_within<T>(signals: &mpsc::Receiver<T>, timeout: Duration) -> bool {
+    signals.recv_timeout(timeout).is_ok()
+}
+
+/// Shows a configuration's warnings.
+pub fn warn<'a>(warnings: impl IntoIterator<Item = &'a ConfigError>) {
+    warnings.into_iter().for_each(|warning| print_to_stderr("warning", warning));
+}
+
+/// Unlike `eprintln!`, it does not end the service if nobody is reading.
+pub fn print_to_stderr(severity: &str, what: impl Display) {
+    std::io::stderr().write_all(format!("{severity}: {what}\n").as_bytes()).ok();
+}
+
+/// Does nothing unless systemd is listening. If it misses something, its own time-outs handle that.
+fn notify(states: &[NotifyState<'_>]) {
+    sd_notify::notify(states).ok();
+}

@@ -1,0 +1,113 @@
+//! Every fault that a service can name.
+
+use std::fmt;
+
+use hawser_proto::Alarm;
+#[cfg(doc)]
+use hawser_proto::Obstacle;
+use serde::{Deserialize, Serialize};
+
+macro_rules! faults {
+    ($($(#[$doc:meta])* $fault:ident = $name:literal,)*) => {
+        /// Something that is wrong. The same name is used in logs, in JSON and in metrics.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+        #[non_exhaustive]
+        pub enum Fault {
+            $($(#[$doc])* #[serde(rename = $name)] $fault,)*
+        }
+
+        impl Fault {
+            /// A fixed name for programs to match on.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$fault => $name,)*
+                }
+            }
+        }
+    };
+}
+
+faults! {
+    // The states of a whole stream, worst first.
+    /// There is no epoch, or no path delivers anything from the other end.
+    Down = "down",
+    /// Nothing listens at a receiver's gateway.
+    NoListener = "no_listener",
+    /// Over 0.1% of the last minute's messages missed the deadline.
+    DeadlineMissed = "deadline_missed",
+    /// If one more path failed, over 0.1% would miss it.
+    Exposed = "exposed",
+    /// A `min_delay`, `clock_error` or `same_host` has been contradicted, and is ignored.
+    ClockClaim = "clock_claim",
+    /// A path is not working.
+    Degraded = "degraded",
+
+    // The reasons why a path does not work, in order along the path.
+    /// See [`Obstacle::NoAddress`].
+    NoAddress = "no_address",
+    /// See [`Obstacle::NoRelay`].
+    NoRelay = "no_relay",
+    /// See [`Obstacle::NoContact`].
+    NoContact = "no_contact",
+    /// See [`Obstacle::NoRoom`].
+    NoRoom = "no_room",
+    /// See [`Obstacle::NoPeer`].
+    NoPeer = "no_peer",
+    /// See [`Obstacle::Taken`].
+    Taken = "taken",
+    /// See [`Obstacle::NoWelcome`].
+    NoWelcome = "no_welcome",
+    /// See [`Obstacle::BadHello`].
+    BadHello = "bad_hello",
+    /// See [`Obstacle::TooSlow`].
+    TooSlow = "too_slow",
+    /// The path is fast enough, but the clock bound cannot prove that, now or after a long cut.
+    ClockUncertain = "clock_uncertain",
+
+    // The reasons why a relay refuses a client.
+    /// The client's token is not from any of the relay's secrets.
+    WrongPass = "wrong_pass",
+    /// The client's token has expired.
+    ExpiredPass = "expired_pass",
+
+    // Single events, which are logged when they happen.
+    /// See [`Alarm::MinDelayContradicted`].
+    MinDelayContradicted = "min_delay_contradicted",
+    /// See [`Alarm::ClockClaimContradicted`].
+    ClockClaimContradicted = "clock_claim_contradicted",
+    /// See [`Alarm::DriftExceeded`].
+    DriftExceeded = "drift_exceeded",
+    /// See [`Alarm::RelayShutOut`].
+    RelayShutOut = "relay_shut_out",
+    /// See [`Alarm::ReceiverTaken`].
+    ReceiverTaken = "receiver_taken",
+}
+
+impl Fault {
+    /// The faults that are states of a whole stream, worst first.
+    pub const OF_STREAMS: [Self; 6] = [
+        Self::Down,
+        Self::NoListener,
+        Self::DeadlineMissed,
+        Self::Exposed,
+        Self::ClockClaim,
+        Self::Degraded,
+    ];
+
+    /// The fault that an alarm reports, and the index of its path if it has one.
+    pub(crate) fn of_alarm(alarm: Alarm) -> (Self, Option<usize>) {
+        match alarm {
+            Alarm::MinDelayContradicted { path } => (Self::MinDelayContradicted, Some(path)),
+            Alarm::ClockClaimContradicted => (Self::ClockClaimContradicted, None),
+            Alarm::DriftExceeded => (Self::DriftExceeded, None),
+            Alarm::RelayShutOut { path } => (Self::RelayShutOut, Some(path)),
+            Alarm::ReceiverTaken => (Self::ReceiverTaken, None),
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}

@@ -1,0 +1,165 @@
+//! The queue of lines, and the thread that writes them.
+
+use std::convert::Infallible;
+use std::io::{self, BufWriter, Write};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use hawser::now;
+use hawser::runtime::backlog::{Backlog, Record};
+use parking_lot::Mutex;
+
+use super::line::{Event, Line};
+
+/// How long a shutdown waits for a blocked output.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+/// The lines that may wait outside the streams' backlogs: enough for every stream's `ready`.
+const MOST_LINES: usize = 1 << 16;
+
+/// A service's log. Dropping it waits for the queued lines to be written.
+pub(crate) struct Log {
+    pub logger: Logger,
+    finished: Mutex<mpsc::Receiver<Infallible>>,
+}
+
+/// Adds lines to a log, from any thread. It never blocks.
+#[derive(Clone)]
+pub struct Logger {
+    jobs: mpsc::Sender<Job>,
+    counts: Arc<Counts>,
+}
+
+/// The writing side of a [`Log`]. Lines wait in the queue until it is started.
+pub(crate) struct Writer {
+    jobs: mpsc::Receiver<Job>,
+    counts: Arc<Counts>,
+    _running: mpsc::Sender<Infallible>,
+}
+
+/// Where the lines go: any writer, or [`Output::stdout`].
+pub struct Output {
+    out: Box<dyn Write + Send>,
+    is_journal: bool,
+}
+
+/// One stream's unwritten records, and the names that their lines need.
+pub(super) struct StreamQueue {
+    pub name: String,
+    pub paths: Vec<String>,
+    pub backlog: Mutex<Backlog>,
+}
+
+#[derive(Default)]
+struct Counts {
+    /// The [`Job::Line`]s in the queue.
+    queued: AtomicUsize,
+    /// The lines that were dropped and have not yet been reported.
+    dropped: AtomicU64,
+}
+
+enum Job {
+    Line(Line),
+    /// Queued only when the stream's backlog stops being empty, so at most once for each stream.
+    Stream(Arc<StreamQueue>),
+    Finish,
+}
+
+impl Log {
+    pub fn new() -> (Self, Writer) {
+        let ((jobs, queue), (running, finished)) = (mpsc::channel(), mpsc::channel());
+        let counts = Arc::<Counts>::default();
+        let writer = Writer { jobs: queue, counts: counts.clone(), _running: running };
+        (Self { logger: Logger { jobs, counts }, finished: finished.into() }, writer)
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        self.logger.jobs.send(Job::Finish).ok();
+        self.finished.get_mut().recv_timeout(SHUTDOWN_TIMEOUT).ok();
+    }
+}
+
+impl Logger {
+    /// Logs an event of the named stream, or of the whole process. If the queue is full, the line is
+    /// dropped, and counted in a `lines_dropped` line before the next one.
+    pub fn write(&self, stream: Option<&str>, event: Event) {
+        if self.counts.queued.load(Relaxed) >= MOST_LINES {
+            return self.count_dropped_line();
+        }
+        let count = self.counts.dropped.swap(0, Relaxed);
+        let dropped = (count > 0).then_some((None, Event::LinesDropped { count }));
+        for (stream, event) in dropped.into_iter().chain([(stream, event)]) {
+            self.counts.queued.fetch_add(1, Relaxed);
+            self.jobs.send(Job::Line(Line::new(now(), stream, event))).ok();
+        }
+    }
+
+    pub(super) fn count_dropped_line(&self) {
+        self.counts.dropped.fetch_add(1, Relaxed);
+    }
+
+    pub(super) fn write_record(&self, stream: &Arc<StreamQueue>, record: Record) {
+        let mut backlog = stream.backlog.lock();
+        let was_empty = backlog.front().is_none();
+        backlog.push(record);
+        drop(backlog);
+        if was_empty {
+            self.jobs.send(Job::Stream(stream.clone())).ok();
+        }
+    }
+}
+
+impl Writer {
+    pub fn start(self, output: Output) -> io::Result<()> {
+        let thread = std::thread::Builder::new().name("hawser-log".to_owned());
+        thread.spawn(move || self.run(output)).map(drop)
+    }
+
+    /// Errors are ignored: a closed output loses its lines, but is no reason to stop a crane.
+    fn run(self, Output { out, is_journal }: Output) {
+        let mut out = BufWriter::new(out);
+        while let Ok(job) = self.jobs.try_recv().or_else(|_| {
+            out.flush().ok();
+            self.jobs.recv()
+        }) {
+            let mut write = |line: Line| match is_journal {
+                true => writeln!(out, "<{}>{line}", line.level.syslog_priority()).ok(),
+                false => writeln!(out, "{line}").ok(),
+            };
+            match job {
+                Job::Line(line) => {
+                    self.counts.queued.fetch_sub(1, Relaxed);
+                    write(line);
+                }
+                Job::Stream(stream) => {
+                    let mut backlog = std::mem::take(&mut *stream.backlog.lock());
+                    while let Some(record) = backlog.pop() {
+                        let (at, event) = (record.at, Event::of_record(record, &stream.paths));
+                        write(Line::new(at, Some(&stream.name), event));
+                    }
+                }
+                Job::Finish => break,
+            }
+        }
+        out.flush().ok();
+    }
+}
+
+impl Output {
+    /// Standard output. If that is systemd's journal, each line starts with its priority, which the
+    /// journal removes. See `JOURNAL_STREAM` and `SyslogLevelPrefix` in `systemd.exec(5)`.
+    pub fn stdout() -> Self {
+        let stream =
+            rustix::fs::fstat(io::stdout()).map(|it| format!("{}:{}", it.st_dev, it.st_ino));
+        let is_journal = stream.is_ok_and(|stream| std::env::var("JOURNAL_STREAM") == Ok(stream));
+        Self { is_journal, ..io::stdout().into() }
+    }
+}
+
+impl<W: Write + Send + 'static> From<W> for Output {
+    fn from(out: W) -> Self {
+        Self { out: Box::new(out), is_journal: false }
+    }
+}

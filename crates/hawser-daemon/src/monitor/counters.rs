@@ -1,0 +1,217 @@
+//! Every counter that a service shows, declared once.
+//!
+//! A declaration gives the counter's name in JSON, its metric, its help text, and where each kind of
+//! process reads it. The struct, its sums and its Prometheus samples follow from that.
+
+use hawser::stats::{Handover, ProtocolStats, StreamSnapshot};
+use hawser_proto::{Delays, ReceiverPathStats, ReceiverStats, Role, SenderPathStats, SenderStats};
+use serde::{Deserialize, Serialize};
+
+use crate::relay::RelaySnapshot;
+
+/// One counter's value, as Prometheus gets it.
+pub(super) struct Sample {
+    pub metric: &'static str,
+    /// Tells apart the counters that share a metric.
+    pub label: Option<(&'static str, &'static str)>,
+    pub help: &'static str,
+    pub value: u64,
+    /// The kinds of process that have this counter.
+    pub kinds: &'static [Kind],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Sender,
+    Receiver,
+    Relay,
+}
+
+/// The statistics that counters are read from, for each [`Kind`].
+#[derive(Clone, Copy)]
+pub(super) enum Source<S, R, Y = ()> {
+    Sender(S),
+    Receiver(R),
+    Relay(Y),
+}
+
+macro_rules! counters {
+    (
+        $(#[$doc:meta])*
+        pub struct $name:ident from $stats:pat => $source:ty;
+        $(
+            #[doc = $help:literal]
+            $field:ident as $metric:literal $([$label:literal = $value:literal])?
+                { $($kind:ident: $read:expr),+ }
+        )*
+    ) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default)]
+        #[non_exhaustive]
+        pub struct $name {
+            $(#[doc = $help] pub $field: u64,)*
+        }
+
+        #[allow(unused_variables, dead_code, reason = "not every set uses every part")]
+        impl $name {
+            pub(super) fn read(source: $source) -> Self {
+                Self { $($field: match source { $(Source::$kind($stats) => $read,)+ _ => 0 },)* }
+            }
+
+            /// The increase since `earlier`. It is never negative: a late packet takes back a
+            /// path's loss, and Prometheus would take a decrease for a restart.
+            pub(super) fn since(&self, earlier: &Self) -> Self {
+                Self { $($field: self.$field.saturating_sub(earlier.$field),)* }
+            }
+
+            pub(super) fn add(&mut self, more: &Self) {
+                $(self.$field += more.$field;)*
+            }
+
+            pub(super) fn samples(&self) -> Vec<Sample> {
+                vec![$(Sample {
+                    metric: $metric,
+                    label: None$(.or(Some(($label, $value))))?,
+                    help: $help.trim(),
+                    value: self.$field,
+                    kinds: &[$(Kind::$kind),+],
+                },)*]
+            }
+        }
+    };
+}
+
+counters! {
+    /// What became of a stream's messages. Once the last one's deadline has passed, a sender's `sent`
+    /// equals its receiver's `received + repaired + lost`.
+    pub struct Messages from (stats, handover) =>
+        Source<(&SenderStats, Handover), (&ReceiverStats, Handover)>;
+
+    /// Messages that the sender accepted and numbered.
+    sent as "sent_messages_total" { Sender: stats.sent }
+    /// The bytes of the messages that the sender accepted.
+    sent_bytes as "sent_bytes_total" { Sender: stats.message_bytes }
+    /// Numbered messages that were not sent, being too old or more than the paths carry.
+    shed as "shed_messages_total" { Sender: stats.shed }
+    /// Messages that the sender did not accept, and so did not number.
+    refused as "refused_messages_total" { Sender: handover.refused }
+
+    /// Messages that arrived in time as source symbols.
+    received as "messages_total" ["outcome" = "received"] { Receiver: stats.received }
+    /// Messages that FEC recovered in time.
+    repaired as "messages_total" ["outcome" = "repaired"] { Receiver: stats.repaired }
+    /// Messages that did not arrive in time.
+    lost as "messages_total" ["outcome" = "lost"] { Receiver: stats.lost }
+
+    /// Messages that arrived in time, but could not be given to the application.
+    undelivered as "handover_failures_total" ["reason" = "undelivered"] { Receiver: handover.lost }
+    /// Messages that were given to the application, and then reported late.
+    late as "handover_failures_total" ["reason" = "late"] { Receiver: handover.late }
+    /// Messages that were sent to a gateway address at which nothing listens.
+    unreachable as "handover_failures_total" ["reason" = "unreachable"]
+        { Receiver: handover.unreachable }
+}
+
+counters! {
+    /// What went over a path.
+    pub struct PathCounts from path => Source<&SenderPathStats, &ReceiverPathStats>;
+
+    /// Bytes sent or received, with IP and UDP headers.
+    bytes as "path_bytes_total" { Sender: path.bytes, Receiver: path.bytes }
+    /// Source symbols sent.
+    sources as "path_sources_total" { Sender: path.sources }
+    /// Repair symbols sent, or repair and recoded symbols received.
+    repairs as "path_repairs_total" { Sender: path.repairs, Receiver: path.repairs }
+    /// Received repair symbols that increased the decoder's rank.
+    useful_repairs as "path_useful_repairs_total" { Receiver: path.useful_repairs }
+    /// Received repair symbols that included a symbol past its deadline.
+    late_repairs as "path_late_repairs_total" { Receiver: path.late_repairs }
+    /// The sender's packets that arrived.
+    arrived as "path_arrived_total" { Receiver: path.arrived }
+    /// The sender's packets that were lost.
+    missing as "path_missing_total" { Receiver: path.missing }
+    /// Bursts of packet loss.
+    bursts as "path_bursts_total" { Receiver: path.bursts }
+    /// The times that the path's relay was proved to send false symbols, and was shut out.
+    shut_outs as "path_shut_outs_total" { Receiver: path.shut_outs }
+}
+
+counters! {
+    /// What a relay has sent.
+    pub struct RelayCounts from relay => Source<(), (), &RelaySnapshot>;
+
+    /// Datagrams forwarded, in both directions.
+    forwarded as "relay_forwarded_total" { Relay: relay.protocol.forwarded }
+    /// Recoded datagrams added.
+    recoded as "relay_recoded_total" { Relay: relay.protocol.recoded }
+    /// Bytes forwarded and added.
+    bytes as "relay_bytes_total" { Relay: relay.protocol.bytes }
+    /// Batches that were forwarded without recoding, because the relay was behind.
+    shed_batches as "relay_shed_batches_total" { Relay: relay.shed_batches }
+}
+
+impl From<Role> for Kind {
+    fn from(role: Role) -> Self {
+        match role {
+            Role::Sender => Self::Sender,
+            Role::Receiver => Self::Receiver,
+        }
+    }
+}
+
+impl Messages {
+    /// The messages whose outcome this end knows.
+    pub(super) fn numbered(&self) -> u64 {
+        self.sent + self.received + self.repaired + self.lost
+    }
+
+    /// The messages that this end knows to have missed their deadline.
+    pub(super) fn missed(&self) -> u64 {
+        self.shed + self.lost + self.undelivered + self.late + self.unreachable
+    }
+}
+
+/// Every counter of one stream.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Counts {
+    pub messages: Messages,
+    pub delays: Delays,
+    pub paths: Vec<PathCounts>,
+}
+
+impl Counts {
+    pub fn zero(paths: usize) -> Self {
+        Self { paths: vec![PathCounts::default(); paths], ..Self::default() }
+    }
+
+    pub fn of(stream: &StreamSnapshot) -> Self {
+        match &stream.protocol {
+            ProtocolStats::Sender(stats) => Self {
+                messages: Messages::read(Source::Sender((stats, stream.handover))),
+                delays: Delays::default(),
+                paths: stats.paths.iter().map(Source::Sender).map(PathCounts::read).collect(),
+            },
+            ProtocolStats::Receiver(stats) => Self {
+                messages: Messages::read(Source::Receiver((stats, stream.handover))),
+                delays: stats.delays,
+                paths: stats.paths.iter().map(Source::Receiver).map(PathCounts::read).collect(),
+            },
+        }
+    }
+
+    pub fn since(&self, earlier: &Self) -> Self {
+        let paths = self.paths.iter().zip(&earlier.paths);
+        Self {
+            messages: self.messages.since(&earlier.messages),
+            delays: self.delays.since(&earlier.delays),
+            paths: paths.map(|(now, earlier)| now.since(earlier)).collect(),
+        }
+    }
+
+    pub fn add(&mut self, more: &Self) {
+        self.messages.add(&more.messages);
+        self.delays.add(&more.delays);
+        self.paths.iter_mut().zip(&more.paths).for_each(|(path, more)| path.add(more));
+    }
+}
