@@ -4,4 +4,6 @@
 //! [`bench`](mod@bench) times a relay and the codec by themselves.
 
 pub mod bench;
+mod json_lines;
 pub mod lab;
+mod process;

@@ -20,7 +20,7 @@ use super::{network, page, play, print};
 /// A host's first port, unless its address gives one.
 const FIRST_PORT: u16 = 8000;
 
-/// Play a scenario on real processes and sockets, and judge it
+/// Play a scenario on real processes and sockets, and check the result
 ///
 /// It starts senders, relays, receivers and the proxies that emulate the paths, and leaves none of
 /// them behind. The exit code is zero only if the run passes.

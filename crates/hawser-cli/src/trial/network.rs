@@ -18,7 +18,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 ///
 /// It starts two endpoints, the relays and the emulated paths. A datagram sent to a stream's port IN
 /// of 127.0.0.1 comes out at its port OUT. The endpoints' JSON lines, losses among them, go to
-/// standard output. Nothing is judged. It runs for the scenario's time, or until it is interrupted.
+/// standard output. Nothing is checked. It runs for the scenario's time, or until it is interrupted.
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file

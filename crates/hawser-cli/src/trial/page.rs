@@ -19,6 +19,8 @@ impl Args {
     /// Writes the page, if one was asked for. `driver` says how the run was played.
     pub fn write(&self, scenario: &Scenario, report: &Report, driver: &str) -> anyhow::Result<()> {
         let Some(file) = &self.report else { return Ok(()) };
+        // A scenario from a lab's records has not read its trace files yet.
+        scenario.check().context("the page needs the scenario's trace files")?;
         fs::write(file, Page { scenario, report, driver }.to_string())
             .with_context(|| format!("cannot write {}", file.display()))
     }

@@ -17,7 +17,7 @@ const ONE_SCENARIO: [&str; 8] =
 /// How many failures of each kind `--keep` writes.
 const KEPT: usize = 30;
 
-/// Play a scenario in virtual time, and judge it
+/// Play a scenario in virtual time, and check the result
 ///
 /// The protocol is the one that endpoints and relays run. A seed gives the same run every time.
 /// The exit code is zero only if the run passes. HAWSER_LOG=debug prints why paths change state.

@@ -116,7 +116,7 @@ impl ConfigWriter<'_> {
             std::mem::swap(&mut told.min_delay, &mut told.min_delay_back);
         }
         let (id, rate) = (StreamId(stream as u32), told.rate);
-        let terms = TokenClaims { stream: id, role: role(end), rate, expires: u32::MAX.into() };
+        let claims = TokenClaims { stream: id, role: role(end), rate, expires: u32::MAX.into() };
         let relays = (0..self.0.paths[path].relays).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
             address: proxy.address(stream, path, relay).to_string(),
@@ -126,7 +126,7 @@ impl ConfigWriter<'_> {
             min_delay: Some(told.min_delay),
             min_delay_back: Some(told.min_delay_back),
             relays: Some(relays.collect()),
-            pass: Some(Secret::Inline(self.pool_secret(path).issue(terms))),
+            pass: Some(Secret::Inline(self.pool_secret(path).issue(claims))),
             bind: Some(home.into()),
             ..PathEntry::new(&self.path_name(path), rate)
         }

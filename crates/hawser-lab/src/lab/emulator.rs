@@ -16,10 +16,10 @@ use super::Settings;
 use super::config_files::ConfigWriter;
 use super::layout::Layout;
 use super::plan::Plan;
-use super::process::Process;
 use super::proxy::{Proxy, ProxyCommand, ProxyStats, Setup};
 use super::services::{self, Service};
 use super::usage::Job;
+use crate::process::{Process, log_lines};
 use hawser_sim::checker::Verdict;
 use hawser_sim::report::{PathReport, Report};
 use hawser_sim::scenario::{self, Action, Direction, End, Hop, Overrides, PATIENCE, Scenario};
@@ -166,7 +166,7 @@ fn faults(scenario: &Scenario) -> Vec<(Nanos, EmulatorEvent<'_>)> {
 /// Reads a service's log on a new thread, until the process exits.
 fn follow(job: Job, output: BufReader<ChildStdout>, line_sender: &SyncSender<Line>) {
     let (mut lines, line_sender) =
-        (services::lines(output).filter(move |_| job != Job::Relay), line_sender.clone());
+        (log_lines(output).filter(move |_| job != Job::Relay), line_sender.clone());
     thread::spawn(move || lines.all(|line| line_sender.send(line).is_ok()));
 }
 

@@ -25,6 +25,7 @@ use super::services::{self, Service};
 use super::shared_checker::SharedChecker;
 use super::usage::{Job, Reading, Ticks, Usage};
 use super::{Progress, Settings};
+use crate::process::log_lines;
 use hawser_sim::checker::Checker;
 use hawser_sim::scenario::{End, Hop, Incident, PATIENCE, Process};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
@@ -292,7 +293,7 @@ impl<'a> Host<'a> {
         job: Job,
         output: BufReader<ChildStdout>,
     ) {
-        scope.spawn(move || services::lines(output).for_each(|line| self.hear(job, line)));
+        scope.spawn(move || log_lines(output).for_each(|line| self.hear(job, line)));
     }
 
     fn hear(&self, job: Job, line: Line) {

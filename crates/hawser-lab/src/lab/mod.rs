@@ -18,14 +18,13 @@ mod host;
 mod layout;
 mod parent_guard;
 mod plan;
-pub(crate) mod process;
 mod proxy;
 mod record;
 mod run_state;
 mod services;
 mod shared_checker;
 mod summary;
-mod usage;
+pub(crate) mod usage;
 
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;

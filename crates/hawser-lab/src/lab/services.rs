@@ -1,12 +1,11 @@
 //! The endpoint and relay processes that one host runs, and the faults injected into them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{BufRead, BufReader};
+use std::io::BufReader;
 use std::num::NonZeroUsize;
 use std::process::ChildStdout;
 
 use anyhow::Result;
-use hawser_daemon::log::Line;
 use nix::sys::signal::Signal;
 
 use super::Settings;
@@ -14,9 +13,9 @@ use super::config_files::ConfigWriter;
 use super::crane::Crane;
 use super::layout::Layout;
 use super::plan::Plan;
-use super::process::Process;
 use super::proxy::Proxy;
 use super::usage::Job;
+use crate::process::Process;
 use hawser_sim::scenario::{self, Change, End, Incident};
 use hawser_sim::time::SECOND;
 
@@ -36,11 +35,6 @@ pub fn target_of<'a>(services: &'a mut [Service], incident: &Incident) -> Option
     let service =
         services.iter_mut().find(|service| service.targets.contains(&incident.process))?;
     (service.process.is_alive() != (incident.change == Change::Restart)).then_some(service)
-}
-
-/// Parses a service's log until it exits. A kill may truncate the last line.
-pub fn lines(output: BufReader<ChildStdout>) -> impl Iterator<Item = Line> {
-    output.lines().map_while(Result::ok).filter_map(|line| line.parse().ok())
 }
 
 impl Service {

@@ -193,8 +193,8 @@ impl JobUsage {
 }
 
 impl NetworkSummary {
-    /// Also fails `report` if some streams cannot have been judged properly. A relay's host may be
-    /// missing: it judges nothing, and losing one is a fault worth playing.
+    /// Also fails `report` if some streams cannot have been checked properly. A relay's host may be
+    /// missing: it checks nothing, and losing one is a fault worth playing.
     fn new(cluster: &Cluster, records: &[Record], report: &mut Report) -> Result<Self> {
         let placements = records.iter().filter_map(|record| record.placement.as_ref());
         let placements: Vec<_> =
@@ -300,10 +300,7 @@ impl fmt::Display for NetworkSummary {
             writeln!(f, "  no record from    {}", self.missing_hosts.join(", "))?;
         }
         let (skew, error) = (self.skew_ms, self.clock_error_ms);
-        writeln!(
-            f,
-            "  clocks            up to {skew:.1} ms apart, judged to within {error:.3} ms"
-        )?;
+        writeln!(f, "  clocks            up to {skew:.1} ms apart, known to within {error:.3} ms")?;
         let ([near, far], most) = (self.least_round_trip_ms, self.most_round_trip_ms);
         writeln!(f, "  real round trips  least {near:.3} to {far:.3}, most {most:.1} ms")?;
         let [lost, stalled] = [self.probes_lost, self.probes_stalled].map(|share| share * 100.0);

@@ -58,7 +58,7 @@ impl fmt::Display for Report {
             }
         }
         let kernels = self.kernels_ns.iter().map(|(name, ns)| format!("{name} {ns:.0}"));
-        write!(f, "\n\nTo mix 64 symbols in the cache: {}", Vec::from_iter(kernels).join(", "))
+        write!(f, "\n\nTo combine 64 symbols in the cache: {}", Vec::from_iter(kernels).join(", "))
     }
 }
 

@@ -5,17 +5,17 @@ use std::net::Ipv4Addr;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use hawser_codec::Equation;
 use hawser_io::{Datagram, Inbox, Socket, now};
 use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
 use hawser_proto::{Outbox, Role, Time, addressee};
-use serde::de::DeserializeOwned;
 
 use super::plan::{LOSS, Share, Stage, destination};
 use super::report::{Outcome, StageCounts};
 use super::stream::Stream;
+use crate::json_lines;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// A console's four cameras, at 60 frames a second each.
@@ -35,25 +35,21 @@ const LINGER: Nanos = 100 * MILLI;
 /// Reads its share, reports when its streams are connected, reads the start time, and writes the
 /// results.
 pub fn serve() -> Result<()> {
-    let mut load = Load::new(read()?)?;
+    let mut load = Load::new(json_lines::read(io::stdin().lock())?)?;
     let give_up = now() + JOIN_WITHIN;
     while !load.streams.iter().all(|it| it.sender.is_joined() && it.receiver.is_joined()) {
         ensure!(now() < give_up, "the relay does not answer");
         load.attend()?;
     }
-    println!("null");
-    let start = thread::spawn(read::<Nanos>);
+    json_lines::write(io::stdout(), &())?;
+    let start = thread::spawn(|| json_lines::read(io::stdin().lock()));
     while !start.is_finished() {
         load.attend()?;
     }
     load.play(start.join().expect("reading does not panic")?)?;
-    println!("{}", serde_json::to_string(&load.ledger.outcome)?);
+    json_lines::write(io::stdout(), &load.ledger.outcome)?;
     // Stay alive until the parent has read this process's CPU time.
-    read()
-}
-
-fn read<T: DeserializeOwned>() -> Result<T> {
-    Ok(serde_json::from_str(&io::stdin().lines().next().context("the benchmark has ended")??)?)
+    json_lines::read(io::stdin().lock())
 }
 
 struct Load {

@@ -11,26 +11,24 @@ mod report;
 mod sample;
 mod stream;
 
-use std::io::{BufRead, BufReader};
 use std::num::NonZeroUsize;
 use std::path::Path;
-use std::process::ChildStdout;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hawser::config::{RecodeEntry, RelayFile, Secret, to_toml};
-use hawser_daemon::log::{Event, Line};
+use hawser_daemon::log::Event;
 use hawser_io::now;
 use hawser_proto::PoolSecret;
-use serde::de::DeserializeOwned;
 
 pub use self::load::serve as serve_load;
 pub use self::plan::Options;
 use self::plan::{Share, Stage};
 pub use self::report::{Flow, Report};
 use self::report::{Outcome, Spent};
-use crate::lab::process::Process;
+use crate::json_lines;
+use crate::process::{Process, log_lines};
 use hawser_sim::time::{MILLI, Nanos};
 
 /// The most packets a second for one load process. Sent singly, they take most of a core.
@@ -41,7 +39,8 @@ pub fn run(program: &Path, options: &Options) -> Result<Report> {
     let bare_ns = bare::forwarding_cost(options.streams)?;
     let secret = std::array::from_fn(|_| fastrand::u8(..));
     let mut relay = prepare_relay(program, options, PoolSecret::from_bytes(secret))?;
-    let Event::Ready { address } = read_line(&mut relay.start()?)?.parse::<Line>()?.event else {
+    let first_event = log_lines(relay.start()?).next().map(|line| line.event);
+    let Some(Event::Ready { address }) = first_event else {
         bail!("the relay did not say that it was ready");
     };
 
@@ -55,7 +54,10 @@ pub fn run(program: &Path, options: &Options) -> Result<Report> {
         load.tell(&Share { options: options.clone(), relay: address, secret, place, shares })?;
         loads.push(load);
     }
-    outputs.iter_mut().try_for_each(read::<()>).context("the streams did not join the relay")?;
+    outputs
+        .iter_mut()
+        .try_for_each(json_lines::read::<()>)
+        .context("the streams did not join the relay")?;
 
     let start = now() + 10 * MILLI;
     loads.iter_mut().try_for_each(|load| load.tell(&start))?;
@@ -63,7 +65,7 @@ pub fn run(program: &Path, options: &Options) -> Result<Report> {
     spent.extend(options.stages(start).iter().map(|Stage { end, .. }| look(*end, &relay, &loads)));
     let mut outcome = Outcome::default();
     for output in &mut outputs {
-        outcome.merge(read(output)?);
+        outcome.merge(json_lines::read(output)?);
     }
     relay.check()?;
     Ok(Report::new(options, &outcome, &spent, relay.reading().peak_kib, bare_ns))
@@ -87,12 +89,4 @@ fn look(when: Nanos, relay: &Process, loads: &[Process]) -> Spent {
     thread::sleep(Duration::from_nanos(when.saturating_sub(now())));
     let (at, relay) = (now(), relay.reading().cpu);
     Spent { at, relay, load: loads.iter().map(|load| load.reading().cpu).sum() }
-}
-
-fn read<T: DeserializeOwned>(output: &mut BufReader<ChildStdout>) -> Result<T> {
-    Ok(serde_json::from_str(&read_line(output)?)?)
-}
-
-fn read_line(output: &mut BufReader<ChildStdout>) -> Result<String> {
-    Ok(output.lines().next().context("a process ended early")??)
 }

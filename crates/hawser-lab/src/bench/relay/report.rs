@@ -34,7 +34,7 @@ pub(super) struct StageCounts {
 pub(super) struct Checks {
     pub wrong: u64,
     pub decoded: u64,
-    pub mixes: u64,
+    pub recoded: u64,
     pub terms: u64,
     pub overflowed: u64,
 }
@@ -61,7 +61,7 @@ impl Outcome {
         }
         self.checks.wrong += other.checks.wrong;
         self.checks.decoded += other.checks.decoded;
-        self.checks.mixes += other.checks.mixes;
+        self.checks.recoded += other.checks.recoded;
         self.checks.terms += other.checks.terms;
         self.checks.overflowed += other.checks.overflowed;
     }
@@ -144,7 +144,7 @@ impl Report {
             steady: flow(Stage::STEADY),
             wrong: checks.wrong,
             decoded: checks.decoded,
-            mix_symbols: ratio(checks.terms, checks.mixes),
+            mix_symbols: ratio(checks.terms, checks.recoded),
             loss: LOSS,
             load_overflowed: checks.overflowed,
             rss_mib: ratio(peak_kib, 1024),
@@ -193,7 +193,7 @@ impl fmt::Display for Report {
         if self.load_overflowed > 0 {
             writeln!(f, "the load could not keep up: {} drops were its own", self.load_overflowed)?;
         }
-        write!(f, "{rss_mib:.0} MiB; {mix_symbols:.1} symbols in a mix; ")?;
+        write!(f, "{rss_mib:.0} MiB; {mix_symbols:.1} symbols in a recoded one; ")?;
         write!(f, "{decoded} symbols decoded; {wrong} wrong")
     }
 }

@@ -43,7 +43,7 @@ impl Sample {
                 };
                 checks.wrong += u64::from(!self.holds(&equation));
                 if let RelayedPacket::Recoded { .. } = packet {
-                    checks.mixes += 1;
+                    checks.recoded += 1;
                     checks.terms += equation.terms().filter(|term| term.1 != 0).count() as u64;
                 }
                 self.advance(equation.span().end);
@@ -82,16 +82,16 @@ mod tests {
 
     #[test]
     fn a_true_mix_is_decoded_and_one_changed_byte_shows() {
-        let (mut recoder, mut mix) = (Recoder::new(1), Vec::new());
+        let (mut recoder, mut recoded) = (Recoder::new(1), Vec::new());
         recoder.hold_source(FIRST_NUMBER, symbol(7, FIRST_NUMBER), 0);
-        recoder.write_recoded(1, 1400, &mut mix);
+        recoder.write_recoded(1, 1400, &mut recoded);
         let check = |equation: &[u8]| {
             let mut checks = Checks::default();
             Sample::new(7).check(&RelayedPacket::Recoded { equation }, &mut checks);
             (checks.decoded, checks.wrong)
         };
-        assert_eq!(check(&mix), (1, 0));
-        mix[600] ^= 1;
-        assert_eq!(check(&mix), (1, 2));
+        assert_eq!(check(&recoded), (1, 0));
+        recoded[600] ^= 1;
+        assert_eq!(check(&recoded), (1, 2));
     }
 }

@@ -38,11 +38,11 @@ impl Stream {
     pub fn new(share: &Share, id: u32, sampled: bool) -> Self {
         let options = &share.options;
         let generator = |role| {
-            let terms = TokenClaims { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
-            let pass = PoolSecret::from_bytes(share.secret).issue(terms);
+            let claims = TokenClaims { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
+            let token = PoolSecret::from_bytes(share.secret).issue(claims);
             let entropy = std::array::from_fn(|_| fastrand::u8(..));
             LoadGenerator::new(
-                pass,
+                token,
                 share.relay,
                 TimeDelta::from_nanos(options.horizon()),
                 RECODING_RATIO,

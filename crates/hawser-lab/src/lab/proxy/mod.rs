@@ -6,7 +6,7 @@
 mod hop;
 
 use std::collections::BTreeMap;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufReader};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::path::Path;
@@ -16,7 +16,6 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use hawser_io::{Inbox, Poller, Tempo, now};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::hop::{Departures, EmulatedHop};
@@ -24,8 +23,9 @@ use super::Settings;
 use super::cluster::probe::STALL;
 use super::layout::Layout;
 use super::plan::Plan;
-use super::process::Process;
 use super::run_state::{self, RunState};
+use crate::json_lines;
+use crate::process::Process;
 use hawser_sim::histogram::{Histogram, slot};
 use hawser_sim::link::{Bottlenecks, Wire};
 use hawser_sim::scenario::{End, Hop, Scenario};
@@ -142,7 +142,7 @@ impl Proxy {
         let mut process = Process::proxy(program);
         let mut answers = process.start()?;
         process.tell(setup)?;
-        let ports = read(&mut answers).context("the proxy did not start")?;
+        let ports = json_lines::read(&mut answers).context("the proxy did not start")?;
         Ok(Self { process, answers, first_stream: setup.streams.start, ports })
     }
 
@@ -154,7 +154,7 @@ impl Proxy {
     /// Stops it.
     pub fn finish(&mut self) -> Result<ProxyStats> {
         self.process.tell(&ProxyCommand::Finish)?;
-        read(&mut self.answers).context("the proxy did not report")
+        json_lines::read(&mut self.answers).context("the proxy did not report")
     }
 }
 
@@ -162,7 +162,7 @@ impl Proxy {
 pub fn serve() -> Result<()> {
     hawser_io::raise_file_limit()?;
     let mut commands = io::stdin().lock();
-    let setup: Setup = read(&mut commands)?;
+    let setup: Setup = json_lines::read(&mut commands)?;
     setup.scenario.check()?;
     let zeros = |pool: &Vec<_>| pool.iter().map(|_| AtomicU64::new(0)).collect::<Vec<_>>();
     let discounts: Vec<_> = setup.pools.iter().map(zeros).collect();
@@ -179,7 +179,7 @@ pub fn serve() -> Result<()> {
     }
     let ports =
         |hops: &Vec<EmulatedHop<'_>>| hops.iter().map(EmulatedHop::port).collect::<Vec<_>>();
-    answer(&hops.iter().map(ports).collect::<Vec<_>>())?;
+    json_lines::write(io::stdout(), &hops.iter().map(ports).collect::<Vec<_>>())?;
 
     let (run_state, end) = (&RunState::default(), setup.scenario.end());
     let thread_stats = thread::scope(|scope| {
@@ -190,7 +190,7 @@ pub fn serve() -> Result<()> {
         let threads: Vec<_> =
             groups.map(|l| scope.spawn(move || carry(l, run_state, end))).collect();
         loop {
-            match read(&mut commands)? {
+            match json_lines::read(&mut commands)? {
                 ProxyCommand::Start(origin) => drop(run_state.origin.set(origin)),
                 ProxyCommand::Discount(new) => {
                     let pairs = discounts.iter().flatten().zip(new.into_iter().flatten());
@@ -204,7 +204,7 @@ pub fn serve() -> Result<()> {
     })?;
     let mut total = ProxyStats::default();
     thread_stats.iter().for_each(|proxy_stats| total.merge(proxy_stats));
-    answer(&total)
+    json_lines::write(io::stdout(), &total)
 }
 
 /// One thread's loop. It never waits on a socket. The kernel timestamps each datagram, so it only
@@ -233,13 +233,4 @@ fn carry(mut hops: Vec<EmulatedHop<'_>>, run_state: &RunState, end: Nanos) -> Re
     }
     hops.iter().for_each(|hop| hop.add_to(&mut proxy_stats.wire));
     Ok(proxy_stats)
-}
-
-fn read<T: DeserializeOwned>(input: &mut impl BufRead) -> Result<T> {
-    let line = input.lines().next().context("the pipe was closed")??;
-    Ok(serde_json::from_str(&line)?)
-}
-
-fn answer(what: &impl Serialize) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{}", serde_json::to_string(what)?)?)
 }

@@ -1,17 +1,19 @@
 //! A child process of the lab: starting, restarting, signalling and measuring it.
 
 use std::fs::File;
-use std::io::{BufReader, Write};
+use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{self, Child, ChildStdout, Command, Stdio};
 
 use anyhow::{Context, Result, bail};
+use hawser_daemon::log::Line;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use super::usage::Reading;
+use crate::json_lines;
+use crate::lab::usage::Reading;
 
 /// Returns a command that runs `program`, which is `hawser`, and is killed when the calling thread
 /// ends.
@@ -76,9 +78,8 @@ impl Process {
     /// Writes one line of JSON to its standard input.
     pub fn tell(&mut self, what: &impl serde::Serialize) -> Result<()> {
         let input = self.child.as_mut().and_then(|child| child.stdin.as_mut());
-        let line = serde_json::to_string(what)? + "\n";
-        let told = input.context("it is not running")?.write_all(line.as_bytes());
-        told.with_context(|| format!("{} has gone", self.name))
+        let written = json_lines::write(input.context("it is not running")?, what);
+        written.with_context(|| format!("{} has gone", self.name))
     }
 
     /// Whether it has been started and not killed.
@@ -126,4 +127,9 @@ impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+/// Parses the log of an endpoint or a relay until it exits. A kill may truncate the last line.
+pub fn log_lines(output: BufReader<ChildStdout>) -> impl Iterator<Item = Line> {
+    output.lines().map_while(Result::ok).filter_map(|line| line.parse().ok())
 }
