@@ -75,7 +75,8 @@ impl Page<'_> {
         writeln!(f, "</dl>")?;
         if left_out > 0 {
             let count = Grouped(left_out);
-            let when = "before <code>from_s</code>, or around a kill or pause of their own end";
+            let early = self.scenario.expect.from_s.map(|from| format!("before {from} s, or "));
+            let when = early.unwrap_or_default() + "around a kill or pause of their own end";
             let note = format!("{count} more were sent {when}, and count only in the chart.");
             writeln!(f, r#"<p class="note">{note}</p>"#)?;
         }
