@@ -5,7 +5,7 @@ mod common;
 use std::ops::Range;
 
 use common::one_path;
-use hawser_sim::checker::{Checker, Offence, Seen, Verdict};
+use hawser_sim::checker::{Checker, Offence, Peer, Seen, Verdict};
 use hawser_sim::link::Wire;
 use hawser_sim::payload::Payloads;
 use hawser_sim::report::Report;
@@ -82,6 +82,31 @@ impl Record {
 
     fn incident(&mut self, end: End, change: Change) -> &mut Self {
         self.checker.incident(self.now * MILLI, end, change);
+        self
+    }
+
+    /// Sends a message every millisecond, and reports each as lost at once.
+    fn lose_for(&mut self, millis: u64) -> &mut Self {
+        (0..millis).fold(self, |record, _| {
+            let seq = record.sent_at.len() as u64 - record.base;
+            record.send(1).lose(seq..seq + 1).wait(1)
+        })
+    }
+
+    fn deliver_one(&mut self) -> &mut Self {
+        let seq = self.sent_at.len() as u64 - self.base;
+        self.send(1).deliver(seq..seq + 1)
+    }
+
+    fn incident_at(&mut self, peer: Peer, change: Change) -> &mut Self {
+        self.checker.incident_at(self.now * MILLI, peer, change);
+        self
+    }
+
+    /// The receiver leaves its epoch, in which all was accounted for, for a new one with `sender`.
+    fn hand_over_to(&mut self, sender: Peer) -> &mut Self {
+        self.end_epoch(self.sent_at.len() as u64 - self.base).new_epoch();
+        self.checker.got_at(self.now * MILLI, sender, Seen::NewEpoch { epoch: self.epoch });
         self
     }
 
@@ -294,4 +319,72 @@ fn verdicts_travel_and_add_up_to_a_report() {
         assert_eq!((report.pass, report.failures.len()), (false, 1), "{expect}");
     }
     assert_eq!((report("").timeline[1].sent, report("").timeline[1].missed), (6, 1));
+}
+
+#[test]
+fn what_is_left_out_after_a_restart_is_bounded() {
+    let missed = |expect| {
+        let mut record = Record::of(&one_path("", expect));
+        record.incident(End::Sender, Change::Kill).incident(End::Sender, Change::Restart);
+        record.end_epoch(0).new_epoch().lose_for(3_000).deliver_one().commits(&[]).missed
+    };
+    assert_eq!(missed(""), 2_499);
+    assert_eq!(missed("[expect]\nresume_ms = 2000"), 999);
+}
+
+#[test]
+fn a_stall_is_timed_from_when_a_path_worked_and_only_beyond_chance() {
+    let stall_ms = |far: &str, rest: &str, millis| {
+        let mut record = Record::of(&one_path(far, rest));
+        record.wait(1).deliver_one().lose_for(millis).deliver_one().finish().stall / MILLI
+    };
+    // The last missed message would have needed the path's 6 ms.
+    assert_eq!(stall_ms("", "", 600), 605);
+    // The handshakes take 184 ms, and the evidence 100 ms more.
+    assert_eq!((stall_ms("", "", 280), stall_ms("", "", 290)), (0, 295));
+    let fault = |keys| format!("[[faults]]\npath = 'only'\nat_s = 0\nfor_s = 0.2\n{keys}");
+    assert_eq!(stall_ms("", &fault("do = 'cut'"), 600), 406);
+    assert_eq!(stall_ms("", &fault("do = 'degrade'\nset = { delay_ms = 105 }"), 600), 306);
+    assert_eq!(stall_ms("loss = 0.05", "", 600), 605);
+    assert_eq!(stall_ms("loss = 0.05, burst_ms = 100", "", 600), 0);
+    assert_eq!(stall_ms("loss = 0.05, burst_ms = 100", "", 6_000), 6_005);
+    for too_slow in ["jitter_ms = 20", "rate_mbit = 1", "real_mtu = 1000"] {
+        assert_eq!(stall_ms(too_slow, "", 600), 0, "{too_slow}");
+    }
+}
+
+fn sender(host: usize, generation: u32) -> Peer {
+    Peer { end: End::Sender, host, generation }
+}
+
+/// A stream whose own sender has generation 1, a second after its start.
+fn with_rival(generation: u32) -> Record {
+    let mut record = Record::new();
+    record.incident_at(sender(0, 1), Change::Restart).hand_over_to(sender(0, 1));
+    record.wait(1_000).deliver_one().wait(1).incident_at(sender(1, generation), Change::Restart);
+    record
+}
+
+#[test]
+fn only_a_higher_generation_may_take_the_stream_from_a_live_peer() {
+    with_rival(2).hand_over_to(sender(1, 2)).deliver_one().commits(&[]);
+    with_rival(1).hand_over_to(sender(1, 1)).deliver_one().commits(&[Offence::NeedlessHandover]);
+}
+
+#[test]
+fn a_lower_generation_may_not_take_the_stream_even_from_a_dead_peer() {
+    for (generation, offences) in [(1, &[][..]), (0, &[Offence::LowerGeneration])] {
+        let mut record = with_rival(generation);
+        record.incident_at(sender(0, 1), Change::Kill).wait(200);
+        record.hand_over_to(sender(1, generation)).deliver_one().commits(offences);
+    }
+}
+
+#[test]
+fn deliveries_do_not_end_the_stall_of_a_higher_generation() {
+    for (generation, stall_ms) in [(1, 0), (2, 706)] {
+        let mut record = with_rival(generation);
+        (0..700).for_each(|_| _ = record.wait(1).deliver_one());
+        assert_eq!(record.commits(&[]).stall, stall_ms * MILLI);
+    }
 }

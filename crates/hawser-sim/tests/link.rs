@@ -201,3 +201,23 @@ fn garbage_is_half_random_and_half_mutated() {
     let mutated = forged.iter().filter(|a| a.bytes.iter().filter(|&&byte| byte != 0).count() <= 1);
     assert_near(mutated.count() as f64, 500.0, 0.01);
 }
+
+#[test]
+fn a_holding_hop_releases_slowly_what_it_collected_and_nothing_else() {
+    let hold = "[[faults]]\ndo = 'hold'\npath = 'only'\ndirection = 'forward'\n\
+        at_s = 1\nfor_s = 1\nhold_s = 0.5\nrelease_ms = 100";
+    let scenario = one_path("", hold);
+    let (arrivals, _) = play(&scenario, FAR, 3_000, MILLI);
+    let during = arrivals.iter().filter(|arrival| (SECOND..2 * SECOND).contains(&arrival.at));
+    let during: Vec<_> = during.map(|arrival| (arrival.at / MILLI, arrival.number)).collect();
+    assert_eq!(during, [(1_500, 995), (1_600, 996), (1_700, 997), (1_800, 998), (1_900, 999)]);
+    assert_eq!(arrivals.len(), 2_005);
+    assert_eq!(numbers(&scenario, BACK, 3_000, MILLI).len(), 3_000);
+}
+
+#[test]
+fn a_black_hole_loses_long_datagrams_and_does_not_blame_the_sender() {
+    assert_eq!(numbers(&one_path("real_mtu = 125", ""), FAR, 10, MILLI).len(), 10);
+    let flow = play(&one_path("real_mtu = 124", ""), FAR, 10, MILLI).1.hop(0, Hop::Far).total();
+    assert_eq!((flow.lost, flow.oversized), (10, 0));
+}

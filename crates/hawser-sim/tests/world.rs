@@ -1,5 +1,7 @@
 //! The protocol keeps its promises in virtual time, and the simulator can be trusted to say so.
 
+mod common;
+
 use std::path::{Path, PathBuf};
 
 use hawser_proto::Policy;
@@ -159,6 +161,35 @@ fn streams_that_share_their_relays_keep_the_promises() {
     for name in ["faults/relay-pool", "faults/restarts"] {
         assert_passes(&Scenario { relay_sharers: Some(5), ..shipped(name) });
     }
+}
+
+/// The better path keeps its order, so it delivers nothing in time until a second after the fault.
+#[test]
+fn a_run_that_has_not_recovered_fails_and_bursty_losses_alone_do_not() {
+    let failures = |seed, heal_ms: f64| {
+        let rest = format!(
+            "[[faults]]\ndo = 'degrade'\npath = 'only'\nat_s = 0.1\nfor_s = 0.1\n\
+            set = {{ delay_ms = 1000 }}\n[expect]\nrecovers_fully = true\nheal_ms = {heal_ms}"
+        );
+        let mut scenario = common::one_path("loss = 0.05, burst_ms = 40", &rest);
+        let mut poor = scenario.paths[0].clone();
+        (poor.name, poor.far.loss) = ("poor".into(), Some(0.5));
+        scenario.paths.push(poor);
+        scenario.transport.policy = Some(Policy::Copies);
+        hawser_sim::run(&Scenario { seed, seconds: heal_ms / 1e3 + 1.0, ..scenario })
+            .report
+            .failures
+    };
+    assert!(failures(1, 300.0).concat().starts_with("more was missed after healing"));
+    (1..=20).for_each(|seed| assert_eq!(failures(seed, 2_500.0), [""; 0], "seed {seed}"));
+}
+
+#[test]
+fn forgeries_on_a_direct_path_do_not_fill_its_second_hop() {
+    let flood = "[[faults]]\ndo = 'garbage'\npath = 'only'\nhop = 'near'\nat_s = 0\npps = 2000";
+    let mut scenario = common::one_path("rate_mbit = 5", flood);
+    scenario.paths[0].relays = 0;
+    assert_eq!(assert_passes(&scenario).missed, 0);
 }
 
 #[test]

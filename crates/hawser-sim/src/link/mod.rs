@@ -122,9 +122,7 @@ impl<Tag: Copy> Link<Tag> {
 
     /// Takes a datagram in.
     pub fn offer(&mut self, now: Nanos, tag: Tag, datagram: &[u8]) {
-        while now >= self.next_change {
-            self.change_conditions();
-        }
+        self.advance_to(now);
         let bytes = datagram.len() + self.plan.header_bytes;
         self.flow_at(now).into_iter().for_each(|flow| flow.count_offered(bytes));
         let (conditions, elapsed) = (self.conditions, self.elapsed(now));
@@ -144,6 +142,15 @@ impl<Tag: Copy> Link<Tag> {
         }
     }
 
+    /// Takes in a datagram that an attacker added to the hop before. It bypasses the queue and the
+    /// loss, but not a cut or the delay.
+    pub fn offer_injected(&mut self, now: Nanos, tag: Tag, datagram: &[u8]) {
+        self.advance_to(now);
+        if !self.conditions.cut {
+            self.in_flight.push(now + self.conditions.delay, tag, datagram);
+        }
+    }
+
     /// When [`poll`](Self::poll) next has work.
     pub fn next_due(&self) -> Option<Nanos> {
         let replayed = self.replayers.iter().filter_map(Replayer::next_due);
@@ -155,6 +162,12 @@ impl<Tag: Copy> Link<Tag> {
 
     /// Hands `deliver` each datagram that is due by `now`, with the time at which it was due.
     pub fn poll(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
+        self.poll_carried(now, &mut deliver);
+        self.poll_injected(now, &mut deliver);
+    }
+
+    /// The first half of [`poll`](Self::poll): the datagrams that were offered to the link.
+    pub fn poll_carried(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
         while let Some(Outcome { item: (entry, datagram), departure }) = self.poll_bottleneck(now) {
             self.leave_queue(entry, departure.ok_or(Dropped::QueueFull), &datagram);
             queue::recycle(datagram);
@@ -169,6 +182,10 @@ impl<Tag: Copy> Link<Tag> {
             deliver(due, tag, datagram);
         }
         self.holders.iter_mut().for_each(|holder| holder.poll(now, &mut deliver));
+    }
+
+    /// The second half: replayed and forged datagrams, which must bypass any further queue.
+    pub fn poll_injected(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
         self.replayers.iter_mut().for_each(|r| r.poll(self.origin, now, &mut deliver));
         self.forgers.iter_mut().for_each(|forger| forger.poll(now, &mut deliver));
     }
@@ -230,6 +247,12 @@ impl<Tag: Copy> Link<Tag> {
     fn flow_at(&mut self, at: Nanos) -> Option<&mut Flow> {
         let elapsed = self.elapsed(at).filter(|&elapsed| elapsed < self.plan.end)?;
         Some(slot(&mut self.tally.slots, (elapsed / self.plan.slot) as usize))
+    }
+
+    fn advance_to(&mut self, now: Nanos) {
+        while now >= self.next_change {
+            self.change_conditions();
+        }
     }
 
     fn change_conditions(&mut self) {

@@ -186,23 +186,13 @@ impl Network {
                 }
                 Node::Relay(relay) => {
                     let route = Route { from: self.relay_addresses[relay], to: transmit.to };
-                    self.forward(now, route, datagram);
+                    if let Some((Node::End(end), path)) = self.locate(route.to) {
+                        self.offer(2 * self.hop(end, path) + DOWN, now, route, datagram);
+                    }
                 }
             }
         }
         outbox.clear();
-    }
-
-    /// Puts a datagram into the downlink of the end that it is for. Returns the relay, if it is for
-    /// one.
-    fn forward(&mut self, now: Nanos, route: Route, datagram: &[u8]) -> Option<Node> {
-        match self.locate(route.to)? {
-            (Node::End(end), path) => {
-                self.offer(2 * self.hop(end, path) + DOWN, now, route, datagram);
-                None
-            }
-            (relay, _) => Some(relay),
-        }
     }
 
     pub(super) fn next_due(&self) -> Nanos {
@@ -211,20 +201,30 @@ impl Network {
 
     /// Replaces `arrivals` with what the earliest link delivers by `now`.
     pub(super) fn poll(&mut self, now: Nanos, arrivals: &mut Arrivals) {
-        let (link, Arrivals { list, bytes }) = (self.due.first().1, arrivals);
-        list.clear();
-        bytes.clear();
-        self.with_link(link, |link| {
-            link.poll(now, |_, route, datagram| {
-                list.push((None, route, bytes.len()..bytes.len() + datagram.len()));
-                bytes.extend_from_slice(datagram);
-            });
+        let number = self.due.first().1;
+        arrivals.list.clear();
+        arrivals.bytes.clear();
+        let mut carried = 0;
+        self.with_link(number, |link| {
+            link.poll_carried(now, |_, route, datagram| arrivals.push(route, datagram));
+            carried = arrivals.list.len();
+            link.poll_injected(now, |_, route, datagram| arrivals.push(route, datagram));
         });
-        let (hop, end) = (link / 2, Node::End(link / 2 / self.paths.len()));
-        for (node, route, range) in list {
-            *node = match link % 2 {
-                UP => self.forward(now, *route, &bytes[range.clone()]),
-                _ => (route.to == self.hops[hop].address).then_some(end),
+        for (index, (node, route, range)) in arrivals.list.iter_mut().enumerate() {
+            let datagram = &arrivals.bytes[range.clone()];
+            *node = match self.locate(route.to) {
+                Some((Node::End(end), path)) if number % 2 == UP => {
+                    let downlink = 2 * self.hop(end, path) + DOWN;
+                    if index < carried {
+                        self.offer(downlink, now, *route, datagram);
+                    } else if !self.hops[downlink / 2].cut[DOWN] {
+                        self.with_link(downlink, |it| it.offer_injected(now, *route, datagram));
+                    }
+                    None
+                }
+                // The end may have a new port by now.
+                Some((Node::End(_), _)) if self.hops[number / 2].address != route.to => None,
+                found => found.map(|(node, _)| node),
             };
         }
     }
@@ -259,6 +259,12 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
+    fn push(&mut self, route: Route, datagram: &[u8]) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(datagram);
+        self.list.push((None, route, start..self.bytes.len()));
+    }
+
     /// Those that have reached a host.
     pub(super) fn iter(&self) -> impl Iterator<Item = (Node, Route, &[u8])> {
         let list = self.list.iter();
