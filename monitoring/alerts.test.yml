@@ -108,22 +108,22 @@ tests:
   - name: One lie is enough, and is remembered for ten minutes
     interval: 15s
     input_series:
-      - series: 'hawser_path_shut_outs_total{instance="north", path="5g"}'
+      - series: 'hawser_path_quarantines_total{instance="north", path="5g"}'
         values: 0 0 1x60
-      - series: 'hawser_stream_path_shut_outs_total{instance="north", stream="crane-7"}'
+      - series: 'hawser_stream_path_quarantines_total{instance="north", stream="crane-7"}'
         values: 0 0 1x60
-      - series: 'hawser_stream_path_shut_outs_total{instance="north", stream="crane-8"}'
+      - series: 'hawser_stream_path_quarantines_total{instance="north", stream="crane-8"}'
         values: 0x60
     alert_rule_test:
-      - { eval_time: 15s, alertname: HawserRelayShutOut }
+      - { eval_time: 15s, alertname: HawserRelayQuarantined }
       - eval_time: 30s
-        alertname: HawserRelayShutOut
+        alertname: HawserRelayQuarantined
         exp_alerts:
           - exp_labels: { instance: north, path: 5g, severity: critical }
             exp_annotations:
               summary: A relay of 5g has sent false equations to north
               streams: "Among them: crane-7"
-      - { eval_time: 11m, alertname: HawserRelayShutOut }
+      - { eval_time: 11m, alertname: HawserRelayQuarantined }
 
   - name: Overload lasts, unlike a hiccup, and is not a flood of junk
     interval: 15s
@@ -164,19 +164,19 @@ tests:
             exp_annotations:
               summary: fibre-1 has taken no streams for an hour
 
-  - name: A pass that expires 14 days and 40 seconds from the start
+  - name: A token that expires 14 days and 40 seconds from the start
     interval: 15s
     input_series:
-      - series: 'hawser_pass_expiry_timestamp_seconds{instance="north"}'
+      - series: 'hawser_token_expiry_timestamp_seconds{instance="north"}'
         values: 1209640x4
     alert_rule_test:
-      - { eval_time: 30s, alertname: HawserPassExpiring }
+      - { eval_time: 30s, alertname: HawserTokenExpiring }
       - eval_time: 45s
-        alertname: HawserPassExpiring
+        alertname: HawserTokenExpiring
         exp_alerts:
           - exp_labels: { instance: north, severity: warning }
             exp_annotations:
-              summary: A pass of north expires within 14 days, or has expired
+              summary: A token of north expires within 14 days, or has expired
 
   - name: Only Hawser is watched
     interval: 15s

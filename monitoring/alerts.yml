@@ -47,12 +47,12 @@ groups:
           summary: "{{ $labels.path }} is not working for {{ $value | humanizePercentage }} of the {{ $labels.role }}s of {{ $labels.instance }}"
 
       # A count, since the first sentence may be over between two scrapes.
-      - alert: HawserRelayShutOut
-        expr: increase(hawser_path_shut_outs_total[10m]) > 0
+      - alert: HawserRelayQuarantined
+        expr: increase(hawser_path_quarantines_total[10m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "A relay of {{ $labels.path }} has sent false equations to {{ $labels.instance }}"
-          streams: 'Among them:{{ range printf `hawser_stream_path_shut_outs_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+          streams: 'Among them:{{ range printf `hawser_stream_path_quarantines_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
 
       - alert: HawserOverloaded
         expr: |
@@ -70,11 +70,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has taken no streams for an hour"
 
-      - alert: HawserPassExpiring
-        expr: hawser_pass_expiry_timestamp_seconds - time() < 14 * 86400
+      - alert: HawserTokenExpiring
+        expr: hawser_token_expiry_timestamp_seconds - time() < 14 * 86400
         labels: { severity: warning }
         annotations:
-          summary: "A pass of {{ $labels.instance }} expires within 14 days, or has expired"
+          summary: "A token of {{ $labels.instance }} expires within 14 days, or has expired"
 
       - alert: HawserNotAnswering
         expr: up{job="hawser"} == 0

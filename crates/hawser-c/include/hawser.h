@@ -164,10 +164,10 @@ enum hawser_status hawser_send(const struct hawser_sender *sender,
 
 // Sets `*event` to the next change of epoch or link, or alarm. It gives HAWSER_EMPTY at once if
 // none is waiting. Only one thread at a time should ask.
-enum hawser_status hawser_sender_notice(const struct hawser_sender *sender,
-                                        struct hawser_event *event);
+enum hawser_status hawser_sender_event(const struct hawser_sender *sender,
+                                       struct hawser_event *event);
 
-// A descriptor that is readable when `hawser_sender_notice` has something to say, or -1 for null.
+// A descriptor that is readable when `hawser_sender_event` has something to say, or -1 for null.
 // Poll it, but do not read or close it.
 int hawser_sender_fd(const struct hawser_sender *sender);
 

@@ -1,4 +1,4 @@
-//! Events and notices, as one flat structure.
+//! Messages and events, as one flat structure.
 
 use std::ffi::{CString, c_char, c_void};
 use std::ptr;

@@ -83,7 +83,7 @@ pub unsafe extern "C" fn hawser_send(
 /// Sets `*event` to the next change of epoch or link, or alarm. It gives HAWSER_EMPTY at once if
 /// none is waiting. Only one thread at a time should ask.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn hawser_sender_notice(
+pub unsafe extern "C" fn hawser_sender_event(
     sender: Option<&hawser_sender>,
     event: *mut hawser_event,
 ) -> hawser_status {
@@ -93,14 +93,14 @@ pub unsafe extern "C" fn hawser_sender_notice(
         let hawser_sender { sender, text } = given(sender, "sender")?;
         let closed = sender.wait_for_epoch(Duration::ZERO) == Err(SendError::Closed);
         let none = if closed { RecvError::Closed } else { RecvError::Empty };
-        let notice = Event::Connection(sender.try_notice().ok_or(none)?);
+        let next = Event::Connection(sender.try_event().ok_or(none)?);
         let text = &mut text.lock().unwrap_or_else(PoisonError::into_inner);
-        place.write(hawser_event::new(&notice, text));
+        place.write(hawser_event::new(&next, text));
         Ok(())
     })
 }
 
-/// A descriptor that is readable when `hawser_sender_notice` has something to say, or -1 for null.
+/// A descriptor that is readable when `hawser_sender_event` has something to say, or -1 for null.
 /// Poll it, but do not read or close it.
 #[unsafe(no_mangle)]
 pub extern "C" fn hawser_sender_fd(sender: Option<&hawser_sender>) -> c_int {

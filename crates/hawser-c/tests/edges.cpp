@@ -47,13 +47,13 @@ int main() {
     assert(hawser_sender_take(console, "crane", &sender) == HAWSER_OK);
     assert(hawser_send(sender, "x", 1, nullptr) == HAWSER_NO_EPOCH);
     assert(hawser_wait_for_epoch(sender, 1) == HAWSER_NO_EPOCH);
-    assert(hawser_sender_notice(sender, &event) == HAWSER_EMPTY);
+    assert(hawser_sender_event(sender, &event) == HAWSER_EMPTY);
     assert(!readable(hawser_sender_fd(sender), 0));
 
     assert(hawser_open("receiver.toml", &crane) == HAWSER_OK);
     assert(hawser_receiver_take(crane, "crane", &receiver) == HAWSER_OK);
     assert(hawser_wait_for_epoch(sender, -1) == HAWSER_OK && readable(hawser_sender_fd(sender), 0));
-    assert(hawser_sender_notice(sender, &event) == HAWSER_OK && event.kind == HAWSER_NEW_EPOCH);
+    assert(hawser_sender_event(sender, &event) == HAWSER_OK && event.kind == HAWSER_NEW_EPOCH);
     const uint64_t epoch = event.epoch;
     assert(readable(hawser_receiver_fd(receiver), 30000));
     event = next(receiver);
@@ -86,8 +86,8 @@ int main() {
     event = next(receiver);
     assert(event.kind == HAWSER_EPOCH_ENDED && event.seq == 4 && event.clean);
     assert(hawser_send(sender, "x", 1, nullptr) == HAWSER_CLOSED);
-    while (hawser_sender_notice(sender, &event) == HAWSER_OK) {}
-    assert(hawser_sender_notice(sender, &event) == HAWSER_CLOSED);
+    while (hawser_sender_event(sender, &event) == HAWSER_OK) {}
+    assert(hawser_sender_event(sender, &event) == HAWSER_CLOSED);
 
     // Closing wakes a thread that is waiting.
     std::thread closer(hawser_close, crane);

@@ -50,7 +50,7 @@ enum Flood {
     None,
     /// Full-size sources for live streams, wrong only in their tags.
     Data,
-    /// Knocks at a relay and challenges at an end, wrong only in their MACs, and hellos likewise.
+    /// Initials at a relay, cookie replies at an end, and handshake initiations, wrong only in their MACs.
     Handshakes,
     /// True knocks, as an eavesdropper has them. A relay answers every one.
     Knocks,
@@ -153,26 +153,26 @@ fn knocks(console: &EndpointSettings, path: usize) -> Vec<Vec<u8>> {
 
 /// The knocks lend their headers, so that every forgery is for a live stream and path.
 fn forgeries(args: &Args, knocks: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
-    const KNOCK: (u8, usize) = (0, 59);
-    const CHALLENGE: (u8, usize) = (1, 45);
-    const HELLO: (u8, usize) = (4, 131);
+    const INITIAL: (u8, usize) = (0, 59);
+    const COOKIE_REPLY: (u8, usize) = (1, 45);
+    const INITIATION: (u8, usize) = (4, 131);
     const SOURCE: (u8, usize) = (7, 1_260);
     let shapes = match (args.flood, args.victim) {
         (Flood::None, _) => return Vec::new(),
         (Flood::Knocks, _) => return knocks,
         (Flood::Data, _) => [SOURCE; 2],
-        (Flood::Handshakes, Victim::Relay) => [KNOCK, HELLO],
-        (Flood::Handshakes, _) => [CHALLENGE, HELLO],
+        (Flood::Handshakes, Victim::Relay) => [INITIAL, INITIATION],
+        (Flood::Handshakes, _) => [COOKIE_REPLY, INITIATION],
     };
     let forge = |index: usize| {
         let (knock, (kind, len)) = (&knocks[index / 2 % knocks.len()], shapes[index % 2]);
         let mut bytes = vec![0; len];
         fastrand::fill(&mut bytes);
-        let kept = if kind == KNOCK.0 { len - 16 } else { 5 };
+        let kept = if kind == INITIAL.0 { len - 16 } else { 5 };
         bytes[..kept].copy_from_slice(&knock[..kept]);
         bytes[0] = kind << 4 | knock[0] & if let Victim::Sender = args.victim { 7 } else { 15 };
         // A counter or a time that is not refused before the tag is checked.
-        bytes[5] = if kind == KNOCK.0 { knock[5] } else { 0x3f };
+        bytes[5] = if kind == INITIAL.0 { knock[5] } else { 0x3f };
         bytes
     };
     (0..4_001).map(forge).collect()

@@ -21,7 +21,7 @@ pub fn random() -> anyhow::Result<[u8; 32]> {
     Ok(bytes)
 }
 
-/// When a pass that is issued now for this long expires.
+/// When a token that is issued now for this long expires.
 pub fn expiry(valid_for: Duration) -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_add(valid_for).as_secs()
 }

@@ -82,7 +82,7 @@ pub enum Alarm {
     #[error("a monotonic clock jumped or ran over 200 ppm off; limit the time daemon's slew rate")]
     DriftExceeded,
     /// A path's recoded packets were proved false, and are ignored for a while.
-    #[error("the relay on path {path} has sent false equations, and is shut out")]
+    #[error("the relay on path {path} has sent false equations, and is quarantined")]
     RelayShutOut {
         /// The path's index.
         path: usize,
@@ -130,7 +130,7 @@ pub enum DropReason {
     #[error("stale")]
     Stale,
     /// Its token has expired.
-    #[error("expired_pass")]
+    #[error("expired_token")]
     ExpiredPass,
     /// Its stream is over its rate.
     #[error("over_rate")]

@@ -133,10 +133,10 @@ impl FromStr for Token {
     type Err = BadKey;
     fn from_str(text: &str) -> Result<Self, BadKey> {
         const LEN: usize = TokenClaims::LEN + 32;
-        let bytes = Zeroizing::new(from_base64::<LEN>(text, "a pass")?);
+        let bytes = Zeroizing::new(from_base64::<LEN>(text, "a token")?);
         let mut reader = Reader::new(&*bytes);
         TokenClaims::read(&mut reader)
             .and_then(|claims| Ok(Self { claims, key: Secret::new(reader.array()?) }))
-            .map_err(|_| BadKey { what: "a pass", len: LEN })
+            .map_err(|_| BadKey { what: "a token", len: LEN })
     }
 }

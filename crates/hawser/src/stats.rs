@@ -26,8 +26,8 @@ pub struct StreamSnapshot {
     pub id: StreamId,
     /// When it was started, and its counters with it.
     pub opened: Time,
-    /// When the first of its passes expires, in seconds since 1970.
-    pub passes_expire: Option<u64>,
+    /// When the first of its tokens expires, in seconds since 1970.
+    pub tokens_expire: Option<u64>,
     /// The names of its paths, in the order of the protocol's figures.
     pub paths: Vec<String>,
     /// Its deadline and its claims about clocks.

@@ -79,7 +79,7 @@ fn adding_a_crane_touches_no_relay_and_no_other_crane() {
     let changes = change(&fixture, "\"1, 3\"", "\"1-3\"");
     assert_eq!(changes, ["changed centres/north/a.toml", "added cranes/crane-0002.toml"]);
 
-    // At the centre too, the others keep their keys, ids, passes and ports.
+    // At the centre too, the others keep their keys, ids, tokens and ports.
     let after = fixture.read("out/centres/north/a.toml");
     let others = after.split("[[stream]]").filter(|stream| !stream.contains("crane-0002"));
     assert!(others.eq(before.split("[[stream]]")));
@@ -148,7 +148,7 @@ fn files_that_would_not_survive_a_long_cut_are_not_written() {
     fixture.edit("inventory.toml", "min_delay = \"40ms\"", "");
     fixture.refuses(RUN, &["inventory.toml: pool.min_delay", "long cut", "`clock_error`"]);
     assert_eq!(hosts(&fixture), before);
-    fixture.edit("inventory.toml", "passes_expire", "clock_error = '100us'\npasses_expire");
+    fixture.edit("inventory.toml", "tokens_expire", "clock_error = '100us'\ntokens_expire");
     fixture.run(RUN);
 }
 
@@ -163,7 +163,7 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         ("200000", "100002", ["stream[commands].id_base", "further apart"]),
         ("5g = \"2", "4g = \"2", ["stream[commands].rates", "no pool `4g`"]),
         (":20000", ":65533", ["stream[commands].centre_gateway_base", "lower"]),
-        ("2100-01-01", "2020-01-01", ["passes_expire", "later"]),
+        ("2100-01-01", "2020-01-01", ["tokens_expire", "later"]),
         ("\"60ms\"", "\"6ms\"", ["stream[crane-0001-video].deadline", "raise it"]),
         ("10.1.0.{n}", "10.1.0.1", ["pool[fibre].relays", "list a relay once"]),
         ("10.1.0.{n}:7400", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
@@ -174,4 +174,9 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         fixture.refuses(RUN, &["inventory.toml:", words[0], words[1]]);
     }
     assert_eq!(hosts(&fixture), before);
+}
+
+#[test]
+fn the_key_that_version_0_1_had_for_the_expiry_gives_the_same_files() {
+    assert_eq!(change(&small_fleet(), "tokens_expire", "passes_expire"), [""; 0]);
 }

@@ -48,12 +48,12 @@ fn wire(script: &str) {
 
 fn end(fixture: &Fixture, role: Role, gateway: &str, ways: [&str; 3]) -> String {
     let (own, peer, role) = (key(role).reveal(), key(role.peer()).public(), role.to_text());
-    fixture.run(&format!("pass secret --id 1 --role {role} --rate 9Mbit/s --out {role}.pass"));
+    fixture.run(&format!("token secret --id 1 --role {role} --rate 9Mbit/s --out {role}.token"));
     let path = |(name, way)| format!("[[stream.path]]\nname = '{name}'\nrate = '9Mbit/s'\n{way}\n");
     let paths: String = LINKS.into_iter().zip(ways).map(path).collect();
     format!(
         "[[stream]]\nname = 'a'\nid = 1\nrole = '{role}'\nkey = '{own}'\npeer = '{peer}'\n\
-         {gateway}\n{paths}pass.file = '{role}.pass'\n"
+         {gateway}\n{paths}token.file = '{role}.token'\n"
     )
 }
 

@@ -54,8 +54,8 @@ fn a_wrong_key_is_named_at_both_ends() {
     let quickstart = Quickstart::new();
     swap_for_a_strangers(&quickstart.fixture, "keys/sender.key");
     let (_relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
-    expect_obstacle(&sender, "no_welcome", &PATHS, "`peer`");
-    expect_obstacle(&receiver, "bad_hello", &PATHS, "fail to verify");
+    expect_obstacle(&sender, "no_handshake", &PATHS, "`peer`");
+    expect_obstacle(&receiver, "bad_handshake", &PATHS, "fail to verify");
 }
 
 #[test]
@@ -64,7 +64,7 @@ fn a_wrong_key_on_a_path_with_no_relay_is_among_what_both_ends_suggest() {
     swap_for_a_strangers(&quickstart.fixture, "keys/sender.key");
     let address = format!("\"127.0.0.1:{}\"", quickstart.port + 2);
     for (role, way) in [("sender", "connect"), ("receiver", "listen")] {
-        let relayed = format!("relays = [{address}]\npass =");
+        let relayed = format!("relays = [{address}]\ntoken =");
         quickstart.fixture.edit(
             &format!("{role}.toml"),
             &relayed,
@@ -78,12 +78,12 @@ fn a_wrong_key_on_a_path_with_no_relay_is_among_what_both_ends_suggest() {
 }
 
 #[test]
-fn a_wrong_pass_is_named_by_the_relay_that_refuses_it() {
+fn a_wrong_token_is_named_by_the_relay_that_refuses_it() {
     let quickstart = Quickstart::new();
     swap_for_a_strangers(&quickstart.fixture, "keys/sender-5g.pass");
     let (relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
-    expect_obstacle(&relays[1], "wrong_pass", &[], "`hawser pass`");
-    expect_obstacle(&sender, "no_relay", &["5g"], "`pass`");
+    expect_obstacle(&relays[1], "wrong_token", &[], "`hawser token`");
+    expect_obstacle(&sender, "no_relay", &["5g"], "`token`");
     expect_obstacle(&receiver, "no_peer", &["5g"], "the sender is not there");
 }
 

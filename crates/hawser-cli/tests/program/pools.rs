@@ -45,7 +45,7 @@ fn operate(network: &mut TestNetwork, between: impl Fn(&TestNetwork, &str)) {
     give_secrets(network, &[0, 1]);
     network.streams.values_mut().for_each(|stream| stream.secret = 1);
     network.deploy(&ends, all_rerouted);
-    between(network, "given new passes");
+    between(network, "given new tokens");
     give_secrets(network, &[1]);
     between(network, "rotated");
 
@@ -96,13 +96,13 @@ fn a_withdrawn_secret_admits_no_new_stream() {
 }
 
 #[test]
-fn an_expired_pass_stops_only_its_own_stream_and_fails_the_check() {
+fn an_expired_token_stops_only_its_own_stream_and_fails_the_check() {
     let mut network = TestNetwork::new();
     let _relay = network.add_relay("a");
     network.add_stream(1).expires = 1;
     network.add_stream(2);
     let ends = network.start_ends();
-    ends.console.wait_for_stderr(&["warning", "stream[stream-1].path[fibre].pass", "expired"]);
+    ends.console.wait_for_stderr(&["warning", "stream[stream-1].path[fibre].token", "expired"]);
     network
         .fixture
         .refuses("check console.toml", &["error: console.toml: stream[stream-1]", "expired"]);

@@ -21,7 +21,7 @@ fn streams_are_added_changed_and_removed_and_the_others_keep_their_epoch() {
     network.deploy(&ends, changes(1, 0, 0));
     network.all_flow();
 
-    // A new pass, and then a new socket, each within the epoch.
+    // A new token, and then a new socket, each within the epoch.
     network.stream(1).expires -= 1;
     network.stream(2).more = "dscp = 46\nbind = '127.0.0.2'".into();
     network.deploy(&ends, changes(0, 0, 2));

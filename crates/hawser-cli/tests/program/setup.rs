@@ -1,4 +1,4 @@
-//! `init`, `check`, `keygen` and `pass`, and the mistakes that people make with them.
+//! `init`, `check`, `keygen` and `token`, and the mistakes that people make with them.
 
 use std::fs;
 use std::net::UdpSocket;
@@ -56,21 +56,34 @@ fn nothing_is_ever_overwritten() {
 }
 
 #[test]
-fn a_stream_can_be_given_keys_and_passes_by_hand() {
+fn the_names_that_tokens_had_in_version_0_1_still_work() {
+    let fixture = Fixture::new();
+    fixture.run("init");
+    fixture.run("pass keys/5g.secret --id 1 --role sender --rate 40Mbit/s --out new.pass");
+    fixture.edit(
+        "sender.toml",
+        r#"token = { file = "keys/sender-5g.pass" }"#,
+        r#"pass = { file = "new.pass" }"#,
+    );
+    fixture.run("check sender.toml");
+}
+
+#[test]
+fn a_stream_can_be_given_keys_and_tokens_by_hand() {
     let fixture = Fixture::new();
     fixture.run("init");
     assert_eq!(fixture.run("keygen new.key"), fixture.run("keygen --public new.key"));
     assert_eq!(fixture.run("keygen --pool new.secret"), "");
-    fixture.run("pass new.secret --id 1 --role sender --rate 40Mbit/s --out new.pass");
-    assert_eq!(["new.key", "new.secret", "new.pass"].map(|file| fixture.mode(file)), [0o600; 3]);
+    fixture.run("token new.secret --id 1 --role sender --rate 40Mbit/s --out new.token");
+    assert_eq!(["new.key", "new.secret", "new.token"].map(|file| fixture.mode(file)), [0o600; 3]);
     fixture.edit("sender.toml", "keys/sender.key", "new.key");
-    fixture.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
+    fixture.edit("sender.toml", "keys/sender-5g.pass", "new.token");
     fixture.run("check sender.toml");
 
     let expired =
-        fixture.run("pass new.secret --id 1 --role sender --rate 40Mbit/s --valid-for 0s");
-    fixture.write("new.pass", &expired);
-    fixture.refuses("check sender.toml", &["sender.toml: stream[crane].path[5g].pass", "expired"]);
+        fixture.run("token new.secret --id 1 --role sender --rate 40Mbit/s --valid-for 0s");
+    fixture.write("new.token", &expired);
+    fixture.refuses("check sender.toml", &["sender.toml: stream[crane].path[5g].token", "expired"]);
 }
 
 #[test]
@@ -78,8 +91,8 @@ fn a_mistake_in_a_file_is_named_with_its_key_and_its_remedy() {
     for (from, to, words) in [
         ("deadline =", "dead_line =", ["dead_line", "`deadline`"]),
         ("\"60ms\"", "60", ["deadline", "\"60ms\""]),
-        ("id = 1", "id = 2", ["path[fibre].pass", "hawser pass"]),
-        ("sender-5g.pass", "receiver-5g.pass", ["path[5g].pass", "--role sender"]),
+        ("id = 1", "id = 2", ["path[fibre].token", "hawser token"]),
+        ("sender-5g.pass", "receiver-5g.pass", ["path[5g].token", "--role sender"]),
         ("sender.key", "sender-5g.pass", ["].key", "hawser keygen"]),
     ] {
         let fixture = Fixture::new();
@@ -99,8 +112,8 @@ fn a_mistake_on_the_command_line_is_named() {
     fixture.refuses("check absent.toml", &["absent.toml", "cannot be read"]);
     fixture.refuses("relay sender.toml", &["sender.toml", "hawser endpoint"]);
     fixture.refuses("endpoint relay-5g.toml", &["relay-5g.toml", "hawser relay"]);
-    fixture.refuses("pass keys/5g.secret --id 1 --role sender --rate 40", &["--rate", "Mbit/s"]);
-    fixture.refuses("pass sender.toml --id 1 --role sender --rate 4Mbit/s", &["keygen --pool"]);
+    fixture.refuses("token keys/5g.secret --id 1 --role sender --rate 40", &["--rate", "Mbit/s"]);
+    fixture.refuses("token sender.toml --id 1 --role sender --rate 4Mbit/s", &["keygen --pool"]);
     fixture.edit("sender.toml", "gateway =", "#");
     fixture.refuses("endpoint sender.toml", &["sender.toml: stream[crane].gateway", "missing"]);
 }

@@ -103,17 +103,17 @@ fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place(
     services.iter_mut().rev().for_each(|service| service.stop(Signal::TERM));
     printed += &fixture.read("log");
 
-    let (good, [key, pass]) = (
+    let (good, [key, token]) = (
         fixture.read("sender.toml"),
         ["sender.key", "sender-5g.pass"].map(|f| fixture.read(&format!("keys/{f}"))),
     );
-    let (key, pass) = (key.trim(), pass.trim());
+    let (key, token) = (key.trim(), token.trim());
     let mistakes = [
         format!("key = \"{key}\"\nkey = \"{key}\""),
         format!("key = \"{key}"),
         format!("key = {key}"),
         format!("key = \"{}\"", &key[1..]),
-        format!("key = \"{pass}\""),
+        format!("key = \"{token}\""),
         format!("key = [\"{key}\"]"),
         format!("key = {{ file = \"{key}\" }}"),
         format!("kye = \"{key}\""),
@@ -127,7 +127,7 @@ fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place(
             printed += &String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         }
     }
-    // A pass starts with its terms, which are no secret.
+    // A token starts with its claims, which are no secret.
     for tail in secrets.iter().map(|secret| &secret[secret.len() - 30..][..20]) {
         assert!(!printed.contains(tail), "{tail} is in\n{printed}");
     }
@@ -190,7 +190,7 @@ impl LocalFleet {
         let (fixture, port) = (Fixture::new(), reserve_ports());
         let [relay, camera, winch, screens, levers] = [0, 1, 2, 3, 6].map(|offset| port + offset);
         let inventory = format!(
-            r#"passes_expire = "2100-01-01"
+            r#"tokens_expire = "2100-01-01"
         centre.north.hosts.desk = "1-2"
 
         [[pool]]

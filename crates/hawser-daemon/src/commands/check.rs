@@ -11,14 +11,14 @@ use crate::commands::service::warn;
 /// Check an endpoint's or a relay's configuration without running it
 ///
 /// This reads the secrets and looks up the names, as the service would, but opens no socket. It
-/// is stricter than the service, which runs without a path whose name is not found or whose pass has
+/// is stricter than the service, which runs without a path whose name is not found or whose token has
 /// expired.
 #[derive(clap::Args)]
 pub struct Args {
     /// The files to check
     #[arg(required = true)]
     config: Vec<PathBuf>,
-    /// Like the service, only warn of a name that is not found or a pass that has expired
+    /// Like the service, only warn of a name that is not found or a token that has expired
     #[arg(long)]
     allow_outages: bool,
 }

@@ -12,7 +12,7 @@ use hawser_proto::{PoolSecret, PrivateKey, PublicKey, Rate, Role, StreamId, Toke
 use crate::secrets::{self, PRIVATE, PUBLIC};
 
 const STREAM: StreamId = StreamId(1);
-const PASSES_LAST: Duration = Duration::from_secs(365 * 24 * 3600);
+const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Each path's name and rate, and a plausible least delay to show.
 const PATHS: [(&str, Rate, &str); 3] = [
@@ -75,7 +75,7 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
 
     let sender = PrivateKey::from_bytes(secrets::random()?);
     let receiver = PrivateKey::from_bytes(secrets::random()?);
-    let expires = secrets::expiry(PASSES_LAST);
+    let expires = secrets::expiry(TOKEN_LIFETIME);
     for (role, key, peer, gateway) in [
         (Role::Sender, &sender, receiver.public(), port),
         (Role::Receiver, &receiver, sender.public(), port + 1),
@@ -83,8 +83,8 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
         let end = role.to_text();
         let mut text = stream_text(role, peer, gateway);
         for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
-            let pass = secret.issue(TokenClaims { stream: STREAM, role, rate: *rate, expires });
-            files.push((format!("keys/{end}-{path}.pass"), secrets::line(&pass), PRIVATE));
+            let token = secret.issue(TokenClaims { stream: STREAM, role, rate: *rate, expires });
+            files.push((format!("keys/{end}-{path}.pass"), secrets::line(&token), PRIVATE));
             text += &path_text(index, &end, *port);
         }
         files.push((format!("keys/{end}.key"), secrets::line(key), PRIVATE));
@@ -96,7 +96,7 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
 fn relay_text(path: &str, port: u16) -> String {
     format!(
         r#"# A relay of the path "{path}". Run it with `hawser relay`.
-# It knows nothing of any stream: whichever end shows a pass is served.
+# It knows nothing of any stream: whichever end shows a token is served.
 
 # Both ends dial this. To serve other machines, give an address that they can reach.
 listen = "127.0.0.1:{port}"
@@ -167,7 +167,7 @@ same_host = true
 # One to eight paths follow, in the same order at both ends.
 #   rate       what this stream may send on this end's hop
 #   relays     the path's pool, by address or DNS name; both ends list the same relays
-#   pass       admits this end to the pool; it lasts a year, and `hawser pass` issues the next
+#   token      admits this end to the pool; it lasts a year, and `hawser token` issues the next
 #   min_delay  the least one-way delay from end to end. Between machines, state it, or a long
 #              cut of the fastest path makes the slower ones useless. Never overstate it
 #   interface  keeps the path on its own link, whatever the routing table says
@@ -184,7 +184,7 @@ fn path_text(index: usize, end: &str, port: u16) -> String {
 name = "{path}"
 rate = "{rate}"
 relays = ["127.0.0.1:{port}"]
-pass = {{ file = "keys/{end}-{path}.pass" }}
+token = {{ file = "keys/{end}-{path}.pass" }}
 #min_delay = "{min_delay}"
 #interface = "eth{index}"
 "#

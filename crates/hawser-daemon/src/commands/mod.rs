@@ -5,8 +5,8 @@ mod fleet;
 mod init;
 mod keygen;
 mod manuals;
-mod pass;
 mod service;
+mod token;
 mod watch;
 
 use std::process::ExitCode;
@@ -25,7 +25,8 @@ pub enum Command {
     Drain(watch::drain::Args),
     Fleet(fleet::Args),
     Keygen(keygen::Args),
-    Pass(pass::Args),
+    #[command(alias = "pass")]
+    Token(token::Args),
     Manuals(manuals::Args),
 }
 
@@ -42,7 +43,7 @@ impl Command {
             Self::Drain(args) => watch::drain::run(args),
             Self::Fleet(args) => fleet::run(args),
             Self::Keygen(args) => keygen::run(args),
-            Self::Pass(args) => pass::run(args),
+            Self::Token(args) => token::run(args),
             Self::Manuals(args) => manuals::run(args, program),
         }
     }

@@ -56,9 +56,9 @@ faults! {
     /// See [`Obstacle::Taken`].
     Taken = "taken",
     /// See [`Obstacle::NoWelcome`].
-    NoWelcome = "no_welcome",
+    NoHandshake = "no_handshake",
     /// See [`Obstacle::BadHello`].
-    BadHello = "bad_hello",
+    BadHandshake = "bad_handshake",
     /// See [`Obstacle::TooSlow`].
     TooSlow = "too_slow",
     /// The path is fast enough, but the clock bound cannot prove that, now or after a long cut.
@@ -66,9 +66,9 @@ faults! {
 
     // The reasons why a relay refuses a client.
     /// The client's token is not from any of the relay's secrets.
-    WrongPass = "wrong_pass",
+    WrongToken = "wrong_token",
     /// The client's token has expired.
-    ExpiredPass = "expired_pass",
+    ExpiredToken = "expired_token",
 
     // Single events, which are logged when they happen.
     /// See [`Alarm::MinDelayContradicted`].
@@ -78,7 +78,7 @@ faults! {
     /// See [`Alarm::DriftExceeded`].
     DriftExceeded = "drift_exceeded",
     /// See [`Alarm::RelayShutOut`].
-    RelayShutOut = "relay_shut_out",
+    RelayQuarantined = "relay_quarantined",
     /// See [`Alarm::ReceiverTaken`].
     ReceiverTaken = "receiver_taken",
 }
@@ -100,7 +100,7 @@ impl Fault {
             Alarm::MinDelayContradicted { path } => (Self::MinDelayContradicted, Some(path)),
             Alarm::ClockClaimContradicted => (Self::ClockClaimContradicted, None),
             Alarm::DriftExceeded => (Self::DriftExceeded, None),
-            Alarm::RelayShutOut { path } => (Self::RelayShutOut, Some(path)),
+            Alarm::RelayShutOut { path } => (Self::RelayQuarantined, Some(path)),
             Alarm::ReceiverTaken => (Self::ReceiverTaken, None),
         }
     }

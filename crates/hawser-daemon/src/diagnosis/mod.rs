@@ -65,13 +65,13 @@ impl Diagnosis {
     /// relay never answers such a client, so only the relay can say why.
     pub fn of_relay_drops(reason: DropReason) -> Option<Self> {
         let (fault, why) = match reason {
-            DropReason::Forged => (Fault::WrongPass, "is not from any of its `secrets`"),
-            DropReason::ExpiredPass => (Fault::ExpiredPass, "has expired, by this host's clock"),
+            DropReason::Forged => (Fault::WrongToken, "is not from any of its `secrets`"),
+            DropReason::ExpiredPass => (Fault::ExpiredToken, "has expired, by this host's clock"),
             _ => return None,
         };
         let message = format!(
-            "the relay refuses a caller whose pass {why}. If that end is yours, issue it another \
-             with `hawser pass`"
+            "the relay rejects a client whose token {why}. If that end is yours, issue it another \
+             with `hawser token`"
         );
         Some(Self { fault, paths: Vec::new(), message })
     }
@@ -135,12 +135,12 @@ fn explain(obstacle: Obstacle) -> Cause {
     match obstacle {
         Obstacle::NoAddress => (
             Fault::NoAddress,
-            "there is nothing to dial; `hawser check` says which name, interface or pass is wrong",
+            "there is no address to connect to; `hawser check` says which name, interface or token is wrong",
         ),
         Obstacle::NoRelay => (
             Fault::NoRelay,
-            "no relay answers. Check that the link is up and passes UDP, that a relay runs at the \
-             path's address, and that the `pass` was issued from that relay's secret",
+            "no relay answers. Check that the link is up and carries UDP, that a relay runs at the \
+             path's address, and that the `token` was issued from that relay's secret",
         ),
         Obstacle::NoContact => (
             Fault::NoContact,
@@ -163,11 +163,11 @@ fn explain(obstacle: Obstacle) -> Cause {
              one's `generation`",
         ),
         Obstacle::NoWelcome => (
-            Fault::NoWelcome,
+            Fault::NoHandshake,
             "the {peer} is there, but does not answer the handshake. Check that {keys}",
         ),
         Obstacle::BadHello => (
-            Fault::BadHello,
+            Fault::BadHandshake,
             "the {peer} is there, but its handshakes fail to verify. Check that {keys}",
         ),
         Obstacle::TooSlow => (

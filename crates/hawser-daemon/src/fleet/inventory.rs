@@ -18,7 +18,8 @@ use super::numbers::Numbers;
 pub struct Inventory {
     /// A date rather than a length of time, so that tomorrow's run writes the same files.
     #[serde(with = "text")]
-    pub passes_expire: Date,
+    #[serde(alias = "passes_expire")]
+    pub tokens_expire: Date,
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
@@ -51,10 +52,10 @@ pub struct Pool {
     pub max_streams: Option<NonZeroUsize>,
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
-    /// Passes are issued under this version of the pool's secret.
+    /// Tokens are issued under this version of the pool's secret.
     #[serde(default)]
     pub secret_version: u32,
-    /// Relays take passes under this one too.
+    /// Relays take tokens under this one too.
     pub also_accept_version: Option<u32>,
 }
 

@@ -18,8 +18,8 @@ use super::inventory::{Inventory, Pool, Relays, Side, Stream};
 use super::keys::FleetKey;
 use crate::secrets;
 
-/// Passes that expire sooner than this draw a warning.
-const EXPIRY_NOTICE: Duration = Duration::from_secs(90 * 24 * 3600);
+/// Tokens that expire sooner than this draw a warning.
+const EXPIRY_WARNING: Duration = Duration::from_secs(90 * 24 * 3600);
 
 /// What the output should hold.
 #[derive(Default)]
@@ -32,12 +32,12 @@ pub struct Plan {
 /// Makes every file, and checks it as its host will.
 pub fn plan(inventory: &Inventory, key: &FleetKey) -> Result<Plan, ConfigError> {
     let mut plan = Plan::default();
-    let expires = inventory.passes_expire.unix_seconds();
+    let expires = inventory.tokens_expire.unix_seconds();
     if expires <= secrets::expiry(Duration::ZERO) {
-        return Err(ConfigError::new("passes_expire", "this day has come; give a later one"));
-    } else if expires <= secrets::expiry(EXPIRY_NOTICE) {
+        return Err(ConfigError::new("tokens_expire", "this day has come; give a later one"));
+    } else if expires <= secrets::expiry(EXPIRY_WARNING) {
         let message = "every stream stops within 90 days; give a later date, and deploy it";
-        plan.warnings.push(ConfigError::new("passes_expire", message));
+        plan.warnings.push(ConfigError::new("tokens_expire", message));
     }
 
     let fleet = Fleet::new(inventory, key);
@@ -107,7 +107,7 @@ impl<'a> Fleet<'a> {
         })?;
         let mut versions = Vec::from_iter(pool.also_accept_version);
         versions.push(pool.secret_version);
-        // In order, so that swapping the two versions changes the passes but no relay's file.
+        // In order, so that swapping the two versions changes the tokens but no relay's file.
         versions.sort_unstable();
         let secret = |version| Secret::Inline(self.key.pool(&pool.name, version));
         Ok(RelayFile {
@@ -160,7 +160,7 @@ impl<'a> Fleet<'a> {
     }
 
     fn paths(&self, stream: &Stream, side: Side, id: StreamId, role: Role) -> Vec<PathEntry> {
-        let expires = self.inventory.passes_expire.unix_seconds();
+        let expires = self.inventory.tokens_expire.unix_seconds();
         let path = |pool: &Pool| {
             let rate = stream.rates.get(&pool.name)?.0;
             let secret = self.key.pool(&pool.name, pool.secret_version);
@@ -168,7 +168,7 @@ impl<'a> Fleet<'a> {
                 mtu: pool.mtu,
                 min_delay: pool.min_delay,
                 pool: Some(pool.name.clone()),
-                pass: Some(Secret::Inline(secret.issue(TokenClaims {
+                token: Some(Secret::Inline(secret.issue(TokenClaims {
                     stream: id,
                     role,
                     rate,
@@ -248,7 +248,7 @@ impl Host for FarHost {
         Ok(vec![(address, 1).into(), (address.to_ipv6_mapped(), 1).into()])
     }
 
-    /// The one date of all the passes is checked apart.
+    /// The one date of all the tokens is checked apart.
     fn unix_seconds(&self) -> u64 {
         0
     }

@@ -159,7 +159,7 @@ pub struct Changes {
     pub started: usize,
     /// Closed, each sender with its last number.
     pub stopped: usize,
-    /// Given other relays, passes, peers or bindings within their epochs.
+    /// Given other relays, tokens, peers or bindings within their epochs.
     pub rerouted: usize,
 }
 
@@ -307,7 +307,7 @@ mod tests {
         else {
             panic!("not an alarm");
         };
-        assert_eq!((alarm.name(), path.as_deref()), ("relay_shut_out", Some("5g")));
+        assert_eq!((alarm.name(), path.as_deref()), ("relay_quarantined", Some("5g")));
         assert!(message.contains("path 5g"), "{message}");
     }
 }

@@ -133,8 +133,8 @@ counters! {
     missing as "path_missing_total" { Receiver: path.missing }
     /// Bursts of packet loss.
     bursts as "path_bursts_total" { Receiver: path.bursts }
-    /// The times that the path's relay was proved to send false symbols, and was shut out.
-    shut_outs as "path_shut_outs_total" { Receiver: path.shut_outs }
+    /// The times that the path's relay was proved to send false symbols, and was quarantined.
+    quarantines as "path_quarantines_total" { Receiver: path.shut_outs }
 }
 
 counters! {

@@ -97,7 +97,7 @@ impl History {
                 .iter()
                 .filter_map(|stream| stream.clock_uncertainty_ms)
                 .reduce(f64::max),
-            passes_expire: snapshots.iter().filter_map(|stream| stream.passes_expire).min(),
+            tokens_expire: snapshots.iter().filter_map(|stream| stream.tokens_expire).min(),
             paths,
             streams,
         }
@@ -237,7 +237,7 @@ fn path_status(stream: &StreamSnapshot, index: usize, recent: &PathCounts) -> Pa
                 figures.late_share = share(recent.late_repairs, recent.repairs);
             }
             let state = match (path.heard, path.shut_out) {
-                (_, true) => PathState::ShutOut,
+                (_, true) => PathState::Quarantined,
                 (true, false) => PathState::Working,
                 (false, false) => PathState::Silent,
             };

@@ -44,7 +44,8 @@ struct Page<'a> {
 
 impl Page<'_> {
     fn relay(&mut self, relay: &RelayStatus) -> &'static str {
-        for (state, count) in [("active", relay.active_streams), ("spare", relay.spare_streams)] {
+        for (state, count) in [("active", relay.active_streams), ("standby", relay.standby_streams)]
+        {
             self.with("state", state).put(
                 "relay_streams",
                 "Streams with a session at this relay.",
@@ -74,9 +75,9 @@ impl Page<'_> {
         self.delays(&endpoint.delays);
         self.clock(endpoint.clock_uncertainty_ms);
         self.maybe(
-            "pass_expiry_timestamp_seconds",
-            "When the first pass expires.",
-            endpoint.passes_expire,
+            "token_expiry_timestamp_seconds",
+            "When the first token expires.",
+            endpoint.tokens_expire,
         );
         for path in &endpoint.paths {
             let mut page = self.with("role", &path.role.to_text());

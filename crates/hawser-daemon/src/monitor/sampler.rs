@@ -149,7 +149,7 @@ impl SamplerThread {
             listen,
             draining: stats.draining,
             active_streams: stats.active_streams,
-            spare_streams: stats.streams.saturating_sub(stats.active_streams),
+            standby_streams: stats.streams.saturating_sub(stats.active_streams),
             counts,
             forwarded_per_s: recent.forwarded as f64 / seconds,
             recoded_per_s: recent.recoded as f64 / seconds,

@@ -54,8 +54,8 @@ pub struct RelayStatus {
     pub draining: bool,
     /// The streams that it carries.
     pub active_streams: usize,
-    /// Those that only keep it as a spare.
-    pub spare_streams: usize,
+    /// Those that only keep it as a standby.
+    pub standby_streams: usize,
     /// What it has sent.
     #[serde(flatten)]
     pub counts: RelayCounts,
@@ -86,8 +86,8 @@ pub struct EndpointStatus {
     pub delays: Delays,
     /// The greatest of the receivers' clock uncertainties.
     pub clock_uncertainty_ms: Option<f64>,
-    /// When the first pass expires, in seconds since 1970.
-    pub passes_expire: Option<u64>,
+    /// When the first token expires, in seconds since 1970.
+    pub tokens_expire: Option<u64>,
     /// The paths of the same role and name, taken together.
     pub paths: Vec<PathSummary>,
     /// As many streams as were asked for, worst first.
@@ -163,7 +163,7 @@ pub enum PathState {
     /// Sender: it has been silent or too slow for long, and carries only probes.
     GivenUp,
     /// Receiver: its relay sent false equations, and its recoded datagrams are ignored.
-    ShutOut,
+    Quarantined,
 }
 
 /// What went over a path. A figure is absent when there is nothing to base it on.
@@ -187,7 +187,7 @@ pub struct PathFigures {
 
 impl PathState {
     /// Every one.
-    pub const ALL: [Self; 4] = [Self::Working, Self::Silent, Self::GivenUp, Self::ShutOut];
+    pub const ALL: [Self; 4] = [Self::Working, Self::Silent, Self::GivenUp, Self::Quarantined];
 
     /// Its name in the metrics and in JSON.
     pub fn name(self) -> &'static str {
@@ -195,7 +195,7 @@ impl PathState {
             Self::Working => "working",
             Self::Silent => "silent",
             Self::GivenUp => "given_up",
-            Self::ShutOut => "shut_out",
+            Self::Quarantined => "quarantined",
         }
     }
 }

@@ -21,7 +21,7 @@ fn receiver(name: &str, change: impl FnOnce(&mut ReceiverStats)) -> StreamSnapsh
         name: name.to_owned(),
         id: StreamId(1),
         opened: at(0),
-        passes_expire: None,
+        tokens_expire: None,
         paths: ["fibre", "5g", "microwave"].map(String::from).into(),
         clock: ClockSettings {
             deadline: TimeDelta::from_millis(60),

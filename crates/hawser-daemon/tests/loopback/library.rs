@@ -68,12 +68,12 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
     let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
     let epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
-    assert_eq!(line.sender.try_notice(), Some(ConnectionEvent::NewEpoch(epoch)));
+    assert_eq!(line.sender.try_event(), Some(ConnectionEvent::NewEpoch(epoch)));
     line.send(20);
     console.shutdown();
     let ended = ConnectionEvent::EpochEnded { epoch, next: Seq(20), clean: true };
-    eventually("the epoch ends", || line.read() && line.notices.contains(&ended));
-    assert_eq!(line.notices[0], ConnectionEvent::NewEpoch(epoch));
+    eventually("the epoch ends", || line.read() && line.events.contains(&ended));
+    assert_eq!(line.events[0], ConnectionEvent::NewEpoch(epoch));
 
     let mut console = open(Sender, &paths);
     line.sender = console.sender(&name(1)).unwrap();
@@ -81,7 +81,7 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
     assert_ne!(next_epoch, epoch);
     (line.sent, line.checker) = Default::default();
     exercise(std::slice::from_mut(&mut line));
-    assert!(line.notices.contains(&ConnectionEvent::NewEpoch(next_epoch)));
+    assert!(line.events.contains(&ConnectionEvent::NewEpoch(next_epoch)));
 
     crane.shutdown();
     while let Some(event) = line.receiver.recv() {
@@ -109,7 +109,7 @@ fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
     assert_eq!(lines[1].sender.send(b"gone"), Err(SendError::Closed));
     exercise(&mut lines[..1]);
     let epochs =
-        lines[0].notices.iter().filter(|notice| matches!(notice, ConnectionEvent::NewEpoch(_)));
+        lines[0].events.iter().filter(|event| matches!(event, ConnectionEvent::NewEpoch(_)));
     assert_eq!(epochs.count(), 1);
 }
 

@@ -33,7 +33,7 @@ async fn a_task_that_keeps_cancelling_its_wait_misses_no_number() {
         }
         tokio::task::spawn_blocking(|| drop((console, crane)));
         while receiver.recv().await.is_some() {}
-        while sender.notice().await.is_some() {}
+        while sender.event().await.is_some() {}
         assert_eq!(sender.wait_for_epoch().await, Err(SendError::Closed));
     });
     timeout(TIMEOUT, task).await.unwrap().unwrap();

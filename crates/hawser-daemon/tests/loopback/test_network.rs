@@ -72,11 +72,11 @@ impl Path {
             (Self::Pool(relays), _) => {
                 let named =
                     |&address: &SocketAddr| RelayAddress { name: address.to_string(), address };
-                let terms =
+                let claims =
                     TokenClaims { stream: StreamId(id), role, rate: RATE, expires: 1 << 33 };
                 Route::Relays {
                     pool: relays.iter().map(named).collect(),
-                    pass: pool_secret().issue(terms),
+                    pass: pool_secret().issue(claims),
                 }
             }
             (&Self::Direct(address), Role::Sender) => Route::Connect(address),
@@ -195,7 +195,7 @@ pub struct Line {
     pub receiver: Receiver,
     pub sent: u64,
     pub checker: Checker,
-    pub notices: Vec<hawser::ConnectionEvent>,
+    pub events: Vec<hawser::ConnectionEvent>,
 }
 
 impl Line {
@@ -203,7 +203,7 @@ impl Line {
         let (sender, receiver) =
             (console.sender(&name(id)).unwrap(), crane.receiver(&name(id)).unwrap());
         sender.wait_for_epoch(TIMEOUT).unwrap();
-        Self { id, sender, receiver, sent: 0, checker: Checker::default(), notices: Vec::new() }
+        Self { id, sender, receiver, sent: 0, checker: Checker::default(), events: Vec::new() }
     }
 
     pub fn send(&mut self, count: usize) {
@@ -221,7 +221,7 @@ impl Line {
                 Event::Message(message) => self.checker.message(self.id, message.seq(), &message),
                 Event::Lost(range) => self.checker.lost(range),
                 Event::Late(seq) => assert_eq!(seq.0 + 1, self.checker.next),
-                Event::Connection(notice) => self.notices.push(notice),
+                Event::Connection(event) => self.events.push(event),
                 other => panic!("unexpected: {other:?}"),
             }
         }

@@ -126,7 +126,7 @@ impl ConfigWriter<'_> {
             min_delay: Some(told.min_delay),
             min_delay_back: Some(told.min_delay_back),
             relays: Some(relays.collect()),
-            pass: Some(Secret::Inline(self.pool_secret(path).issue(claims))),
+            token: Some(Secret::Inline(self.pool_secret(path).issue(claims))),
             bind: Some(home.into()),
             ..PathEntry::new(&self.path_name(path), rate)
         }

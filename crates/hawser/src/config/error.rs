@@ -39,7 +39,7 @@ impl ConfigError {
     }
 
     /// Whether this warning is of a relay or a path that cannot be used today, as when a name is not
-    /// in the DNS or a pass has expired. The rest of the file can run.
+    /// in the DNS or a token has expired. The rest of the file can run.
     pub fn is_outage(&self) -> bool {
         self.outage
     }
@@ -67,7 +67,7 @@ impl fmt::Display for ConfigError {
 
 impl std::error::Error for ConfigError {}
 
-/// Hides whatever looks like a key or a pass, both of which are base64 ending in `=`. Messages
+/// Hides whatever looks like a key or a token, both of which are base64 ending in `=`. Messages
 /// quote the values that they complain of, and a secret pasted under the wrong key is such a value.
 fn redact(message: &str) -> String {
     const SHORTEST: usize = 16;

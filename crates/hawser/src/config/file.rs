@@ -141,8 +141,9 @@ pub struct PathEntry {
     pub pool: Option<String>,
     /// Go through one of these relays.
     pub relays: Option<Vec<RelayEntry>>,
-    /// Admits this end to the relays.
-    pub pass: Option<Secret<Token>>,
+    /// Admits this end to the relays. Version 0.1 called it `pass`.
+    #[serde(alias = "pass")]
+    pub token: Option<Secret<Token>>,
     /// Go straight to the other end, which listens at this address or DNS name and port.
     pub connect: Option<String>,
     /// Wait here for the other end to connect.
@@ -167,7 +168,7 @@ impl PathEntry {
             min_delay_back: None,
             pool: None,
             relays: None,
-            pass: None,
+            token: None,
             connect: None,
             listen: None,
             bind: None,
@@ -235,7 +236,7 @@ pub struct RelayFile {
     pub secrets: Vec<Secret<PoolSecret>>,
     /// Beyond this many streams, new ones are refused; by default [`DEFAULT_MAX_STREAMS`].
     pub max_streams: Option<NonZeroUsize>,
-    /// Beyond this sum of the senders' passes' rates, new streams are refused.
+    /// Beyond this sum of the senders' tokens' rates, new streams are refused.
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
     /// What the relay adds; by default `"fitted"`.

@@ -10,8 +10,8 @@ use super::error::Table;
 use super::text::Text;
 use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
 
-/// A pass that expires within this many seconds draws a warning.
-const EXPIRY_NOTICE: u64 = 30 * 24 * 3600;
+/// A token that expires within this many seconds draws a warning.
+const EXPIRY_WARNING: u64 = 30 * 24 * 3600;
 
 /// The route of a path that cannot call anybody yet: it waits on a port that nobody knows.
 const IDLE: Route = Route::Listen;
@@ -81,8 +81,8 @@ impl<H: Host> Resolver<'_, H> {
         path: &PathEntry,
     ) -> Result<(Route, SocketAddr), ConfigError> {
         let direct = path.pool.is_none() && path.relays.is_none();
-        if direct && path.pass.is_some() && (path.connect.is_some() || path.listen.is_some()) {
-            return Err(table.error("pass", "a path with no relay needs none; remove it"));
+        if direct && path.token.is_some() && (path.connect.is_some() || path.listen.is_some()) {
+            return Err(table.error("token", "a path with no relay needs none; remove it"));
         }
         let pool = match (&path.pool, &path.relays, &path.connect, path.listen) {
             (Some(name), None, None, None) => {
@@ -107,7 +107,7 @@ impl<H: Host> Resolver<'_, H> {
             }
         };
         let bind = local(path.bind, pool.first().map(|relay| relay.address));
-        Ok((Route::Relays { pool, pass: self.pass(table, stream, path)? }, bind))
+        Ok((Route::Relays { pool, pass: self.token(table, stream, path)? }, bind))
     }
 
     /// Those of a pool's relays that can be found today, which may be none: a retired relay or a
@@ -179,7 +179,7 @@ impl<H: Host> Resolver<'_, H> {
         Ok(found.map_err(|warning| self.warn(warning.outage())).ok())
     }
 
-    fn pass(
+    fn token(
         &mut self,
         table: &Table,
         stream: &StreamEntry,
@@ -187,29 +187,32 @@ impl<H: Host> Resolver<'_, H> {
     ) -> Result<Token, ConfigError> {
         let refuse = |problem: &str| {
             let (id, role, rate) = (stream.id, stream.role.to_text(), path.rate.to_text());
-            let command = format!("hawser pass SECRET_FILE --id {id} --role {role} --rate {rate}");
-            table.error("pass", format!("{problem}; get one with `{command}`"))
+            let command = format!("hawser token SECRET_FILE --id {id} --role {role} --rate {rate}");
+            table.error("token", format!("{problem}; get one with `{command}`"))
         };
-        let pass = path.pass.as_ref().ok_or_else(|| refuse("missing, and relays ask for it"))?;
-        let pass = pass.get(self.host, table, "pass")?;
-        let (terms, now) = (pass.terms(), self.host.unix_seconds());
-        if terms.stream.0 != stream.id {
-            return Err(refuse(&format!("this is for stream {}, not {}", terms.stream, stream.id)));
+        let token = path.token.as_ref().ok_or_else(|| refuse("missing, and relays ask for it"))?;
+        let token = token.get(self.host, table, "token")?;
+        let (claims, now) = (token.terms(), self.host.unix_seconds());
+        if claims.stream.0 != stream.id {
+            return Err(refuse(&format!(
+                "this is for stream {}, not {}",
+                claims.stream, stream.id
+            )));
         }
-        if terms.role != stream.role {
-            return Err(refuse(&format!("this is the {}'s", terms.role.to_text())));
+        if claims.role != stream.role {
+            return Err(refuse(&format!("this is the {}'s", claims.role.to_text())));
         }
-        if terms.rate < path.rate {
-            let allowed = terms.rate.to_text();
+        if claims.rate < path.rate {
+            let allowed = claims.rate.to_text();
             return Err(refuse(&format!("this allows {allowed}, less than the path's rate")));
         }
-        if terms.expires <= now {
+        if claims.expires <= now {
             // It is shown all the same: the relays go by their own calendars, and ours may be wrong.
-            self.warn(refuse(&format!("this expired at {}", date(terms.expires))).outage());
-        } else if terms.expires - now < EXPIRY_NOTICE {
-            self.warn(refuse(&format!("this expires at {}", date(terms.expires))));
+            self.warn(refuse(&format!("this expired at {}", date(claims.expires))).outage());
+        } else if claims.expires - now < EXPIRY_WARNING {
+            self.warn(refuse(&format!("this expires at {}", date(claims.expires))));
         }
-        Ok(pass)
+        Ok(token)
     }
 }
 

@@ -51,19 +51,19 @@ fn pool_secret() -> PoolSecret {
     PoolSecret::from_bytes([9; 32])
 }
 
-const TERMS: TokenClaims = TokenClaims {
+const CLAIMS: TokenClaims = TokenClaims {
     stream: StreamId(7),
     role: Role::Sender,
     rate: Rate(45_000_000),
     expires: 2 * NOW,
 };
 
-fn pass(terms: TokenClaims) -> String {
-    pool_secret().issue(terms).reveal()
+fn token(claims: TokenClaims) -> String {
+    pool_secret().issue(claims).reveal()
 }
 
 fn endpoint_text() -> String {
-    let (key, peer, pass) = (key(1).reveal(), key(2).public(), pass(TERMS));
+    let (key, peer, token) = (key(1).reveal(), key(2).public(), token(CLAIMS));
     format!(
         r#"threads = 2
 [pool.fibre]
@@ -85,7 +85,7 @@ name = "fibre"
 rate = "45Mbit/s"
 min_delay = "7.5ms"
 pool = "fibre"
-pass = "{pass}"
+token = "{token}"
 dscp = 46
 
 [[stream.path]]
@@ -258,7 +258,7 @@ fn paths_that_cannot_work_are_refused() {
             ("pool = \"fibre\"", "pool = \"x\"", "stream[video].path[fibre].pool", "[pool.x]"),
             ("pool = \"fibre\"", "", "stream[video].path[fibre].relays", "exactly one of"),
             ("pool = \"fibre\"", "relays = []", "stream[video].path[fibre].relays", "empty"),
-            ("pool = \"fibre\"", "connect = \"a:1\"", "stream[video].path[fibre].pass", "remove"),
+            ("pool = \"fibre\"", "connect = \"a:1\"", "stream[video].path[fibre].token", "remove"),
             ("dscp = 46", "bind = \"fd00::9\"", "pool[fibre].relays", "all IPv4"),
             ("both.example", "[fd00::1]", "pool[fibre].relays", "all IPv4 or all IPv6"),
             ("both.example", "10.0.0.1", "pool[fibre].relays", "list a relay once"),
@@ -268,24 +268,24 @@ fn paths_that_cannot_work_are_refused() {
 }
 
 #[test]
-fn a_pass_must_fit_its_end() {
-    let good = pass(TERMS);
-    for (terms, words) in [
-        (TokenClaims { stream: StreamId(8), ..TERMS }, "for stream 8, not 7"),
-        (TokenClaims { role: Role::Receiver, ..TERMS }, "the receiver's"),
-        (TokenClaims { rate: Rate(40_000_000), ..TERMS }, "allows 40Mbit/s"),
-        (TokenClaims { rate: Rate(1), ..TERMS }, "--id 7 --role sender --rate 45Mbit/s"),
+fn a_token_must_fit_its_end() {
+    let good = token(CLAIMS);
+    for (claims, words) in [
+        (TokenClaims { stream: StreamId(8), ..CLAIMS }, "for stream 8, not 7"),
+        (TokenClaims { role: Role::Receiver, ..CLAIMS }, "the receiver's"),
+        (TokenClaims { rate: Rate(40_000_000), ..CLAIMS }, "allows 40Mbit/s"),
+        (TokenClaims { rate: Rate(1), ..CLAIMS }, "--id 7 --role sender --rate 45Mbit/s"),
     ] {
-        let key = "stream[video].path[fibre].pass";
-        assert_refused(endpoint_text, &[(&good, &pass(terms), key, words)]);
+        let key = "stream[video].path[fibre].token";
+        assert_refused(endpoint_text, &[(&good, &token(claims), key, words)]);
     }
 }
 
 #[test]
 fn what_still_works_only_draws_a_warning() {
-    let (good, ageing) = (pass(TERMS), pass(TokenClaims { expires: NOW + DAY, ..TERMS }));
+    let (good, ageing) = (token(CLAIMS), token(TokenClaims { expires: NOW + DAY, ..CLAIMS }));
     for (from, to, key) in [
-        (&*good, &*ageing, "stream[video].path[fibre].pass"),
+        (&*good, &*ageing, "stream[video].path[fibre].token"),
         ("80ms", "20ms", "stream[video].path[5g].min_delay"),
     ] {
         let warnings = endpoint(&edited(endpoint_text(), from, to)).warnings;
@@ -296,11 +296,16 @@ fn what_still_works_only_draws_a_warning() {
 
 #[test]
 fn what_is_out_of_service_today_is_an_outage_and_spoils_nothing_else() {
-    let (good, expired) = (pass(TERMS), pass(TokenClaims { expires: NOW, ..TERMS }));
+    let (good, expired) = (token(CLAIMS), token(TokenClaims { expires: NOW, ..CLAIMS }));
     let whole = endpoint(&endpoint_text());
     for (from, to, key, words) in [
-        (&*good, &*expired, "stream[video].path[fibre].pass", "expired at 2027-01-15"),
-        (&good, &expired, "stream[video].path[fibre].pass", "--id 7 --role sender --rate 45Mbit/s"),
+        (&*good, &*expired, "stream[video].path[fibre].token", "expired at 2027-01-15"),
+        (
+            &good,
+            &expired,
+            "stream[video].path[fibre].token",
+            "--id 7 --role sender --rate 45Mbit/s",
+        ),
         ("both.example", "retired.example", "pool[fibre].relays", "cannot look up"),
         ("10.0.0.1", "10.0.0.2", "pool[fibre].relays", "both at 10.0.0.2:7400"),
         ("six.example", "gone.example", "stream[video].path[5g].connect", "cannot look up"),
@@ -358,7 +363,7 @@ fn debug_output_does_not_depend_on_the_secrets() {
     let relay = edited(relay_text(), &pool_secret().reveal(), &other.reveal());
     assert_eq!(debug(&relay), debug(&relay_text()));
     let endpoint = edited(endpoint_text(), &key(1).reveal(), &key(3).reveal());
-    let endpoint = edited(endpoint, &pass(TERMS), &other.issue(TERMS).reveal());
+    let endpoint = edited(endpoint, &token(CLAIMS), &other.issue(CLAIMS).reveal());
     assert_eq!(debug(&endpoint), debug(&endpoint_text()));
 }
 

@@ -129,7 +129,7 @@ text_by_from_str! {
     PublicKey, to_string, "the other end's public key, as `hawser keygen` prints it";
     PrivateKey, reveal, "a private key, as `hawser keygen` writes it";
     PoolSecret, reveal, "a pool's secret, as `hawser keygen --pool` writes it";
-    Token, reveal, "a pass, as `hawser pass` prints it";
+    Token, reveal, "a token, as `hawser token` prints it";
 }
 
 /// Checks the name of a stream, path, pool or host. The error says what a name may be.

@@ -23,7 +23,7 @@ const CAPACITY: usize = 1 << 20;
 
 /// Sends a stream's messages. It never blocks, and threads may share it.
 ///
-/// Its descriptor is readable when [`try_notice`](Self::try_notice) has something to say.
+/// Its descriptor is readable when [`try_event`](Self::try_event) has something to say.
 #[derive(Debug)]
 pub struct Sender {
     shared: Arc<Shared>,
@@ -120,7 +120,7 @@ impl Sender {
 
     /// The next connection event, if one is waiting. If over a thousand are left unread, the oldest and the
     /// newest are kept.
-    pub fn try_notice(&self) -> Option<ConnectionEvent> {
+    pub fn try_event(&self) -> Option<ConnectionEvent> {
         self.events.pop_connection_event().ok()
     }
 }

@@ -77,7 +77,7 @@ impl Sender {
 
     /// Waits for the next connection event. There is none once the stream is closed. Cancelling this loses
     /// nothing.
-    pub async fn notice(&mut self) -> Option<ConnectionEvent> {
+    pub async fn event(&mut self) -> Option<ConnectionEvent> {
         self.readiness.until(|| self.sender.events.pop_connection_event()).await
     }
 }
@@ -147,7 +147,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn an_epoch_is_seen_behind_notices_that_nobody_has_read() {
+    async fn an_epoch_is_seen_behind_events_that_nobody_has_read() {
         let (sender, mut source) = crate::Sender::new().unwrap();
         let mut sender = Sender::new(sender).unwrap();
         let events = [ConnectionEvent::LinkDown, ConnectionEvent::NewEpoch(Epoch(7))];
@@ -162,7 +162,7 @@ mod tests {
         assert_eq!(tokio::join!(waiting, notify).0, Ok(Ok(Epoch(7))));
         assert!(now() - began < TimeDelta::from_secs(30), "only the timer woke it");
         for event in events {
-            assert_eq!(sender.notice().await, Some(event));
+            assert_eq!(sender.event().await, Some(event));
         }
     }
 }

@@ -213,9 +213,9 @@ mod tests {
             _ => 0..0,
         });
         assert!(numbers.eq(0..5_000));
-        let last_notice =
+        let last_event =
             read_back.iter().rfind(|event| matches!(event, StreamEvent::Connection(_)));
-        assert_eq!(last_notice, Some(&StreamEvent::Connection(ConnectionEvent::LinkDown)));
+        assert_eq!(last_event, Some(&StreamEvent::Connection(ConnectionEvent::LinkDown)));
     }
 
     #[test]

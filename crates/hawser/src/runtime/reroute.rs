@@ -8,7 +8,7 @@ use crate::Error;
 use crate::config::StreamSettings;
 
 impl EndpointControl {
-    /// Gives a path other relays, another pass or another peer, and keeps the epoch. The path keeps
+    /// Gives a path other relays, another token or another peer, and keeps the epoch. The path keeps
     /// its socket, so the addresses must be of the same family as before.
     pub fn reroute(&self, stream: &str, path: &str, route: Route) -> Result<(), Error> {
         let mut streams = self.streams.lock();
@@ -20,10 +20,10 @@ impl EndpointControl {
         self.change_paths(running, &new)
     }
 
-    /// Gives each running stream the routes, passes and bindings of the stream of its name in `wanted`, if
+    /// Gives each running stream the routes, tokens and bindings of the stream of its name in `wanted`, if
     /// they differ in nothing else, and says how many changed. Every epoch is kept.
     ///
-    /// A program that links the library follows the DNS, or takes up new passes, by calling this
+    /// A program that links the library follows the DNS, or takes up new tokens, by calling this
     /// with what an [`EndpointSource`](crate::config::EndpointSource) gives.
     pub fn reroute_all(&self, wanted: &[StreamSettings]) -> Result<usize, Error> {
         let mut changed = 0;

@@ -36,7 +36,7 @@ pub(super) struct Stream {
     end: End,
     name: String,
     paths: Vec<String>,
-    /// When each path's pass expires, if it has one.
+    /// When each path's token expires, if it has one.
     expiries: Vec<Option<u64>>,
     same_host: bool,
     clock: ClockSettings,
@@ -204,12 +204,12 @@ impl Stream {
             }
         };
         let (name, paths) = (self.name.clone(), self.paths.clone());
-        let (opened, passes_expire) = (self.opened, self.expiries.iter().flatten().copied().min());
+        let (opened, tokens_expire) = (self.opened, self.expiries.iter().flatten().copied().min());
         StreamSnapshot {
             name,
             id: self.key.0,
             opened,
-            passes_expire,
+            tokens_expire,
             paths,
             clock: self.clock,
             protocol,
@@ -220,7 +220,7 @@ impl Stream {
 
 fn expiry(route: &Route) -> Option<u64> {
     match route {
-        Route::Relays { pass, .. } => Some(pass.terms().expires),
+        Route::Relays { pass: token, .. } => Some(token.terms().expires),
         Route::Connect(_) | Route::Listen => None,
     }
 }

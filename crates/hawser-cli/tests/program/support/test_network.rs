@@ -27,7 +27,7 @@ pub struct TestNetwork {
 
 pub struct Stream {
     pub load: Load,
-    /// Which secret its passes are under, and when they expire.
+    /// Which secret its tokens are under, and when they expire.
     pub secret: u8,
     pub expires: u64,
     /// More keys of its `[[stream]]`, and more text after its path's keys.
@@ -127,9 +127,9 @@ impl TestNetwork {
 impl Stream {
     fn text(&self, id: u32, role: Role) -> String {
         let Self { expires, keys, more, .. } = self;
-        let terms =
+        let claims =
             TokenClaims { stream: StreamId(id), role, rate: Rate(100_000_000), expires: *expires };
-        let pass = secret(self.secret).issue(terms).reveal();
+        let token = secret(self.secret).issue(claims).reveal();
         let (own, peer) = (key(role).reveal(), key(role.peer()).public());
         let (gateway, framed) =
             if role == Role::Sender { (self.input, false) } else { (self.output, true) };
@@ -138,7 +138,7 @@ impl Stream {
             "[[stream]]\nname = 'stream-{id}'\nid = {id}\nrole = '{role}'\nkey = '{own}'\n\
              peer = '{peer}'\ngateway = '{gateway}'\nframed = {framed}\n{keys}\n\
              [[stream.path]]\nname = 'fibre'\nrate = '100Mbit/s'\npool = 'fibre'\n\
-             pass = '{pass}'\n{more}\n"
+             pass = '{token}'\n{more}\n"
         )
     }
 }

@@ -54,7 +54,7 @@ impl Ingress {
         self.unlogged.get_or_insert((0, why)).0 += count;
     }
 
-    fn log_refusals(&mut self) {
+    fn log_refused(&mut self) {
         if let Some((count, why)) = self.unlogged.take() {
             self.log.write(StreamEvent::Refused { count, why });
         }
@@ -88,12 +88,12 @@ impl MessageSource for Ingress {
     }
 
     fn notify(&mut self, event: ConnectionEvent) {
-        self.log_refusals();
+        self.log_refused();
         self.log.write(StreamEvent::Connection(event));
     }
 
     fn maintain(&mut self) -> bool {
-        self.log_refusals();
+        self.log_refused();
         self.log.poll();
         std::mem::take(&mut self.unaudited) && self.socket.audit_drops().unwrap_or(false)
     }
@@ -116,6 +116,6 @@ impl AsFd for Ingress {
 
 impl Drop for Ingress {
     fn drop(&mut self) {
-        self.log_refusals();
+        self.log_refused();
     }
 }

@@ -19,7 +19,7 @@ use super::process::{self, Signals, Stop, warn};
 /// How often a draining relay counts its streams.
 const COUNT_EVERY: Duration = Duration::from_millis(50);
 
-/// Forward and recode the streams of one path, for whichever ends show a pass
+/// Forward and recode the streams of one path, for whichever ends show a token
 ///
 /// SIGHUP reads the secrets and limits again; a bad file changes nothing. SIGTERM asks the streams
 /// to move to other relays, and stops once they have or the file's `drain` is over. SIGINT, or a

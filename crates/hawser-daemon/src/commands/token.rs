@@ -1,4 +1,4 @@
-//! `hawser pass`
+//! `hawser token`
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -9,9 +9,9 @@ use hawser_proto::{PoolSecret, Rate, Role, StreamId, TokenClaims};
 
 use crate::secrets::{self, PRIVATE};
 
-/// Issue the pass that admits one end of one stream to a pool of relays
+/// Issue the token that admits one end of one stream to a pool of relays
 ///
-/// A pass is a secret of the end that it is for. The relays need not be told of it.
+/// A token is a secret of the end that it is for. The relays need not be told of it.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file with the pool's secret, from `hawser keygen --pool`
@@ -25,7 +25,7 @@ pub struct Args {
     /// The most that a relay takes from that end or sends to it, such as 45Mbit/s
     #[arg(long, value_parser = Rate::parse)]
     rate: Rate,
-    /// How long it is good for
+    /// How long it is valid for
     #[arg(long, default_value = "1year", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     /// Write it to this new file, which only you can read, instead of printing it
@@ -34,12 +34,12 @@ pub struct Args {
 }
 
 pub fn run(Args { secret_file, id, role, rate, valid_for, out }: Args) -> anyhow::Result<ExitCode> {
-    let terms =
+    let claims =
         TokenClaims { stream: StreamId(id), role, rate, expires: secrets::expiry(valid_for) };
-    let pass = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(terms));
+    let token = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(claims));
     match out {
-        Some(file) => secrets::create(&file, &pass, PRIVATE)?,
-        None => print!("{pass}"),
+        Some(file) => secrets::create(&file, &token, PRIVATE)?,
+        None => print!("{token}"),
     }
     Ok(ExitCode::SUCCESS)
 }
