@@ -1,69 +1,19 @@
 //! From an endpoint's file to its settings: each stream, and that the streams agree.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 
 use hawser_proto::{Redundancy, Role, StreamConfig, StreamId, TimeDelta};
 
 use super::error::Table;
+use super::resolver::Resolver;
+use super::settings::{EndpointSettings, GatewaySettings, PathSocket, StreamSettings};
 use super::text::Text;
 use super::{
-    ConfigError, DEFAULT_DEADLINE, EndpointFile, Host, PathSocket, PoolEntry, StreamEntry,
-    check_threads, clock_claims,
+    ConfigError, DEFAULT_DEADLINE, EndpointFile, Host, StreamEntry, check_threads, clock_claims,
 };
 
 const SHORTEST_LOOK_UP: TimeDelta = TimeDelta::from_millis(100);
-
-/// An endpoint's file, checked and ready to run.
-#[derive(Clone, Debug)]
-pub struct EndpointSettings {
-    /// Worker threads, if the operator says.
-    pub threads: Option<NonZeroUsize>,
-    /// Where metrics are served, if the operator says.
-    pub metrics: Option<SocketAddr>,
-    /// At least one. Names differ, and so do ids within a role.
-    pub streams: Vec<StreamSettings>,
-    /// What will work, but probably not as meant, or not for long; and the
-    /// [outages](ConfigError::is_outage).
-    pub warnings: Vec<ConfigError>,
-}
-
-/// One end of one stream.
-#[derive(Clone, Debug, PartialEq)]
-pub struct StreamSettings {
-    /// What this endpoint calls it.
-    pub name: String,
-    /// Which end.
-    pub role: Role,
-    /// The protocol's configuration.
-    pub config: StreamConfig,
-    /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
-    /// holds if the other end runs on this host too, and is found to be false otherwise.
-    pub same_host: bool,
-    /// How a sender spends its paths; a receiver has the default.
-    pub redundancy: Redundancy,
-    /// The name and socket of each of `config.paths`.
-    pub sockets: Vec<PathSocket>,
-    /// Where the application is. A program that links the library needs none.
-    pub gateway: Option<GatewaySettings>,
-}
-
-/// Where a stream meets an application that speaks UDP.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct GatewaySettings {
-    /// A sender listens here; a receiver sends here.
-    pub address: SocketAddr,
-    /// A receiver sends frames, not bare messages.
-    pub framed: bool,
-}
-
-/// What the streams of one file share while they are resolved.
-pub(super) struct Resolver<'a, H> {
-    pub host: &'a H,
-    pub pools: &'a BTreeMap<String, PoolEntry>,
-    warnings: Vec<ConfigError>,
-}
 
 impl EndpointFile {
     /// Reads the secrets, looks up the names and checks that the parts agree.
@@ -114,16 +64,6 @@ impl EndpointSettings {
 }
 
 impl<H: Host> Resolver<'_, H> {
-    /// What holds for one stream of thousands usually holds for all, so only the first few warnings
-    /// of each severity are kept.
-    pub fn warn(&mut self, warning: ConfigError) {
-        const MOST: usize = 20;
-        let like = self.warnings.iter().filter(|kept| kept.is_outage() == warning.is_outage());
-        if like.count() < MOST && !self.warnings.contains(&warning) {
-            self.warnings.push(warning);
-        }
-    }
-
     fn stream(&mut self, entry: &StreamEntry) -> Result<StreamSettings, ConfigError> {
         let table = Table::of_stream(&entry.name);
         let key = entry.key.get(self.host, &table, "key")?;

@@ -12,6 +12,8 @@ mod file;
 mod host;
 mod path;
 mod relay;
+mod resolver;
+mod settings;
 mod source;
 #[cfg(test)]
 mod tests;
@@ -24,7 +26,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
-pub use endpoint::{EndpointSettings, GatewaySettings, StreamSettings};
 pub use error::ConfigError;
 pub use file::{
     DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_STREAMS, DEFAULT_MTU,
@@ -35,8 +36,9 @@ pub use hawser_proto::{
     Redundancy, RelayAddress, RelayConfig, Role, Route, StreamConfig, StreamId, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
-pub use path::{Interface, PathSocket};
-pub use relay::RelaySettings;
+pub use settings::{
+    EndpointSettings, GatewaySettings, Interface, PathSocket, RelaySettings, StreamSettings,
+};
 pub use source::EndpointSource;
 pub(crate) use validate::check_threads;
 pub use validate::validate_relay;

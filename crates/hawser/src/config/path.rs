@@ -5,8 +5,9 @@ use std::time::{Duration, SystemTime};
 
 use hawser_proto::{PathConfig, RelayAddress, Route, Token};
 
-use super::endpoint::Resolver;
 use super::error::Table;
+use super::resolver::Resolver;
+use super::settings::{Interface, PathSocket};
 use super::text::Text;
 use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
 
@@ -15,30 +16,6 @@ const EXPIRY_WARNING: u64 = 30 * 24 * 3600;
 
 /// The route of a path that cannot call anybody yet: it waits on a port that nobody knows.
 const IDLE: Route = Route::Listen;
-
-/// What a path needs of its socket.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct PathSocket {
-    /// What this endpoint calls the path.
-    pub name: String,
-    /// The local address, of the same family as every address on the route. Its port is zero unless
-    /// the path listens.
-    pub bind: SocketAddr,
-    /// The network interface to send through.
-    pub interface: Option<Interface>,
-    /// The DSCP to mark datagrams with, below 64.
-    pub dscp: Option<u8>,
-}
-
-/// A network interface.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Interface {
-    /// As `ip link` shows it.
-    pub name: String,
-    /// The kernel's number for it, or zero if that was not asked. One that is deleted and made again,
-    /// as a modem is when it resets, has a new number and needs a new socket.
-    pub index: u32,
-}
 
 impl<H: Host> Resolver<'_, H> {
     pub(super) fn path(

@@ -1,31 +1,12 @@
 //! From a relay's file to its settings.
 
-use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Recode, RelayConfig, TimeDelta};
+use hawser_proto::{Recode, RelayConfig};
 
 use super::error::Table;
+use super::settings::RelaySettings;
 use super::{ConfigError, DEFAULT_DRAIN, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile};
-
-/// A relay's file, checked and ready to run.
-#[derive(Clone, Debug)]
-pub struct RelaySettings {
-    /// Where it listens.
-    pub listen: SocketAddr,
-    /// Worker threads, if the operator says.
-    pub threads: Option<NonZeroUsize>,
-    /// The DSCP to mark datagrams with, below 64.
-    pub dscp: Option<u8>,
-    /// The longest to wait for its streams to move before it stops.
-    pub drain: TimeDelta,
-    /// Where metrics are served, if the operator says.
-    pub metrics: Option<SocketAddr>,
-    /// Its limits are for the whole process, not for each thread.
-    pub config: RelayConfig,
-    /// What will work, but probably not as meant.
-    pub warnings: Vec<ConfigError>,
-}
 
 impl RelayFile {
     /// Reads the secrets and checks the values.
