@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io::{self, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
-use std::os::fd::AsFd;
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self, UnixStream};
+use std::net::{IpAddr, SocketAddr, TcpStream, ToSocketAddrs};
+use std::os::fd::{AsFd, OwnedFd};
 use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, fs};
+
+use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_peercred};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 
 use super::server::SOCKET_PREFIX;
 use super::status::Status;
@@ -58,6 +59,20 @@ impl Target {
         }
     }
 
+    /// Whether this local process's user has a UDP socket at `address`. Any user can serve a status
+    /// that claims to be a relay's, but cannot also bind that relay's address.
+    pub fn has_bound(&self, address: SocketAddr) -> io::Result<bool> {
+        let Location::Local { socket, .. } = &self.0 else { return Ok(false) };
+        let user = socket_peercred(connect_local(socket)?)?.uid.as_raw().to_string();
+        let table = if address.is_ipv4() { "udp" } else { "udp6" };
+        let table = fs::read_to_string(format!("/proc/thread-self/net/{table}"))?;
+        let address = proc_format(address);
+        Ok(table.lines().any(|line| {
+            let field = |index| line.split_whitespace().nth(index);
+            field(1) == Some(&address) && field(7) == Some(&user)
+        }))
+    }
+
     /// How it is doing, with at most so many of its worst streams.
     pub fn status(&self, streams: usize) -> io::Result<Status> {
         Ok(serde_json::from_str(&self.get(&format!("/status?streams={streams}"))?)?)
@@ -77,10 +92,7 @@ impl Target {
     fn ask(&self, method: &str, page: &str) -> io::Result<String> {
         let request = format!("{method} {page} HTTP/1.0\r\n\r\n");
         let answer = match &self.0 {
-            Location::Local { socket, .. } => {
-                let address = net::SocketAddr::from_abstract_name(socket)?;
-                exchange(UnixStream::connect_addr(&address)?, &request)
-            }
+            Location::Local { socket, .. } => exchange(connect_local(socket)?, &request),
             Location::Tcp(address) => exchange(connect(address)?, &request),
         }?;
         let mut headers = [httparse::EMPTY_HEADER; 64];
@@ -93,6 +105,25 @@ impl Target {
             _ => Err(io::Error::other(answer[head..].trim().to_owned())),
         }
     }
+}
+
+/// Connects with a time limit. Any user can listen under such a name, and then never accept.
+fn connect_local(name: &str) -> io::Result<OwnedFd> {
+    let socket = socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    set_socket_timeout(&socket, Timeout::Send, Some(ANSWER_TIMEOUT))?;
+    rustix::net::connect(&socket, &SocketAddrUnix::new_abstract_name(name.as_bytes())?)?;
+    Ok(socket)
+}
+
+/// An address as `/proc/net/udp` and `udp6` write it: 32-bit words in host byte order.
+fn proc_format(address: SocketAddr) -> String {
+    let octets = match address.ip() {
+        IpAddr::V4(ip) => ip.octets().to_vec(),
+        IpAddr::V6(ip) => ip.octets().to_vec(),
+    };
+    let words =
+        octets.as_chunks().0.iter().map(|&word| format!("{:08X}", u32::from_ne_bytes(word)));
+    format!("{}:{:04X}", String::from_iter(words), address.port())
 }
 
 fn connect(address: &str) -> io::Result<TcpStream> {

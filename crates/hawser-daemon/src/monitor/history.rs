@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
+use hawser::stats::{ProtocolStats, StreamSnapshot};
 use hawser_proto::{Delays, Role, Time, TimeDelta};
 
 use super::counters::{Counts, Messages, PathCounts};
@@ -10,7 +11,6 @@ use super::status::{
     EndpointStatus, PathFigures, PathState, PathStatus, PathSummary, StreamStatus,
 };
 use crate::diagnosis::{Diagnosis, Fault};
-use hawser::stats::{ProtocolStats, StreamSnapshot};
 
 /// The interval between checkpoints. Recent figures are measured from the second newest.
 pub(super) const CHECKPOINT_EVERY: TimeDelta = TimeDelta::from_secs(5);

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
+use hawser::config::text::Text;
 use hawser_proto::{Delays, Role};
 
 use super::counters::{Kind, Sample};
@@ -13,7 +14,6 @@ use super::status::{
     EndpointStatus, PathFigures, PathState, RelayStatus, Service, Status, StreamStatus,
 };
 use crate::diagnosis::Fault;
-use hawser::config::text::Text;
 
 pub(super) fn render(status: &Status) -> String {
     let mut families = BTreeMap::new();

@@ -10,14 +10,14 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use hawser::runtime::clock::Interval;
+use hawser::{EndpointControl, Error, now};
 use hawser_proto::{Time, TimeDelta};
 
 use super::counters::{RelayCounts, Source};
 use super::history::{CHECKPOINT_EVERY, History, Recent};
 use super::status::{RelayStatus, Service, Status};
 use crate::relay::{RelayControl, RelaySnapshot};
-use hawser::runtime::clock::Interval;
-use hawser::{EndpointControl, Error, now};
 
 /// A status is served again until it is this old.
 const FRESH_FOR: TimeDelta = TimeDelta::from_millis(250);

@@ -6,12 +6,12 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use hawser::config::text;
 use hawser_proto::{Delays, Role};
 use serde::{Deserialize, Serialize};
 
 use super::counters::{Messages, PathCounts, RelayCounts};
 use crate::diagnosis::{Diagnosis, Fault};
-use hawser::config::text;
 
 /// One process.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,11 +1,11 @@
 //! The history, on made-up snapshots in made-up time.
 
+use hawser::stats::{ClockSettings, Handover, ProtocolStats, StreamSnapshot};
 use hawser_proto::{Epoch, Obstacle, ReceiverPathStats, ReceiverStats, StreamId, Time, TimeDelta};
 
 use super::history::History;
 use super::{EndpointStatus, PathState};
 use crate::diagnosis::Fault;
-use hawser::stats::{ClockSettings, Handover, ProtocolStats, StreamSnapshot};
 
 fn at(seconds: u64) -> Time {
     Time::default() + TimeDelta::from_secs(seconds)

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{self, UnixStream};
+use std::os::unix::net::{self, UnixListener, UnixStream};
 use std::process::Command;
 use std::{fs, thread};
 
@@ -15,7 +15,7 @@ use rustix::process::Uid;
 use rustix::thread::set_thread_res_uid;
 
 use super::{GUIDE, endpoint_status, eventually, metric_names, output, traffic};
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, Program};
 use crate::quickstart::{FIBRE, Quickstart, RECEIVER, SENDER};
 
 fn samples(page: &str) -> impl Iterator<Item = (&str, f64)> {
@@ -161,4 +161,45 @@ fn idle_connections_keep_out_neither_a_health_check_nor_the_operator() {
 
     assert_eq!(quickstart.target(FIBRE).get("/health").unwrap(), "ok\n");
     quickstart.fixture.run(&format!("drain {}", quickstart.address(FIBRE)));
+}
+
+#[test]
+fn another_user_who_poses_as_the_relay_cannot_stop_a_drain() {
+    let quickstart = Quickstart::new();
+    let _relay = quickstart.start_relay("fibre");
+    let (target, listen) = (quickstart.target(FIBRE), quickstart.address(FIBRE));
+    let answer = format!("HTTP/1.1 200 OK\r\n\r\n{}", target.get("/status").unwrap());
+    let pose = || {
+        set_thread_res_uid(None, Uid::from_raw(65_534), None).ok()?;
+        let [copy, full] = ["hawser/1-copy", "hawser/2-full"].map(|name| {
+            UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(name).unwrap()).unwrap()
+        });
+        // With this backlog, the one waiting connection makes every later `connect` block.
+        socket2::SockRef::from(&full).listen(0).unwrap();
+        Some((copy, UnixStream::connect_addr(&full.local_addr().unwrap()).unwrap(), full))
+    };
+    let Some((copy, _waiting, _full)) = thread::scope(|scope| scope.spawn(pose).join().unwrap())
+    else {
+        writeln!(std::io::stderr(), "SKIPPED: only root can become another user").ok();
+        return;
+    };
+    thread::spawn(move || {
+        for mut client in copy.incoming().flatten() {
+            client.read(&mut [0; 999]).and_then(|_| client.write_all(answer.as_bytes())).ok();
+        }
+    });
+
+    Program(quickstart.fixture.command(&format!("drain {listen}")).spawn().unwrap()).finish();
+    assert_eq!(target.get("/ready").unwrap_err().to_string(), "not ready");
+}
+
+#[test]
+fn a_relay_on_any_kind_of_address_can_be_drained() {
+    let Quickstart { fixture, port } = Quickstart::new();
+    let (file, port) = (fixture.read("relay-fibre.toml"), port + FIBRE);
+    for ip in ["0.0.0.0", "[::]", "[::1]"] {
+        fixture.write("relay.toml", &file.replacen("127.0.0.1", ip, 1));
+        let _relay = fixture.start("relay relay.toml");
+        fixture.run(&format!("drain {ip}:{port}"));
+    }
 }

@@ -8,16 +8,16 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use hawser_io::{Options, Socket};
-use hawser_proto::{ConnectionEvent, Epoch, Event, StreamId, Time, TimeDelta};
-
-use super::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
-use crate::log::StreamLog;
 use hawser::config::GatewaySettings;
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, StreamEvent, only};
 use hawser::runtime::{Deliveries, EventSink};
 use hawser::stats::Handover;
+use hawser_io::{Options, Socket};
+use hawser_proto::{ConnectionEvent, Epoch, Event, StreamId, Time, TimeDelta};
+
+use super::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
+use crate::log::StreamLog;
 
 /// Once this many bytes are waiting they are sent. It keeps the time from the receiver's check to
 /// the hand-over well within the receiver's margin.

@@ -7,13 +7,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
+use hawser::runtime::MessageSource;
+use hawser::runtime::backlog::StreamEvent;
+use hawser::stats::Handover;
 use hawser_io::{Inbox, Options, Socket};
 use hawser_proto::{ConnectionEvent, SendError, Sender, Time};
 
 use crate::log::StreamLog;
-use hawser::runtime::MessageSource;
-use hawser::runtime::backlog::StreamEvent;
-use hawser::stats::Handover;
 
 /// The most batches that one turn takes, so that a fast application cannot starve the others.
 const BATCHES: usize = 8;

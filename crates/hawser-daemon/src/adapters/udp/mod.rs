@@ -10,15 +10,15 @@ mod reload;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
+use hawser::config::{EndpointSettings, StreamSettings};
+use hawser::runtime::pool::OnPanic;
+use hawser::runtime::{Adapter, Engine};
+use hawser::{EndpointControl, Error};
 use hawser_proto::Role;
 
 use crate::log::{Event, Log, Logger, Losses, Output, StreamLog};
 use crate::monitor::{Listener, Monitor};
 use egress::Egress;
-use hawser::config::{EndpointSettings, StreamSettings};
-use hawser::runtime::pool::OnPanic;
-use hawser::runtime::{Adapter, Engine};
-use hawser::{EndpointControl, Error};
 use ingress::Ingress;
 
 /// Any mix of sending and receiving streams, each joined to a UDP address.

@@ -3,13 +3,13 @@
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 
+use hawser::Error;
+use hawser::config::{EndpointSettings, PathSocket, StreamSettings};
+use hawser::runtime::open_socket;
 use hawser_proto::Role;
 
 use super::{Gateway, cannot_open};
 use crate::log::Changes;
-use hawser::Error;
-use hawser::config::{EndpointSettings, PathSocket, StreamSettings};
-use hawser::runtime::open_socket;
 
 impl Gateway {
     /// Starts, stops and reroutes streams until they are those of `settings`. It waits for the

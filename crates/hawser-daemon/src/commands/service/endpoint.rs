@@ -5,9 +5,6 @@ use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use crate::adapters::udp::Gateway;
-use crate::log::Changes;
-use crate::log::{Event, Logger, Output, trace};
 use anyhow::Context;
 use hawser::Error;
 use hawser::config::{ConfigError, EndpointSource};
@@ -15,6 +12,9 @@ use parking_lot::Mutex;
 
 use super::diagnose;
 use super::process::{self, Signals, warn};
+use crate::adapters::udp::Gateway;
+use crate::log::Changes;
+use crate::log::{Event, Logger, Output, trace};
 
 /// The file is resolved at least this often during an outage, as just after a boot.
 const RETRY_EVERY: Duration = Duration::from_secs(5);

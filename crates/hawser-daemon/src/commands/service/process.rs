@@ -6,12 +6,13 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use crate::log::Changes;
-use crate::log::Event;
 use anyhow::Context;
 use hawser::config::ConfigError;
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+
+use crate::log::Changes;
+use crate::log::Event;
 
 /// The signals, caught.
 pub struct Signals {

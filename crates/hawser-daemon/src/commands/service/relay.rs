@@ -5,16 +5,16 @@ use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use crate::log::Changes;
-use crate::log::{Event, Log, Logger, Output, trace};
-use crate::monitor::Monitor;
-use crate::relay::Relay;
 use anyhow::Context;
 use hawser::config::RelaySettings;
 use parking_lot::Mutex;
 
 use super::diagnose;
 use super::process::{self, Signals, Stop, warn};
+use crate::log::Changes;
+use crate::log::{Event, Log, Logger, Output, trace};
+use crate::monitor::Monitor;
+use crate::relay::Relay;
 
 /// How often a draining relay counts its streams.
 const COUNT_EVERY: Duration = Duration::from_millis(50);

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::monitor::{RelayStatus, Service, Status, Target};
 use anyhow::{Context, bail};
 
 use super::{ask, local};
+use crate::monitor::{RelayStatus, Service, Status, Target};
 
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
@@ -57,7 +57,8 @@ pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
 
 fn find(wanted: Option<SocketAddr>) -> anyhow::Result<(Target, SocketAddr)> {
     let relay = |(target, status): super::Answer| Some((target, as_relay(status.ok()?)?.listen));
-    let relays: Vec<_> = ask(local()?, 0).into_iter().filter_map(relay).collect();
+    let mut relays: Vec<_> = ask(local()?, 0).into_iter().filter_map(relay).collect();
+    relays.retain(|(target, listen)| target.has_bound(*listen).unwrap_or(false));
     let mut fitting = relays.iter().filter(|(_, listen)| wanted.is_none_or(|it| it == *listen));
     match (fitting.next(), fitting.next()) {
         (Some(only), None) => Ok(only.clone()),

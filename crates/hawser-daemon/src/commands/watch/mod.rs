@@ -9,8 +9,9 @@ mod view;
 
 use std::{io, thread};
 
-use crate::monitor::{Status, Target};
 use anyhow::Context;
+
+use crate::monitor::{Status, Target};
 
 /// What a process said, or why it did not.
 type Answer = (Target, io::Result<Status>);

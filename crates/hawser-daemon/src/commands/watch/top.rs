@@ -5,7 +5,6 @@ use std::process::ExitCode;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use crate::monitor::Target;
 use anyhow::{Context, ensure};
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use ratatui::style::Stylize;
@@ -13,6 +12,7 @@ use ratatui::text::Text;
 use ratatui::{DefaultTerminal, Frame};
 
 use super::{Answer, Targets, ask_one, table, view};
+use crate::monitor::Target;
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const DRAW_EVERY: Duration = Duration::from_millis(200);

@@ -2,14 +2,14 @@
 
 use std::fmt::Display;
 
-use crate::diagnosis::Fault;
-use crate::monitor::{
-    EndpointStatus, PathState, PathStatus, PathSummary, RelayStatus, Service, Status, StreamStatus,
-};
 use hawser_proto::{MAX_PATHS, Role};
 
 use super::Answer;
 use super::table::{Cell, Table, Tone};
+use crate::diagnosis::Fault;
+use crate::monitor::{
+    EndpointStatus, PathState, PathStatus, PathSummary, RelayStatus, Service, Status, StreamStatus,
+};
 
 pub fn tables(answers: &[Answer]) -> [Table; 3] {
     let endpoints: Vec<_> = endpoints(answers).collect();
