@@ -17,6 +17,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [swarm](swarm.md) | Random scenarios: what they found, the planted bugs, and endurance. |
 | [fuzzing](fuzzing.md) | Fuzz with real keys, so as to reach past authentication. |
 | [independent-check](independent-check.md) | The promises, checked from the outside by someone else. |
+| [test-isolation](test-isolation.md) | "Wrong bytes" were another test's. Each test has its own namespace, ports and messages. |
 | [repair-shape](repair-shape.md) | Repairs of two or three symbols far apart in time beat dense ones in fades. |
 | [what-goes-where](what-goes-where.md) | Loads, then layers; when dense is better after all; sender or relay; packing. |
 | [redundancy-that-sets-itself](redundancy-that-sets-itself.md) | Forecast from the losses, not steer by the misses; budgets; `lean`. |

@@ -3,6 +3,8 @@
 //! - [`isolate`] gives the test a network namespace of its own, where the system permits that.
 //! - [`reserve_ports`] gives it ports that no other test gets. That needs no privilege.
 //! - An [`Author`] writes messages that name their test, so that a stray one is not taken for corruption.
+//!
+//! `journal/test-isolation.md` has the failure that led to this.
 
 mod author;
 mod namespace;
