@@ -15,6 +15,7 @@ local RECEIVER = 1
 
 local HEADER, PACKET_NUMBER, TAG, MAC = 5, 3, 8, 16
 local INITIAL_LEN, INITIAL_WITH_COOKIE_LEN, RELAY_STATUS_LEN, HOP_REPORT_LEN, SHORTEST_CONTROL = 59, 105, 17, 38, 68
+local COOKIE_REPLY_LEN, TAKEN_LEN = 45, 21
 -- The offset of a Source's symbol, and the bytes that a Source adds to it.
 local SYMBOL_AT = HEADER + PACKET_NUMBER + 8
 local AROUND_SYMBOL = SYMBOL_AT + 2 * TAG
@@ -275,14 +276,27 @@ local function datagram(r)
     return summary and words .. ": " .. summary or words
 end
 
--- A host that offloads UDP segmentation captures a run of datagrams as one. A Source says where it
--- ends; any other ends where the next of its session begins, with one of the next few packet numbers.
+-- The length of the datagram at `start`, if its own fields tell.
+local function length_of(tvb, start)
+    local kind = bits(tvb(start, 1):uint(), 4, 4)
+    if kind == INITIAL then return INITIAL_LEN end
+    if kind == INITIAL_WITH_COOKIE then return INITIAL_WITH_COOKIE_LEN end
+    if kind == COOKIE_REPLY then
+        -- The next "taken" would repeat the header, where a cookie has random bytes.
+        local is_taken = tvb:len() - start >= 2 * TAKEN_LEN and tvb:raw(start, HEADER) == tvb:raw(start + TAKEN_LEN, HEADER)
+        return is_taken and TAKEN_LEN or COOKIE_REPLY_LEN
+    end
+    if kind == STATUS and tvb:len() - start < HOP_REPORT_LEN then return RELAY_STATUS_LEN end
+    if kind == SOURCE then return AROUND_SYMBOL + tvb(start + SYMBOL_AT, 2):uint() end
+end
+
+-- A host that offloads UDP segmentation captures a run of datagrams as one. A datagram of unknown length
+-- ends where the next of its session begins, with one of the next few packet numbers.
 local function end_of(tvb, raw, start)
     local prefix = HEADER + PACKET_NUMBER
     if tvb:len() - start < 2 * RELAY_STATUS_LEN then return tvb:len() end
-    if bits(tvb(start, 1):uint(), 4, 4) == SOURCE then
-        return math.min(tvb:len(), start + AROUND_SYMBOL + tvb(start + SYMBOL_AT, 2):uint())
-    end
+    local length = length_of(tvb, start)
+    if length then return math.min(tvb:len(), start + length) end
     local direction_and_path, stream = tvb(start, 1):uint() % 16, raw:sub(start + 2, start + HEADER)
     local packet_number = tvb(start + HEADER, PACKET_NUMBER):uint()
     local at = start + RELAY_STATUS_LEN - 1

@@ -20,6 +20,8 @@ const CODING: &str = include_str!("../../../../docs/coding.md");
 fn tshark(fixture: &Fixture, options: &[&str], fields: &[&str]) -> Vec<String> {
     let mut tshark = Command::new("tshark");
     tshark.args(["-X", &format!("lua_script:{DISSECTOR}"), "-n2r", "capture", "-Tfields"]);
+    // Or else a socket that is given port 34980 is taken for EtherCAT.
+    tshark.args(["-o", "udp.try_heuristic_first:TRUE"]);
     tshark.args(options).args(fields.iter().flat_map(|field| ["-e", field]));
     let output = tshark.current_dir(fixture.path("")).output().unwrap();
     let errors = String::from_utf8_lossy(&output.stderr);
@@ -144,4 +146,13 @@ fn the_specifications_datagrams_read_as_it_says() {
     let any = Vec::from_iter(filters.map(|(filter, _)| format!("({filter})"))).join(" || ");
     let found = dissect(&datagrams, &["-Y", &any], &["frame.number"]);
     assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19");
+}
+
+/// A process that was held up sends such runs.
+#[test]
+fn runs_of_handshake_and_status_datagrams_are_split() {
+    let names = ["initial", "cookie-reply", "taken", "initial-cookie", "relay-status"];
+    let runs = names.map(|name| vector(name).repeat(2));
+    let kinds = dissect(&runs, &["-Y", "!hawser.malformed"], &["hawser.kind"]);
+    assert_eq!(kinds, ["0,0", "1,1", "1,1", "2,2", "3,3"]);
 }
