@@ -1,0 +1,50 @@
+# Each test has its own namespace, ports and messages
+
+**The problem.** In 0.1.0, `reload::a_relay_that_has_nowhere_to_send_its_streams_waits_only_so_long` once failed with "at 0:
+wrong bytes, or another test's". It kept no copy of the bytes. Wrong bytes would break Hawser's first promise, so a likely
+explanation was not enough.
+
+**The cause.** The program's tests reserved their ports, except `lab::hosts_that_share_only_a_command_line_come_to_one_verdict`.
+That one took ports that were merely free, killed one of its hosts, and let the others send clock probes to the dead host's
+port for twelve more seconds. A test that was then given that port for its gateway had those probes carried, intact, to its
+own receiver.
+
+The evidence is from 0.1.0's program, with tests changed only to print their ports and the wrong bytes:
+
+| runs of the reload test | failed |
+| --- | --- |
+| beside the hosts test, with its gateway forced onto the dead host's port | 5 of 5, all "at 0" |
+| on that port, after the hosts test had ended | 0 of 5 |
+| beside the hosts test, with nothing forced | 1 of 8,226 |
+| without the hosts test | 0 of 8,225 |
+
+Each wrong message that was printed had a probe's 40 bytes, and began with that hosts test's start time. In the unforced
+failure, the gateway and the dead host both had port 13540. The first failure's bytes are gone, so this shows a cause that gives
+the same symptom, and no other cause in 16,000 runs. By that rate, about one run of the whole suite in 200 would fail so. The
+first failure came within seven runs, which is early but possible.
+
+**Options.**
+
+| | for | against |
+| --- | --- | --- |
+| A loopback address for each test | Needs no privilege. | `hawser init` and the README's commands say 127.0.0.1, IPv6 has one loopback address, and wildcard sockets see all of them. |
+| Run each test again under `unshare` | Works without root where user namespaces do. | Every test must remember a first line. Many containers forbid it. |
+| A network namespace for the test's thread | No test can forget it: reserving a port or making a fixture does it. | Needs `CAP_SYS_ADMIN`. |
+| Ports reserved until the process ends | Needs no privilege, and holds against other runs and users. | Only among tests that reserve. |
+
+`hawser-testkit` does the last two. Tests that make links or mounts still run again under `unshare`. The lab and the independent
+checker choose a random address in 127/8 for each run, as before. A message now starts with its index and its author, so a failure
+says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at byte 40".
+
+**Other failures that repeated runs found.** Crowding the tests on a few cores found more than repeating them did.
+
+| failure | rate | cause | change |
+| --- | --- | --- | --- |
+| The hosts test could not bind a port. | 1 of 27 runs | The same missing reservation. | It reserves. |
+| The lab outlived SIGINT. | Always, in a script's background job | The shell ignores SIGINT there, and children inherit that. | The fixture restores the signal. |
+| The dissector showed a malformed packet. | 8 of 147, on crowded cores | A relay that was held up sent two "taken" replies in one GSO run, which the dissector did not split. | It splits runs of handshake packets. |
+| The dissector missed a flow. | 1 of 147 | A socket was given port 34980, which Wireshark takes for EtherCAT. | The guide and the test set `udp.try_heuristic_first`. |
+
+**Wall time.** Cargo runs one test program at a time, and those on real processes mostly wait. `scripts/test` now runs one for
+every four cores, with the simulations at a lower priority. On 32 cores that other work shared, that took the suite from 110 s to 39 s.
+`cargo-nextest` was not tried: it starts a process for each test, and eleven tests share one 30 s run of the independent checker.
