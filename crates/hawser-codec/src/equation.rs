@@ -2,11 +2,13 @@
 
 use std::ops::Range;
 
-use crate::MAX_SPAN;
 use crate::names::{self, Names};
+use crate::{MAX_SPAN, Work};
 
 /// The seed, with which every equation starts.
 pub(crate) const SEED_LEN: usize = 2;
+/// The scalar steps that it takes to read one run and to look it up in a set.
+const RUN_STEPS: usize = 4;
 
 /// A whole, true equation, borrowed from the wire.
 ///
@@ -97,6 +99,18 @@ impl<'a> Equation<'a> {
 
     pub(crate) fn header(&self) -> &'a [u8] {
         self.header
+    }
+
+    /// The work of walking over the [terms](Self::terms), and of writing out a coefficient for each
+    /// symbol of the span.
+    pub fn expansion_work(&self) -> Work {
+        let (span, terms) = (self.span(), self.seeded.count() + self.listed.count());
+        Work::steps(2 * terms) + self.runs_work() + Work::terms(2, (span.end - span.start) as usize)
+    }
+
+    /// The work of walking over the runs.
+    pub(crate) fn runs_work(&self) -> Work {
+        Work::steps(RUN_STEPS * (self.seeded.max_runs() + self.listed.max_runs()))
     }
 
     /// Adds the coefficients to `dense`, which has a byte for each symbol of the span.

@@ -40,12 +40,14 @@ pub mod field;
 mod names;
 mod recoder;
 mod slot;
+mod work;
 
 pub use decoder::{Added, Decoder, Origins};
 pub use encoder::Encoder;
 pub use equation::{Equation, Malformed, coefficient, max_header_len};
 pub use names::widen;
 pub use recoder::Recoder;
+pub use work::Work;
 
 /// The most symbols from the oldest to the newest of any window or mix.
 pub const MAX_SPAN: u64 = 16_384;

@@ -84,6 +84,14 @@ impl<'a> Names<'a> {
         self.count.into()
     }
 
+    /// An upper bound on the number of runs. In a bitmap, each empty byte counts as one too.
+    pub fn max_runs(&self) -> usize {
+        match self.shape & BITMAP {
+            0 => 1 + self.body.len() / SHORT_RUN_LEN,
+            _ => self.count() + self.body.len(),
+        }
+    }
+
     /// The members in ascending runs, which may touch.
     #[inline]
     pub fn runs(&self) -> Runs<'a> {

@@ -16,9 +16,18 @@ use std::cmp::Reverse;
 use std::ops::{BitOr, BitOrAssign, Range};
 
 use self::known::Known;
-use self::row::{Coefficients, Row};
-use crate::slot::Spares;
-use crate::{Equation, MAX_ROWS, field};
+use self::row::{Buffers, Coefficients, Row};
+use crate::equation::hull;
+use crate::slot::Slot;
+use crate::work::WorkMeter;
+use crate::{Equation, MAX_ROWS, Work, field};
+
+/// The scalar steps for each row that sorting the rows takes.
+const SORT_STEPS: usize = 16;
+/// The caller's check of a solved symbol is counted as this many terms. AES-GCM costs about that.
+const CHECK_TERMS: usize = 8;
+/// The scalar steps that it takes to add a number to the window, or to remove one.
+const SLOT_STEPS: usize = 2;
 
 /// Holds the symbols that are known, and solves equations for those that are not.
 ///
@@ -30,8 +39,9 @@ pub struct Decoder {
     rows: Vec<Row>,
     /// False only if no row is determined.
     may_yield: bool,
-    spare_symbols: Spares,
-    spare_coefficients: Spares,
+    spare: Buffers,
+    meter: WorkMeter,
+    dropped_rows: u64,
 }
 
 /// Where an equation came from, as a set of bits that the caller assigns. Rows that are combined
@@ -52,6 +62,8 @@ pub enum Added {
     Stale,
     /// It is too far ahead or too long, or [`MAX_ROWS`] are held already.
     Overflow,
+    /// Reducing it would take more work than [one call may do](Decoder::with_call_limit).
+    TooCostly,
 }
 
 impl Decoder {
@@ -62,9 +74,34 @@ impl Decoder {
             known: Known::new(first),
             rows: Vec::new(),
             may_yield: false,
-            spare_symbols: Spares::default(),
-            spare_coefficients: Spares::default(),
+            spare: Buffers::default(),
+            meter: WorkMeter::new(Work::UNLIMITED),
+            dropped_rows: 0,
         }
+    }
+
+    /// Limits the work of each call to about `limit`, whatever the equations are.
+    ///
+    /// [`solve`](Self::solve) and [`forget_before`](Self::forget_before) stop at the limit, and
+    /// continue at the next call. An addition that reaches it drops the rows that it has not yet
+    /// updated. That loses redundancy, but never gives a wrong result.
+    pub fn with_call_limit(self, limit: Work) -> Self {
+        Self { meter: WorkMeter::new(limit), ..self }
+    }
+
+    /// Returns the work done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        self.meter.take()
+    }
+
+    /// Returns how many rows the call limit has dropped since this was last called.
+    pub fn take_dropped_rows(&mut self) -> u64 {
+        std::mem::take(&mut self.dropped_rows)
+    }
+
+    /// Whether [`solve`](Self::solve) may have a symbol to offer.
+    pub fn may_yield(&self) -> bool {
+        self.may_yield
     }
 
     /// From the oldest number remembered to one past the newest known symbol.
@@ -97,18 +134,21 @@ impl Decoder {
         if !self.known.lacks(number) || symbol.len() > self.max_len {
             return false;
         }
-        self.known.insert(number, self.spare_symbols.copy_of(symbol));
+        self.begin_call();
+        let symbol = self.spare.symbols.copy_of(symbol);
+        self.learn(number, symbol);
         if let Some(index) = self.rows.iter().position(|row| row.pivot == number) {
             let row = self.rows.swap_remove(index);
             match row.awaited {
                 Some(_) => self.insert(row),
-                None => self.discard(row),
+                None => self.spare.recycle(row),
             }
         } else {
-            for row in self.rows.iter_mut().filter(|row| row.awaited == Some(number)) {
-                row.await_before(number, &self.known);
-                self.may_yield |= row.awaited.is_none();
-            }
+            self.update_rows(
+                0,
+                |row| row.awaited == Some(number),
+                |row, known, meter| row.await_before(number, known, meter),
+            );
         }
         true
     }
@@ -117,6 +157,7 @@ impl Decoder {
     #[inline]
     pub fn add_equation(&mut self, equation: &Equation<'_>, origins: Origins) -> Added {
         let (span, reach) = (equation.span(), self.known.reach());
+        self.meter.add(equation.runs_work());
         if span.start < reach.start {
             Added::Stale
         } else if span.end > reach.end || equation.payload().len() > self.max_len {
@@ -141,22 +182,30 @@ impl Decoder {
         if !self.may_yield {
             return Ok(());
         }
+        self.begin_call();
+        self.meter.add(Work::steps(self.rows.len() * SORT_STEPS));
         // No other row names a pivot, so learning one determines nothing further.
         self.rows.sort_unstable_by_key(|row| (row.awaited.is_none(), Reverse(row.pivot)));
-        while let Some(row) = self.rows.pop_if(|row| row.awaited.is_none()) {
-            let mut symbol = self.spare_symbols.take();
+        while let Some(row) =
+            self.rows.pop_if(|row| row.awaited.is_none() && !self.meter.should_pause())
+        {
+            if !self.afford(row.substitution_work() + Work::terms(CHECK_TERMS, row.payload.len())) {
+                self.drop_row(row);
+                continue;
+            }
+            let mut symbol = self.spare.symbols.take();
             row.solve_into(&mut symbol, &self.known);
             let (number, origins) = (row.pivot, row.origins);
-            self.discard(row);
+            self.spare.recycle(row);
             let Some(len) = check(number, &symbol).filter(|&len| len <= symbol.len()) else {
-                self.spare_symbols.give(symbol);
+                self.spare.symbols.give(symbol);
                 self.discard_where(|row| row.origins.0 & origins.0 != 0);
                 return Err(origins);
             };
             symbol.truncate(len);
-            self.known.insert(number, symbol);
+            self.learn(number, symbol);
         }
-        self.may_yield = false;
+        self.may_yield = self.rows.last().is_some_and(|row| row.awaited.is_none());
         Ok(())
     }
 
@@ -169,14 +218,16 @@ impl Decoder {
         if equation.payload().len() > self.max_len {
             return Some(false);
         }
-        let coefficients = Coefficients::of(equation, self.spare_coefficients.take());
+        let coefficients = Coefficients::of(equation, self.spare.coefficients.take());
+        self.meter.add(equation.expansion_work());
+        self.meter.add(coefficients.known_terms_work(equation.payload().len()));
         let terms = || coefficients.known_terms(&self.known);
-        let mut rest = self.spare_symbols.copy_of(equation.payload());
+        let mut rest = self.spare.symbols.copy_of(equation.payload());
         field::add_terms(&mut rest, terms());
         let holds = terms().all(|(_, symbol)| symbol.len() <= rest.len())
             && rest.iter().fold(0, |bits, byte| bits | byte) == 0;
-        self.spare_symbols.give(rest);
-        self.spare_coefficients.give(coefficients.bytes);
+        self.spare.symbols.give(rest);
+        self.spare.coefficients.give(coefficients.bytes);
         Some(holds)
     }
 
@@ -184,18 +235,52 @@ impl Decoder {
     ///
     /// A missing one is never taken as zero: one row is spent on eliminating it from the others,
     /// which keeps all that the rows say about later symbols.
+    ///
+    /// If it reaches the [call limit](Self::with_call_limit), the window has not moved yet.
     pub fn forget_before(&mut self, number: u64) {
         if number <= self.window().start {
             return;
         }
+        self.begin_call();
         let names_older = |row: &Row| row.coefficients.span().start < number;
         if self.rows.iter().any(names_older) {
-            self.eliminate_before(number);
-            for row in self.rows.iter_mut().filter(|row| names_older(row)) {
-                row.settle(&self.known);
+            self.discard_where(|row| row.pivot < number);
+            // Spending the row with the oldest pivot leaves each pivot the newest unknown of its row.
+            self.meter.add(Work::steps(self.rows.len() * SORT_STEPS));
+            self.rows.sort_unstable_by_key(|row| row.pivot);
+            let mut index = 0;
+            while let Some(skipped) = self.rows[index..].iter().position(names_older) {
+                if self.meter.should_pause() {
+                    return;
+                }
+                index += skipped;
+                self.clear_row_before(index, number);
             }
         }
-        self.known.forget_before(number, &mut self.spare_symbols);
+        let window = self.window();
+        self.meter.add(Work::steps(SLOT_STEPS * (number.min(window.end) - window.start) as usize));
+        self.known.forget_before(number, &mut self.spare.symbols);
+    }
+
+    /// Every call looks at each row once or twice.
+    fn begin_call(&mut self) {
+        self.meter.begin_call();
+        self.meter.add(Work::steps(2 * self.rows.len()));
+    }
+
+    /// Counts `work` as done, if this call may still do it.
+    fn afford(&mut self, work: Work) -> bool {
+        let allowed = self.meter.allows(work);
+        if allowed {
+            self.meter.add(work);
+        }
+        allowed
+    }
+
+    fn learn(&mut self, number: u64, symbol: Slot) {
+        let skipped = number.saturating_sub(self.window().end) as usize;
+        self.meter.add(Work::steps(SLOT_STEPS * skipped) + Work::terms(1, symbol.len()));
+        self.known.insert(number, symbol);
     }
 
     #[inline]
@@ -204,26 +289,46 @@ impl Decoder {
     }
 
     /// Cancels every pivot in `equation`, and keeps the result if an unknown is left.
-    fn reduce(&mut self, equation: &Equation<'_>, mut origins: Origins) -> Added {
+    fn reduce(&mut self, equation: &Equation<'_>, origins: Origins) -> Added {
+        self.begin_call();
+        self.meter.add(equation.expansion_work());
+        let original = Coefficients::of(equation, self.spare.coefficients.take());
+        let cancelling = self.rows.iter().filter(|row| original.get(row.pivot) != 0);
+        let added = if self.afford(cancelling.map(Row::addition_work).sum()) {
+            self.cancel_pivots(&original, equation.payload(), origins)
+        } else {
+            Added::TooCostly
+        };
+        self.spare.coefficients.give(original.bytes);
+        added
+    }
+
+    fn cancel_pivots(
+        &mut self,
+        original: &Coefficients,
+        original_payload: &[u8],
+        mut origins: Origins,
+    ) -> Added {
         // No row names another's pivot, so every factor can be read from the equation as it came.
-        let original = Coefficients::of(equation, self.spare_coefficients.take());
         let cancelling = || {
             self.rows
                 .iter()
-                .filter_map(|row| Some((row.factor_to_cancel(row.pivot, &original)?, row)))
+                .filter_map(|row| Some((row.factor_to_cancel(row.pivot, original)?, row)))
         };
-        let mut coefficients = original.copy_to(self.spare_coefficients.take());
-        let mut len = equation.payload().len();
+        // It starts as wide as it will get, so that it is moved only once.
+        let span = cancelling().map(|(_, row)| row.coefficients.span()).fold(original.span(), hull);
+        let mut coefficients = original.widened(span, self.spare.coefficients.take());
+        let mut len = original_payload.len();
         for (factor, row) in cancelling() {
             coefficients.add_multiple(factor, &row.coefficients);
             origins |= row.origins;
             len = len.max(row.payload.len());
         }
 
-        let pivot = coefficients.unknown_before(u64::MAX, &self.known);
-        let added = match pivot {
+        let pivot = coefficients.unknown_before(u64::MAX, &self.known, &mut self.meter);
+        match pivot {
             Some(pivot) if self.rows.len() < MAX_ROWS => {
-                let mut payload = self.spare_symbols.copy_of(equation.payload());
+                let mut payload = self.spare.symbols.copy_of(original_payload);
                 payload.pad_to(len);
                 let terms = cancelling().map(|(factor, row)| (factor, &row.payload[..]));
                 field::add_terms(&mut payload, terms);
@@ -231,52 +336,84 @@ impl Decoder {
                 Added::Innovative
             }
             _ => {
-                self.spare_coefficients.give(coefficients.bytes);
+                self.spare.coefficients.give(coefficients.bytes);
                 if pivot.is_some() { Added::Overflow } else { Added::Dependent }
             }
-        };
-        self.spare_coefficients.give(original.bytes);
-        added
+        }
     }
 
     /// Takes in a row that names no pivot, making the symbol that it awaits its own.
     fn insert(&mut self, mut row: Row) {
         row.pivot = row.awaited.expect("the row names a missing symbol");
-        row.await_before(row.pivot, &self.known);
-        row.eliminate(row.pivot, &mut self.rows, &self.known);
+        row.await_before(row.pivot, &self.known, &mut self.meter);
+        self.eliminate(&row, row.pivot, 0);
         self.rows.push(row);
         self.may_yield = self.rows.iter().any(|row| row.awaited.is_none());
     }
 
-    /// Leaves no row that names a missing symbol older than `number`.
-    fn eliminate_before(&mut self, number: u64) {
-        self.discard_where(|row| row.pivot < number);
-        // Spending the row with the oldest pivot leaves each pivot the newest unknown of its row.
-        self.rows.sort_unstable_by_key(|row| row.pivot);
-        let mut index = 0;
-        while let Some(row) = self.rows.get(index) {
-            let Some(lost) = row.coefficients.unknown_before(number, &self.known) else {
-                index += 1;
-                continue;
-            };
+    /// Removes `number`, which `row` names, from `rows[from..]`.
+    fn eliminate(&mut self, row: &Row, number: u64, from: usize) {
+        self.update_rows(
+            from,
+            |other| other.coefficients.get(number) != 0,
+            |other, known, meter| row.eliminate(number, other, known, meter),
+        );
+    }
+
+    /// Makes the row at `index` name no symbol before `number`. If one of those is missing, the row
+    /// is spent on eliminating that symbol from the rows after it.
+    fn clear_row_before(&mut self, index: usize, number: u64) {
+        let row = &self.rows[index];
+        if let Some(lost) = row.coefficients.unknown_before(number, &self.known, &mut self.meter) {
             let row = self.rows.remove(index);
-            row.eliminate(lost, &mut self.rows[index..], &self.known);
-            self.discard(row);
+            self.meter.add(Work::steps(2 * self.rows.len()));
+            self.eliminate(&row, lost, index);
+            self.spare.recycle(row);
+        } else if self.afford(row.substitution_work()) {
+            self.rows[index].settle(&self.known);
+        } else {
+            let row = self.rows.remove(index);
+            self.drop_row(row);
         }
+    }
+
+    /// Applies `update` to each of `rows[from..]` that `needs` it. A row that is not updated is no
+    /// longer valid, so those that remain at the call limit are dropped.
+    fn update_rows(
+        &mut self,
+        from: usize,
+        needs: impl Fn(&Row) -> bool,
+        update: impl Fn(&mut Row, &Known, &mut WorkMeter),
+    ) {
+        let mut index = from;
+        while let Some(skipped) = self.rows[index..].iter().position(&needs) {
+            index += skipped;
+            if self.meter.is_exhausted() {
+                for row in self.rows.extract_if(index.., |row| needs(row)) {
+                    self.spare.recycle(row);
+                    self.dropped_rows += 1;
+                }
+                return;
+            }
+            let row = &mut self.rows[index];
+            update(row, &self.known, &mut self.meter);
+            self.may_yield |= row.awaited.is_none();
+            index += 1;
+        }
+    }
+
+    fn drop_row(&mut self, row: Row) {
+        self.spare.recycle(row);
+        self.dropped_rows += 1;
     }
 
     fn discard_where(&mut self, unwanted: impl Fn(&Row) -> bool) {
         for index in (0..self.rows.len()).rev() {
             if unwanted(&self.rows[index]) {
                 let row = self.rows.swap_remove(index);
-                self.discard(row);
+                self.spare.recycle(row);
             }
         }
-    }
-
-    fn discard(&mut self, row: Row) {
-        self.spare_symbols.give(row.payload);
-        self.spare_coefficients.give(row.coefficients.bytes);
     }
 }
 

@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use super::Origins;
 use super::known::Known;
-use crate::slot::Slot;
-use crate::{Equation, field};
+use crate::slot::{Slot, Spares};
+use crate::work::WorkMeter;
+use crate::{Equation, Work, field};
 
 /// A coefficient for each of a stretch of symbols, and zero for all others.
 pub(super) struct Coefficients {
@@ -22,10 +23,12 @@ impl Coefficients {
         Self { first: span.start, bytes }
     }
 
-    /// A copy, in an empty slot.
-    pub fn copy_to(&self, mut bytes: Slot) -> Self {
+    /// A copy in an empty slot, padded with zeros to cover `span`.
+    pub fn widened(&self, span: Range<u64>, mut bytes: Slot) -> Self {
+        bytes.pad_to((self.first - span.start) as usize);
         bytes.append(&self.bytes);
-        Self { first: self.first, bytes }
+        bytes.pad_to((span.end - span.start) as usize);
+        Self { first: span.start, bytes }
     }
 
     pub fn span(&self) -> Range<u64> {
@@ -39,8 +42,18 @@ impl Coefficients {
     }
 
     /// The newest missing symbol before `end` whose coefficient is not zero.
-    pub fn unknown_before(&self, end: u64, known: &Known) -> Option<u64> {
-        known.missing(self.first..end.min(self.span().end)).find(|&number| self.get(number) != 0)
+    pub fn unknown_before(&self, end: u64, known: &Known, meter: &mut WorkMeter) -> Option<u64> {
+        let (range, mut steps) = (self.first..end.min(self.span().end), self.bytes.len() / 64);
+        let found =
+            known.missing(range).inspect(|_| steps += 1).find(|&number| self.get(number) != 0);
+        meter.add(Work::steps(steps));
+        found
+    }
+
+    /// The work of adding the [known terms](Self::known_terms) to a sum of `len` bytes.
+    pub fn known_terms_work(&self, len: usize) -> Work {
+        let named = self.bytes.iter().map(|&factor| u32::from(factor != 0)).sum::<u32>();
+        Work::steps(self.bytes.len()) + Work::terms(named as usize, len)
     }
 
     /// The known symbols whose coefficients are not zero, each with its coefficient.
@@ -89,6 +102,20 @@ pub(super) struct Row {
     pub awaited: Option<u64>,
 }
 
+/// The buffers of rows and symbols that have gone, for reuse.
+#[derive(Default)]
+pub(super) struct Buffers {
+    pub symbols: Spares,
+    pub coefficients: Spares,
+}
+
+impl Buffers {
+    pub fn recycle(&mut self, row: Row) {
+        self.symbols.give(row.payload);
+        self.coefficients.give(row.coefficients.bytes);
+    }
+}
+
 impl Row {
     /// The multiple of this row that cancels `number` in `other`. This row must name it.
     #[inline]
@@ -97,26 +124,38 @@ impl Row {
         (theirs != 0).then(|| field::mul(theirs, field::inverse(self.coefficients.get(number))))
     }
 
-    /// Removes `number`, which this row names, from each of `others`. Those that name it too have
-    /// newer pivots.
-    pub fn eliminate(&self, number: u64, others: &mut [Self], known: &Known) {
-        for other in others {
-            if let Some(factor) = self.factor_to_cancel(number, &other.coefficients) {
-                other.coefficients.add_multiple(factor, &self.coefficients);
-                other.payload.pad_to(self.payload.len());
-                field::add_multiple(&mut other.payload, factor, &self.payload);
-                other.origins |= self.origins;
-                // No coefficient past this row's pivot has changed.
-                if other.awaited <= Some(self.pivot) {
-                    other.await_before(self.pivot + 1, known);
-                }
-            }
+    /// The work of adding a multiple of this row to another.
+    pub fn addition_work(&self) -> Work {
+        Work::terms(1, self.coefficients.bytes.len()) + Work::terms(1, self.payload.len())
+    }
+
+    /// The work of [`settle`](Self::settle) or of [`solve_into`](Self::solve_into).
+    pub fn substitution_work(&self) -> Work {
+        self.coefficients.known_terms_work(self.payload.len())
+    }
+
+    /// Removes `number`, which both rows name, from `other`, whose pivot is the newer.
+    pub fn eliminate(&self, number: u64, other: &mut Self, known: &Known, meter: &mut WorkMeter) {
+        let Some(factor) = self.factor_to_cancel(number, &other.coefficients) else { return };
+        let width = other.coefficients.bytes.len();
+        other.coefficients.add_multiple(factor, &self.coefficients);
+        other.payload.pad_to(self.payload.len());
+        field::add_multiple(&mut other.payload, factor, &self.payload);
+        other.origins |= self.origins;
+        meter.add(self.addition_work());
+        if other.coefficients.bytes.len() > width {
+            // A row that grows is copied.
+            meter.add(Work::terms(1, other.coefficients.bytes.len()));
+        }
+        // No coefficient past this row's pivot has changed.
+        if other.awaited <= Some(self.pivot) {
+            other.await_before(self.pivot + 1, known, meter);
         }
     }
 
     /// Finds what the row now awaits, given that it is older than `end`.
-    pub fn await_before(&mut self, end: u64, known: &Known) {
-        self.awaited = self.coefficients.unknown_before(end, known);
+    pub fn await_before(&mut self, end: u64, known: &Known, meter: &mut WorkMeter) {
+        self.awaited = self.coefficients.unknown_before(end, known, meter);
     }
 
     /// Subtracts the known symbols, after which the row no longer names them.

@@ -14,7 +14,13 @@ use self::selection::Selection;
 use self::stock::Stock;
 use crate::equation::SEED_LEN;
 use crate::slot::{LINE, Slot, Spares};
-use crate::{Equation, MAX_NAMED, coefficient, field, max_header_len, names};
+use crate::work::WorkMeter;
+use crate::{Equation, MAX_NAMED, Work, coefficient, field, max_header_len, names};
+
+/// The scalar steps that each entry costs in every combination, whether or not it is chosen.
+const ENTRY_STEPS: usize = 4;
+/// The scalar steps that it takes to parse an equation and to try it, apart from its runs.
+const TRIAL_STEPS: usize = 32;
 
 /// The sources and equations that a relay forwarded lately, oldest first.
 ///
@@ -26,6 +32,7 @@ pub struct Recoder {
     held: VecDeque<Held>,
     stock: Stock,
     spares: Spares,
+    meter: WorkMeter,
 }
 
 struct Held {
@@ -48,7 +55,23 @@ struct Held {
 impl Recoder {
     /// Holds up to `capacity` entries, after which the oldest goes. Allocates only as they come.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, held: VecDeque::new(), stock: Stock::default(), spares: Spares::default() }
+        Self {
+            capacity,
+            held: VecDeque::new(),
+            stock: Stock::default(),
+            spares: Spares::default(),
+            meter: WorkMeter::new(Work::UNLIMITED),
+        }
+    }
+
+    /// Limits the work of choosing the equations for one combination. The older ones are left out.
+    pub fn with_call_limit(self, limit: Work) -> Self {
+        Self { meter: WorkMeter::new(limit), ..self }
+    }
+
+    /// Returns the work done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        self.meter.take()
     }
 
     /// Like [`new`](Self::new), for a caller that writes a mix for every entry that it adds.
@@ -73,6 +96,7 @@ impl Recoder {
     pub fn hold_source(&mut self, number: u64, symbol: &[u8], stamp: u64) {
         // An equation can neither have an empty payload nor name the very last number.
         if !symbol.is_empty() && number < u64::MAX && self.make_room() {
+            self.meter.add(Work::terms(2, symbol.len()));
             let bytes = self.spares.copy_of(symbol);
             self.held.push_back(Held::new(stamp, number, bytes));
         }
@@ -84,6 +108,7 @@ impl Recoder {
         let width = (span.end - span.start) as usize;
         if width <= MAX_NAMED && self.make_room() {
             let (header, payload) = (equation.header(), equation.payload());
+            self.meter.add(equation.expansion_work() + Work::terms(2, payload.len()));
             let mut bytes = self.spares.zeros(payload_offset(width, header.len()) - header.len());
             equation.add_coefficients(&mut bytes);
             bytes.append(header);
@@ -110,6 +135,8 @@ impl Recoder {
     ///
     /// Returns false, and writes nothing, if nothing is held or nothing fits.
     pub fn write_recoded(&mut self, seed: u16, room: usize, out: &mut Vec<u8>) -> bool {
+        self.meter.begin_call();
+        self.meter.add(Work::steps(ENTRY_STEPS * self.held.len()));
         let (seeded, longest) = self.choose_sources(room);
         let (listed, longest) = self.choose_equations(&seeded, longest, room);
         if longest == 0 {
@@ -127,6 +154,10 @@ impl Recoder {
                 (coefficient(seed, key), held)
             })
         };
+
+        self.meter.add(Work::terms(self.held.iter().filter(|held| held.chosen).count(), longest));
+        // Writing a set of symbols takes up to a step for each symbol of its span.
+        self.meter.add(Work::steps(seeded.width() + 2 * listed.width()));
 
         out.extend(seed.to_be_bytes());
         let first = listed.span().start;
@@ -207,8 +238,14 @@ impl Recoder {
             }
             // One that names only sources already in the mix would add nothing to it.
             let equation = held.equation();
+            // Once to parse it, once to compare it with the sources, and once to list it.
+            self.meter.add([equation.runs_work(); 3].into_iter().sum());
+            self.meter.add(Work::steps(TRIAL_STEPS) + Work::terms(1, held.width.into()));
+            if self.meter.is_exhausted() {
+                break;
+            }
             if !equation.runs().all(|run| seeded.contains_all(run))
-                && listed.try_list(&equation, room - len)
+                && listed.try_list(&equation, room - len, &mut self.meter)
             {
                 (longest, held.chosen) = (len, true);
             }

@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use crate::bits::Bits;
 use crate::equation::hull;
-use crate::{Equation, MAX_NAMED, names};
+use crate::work::WorkMeter;
+use crate::{Equation, MAX_NAMED, Work, names};
 
 /// A set of symbol numbers whose span is at most [`MAX_NAMED`], so it cannot name too many.
 #[derive(Clone, Default)]
@@ -17,6 +18,10 @@ pub(super) struct Selection {
 impl Selection {
     pub fn span(&self) -> Range<u64> {
         self.span.clone()
+    }
+
+    pub fn width(&self) -> usize {
+        (self.span.end - self.span.start) as usize
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,13 +54,21 @@ impl Selection {
 
     /// Adds the symbols of an equation that the selection [reaches](Self::reaches), if the set and
     /// a coefficient for each member then fit in `room` bytes.
-    pub fn try_list(&mut self, equation: &Equation<'_>, room: usize) -> bool {
+    pub fn try_list(
+        &mut self,
+        equation: &Equation<'_>,
+        room: usize,
+        meter: &mut WorkMeter,
+    ) -> bool {
         let mut wider =
             Self { members: self.members.clone(), span: hull(self.span(), equation.span()) };
         equation.runs().for_each(|run| wider.members.insert_all(run));
         // The exact length takes a walk over the runs, so its upper bound is tried first.
         let fits = room.checked_sub(wider.members.count(wider.span())).is_some_and(|room| {
-            names::FIXED_LEN + wider.bitmap_len() <= room || wider.wire_len() <= room
+            names::FIXED_LEN + wider.bitmap_len() <= room || {
+                meter.add(Work::steps(wider.width() / 2));
+                wider.wire_len() <= room
+            }
         });
         if fits {
             *self = wider;
@@ -91,7 +104,7 @@ impl Selection {
     }
 
     fn bitmap_len(&self) -> usize {
-        (self.span.end - self.span.start).div_ceil(8) as usize
+        self.width().div_ceil(8)
     }
 
     /// What the runs after the first take to write, unless a bitmap is shorter.
