@@ -144,11 +144,14 @@ pub enum DropReason {
     /// The relay is full or draining, or another end holds the stream.
     #[error("no_room")]
     NoRoom,
+    /// Its stream has used up its share of the thread's time, or it alone would take too long.
+    #[error("over_budget")]
+    OverBudget,
 }
 
 impl DropReason {
     /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Malformed,
         Self::UnknownStream,
         Self::Forged,
@@ -161,5 +164,6 @@ impl DropReason {
         Self::OverMtu,
         Self::NoPeer,
         Self::NoRoom,
+        Self::OverBudget,
     ];
 }

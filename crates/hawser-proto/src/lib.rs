@@ -48,11 +48,13 @@ mod types;
 #[cfg(test)]
 mod vectors;
 mod wire;
+mod work_budget;
 
 pub use clock::MAX_DRIFT_PPM;
 pub use config::*;
 pub use delays::Delays;
 pub use event::*;
+pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;
 pub use receiver::{HANDOVER_MARGIN, Receiver};

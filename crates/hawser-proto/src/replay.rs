@@ -57,9 +57,13 @@ impl ReplayWindow {
         let counters = &mut self.counters;
         if packet_number >= counters.next {
             let gap = packet_number - counters.next;
-            for skipped in packet_number - gap.min(Self::WINDOW)..packet_number {
-                let (word, bit) = Self::bit_position(skipped);
-                self.seen[word] &= !bit;
+            // A word at a time, since the peer can make every gap as long as the window.
+            let mut skipped = packet_number - gap.min(Self::WINDOW);
+            while skipped < packet_number {
+                let count = (64 - skipped % 64).min(packet_number - skipped);
+                let (word, _) = Self::bit_position(skipped);
+                self.seen[word] &= !(u64::MAX >> (64 - count) << (skipped % 64));
+                skipped += count;
             }
             if (1..=Self::OUTAGE).contains(&gap) && counters.arrived > 0 {
                 counters.missing += gap;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Delays, Epoch, TimeDelta};
+use crate::{Delays, Epoch, TimeDelta, Work};
 
 /// A sender's counters and estimates.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -101,6 +101,10 @@ pub struct ReceiverStats {
     pub clock_uncertainty: Option<TimeDelta>,
     /// Whether the samples have contradicted a `min_delay` or a `clock_error`.
     pub clock_claim_dropped: bool,
+    /// The work of decoding and delivery.
+    pub work: Work,
+    /// Packets, and equations already in the decoder, that were dropped to bound that work.
+    pub over_budget: u64,
     /// Each path, in the order of the configuration.
     pub paths: Vec<ReceiverPathStats>,
 }
@@ -149,4 +153,8 @@ pub struct RelayStats {
     pub recoded: u64,
     /// Bytes forwarded and added, with IP and UDP headers.
     pub bytes: u64,
+    /// The work of recoding.
+    pub work: Work,
+    /// Packets that were forwarded but not recoded, because their stream was over its work budget.
+    pub over_budget: u64,
 }

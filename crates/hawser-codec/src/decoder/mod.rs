@@ -94,9 +94,9 @@ impl Decoder {
         self.meter.take()
     }
 
-    /// Returns how many rows the call limit has dropped since this was last called.
-    pub fn take_dropped_rows(&mut self) -> u64 {
-        std::mem::take(&mut self.dropped_rows)
+    /// How many rows have been dropped at the call limit.
+    pub fn dropped_rows(&self) -> u64 {
+        self.dropped_rows
     }
 
     /// Whether [`solve`](Self::solve) may have a symbol to offer.
@@ -297,6 +297,7 @@ impl Decoder {
         let added = if self.afford(cancelling.map(Row::addition_work).sum()) {
             self.cancel_pivots(&original, equation.payload(), origins)
         } else {
+eprintln!("HIT costly"); // DEBUG
             Added::TooCostly
         };
         self.spare.coefficients.give(original.bytes);
@@ -392,6 +393,7 @@ impl Decoder {
                 for row in self.rows.extract_if(index.., |row| needs(row)) {
                     self.spare.recycle(row);
                     self.dropped_rows += 1;
+ eprintln!("HIT row"); // DEBUG
                 }
                 return;
             }
@@ -405,6 +407,7 @@ impl Decoder {
     fn drop_row(&mut self, row: Row) {
         self.spare.recycle(row);
         self.dropped_rows += 1;
+ eprintln!("HIT row"); // DEBUG
     }
 
     fn discard_where(&mut self, unwanted: impl Fn(&Row) -> bool) {

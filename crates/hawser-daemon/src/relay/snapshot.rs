@@ -28,6 +28,8 @@ impl AddAssign for RelaySnapshot {
         self.protocol.bytes += other.protocol.bytes;
         self.datagrams += other.datagrams;
         self.redirected += other.redirected;
+        self.protocol.work += other.protocol.work;
+        self.protocol.over_budget += other.protocol.over_budget;
         self.shed_batches += other.shed_batches;
     }
 }

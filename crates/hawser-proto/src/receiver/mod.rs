@@ -1,5 +1,6 @@
 //! The receiving end. This file decides which epoch is live; [`stream`] handles one epoch's data.
 
+mod budgets;
 mod pollution;
 mod reassembler;
 mod reserve;
@@ -8,6 +9,7 @@ mod stream;
 
 use std::net::SocketAddr;
 
+use self::budgets::Budgets;
 pub use self::reassembler::HANDOVER_MARGIN;
 use self::reassembler::Step;
 use self::responder::Responder;
@@ -31,6 +33,7 @@ pub struct Receiver {
     control_budget: Vec<ControlBudget>,
     live: Option<Box<RecvStream>>,
     responder: Responder,
+    budgets: Budgets,
     /// The highest sender generation that has had an epoch.
     generation: u32,
     /// Arrival time of the last authentic packet from a live epoch's sender.
@@ -58,6 +61,7 @@ impl Receiver {
             control_budget: config.paths.iter().map(|path| ControlBudget::new(path.rate)).collect(),
             live: None,
             responder: Responder::new(config.paths.len(), pair, entropy),
+            budgets: Budgets::new(&config.paths),
             generation: 0,
             heard: None,
             claims: ClockClaims::new(&config.paths),
@@ -88,16 +92,20 @@ impl Receiver {
         }
         let live = self.live.as_mut().ok_or(DropReason::WrongEpoch)?;
         let (stats, events) = (&mut self.stats.paths[path], &mut self.events);
-        match kind {
-            Kind::Control => live.handle_heartbeat(now, path, body, self.wall, events)?,
-            Kind::Source => live.handle_source(now, path, body, events)?,
-            Kind::Repair => live.handle_repair(now, path, body, stats, events)?,
-            Kind::Recoded if !self.hops[path].arrived_via_active_relay() => {
-                return Err(DropReason::Stale);
-            }
-            // A relay wrote this packet, so it does not show that the sender is alive.
-            Kind::Recoded => return live.handle_recoded(now, path, body, stats, events),
-            _ => return Err(DropReason::Malformed),
+        let outcome = match kind {
+            _ if !self.budgets.admits(now, kind, path) => Err(DropReason::OverBudget),
+            Kind::Control => live.handle_heartbeat(now, path, body, self.wall, events),
+            Kind::Source => live.handle_source(now, path, body, events),
+            Kind::Repair => live.handle_repair(now, path, body, stats, events),
+            Kind::Recoded if !self.hops[path].arrived_via_active_relay() => Err(DropReason::Stale),
+            Kind::Recoded => live.handle_recoded(now, path, body, stats, events),
+            _ => Err(DropReason::Malformed),
+        };
+        self.budgets.charge_packet(now, kind, path, live.take_work());
+        self.stats.over_budget += u64::from(outcome == Err(DropReason::OverBudget));
+        // A relay writes the recoded packets, so they do not show that the sender is alive.
+        if outcome.is_err() || kind == Kind::Recoded {
+            return outcome;
         }
         if !self.hops[path].arrived_via_active_relay() {
             self.hops[path].follow();
@@ -155,7 +163,13 @@ impl Receiver {
         if tick {
             self.tick_at = now + TICK;
             if let (Some(live), Some(heard)) = (&mut self.live, self.heard) {
-                live.tick(now, &mut self.events);
+                for path in 0..self.hops.len() {
+                    if self.budgets.admits(now, Kind::Recoded, path) {
+                        live.verify_samples(now, path, &mut self.events);
+                        self.budgets.charge_packet(now, Kind::Recoded, path, live.take_work());
+                    }
+                }
+                live.tick(now);
                 self.events.watch_link(now, heard);
             }
         }
@@ -178,14 +192,14 @@ impl Receiver {
 
     /// Returns the next event for the application. Pass a fresh `now`. After handing a message
     /// over, read the clock again: if its `valid_until` has passed, report it as late.
+    ///
+    /// The work between two results of `None` is bounded. If more is waiting,
+    /// [`next_wakeup`](Self::next_wakeup) says when to continue.
     pub fn poll_event(&mut self, now: Time) -> Option<Event<'_>> {
         if let Some(event) = self.events.pop() {
-            if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = event {
-                self.stats.paths[path].shut_outs += 1;
-            }
-            return Some(Event::Connection(event));
+            return Some(self.count_event(event));
         }
-        match self.live.as_mut()?.step(now) {
+        match self.step(now) {
             Step::Deliver { seq, valid_until, repaired } => {
                 *(if repaired { &mut self.stats.repaired } else { &mut self.stats.received }) += 1;
                 let live = self.live.as_ref()?;
@@ -200,16 +214,40 @@ impl Receiver {
                 self.end_epoch(true);
                 self.events.pop().map(Event::Connection)
             }
-            Step::Wait => None,
+            Step::Continue | Step::Wait => self.events.pop().map(|event| self.count_event(event)),
         }
+    }
+
+    /// Takes steps until one has a result, or until the budget ends this round of polling.
+    fn step(&mut self, now: Time) -> Step {
+        while let Some(live) = &mut self.live {
+            if !self.budgets.may_poll(now) {
+                return Step::Continue;
+            }
+            let step = live.step(now, &mut self.events);
+            self.budgets.charge_poll(now, live.take_work());
+            match step {
+                Step::Continue => {}
+                Step::Wait => break,
+                result => return result,
+            }
+        }
+        self.budgets.finish_poll();
+        Step::Wait
+    }
+
+    fn count_event(&mut self, event: ConnectionEvent) -> Event<'static> {
+        if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = event {
+            self.stats.paths[path].shut_outs += 1;
+        }
+        Event::Connection(event)
     }
 
     /// When to poll again, if no datagram comes first.
     pub fn next_wakeup(&self) -> Time {
-        self.live
-            .as_ref()
-            .and_then(|live| live.next_wakeup())
-            .map_or(self.tick_at, |at| at.min(self.tick_at))
+        let Some(live) = &self.live else { return self.tick_at };
+        let poll_at = self.budgets.resume_at().or(live.gives_up_at());
+        poll_at.into_iter().chain(live.next_report_at()).fold(self.tick_at, Time::min)
     }
 
     /// Sets the wall clock's offset. Call this at the start, once a second, and at once after a
@@ -227,6 +265,7 @@ impl Receiver {
     /// A snapshot of the counters and estimates.
     pub fn stats(&self) -> ReceiverStats {
         let (now, mut stats) = (self.tick_at - TICK, self.stats.clone());
+        stats.work = self.budgets.total();
         stats.clock_claim_dropped = self.claims.any_dropped;
         if let Some(live) = &self.live {
             stats.link_up = !self.events.link_is_down();

@@ -24,6 +24,9 @@ const SAMPLE_ALL_FOR: TimeDelta = TimeDelta::from_secs(60);
 const SAMPLE_EVERY: u32 = 16;
 /// The most samples that wait for verification. This bounds the work that a relay can cause.
 const MAX_SAMPLES: usize = 8;
+/// After verifying this many symbols, the other samples wait for the next tick. Each one is
+/// multiplied in full, so this is about 50 microseconds at an MTU of 1,400.
+const SYMBOLS_PER_TICK: u64 = 512;
 
 /// Decides whether to accept one path's recoded packets.
 #[derive(Debug, Default)]
@@ -53,11 +56,15 @@ impl PollutionCheck {
 
     /// Verifies the samples whose symbols are now all known. Returns whether all were true.
     pub fn verify_samples(&mut self, decoder: &mut Decoder) -> bool {
-        let mut all_true = true;
+        let (mut all_true, mut symbols) = (true, 0);
         self.samples.retain(|sample| {
+            if symbols >= SYMBOLS_PER_TICK {
+                return true;
+            }
             let window = decoder.window();
             let Ok(equation) = Equation::parse(sample, window.end) else { return false };
             let verdict = decoder.audit(&equation);
+            symbols += verdict.map_or(0, |_| equation.span().end - equation.span().start);
             all_true &= verdict != Some(false);
             verdict.is_none() && equation.span().start >= window.start
         });

@@ -13,6 +13,8 @@ use super::pollution::SENDERS_OWN;
 pub struct Reserve {
     /// Each repair with its encoding window. Beyond [`MAX_ROWS`], the oldest is dropped.
     repairs: VecDeque<(Range<u64>, Vec<u8>)>,
+    /// While the repairs are being added again: the index of the next one.
+    restoring: Option<usize>,
     /// Buffers for reuse.
     spares: Vec<Vec<u8>>,
 }
@@ -21,6 +23,7 @@ impl Reserve {
     pub fn keep(&mut self, span: Range<u64>, repair: &[u8]) {
         if self.repairs.len() == MAX_ROWS {
             self.spares.extend(self.repairs.pop_front().map(|(_, bytes)| bytes));
+            self.restoring = self.restoring.map(|index| index.saturating_sub(1));
         }
         let mut bytes = self.spares.pop().unwrap_or_default();
         repair.clone_into(&mut bytes);
@@ -30,6 +33,9 @@ impl Reserve {
     /// Drops the repairs that the decoder can no longer use. If it has no rows, that is all of
     /// them.
     pub fn release(&mut self, decoder: &Decoder) {
+        if self.restoring.is_some() {
+            return;
+        }
         let spent = |span: &Range<u64>| decoder.rows() == 0 || span.start < decoder.window().start;
         while let Some((_, bytes)) = self.repairs.pop_front_if(|(span, _)| spent(span)) {
             self.spares.push(bytes);
@@ -43,12 +49,19 @@ impl Reserve {
         useful.map(|(span, _)| span.start).min().unwrap_or(head)
     }
 
-    /// Adds the repairs again, after the decoder has dropped its polluted rows.
-    pub fn restore(&self, decoder: &mut Decoder) {
-        for (span, bytes) in &self.repairs {
-            if let Ok(equation) = Equation::parse(bytes, span.start) {
-                decoder.add_equation(&equation, SENDERS_OWN);
-            }
+    /// Starts to add the repairs again, after the decoder has dropped its polluted rows.
+    pub fn begin_restore(&mut self) {
+        self.restoring = Some(0);
+    }
+
+    /// Adds one repair again. Returns false if none was waiting for that.
+    pub fn restore_next(&mut self, decoder: &mut Decoder) -> bool {
+        let Some(index) = self.restoring.take() else { return false };
+        let Some((span, bytes)) = self.repairs.get(index) else { return false };
+        if let Ok(equation) = Equation::parse(bytes, span.start) {
+            decoder.add_equation(&equation, SENDERS_OWN);
         }
+        self.restoring = Some(index + 1);
+        true
     }
 }

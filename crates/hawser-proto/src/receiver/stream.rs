@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins};
+use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins, Work};
 
 use super::pollution::{PollutionCheck, SENDERS_OWN};
 use super::reassembler::{Reassembler, Step};
@@ -33,6 +33,9 @@ const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
 /// Symbols that a full decoder keeps. This is more than [`LONGEST_WAIT`], so a symbol is delivered
 /// before it is dropped.
 const KEPT: u64 = MAX_SPAN * 3 / 4;
+/// The most work in one call to the decoder. Recovering a whole window of 256 symbols of 9,000 bytes
+/// needs three quarters of it.
+const DECODER_CALL_LIMIT: Work = Work::from_micros(400);
 
 pub struct RecvStream {
     pub epoch: Epoch,
@@ -45,6 +48,8 @@ pub struct RecvStream {
     named: u64,
     /// The reassembler's next symbol number at each recent tick.
     progress: VecDeque<(Time, u64)>,
+    /// The decoder is to drop the symbols before this one. That may take it several calls.
+    forget_before: u64,
     reassembler: Reassembler,
     pub clock: ClockBound,
     /// Buffer for a decrypted control frame.
@@ -82,10 +87,11 @@ impl RecvStream {
             tag: EpochTag::of(agreement.epoch),
             deadline: offer.deadline,
             paths: (0..offer.paths.len()).map(path).collect(),
-            decoder: Decoder::new(FIRST_NUMBER, offer.max_symbol()),
+            decoder: Decoder::new(FIRST_NUMBER, offer.max_symbol()).with_call_limit(DECODER_CALL_LIMIT),
             reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
+            forget_before: FIRST_NUMBER,
             reassembler: Reassembler::new(agreement),
             clock: ClockBound::new(claims, offer.deadline, offer.clock_error),
             frame: Vec::new(),
@@ -145,7 +151,7 @@ impl RecvStream {
         let content = self.paths[path].protection.check_data(Kind::Repair, body)?;
         let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
         self.make_room(equation.span().end);
-        let added = self.add_equation(now, &equation, SENDERS_OWN, stats);
+        let added = self.add_equation(now, &equation, SENDERS_OWN, stats)?;
         // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
         if !matches!(added, Added::Redundant | Added::Stale) {
             self.reserve.keep(equation.span(), content);
@@ -177,7 +183,7 @@ impl RecvStream {
             return Err(DropReason::Tampered);
         }
         self.paths[path].recoded += 1;
-        if self.add_equation(now, &equation, Origins(1 << path), stats) == Added::Innovative {
+        if self.add_equation(now, &equation, Origins(1 << path), stats)? == Added::Innovative {
             self.solve(now, events);
         }
         Ok(())
@@ -189,7 +195,7 @@ impl RecvStream {
         equation: &Equation<'_>,
         origins: Origins,
         stats: &mut ReceiverPathStats,
-    ) -> Added {
+    ) -> Result<Added, DropReason> {
         let added = self.decoder.add_equation(equation, origins);
         let oldest =
             self.reassembler.valid_until(now, equation.span().start, &self.decoder, &self.clock);
@@ -197,13 +203,13 @@ impl RecvStream {
         stats.late_repairs +=
             u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
         stats.useful_repairs += u64::from(added == Added::Innovative);
-        added
+        if added == Added::TooCostly { Err(DropReason::OverBudget) } else { Ok(added) }
     }
 
-    /// Decodes what can be decoded. A symbol counts as decoded only if it authenticates. One that
+    /// Decodes symbols, up to the decoder's call limit. A symbol counts as decoded only if it authenticates. One that
     /// does not came from a false equation, which only a recoded packet can be.
     fn solve(&mut self, now: Time, events: &mut EventQueue) {
-        while let Err(suspects) =
+        if let Err(suspects) =
             self.decoder.solve(|number, padded| self.reassembler.check(number, padded))
         {
             for path in (0..self.paths.len()).filter(|path| suspects.0 & 1 << path != 0) {
@@ -215,7 +221,7 @@ impl RecvStream {
             }
             // With no relay involved the sender is at fault, and its repairs would fail again.
             if suspects != SENDERS_OWN {
-                self.reserve.restore(&mut self.decoder);
+                self.reserve.begin_restore();
             }
         }
         self.reserve.release(&self.decoder);
@@ -244,8 +250,27 @@ impl RecvStream {
         }
     }
 
-    pub fn step(&mut self, now: Time) -> Step {
-        self.reassembler.step(now, &self.decoder, &self.clock)
+    /// Does one bounded piece of work. Decoding comes first, so that the reassembler never skips a
+    /// symbol that the decoder could have recovered.
+    pub fn step(&mut self, now: Time, events: &mut EventQueue) -> Step {
+        if self.reserve.restore_next(&mut self.decoder) {
+            // Solving waits until all the repairs are back.
+        } else if self.decoder.may_yield() {
+            self.solve(now, events);
+        } else {
+            match self.reassembler.step(now, &self.decoder, &self.clock) {
+                Step::Wait if self.decoder.window().start < self.forget_before => {
+                    self.decoder.forget_before(self.forget_before);
+                }
+                step => return step,
+            }
+        }
+        Step::Continue
+    }
+
+    /// Returns the work done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        self.decoder.take_work() + self.reassembler.take_work()
     }
 
     pub fn payload(&self) -> &[u8] {
@@ -256,21 +281,23 @@ impl RecvStream {
         self.reassembler.next()
     }
 
-    /// Verifies samples, drops old symbols and settles the loss counters.
+    /// Verifies the samples of a path's recoded packets, and quarantines its relay if one is false.
+    pub fn verify_samples(&mut self, now: Time, path: usize, events: &mut EventQueue) {
+        if !self.paths[path].pollution.verify_samples(&mut self.decoder) {
+            self.quarantine(now, path, events);
+        }
+    }
+
+    /// Marks old symbols to be dropped, and settles the loss counters.
     ///
     /// Symbols are kept for one deadline after delivery passes them. A known symbol is needed to
     /// cancel it from late repairs, and a missing one can still help to decode newer symbols.
-    pub fn tick(&mut self, now: Time, events: &mut EventQueue) {
-        for path in 0..self.paths.len() {
-            if !self.paths[path].pollution.verify_samples(&mut self.decoder) {
-                self.quarantine(now, path, events);
-            }
-        }
+    pub fn tick(&mut self, now: Time) {
         self.progress.push_back((now, self.reassembler.head()));
         while let Some((_, head)) =
             self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.deadline)
         {
-            self.decoder.forget_before(head.min(self.reserve.needs_from(self.reassembler.head())));
+            self.forget_before = head.min(self.reserve.needs_from(self.reassembler.head()));
         }
         self.paths.iter_mut().for_each(|path| path.protection.replay_window.settle());
     }
@@ -302,16 +329,17 @@ impl RecvStream {
         }
     }
 
-    pub fn next_wakeup(&self) -> Option<Time> {
-        self.paths
-            .iter()
-            .filter_map(|path| path.report_at)
-            .chain(self.reassembler.gives_up_at())
-            .min()
+    pub fn next_report_at(&self) -> Option<Time> {
+        self.paths.iter().filter_map(|path| path.report_at).min()
+    }
+
+    pub fn gives_up_at(&self) -> Option<Time> {
+        self.reassembler.gives_up_at()
     }
 
     /// Adds this epoch's packet counters to `stats`.
     pub fn add_counters(&self, stats: &mut ReceiverStats) {
+        stats.over_budget += self.decoder.dropped_rows();
         for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
             let counters = path.protection.replay_window.counters();
             stats.arrived += counters.arrived;

@@ -1,39 +1,44 @@
-//! A relay: forwards first, then adds. It holds nothing that it could not learn again from the
-//! ends in a round trip, and reads nothing but headers.
+//! The relay: it forwards each packet at once, and then adds recoded packets.
+//!
+//! It keeps only soft state, which the ends can rebuild in one round trip. It reads only headers.
 
+mod admission;
 mod entry;
+mod recoding;
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
+use hawser_codec::Work;
+
+use self::admission::Admission;
 use self::entry::ForwardingEntry;
 use crate::crypto::Entropy;
 use crate::hop::{Answer, HopServer};
-use crate::wire::hop::RelayStatus;
 use crate::wire::{Header, Kind};
 use crate::{
     DropReason, Outbox, Recode, RelayConfig, RelayStats, Role, StreamId, Time, TimeDelta,
     WallOffset,
 };
 
-/// A call that waited longer, as they do while the relay is paused, has been repeated since.
-const STALE_CALL: TimeDelta = TimeDelta::from_millis(100);
-/// A stream that has sent nothing through for this long is only keeping the relay as a spare.
-const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
-/// Places beyond those of the streams that may be carried. The last relay of a pool to have room is
-/// every stream's spare, so this follows the size of a pool and not of one relay.
-const SPARE_PLACES: usize = 16_384;
+/// An Initial packet that waited longer in the socket is dropped. Its client has sent a newer one.
+const STALE_INITIAL: TimeDelta = TimeDelta::from_millis(100);
+/// Forwarding entries beyond `max_streams`, for streams that use this relay as a standby. The last
+/// relay of a pool that has room is every stream's standby, so this is sized for a whole pool.
+const STANDBY_ENTRIES: usize = 16_384;
+/// One stream starts no more recoded packets in a poll after this much work, over all its paths.
+const RECODING_PER_POLL: Work = Work::from_micros(200);
 
-/// A stream, and which of its paths this is.
-type Place = (StreamId, u8);
+/// A stream and the index of one of its paths.
+type EntryKey = (StreamId, u8);
 
-/// The addresses on a datagram that came to a relay.
+/// The addresses of a datagram that arrived at a relay.
 #[derive(Clone, Copy, Debug)]
 pub struct Envelope {
-    /// Who sent it.
+    /// The source address.
     pub from: SocketAddr,
-    /// Which of the host's addresses it came to, if the relay listens on several. What goes to that
-    /// end then leaves from the same one.
+    /// The destination address, if the relay listens on several. Packets to that end are sent from
+    /// the same address.
     pub to: Option<IpAddr>,
 }
 
@@ -45,45 +50,41 @@ impl From<SocketAddr> for Envelope {
 
 /// A relay, or one thread's share of one. Both ends of a stream must reach the same value.
 ///
-/// Feed it a batch with [`handle_datagram`](Self::handle_datagram), then call
-/// [`poll_recoded`](Self::poll_recoded) and send the outbox. Its only timer is
-/// [`sweep`](Self::sweep): with no new input there is nothing new to say.
+/// Give it a batch with [`handle_datagram`](Self::handle_datagram), then call
+/// [`poll_recoded`](Self::poll_recoded) and send the outbox. It sends only in response to input, and
+/// its only timer is [`sweep`](Self::sweep).
 pub struct Relay {
-    door: HopServer,
-    crossings: HashMap<Place, Box<ForwardingEntry>>,
-    /// Those that have earned a recoded datagram since the last poll.
-    earned: Vec<Place>,
-    load: Load,
+    server: HopServer,
+    entries: HashMap<EntryKey, Box<ForwardingEntry>>,
+    /// The entries for which a recoded packet has become due since the last poll.
+    due: Vec<EntryKey>,
+    admission: Admission,
+    max_entries: usize,
+    recode: Recode,
     wall: WallOffset,
     rng: fastrand::Rng,
     stats: RelayStats,
 }
 
-/// The streams being carried, against what may be.
-struct Load {
-    config: RelayConfig,
-    draining: bool,
-    streams: usize,
-    rate: u128,
-}
-
 impl Relay {
-    /// `entropy` is 32 random bytes, never used before.
+    /// `entropy` is 32 fresh random bytes.
     pub fn new(config: RelayConfig, entropy: [u8; 32], wall: WallOffset) -> Self {
         let mut entropy = Entropy::new(entropy);
         Self {
-            door: HopServer::new(config.secrets.clone(), entropy.secret()),
-            crossings: HashMap::new(),
-            earned: Vec::new(),
-            load: Load { config, draining: false, streams: 0, rate: 0 },
+            admission: Admission::new(&config),
+            max_entries: config.max_streams.saturating_add(STANDBY_ENTRIES),
+            recode: config.recode,
+            server: HopServer::new(config.secrets, entropy.secret()),
+            entries: HashMap::new(),
+            due: Vec::new(),
             wall,
             rng: fastrand::Rng::with_seed(entropy.u64()),
             stats: RelayStats::default(),
         }
     }
 
-    /// Answers or forwards a datagram, at once. `arrived` is the kernel's timestamp: what waited
-    /// too long is dropped, so that a relay that wakes to a full socket sends no flood.
+    /// Answers or forwards a datagram. `arrived` is the kernel's timestamp. A datagram that waited
+    /// too long is dropped, so that a relay that wakes to a full socket does not flood the next hop.
     pub fn handle_datagram(
         &mut self,
         now: Time,
@@ -93,189 +94,142 @@ impl Relay {
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
         let header = Header::parse(datagram)?;
-        let (place, author) = ((header.stream, header.path as u8), header.towards.peer());
+        let (key, author) = ((header.stream, header.path as u8), header.towards.peer());
         match (header.kind, author) {
-            (Kind::Initial | Kind::InitialWithCookie, _) if now - arrived > STALE_CALL => {
+            (Kind::Initial | Kind::InitialWithCookie, _) if now - arrived > STALE_INITIAL => {
                 return Err(DropReason::Stale);
             }
             (Kind::Initial | Kind::InitialWithCookie, _) => {
-                return self.answer(now, envelope.into(), place, author, datagram, outbox);
+                return self.handle_initial(now, envelope.into(), key, author, datagram, outbox);
             }
             (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Receiver) => {}
             (Kind::Initiation | Kind::Source | Kind::Repair, Role::Sender) => {}
             _ => return Err(DropReason::Malformed),
         }
-        let crossing = self.crossings.get_mut(&place).ok_or(DropReason::UnknownStream)?;
-        let body = crossing.open(now, arrived, author, datagram)?;
+        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownStream)?;
+        let body = entry.open(now, arrived, author, datagram)?;
         if header.kind == Kind::Status {
-            let seat = crossing.seat(author).as_mut().ok_or(DropReason::UnknownStream)?;
-            seat.handle_report(body)?;
-            if author == Role::Sender && seat.report.migrating {
-                self.load.carry(now, crossing);
+            let session = entry.session(author).as_mut().ok_or(DropReason::UnknownStream)?;
+            session.handle_report(body)?;
+            if author == Role::Sender && session.report.migrating {
+                entry.reserve(now, &mut self.admission);
             }
-            self.load.tell_standing(now, crossing, author, outbox);
+            entry.send_status(now, author, &self.admission, outbox);
             return Ok(());
         }
-        // Hellos go through the spares too, and must not use up their room.
+        // Handshake initiations also go through standby relays, and must not reserve room there.
         if author == Role::Sender
             && header.kind != Kind::Initiation
-            && !self.load.carry(now, crossing)
+            && !entry.reserve(now, &mut self.admission)
         {
-            self.load.tell_standing(now, crossing, author, outbox);
+            entry.send_status(now, author, &self.admission, outbox);
             return Err(DropReason::NoRoom);
         }
-        let recode = self.load.config.recode;
+        let (mode, stats) = (self.recode, &mut self.stats);
         let is_data = matches!(header.kind, Kind::Source | Kind::Repair);
-        if !(is_data && matches!(recode, Recode::All { .. })) {
-            self.stats.bytes += crossing.forward(now, header, body, outbox)? as u64;
-            self.stats.forwarded += 1;
+        let is_replaced = is_data
+            && matches!(mode, Recode::All { .. })
+            && entry.recoding.is_within_budget(arrived);
+        if !is_replaced {
+            stats.bytes += entry.forward(now, header, body, outbox)? as u64;
+            stats.forwarded += 1;
         }
         if is_data {
-            crossing.hold(arrived, header.kind, body, recode)?;
+            entry.buffer(arrived, header.kind, body, mode, stats)?;
         }
-        if let Recode::All { .. } = recode {
-            // Each must be made before the next arrival moves the window on.
-            crossing.recode(now, recode, &mut self.rng, outbox, &mut self.stats);
-        } else if crossing.has_earned() && self.earned.last() != Some(&place) {
-            self.earned.push(place);
+        if let Recode::All { .. } = mode {
+            // Each combination must be made before the next packet moves the window.
+            entry.recode(now, mode, stats.work + RECODING_PER_POLL, &mut self.rng, outbox, stats);
+        } else if entry.recoding.is_due() && self.due.last() != Some(&key) {
+            self.due.push(key);
         }
         Ok(())
     }
 
-    fn answer(
+    fn handle_initial(
         &mut self,
         now: Time,
         Envelope { from, to }: Envelope,
-        place: Place,
-        caller: Role,
+        key: EntryKey,
+        client: Role,
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        let room = self.crossings.len() < self.load.config.max_streams.saturating_add(SPARE_PLACES);
-        let seat =
-            self.crossings.get_mut(&place).and_then(|crossing| crossing.seat(caller).as_ref());
+        let is_full = self.entries.len() >= self.max_entries;
+        let session = self.entries.get_mut(&key).and_then(|entry| entry.session(client).as_ref());
         let (date, first) = (self.wall.unix_seconds(now), outbox.transmits().len());
-        let answer = self.door.handle_initial(now, date, from, datagram, seat, outbox);
+        let answer = self.server.handle_initial(now, date, from, datagram, session, outbox);
         outbox.set_from(first, to);
         match answer? {
             Answer::CookieSent => return Ok(()),
             Answer::AlreadyAdmitted => {}
-            Answer::Admit(_) if !room && !self.crossings.contains_key(&place) => {
+            Answer::Admit(_) if is_full && !self.entries.contains_key(&key) => {
                 return Err(DropReason::NoRoom);
             }
-            Answer::Admit(mut seat) => {
-                seat.local_ip = to;
-                seat.install(self.crossings.entry(place).or_default().seat(caller));
+            Answer::Admit(mut session) => {
+                session.local_ip = to;
+                self.entries.entry(key).or_default().install(client, *session);
             }
         }
-        let crossing = self.crossings.get_mut(&place).ok_or(DropReason::UnknownStream)?;
-        self.load.tell_standing(now, crossing, caller, outbox);
+        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownStream)?;
+        entry.send_status(now, client, &self.admission, outbox);
         Ok(())
     }
 
-    /// Adds the recoded datagrams that the last batch earned.
+    /// Writes the recoded packets that the last batch made due.
     pub fn poll_recoded(&mut self, now: Time, outbox: &mut Outbox) {
-        for place in self.earned.drain(..) {
-            if let Some(crossing) = self.crossings.get_mut(&place) {
-                crossing.recode(
-                    now,
-                    self.load.config.recode,
-                    &mut self.rng,
-                    outbox,
-                    &mut self.stats,
-                );
+        for keys in self.due.chunk_by(|a, b| a.0 == b.0) {
+            let work_limit = self.stats.work + RECODING_PER_POLL;
+            for key in keys {
+                if let Some(entry) = self.entries.get_mut(key) {
+                    let (rng, stats) = (&mut self.rng, &mut self.stats);
+                    entry.recode(now, self.recode, work_limit, rng, outbox, stats);
+                }
             }
         }
+        self.due.clear();
     }
 
-    /// Forgoes them instead, as an overloaded relay should before it drops anything.
+    /// Cancels those packets instead. An overloaded relay does this before it drops anything.
     pub fn shed_recoding(&mut self) {
-        for place in self.earned.drain(..) {
-            if let Some(crossing) = self.crossings.get_mut(&place) {
-                crossing.forgo();
+        for key in self.due.drain(..) {
+            if let Some(entry) = self.entries.get_mut(&key) {
+                entry.recoding.cancel();
             }
         }
     }
 
-    /// Frees what the streams that have gone were holding. Call it about ten times a second.
+    /// Frees the state of streams that have gone. Call it about ten times a second.
     pub fn sweep(&mut self, now: Time) {
         let unix_seconds = self.wall.unix_seconds(now);
-        self.crossings.retain(|_, crossing| {
-            let seated = crossing.clear_lapsed_seats(now, unix_seconds);
-            if let Some((rate, _)) =
-                crossing.carried.take_if(|(_, last)| !seated || now - *last > IDLE_AFTER)
-            {
-                self.load.streams -= 1;
-                self.load.rate -= u128::from(rate.0);
-                crossing.forget_window();
-            }
-            seated
-        });
+        self.entries.retain(|_, entry| entry.expire(now, unix_seconds, &mut self.admission));
     }
 
-    /// Tells it the date, by which passes expire.
+    /// Sets the wall clock's offset, by which tokens expire.
     pub fn set_wall_offset(&mut self, offset: WallOffset) {
         self.wall = offset;
     }
 
-    /// Streams that are being carried stay. A secret that is withdrawn stops working as their
-    /// sessions come up for renewal, within twenty minutes.
+    /// Changes the configuration. Active streams stay. Tokens under a removed secret stop working
+    /// when their sessions are next renewed, within twenty minutes.
     pub fn reconfigure(&mut self, config: RelayConfig) {
-        self.door.secrets.clone_from(&config.secrets);
-        self.load.config = config;
+        self.admission.set_limits(&config);
+        self.max_entries = config.max_streams.saturating_add(STANDBY_ENTRIES);
+        (self.recode, self.server.secrets) = (config.recode, config.secrets);
     }
 
-    /// A draining relay goes on forwarding, takes no new streams, and asks those it has to move.
+    /// A draining relay still forwards, admits no new streams, and asks its streams to migrate.
     pub fn set_draining(&mut self, draining: bool) {
-        self.load.draining = draining;
+        self.admission.draining = draining;
     }
 
-    /// What it has done.
+    /// A snapshot of the counters.
     pub fn stats(&self) -> RelayStats {
         RelayStats {
-            streams: self.crossings.len(),
-            active_streams: self.load.streams,
-            draining: self.load.draining,
+            streams: self.entries.len(),
+            active_streams: self.admission.active_streams(),
+            draining: self.admission.draining,
             ..self.stats
-        }
-    }
-}
-
-impl Load {
-    fn has_room(&self, crossing: &ForwardingEntry) -> bool {
-        let rate = self.rate + u128::from(crossing.rate().0);
-        !self.draining
-            && self.streams < self.config.max_streams
-            && self.config.max_rate.is_none_or(|most| rate <= most.0.into())
-    }
-
-    /// Counts a stream as carried from now, if it is already or there is room.
-    fn carry(&mut self, now: Time, crossing: &mut ForwardingEntry) -> bool {
-        if let Some((_, last)) = &mut crossing.carried {
-            *last = now;
-        } else if self.has_room(crossing) {
-            crossing.carried = Some((crossing.rate(), now));
-            self.streams += 1;
-            self.rate += u128::from(crossing.rate().0);
-        }
-        crossing.carried.is_some()
-    }
-
-    fn tell_standing(
-        &self,
-        now: Time,
-        crossing: &mut ForwardingEntry,
-        end: Role,
-        outbox: &mut Outbox,
-    ) {
-        let peer = crossing.seat(end.peer()).as_ref();
-        let standing = RelayStatus {
-            peer_present: peer.is_some_and(|peer| now - peer.heard <= IDLE_AFTER),
-            refusing: self.draining || (crossing.carried.is_none() && !self.has_room(crossing)),
-            carrying: crossing.carried.is_some(),
-        };
-        if let Some(seat) = crossing.seat(end) {
-            seat.send_status(now, standing, outbox);
         }
     }
 }

@@ -10,7 +10,7 @@ mod tests;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use hawser_codec::Decoder;
+use hawser_codec::{Decoder, Work};
 
 use crate::clock::ClockBound;
 use crate::crypto::Keyring;
@@ -29,6 +29,17 @@ pub const HANDOVER_MARGIN: TimeDelta = TimeDelta::from_micros(500);
 /// dropped, which is safe because a later mark includes them.
 const MAX_MARKS: usize = 1024;
 
+/// The work of handing the application one message or one loss. At a gateway that is a datagram,
+/// which the peer can keep from being batched by varying the lengths.
+const EVENT_WORK: Work = Work(2_000);
+/// The work of reading one piece of a symbol, or of skipping a gap.
+const PIECE_WORK: Work = Work(40);
+/// The work of decrypting a symbol: a fixed part, and a unit for this many bytes.
+const OPEN_WORK: Work = Work(150);
+const OPEN_BYTES_PER_UNIT: usize = 4;
+/// [`Reassembler::step`] returns after this much work without a result.
+const WORK_PER_STEP: Work = Work::from_micros(20);
+
 /// The next result for the application.
 pub enum Step {
     /// The bytes are in [`Reassembler::payload`].
@@ -40,6 +51,8 @@ pub enum Step {
     Lose(Range<Seq>),
     /// The sender closed the epoch, and every number is accounted for.
     Finish,
+    /// There is no result yet, but there is more to do.
+    Continue,
     Wait,
 }
 
@@ -69,6 +82,8 @@ pub struct Reassembler {
     /// Numbers of the symbols from `head` on that FEC recovered, ascending.
     decoded: VecDeque<u64>,
     scratch: Vec<u8>,
+    /// The work that has not yet been taken.
+    work: Work,
 }
 
 struct Opened {
@@ -113,6 +128,7 @@ impl Reassembler {
             gives_up_at: None,
             decoded: VecDeque::new(),
             scratch: Vec::new(),
+            work: Work(0),
         }
     }
 
@@ -176,8 +192,14 @@ impl Reassembler {
         )
     }
 
+    /// Returns the work done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        std::mem::take(&mut self.work)
+    }
+
     pub fn step(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> Step {
         self.gives_up_at = None;
+        let work_limit = self.work + WORK_PER_STEP;
         // The first symbols can arrive before the heartbeat with the first clock sample.
         while clock.is_known() {
             if let Some(Ready { label: Label { seq, sent_at }, repaired }) = self.ready {
@@ -189,6 +211,7 @@ impl Reassembler {
                     Some(valid_until) => {
                         self.ready = None;
                         (self.next, self.lost_until) = (Seq(seq.0 + 1), Seq(seq.0 + 1));
+                        self.work += EVENT_WORK;
                         return Step::Deliver { seq, valid_until, repaired };
                     }
                     None => (self.ready, self.lost_until) = (None, Seq(seq.0 + 1)),
@@ -199,6 +222,10 @@ impl Reassembler {
                 || self.skip_missing(now, decoder, clock))
             {
                 break;
+            }
+            self.work += PIECE_WORK;
+            if self.work > work_limit {
+                return Step::Continue;
             }
         }
         if self.next < self.lost_until {
@@ -211,6 +238,7 @@ impl Reassembler {
     }
 
     fn report_losses(&mut self) -> Step {
+        self.work += EVENT_WORK;
         Step::Lose(std::mem::replace(&mut self.next, self.lost_until)..self.lost_until)
     }
 
@@ -253,6 +281,7 @@ impl Reassembler {
         let Some(symbol) = decoder.symbol(self.head) else { return false };
         let (number, opened) = (self.head, &mut self.opened);
         self.head += 1;
+        self.work += OPEN_WORK + Work((symbol.len() / OPEN_BYTES_PER_UNIT) as u64);
         opened.repaired = false;
         while let Some(decoded) = self.decoded.pop_front_if(|decoded| *decoded <= number) {
             opened.repaired = decoded == number;

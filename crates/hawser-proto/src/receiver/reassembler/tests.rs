@@ -44,6 +44,7 @@ impl Fixture {
                 }
                 Step::Lose(lost) => format!("lost {}..{}", lost.start.0, lost.end.0),
                 Step::Finish => return [reported, vec!["finished".into()]].concat(),
+                Step::Continue => continue,
                 Step::Wait => return reported,
             });
         }

@@ -1,0 +1,62 @@
+//! A token bucket of CPU work, which bounds one stream's share of a thread.
+//!
+//! The peer chooses how costly its packets are: a repair of 65 bytes can take a millisecond to
+//! reduce. A limit on bytes therefore does not protect the other streams of the thread. Work is
+//! counted in deterministic units ([`Work`]), so the simulator and a real host drop the same packets.
+
+use hawser_codec::Work;
+
+use crate::{Rate, Time, TimeDelta};
+
+/// The rate that earns a whole thread: two units of work for each bit. A stream with the 115 Mbit/s
+/// of three typical paths may use 23% of a thread. `journal/isolation.md` has what honest streams use.
+const RATE_PER_THREAD: Rate = Rate(500_000_000);
+/// The smallest share of a thread. Small messages on a thin path cost more for each bit.
+const MIN_SHARE: f64 = 0.05;
+
+/// Work may start while the bucket is not empty, and is charged when it is done. Callers bound each
+/// piece of work, and so the debt.
+#[derive(Clone, Debug)]
+pub struct WorkBudget {
+    /// Nanoseconds that it takes to earn one unit of work.
+    nanos_per_unit: f64,
+    /// The depth of the bucket, as the time that it takes to fill.
+    depth: TimeDelta,
+    /// When the bucket will be full again.
+    full_at: Time,
+}
+
+impl WorkBudget {
+    /// A full bucket for traffic of at most `rate`. It holds what is earned in `depth`.
+    pub fn new(rate: Rate, depth: TimeDelta) -> Self {
+        let share = (rate.0 as f64 / RATE_PER_THREAD.0 as f64).max(MIN_SHARE);
+        Self { nanos_per_unit: 1.0 / share, depth, full_at: Time::default() }
+    }
+
+    /// Changes the rate, and keeps the debt.
+    pub fn set_rate(&mut self, rate: Rate) {
+        *self = Self { full_at: self.full_at, ..Self::new(rate, self.depth) };
+    }
+
+    /// Whether work may start.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.room_at() <= now
+    }
+
+    /// The earliest time at which work may start.
+    pub fn room_at(&self) -> Time {
+        self.full_at - self.depth
+    }
+
+    pub fn charge(&mut self, now: Time, work: Work) {
+        let time_to_earn = TimeDelta::from_nanos((work.0 as f64 * self.nanos_per_unit) as u64);
+        self.full_at = self.full_at.max(now) + time_to_earn;
+        if std::env::var_os("ISO_DEBUG").is_some() { // DEBUG
+            use std::sync::atomic::{AtomicU64, Ordering::Relaxed}; // DEBUG
+            static PEAK: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3]; // DEBUG
+            let kind = match self.depth.as_micros() { 0..50_000 => 0, 50_000..200_000 => 1, _ => 2 }; // DEBUG
+            let used = (self.full_at - now).as_nanos() * 100 / self.depth.as_nanos(); // DEBUG
+            if PEAK[kind].fetch_max(used, Relaxed) < used { eprintln!("PEAK {kind} {used}% share {:.2} work {}", 1.0 / self.nanos_per_unit, work.0); } // DEBUG
+        } // DEBUG
+    }
+}
