@@ -173,6 +173,8 @@ impl<'s, 'a> Batch<'s, 'a> {
         let mut headers: ArrayVec<_, BATCH_RUNS> = ArrayVec::new();
         headers.extend(self.runs.iter().map(|run| self.header(run, run.datagrams.clone())));
         let (mut next, mut counts) = (0, self.counts);
+        // The run for which the send buffer was last renewed. Once for each run is enough.
+        let mut renewed_at = None;
         while next < headers.len() && self.goes_on(counts) {
             // A call that fails part way does not return its error. The next call starts there and
             // does.
@@ -189,6 +191,10 @@ impl<'s, 'a> Batch<'s, 'a> {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => {
                     self.socket.port_unreachable.store(true, Relaxed);
                 }
+                Err(error)
+                    if error.kind() == io::ErrorKind::WouldBlock
+                        && renewed_at.replace(next) != Some(next)
+                        && self.socket.renew_send_buffer() => {}
                 Err(error) => {
                     self.send_singly(&self.runs[next], &error, &mut counts);
                     next += 1;
@@ -240,10 +246,12 @@ impl<'s, 'a> Batch<'s, 'a> {
     }
 
     fn call(&self, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
-        let fd = self.socket.inner.as_raw_fd();
-        // SAFETY: the headers come from `header`, so they point into this batch and the bytes that
-        // it borrows, all of which the kernel only reads.
-        sys::check(unsafe { libc::sendmmsg(fd, headers.as_mut_ptr(), headers.len() as _, 0) })
+        let (headers, count) = (headers.as_mut_ptr(), headers.len() as _);
+        self.socket.with_sender(|sender| {
+            // SAFETY: the headers come from `header`, so they point into this batch and the bytes
+            // that it borrows, all of which the kernel only reads.
+            sys::check(unsafe { libc::sendmmsg(sender.as_raw_fd(), headers, count, 0) })
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use libc::{SOL_SOCKET, c_int};
 use socket2::{Domain, Type};
@@ -18,7 +19,12 @@ use crate::sys::set_option;
 #[derive(Debug)]
 pub struct Socket {
     pub(crate) inner: socket2::Socket,
+    /// Sends in place of `inner`, after [`Socket::renew_send_buffer`].
+    sender: Mutex<Option<socket2::Socket>>,
     local: SocketAddr,
+    options: Options,
+    /// Whether the port's `SO_REUSEPORT` group has a program that picks the receiving socket.
+    steered: AtomicBool,
     pub(crate) arrivals: Arrivals,
     pub(crate) drops: Drops,
     /// Whether the kernel supports GSO on this socket.
@@ -44,11 +50,25 @@ pub struct Options {
     pub coalesce: bool,
     /// Report which of the host's addresses each datagram was sent to.
     pub destinations: bool,
+    /// Take a new send buffer whenever the present one is full, so that peers who are unreachable
+    /// cannot block the others.
+    ///
+    /// A datagram that waits for ARP or neighbour discovery stays charged to its socket, for up to
+    /// three seconds, and 40 dead peers on the local link fill 8 MiB. With this option, only the
+    /// kernel's limits for each neighbour (`unres_qlen_bytes`) and each interface apply.
+    pub many_peers: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { interface: None, dscp: None, buffer: 4 << 20, coalesce: true, destinations: false }
+        Self {
+            interface: None,
+            dscp: None,
+            buffer: 4 << 20,
+            coalesce: true,
+            destinations: false,
+            many_peers: false,
+        }
     }
 }
 
@@ -77,6 +97,7 @@ impl Socket {
                 group.push(Self::open(group[0].local, options, true)?);
             }
             group[0].steer(count as u32, key_offset as u32)?;
+            group.iter().for_each(|socket| socket.steered.store(true, Relaxed));
         }
         Ok(group)
     }
@@ -109,7 +130,37 @@ impl Socket {
     /// Allows fragmentation from now on. Returns false if it was already allowed.
     pub(crate) fn allow_fragments(&self) -> bool {
         self.dont_fragment.swap(false, Relaxed)
-            && set_mtu_discovery(&self.inner, libc::IP_PMTUDISC_WANT).is_ok()
+            && self.with_sender(|sender| set_mtu_discovery(sender, libc::IP_PMTUDISC_WANT)).is_ok()
+    }
+
+    /// Calls `send` with the kernel socket that sends.
+    pub(crate) fn with_sender<T>(&self, send: impl FnOnce(&socket2::Socket) -> T) -> T {
+        send(self.lock_sender().as_ref().unwrap_or(&self.inner))
+    }
+
+    /// Sends through a new kernel socket at the same address from now on, if the socket has
+    /// [many peers](Options::many_peers). Returns whether it does. The kernel still sends what is
+    /// charged to the old one.
+    pub(crate) fn renew_send_buffer(&self) -> bool {
+        let open_sender = || {
+            self.inner.set_reuse_port(true)?;
+            let sender = Self::open(self.local, &self.options, true)?.inner;
+            // The new socket is last in its group, so a program never picks it to receive. Linux
+            // accepts a program only once the group has two members.
+            if !self.steered.load(Relaxed) {
+                self.steer(1, 0)?;
+                self.steered.store(true, Relaxed);
+            }
+            if !self.dont_fragment.load(Relaxed) {
+                set_mtu_discovery(&sender, libc::IP_PMTUDISC_WANT)?;
+            }
+            io::Result::Ok(sender)
+        };
+        self.options.many_peers && open_sender().map(|new| *self.lock_sender() = Some(new)).is_ok()
+    }
+
+    fn lock_sender(&self) -> MutexGuard<'_, Option<socket2::Socket>> {
+        self.sender.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn open(address: SocketAddr, options: &Options, join_group: bool) -> io::Result<Self> {
@@ -160,7 +211,18 @@ impl Socket {
         inner.bind(&address.into())?;
         let local = inner.local_addr()?.as_socket().unwrap_or(address);
         let (drops, port_unreachable) = Default::default();
-        Ok(Self { inner, local, arrivals, drops, segments, dont_fragment, port_unreachable })
+        Ok(Self {
+            inner,
+            sender: Mutex::default(),
+            local,
+            options: options.clone(),
+            steered: false.into(),
+            arrivals,
+            drops,
+            port_unreachable,
+            segments,
+            dont_fragment,
+        })
     }
 
     /// Gives the group a classic BPF program, which needs no privilege.

@@ -45,7 +45,8 @@ impl Relay {
             settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
         let address = settings.listen;
         let destinations = address.ip().is_unspecified();
-        let options = Options { dscp: settings.dscp, destinations, ..Options::default() };
+        let options =
+            Options { dscp: settings.dscp, destinations, many_peers: true, ..Options::default() };
         let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
         let address = sockets[0].local_addr();

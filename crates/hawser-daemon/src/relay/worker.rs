@@ -11,8 +11,10 @@ use hawser_proto::{
 use super::snapshot::RelaySnapshot;
 use hawser::now;
 use hawser::runtime::clock::{Interval, WallClock, entropy};
+use hawser::runtime::fair_queue::{FairQueue, SLICE};
 use hawser::runtime::packed::{BatchQueue, Packed};
 use hawser::runtime::pool::{AT_ONCE, Work, owner};
+use hawser::stats::Datagrams;
 
 const SOCKET: u64 = 0;
 const QUEUE: u64 = 1;
@@ -25,6 +27,11 @@ const QUEUE_BYTES: usize = 4 << 20;
 /// than the scheduler's usual hiccup, and little of a deadline.
 const BEHIND: TimeDelta = TimeDelta::from_millis(4);
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
+/// The time that a stream is charged for each of its datagrams, and for each one that is sent for
+/// it. Sending happens later and for all streams together, so it cannot be measured. This is its
+/// cost when the stream varies its lengths, so that GSO cannot be used.
+const HANDLE_TIME: TimeDelta = TimeDelta::from_nanos(300);
+const SEND_TIME: TimeDelta = TimeDelta::from_micros(2);
 
 /// Where a datagram came from, and when.
 type Origin = (Envelope, Time);
@@ -40,6 +47,7 @@ pub(super) struct Worker {
     /// run that mixes streams may come to the wrong one.
     queues: Arc<[BatchQueue<Origin>]>,
     redirected: Packed<Origin>,
+    fair_queue: FairQueue<StreamId, Origin>,
     wall: WallClock,
     sweeping: Interval,
     counts: RelaySnapshot,
@@ -55,6 +63,7 @@ impl Work for Worker {
 
     fn turn(&mut self, ready: &[u64]) -> Time {
         let now = now();
+        self.fair_queue.begin_turn();
         if let Some(offset) = self.wall.poll_offset(now) {
             self.relay.set_wall_offset(offset);
         }
@@ -65,16 +74,12 @@ impl Work for Worker {
         if ready.contains(&QUEUE) {
             self.read_queue();
         }
-        if ready.contains(&SOCKET) {
-            for _ in 0..BATCHES {
-                self.read_socket();
-                if self.inbox.is_drained() {
-                    return self.sweeping.next();
-                }
-            }
+        let drained = !ready.contains(&SOCKET) || (0..BATCHES).any(|_| self.read_socket());
+        if let Some(stream) = self.fair_queue.next_stream() {
+            self.serve_deferred(stream);
             return AT_ONCE;
         }
-        self.sweeping.next()
+        if drained { self.sweeping.next() } else { AT_ONCE }
     }
 }
 
@@ -96,6 +101,7 @@ impl Worker {
                 outbox: Outbox::default(),
                 queues: queues.clone(),
                 redirected: Packed::default(),
+                fair_queue: FairQueue::default(),
                 wall,
                 sweeping: Interval::new(SWEEP_EVERY),
                 counts: RelaySnapshot::default(),
@@ -108,7 +114,8 @@ impl Worker {
         RelaySnapshot { protocol: self.relay.stats(), ..self.counts.clone() }
     }
 
-    fn read_socket(&mut self) {
+    /// Handles one batch, and returns whether it has emptied the socket.
+    fn read_socket(&mut self) -> bool {
         // After an error the inbox is empty, and the datagrams wait for the next turn.
         self.socket.recv(&mut self.inbox).ok();
         let (now, datagrams) = (Time::from_nanos(self.inbox.read_at()), &mut self.counts.datagrams);
@@ -116,7 +123,8 @@ impl Worker {
         let newest = self.inbox.last_arrived().map_or(now, Time::from_nanos);
         // If that was the last of it, the thread has caught up, however late it is.
         let behind = !self.inbox.is_drained() && now - newest > BEHIND;
-        let mut batch = Batch::new(&mut self.relay, &mut self.outbox, now, behind);
+        let mut batch =
+            Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now, behind);
         for datagram in self.inbox.iter() {
             let envelope = Envelope { from: datagram.from, to: datagram.to };
             let (origin, bytes) = ((envelope, Time::from_nanos(datagram.arrived)), datagram.bytes);
@@ -124,7 +132,7 @@ impl Worker {
             let outcome = addressee(bytes).and_then(|(stream, _)| {
                 let owner = owner(stream, self.queues.len());
                 if owner == self.place {
-                    return batch.take(stream, origin, bytes);
+                    return batch.take(stream, origin, bytes, datagrams);
                 }
                 if self.queues[owner].push(origin, bytes) {
                     self.counts.redirected += 1;
@@ -137,6 +145,7 @@ impl Worker {
         }
         batch.recode();
         self.flush(behind);
+        self.inbox.is_drained()
     }
 
     fn read_queue(&mut self) {
@@ -144,14 +153,34 @@ impl Worker {
         // The queue is always taken whole, so only its oldest datagram shows a backlog.
         let (now, oldest) = (now(), self.redirected.iter().next());
         let behind = oldest.is_some_and(|((_, arrived), _)| now - arrived > BEHIND);
-        let mut batch = Batch::new(&mut self.relay, &mut self.outbox, now, behind);
+        let mut batch =
+            Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now, behind);
         for (origin, bytes) in self.redirected.iter() {
-            let outcome =
-                addressee(bytes).and_then(|(stream, _)| batch.take(stream, origin, bytes));
-            self.counts.datagrams.note_outcome(outcome);
+            let datagrams = &mut self.counts.datagrams;
+            let outcome = addressee(bytes)
+                .and_then(|(stream, _)| batch.take(stream, origin, bytes, datagrams));
+            datagrams.note_outcome(outcome);
         }
         batch.recode();
         self.flush(behind);
+    }
+
+    /// Gives a deferred stream one slice.
+    fn serve_deferred(&mut self, stream: StreamId) {
+        let mut batch =
+            Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now(), false);
+        let mut used = TimeDelta::ZERO;
+        while used < SLICE
+            && let Some((origin, bytes)) = batch.fair_queue.pop(stream)
+        {
+            let (outcome, time) = batch.handle(stream, origin, &bytes);
+            self.counts.datagrams.note_outcome(outcome);
+            used = used + time;
+        }
+        if used + batch.recode() < SLICE {
+            self.fair_queue.remove_if_empty(stream);
+        }
+        self.flush(false);
     }
 
     fn flush(&mut self, behind: bool) {
@@ -166,36 +195,83 @@ impl Worker {
 
 /// Datagrams that were read together.
 ///
-/// A stream's mixes are made as soon as another stream's datagram comes up. Its window is then
-/// still in the cache, and they leave in the same run as what was forwarded, which saves a trip
-/// through the network stack.
+/// A stream's recoded packets are made as soon as another stream's datagram comes up. Its buffer is
+/// then still in the cache, and they leave in the same GSO run as its forwarded packets.
 struct Batch<'a> {
     relay: &'a mut Relay,
     outbox: &'a mut Outbox,
+    fair_queue: &'a mut FairQueue<StreamId, Origin>,
     now: Time,
     behind: bool,
+    /// The stream of the last datagram that was handled.
     stream: Option<StreamId>,
 }
 
 impl<'a> Batch<'a> {
-    fn new(relay: &'a mut Relay, outbox: &'a mut Outbox, now: Time, behind: bool) -> Self {
-        Self { relay, outbox, now, behind, stream: None }
+    fn new(
+        relay: &'a mut Relay,
+        outbox: &'a mut Outbox,
+        fair_queue: &'a mut FairQueue<StreamId, Origin>,
+        now: Time,
+        behind: bool,
+    ) -> Self {
+        Self { relay, outbox, fair_queue, now, behind, stream: None }
     }
 
-    fn take(&mut self, stream: StreamId, origin: Origin, bytes: &[u8]) -> Result<(), DropReason> {
-        if self.stream.replace(stream) != Some(stream) {
+    /// Handles a datagram, or queues it if its stream is deferred.
+    fn take(
+        &mut self,
+        stream: StreamId,
+        origin: Origin,
+        bytes: &[u8],
+        datagrams: &mut Datagrams,
+    ) -> Result<(), DropReason> {
+        if self.fair_queue.is_deferred(stream) {
+            datagrams.overflowed += self.fair_queue.push(stream, 0, origin, bytes);
+            return Ok(());
+        }
+        self.handle(stream, origin, bytes).0
+    }
+
+    /// Returns the outcome, and the time that the stream was charged.
+    fn handle(
+        &mut self,
+        stream: StreamId,
+        (envelope, arrived): Origin,
+        bytes: &[u8],
+    ) -> (Result<(), DropReason>, TimeDelta) {
+        if self.stream != Some(stream) {
             self.recode();
         }
-        let (envelope, arrived) = origin;
-        self.relay.handle_datagram(self.now, arrived, envelope, bytes, self.outbox)
+        let before = self.time_used();
+        let outcome = self.relay.handle_datagram(self.now, arrived, envelope, bytes, self.outbox);
+        let time = HANDLE_TIME + (self.time_used() - before);
+        // Anyone can invent stream ids, and they must not take up memory.
+        if outcome != Err(DropReason::UnknownStream) {
+            self.fair_queue.charge(stream, time);
+            self.stream = Some(stream);
+        }
+        (outcome, time)
     }
 
-    fn recode(&mut self) {
+    /// Makes the recoded packets that are due, and returns the time that their stream was charged.
+    fn recode(&mut self) -> TimeDelta {
+        let Some(stream) = self.stream.take() else { return TimeDelta::ZERO };
+        let before = self.time_used();
         if self.behind {
             self.relay.shed_recoding();
         } else {
             self.relay.poll_recoded(self.now, self.outbox);
         }
+        let time = self.time_used() - before;
+        self.fair_queue.charge(stream, time);
+        time
+    }
+
+    /// A running total of the time for recoding and for sending what is in the outbox.
+    fn time_used(&self) -> TimeDelta {
+        let recoding = TimeDelta::from_nanos(self.relay.stats().work.0);
+        recoding + SEND_TIME * self.outbox.transmits().len() as u64
     }
 }
 

@@ -36,8 +36,9 @@ pub struct Budgets {
 impl Budgets {
     pub fn new(paths: &[PathConfig]) -> Self {
         let rate = paths.iter().fold(0, |sum: u64, path| sum.saturating_add(path.rate.0));
-        let relay =
-            |path: &PathConfig| WorkBudget::new(Rate(path.rate.0 / RELAY_RATE_DIVISOR), RELAY_DEPTH);
+        let relay = |path: &PathConfig| {
+            WorkBudget::new(Rate(path.rate.0 / RELAY_RATE_DIVISOR), RELAY_DEPTH)
+        };
         Self {
             sender: WorkBudget::new(Rate(rate), SENDER_DEPTH),
             relays: paths.iter().map(relay).collect(),

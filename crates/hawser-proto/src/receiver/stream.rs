@@ -87,7 +87,8 @@ impl RecvStream {
             tag: EpochTag::of(agreement.epoch),
             deadline: offer.deadline,
             paths: (0..offer.paths.len()).map(path).collect(),
-            decoder: Decoder::new(FIRST_NUMBER, offer.max_symbol()).with_call_limit(DECODER_CALL_LIMIT),
+            decoder: Decoder::new(FIRST_NUMBER, offer.max_symbol())
+                .with_call_limit(DECODER_CALL_LIMIT),
             reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),

@@ -17,11 +17,14 @@ use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Time, TimeDelta};
 const BUFFER_PACKETS: usize = 256;
 /// The most recoded packets that may be due but not yet sent.
 const MAX_CREDIT: f64 = 8.0;
-/// The depth of the work budget. A video frame earns its recoded packets within a few milliseconds.
-const BUDGET_DEPTH: TimeDelta = TimeDelta::from_millis(20);
+/// The work budget is sized for the token's rate times this. A combination of small symbols costs
+/// nearly as much as one of large symbols, and 20,000 small messages a second need this much.
+const BUDGET_RATE_FACTOR: u64 = 2;
+/// The depth of the work budget.
+const BUDGET_DEPTH: TimeDelta = TimeDelta::from_millis(40);
 /// The most work for choosing the equations of one recoded packet. A full buffer of a sender's
-/// repairs takes about half of it.
-const CALL_LIMIT: Work = Work::from_micros(80);
+/// repairs takes up to two thirds of it.
+const CALL_LIMIT: Work = Work::from_micros(150);
 
 pub struct Recoding {
     buffer: Option<Buffer>,
@@ -53,7 +56,7 @@ impl Default for Recoding {
 impl Recoding {
     /// Sizes the work budget for the rate in the sender's token.
     pub fn set_rate(&mut self, rate: Rate) {
-        self.budget.set_rate(rate);
+        self.budget.set_rate(Rate(rate.0.saturating_mul(BUDGET_RATE_FACTOR)));
     }
 
     pub fn is_within_budget(&self, now: Time) -> bool {

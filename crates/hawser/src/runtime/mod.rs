@@ -9,6 +9,7 @@
 
 pub mod backlog;
 pub mod clock;
+pub mod fair_queue;
 pub mod packed;
 pub mod pool;
 

@@ -166,7 +166,10 @@ fn run<W: Work>(mut worker: W, waker: &Waker, commands: &mpsc::Receiver<Command<
         ready.extend(tokens.iter().filter(|&&token| token != CALLED));
         next_turn = worker.turn(&ready);
         let done = now();
-        tempo.worked((done - woke).as_nanos());
+        // Otherwise one costly stream would stretch the turns of all the others.
+        if next_turn != AT_ONCE {
+            tempo.worked((done - woke).as_nanos());
+        }
         let turn = TimeDelta::from_nanos(tempo.turn());
 
         if called {

@@ -129,7 +129,7 @@ impl Sockets {
 /// Opens the socket of one of a stream's paths.
 pub fn open_socket(stream: &str, path: &PathSocket) -> Result<Socket, Error> {
     let interface = path.interface.as_ref().map(|interface| interface.name.clone());
-    let options = Options { interface, dscp: path.dscp, ..Options::default() };
+    let options = Options { interface, dscp: path.dscp, many_peers: true, ..Options::default() };
     Socket::bind(path.bind, &options).map_err(|cause| {
         let place = format!("stream `{stream}`, path `{}`", path.name);
         Error::Bind { place, address: path.bind, cause }

@@ -33,6 +33,8 @@ pub(super) struct Stream {
     pub sockets: Vec<usize>,
     /// Whether it is on its worker's list to be served in this turn.
     pub listed: bool,
+    /// While it is deferred: whether its next slice is for serving it, and not for its datagrams.
+    pub needs_serving: bool,
     end: End,
     name: String,
     paths: Vec<String>,
@@ -66,6 +68,7 @@ impl Stream {
             key: key(settings),
             sockets: Vec::new(),
             listed: false,
+            needs_serving: false,
             end,
             name: settings.name.clone(),
             paths: settings.sockets.iter().map(|socket| socket.name.clone()).collect(),

@@ -1,10 +1,13 @@
-//! One thread's streams. A turn reads what has come, serves once each stream that it was for or
-//! whose timer is due, and sends the outcome together.
+//! One thread's streams.
+//!
+//! A turn reads the sockets, serves once each stream that got a datagram or whose timer is due, and
+//! sends the results together. It then gives one slice to a stream that the [`FairQueue`] deferred.
 
 use std::io;
+use std::net::SocketAddr;
 use std::ops::Range;
 
-use hawser_io::{Inbox, Poller};
+use hawser_io::{Datagram, Inbox, Poller};
 use hawser_proto::{DropReason, Time, TimeDelta, addressee};
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -12,6 +15,7 @@ use slab::Slab;
 use super::adapter::{Adapter, Deliveries};
 use super::clock::now;
 use super::clock::{Interval, WallClock};
+use super::fair_queue::{FairQueue, SLICE};
 use super::poll_key::PollKey;
 use super::pool::{AT_ONCE, Work};
 use super::sockets::Sockets;
@@ -30,6 +34,11 @@ const MAINTAIN_EVERY: TimeDelta = TimeDelta::from_millis(50);
 const PATIENCE: TimeDelta = TimeDelta::from_millis(5);
 /// Shorter datagrams are never shed. They are mostly notes, which number the losses.
 const SHORTEST_SHED: usize = 256;
+/// A turn leaves the remaining timers to the next turn after this long, or after as long as its
+/// other work took. Many streams' timers can be due together, as when their peers all fall silent.
+const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
+/// A stream that asks to be served again this soon has stopped at its limit of work for one poll.
+const UNFINISHED_WITHIN: TimeDelta = TimeDelta::from_micros(2);
 
 pub(super) struct Worker {
     poller: Poller,
@@ -37,6 +46,8 @@ pub(super) struct Worker {
     sockets: Sockets,
     streams: Streams,
     timers: Timers,
+    /// Streams by their slots, and each datagram with its source address.
+    fair_queue: FairQueue<usize, SocketAddr>,
     deliveries: Deliveries,
     wall: WallClock,
     maintenance: Interval,
@@ -58,7 +69,9 @@ impl Work for Worker {
     }
 
     fn turn(&mut self, ready: &[u64]) -> Time {
-        if let Some(offset) = self.wall.poll_offset(now()) {
+        let began = now();
+        self.fair_queue.begin_turn();
+        if let Some(offset) = self.wall.poll_offset(began) {
             self.streams.slots.iter_mut().for_each(|(_, stream)| stream.set_wall_offset(offset));
         }
         // The paths first, so that after a pause a sender knows how they are before it uses them.
@@ -78,15 +91,17 @@ impl Work for Worker {
                 self.serve(slot);
             }
         }
-        let now = now();
-        if self.maintenance.is_due(now) {
+        if self.maintenance.is_due(now()) {
             self.maintain();
         }
-        while let Some(slot) = self.timers.pop_due(now) {
-            self.streams.list(slot);
-        }
         self.serve_listed();
+        caught_up &= self.serve_timers((now() - began).max(MIN_TIMER_TIME));
         self.sockets.flush();
+        if let Some(slot) = self.fair_queue.next_stream() {
+            self.serve_deferred(slot);
+            self.sockets.flush();
+            return AT_ONCE;
+        }
         if !caught_up {
             return AT_ONCE;
         }
@@ -104,6 +119,7 @@ impl Worker {
             sockets: Sockets::default(),
             streams: Streams::default(),
             timers: Timers::default(),
+            fair_queue: FairQueue::default(),
             deliveries: Deliveries::default(),
             wall: WallClock::new(),
             maintenance: Interval::new(MAINTAIN_EVERY),
@@ -171,19 +187,28 @@ impl Worker {
     fn read(&mut self, socket: usize) -> bool {
         for _ in 0..BATCHES {
             let overloaded = self.sockets.recv(socket, &mut self.inbox);
-            let now = Time::from_nanos(self.inbox.read_at());
-            for datagram in self.inbox.iter() {
-                let waited = now - Time::from_nanos(datagram.arrived);
-                if overloaded && waited > PATIENCE && datagram.bytes.len() >= SHORTEST_SHED {
-                    self.sockets.counts.overflowed += 1;
+            let read_at = Time::from_nanos(self.inbox.read_at());
+            let (counts, mut clock) = (&mut self.sockets.counts, read_at);
+            for Datagram { bytes, from, arrived, .. } in self.inbox.iter() {
+                let waited = read_at - Time::from_nanos(arrived);
+                if overloaded && waited > PATIENCE && bytes.len() >= SHORTEST_SHED {
+                    counts.overflowed += 1;
                     continue;
                 }
-                let outcome = addressee(datagram.bytes).and_then(|key| {
-                    let stream = self.streams.find(key).ok_or(DropReason::UnknownStream)?;
-                    stream.handle(now, datagram.from, datagram.bytes)
+                counts.received += 1;
+                let outcome = addressee(bytes).and_then(|key| {
+                    let slot = *self.streams.by_key.get(&key).ok_or(DropReason::UnknownStream)?;
+                    if self.fair_queue.is_deferred(slot) {
+                        counts.overflowed += self.fair_queue.push(slot, socket, from, bytes);
+                        clock = now();
+                        return Ok(());
+                    }
+                    let outcome = self.streams.list(slot).handle(read_at, from, bytes);
+                    let began = std::mem::replace(&mut clock, now());
+                    self.fair_queue.charge(slot, clock - began);
+                    outcome
                 });
-                self.sockets.counts.received += 1;
-                self.sockets.counts.note_outcome(outcome);
+                counts.note_outcome(outcome);
             }
             if self.inbox.is_drained() {
                 return true;
@@ -201,29 +226,78 @@ impl Worker {
         }
     }
 
-    fn serve(&mut self, slot: usize) {
+    /// Returns whether the stream has finished its work.
+    fn serve(&mut self, slot: usize) -> bool {
         let stream = &mut self.streams.slots[slot];
         let next = stream.serve(&mut self.sockets, &mut self.deliveries);
-        // Only `serve_listed` may remove a stream, since the list may name it.
+        // A closed stream is removed when its timer fires, since the list may still name it.
         self.timers.set(slot, Some(if stream.is_closed() { Time::default() } else { next }));
+        next > now() + UNFINISHED_WITHIN
+    }
+
+    /// Serves a stream within its slice of this turn. A deferred stream is only marked.
+    fn serve_fairly(&mut self, slot: usize) {
+        if self.fair_queue.is_deferred(slot) {
+            self.streams.slots[slot].needs_serving = true;
+            return;
+        }
+        let began = now();
+        if !self.serve(slot) {
+            self.fair_queue.defer(slot);
+        }
+        self.fair_queue.charge(slot, now() - began);
     }
 
     fn serve_listed(&mut self) {
         let mut list = std::mem::take(&mut self.streams.list);
         for slot in list.drain(..) {
             self.streams.slots[slot].listed = false;
-            self.serve(slot);
-            if self.streams.slots[slot].is_closed() {
-                self.remove(slot);
-            }
+            self.serve_fairly(slot);
         }
         self.streams.list = list;
+    }
+
+    /// Serves the streams whose timers are due, earliest first. Returns false if `limit` has passed
+    /// before all were served.
+    fn serve_timers(&mut self, limit: TimeDelta) -> bool {
+        let began = now();
+        while let Some(slot) = self.timers.pop_due(began) {
+            if self.streams.slots[slot].is_closed() {
+                self.remove(slot);
+            } else {
+                self.serve_fairly(slot);
+            }
+            if now() - began > limit {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Gives a deferred stream one slice. If its datagrams use all of it, the next slice starts by
+    /// serving the stream, so that neither kind of work can starve the other.
+    fn serve_deferred(&mut self, slot: usize) {
+        let (stream, until) = (&mut self.streams.slots[slot], now() + SLICE);
+        if !stream.needs_serving {
+            while let Some((from, datagram)) = self.fair_queue.pop(slot) {
+                self.sockets.counts.note_outcome(stream.handle(now(), from, &datagram));
+                if now() >= until {
+                    stream.needs_serving = true;
+                    return;
+                }
+            }
+        }
+        stream.needs_serving = false;
+        if self.serve(slot) && now() < until {
+            self.fair_queue.remove_if_empty(slot);
+        }
     }
 
     fn remove(&mut self, slot: usize) {
         let stream = self.streams.slots.remove(slot);
         self.streams.by_key.remove(&stream.key);
         self.timers.set(slot, None);
+        self.fair_queue.remove(slot);
         self.sockets.release(&stream.sockets);
         if let Some(source) = stream.source() {
             // The application's handle may keep the descriptor open.

@@ -1,0 +1,168 @@
+//! Fair queueing of a worker's time, so that a costly stream delays the others by one slice at most.
+//!
+//! A stream is handled as its datagrams are read, until it has used one [`SLICE`] of the turn. It is
+//! then *deferred*: its datagrams are queued here. Each turn ends by giving one slice to one deferred
+//! stream, in round-robin order, after everything else has been sent. This is the rule of FQ-CoDel
+//! for new and old flows (RFC 8290, section 4.2), applied to CPU time.
+//!
+//! Deferral delays a stream but drops nothing until a queue is full. So it is safe to measure the
+//! time with a clock, although the thread may be preempted.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+
+use hawser_proto::TimeDelta;
+use rustc_hash::FxHashMap;
+
+/// The time that one stream may use in one turn. A video frame of 100 datagrams fits in it.
+pub const SLICE: TimeDelta = TimeDelta::from_micros(150);
+/// The most bytes that wait for one stream from one socket: as many as the socket holds.
+const QUEUE_BYTES: usize = 4 << 20;
+/// The memory that a queued datagram takes beside its bytes.
+const DATAGRAM_OVERHEAD: usize = 96;
+
+/// `K` identifies a stream, and `L` is what the worker keeps with each datagram.
+pub struct FairQueue<K, L> {
+    /// The time that each stream has used in this turn.
+    used: FxHashMap<K, TimeDelta>,
+    /// Each deferred stream's queues. There is one for each socket, so that a flood on one path
+    /// cannot push out the datagrams of another.
+    deferred: FxHashMap<K, VecDeque<Queue<L>>>,
+    /// The deferred streams, in the order of their next slices.
+    order: VecDeque<K>,
+}
+
+/// It is never empty.
+struct Queue<L> {
+    socket: usize,
+    datagrams: VecDeque<(L, Box<[u8]>)>,
+    bytes: usize,
+}
+
+impl<K, L> Default for FairQueue<K, L> {
+    fn default() -> Self {
+        Self { used: FxHashMap::default(), deferred: FxHashMap::default(), order: VecDeque::new() }
+    }
+}
+
+impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
+    /// Gives every stream that is not deferred a new slice.
+    pub fn begin_turn(&mut self) {
+        self.used.clear();
+    }
+
+    /// Counts time that a stream has used, and defers the stream if that ends its slice.
+    pub fn charge(&mut self, stream: K, time: TimeDelta) {
+        let used = self.used.entry(stream).or_default();
+        *used = *used + time;
+        if *used >= SLICE {
+            self.defer(stream);
+        }
+    }
+
+    /// Defers a stream, unless it is deferred already.
+    pub fn defer(&mut self, stream: K) {
+        self.deferred.entry(stream).or_insert_with(|| {
+            self.order.push_back(stream);
+            VecDeque::new()
+        });
+    }
+
+    /// Whether this stream's work must wait for [`next_stream`](Self::next_stream).
+    pub fn is_deferred(&self, stream: K) -> bool {
+        self.deferred.contains_key(&stream)
+    }
+
+    /// Queues a datagram, and defers its stream. Returns how many old ones were dropped for it.
+    pub fn push(&mut self, stream: K, socket: usize, label: L, datagram: &[u8]) -> u64 {
+        self.defer(stream);
+        let queues = self.deferred.entry(stream).or_default();
+        let index = queues.iter().position(|queue| queue.socket == socket).unwrap_or_else(|| {
+            queues.push_back(Queue { socket, datagrams: VecDeque::new(), bytes: 0 });
+            queues.len() - 1
+        });
+        let queue = &mut queues[index];
+        queue.datagrams.push_back((label, datagram.into()));
+        queue.bytes += DATAGRAM_OVERHEAD + datagram.len();
+        let mut dropped = 0;
+        while queue.bytes > QUEUE_BYTES {
+            queue.pop();
+            dropped += 1;
+        }
+        dropped
+    }
+
+    /// The deferred stream that gets this turn's slice.
+    pub fn next_stream(&mut self) -> Option<K> {
+        let stream = self.order.pop_front()?;
+        self.order.push_back(stream);
+        Some(stream)
+    }
+
+    /// Takes a stream's next datagram, from each of its sockets in turn.
+    pub fn pop(&mut self, stream: K) -> Option<(L, Box<[u8]>)> {
+        let queues = self.deferred.get_mut(&stream)?;
+        let mut queue = queues.pop_front()?;
+        let datagram = queue.pop();
+        if !queue.datagrams.is_empty() {
+            queues.push_back(queue);
+        }
+        datagram
+    }
+
+    /// Ends a stream's deferral, unless it has datagrams queued.
+    pub fn remove_if_empty(&mut self, stream: K) {
+        if self.deferred.get(&stream).is_some_and(VecDeque::is_empty) {
+            self.remove(stream);
+        }
+    }
+
+    /// Ends a stream's deferral, and drops any datagrams that it has queued.
+    pub fn remove(&mut self, stream: K) {
+        if self.deferred.remove(&stream).is_some() {
+            self.order.retain(|&other| other != stream);
+        }
+    }
+}
+
+impl<L> Queue<L> {
+    fn pop(&mut self) -> Option<(L, Box<[u8]>)> {
+        let (label, datagram) = self.datagrams.pop_front()?;
+        self.bytes -= DATAGRAM_OVERHEAD + datagram.len();
+        Some((label, datagram))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_stream_that_uses_a_whole_slice_in_one_turn_is_deferred() {
+        let mut fair = FairQueue::<char, ()>::default();
+        for _ in 0..10 {
+            fair.begin_turn();
+            fair.charge('a', SLICE / 2);
+        }
+        for stream in ['b', 'c', 'b', 'c', 'b'] {
+            fair.charge(stream, SLICE / 2);
+        }
+        assert!(!fair.is_deferred('a'));
+        assert_eq!([(); 4].map(|()| fair.next_stream().unwrap()), ['b', 'c', 'b', 'c']);
+        fair.remove('b');
+        assert_eq!([(); 2].map(|()| fair.next_stream().unwrap()), ['c', 'c']);
+    }
+
+    #[test]
+    fn a_flood_on_one_socket_drops_only_its_own_oldest_datagrams() {
+        let mut fair = FairQueue::default();
+        assert_eq!(fair.push('a', 1, 0, b"quiet"), 0);
+        let dropped: u64 = (0..10_000).map(|number| fair.push('a', 2, number, &[0; 1_000])).sum();
+        assert_eq!(fair.push('a', 1, 1, b"quiet"), 0);
+
+        let popped = Vec::from_iter(std::iter::from_fn(|| fair.pop('a')).map(|(label, _)| label));
+        assert_eq!(popped[..4], [0, dropped, 1, dropped + 1]);
+        assert_eq!(popped.len() as u64 + dropped, 10_002);
+        assert!(popped.len() * 1_000 < QUEUE_BYTES);
+    }
+}
