@@ -51,23 +51,5 @@ impl WorkBudget {
     pub fn charge(&mut self, now: Time, work: Work) {
         let time_to_earn = TimeDelta::from_nanos((work.0 as f64 * self.nanos_per_unit) as u64);
         self.full_at = self.full_at.max(now) + time_to_earn;
-        if std::env::var_os("ISO_DEBUG").is_some() {
-            // DEBUG
-            use std::sync::atomic::{AtomicU64, Ordering::Relaxed}; // DEBUG
-            static PEAK: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3]; // DEBUG
-            let kind = match self.depth.as_micros() {
-                0..50_000 => 0,
-                50_000..200_000 => 1,
-                _ => 2,
-            }; // DEBUG
-            let used = (self.full_at - now).as_nanos() * 100 / self.depth.as_nanos(); // DEBUG
-            if PEAK[kind].fetch_max(used, Relaxed) < used {
-                eprintln!(
-                    "PEAK {kind} {used}% share {:.2} work {}",
-                    1.0 / self.nanos_per_unit,
-                    work.0
-                );
-            } // DEBUG
-        } // DEBUG
     }
 }

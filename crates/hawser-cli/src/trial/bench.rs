@@ -2,10 +2,11 @@
 
 use std::env;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::builder::RangedU64ValueParser as Within;
-use hawser_lab::bench::{codec, relay};
+use clap::builder::{PossibleValuesParser, RangedU64ValueParser as Within};
+use hawser_lab::bench::{codec, neighbours, relay};
 use indicatif::ProgressBar;
 
 use super::print;
@@ -21,6 +22,7 @@ pub struct Args {
 enum Part {
     Relay(Relay),
     Codec(Codec),
+    Neighbours(Neighbours),
     #[command(hide = true)]
     Load,
 }
@@ -76,6 +78,29 @@ struct Codec {
     json: bool,
 }
 
+/// Time an honest stream beside a hostile crane, or beside dead cranes, on the same thread
+///
+/// The bar is 99.9% on time and at most 1 ms more at p99. The dead cranes need `ip`, and root or
+/// `unshare -r`. The exit code is zero unless a message is wrong.
+#[derive(clap::Args)]
+struct Neighbours {
+    /// The cases to run [default: all]
+    #[arg(value_name = "CASE", value_parser = PossibleValuesParser::new(neighbours::Case::all().map(|(_, name)| name)))]
+    cases: Vec<String>,
+    /// How long each attack lasts
+    #[arg(long, value_name = "N", default_value = "6", value_parser = positive)]
+    seconds: f64,
+    /// How many cranes die
+    #[arg(long, value_name = "N", default_value = "1000", value_parser = Within::<u16>::from(1..=8_000))]
+    dead: u16,
+    /// Test another build of `hawser`, with the same wire format
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
 pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
     match part {
         Part::Relay(Relay {
@@ -107,6 +132,19 @@ pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
             let report = codec::run(&streams, &window, || progress.inc(1));
             progress.finish_and_clear();
             print(json, &report, true)
+        }
+        Part::Neighbours(Neighbours { cases, seconds, dead, program, json }) => {
+            let program = program.map_or_else(env::current_exe, Ok)?;
+            let options = neighbours::Options { program, seconds, dead };
+            let wanted = |name| cases.is_empty() || cases.iter().any(|case| case == name);
+            let cases = Vec::from_iter(neighbours::Case::all().filter(|&(_, name)| wanted(name)));
+            let progress = ProgressBar::new(cases.len() as u64);
+            let outcomes = progress.wrap_iter(cases.into_iter());
+            let cases =
+                outcomes.map(|case| neighbours::run(case, &options)).collect::<Result<_, _>>()?;
+            progress.finish_and_clear();
+            let report = neighbours::Report { cases };
+            print(json, &report, report.is_safe())
         }
         Part::Load => relay::serve_load().map(|()| ExitCode::SUCCESS),
     }

@@ -297,7 +297,6 @@ impl Decoder {
         let added = if self.afford(cancelling.map(Row::addition_work).sum()) {
             self.cancel_pivots(&original, equation.payload(), origins)
         } else {
-            eprintln!("HIT costly"); // DEBUG
             Added::TooCostly
         };
         self.spare.coefficients.give(original.bytes);
@@ -393,7 +392,6 @@ impl Decoder {
                 for row in self.rows.extract_if(index.., |row| needs(row)) {
                     self.spare.recycle(row);
                     self.dropped_rows += 1;
-                    eprintln!("HIT row"); // DEBUG
                 }
                 return;
             }
@@ -407,7 +405,6 @@ impl Decoder {
     fn drop_row(&mut self, row: Row) {
         self.spare.recycle(row);
         self.dropped_rows += 1;
-        eprintln!("HIT row"); // DEBUG
     }
 
     fn discard_where(&mut self, unwanted: impl Fn(&Row) -> bool) {

@@ -242,7 +242,6 @@ impl Recoder {
             self.meter.add([equation.runs_work(); 3].into_iter().sum());
             self.meter.add(Work::steps(TRIAL_STEPS) + Work::terms(1, held.width.into()));
             if self.meter.is_exhausted() {
-                eprintln!("HIT recoder"); // DEBUG
                 break;
             }
             if !equation.runs().all(|run| seeded.contains_all(run))

@@ -11,15 +11,32 @@ use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
 use crate::handshake::{agree, noise};
 use crate::hop::FirstHop;
 use crate::protection::{PacketProtection, symbol_keys};
-use crate::wire::control::{Heartbeat, Report};
+use crate::replay::LossCounters;
+use crate::wire::control::{Echo, Heartbeat, HighWaterMark, PathReport, Report};
 use crate::wire::handshake::{Initiation, Offer, Response};
 use crate::wire::hop::{
     CookieReply, HopPacket, HopReport, Initial, InitialWithCookie, RelayStatus,
 };
-use crate::wire::packet::{ControlPacket, DataPacket};
+use crate::wire::packet::{ControlPacket, DataPacket, EpochTag};
 use crate::wire::symbol::{Piece, Sealed};
-use crate::wire::{Header, Kind, Reader};
-use crate::{MAX_PATHS, Outbox, PoolSecret, Role, StreamConfig, Time, Token};
+use crate::wire::{FIRST_NUMBER, Header, Kind, Reader};
+use crate::{
+    Epoch, MAX_PATHS, Outbox, PoolSecret, Role, Seq, StreamConfig, Time, TimeDelta, Token,
+};
+
+/// The numbers of the packet types, for [`HopPayload::kind`].
+#[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
+pub mod kind {
+    use crate::wire::Kind;
+
+    pub const INITIAL: u8 = Kind::Initial as u8;
+    pub const INITIATION: u8 = Kind::Initiation as u8;
+    pub const RESPONSE: u8 = Kind::Response as u8;
+    pub const CONTROL: u8 = Kind::Control as u8;
+    pub const SOURCE: u8 = Kind::Source as u8;
+    pub const REPAIR: u8 = Kind::Repair as u8;
+    pub const RECODED: u8 = Kind::Recoded as u8;
+}
 
 /// The content of one hop packet.
 #[derive(Clone, Debug)]
@@ -36,13 +53,20 @@ pub struct HopPayload {
 pub struct TestHops {
     config: StreamConfig,
     hops: Vec<FirstHop>,
+    /// The horizon and the recoding ratio for the hop reports.
+    recoding: (TimeDelta, u8),
 }
 
 impl TestHops {
     /// Creates the hops of an end with this configuration.
     pub fn new(config: &StreamConfig, role: Role, entropy: [u8; 32]) -> Self {
         let hops = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
-        Self { config: config.clone(), hops }
+        Self { config: config.clone(), hops, recoding: (config.deadline, 0) }
+    }
+
+    /// Asks the relays to buffer packets for `horizon`, and to recode at this ratio.
+    pub fn ask_for_recoding(&mut self, horizon: TimeDelta, ratio: u8) {
+        self.recoding = (horizon, ratio);
     }
 
     /// Returns the payload of an authentic datagram, unless the hop layer consumes it.
@@ -54,7 +78,16 @@ impl TestHops {
     /// Sends the hop layer's own packets.
     pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
         for (hop, path) in self.hops.iter_mut().zip(&self.config.paths) {
-            hop.poll(now, true, HopReport::new(&self.config, path, true), outbox);
+            let mut report = HopReport::new(&self.config, path, true);
+            (report.horizon, report.recoding_ratio) = self.recoding;
+            hop.poll(now, true, report, outbox);
+        }
+    }
+
+    /// Sends any datagram to a path's next hop, outside its session.
+    pub fn send_raw(&self, path: usize, datagram: &[u8], outbox: &mut Outbox) {
+        if let Some(to) = self.hops[path].next_hop() {
+            outbox.push(path, to, |out| out.extend(datagram));
         }
     }
 
@@ -95,6 +128,52 @@ impl TestPeer {
     /// The last epoch agreed, or zero.
     pub fn epoch(&self) -> u64 {
         self.epoch
+    }
+
+    /// The tag that the packets of that epoch start with.
+    pub fn epoch_tag(&self) -> [u8; 2] {
+        EpochTag::of(Epoch(self.epoch)).0
+    }
+
+    /// The offer that an honest end with this configuration makes.
+    pub fn offer(&self) -> Vec<u8> {
+        Offer::of(&self.config).bytes()
+    }
+
+    /// The content of a heartbeat that asks for a report every millisecond. With `clock_sample`, it
+    /// says that both ends have the same clock.
+    pub fn heartbeat(&self, now: Time, symbol: u64, seq: Seq, clock_sample: bool) -> Vec<u8> {
+        let heartbeat = Heartbeat {
+            mark: HighWaterMark { at: now, symbol, seq },
+            closing: false,
+            report_every: TimeDelta::from_millis(1),
+            echo: clock_sample.then_some(Echo { path: 0, left: now, arrived: now }),
+            wall: None,
+            earlier: None,
+        };
+        let mut content = Vec::new();
+        heartbeat.write(&mut content);
+        content
+    }
+
+    /// The content of a report that every path has lost `bursts` bursts of 100 packets, a fifth of
+    /// all.
+    pub fn lossy_report(&self, now: Time, bursts: u64) -> Vec<u8> {
+        let (arrived, missing, squares) = (400 * bursts, 100 * bursts, 10_000 * bursts);
+        let next = FIRST_NUMBER + arrived + missing;
+        let counters = LossCounters { next, arrived, missing, bursts, squares };
+        let paths = [PathReport { counters, ..PathReport::default() }; MAX_PATHS];
+        let mut content = Vec::new();
+        Report { at: now, paths }.write(self.config.paths.len(), &mut content);
+        content
+    }
+
+    /// A response that passes the outer MAC, and fails only after the key exchange.
+    pub fn false_response(&mut self, initiation: &[u8]) -> Option<Vec<u8>> {
+        let mut response = self.response(initiation, &self.offer())?;
+        response.truncate(response.len() - TAG_LEN);
+        *response.last_mut()? ^= 1;
+        Some(self.sign("welcome", &response))
     }
 
     /// A handshake initiation with any bytes as its offer.

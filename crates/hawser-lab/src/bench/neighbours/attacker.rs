@@ -1,0 +1,173 @@
+//! A hostile crane, without I/O, so that benchmarks and tests in virtual time play the same one.
+
+use std::net::SocketAddr;
+
+use hawser_proto::testing::{FIRST_NUMBER, HopPayload, TestHops, TestPeer, kind};
+use hawser_proto::{Outbox, Role, Seq, StreamConfig, Time, TimeDelta, addressee};
+
+use super::attack::{Attack, Packet, Script, Target};
+
+/// How often it sends heartbeats and the hop layer's packets, as an honest end does.
+const TICK: TimeDelta = TimeDelta::from_millis(20);
+/// Each path gets this much of its rate in one burst. It is the most that a relay forwards at once.
+const BURST: TimeDelta = TimeDelta::from_millis(10);
+/// The receiving end behind a relay ignores one datagram in this many, so that the relay recodes.
+const LOSE_ONE_IN: u64 = 100;
+pub(super) const IP_AND_UDP_HEADERS: usize = 28;
+
+/// Holds one stream's keys, and keeps to that stream's rates.
+pub struct Attacker {
+    attack: Attack,
+    config: StreamConfig,
+    hops: TestHops,
+    /// Against a relay: the stream's receiving end.
+    far_hops: Option<TestHops>,
+    peer: TestPeer,
+    script: Script,
+    handshake: Handshake,
+    generation: u32,
+    tick_at: Time,
+    burst_at: Time,
+    bursts: usize,
+    received: u64,
+}
+
+enum Handshake {
+    Due,
+    Sent(Vec<u8>),
+    Done,
+}
+
+impl Attacker {
+    /// `config` is the attacker's own end. Against a relay that is the sending end, and `far_end`
+    /// is the receiving one.
+    pub fn new(attack: Attack, config: &StreamConfig, far_end: Option<&StreamConfig>) -> Self {
+        let role = if attack.target() == Target::Sender { Role::Receiver } else { Role::Sender };
+        let mut hops = TestHops::new(config, role, [1; 32]);
+        hops.ask_for_recoding(TimeDelta::from_secs(60), u8::MAX);
+        let needs_epoch = attack.target() != Target::Relay && attack != Attack::Handshakes;
+        Self {
+            attack,
+            config: config.clone(),
+            hops,
+            far_hops: far_end.map(|config| TestHops::new(config, Role::Receiver, [2; 32])),
+            peer: TestPeer::new(config, role),
+            script: Script::new(attack),
+            handshake: if needs_epoch { Handshake::Due } else { Handshake::Done },
+            generation: 0,
+            tick_at: Time::default(),
+            burst_at: Time::default(),
+            bursts: 0,
+            received: 0,
+        }
+    }
+
+    /// Takes a datagram from the target.
+    pub fn handle(&mut self, now: Time, from: SocketAddr, datagram: &[u8], outbox: &mut Outbox) {
+        if let (Some(far_hops), Ok((_, Role::Receiver))) = (&mut self.far_hops, addressee(datagram))
+        {
+            self.received += 1;
+            if !self.received.is_multiple_of(LOSE_ONE_IN) {
+                far_hops.receive(now, from, datagram);
+            }
+            return;
+        }
+        let Some(HopPayload { kind, path, body }) = self.hops.receive(now, from, datagram) else {
+            return;
+        };
+        if kind == kind::RESPONSE && self.peer.accept(&body).is_some() {
+            self.handshake = Handshake::Done;
+            self.send_heartbeats(now, outbox);
+        } else if kind == kind::INITIATION && body != self.script.captured {
+            if self.attack != Attack::FalseResponses {
+                let response = self.peer.response(&body, &self.peer.offer()).unwrap_or_default();
+                self.hops.send(&HopPayload { kind: kind::RESPONSE, path, body: response }, outbox);
+            }
+            (self.script.captured, self.handshake) = (body, Handshake::Done);
+            self.script.packets.clear();
+        }
+    }
+
+    /// Writes what is due, and returns when to call it again.
+    pub fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
+        if now >= self.tick_at {
+            self.tick_at = now + TICK;
+            self.tick(now, outbox);
+        }
+        if now >= self.burst_at {
+            // It catches up after a late wake-up, but by no more than one burst on each path.
+            self.burst_at = self.burst_at.max(now - BURST) + BURST / self.config.paths.len() as u64;
+            self.send_burst(now, outbox);
+        }
+        self.tick_at.min(self.burst_at)
+    }
+
+    fn tick(&mut self, now: Time, outbox: &mut Outbox) {
+        let first = outbox.transmits().len();
+        self.hops.poll(now, outbox);
+        if self.attack == Attack::Initials && self.script.captured.is_empty() {
+            self.script.captured = outbox.iter().nth(first).map_or(Vec::new(), |it| it.1.to_vec());
+        }
+        self.far_hops.iter_mut().for_each(|hops| hops.poll(now, outbox));
+        if self.attack.target() != Target::Receiver {
+            return;
+        }
+        if let Handshake::Due = self.handshake {
+            self.generation += 1;
+            let initiation = self.peer.initiation(self.generation, 0, &self.peer.offer());
+            self.handshake = Handshake::Sent(initiation);
+        }
+        match &self.handshake {
+            Handshake::Sent(body) => {
+                let initiation = HopPayload { kind: kind::INITIATION, path: 0, body: body.clone() };
+                self.hops.send(&initiation, outbox);
+            }
+            _ => self.send_heartbeats(now, outbox),
+        }
+    }
+
+    fn send_heartbeats(&mut self, now: Time, outbox: &mut Outbox) {
+        let sample = self.attack.gives_clock_samples();
+        for path in 0..self.config.paths.len() {
+            let content = self.peer.heartbeat(now, FIRST_NUMBER, Seq(0), sample);
+            self.send(path, Packet { kind: kind::CONTROL, content }, outbox);
+        }
+    }
+
+    /// The paths take turns, so that the packets arrive in the order of the script.
+    fn send_burst(&mut self, now: Time, outbox: &mut Outbox) {
+        let paths = self.config.paths.len();
+        let path = self.bursts % paths;
+        self.bursts += 1;
+        let allowed = (self.config.paths[path].rate.0 as f64 / 8.0 * BURST.as_secs_f64()) as usize;
+        let mut sent = 0;
+        while sent < allowed && matches!(self.handshake, Handshake::Done) {
+            if self.script.packets.is_empty() {
+                self.script.write_cycle(now, &mut self.peer);
+            }
+            let Some(packet) = self.script.packets.pop_front() else { return };
+            // Recoded packets come by several paths, so that no single one can be blamed.
+            let path =
+                if packet.kind == kind::RECODED { self.script.packets.len() % paths } else { path };
+            let before = outbox.bytes().len();
+            self.send(path, packet, outbox);
+            sent += IP_AND_UDP_HEADERS + outbox.bytes().len() - before;
+            if self.attack == Attack::EpochChurn && self.script.packets.is_empty() {
+                self.handshake = Handshake::Due;
+            }
+        }
+    }
+
+    fn send(&mut self, path: usize, Packet { kind, content }: Packet, outbox: &mut Outbox) {
+        let body = match kind {
+            kind::INITIAL => return self.hops.send_raw(path, &content, outbox),
+            // A relay cannot check the epoch, the packet number or the tag.
+            kind::SOURCE | kind::REPAIR if self.attack.target() == Target::Relay => {
+                [&[0; 4][..], &content, &[0; 8]].concat()
+            }
+            kind::CONTROL | kind::SOURCE | kind::REPAIR => self.peer.body(kind, path, &content),
+            _ => content,
+        };
+        self.hops.send(&HopPayload { kind, path, body }, outbox);
+    }
+}
