@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_codec::{Added, Decoder, Encoder, Equation, MAX_ROWS, MAX_SPAN, Origins, Recoder};
+use hawser_codec::{Added, Decoder, Encoder, Equation, MAX_ROWS, MAX_SPAN, Origins, Recoder, Work};
 
 const LEN: usize = 100;
 
@@ -49,6 +49,57 @@ fn a_window_that_was_wholly_lost_is_solved_oldest_first() {
     let (sent, mut decoder) = (sender(0..512), Decoder::new(0, LEN));
     (0..515).for_each(|seed| _ = add(&mut decoder, &repair(&sent, seed, 0..512)));
     assert_eq!(solve(&mut decoder, &sent), Vec::from_iter(0..512));
+}
+
+#[test]
+fn under_a_call_limit_solving_and_forgetting_take_several_calls_and_lose_nothing() {
+    const LIMIT: Work = Work::from_micros(20);
+    let sent = sender(0..300);
+    let mut decoder = Decoder::new(0, LEN).with_call_limit(LIMIT);
+    let mut calls = 0;
+    let mut end_call = |decoder: &mut Decoder| {
+        assert!(decoder.take_work() <= LIMIT + LIMIT);
+        calls += 1;
+    };
+    (0..200).for_each(|number| _ = decoder.add_source(number, sent.symbol(number)));
+    (0..99).for_each(|seed| _ = add(&mut decoder, &repair(&sent, seed, 0..300)));
+    decoder.take_work();
+    while decoder.window().start < 200 {
+        decoder.forget_before(200);
+        end_call(&mut decoder);
+    }
+    decoder.add_source(299, sent.symbol(299));
+    decoder.take_work();
+    let mut solved = Vec::new();
+    while decoder.may_yield() {
+        solved.extend(solve(&mut decoder, &sent));
+        end_call(&mut decoder);
+    }
+    assert_eq!((solved, decoder.dropped_rows()), (Vec::from_iter(200..299), 0));
+    assert!(calls > 20, "{calls} calls");
+}
+
+#[test]
+fn what_a_call_cannot_afford_is_dropped_and_the_other_rows_stay_true() {
+    let sent = sender(0..2000);
+    let mut decoder = Decoder::new(0, LEN).with_call_limit(Work::from_micros(20));
+    let mut add_pair = |old: u64, new: u64| {
+        let mut bytes = Vec::new();
+        sent.write_repair(1, &[old..old + 1, new..new + 1], &mut bytes);
+        add(&mut decoder, &bytes)
+    };
+    (1500..2000).for_each(|pivot| assert_eq!(add_pair(1499, pivot), Added::Innovative));
+    // This would make all 500 rows wide.
+    assert_eq!(add_pair(0, 1499), Added::Innovative);
+    let dropped = decoder.dropped_rows() as usize;
+    assert!((1..500).contains(&dropped), "{dropped} dropped");
+
+    decoder.add_source(0, sent.symbol(0));
+    let mut solved = 0;
+    while decoder.may_yield() {
+        solved += solve(&mut decoder, &sent).len();
+    }
+    assert!(solved > 0 && solved + decoder.dropped_rows() as usize == 501, "{solved} solved");
 }
 
 #[test]

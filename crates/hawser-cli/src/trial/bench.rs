@@ -93,6 +93,9 @@ struct Neighbours {
     /// How many cranes die
     #[arg(long, value_name = "N", default_value = "1000", value_parser = Within::<u16>::from(1..=8_000))]
     dead: u16,
+    /// The messages a second for each of them. One thread must be able to carry them while they live
+    #[arg(long, value_name = "N", default_value = "1", value_parser = positive)]
+    dead_pps: f64,
     /// Test another build of `hawser`, with the same wire format
     #[arg(long, value_name = "FILE")]
     program: Option<PathBuf>,
@@ -133,9 +136,9 @@ pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
             progress.finish_and_clear();
             print(json, &report, true)
         }
-        Part::Neighbours(Neighbours { cases, seconds, dead, program, json }) => {
+        Part::Neighbours(Neighbours { cases, seconds, dead, dead_pps, program, json }) => {
             let program = program.map_or_else(env::current_exe, Ok)?;
-            let options = neighbours::Options { program, seconds, dead };
+            let options = neighbours::Options { program, seconds, dead, dead_pps };
             let wanted = |name| cases.is_empty() || cases.iter().any(|case| case == name);
             let cases = Vec::from_iter(neighbours::Case::all().filter(|&(_, name)| wanted(name)));
             let progress = ProgressBar::new(cases.len() as u64);

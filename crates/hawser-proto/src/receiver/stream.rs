@@ -34,8 +34,8 @@ const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
 /// before it is dropped.
 const KEPT: u64 = MAX_SPAN * 3 / 4;
 /// The most work in one call to the decoder. Recovering a whole window of 256 symbols of 9,000 bytes
-/// needs three quarters of it.
-const DECODER_CALL_LIMIT: Work = Work::from_micros(400);
+/// just fits.
+const DECODER_CALL_LIMIT: Work = Work::from_micros(320);
 
 pub struct RecvStream {
     pub epoch: Epoch,

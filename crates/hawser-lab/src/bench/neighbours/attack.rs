@@ -114,6 +114,18 @@ impl Attack {
         if self == Self::JumboRank { 9_000 } else { 1_400 }
     }
 
+    /// How often it sends a burst on each path, and how much of the path's time each burst fills.
+    pub(super) fn bursts(self) -> (TimeDelta, TimeDelta) {
+        match self {
+            // A relay recodes only while the next hop has room, so more than this costs it less.
+            Self::ScatteredRepairs | Self::ScatteredOnEightPaths => {
+                (TimeDelta::from_millis(3), TimeDelta::from_millis(1))
+            }
+            // The longest burst that a relay forwards.
+            _ => (TimeDelta::from_millis(10), TimeDelta::from_millis(10)),
+        }
+    }
+
     /// Whether its heartbeats carry clock samples. Without one the receiver delivers nothing, and
     /// so never gives up a missing symbol.
     pub(super) fn gives_clock_samples(self) -> bool {

@@ -9,8 +9,6 @@ use super::attack::{Attack, Packet, Script, Target};
 
 /// How often it sends heartbeats and the hop layer's packets, as an honest end does.
 const TICK: TimeDelta = TimeDelta::from_millis(20);
-/// Each path gets this much of its rate in one burst. It is the most that a relay forwards at once.
-const BURST: TimeDelta = TimeDelta::from_millis(10);
 /// The receiving end behind a relay ignores one datagram in this many, so that the relay recodes.
 const LOSE_ONE_IN: u64 = 100;
 pub(super) const IP_AND_UDP_HEADERS: usize = 28;
@@ -96,8 +94,9 @@ impl Attacker {
         }
         if now >= self.burst_at {
             // It catches up after a late wake-up, but by no more than one burst on each path.
-            self.burst_at = self.burst_at.max(now - BURST) + BURST / self.config.paths.len() as u64;
-            self.send_burst(now, outbox);
+            let (every, length) = self.attack.bursts();
+            self.burst_at = self.burst_at.max(now - every) + every / self.config.paths.len() as u64;
+            self.send_burst(now, length, outbox);
         }
         self.tick_at.min(self.burst_at)
     }
@@ -135,11 +134,11 @@ impl Attacker {
     }
 
     /// The paths take turns, so that the packets arrive in the order of the script.
-    fn send_burst(&mut self, now: Time, outbox: &mut Outbox) {
+    fn send_burst(&mut self, now: Time, length: TimeDelta, outbox: &mut Outbox) {
         let paths = self.config.paths.len();
         let path = self.bursts % paths;
         self.bursts += 1;
-        let allowed = (self.config.paths[path].rate.0 as f64 / 8.0 * BURST.as_secs_f64()) as usize;
+        let allowed = (self.config.paths[path].rate.0 as f64 / 8.0 * length.as_secs_f64()) as usize;
         let mut sent = 0;
         while sent < allowed && matches!(self.handshake, Handshake::Done) {
             if self.script.packets.is_empty() {

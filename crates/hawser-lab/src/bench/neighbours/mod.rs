@@ -34,8 +34,7 @@ use crate::lab::process::Process;
 const HONEST: u16 = 1;
 const OTHER: u16 = 2;
 const MTU: u16 = 1_400;
-/// The interval between the messages for each dead crane, and for a crane that attacks a sender.
-const DEAD_CRANE_INTERVAL: Nanos = 50 * MILLI;
+/// The interval between the messages for a crane that attacks a sender.
 const ATTACKER_INTERVAL: Nanos = MILLI / 2;
 /// The time that the dead cranes get to connect, before anything is measured.
 const SETTLE: Nanos = 3 * SECOND;
@@ -57,6 +56,8 @@ pub struct Options {
     pub seconds: f64,
     /// How many cranes die.
     pub dead: u16,
+    /// The messages a second that each of them is sent, alive and dead.
+    pub dead_pps: f64,
 }
 
 impl Case {
@@ -133,7 +134,7 @@ fn beside_dead_cranes(name: &'static str, target: Target, options: &Options) -> 
         let kill = |_: &AtomicBool| Ok(cranes.kill());
         Ok(in_background(kill, || run.measure(name, before, options))?.0)
     };
-    Ok(in_background(|stop| feed(&fed, DEAD_CRANE_INTERVAL, stop), measure)?.0)
+    Ok(in_background(|stop| feed(&fed, time::seconds(1.0 / options.dead_pps), stop), measure)?.0)
 }
 
 /// The crane's end of a stream, and the other end. At a relay, the crane is the sender.
