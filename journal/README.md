@@ -14,6 +14,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [layers-and-keys](layers-and-keys.md) | Three tags on a datagram, and nothing on disk but configuration. |
 | [lying-relays](lying-relays.md) | Keep the sender's repairs in reserve, and shut out only a relay that is proved to lie. |
 | [outsiders](outsiders.md) | What floods, replays, rivals and bad clocks can do, and what broke. |
+| [isolation](isolation.md) | A work budget and a time slice for each stream, and a new send buffer when dead cranes fill one. |
 | [swarm](swarm.md) | Random scenarios: what they found, the planted bugs, and endurance. |
 | [fuzzing](fuzzing.md) | Fuzz with real keys, so as to reach past authentication. |
 | [independent-check](independent-check.md) | The promises, checked from the outside by someone else. |

@@ -247,3 +247,38 @@ impl AsFd for Socket {
         self.inner.as_fd()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use hawser_testkit::{TIMEOUT, eventually, reserve_address};
+
+    use super::*;
+    use crate::Inbox;
+
+    #[test]
+    fn after_a_new_send_buffer_a_socket_sends_and_receives_at_the_same_address() {
+        let options = Options { many_peers: true, ..Options::default() };
+        for count in [1, 3] {
+            let mut group = Socket::bind_group(reserve_address(), &options, count, 0).unwrap();
+            let (address, mut inbox) = (group[0].local_addr(), Inbox::new().unwrap());
+            // Each peer has its own port, so the kernel's hash would spread them over all sockets.
+            for key in 0..50u32 {
+                let socket = &mut group[key as usize % count];
+                let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+                peer.set_read_timeout(Some(TIMEOUT)).unwrap();
+                assert!(socket.renew_send_buffer());
+                socket.send([(peer.local_addr().unwrap(), &b"hello"[..])]);
+                assert_eq!(peer.recv_from(&mut [0; 9]).unwrap(), (5, address));
+
+                peer.send_to(&key.to_be_bytes(), address).unwrap();
+                eventually("the answer arrives", || {
+                    socket.recv(&mut inbox).unwrap();
+                    inbox.iter().any(|datagram| datagram.bytes == key.to_be_bytes())
+                });
+            }
+            assert!(Socket::bind(address, &options).is_err());
+        }
+    }
+}

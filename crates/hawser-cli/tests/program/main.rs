@@ -8,6 +8,7 @@ mod lab;
 mod links;
 mod log;
 mod mistakes;
+mod neighbours;
 mod operations;
 mod package;
 mod page;

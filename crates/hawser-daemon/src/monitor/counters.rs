@@ -111,6 +111,9 @@ counters! {
     /// Messages that were sent to a gateway address at which nothing listens.
     unreachable as "handover_failures_total" ["reason" = "unreachable"]
         { Receiver: handover.unreachable }
+
+    /// Packets and equations that were dropped because they would take too much of the thread.
+    over_budget as "over_budget_total" { Receiver: stats.over_budget }
 }
 
 counters! {
@@ -149,6 +152,8 @@ counters! {
     bytes as "relay_bytes_total" { Relay: relay.protocol.bytes }
     /// Batches that were forwarded without recoding, because the relay was behind.
     shed_batches as "relay_shed_batches_total" { Relay: relay.shed_batches }
+    /// Packets that were forwarded without recoding, because their stream was over its work budget.
+    over_budget as "relay_over_budget_total" { Relay: relay.protocol.over_budget }
 }
 
 impl From<Role> for Kind {

@@ -1,6 +1,7 @@
 //! The relay service, under streams that are in use.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
 use hawser_proto::Role::{Receiver, Sender};
 use hawser_proto::{Recode, RelayConfig};
@@ -51,6 +52,23 @@ fn a_relay_takes_a_new_configuration_as_it_runs() {
     configure(Recode::All { window: 16 }).unwrap();
     exercise(&mut lines);
     assert!(recoded() > 0);
+}
+
+#[test]
+fn a_relay_that_recodes_everything_delivers_a_slow_stream() {
+    let relay = start_relay(V4, 1);
+    let config = RelayConfig { recode: Recode::All { window: 64 }, ..relay_config() };
+    relay.control().reconfigure(&config).unwrap();
+    let paths = [Path::through(&relay)];
+    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let mut line = Line::new(1, &mut console, &mut crane);
+    // At 20 messages a second, a window of 64 is far longer than the receiver remembers.
+    hawser_testkit::poll_every(Duration::from_millis(50), "messages get through", || {
+        line.send(1);
+        line.read();
+        line.checker.delivered >= 40
+    });
+    assert!(relay.control().snapshot().unwrap().protocol.recoded >= 40);
 }
 
 #[test]

@@ -163,11 +163,10 @@ impl Receiver {
         if tick {
             self.tick_at = now + TICK;
             if let (Some(live), Some(heard)) = (&mut self.live, self.heard) {
+                // Also for a relay that is over its budget, or it could escape the check that way.
                 for path in 0..self.hops.len() {
-                    if self.budgets.admits(now, Kind::Recoded, path) {
-                        live.verify_samples(now, path, &mut self.events);
-                        self.budgets.charge_packet(now, Kind::Recoded, path, live.take_work());
-                    }
+                    live.verify_samples(now, path, &mut self.events);
+                    self.budgets.charge_packet(now, Kind::Recoded, path, live.take_work());
                 }
                 live.tick(now);
                 self.events.watch_link(now, heard);

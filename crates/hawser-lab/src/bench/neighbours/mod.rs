@@ -28,7 +28,7 @@ use self::probe::Probe;
 pub use self::report::{Outcome, Report};
 use self::site::start_endpoint;
 pub use self::site::{Site, Via, resolve};
-use crate::lab::process::Process;
+use crate::process::Process;
 
 /// The stream ids. The dead cranes' start at `OTHER`.
 const HONEST: u16 = 1;
@@ -131,7 +131,10 @@ fn beside_dead_cranes(name: &'static str, target: Target, options: &Options) -> 
         run.probe.measure(SETTLE)?;
         let before = run.probe.measure(time::seconds(options.seconds / 2.0))?;
         link::cut_power()?;
-        let kill = |_: &AtomicBool| Ok(cranes.kill());
+        let kill = |_: &AtomicBool| {
+            cranes.kill();
+            Ok(())
+        };
         Ok(in_background(kill, || run.measure(name, before, options))?.0)
     };
     Ok(in_background(|stop| feed(&fed, time::seconds(1.0 / options.dead_pps), stop), measure)?.0)

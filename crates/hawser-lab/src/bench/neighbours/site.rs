@@ -11,7 +11,7 @@ use hawser::config::{
 };
 use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamConfig, StreamId, TokenClaims};
 
-use crate::lab::process::Process;
+use crate::process::Process;
 
 /// The rate of every path. Three of them are about a crane's fibre, 5G and microwave together.
 const RATE: Rate = Rate(45_000_000);
@@ -72,7 +72,7 @@ impl Site {
                     let claims = TokenClaims { stream, role, rate: RATE, expires: u32::MAX.into() };
                     let address = format!("{}:{RELAY_PORT}", self.home);
                     path.relays = Some(vec![RelayEntry { name: None, address }]);
-                    path.pass = Some(Secret::Inline(self.secret.issue(claims)));
+                    path.token = Some(Secret::Inline(self.secret.issue(claims)));
                     path.bind = Some(local.into());
                 }
                 Via::Connect(crane) => {
