@@ -16,7 +16,7 @@ end-to-end tag, so changing one is the same as dropping it. That leaves a liar t
 
 ## How it is tested
 
-`crates/hawser-proto/tests/adversity/liars`. The liar is an honest `Relay` whose output is rewritten and tagged again with
+`crates/hawser-sim/tests/adversity/liars`. The liar is an honest `Relay` whose output is rewritten and tagged again with
 keys that the test works out from the specification, so the protocol has no hook for it. Every delivery is checked against what
 was sent and when.
 
@@ -56,7 +56,7 @@ Percent missed, from one second after the relay turns; 10 seeds and 200,000 mess
 | dropping for 100 ms in each second | 0.019 | 0.030 | 0.040 |
 | false mixes by turns of 700 ms | 0.021 | 0.046 | 0.070 |
 
-`cargo test -p hawser-proto --test adversity -- --ignored --show-output` makes the table. No lie is more than 0.004 of a
+`cargo test -p hawser-sim --test adversity -- --ignored --show-output` makes the table. No lie is more than 0.004 of a
 percentage point above its cut. The lies that start from a source bite mostly on the fibre, which carries nearly all of them.
 
 ## What broke

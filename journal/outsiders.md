@@ -11,7 +11,7 @@ tag check and no memory, and there is no rate limit on a relay's door for a floo
 
 ## How it is tested
 
-In `crates/hawser-proto/tests/adversity`, the outsider hears each datagram as it leaves, and delivers from any address with no delay. Through a relay, and with either end
+In `crates/hawser-sim/tests/adversity`, the outsider hears each datagram as it leaves, and delivers from any address with no delay. Through a relay, and with either end
 listening, it replays a whole history of restarts and closes, also in the instant after a restart; sends copies ahead of the originals; flips every bit of every kind
 of datagram; and floods from 100,000 addresses while every allocation is counted. None of that moved an epoch, cost a message or kept a byte.
 Passes for another stream, role, rate or pool got no answer, and a stream at over thirty times its rate got its rate while its neighbour missed nothing.

@@ -33,7 +33,7 @@ All in virtual time: the tests at 4c2c2f8, and the scenarios at 2129e7e. The sim
 how long a real one takes to admit thousands of streams together.
 
 **Carrying again.** From the relay's return until it forwards a stream's data, for 16 streams; the range is over outages of 40 ms,
-300 ms, 1.5 s and 6 s, one run each (`tests/adversity/relays.rs` in `hawser-proto`). The aim was half in 200 ms and all in a second.
+300 ms, 1.5 s and 6 s, one run each (`tests/adversity/relays.rs` in `hawser-sim`). The aim was half in 200 ms and all in a second.
 
 | path | restarted: half | all | woken: half | all |
 | --- | --- | --- | --- | --- |

@@ -75,7 +75,7 @@ stopped, so no tail was ever lost; and no run sent enough to fill a socket of 1 
 just before a long silence, and sockets come in three sizes. A demand for one delivery after healing was also too
 weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` and `blaming_alarms`.
 
-The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-proto/tests/adversity` has those.
+The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-sim/tests/adversity` has those.
 
 ## What it missed
 Reading the receiver found a bug that no run had shown. Once a deadline held more than the decoder's 16,384 symbols, making room

@@ -7,8 +7,9 @@
 //! them too. [`transport`] holds what a driver may tell the protocol.
 //!
 //! [`run`] is the driver in virtual time. It puts the hosts into a [`world`]. The [`swarm`] gives
-//! it random scenarios.
+//! it random scenarios, and the [`adversary`] can take over its relays.
 
+pub mod adversary;
 pub mod checker;
 pub mod histogram;
 pub mod link;

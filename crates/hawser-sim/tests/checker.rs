@@ -22,6 +22,8 @@ struct Record {
     epoch: u64,
     /// The index of the epoch's number zero.
     base: u64,
+    /// The sender does learn its numbers.
+    numbers: bool,
 }
 
 impl Record {
@@ -31,8 +33,16 @@ impl Record {
 
     fn of(scenario: &Scenario) -> Self {
         let (checker, payloads) = (Checker::new(scenario, 0), Payloads::new(scenario, 0));
-        let mut record =
-            Self { checker, payloads, now: 0, sent_at: vec![], len: 100, epoch: 0, base: 0 };
+        let mut record = Self {
+            checker,
+            payloads,
+            now: 0,
+            sent_at: vec![],
+            len: 100,
+            epoch: 0,
+            base: 0,
+            numbers: false,
+        };
         record.new_epoch();
         record
     }
@@ -44,7 +54,10 @@ impl Record {
 
     fn send(&mut self, count: usize) -> &mut Self {
         for _ in 0..count {
-            self.checker.sent(self.now * MILLI, self.len);
+            let index = self.checker.sent(self.now * MILLI, self.len);
+            if self.numbers {
+                self.checker.numbered(self.now * MILLI, index, self.epoch, index - self.base);
+            }
             self.sent_at.push(self.now);
         }
         self
@@ -107,6 +120,7 @@ impl Record {
     fn hand_over_to(&mut self, sender: Peer) -> &mut Self {
         self.end_epoch(self.sent_at.len() as u64 - self.base).new_epoch();
         self.checker.got_at(self.now * MILLI, sender, Seen::NewEpoch { epoch: self.epoch });
+        self.numbers = true;
         self
     }
 
@@ -301,7 +315,7 @@ fn short_messages_are_checked_once_their_numbers_are_known() {
 
     let mut record = Record::new();
     record.len = 0;
-    record.send(2).checker.numbered(0, 1, 0);
+    (0..2).for_each(|n| record.send(1).checker.numbered(0, n, 1, n));
     assert_eq!(record.deliver(0..2).commits(&[]).missed, 0);
 }
 
@@ -363,6 +377,25 @@ fn with_rival(generation: u32) -> Record {
     record.incident_at(sender(0, 1), Change::Restart).hand_over_to(sender(0, 1));
     record.wait(1_000).deliver_one().wait(1).incident_at(sender(1, generation), Change::Restart);
     record
+}
+
+#[test]
+fn a_sender_must_number_its_messages_and_epochs_in_turn() {
+    let mut record = with_rival(0);
+    assert!(record.checker.has_seen_every_number());
+    assert!(!record.send(1).checker.has_seen_every_number());
+    record.numbers = false;
+    record.send(1).lose(1..3).commits(&[Offence::Invented]);
+
+    let mut record = with_rival(0);
+    record.checker.numbered(0, 0, 2, 0);
+    record.commits(&[Offence::Invented]);
+
+    for seen in [Seen::NewEpoch { epoch: 3 }, Seen::EpochEnded { epoch: 2, next: 0 }] {
+        let mut record = with_rival(0);
+        record.checker.got_at(0, sender(0, 1), seen);
+        record.commits(&[Offence::FalseEpochEnd]);
+    }
 }
 
 #[test]

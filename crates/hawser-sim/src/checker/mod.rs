@@ -8,6 +8,7 @@ mod availability;
 mod ledger;
 mod outage;
 mod rivals;
+mod sending;
 mod stall;
 mod verdict;
 
@@ -17,6 +18,7 @@ use std::ops::Range;
 use self::ledger::Ledger;
 pub use self::rivals::Peer;
 use self::rivals::Rivals;
+use self::sending::SentEpochs;
 pub use self::verdict::{Example, Offence, Slot, Verdict};
 use crate::histogram::slot;
 use crate::payload::Payloads;
@@ -60,8 +62,7 @@ pub struct Checker {
     /// The live epoch of each receiving host.
     epochs: Vec<Option<Numbering>>,
     past_epochs: VecDeque<u64>,
-    /// The index of number zero in the latest epochs, where the sender said.
-    told: VecDeque<(u64, u64)>,
+    sent_epochs: SentEpochs,
     unreturned: usize,
 }
 
@@ -97,7 +98,7 @@ impl Checker {
             rivals: Rivals::default(),
             epochs: Vec::new(),
             past_epochs: VecDeque::new(),
-            told: VecDeque::new(),
+            sent_epochs: SentEpochs::default(),
             unreturned: 0,
         }
     }
@@ -115,12 +116,18 @@ impl Checker {
         self.ledger.returned(at, std::mem::take(&mut self.unreturned));
     }
 
-    /// The sending application was told which number message `index` got. This is optional, unless
-    /// all messages are too short to carry their index.
-    pub fn numbered(&mut self, index: u64, epoch: u64, seq: u64) {
-        if !self.told.iter().rev().any(|told| told.0 == epoch) {
-            remember(&mut self.told, (epoch, index.wrapping_sub(seq)));
+    /// The sending application was told which number message `index` got. A driver reports this for
+    /// all messages or for none. It must if they are too short to carry their index.
+    pub fn numbered(&mut self, at: Nanos, index: u64, epoch: u64, seq: u64) {
+        if !self.sent_epochs.entry(epoch).number(index, seq) {
+            let detail = format!("the sender gave message {index} number {seq}");
+            self.ledger.charge(at, Offence::Invented, 1, detail);
         }
+    }
+
+    /// The sender has used up `count` numbers for messages that it never read.
+    pub fn skipped(&mut self, epoch: u64, count: u64) {
+        self.sent_epochs.entry(epoch).next += count;
     }
 
     /// The sending application was told at `at` that `count` of its sends had failed.
@@ -158,14 +165,12 @@ impl Checker {
     /// Like [`got`](Self::got), where an end may have rival hosts. The driver must also show the
     /// starts and ends of epochs that the sending applications see.
     pub fn got_at(&mut self, at: Nanos, peer: Peer, seen: Seen<'_>) {
+        if peer.end == End::Sender {
+            self.sender_saw(at, peer, &seen);
+        }
         match seen {
             Seen::NewEpoch { epoch } => self.rivals.began(at, peer, epoch, &mut self.ledger),
-            Seen::EpochEnded { .. } => {
-                if peer.end == End::Sender {
-                    self.sender_left(peer);
-                }
-                self.rivals.ended(at, peer, &mut self.ledger);
-            }
+            Seen::EpochEnded { .. } => self.rivals.ended(at, peer, &mut self.ledger),
             _ => {}
         }
         match seen {
@@ -188,6 +193,21 @@ impl Checker {
         }
     }
 
+    fn sender_saw(&mut self, at: Nanos, sender: Peer, seen: &Seen<'_>) {
+        let live = self.rivals.epoch(sender);
+        let is_right = match *seen {
+            Seen::NewEpoch { epoch } => self.sent_epochs.entry(epoch).next == 0 && live.is_none(),
+            Seen::EpochEnded { epoch, next } => {
+                self.sender_left(sender);
+                live == Some(epoch) && self.sent_epochs.entry(epoch).next == next
+            }
+            _ => true,
+        };
+        if !is_right {
+            self.ledger.charge(at, Offence::FalseEpochEnd, 1, format!("the sender saw {seen:?}"));
+        }
+    }
+
     fn sender_left(&mut self, sender: Peer) {
         if self.rivals.contested() == Some(End::Receiver) {
             let epoch = self.rivals.epoch(sender);
@@ -199,6 +219,18 @@ impl Checker {
     /// may stop as soon as this holds.
     pub fn is_settled(&self) -> bool {
         self.ledger.is_settled()
+    }
+
+    /// Whether each running receiver has reported every number that a sender gave out in its epoch.
+    /// This needs the sending application to be [told](Self::numbered) its numbers.
+    pub fn has_seen_every_number(&self) -> bool {
+        let mut live = self.epochs.iter().flatten().filter(|live| !live.orphaned);
+        live.all(|live| live.next == self.sent_epochs.get(live.id).map_or(0, |sent| sent.next))
+    }
+
+    /// The findings so far. The counts of messages are complete only at the [end](Self::finish).
+    pub fn verdict(&self) -> &Verdict {
+        &self.ledger.verdict
     }
 
     /// Closes the books: what has not been accounted for by `at` is missing.
@@ -300,6 +332,10 @@ impl Checker {
             self.ledger.charge(at, offence, 1, detail());
             return false;
         }
+        if let Some(sent) = self.sent_epochs.get(live.id).filter(|sent| seqs.end > sent.next) {
+            let detail = format!("numbers {seqs:?}, when the sender had used {}", sent.next);
+            self.ledger.charge(at, Offence::Invented, 1, detail);
+        }
         let skipped = seqs.start - live.next;
         if skipped > 0 {
             self.ledger.charge(at, Offence::Missing, skipped, detail());
@@ -319,7 +355,7 @@ impl Checker {
 
     /// Learns the index of the epoch's number zero if it can, and then judges what was held.
     fn tie(&mut self, live: &mut Numbering, seen: &Seen<'_>) {
-        let told = self.told.iter().find(|told| told.0 == live.id).map(|told| told.1);
+        let told = self.sent_epochs.get(live.id).and_then(|sent| sent.base);
         let shown = || match *seen {
             Seen::Delivered { seq, payload, .. } => {
                 let index = self.payloads.index(payload)?;

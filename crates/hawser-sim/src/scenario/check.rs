@@ -3,8 +3,9 @@
 use std::ops::RangeInclusive;
 
 use super::trace::Format;
-use super::{Action, ClockKeys, End, Fault, Group, Hop, HopKeys, Path, Radio};
+use super::{Action, ClockKeys, Fault, Group, Hop, HopKeys, Path, Radio};
 use super::{Scenario, ScenarioError, Shape};
+use crate::adversary::lies;
 
 type Checked = Result<(), ScenarioError>;
 
@@ -92,15 +93,24 @@ impl Scenario {
         table.within("at_s", fault.at_s, 0.0..=1e7)?;
         table.within("for_s", fault.for_s, SECONDS)?;
         table.within("every_s", fault.every_s, 1e-3..=1e7)?;
-        let mut relays = 0;
+        let (mut relays, mut listener) = (0, None);
         if let Some(name) = fault.action.path() {
             let names: Vec<_> = self.paths.iter().map(|path| path.name.as_str()).collect();
             let remedy = format!("is \"{name}\"; use one of: {}", names.join(", "));
             table.require("path", names.contains(&name), &remedy)?;
             relays = self.path_index(name).map_or(0, |path| self.paths[path].relays);
+            listener = self.path_index(name).and_then(|path| self.paths[path].listener());
         }
         let stream = fault.action.stream().map(|stream| stream as f64);
         table.within("stream", stream, 0.0..=(self.stream_count() - 1) as f64)?;
+        if let Action::Lie { lie, .. } = &fault.action {
+            let names: Vec<_> = lies::ALL.iter().map(|(name, _)| *name).collect();
+            table.require(
+                "lie",
+                lies::named(lie).is_some(),
+                &format!("must be one of {names:?}"),
+            )?;
+        }
         match fault.action {
             Action::Degrade { ref set, .. } => check_hop(&table.table("set"), set),
             Action::Replay { ago_s, .. } => table.within("ago_s", ago_s, 1e-6..=600.0),
@@ -122,13 +132,16 @@ impl Scenario {
                 table.require("end", !self.faults.iter().any(at_the_other_end), remedy)
             }
             Action::StepClock { by_ms, .. } => table.within("by_ms", by_ms, -1e12..=1e12),
-            Action::KillRelay { relay, .. } | Action::PauseRelay { relay, .. } => {
+            Action::KillRelay { relay, .. }
+            | Action::PauseRelay { relay, .. }
+            | Action::Lie { relay, .. } => {
                 let remedy = format!("is {relay}, but the path has {relays}, numbered from 0");
                 table.require("relay", relay < relays, &remedy)
             }
             Action::ChangeAddress { end, .. } => {
-                let remedy = "must be \"sender\": on a path with no relay the receiver listens";
-                table.require("end", relays > 0 || end == End::Sender, remedy)
+                let remedy =
+                    "is the end that listens on this path, so its address is fixed; use the other";
+                table.require("end", listener != Some(end), remedy)
             }
             _ => Ok(()),
         }
@@ -165,6 +178,8 @@ fn check_path(table: &Table, path: &Path) -> Checked {
     table.within("rate_mbit", path.rate_mbit, MBIT)?;
     table.within("queue_ms", path.queue_ms, MILLIS)?;
     table.within("mtu", f64::from(path.mtu), 576.0..=65535.0)?;
+    let direct = path.relays == 0 || !path.sender_listens;
+    table.require("sender_listens", direct, "needs `relays = 0`")?;
     table.within("relays", path.relays as f64, 0.0..=1e3)?;
     path.radio.iter().try_for_each(|radio| check_radio(&table.table("radio"), radio))?;
     Hop::BOTH.into_iter().try_for_each(|hop| {

@@ -80,6 +80,13 @@ pub enum Action {
         #[serde(default)]
         relay: usize,
     },
+    /// An attacker with the relay's keys changes what it sends.
+    Lie {
+        path: String,
+        #[serde(default)]
+        relay: usize,
+        lie: String,
+    },
     /// A sender dies, and starts afresh.
     KillSender {
         #[serde(default)]
@@ -227,6 +234,7 @@ impl Action {
             | Self::Hold { path, .. }
             | Self::KillRelay { path, .. }
             | Self::PauseRelay { path, .. }
+            | Self::Lie { path, .. }
             | Self::ChangeAddress { path, .. } => Some(path),
             _ => None,
         }
@@ -278,6 +286,7 @@ impl fmt::Display for Action {
             }
             Self::KillRelay { path, relay } => write!(f, "{path} relay {relay} killed"),
             Self::PauseRelay { path, relay } => write!(f, "{path} relay {relay} paused"),
+            Self::Lie { path, relay, lie } => write!(f, "{path} relay {relay} lies: {lie}"),
             Self::KillSender { stream } => write!(f, "sender {stream} killed"),
             Self::PauseSender { stream } => write!(f, "sender {stream} paused"),
             Self::KillReceiver { stream } => write!(f, "receiver {stream} killed"),

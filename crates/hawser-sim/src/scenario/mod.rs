@@ -314,6 +314,7 @@ impl Scenario {
     pub fn sim_only_key(&self) -> Option<&'static str> {
         let faults = self.faults.iter().filter_map(|fault| match fault.action {
             Action::StepClock { .. } => Some("step_clock"),
+            Action::Lie { .. } => Some("lie"),
             Action::Rival { .. } => Some("rival"),
             Action::ChangeAddress { .. } => Some("change_address"),
             _ => None,

@@ -24,6 +24,9 @@ pub struct Path {
     /// The size of the pool. With none, what leaves one hop enters the other.
     #[serde(default = "default_relays")]
     pub relays: usize,
+    /// With no relay, the receiver connects to the sender, and not the other way round.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub sender_listens: bool,
     /// Its addresses are IPv6, so headers take 48 bytes in place of 28.
     #[serde(default, skip_serializing_if = "is_default")]
     pub ipv6: bool,
@@ -71,7 +74,7 @@ impl Path {
 
     /// The end that listens, if the path has no relay.
     pub fn listener(&self) -> Option<End> {
-        (self.relays == 0).then_some(End::Receiver)
+        (self.relays == 0).then_some(if self.sender_listens { End::Sender } else { End::Receiver })
     }
 
     /// The bytes of IP and UDP header on each datagram.

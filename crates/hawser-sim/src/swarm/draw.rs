@@ -139,6 +139,7 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0]),
         mtu: dice.pick(&[1_500, 1_500, 1_500, 1_400, 1_280, 576, 9_000, odd_mtu]),
         relays: dice.pick(&[0, 1, 1, 1, 2, 3]),
+        sender_listens: false,
         ipv6: dice.chance(0.25),
         unknown_delay: dice.chance(0.25),
         near,

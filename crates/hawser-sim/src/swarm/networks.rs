@@ -77,6 +77,7 @@ fn path(dice: &mut Dice, index: usize, group: &Group, deadline_ms: f64) -> Path 
         queue_ms: dice.pick(&[10.0, 10.0, 50.0, 100.0, 500.0]),
         mtu: 1_500,
         relays: dice.pick(&[0, 1, 1, 1, 1, 1]),
+        sender_listens: false,
         ipv6: false,
         unknown_delay: false,
         near,

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crate::adversary::lies::{self, Teller};
 use crate::scenario::{Action, Change, End, Incident, Process, Scenario};
 use crate::time::Nanos;
 
@@ -17,6 +18,12 @@ pub(super) enum Step {
         path: usize,
         relay: usize,
         change: Change,
+    },
+    /// A relay starts a lie, or with `None` stops it.
+    Lie {
+        path: usize,
+        relay: usize,
+        lie: Option<Teller>,
     },
     Clock {
         stream: usize,
@@ -53,6 +60,13 @@ pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, 
     }
     let mut rivals = vec![0; streams.len()];
     for fault in &scenario.faults {
+        if let Action::Lie { ref path, relay, ref lie } = fault.action {
+            let path = scenario.path_index(path).expect("the scenario was checked");
+            let step = |lie| Step::Lie { path, relay, lie };
+            for spell in scenario.spells(fault).iter() {
+                agenda.extend([(spell.start, step(lies::named(lie))), (spell.end, step(None))]);
+            }
+        }
         let Some(stream) = fault.action.stream().filter(|it| streams.contains(it)) else {
             continue;
         };

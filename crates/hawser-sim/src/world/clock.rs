@@ -7,7 +7,7 @@ use crate::scenario::ClockKeys;
 use crate::time::{self, Nanos};
 
 /// The true time at which every simulation begins, in seconds since 1970.
-pub(super) const UNIX_START: u64 = 1_800_000_000;
+pub const UNIX_START: u64 = 1_800_000_000;
 /// What an undisciplined host's clocks are like, where the scenario does not say.
 const MOST_UPTIME_S: f64 = 3e7;
 const MOST_DRIFT_PPM: f64 = 25.0;
@@ -15,12 +15,13 @@ const MOST_WALL_ERROR_MS: f64 = 2_000.0;
 
 /// A monotonic clock and a wall clock, which tick together.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Clock {
-    start: Nanos,
-    drift: f64,
-    wall_at_start: i64,
-    /// How far the wall clock is stepped for the moment.
-    pub(super) step: i64,
+pub struct Clock {
+    /// The monotonic clock's reading when the world is made.
+    pub start: Nanos,
+    /// How much faster than true time it runs, as a share.
+    pub drift: f64,
+    /// The wall clock's reading less the monotonic clock's, in nanoseconds.
+    pub wall_offset: i64,
 }
 
 impl Clock {
@@ -31,12 +32,13 @@ impl Clock {
         let mut within = |most: f64| (rng.f64() * 2.0 - 1.0) * most * wildness;
         let drift = keys.drift_ppm.unwrap_or(within(MOST_DRIFT_PPM)) * 1e-6;
         let ahead = keys.wall_ahead_ms.unwrap_or(within(MOST_WALL_ERROR_MS)) * 1e6;
-        let wall_at_start = (UNIX_START * time::SECOND) as i64 + ahead as i64;
-        Self { start: time::seconds(start), drift, wall_at_start, step: 0 }
+        let start = time::seconds(start);
+        let wall_offset = (UNIX_START * time::SECOND) as i64 + ahead as i64 - start as i64;
+        Self { start, drift, wall_offset }
     }
 
     /// The monotonic clock's reading at a true time.
-    pub(super) fn read(&self, at: Nanos) -> Time {
+    pub fn read(&self, at: Nanos) -> Time {
         Time::from_nanos((self.start + at).saturating_add_signed((at as f64 * self.drift) as i64))
     }
 
@@ -55,7 +57,12 @@ impl Clock {
         at
     }
 
+    /// How far the wall clock is ahead of the true time `at`, in nanoseconds.
+    pub fn wall_error(&self, at: Nanos) -> i64 {
+        self.read(at).as_nanos() as i64 + self.wall_offset - (UNIX_START * time::SECOND + at) as i64
+    }
+
     pub(super) fn wall_offset(&self) -> WallOffset {
-        WallOffset(self.wall_at_start + self.step - self.start as i64)
+        WallOffset(self.wall_offset)
     }
 }

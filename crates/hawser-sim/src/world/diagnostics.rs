@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::histogram::slot;
 use crate::report::Report;
-use crate::scenario::End;
+use crate::scenario::{Action, End, Scenario};
 
 /// Counters summed over all streams and all lives of their processes, warm-up included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -29,7 +29,7 @@ pub struct Diagnostics {
     pub refusals: BTreeMap<String, u64>,
     /// Alarms raised.
     pub alarms: BTreeMap<String, u64>,
-    /// Those of them that blame a relay, a least delay or a clock's rate.
+    /// Those of them that blame an honest relay, a least delay or a clock's rate.
     pub blaming_alarms: u64,
 }
 
@@ -98,10 +98,16 @@ impl Diagnostics {
         }
     }
 
-    pub(super) fn add_alarm(&mut self, alarm: Alarm) {
-        use Alarm::{DriftExceeded, MinDelayContradicted, RelayShutOut};
-        let blames =
-            matches!(alarm, RelayShutOut { .. } | MinDelayContradicted { .. } | DriftExceeded);
+    pub(super) fn add_alarm(&mut self, scenario: &Scenario, alarm: Alarm) {
+        let lies_on = |name: &str| {
+            let mut actions = scenario.faults.iter().map(|fault| &fault.action);
+            actions.any(|action| matches!(action, Action::Lie { path, .. } if path == name))
+        };
+        let blames = match alarm {
+            Alarm::RelayShutOut { path } => !lies_on(&scenario.paths[path].name),
+            Alarm::MinDelayContradicted { .. } | Alarm::DriftExceeded => true,
+            _ => false,
+        };
         self.blaming_alarms += u64::from(blames);
         *self.alarms.entry(alarm.to_string()).or_default() += 1;
     }

@@ -4,34 +4,37 @@ use fastrand::Rng;
 use hawser_proto::{ConnectionEvent, DropReason, Epoch, Event, Outbox};
 use hawser_proto::{Receiver, Redundancy, Sender, StreamConfig};
 
-use super::Now;
 use super::diagnostics::{Diagnostics, Drops};
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
 use super::timers::NEVER;
-use crate::checker::{Checker, Peer, Seen};
+use crate::checker::Peer;
 use crate::scenario::{End, Scenario};
 use crate::time::Nanos;
 
 /// A host at one end of a stream.
-pub(super) struct EndHost {
-    pub(super) host: Host<Process>,
+pub struct EndHost {
+    /// Its clock and its process.
+    pub host: Host<Process>,
     /// Its stream's place in the world.
     pub(super) stream: usize,
-    pub(super) end: End,
+    /// Which end it is.
+    pub end: End,
     /// Its place among the hosts at that end: zero, unless it is a rival.
     pub(super) place: usize,
     /// The epoch that its application was last told of.
     pub(super) epoch: Option<Epoch>,
     /// What the application sent while the sender was paused.
     pub(super) ingress: Socket<Unsent>,
-    pub(super) config: StreamConfig,
+    /// What the process is given when it starts.
+    pub config: StreamConfig,
     redundancy: Redundancy,
     drops: Drops,
 }
 
 /// The protocol's state at an end.
-pub(super) enum Process {
+#[expect(missing_docs, reason = "the variants say what they are")]
+pub enum Process {
     Sender(Box<Sender>),
     Receiver(Box<Receiver>),
 }
@@ -73,10 +76,18 @@ impl EndHost {
     }
 
     /// The sender, if this host is running one.
-    pub(super) fn sender(&mut self) -> Option<&mut Sender> {
+    pub fn sender(&mut self) -> Option<&mut Sender> {
         match self.host.running()? {
             Process::Sender(sender) => Some(sender),
             Process::Receiver(_) => None,
+        }
+    }
+
+    /// The receiver, if this host is running one.
+    pub fn receiver(&mut self) -> Option<&mut Receiver> {
+        match self.host.running()? {
+            Process::Receiver(receiver) => Some(receiver),
+            Process::Sender(_) => None,
         }
     }
 
@@ -110,8 +121,19 @@ impl EndHost {
         waiting
     }
 
-    pub(super) fn step_wall_clock(&mut self, by: i64) {
-        self.host.clock.step += by;
+    pub(super) fn set_route(&mut self, now: Nanos, path: usize, route: hawser_proto::Route) {
+        let now = self.host.clock.read(now);
+        self.config.paths[path].route = route.clone();
+        match self.host.running() {
+            Some(Process::Sender(sender)) => sender.set_route(now, path, route),
+            Some(Process::Receiver(receiver)) => receiver.set_route(now, path, route),
+            None => {}
+        }
+    }
+
+    /// Moves the wall clock forward by so many nanoseconds.
+    pub fn step_wall_clock(&mut self, by: i64) {
+        self.host.clock.wall_offset += by;
         self.read_wall_clock();
     }
 
@@ -139,60 +161,41 @@ impl EndHost {
         })
     }
 
-    /// Lets the process transmit, shows `checker` its events, and returns when to wake it.
+    /// Lets the process transmit, and returns when to wake it. Each event goes to `handle`, with the
+    /// epoch that the application was in before it.
     pub(super) fn poll(
         &mut self,
-        now: Now,
+        now: Nanos,
         outbox: &mut Outbox,
-        checker: &mut Checker,
-        diagnostics: &mut Diagnostics,
+        mut handle: impl FnMut(Option<Epoch>, Event<'_>),
     ) -> Nanos {
-        let clock = self.host.clock;
-        let (local, peer) = (clock.read(now.at), self.peer());
-        let mut translate = |event, live: &mut Option<Epoch>| {
-            Some(match event {
-                ConnectionEvent::NewEpoch(epoch) => Seen::NewEpoch { epoch: live.insert(epoch).0 },
-                ConnectionEvent::EpochEnded { epoch, next, .. } => {
-                    *live = None;
-                    Seen::EpochEnded { epoch: epoch.0, next: next.0 }
-                }
-                ConnectionEvent::LinkDown => Seen::LinkDown,
-                ConnectionEvent::LinkUp => Seen::LinkUp,
-                ConnectionEvent::Alarm(alarm) => {
-                    diagnostics.add_alarm(alarm);
-                    return None;
-                }
-            })
+        let now = self.host.clock.read(now);
+        let mut hand_over = |event: Event<'_>| {
+            let before = self.epoch;
+            match event {
+                Event::Connection(ConnectionEvent::NewEpoch(epoch)) => self.epoch = Some(epoch),
+                Event::Connection(ConnectionEvent::EpochEnded { .. }) => self.epoch = None,
+                _ => {}
+            }
+            handle(before, event);
         };
-        match self.host.running() {
-            None => NEVER,
+        let wakeup = match self.host.running() {
+            None => return NEVER,
             Some(Process::Sender(sender)) => {
-                sender.poll_transmit(local, outbox);
+                sender.poll_transmit(now, outbox);
                 while let Some(event) = sender.poll_event() {
-                    let seen = translate(event, &mut self.epoch);
-                    seen.into_iter().for_each(|seen| checker.got_at(now.elapsed(), peer, seen));
+                    hand_over(Event::Connection(event));
                 }
-                clock.when(sender.next_wakeup())
+                sender.next_wakeup()
             }
             Some(Process::Receiver(receiver)) => {
-                receiver.poll_transmit(local, outbox);
-                while let Some(event) = receiver.poll_event(local) {
-                    // Outside any epoch, this names one that the checker has never heard of.
-                    let epoch = self.epoch.map_or(0, |epoch| epoch.0);
-                    let seen = match event {
-                        Event::Delivered { seq, payload, valid_until } => {
-                            let valid_until = clock.when(valid_until).saturating_sub(now.origin);
-                            Some(Seen::Delivered { epoch, seq: seq.0, payload, valid_until })
-                        }
-                        Event::Lost(seqs) => {
-                            Some(Seen::Lost { epoch, seqs: seqs.start.0..seqs.end.0 })
-                        }
-                        Event::Connection(event) => translate(event, &mut self.epoch),
-                    };
-                    seen.into_iter().for_each(|seen| checker.got_at(now.elapsed(), peer, seen));
+                receiver.poll_transmit(now, outbox);
+                while let Some(event) = receiver.poll_event(now) {
+                    hand_over(event);
                 }
-                clock.when(receiver.next_wakeup())
+                receiver.next_wakeup()
             }
-        }
+        };
+        self.host.clock.when(wakeup)
     }
 }

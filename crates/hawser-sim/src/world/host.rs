@@ -11,17 +11,25 @@ use crate::time::Nanos;
 const SOCKET_BYTES: [usize; 3] = [32 << 10, 208 << 10, 4 << 20];
 /// What it charges for each datagram, besides its bytes.
 const DATAGRAM_OVERHEAD: usize = 768;
+/// A real process reads so many datagrams in one call.
+const BATCH: usize = 64;
 
 /// A host, with the one process that matters on it.
 #[derive(Debug)]
-pub(super) struct Host<Process> {
-    pub(super) clock: Clock,
+pub struct Host<Process> {
+    /// Its clocks.
+    pub clock: Clock,
     /// `None` while it is dead.
     process: Option<Process>,
     paused: bool,
     /// What came while it was paused.
     socket: Socket<Waiting>,
+    /// The capacity of each socket, in bytes.
     pub(super) socket_bytes: usize,
+    /// A test may set an exact capacity for datagrams in place of that.
+    pub socket_datagrams: Option<usize>,
+    /// How many datagrams the process reads in one call when it wakes.
+    pub batch: usize,
     entropy: Rng,
 }
 
@@ -44,6 +52,8 @@ impl<Process> Host<Process> {
             paused: false,
             socket: Socket::default(),
             socket_bytes,
+            socket_datagrams: None,
+            batch: BATCH,
             entropy,
         }
     }
@@ -65,8 +75,13 @@ impl<Process> Host<Process> {
         self.paused
     }
 
+    /// How many datagrams wait for the paused process.
+    pub fn backlog(&self) -> usize {
+        self.socket.waiting.len()
+    }
+
     /// The process, unless it is dead or paused.
-    pub(super) fn running(&mut self) -> Option<&mut Process> {
+    pub fn running(&mut self) -> Option<&mut Process> {
         self.process.as_mut().filter(|_| !self.paused)
     }
 
@@ -78,7 +93,11 @@ impl<Process> Host<Process> {
         bytes: &[u8],
     ) -> Option<&mut Process> {
         if self.paused {
-            self.socket.push(self.socket_bytes, bytes.len(), || Waiting {
+            let (capacity, len) = match self.socket_datagrams {
+                Some(count) => (count * DATAGRAM_OVERHEAD, 0),
+                None => (self.socket_bytes, bytes.len()),
+            };
+            self.socket.push(capacity, len, || Waiting {
                 arrived,
                 route,
                 datagram: bytes.to_vec(),

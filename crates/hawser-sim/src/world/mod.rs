@@ -6,12 +6,17 @@
 //!
 //! All streams of a world share its relays. A stream holds only what its applications do, and
 //! names the hosts at its ends. The hosts own the protocol's state, the clocks and the hops.
+//!
+//! [`run`](crate::run) plays a scenario from start to end. A test that needs more than a scenario can
+//! say makes a [`World`] itself, changes its hosts, and moves it on step by step.
 
 mod agenda;
 mod clock;
 mod config;
+mod control;
 mod diagnostics;
 mod end;
+mod history;
 mod host;
 mod network;
 mod relay;
@@ -21,46 +26,51 @@ mod timers;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser_proto::{DropReason, Outbox, StreamConfig};
+use hawser_proto::{ConnectionEvent, DropReason, Event, Outbox};
 use tracing::span::EnteredSpan;
 
 use self::agenda::{Step, agenda};
+pub use self::clock::{Clock, UNIX_START};
 use self::config::Provisioner;
 pub use self::diagnostics::{Diagnostics, PathDiagnostics};
-use self::end::EndHost;
+pub use self::end::{EndHost, Process};
+pub use self::history::{Datagram, Forwarded, History, SentMessage, Tap};
+pub use self::host::Host;
 use self::network::{Arrivals, Network, Node, Route};
-use self::relay::RelayHost;
+pub use self::relay::RelayHost;
 use self::stream::Stream;
 use self::timers::{NEVER, Timers};
 use crate::checker::Verdict;
-use crate::link::Wire;
-use crate::scenario::{Action, Change, End, PATIENCE, Scenario};
+use crate::link::{Bottlenecks, Wire};
+use crate::scenario::{Change, End, PATIENCE, Scenario};
 use crate::time::{MILLI, Nanos};
 
 /// The interval at which relays free their expired state.
 const SWEEP: Nanos = 100 * MILLI;
 /// How soon an end is woken if it asks for a time that has already come.
 const SPIN: Nanos = 10_000;
-/// How many datagrams a process reads in one call.
-const BATCH: usize = 64;
 
 /// Some consecutive streams of a scenario, and everything that they touch.
-pub(crate) struct World {
+pub struct World {
     scenario: Scenario,
     now: Now,
     streams: Vec<Stream>,
-    ends: Vec<EndHost>,
+    /// The sender and the receiver of each stream in turn, and then any rivals.
+    pub ends: Vec<EndHost>,
     /// Path by path.
-    relays: Vec<RelayHost>,
+    pub relays: Vec<RelayHost>,
     network: Network,
     /// The faults on hosts that are still to come, the last first.
     agenda: Vec<(Nanos, Step)>,
     /// When each end wants to be woken.
     wakeups: Timers,
+    /// When each lying relay has a packet to send.
+    relay_wakeups: Timers,
     /// When each stream's application sends next.
     sends: Timers,
     next_sweep: Nanos,
     diagnostics: Diagnostics,
+    history: Option<History>,
     outbox: Outbox,
     arrivals: Arrivals,
 }
@@ -82,7 +92,7 @@ impl Now {
 
 impl World {
     /// A world in which nothing runs yet.
-    pub(crate) fn new(scenario: &Scenario, streams: Range<usize>) -> Self {
+    pub fn new(scenario: &Scenario, streams: Range<usize>) -> Self {
         let mut world = Self {
             scenario: scenario.clone(),
             now: Now { at: 0, origin: NEVER },
@@ -92,7 +102,9 @@ impl World {
             network: Network::new(scenario),
             agenda: agenda(scenario, streams.clone()),
             wakeups: Timers::default(),
+            relay_wakeups: Timers::default(),
             sends: Timers::default(),
+            history: None,
             next_sweep: SWEEP,
             diagnostics: Diagnostics::default(),
             outbox: Outbox::default(),
@@ -100,45 +112,24 @@ impl World {
         };
         let provisioner = Provisioner::new(scenario, streams.start);
         let mut rng = scenario.seed_for("hosts", streams.start).rng();
-        for (path, keys) in scenario.paths.iter().enumerate() {
-            let host = |_| RelayHost::new(path, provisioner.relay(path), &mut rng);
-            world.relays.extend((0..keys.relays).map(host));
+        for path in 0..scenario.paths.len() {
+            let host = |&address| RelayHost::new(path, address, provisioner.relay(path), &mut rng);
+            world.relays.extend(world.network.pool(path).iter().map(host));
         }
+        let mut bottlenecks = Bottlenecks::default();
         for number in streams.clone() {
             let (stream, ends) = (world.streams.len(), world.ends.len());
             let configs = provisioner.ends(number, &world.network, [ends, ends + 1]);
             for (end, config) in End::BOTH.into_iter().zip(configs) {
                 world.ends.push(EndHost::new(scenario, stream, end, config, &mut rng));
-                world.network.attach(scenario, number, end);
+                world.network.attach(scenario, number, end, &mut bottlenecks);
             }
             let ends = [vec![ends], vec![ends + 1]];
             world.streams.push(Stream::new(scenario, number, ends, rng.clone()));
             rng = rng.fork();
         }
-        for fault in &scenario.faults {
-            if let Action::Rival { end, stream, generation, ref cut } = fault.action
-                && streams.contains(&stream)
-            {
-                let rival = world.add_rival(stream - streams.start, end, generation);
-                for (path, keys) in scenario.paths.iter().enumerate() {
-                    world.network.set_cut(rival, path, [cut.contains(&keys.name); 2]);
-                }
-            }
-        }
+        scenario.faults.iter().for_each(|fault| world.prepare(&fault.action, &streams));
         world
-    }
-
-    /// Adds a host, not yet running, with a copy of the configuration of a stream's own end.
-    fn add_rival(&mut self, stream: usize, end: End, generation: u32) -> usize {
-        let Stream { number, hosts, rng, .. } = &mut self.streams[stream];
-        let hosts = &mut hosts[end as usize];
-        let config = StreamConfig { generation, ..self.ends[hosts[0]].config.clone() };
-        let mut rival = EndHost::new(&self.scenario, stream, end, config, rng);
-        rival.place = hosts.len();
-        hosts.push(self.ends.len());
-        self.ends.push(rival);
-        self.network.attach(&self.scenario, *number, end);
-        self.ends.len() - 1
     }
 
     /// Brings the streams up, plays the scenario, and waits for the last losses to be numbered.
@@ -152,9 +143,10 @@ impl World {
                 return Played { never_up, ..Played::default() };
             }
         }
-        self.start_scenario();
+        self.start_clock();
+        (0..self.streams.len()).for_each(|stream| self.schedule_send(stream));
         let end = self.now.origin + self.scenario.end();
-        while self.step(end) {}
+        self.run_until(end);
         while !self.streams.iter().all(|it| it.checker.is_settled()) && self.step(end + PATIENCE) {}
         self.finish()
     }
@@ -163,11 +155,10 @@ impl World {
         stream.hosts.iter().all(|hosts| self.ends[hosts[0]].epoch.is_some())
     }
 
-    /// Starts the scenario's clock, and with it the traffic and the faults.
-    fn start_scenario(&mut self) {
+    /// Starts the scenario's clock, and with it the faults, but not the traffic.
+    pub fn start_clock(&mut self) {
         self.now.origin = self.now.at;
         self.network.start(self.now.origin);
-        (0..self.streams.len()).for_each(|stream| self.schedule_send(stream));
     }
 
     fn finish(mut self) -> Played {
@@ -187,7 +178,8 @@ impl World {
         let arrival = self.network.next_due();
         let ((wakeup, end), (send, stream)) = (self.wakeups.first(), self.sends.first());
         let fault = self.agenda.last().map_or(NEVER, |(at, _)| self.now.origin.saturating_add(*at));
-        let next = arrival.min(wakeup).min(self.next_sweep).min(fault).min(send);
+        let (lie, relay) = self.relay_wakeups.first();
+        let next = arrival.min(wakeup).min(lie).min(self.next_sweep).min(fault).min(send);
         self.now.at = next.min(limit);
         if next > limit {
             return false;
@@ -196,6 +188,8 @@ impl World {
         } else if next == wakeup {
             self.diagnostics.add_wakeup(self.ends[end].end);
             self.drive_end(end);
+        } else if next == lie {
+            self.drive_relay(relay);
         } else if next == self.next_sweep {
             self.next_sweep += SWEEP;
             self.relays.iter_mut().for_each(|relay| relay.sweep(self.now.at));
@@ -240,28 +234,42 @@ impl World {
     fn drive(&mut self, node: Node) {
         match node {
             Node::End(end) => self.drive_end(end),
-            Node::Relay(relay) => {
-                self.relays[relay].poll(self.now.at, &mut self.outbox);
-                self.network.send(self.now.at, node, &mut self.outbox);
-            }
+            Node::Relay(relay) => self.drive_relay(relay),
         }
+    }
+
+    fn drive_relay(&mut self, relay: usize) {
+        let (now, host) = (self.now.at, &mut self.relays[relay]);
+        let send = |to, datagram: &[u8]| self.network.send_from_relay(now, relay, to, datagram);
+        self.relay_wakeups.set(relay, host.poll(now, &mut self.outbox, send));
     }
 
     /// Gives the protocol's trace events the scenario's time and their host.
     fn enter_span(&self, end: usize) -> EnteredSpan {
-        let (ms, EndHost { stream, end, .. }) = (self.now.elapsed() / MILLI, &self.ends[end]);
-        tracing::debug_span!(target: "hawser::span", "sim", ms, stream, ?end).entered()
+        let (ms, EndHost { stream, end, place, .. }) =
+            (self.now.elapsed() / MILLI, &self.ends[end]);
+        let rival = (*place > 0).then_some(place);
+        tracing::debug_span!(target: "hawser::span", "sim", ms, stream, ?end, rival).entered()
     }
 
     fn drive_end(&mut self, end: usize) {
         let _span = self.enter_span(end);
-        let host = &mut self.ends[end];
-        let checker = &mut self.streams[host.stream].checker;
-        let mut wakeup = host.poll(self.now, &mut self.outbox, checker, &mut self.diagnostics);
-        self.network.send(self.now.at, Node::End(end), &mut self.outbox);
-        if wakeup <= self.now.at {
+        let (now, host) = (self.now, &mut self.ends[end]);
+        let (stream, peer, clock) = (&mut self.streams[host.stream], host.peer(), host.host.clock);
+        let mut wakeup = host.poll(now.at, &mut self.outbox, |epoch, event| {
+            self.history.iter_mut().for_each(|history| history.event(now.at, end, epoch, &event));
+            if let Event::Connection(event) = event {
+                tracing::debug!(?event, "told the application");
+            }
+            if let Event::Connection(ConnectionEvent::Alarm(alarm)) = event {
+                self.diagnostics.add_alarm(&self.scenario, alarm);
+            }
+            stream.handle_event(now, peer, &clock, epoch, event);
+        });
+        self.network.send_from_end(now.at, end, &mut self.outbox);
+        if wakeup <= now.at {
             self.diagnostics.spins += 1;
-            wakeup = self.now.at + SPIN;
+            wakeup = now.at + SPIN;
         }
         self.wakeups.set(end, wakeup);
     }
@@ -269,88 +277,21 @@ impl World {
     /// A stream's application sends all that is due now, as one batch.
     fn send_due(&mut self, stream: usize) {
         while let Some(len) = self.streams[stream].take_due(self.now.elapsed()) {
-            self.streams[stream].send(self.now, len, &mut self.ends);
+            self.streams[stream].send(self.now, len, &mut self.ends, self.history.as_mut());
         }
         self.schedule_send(stream);
-        for host in 0..self.streams[stream].hosts(End::Sender).len() {
-            self.drive_end(self.streams[stream].hosts(End::Sender)[host]);
+        self.drive_senders(stream);
+    }
+
+    fn drive_senders(&mut self, stream: usize) {
+        for place in 0..self.streams[stream].hosts(End::Sender).len() {
+            self.drive_end(self.streams[stream].hosts(End::Sender)[place]);
         }
     }
 
     fn schedule_send(&mut self, stream: usize) {
         let next = self.streams[stream].next_due();
         self.sends.set(stream, next.map_or(NEVER, |elapsed| self.now.origin + elapsed));
-    }
-
-    fn apply(&mut self, step: Step) {
-        tracing::debug!(ms = self.now.elapsed() / MILLI, ?step, "fault");
-        match step {
-            Step::End { stream, end, change } => {
-                let stream = &mut self.streams[stream];
-                let host = stream.hosts(end)[0];
-                // A process may come back to its old ports, and to the datagrams in flight to them.
-                if change == Change::Restart && stream.rng.bool() {
-                    let paths = 0..self.scenario.paths.len();
-                    paths.for_each(|path| self.network.change_address(host, path));
-                }
-                self.change_end(host, change);
-            }
-            Step::Rival { stream, end, number, change } => {
-                self.change_end(self.streams[stream].hosts(end)[number], change);
-            }
-            Step::Relay { path, relay, change } => {
-                self.change_relay(self.network.relay_index(path, relay), change);
-            }
-            Step::Clock { stream, end, by } => {
-                let host = self.streams[stream].hosts(end)[0];
-                self.ends[host].step_wall_clock(by);
-                self.drive_end(host);
-            }
-            Step::Address { stream, end, path } => {
-                self.network.change_address(self.streams[stream].hosts(end)[0], path);
-            }
-        }
-    }
-
-    fn change_relay(&mut self, relay: usize, change: Change) {
-        let host = &mut self.relays[relay];
-        match change {
-            Change::Kill => host.kill(&mut self.diagnostics),
-            Change::Restart => host.start(),
-            Change::Pause => host.host.pause(),
-            Change::Wake => self.wake(Node::Relay(relay)),
-        }
-    }
-
-    fn change_end(&mut self, end: usize, change: Change) {
-        let host = &mut self.ends[end];
-        let stream = host.stream;
-        self.streams[stream].checker.incident_at(self.now.elapsed(), host.peer(), change);
-        match change {
-            Change::Kill => host.kill(&mut self.diagnostics),
-            Change::Restart => host.start(self.now.at),
-            Change::Pause => host.host.pause(),
-            Change::Wake => {
-                self.wake(Node::End(end));
-                self.streams[stream].send_waiting(self.now, &mut self.ends[end]);
-            }
-        }
-        self.drive_end(end);
-    }
-
-    /// A paused process runs again. It reads its socket in batches, as a real one does.
-    fn wake(&mut self, node: Node) {
-        let waiting = match node {
-            Node::End(end) => self.ends[end].wake(),
-            Node::Relay(relay) => self.relays[relay].host.wake(),
-        };
-        for batch in waiting.chunks(BATCH) {
-            for old in batch {
-                _ = self.receive(node, old.arrived, old.route, &old.datagram);
-            }
-            self.drive(node);
-        }
-        self.drive(node);
     }
 }
 

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use hawser_proto::Outbox;
 
+use super::history::{Datagram, Tap, wire_len};
 use super::timers::{NEVER, Timers};
 use crate::link::{Bottlenecks, Link, LinkId, Wire};
 use crate::scenario::{Direction, End, Hop, Scenario};
@@ -42,7 +43,7 @@ pub(super) struct Network {
     /// When each link next has work. Link `2n` is the uplink of hop `n`, and `2n + 1` its downlink.
     due: Timers,
     relay_addresses: Vec<SocketAddr>,
-    bottlenecks: Bottlenecks<Route>,
+    pub(super) tap: Option<Tap>,
 }
 
 struct PathLayout {
@@ -68,8 +69,8 @@ const DOWN: usize = 1;
 impl Network {
     /// A network with the scenario's relays, and no end yet.
     pub(super) fn new(scenario: &Scenario) -> Self {
-        let (paths, hops, due, relay_addresses, bottlenecks) = Default::default();
-        let mut network = Self { paths, hops, due, relay_addresses, bottlenecks };
+        let (paths, hops, due, relay_addresses) = Default::default();
+        let mut network = Self { paths, hops, due, relay_addresses, tap: None };
         for (path, keys) in scenario.paths.iter().enumerate() {
             let first = network.relay_addresses.len();
             network.paths.push(PathLayout { ipv6: keys.ipv6, relays: first..first + keys.relays });
@@ -81,7 +82,13 @@ impl Network {
     }
 
     /// Gives the next end its hops, which are those of `end` of the scenario's stream `stream`.
-    pub(super) fn attach(&mut self, scenario: &Scenario, stream: usize, end: End) {
+    pub(super) fn attach(
+        &mut self,
+        scenario: &Scenario,
+        stream: usize,
+        end: End,
+        bottlenecks: &mut Bottlenecks<Route>,
+    ) {
         let host = self.hops.len() / self.paths.len();
         let (hop, directions) = match end {
             End::Sender => (Hop::Near, [Direction::Forward, Direction::Back]),
@@ -89,12 +96,7 @@ impl Network {
         };
         for (path, keys) in scenario.paths.iter().enumerate() {
             let link = |direction| {
-                Link::new(
-                    scenario,
-                    LinkId { stream, path, hop, direction },
-                    0,
-                    &mut self.bottlenecks,
-                )
+                Link::new(scenario, LinkId { stream, path, hop, direction }, 0, bottlenecks)
             };
             let links = directions.map(link);
             let listens = keys.listener() == Some(end);
@@ -110,6 +112,10 @@ impl Network {
     /// The address that an end has on a path until it changes.
     pub(super) fn first_address(&self, end: usize, path: usize) -> SocketAddr {
         SocketAddr::new(self.ip(path, end + 1), FIRST_PORT)
+    }
+
+    pub(super) fn address(&self, end: usize, path: usize) -> SocketAddr {
+        self.hops[self.hop(end, path)].address
     }
 
     /// The addresses of a path's relays.
@@ -175,24 +181,50 @@ impl Network {
         self.hops[hop].cut = cut;
     }
 
-    /// Sends, and clears, what a host has written.
-    pub(super) fn send(&mut self, now: Nanos, node: Node, outbox: &mut Outbox) {
+    /// Sends, and clears, what an end has written.
+    pub(super) fn send_from_end(&mut self, now: Nanos, end: usize, outbox: &mut Outbox) {
         for (transmit, datagram) in outbox.iter() {
-            match node {
-                Node::End(end) => {
-                    let hop = self.hop(end, transmit.path);
-                    let route = Route { from: self.hops[hop].address, to: transmit.to };
-                    self.offer(2 * hop + UP, now, route, datagram);
-                }
-                Node::Relay(relay) => {
-                    let route = Route { from: self.relay_addresses[relay], to: transmit.to };
-                    if let Some((Node::End(end), path)) = self.locate(route.to) {
-                        self.offer(2 * self.hop(end, path) + DOWN, now, route, datagram);
-                    }
-                }
-            }
+            let (hop, to) = (self.hop(end, transmit.path), transmit.to);
+            let from = self.hops[hop].address;
+            self.tap.iter_mut().for_each(|tap| tap.sent(now, None, from, to, datagram));
+            self.offer(2 * hop + UP, now, Route { from, to }, datagram);
         }
         outbox.clear();
+    }
+
+    pub(super) fn send_from_relay(
+        &mut self,
+        now: Nanos,
+        relay: usize,
+        to: SocketAddr,
+        datagram: &[u8],
+    ) {
+        let route = Route { from: self.relay_addresses[relay], to };
+        self.tap.iter_mut().for_each(|tap| tap.sent(now, Some(relay), route.from, to, datagram));
+        match self.locate(to) {
+            Some((Node::End(end), path)) => {
+                self.offer(2 * self.hop(end, path) + DOWN, now, route, datagram)
+            }
+            _ => self.drop_stray(route, datagram),
+        }
+    }
+
+    /// The host that has the datagram's destination address at present.
+    pub(super) fn addressee(&mut self, route: Route, datagram: &[u8]) -> Option<Node> {
+        let found = self.locate(route.to).filter(|&(node, path)| match node {
+            Node::End(end) => self.address(end, path) == route.to,
+            Node::Relay(_) => true,
+        });
+        if found.is_none() {
+            self.drop_stray(route, datagram);
+        }
+        found.map(|(node, _)| node)
+    }
+
+    fn drop_stray(&mut self, Route { from, to }: Route, datagram: &[u8]) {
+        if let Some(tap) = &mut self.tap {
+            tap.strays.push(Datagram { from, to, bytes: datagram.into() });
+        }
     }
 
     pub(super) fn next_due(&self) -> Nanos {
@@ -222,9 +254,7 @@ impl Network {
                     }
                     None
                 }
-                // The end may have a new port by now.
-                Some((Node::End(_), _)) if self.hops[number / 2].address != route.to => None,
-                found => found.map(|(node, _)| node),
+                _ => self.addressee(*route, datagram),
             };
         }
     }
@@ -237,6 +267,11 @@ impl Network {
     }
 
     fn offer(&mut self, link: usize, now: Nanos, route: Route, datagram: &[u8]) {
+        if let Some(tap) = &mut self.tap {
+            let (hop, paths) = (link / 2, self.paths.len());
+            let longest = tap.longest.entry((hop / paths, hop % paths)).or_default();
+            *longest = wire_len(route.to, datagram).max(*longest);
+        }
         if !self.hops[link / 2].cut[link % 2] {
             self.with_link(link, |link| link.offer(now, route, datagram));
         }

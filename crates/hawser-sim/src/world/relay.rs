@@ -1,25 +1,51 @@
 //! The host of a relay.
 
+use std::net::SocketAddr;
+
 use fastrand::Rng;
 use hawser_proto::{DropReason, Outbox, Relay, RelayConfig};
 
 use super::diagnostics::{Diagnostics, Drops};
 use super::host::Host;
 use super::network::Route;
+use super::timers::NEVER;
+use crate::adversary::{Liar, kind};
 use crate::scenario::ClockKeys;
 use crate::time::Nanos;
 
 /// One relay of a path's pool.
-pub(super) struct RelayHost {
-    pub(super) host: Host<Relay>,
-    path: usize,
-    config: RelayConfig,
+pub struct RelayHost {
+    /// Its clock and its process.
+    pub host: Host<Relay>,
+    /// The path that it serves.
+    pub path: usize,
+    /// Where the ends reach it.
+    pub address: SocketAddr,
+    /// What the process is given when it starts.
+    pub config: RelayConfig,
+    liar: Option<Liar>,
     drops: Drops,
 }
 
 impl RelayHost {
-    pub(super) fn new(path: usize, config: RelayConfig, rng: &mut Rng) -> Self {
-        Self { host: Host::new(ClockKeys::default(), rng), path, config, drops: Drops::default() }
+    pub(super) fn new(
+        path: usize,
+        address: SocketAddr,
+        config: RelayConfig,
+        rng: &mut Rng,
+    ) -> Self {
+        let host = Host::new(ClockKeys::default(), rng);
+        Self { host, path, address, config, liar: None, drops: Drops::default() }
+    }
+
+    /// Gives an attacker control of the relay. This must come before its first start.
+    pub fn compromise(&mut self) {
+        self.liar = Some(Liar::new(&self.config.secrets[0]));
+    }
+
+    /// That attacker. Panics if there is none.
+    pub fn liar(&mut self) -> &mut Liar {
+        self.liar.as_mut().expect("the relay is compromised")
     }
 
     pub(super) fn start(&mut self) {
@@ -45,13 +71,33 @@ impl RelayHost {
     ) -> Result<(), DropReason> {
         let [now, stamp] = [now, arrived].map(|at| self.host.clock.read(at));
         let Some(relay) = self.host.takes(arrived, route, datagram) else { return Ok(()) };
-        self.drops.count(relay.handle_datagram(now, stamp, route.from, datagram, outbox))
+        self.drops.count(relay.handle_datagram(now, stamp, route.from, datagram, outbox))?;
+        self.liar.iter_mut().for_each(|liar| liar.overhear(route.from, datagram));
+        Ok(())
     }
 
-    /// Lets the relay add recoded datagrams.
-    pub(super) fn poll(&mut self, now: Nanos, outbox: &mut Outbox) {
-        let now = self.host.clock.read(now);
-        self.host.running().into_iter().for_each(|relay| relay.poll_recoded(now, outbox));
+    /// Lets the relay add recoded packets to `outbox`, and passes what leaves the host to `send`.
+    /// Returns when an attacker has more to send.
+    pub(super) fn poll(
+        &mut self,
+        now: Nanos,
+        outbox: &mut Outbox,
+        mut send: impl FnMut(SocketAddr, &[u8]),
+    ) -> Nanos {
+        let local = self.host.clock.read(now);
+        self.host.running().into_iter().for_each(|relay| relay.poll_recoded(local, outbox));
+        for (transmit, datagram) in outbox.iter() {
+            match self.liar.as_mut().filter(|_| kind::of(datagram) != kind::COOKIE_REPLY) {
+                Some(liar) => liar.intercept(now, transmit.to, datagram),
+                None => send(transmit.to, datagram),
+            }
+        }
+        outbox.clear();
+        let Some(liar) = &mut self.liar else { return NEVER };
+        while let Some((to, datagram)) = liar.poll(now) {
+            send(to, &datagram);
+        }
+        liar.next_due().unwrap_or(NEVER)
     }
 
     pub(super) fn sweep(&mut self, now: Nanos) {

@@ -3,11 +3,14 @@
 use std::iter::Peekable;
 
 use fastrand::Rng;
+use hawser_proto::{ConnectionEvent, Epoch, Event, SendError, Seq};
 
 use super::Now;
+use super::clock::Clock;
 use super::end::{EndHost, Unsent};
+use super::history::{History, SentMessage};
 use super::host::Socket;
-use crate::checker::Checker;
+use crate::checker::{Checker, Peer, Seen};
 use crate::payload::Payloads;
 use crate::scenario::{End, Scenario};
 use crate::time::Nanos;
@@ -60,17 +63,32 @@ impl Stream {
     }
 
     /// Sends one message of `len` bytes to every sender. It is refused only if none takes it.
-    pub(super) fn send(&mut self, now: Now, len: usize, ends: &mut [EndHost]) {
+    pub(super) fn send(
+        &mut self,
+        now: Now,
+        len: usize,
+        ends: &mut [EndHost],
+        mut history: Option<&mut History>,
+    ) {
         let message = Unsent { index: self.checker.sent(now.elapsed(), len), at: now.at, len };
+        if let Some(history) = &mut history {
+            let stream = ends[self.hosts(End::Sender)[0]].stream;
+            history.messages.push(SentMessage { stream, at: now.at, len, delivered_in: None });
+        }
         let (mut taken, mut refused) = (false, false);
         for place in 0..self.hosts(End::Sender).len() {
             let host = &mut ends[self.hosts(End::Sender)[place]];
             if host.host.is_paused() {
                 host.ingress.push(host.host.socket_bytes, len, || message);
                 taken = true;
-            } else if let Some(accepted) = self.offer(now, message, host) {
-                taken |= accepted;
-                refused |= !accepted;
+            }
+            match self.offer(now, message, host) {
+                Some(Ok((epoch, seq))) => {
+                    history.iter_mut().for_each(|history| history.numbered(epoch, seq));
+                    taken = true;
+                }
+                Some(Err(_)) => refused = true,
+                None => {}
             }
         }
         if refused && !taken {
@@ -81,21 +99,68 @@ impl Stream {
     /// Gives a host that has woken the messages that wait in its ingress socket.
     pub(super) fn send_waiting(&mut self, now: Now, host: &mut EndHost) {
         let Socket { waiting, overflow, .. } = std::mem::take(&mut host.ingress);
-        let outcomes = waiting.into_iter().map(|message| self.offer(now, message, host));
-        let mut refused = outcomes.filter(|&accepted| accepted == Some(false)).count() as u64;
-        if overflow > 0 && host.sender().is_some_and(|sender| sender.skip(overflow).is_err()) {
-            refused += overflow;
+        let outcomes = waiting.into_iter().filter_map(|message| self.offer(now, message, host));
+        let mut refused = outcomes.filter(Result::is_err).count() as u64;
+        match host.sender().filter(|_| overflow > 0).map(|sender| sender.skip(overflow)) {
+            Some(Ok(())) => self.checker.skipped(epoch_of(host).0, overflow),
+            Some(Err(_)) => refused += overflow,
+            None => {}
         }
         self.checker.refused(now.elapsed(), refused);
     }
 
-    /// Returns whether the sender accepted the message, or `None` if it is not running.
-    fn offer(&mut self, now: Now, message: Unsent, host: &mut EndHost) -> Option<bool> {
-        let (clock, epoch) = (host.host.clock, host.epoch.map_or(0, |epoch| epoch.0));
+    /// Returns `None` if the sender is not running.
+    fn offer(
+        &mut self,
+        now: Now,
+        message: Unsent,
+        host: &mut EndHost,
+    ) -> Option<Result<(Epoch, Seq), SendError>> {
+        let clock = host.host.clock;
         let sender = host.sender()?;
         self.buffer.resize(message.len, 0);
         self.payloads.fill(message.index, &mut self.buffer);
         let outcome = sender.send(clock.read(now.at), clock.read(message.at), &self.buffer);
-        Some(outcome.map(|seq| self.checker.numbered(message.index, epoch, seq.0)).is_ok())
+        Some(outcome.map(|seq| {
+            self.checker.numbered(now.elapsed(), message.index, epoch_of(host).0, seq.0);
+            (epoch_of(host), seq)
+        }))
     }
+
+    /// Shows the checker an event of `peer`, whose application was in `epoch`.
+    pub(super) fn handle_event(
+        &mut self,
+        now: Now,
+        peer: Peer,
+        clock: &Clock,
+        epoch: Option<Epoch>,
+        event: Event<'_>,
+    ) {
+        // Outside any epoch, this names one that the checker has never heard of.
+        let epoch = epoch.map_or(0, |epoch| epoch.0);
+        let seen = match event {
+            Event::Delivered { seq, payload, valid_until } => {
+                let valid_until = clock.when(valid_until);
+                // No time passes during a hand-over here, so nothing excuses this.
+                assert!(now.at <= valid_until, "a message was handed over after its valid_until");
+                let valid_until = valid_until.saturating_sub(now.origin);
+                Seen::Delivered { epoch, seq: seq.0, payload, valid_until }
+            }
+            Event::Lost(seqs) => Seen::Lost { epoch, seqs: seqs.start.0..seqs.end.0 },
+            Event::Connection(event) => match event {
+                ConnectionEvent::NewEpoch(epoch) => Seen::NewEpoch { epoch: epoch.0 },
+                ConnectionEvent::EpochEnded { epoch, next, .. } => {
+                    Seen::EpochEnded { epoch: epoch.0, next: next.0 }
+                }
+                ConnectionEvent::LinkDown => Seen::LinkDown,
+                ConnectionEvent::LinkUp => Seen::LinkUp,
+                ConnectionEvent::Alarm(_) => return,
+            },
+        };
+        self.checker.got_at(now.elapsed(), peer, seen);
+    }
+}
+
+fn epoch_of(sender: &EndHost) -> Epoch {
+    sender.epoch.expect("a sender gives out numbers only in an epoch that it has announced")
 }

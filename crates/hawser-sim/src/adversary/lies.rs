@@ -3,8 +3,9 @@
 use fastrand::Rng;
 use hawser_codec::Encoder;
 
-use crate::harbour::kind::*;
-use crate::harbour::{Lie, MS, Nanos, SECOND, Saying};
+use super::kind::*;
+use super::{HopPacket, Lie};
+use crate::time::{MILLI, Nanos, SECOND};
 
 /// Starts a lie afresh.
 pub type Teller = fn() -> Lie;
@@ -15,82 +16,87 @@ pub const ALL: &[(&str, Teller)] = &[
     ("a wrong payload in a hundred", || flip(0.01, &[SOURCE, REPAIR, RECODED], 100..300)),
     ("wrong coefficients", || flip(1.0, &[REPAIR, RECODED], 2..6)),
     ("wrong numbers", || flip(0.3, &[SOURCE, REPAIR, RECODED], 4..10)),
-    ("wrong epochs", || flip(0.3, &[NOTE, SOURCE, REPAIR, RECODED], 0..2)),
+    ("wrong epochs", || flip(0.3, &[CONTROL, SOURCE, REPAIR, RECODED], 0..2)),
     ("wrong timestamps", || flip(1.0, &[SOURCE], 10..14)),
-    ("wrong heartbeats and reports", || flip(1.0, &[NOTE], 2..40)),
-    ("wrong standings", || flip(1.0, &[STATUS], 0..1)),
+    ("wrong heartbeats and reports", || flip(1.0, &[CONTROL], 2..40)),
+    ("wrong relay statuses", || flip(1.0, &[STATUS], 0..1)),
     ("wrong kinds", wrong_kinds),
     ("replays", replays),
-    ("false mixes", || false_mixes(0, 0)),
-    ("false mixes, 5 a second", || false_mixes(200 * MS, 0)),
-    ("false mixes that name the future", || false_mixes(0, 100)),
+    ("false equations", || false_equations(0, 0)),
+    ("false equations, 5 a second", || false_equations(200 * MILLI, 0)),
+    ("false equations that name the future", || false_equations(0, 100)),
     ("a source withheld, and a false one to solve it", withhold_and_falsify),
     ("all data dropped", || drop_data(1.0, &[SOURCE, REPAIR, RECODED])),
     ("45% of data dropped", || drop_data(0.45, &[SOURCE, REPAIR, RECODED])),
     ("15% of data dropped", || drop_data(0.15, &[SOURCE, REPAIR, RECODED])),
     ("sources dropped", || drop_data(1.0, &[SOURCE])),
-    ("data 18 ms late", || delay(18 * MS, &[SOURCE, REPAIR, RECODED])),
-    ("data 55 ms late", || delay(55 * MS, &[SOURCE, REPAIR, RECODED])),
-    ("everything 45 ms late", || delay(45 * MS, &[NOTE, SOURCE, REPAIR, RECODED])),
+    ("data 18 ms late", || delay(18 * MILLI, &[SOURCE, REPAIR, RECODED])),
+    ("data 55 ms late", || delay(55 * MILLI, &[SOURCE, REPAIR, RECODED])),
+    ("everything 45 ms late", || delay(45 * MILLI, &[CONTROL, SOURCE, REPAIR, RECODED])),
     ("reports 45 ms late", late_reports),
     ("dropping by turns of 150 ms", || {
-        by_turns(150 * MS, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+        by_turns(150 * MILLI, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
     }),
     ("dropping by turns of 700 ms", || {
-        by_turns(700 * MS, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+        by_turns(700 * MILLI, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
     }),
     ("dropping for 100 ms in each second", || {
-        now_and_then(100 * MS, SECOND, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+        now_and_then(100 * MILLI, SECOND, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
     }),
-    ("false mixes by turns of 700 ms", || by_turns(700 * MS, false_mixes(0, 0))),
+    ("false equations by turns of 700 ms", || by_turns(700 * MILLI, false_equations(0, 0))),
 ];
 
-pub fn named(name: &str) -> Lie {
-    ALL.iter().find(|(known, _)| *known == name).expect("a lie's name").1()
+/// The lie with this name.
+pub fn named(name: &str) -> Option<Teller> {
+    ALL.iter().find(|(known, _)| *known == name).map(|(_, teller)| *teller)
 }
 
 /// Flips a bit among some bytes of the body, in a share of some kinds of datagram.
 fn flip(share: f64, kinds: &'static [u8], among: std::ops::Range<usize>) -> Lie {
     let mut rng = Rng::with_seed(1);
-    Box::new(move |mut saying| {
-        if kinds.contains(&saying.kind) && rng.f64() < share {
-            saying.body[rng.usize(among.clone())] ^= 1 << rng.u8(..8);
+    Box::new(move |mut packet| {
+        if kinds.contains(&packet.kind) && rng.f64() < share {
+            let (byte, bit) = (rng.usize(among.clone()), rng.u8(..8));
+            packet.body.get_mut(byte).into_iter().for_each(|byte| *byte ^= 1 << bit);
         }
-        vec![saying]
+        vec![packet]
     })
 }
 
 fn wrong_kinds() -> Lie {
     let mut rng = Rng::with_seed(2);
-    Box::new(move |truth| vec![Saying { kind: rng.u8(STATUS..=RECODED), ..truth.clone() }, truth])
+    Box::new(move |truth| {
+        vec![HopPacket { kind: rng.u8(STATUS..=RECODED), ..truth.clone() }, truth]
+    })
 }
 
 fn replays() -> Lie {
     let mut rng = Rng::with_seed(3);
     Box::new(move |truth| {
-        vec![Saying { at: truth.at + rng.u64(..3 * SECOND), ..truth.clone() }, truth]
+        vec![HopPacket { at: truth.at + rng.u64(..3 * SECOND), ..truth.clone() }, truth]
     })
 }
 
 /// In place of a source, an equation of the liar's own over the symbols around it.
-fn false_mix(source: &Saying, behind: u64, ahead: u64, rng: &mut Rng) -> Saying {
-    let number = u32::from_be_bytes(source.body[4..8].try_into().unwrap());
-    let mut encoder = Encoder::new((1 << 32) + u64::from(number) - behind, 1_300);
+fn false_equation(source: &HopPacket, behind: u64, ahead: u64, rng: &mut Rng) -> HopPacket {
+    let number = u32::from_be_bytes(*source.body[4..].first_chunk().expect("a symbol number"));
+    let mut encoder =
+        Encoder::new((1 << 32) + u64::from(number) - behind, source.body.len().max(1_300));
     encoder.push(source.body.len() - 16, |symbol| rng.fill(symbol));
     (0..behind + ahead).for_each(|_| _ = encoder.push(1, |_| {}));
     let mut body = source.body[..2].to_vec();
     encoder.write_repair(rng.u16(..), &[encoder.window()], &mut body);
-    Saying { kind: RECODED, body, ..source.clone() }
+    HopPacket { kind: RECODED, body, ..source.clone() }
 }
 
-/// Passes every source on, and puts a false mix ahead of one every so often. It names a symbol that
+/// Passes every source on, and puts a false equation ahead of one every so often. It names a symbol that
 /// is missing when it arrives, so it cannot be checked then, and it always enters the decoder.
-fn false_mixes(every: Nanos, ahead: u64) -> Lie {
+fn false_equations(every: Nanos, ahead: u64) -> Lie {
     let (mut rng, mut next) = (Rng::with_seed(4), 0);
     Box::new(move |truth| match truth.kind {
         SOURCE if truth.at >= next => {
             next = truth.at + every;
-            vec![false_mix(&truth, 60, ahead, &mut rng), truth]
+            vec![false_equation(&truth, 60, ahead, &mut rng), truth]
         }
         // Room is made for the lies, so that the hop's queue does not do the damage.
         REPAIR if every == 0 && rng.bool() => vec![],
@@ -102,12 +108,12 @@ fn false_mixes(every: Nanos, ahead: u64) -> Lie {
 fn withhold_and_falsify() -> Lie {
     let mut rng = Rng::with_seed(5);
     Box::new(move |truth| match truth.kind {
-        SOURCE if rng.u8(..50) == 0 => vec![false_mix(&truth, 60, 2, &mut rng)],
+        SOURCE if rng.u8(..50) == 0 => vec![false_equation(&truth, 60, 2, &mut rng)],
         _ => vec![truth],
     })
 }
 
-/// Withholds one run of sources, and may send a false mix of them in place of the last.
+/// Withholds one run of sources, and may send a false equation of them in place of the last.
 pub fn withhold_once(run: usize, falsify: bool) -> Lie {
     let (mut rng, mut withheld) = (Rng::with_seed(7), 0);
     Box::new(move |truth| {
@@ -116,7 +122,7 @@ pub fn withhold_once(run: usize, falsify: bool) -> Lie {
         }
         withheld += 1;
         Vec::from_iter(
-            (falsify && withheld == run).then(|| false_mix(&truth, run as u64, 0, &mut rng)),
+            (falsify && withheld == run).then(|| false_equation(&truth, run as u64, 0, &mut rng)),
         )
     })
 }
@@ -132,17 +138,17 @@ fn drop_data(share: f64, kinds: &'static [u8]) -> Lie {
 }
 
 fn delay(by: Nanos, kinds: &'static [u8]) -> Lie {
-    Box::new(move |mut saying| {
-        saying.at += if saying.to_receiver && kinds.contains(&saying.kind) { by } else { 0 };
-        vec![saying]
+    Box::new(move |mut packet| {
+        packet.at += if packet.to_receiver && kinds.contains(&packet.kind) { by } else { 0 };
+        vec![packet]
     })
 }
 
 /// The only way in which a relay can touch the clock samples.
 fn late_reports() -> Lie {
-    Box::new(|mut saying| {
-        saying.at += if saying.to_receiver { 0 } else { 45 * MS };
-        vec![saying]
+    Box::new(|mut packet| {
+        packet.at += if packet.to_receiver { 0 } else { 45 * MILLI };
+        vec![packet]
     })
 }
 

@@ -1,21 +1,21 @@
 //! Each lie, measured against really cutting the liar's path.
 
 use super::{lies, storm, turn, with_liar};
-use crate::harbour::*;
+use crate::rig::*;
 
 /// The share missed from a second after the relay turns, or after its path is cut.
 fn missed(path: usize, lie: Option<lies::Teller>, seeds: u64) -> f64 {
     let play = |seed| {
-        let mut harbour = with_liar(storm(seed), path);
+        let mut rig = with_liar(storm(seed), path);
         match lie {
-            Some(lie) => turn(&mut harbour, path, lie()),
-            None => harbour.set_cut(path, true),
+            Some(lie) => turn(&mut rig, path, lie()),
+            None => rig.cut_at_cranes(path, true),
         }
-        let since = harbour.now + SECOND;
-        harbour.run(11 * SECOND);
-        harbour.settle();
-        harbour.expect_one_epoch();
-        let (missed, sent) = harbour.missed(since..harbour.now);
+        let since = rig.now() + SECOND;
+        rig.run(11 * SECOND);
+        rig.settle();
+        rig.expect_one_epoch();
+        let (missed, sent) = rig.missed(since..rig.now());
         missed as f64 / sent as f64
     };
     (0..seeds).map(play).sum::<f64>() / seeds as f64

@@ -1,0 +1,198 @@
+//! What can be done to a world from outside: by the scenario's faults, or step by step by a test.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+use hawser_proto::{DropReason, StreamConfig};
+
+use super::World;
+use super::agenda::Step;
+use super::end::EndHost;
+use super::history::{Datagram, History, Tap};
+use super::network::{Node, Route};
+use crate::checker::Checker;
+use crate::link::Bottlenecks;
+use crate::scenario::{Action, Change, End, Scenario};
+use crate::time::{MILLI, Nanos};
+
+impl World {
+    /// Adds what a fault needs from the start. The world holds the scenario's `streams`.
+    pub(super) fn prepare(&mut self, action: &Action, streams: &Range<usize>) {
+        match *action {
+            Action::Rival { end, stream, generation, ref cut } if streams.contains(&stream) => {
+                let rival = self.add_rival(stream - streams.start, end, generation);
+                for path in 0..self.scenario.paths.len() {
+                    self.set_cut(rival, path, [cut.contains(&self.scenario.paths[path].name); 2]);
+                }
+            }
+            Action::Lie { ref path, relay, .. } => {
+                let path = self.scenario.path_index(path).expect("the scenario was checked");
+                self.relays[self.network.relay_index(path, relay)].compromise();
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn apply(&mut self, step: Step) {
+        tracing::debug!(ms = self.now.elapsed() / MILLI, ?step, "fault");
+        match step {
+            Step::End { stream, end, change } => {
+                let stream = &mut self.streams[stream];
+                let host = stream.hosts(end)[0];
+                // A process may come back to its old ports, and to the datagrams in flight to them.
+                if change == Change::Restart && stream.rng.bool() {
+                    (0..self.scenario.paths.len()).for_each(|path| self.change_address(host, path));
+                }
+                self.change_end(host, change);
+            }
+            Step::Rival { stream, end, number, change } => {
+                self.change_end(self.streams[stream].hosts(end)[number], change);
+            }
+            Step::Relay { path, relay, change } => {
+                self.change_relay(self.network.relay_index(path, relay), change);
+            }
+            Step::Lie { path, relay, lie } => {
+                let relay = self.network.relay_index(path, relay);
+                self.relays[relay].liar().set_lie(lie.map(|tell| tell()));
+            }
+            Step::Clock { stream, end, by } => {
+                let host = self.streams[stream].hosts(end)[0];
+                self.ends[host].step_wall_clock(by);
+                self.drive_end(host);
+            }
+            Step::Address { stream, end, path } => {
+                self.change_address(self.streams[stream].hosts(end)[0], path);
+            }
+        }
+    }
+
+    /// Kills, starts, pauses or wakes a relay.
+    pub fn change_relay(&mut self, relay: usize, change: Change) {
+        let host = &mut self.relays[relay];
+        match change {
+            Change::Kill => host.kill(&mut self.diagnostics),
+            Change::Restart => host.start(),
+            Change::Pause => host.host.pause(),
+            Change::Wake => self.wake(Node::Relay(relay)),
+        }
+    }
+
+    /// Kills, starts, pauses or wakes an end.
+    pub fn change_end(&mut self, end: usize, change: Change) {
+        let host = &mut self.ends[end];
+        let stream = host.stream;
+        self.streams[stream].checker.incident_at(self.now.elapsed(), host.peer(), change);
+        match change {
+            Change::Kill => host.kill(&mut self.diagnostics),
+            Change::Restart => host.start(self.now.at),
+            Change::Pause => host.host.pause(),
+            Change::Wake => {
+                self.wake(Node::End(end));
+                self.streams[stream].send_waiting(self.now, &mut self.ends[end]);
+            }
+        }
+        self.drive_end(end);
+    }
+
+    /// A paused process runs again. It reads its socket in batches, as a real one does.
+    fn wake(&mut self, node: Node) {
+        let (waiting, batch) = match node {
+            Node::End(end) => (self.ends[end].wake(), self.ends[end].host.batch),
+            Node::Relay(relay) => (self.relays[relay].host.wake(), self.relays[relay].host.batch),
+        };
+        for batch in waiting.chunks(batch) {
+            for old in batch {
+                _ = self.receive(node, old.arrived, old.route, &old.datagram);
+            }
+            self.drive(node);
+        }
+        self.drive(node);
+    }
+
+    /// Adds a host, not yet running, with a copy of the configuration of a stream's own end. Its
+    /// hops are like that end's, but share no bottleneck with it and lose other datagrams.
+    pub fn add_rival(&mut self, stream: usize, end: End, generation: u32) -> usize {
+        let (host, own) = (self.ends.len(), &mut self.streams[stream]);
+        let config = StreamConfig { generation, ..self.ends[own.hosts(end)[0]].config.clone() };
+        let mut rival = EndHost::new(&self.scenario, stream, end, config, &mut own.rng);
+        rival.place = own.hosts(end).len();
+        own.hosts[end as usize].push(host);
+        self.ends.push(rival);
+        let reseeded = Scenario { seed: own.rng.u64(..), ..self.scenario.clone() };
+        self.network.attach(&reseeded, own.number, end, &mut Bottlenecks::default());
+        host
+    }
+
+    /// Gives an end a new port on a path, as a NAT may, unless it listens there.
+    pub fn change_address(&mut self, end: usize, path: usize) {
+        self.network.change_address(end, path);
+    }
+
+    /// Cuts or repairs an end's hop on a path: the direction from the end, and that towards it.
+    pub fn set_cut(&mut self, end: usize, path: usize, cut: [bool; 2]) {
+        self.network.set_cut(end, path, cut);
+    }
+
+    /// Changes how an end reaches a path, as a reload of its configuration does.
+    pub fn set_route(&mut self, end: usize, path: usize, route: hawser_proto::Route) {
+        self.ends[end].set_route(self.now.at, path, route);
+        self.drive_end(end);
+    }
+
+    /// Makes a stream's application send one message now.
+    pub fn send(&mut self, stream: usize, len: usize) {
+        self.streams[stream].send(self.now, len, &mut self.ends, self.history.as_mut());
+        self.drive_senders(stream);
+    }
+
+    /// Puts a datagram straight into its addressee's socket, as an attacker next to it can.
+    pub fn inject(&mut self, datagram: &Datagram) -> Result<(), DropReason> {
+        let (route, bytes) = (Route { from: datagram.from, to: datagram.to }, &datagram.bytes);
+        let node = self.network.addressee(route, bytes).ok_or(DropReason::UnknownStream)?;
+        let outcome = self.receive(node, self.now.at, route, bytes);
+        self.drive(node);
+        outcome
+    }
+
+    /// Does everything that is due until the true time `until`.
+    pub fn run_until(&mut self, until: Nanos) {
+        while self.step(until) {}
+    }
+
+    /// The true time since the world was made.
+    pub fn now(&self) -> Nanos {
+        self.now.at
+    }
+
+    /// An end's present address on a path.
+    pub fn address(&self, end: usize, path: usize) -> SocketAddr {
+        self.network.address(end, path)
+    }
+
+    /// The checker of each stream.
+    pub fn checkers(&self) -> impl Iterator<Item = &Checker> {
+        self.streams.iter().map(|stream| &stream.checker)
+    }
+
+    /// Starts to keep a [`History`] and a [`Tap`].
+    pub fn record(&mut self) {
+        self.history = Some(History::default());
+        let forwarded = vec![Vec::new(); self.relays.len()];
+        self.network.tap = Some(Tap { forwarded, ..Tap::default() });
+    }
+
+    /// What the applications have seen. Panics unless the world [records](Self::record).
+    pub fn history(&self) -> &History {
+        self.history.as_ref().expect("the world records")
+    }
+
+    /// What the network has carried. Panics unless the world [records](Self::record).
+    pub fn tap(&self) -> &Tap {
+        self.network.tap.as_ref().expect("the world records")
+    }
+
+    /// The same, to start or take a capture.
+    pub fn tap_mut(&mut self) -> &mut Tap {
+        self.network.tap.as_mut().expect("the world records")
+    }
+}

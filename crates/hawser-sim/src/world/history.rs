@@ -1,0 +1,122 @@
+//! Records that a test can ask a world to keep. They grow for as long as it runs.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq};
+
+use crate::adversary::kind;
+use crate::time::Nanos;
+
+/// What the applications sent and were told.
+#[derive(Debug, Default)]
+pub struct History {
+    /// Every message, in the order of sending.
+    pub messages: Vec<SentMessage>,
+    /// Every connection event, with its time and the end that it came from.
+    pub events: Vec<(Nanos, usize, ConnectionEvent)>,
+    /// The places in `messages` of those that have a number and have not been delivered.
+    numbered: HashMap<(Epoch, Seq), usize>,
+}
+
+/// A message that an application sent.
+#[derive(Clone, Copy, Debug)]
+pub struct SentMessage {
+    /// Its stream's place in the world.
+    pub stream: usize,
+    /// When it was sent.
+    pub at: Nanos,
+    /// Its length.
+    pub len: usize,
+    /// The epoch in which it was delivered, if it was.
+    pub delivered_in: Option<Epoch>,
+}
+
+impl History {
+    /// A sender has given the last message a number.
+    pub(super) fn numbered(&mut self, epoch: Epoch, seq: Seq) {
+        self.numbered.insert((epoch, seq), self.messages.len() - 1);
+    }
+
+    pub(super) fn event(&mut self, at: Nanos, end: usize, epoch: Option<Epoch>, event: &Event<'_>) {
+        match *event {
+            Event::Connection(event) => self.events.push((at, end, event)),
+            Event::Delivered { seq, .. } => {
+                if let Some(place) = epoch.and_then(|epoch| self.numbered.remove(&(epoch, seq))) {
+                    self.messages[place].delivered_in = epoch;
+                }
+            }
+            Event::Lost(_) => {}
+        }
+    }
+}
+
+/// What an eavesdropper sees on the network.
+#[derive(Debug, Default)]
+pub struct Tap {
+    /// While this is `Some`, it gets a copy of each datagram as it leaves its host.
+    pub capture: Option<Vec<Datagram>>,
+    /// The datagrams that were sent to an address that no host has.
+    pub strays: Vec<Datagram>,
+    /// For each relay, the data packets that it has sent.
+    pub forwarded: Vec<Vec<Forwarded>>,
+    /// By end and path, the longest datagram offered to its hop in either direction, with headers.
+    pub longest: BTreeMap<(usize, usize), usize>,
+}
+
+/// A datagram with its addresses.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "the fields say what they are")]
+pub struct Datagram {
+    pub from: SocketAddr,
+    pub to: SocketAddr,
+    pub bytes: Vec<u8>,
+}
+
+/// A source, repair or recoded packet that a relay sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Forwarded {
+    /// When.
+    pub at: Nanos,
+    /// The stream's number in the scenario.
+    pub stream: usize,
+    /// Its length with the IP and UDP headers.
+    pub wire_len: usize,
+}
+
+impl Datagram {
+    /// One of [`kind`].
+    pub fn kind(&self) -> u8 {
+        kind::of(&self.bytes)
+    }
+
+    /// Its length with the IP and UDP headers.
+    pub fn wire_len(&self) -> usize {
+        wire_len(self.to, &self.bytes)
+    }
+}
+
+pub(super) fn wire_len(to: SocketAddr, datagram: &[u8]) -> usize {
+    datagram.len() + if to.is_ipv4() { 28 } else { 48 }
+}
+
+impl Tap {
+    /// A datagram leaves an end, or the relay with this place.
+    pub(super) fn sent(
+        &mut self,
+        at: Nanos,
+        relay: Option<usize>,
+        from: SocketAddr,
+        to: SocketAddr,
+        bytes: &[u8],
+    ) {
+        if let Some(capture) = &mut self.capture {
+            capture.push(Datagram { from, to, bytes: bytes.into() });
+        }
+        if let Some(relay) = relay.filter(|_| kind::of(bytes) >= kind::SOURCE) {
+            let (stream, _) = hawser_proto::addressee(bytes).expect("a relay writes headers");
+            let (stream, wire_len) = (stream.0 as usize, wire_len(to, bytes));
+            self.forwarded[relay].push(Forwarded { at, stream, wire_len });
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! A relay that lies never causes wrong data, and after a second is no worse than a cut.
+
+mod against_a_cut;
+
+use hawser_proto::{Alarm, Recode};
+use hawser_sim::adversary::{HopPacket, Lie, lies};
+
+use crate::rig::*;
+
+fn with_liar(setup: Setup, relay: usize) -> Rig {
+    let mut rig = setup.build();
+    rig.relays[relay].compromise();
+    rig.open()
+}
+
+fn turn(rig: &mut Rig, relay: usize, lie: Lie) {
+    rig.relays[relay].liar().set_lie(Some(lie));
+}
+
+/// Every path loses 10% in fades of 20 ms, the fibre too. At the promised losses a cut costs so
+/// little that a liar could do several times worse and not be seen.
+fn storm(seed: u64) -> Setup {
+    Setup::kestrel(seed).fading(0.1, 20.0)
+}
+
+/// A liar's first lie cannot be foreseen. Here it comes at the worst moment: the only path has just
+/// lost a run of sources, and the repairs are few.
+#[test]
+fn a_false_equation_costs_not_one_message_that_the_senders_own_repairs_could_save() {
+    let missed = |run: usize, falsify: bool| {
+        let setup =
+            Setup { recode: Recode::Off, ..Setup::one_clean_path(run as u64).fading(0.03, 0.5) };
+        let mut rig = with_liar(setup, FIBRE);
+        rig.run(2 * SECOND);
+        let since = rig.now();
+        turn(&mut rig, FIBRE, lies::withhold_once(run, falsify));
+        rig.run(100 * MS);
+        rig.settle();
+        (rig.missed(since..since + 40 * MS).0, rig.alarms(CRANE).len())
+    };
+    let mut caught = 0;
+    for run in (10..60).step_by(3) {
+        let ((without, _), (with, alarms)) = (missed(run, false), missed(run, true));
+        assert!(with <= without, "after {run} sources, {with} missed and not {without}");
+        caught += alarms;
+    }
+    assert!(caught > 0);
+}
+
+#[test]
+fn false_equations_cost_nothing_on_clean_paths() {
+    for name in ["false equations, 5 a second", "a source withheld, and a false one to solve it"] {
+        let mut rig = with_liar(Setup::kestrel(1).losing(0.0), FIBRE);
+        turn(&mut rig, FIBRE, lies::named(name).unwrap()());
+        rig.run(10 * SECOND);
+        rig.expect_no_miss(0);
+    }
+}
+
+#[test]
+fn a_false_equation_is_traced_to_its_relay_within_a_second_and_nobody_else_stays_shut_out() {
+    for name in
+        ["false equations", "false equations, 5 a second", "false equations that name the future"]
+    {
+        for seed in 0..5 {
+            let mut rig = with_liar(storm(seed), FIBRE);
+            turn(&mut rig, FIBRE, lies::named(name).unwrap()());
+            rig.run(SECOND);
+            for _ in 0..100 {
+                let receiver = rig.ends[CRANE].receiver().unwrap();
+                let shut_out: Vec<_> =
+                    receiver.stats().paths.iter().map(|it| (it.shut_out, it.shut_outs)).collect();
+                assert_eq!(shut_out, [(true, 1), (false, 0), (false, 0)], "{name}, seed {seed}");
+                rig.run(100 * MS);
+            }
+            assert_eq!(rig.alarms(CRANE), [Alarm::RelayShutOut { path: FIBRE }]);
+        }
+    }
+}
+
+#[test]
+fn a_stream_leaves_a_liar_for_an_honest_relay_of_the_same_pool() {
+    for name in ["all data dropped", "wrong payloads", "data 55 ms late", "false equations"] {
+        for path in [FIBRE, FIVE_G] {
+            let setup = || storm(2).via(path, Via::Relays(2));
+            let honest = setup().open();
+            let in_use = |&it: &usize| !honest.tap().forwarded[it].is_empty();
+            let liar = (path..path + 2).find(in_use).unwrap();
+            let mut rig = with_liar(setup(), liar);
+            turn(&mut rig, liar, lies::named(name).unwrap()());
+            rig.run(SECOND);
+            let heard = rig.overhear(20 * SECOND);
+            let to_liar = |it: &&Datagram| it.to == rig.relays[liar].address;
+            let trusted =
+                heard.iter().filter(to_liar).filter(|it| it.kind() >= kind::SOURCE).count();
+            assert_eq!(trusted, 0, "{name} on path {path}");
+            assert!(!rig.streams_since(2 * path + 1 - liar, rig.now() - SECOND).is_empty());
+        }
+    }
+}
+
+#[test]
+fn a_liar_that_replays_old_initiations_cannot_hold_up_a_restart_or_fill_the_other_paths() {
+    for restarted in [CONSOLE, CRANE] {
+        let mut rig = with_liar(Setup::kestrel(3).losing(0.0), FIBRE);
+        let (mut initiations, mut turns) = (Vec::new(), 0);
+        // Each datagram that it is given is an occasion to send twenty old initiations instead.
+        let hoard_and_replay = move |truth: HopPacket| {
+            if truth.kind == kind::INITIATION && !initiations.contains(&truth.body) {
+                initiations.push(truth.body.clone());
+            }
+            if initiations.len() < 3 || !truth.to_receiver {
+                return vec![truth];
+            }
+            let replay = |index| {
+                turns += 1;
+                let body = initiations[turns % 2].clone();
+                HopPacket {
+                    at: truth.at + index * MS,
+                    kind: kind::INITIATION,
+                    body,
+                    ..truth.clone()
+                }
+            };
+            (0..20).map(replay).collect()
+        };
+        turn(&mut rig, FIBRE, Box::new(hoard_and_replay));
+        for _ in 0..3 {
+            rig.start(CONSOLE);
+            rig.run(SECOND);
+        }
+        let honest_port = rig.address(CRANE, FIVE_G);
+        let answers = rig.overhear(SECOND).iter().filter(|it| it.from == honest_port).count();
+        assert!(answers < 400, "{answers} datagrams a second went back on an honest path");
+        rig.start(restarted);
+        let since = rig.now() + 500 * MS;
+        rig.run(2 * SECOND);
+        rig.expect_no_miss(since);
+    }
+}

@@ -1,0 +1,14 @@
+//! The promises under failing relays, bad clocks and attack, in virtual time.
+//!
+//! Every test moves a simulated world on step by step, in a [`rig::Rig`]. The checker sees each
+//! delivery, so a wrong, repeated, reordered or late message fails the test whatever else it was
+//! looking at. `-- --nocapture` prints the figures that the journal quotes.
+
+mod clocks;
+mod liars;
+mod outsiders;
+mod pools;
+mod relays;
+mod rig;
+mod rivals;
+mod shapes;

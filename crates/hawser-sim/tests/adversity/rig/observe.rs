@@ -1,0 +1,90 @@
+//! What a test can ask of a rig, and demand of it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use hawser_proto::{Alarm, ConnectionEvent, Epoch};
+
+use super::{MS, Nanos, Rig};
+
+impl Rig {
+    /// What an end has told its application, in all its lives.
+    pub fn events(&self, end: usize) -> impl Iterator<Item = ConnectionEvent> {
+        self.history().events.iter().filter(move |event| event.1 == end).map(|event| event.2)
+    }
+
+    pub fn epochs(&self, end: usize) -> Vec<Epoch> {
+        let begun = |event| if let ConnectionEvent::NewEpoch(it) = event { Some(it) } else { None };
+        self.events(end).filter_map(begun).collect()
+    }
+
+    pub fn alarms(&self, end: usize) -> Vec<Alarm> {
+        let raised = |event| if let ConnectionEvent::Alarm(it) = event { Some(it) } else { None };
+        self.events(end).filter_map(raised).collect()
+    }
+
+    /// The streams whose data a relay has sent on since then.
+    pub fn streams_since(&self, relay: usize, since: Nanos) -> Vec<usize> {
+        let recent = self.tap().forwarded[relay].iter().rev().take_while(|it| it.at >= since);
+        recent.map(|it| it.stream).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// The bytes of every message of the first stream.
+    pub fn messages(&self) -> impl Iterator<Item = Vec<u8>> {
+        let sent = self.history().messages.iter().filter(|message| message.stream == 0);
+        sent.zip(0..).map(|(message, index)| {
+            let mut bytes = vec![0; message.len];
+            self.payloads.fill(index, &mut bytes);
+            bytes
+        })
+    }
+
+    /// Of all the messages offered then, how many were not delivered, and how many there were.
+    pub fn missed(&self, during: Range<Nanos>) -> (usize, usize) {
+        let sent = || self.history().messages.iter().filter(|it| during.contains(&it.at));
+        assert!(sent().next().is_some(), "nothing was sent");
+        (sent().filter(|message| message.delivered_in.is_none()).count(), sent().count())
+    }
+
+    /// Demands the safety promises, and that no datagram was over its hop's MTU. The checker cannot
+    /// judge timeliness here, because it knows only the scenario's faults and not the test's.
+    pub(super) fn expect_no_breach(&self) {
+        for verdict in self.checkers().map(|checker| checker.verdict()) {
+            assert_eq!(verdict.breaches(), 0, "{:?}", verdict.examples);
+        }
+        for (&(end, path), &longest) in &self.tap().longest {
+            let mtu = self.mtus[path][self.ends[end].end as usize];
+            assert!(longest <= mtu.into(), "{longest} bytes are over end {end}'s MTU of {mtu}");
+        }
+    }
+
+    /// Stops the traffic and waits, until every number must have been accounted for.
+    pub fn settle(&mut self) {
+        self.quiet = true;
+        self.run(400 * MS);
+        assert!(self.checkers().all(|checker| checker.has_seen_every_number()), "silently missing");
+    }
+
+    /// Settles, and demands that every message since then was delivered.
+    #[track_caller]
+    pub fn expect_no_miss(&mut self, since: Nanos) {
+        self.settle();
+        let (missed, sent) = self.missed(since..self.now());
+        assert_eq!(missed, 0, "of {sent}");
+    }
+
+    /// Settles, and demands the 99.9% of the messages since then.
+    #[track_caller]
+    pub fn expect_the_promise(&mut self, since: Nanos) {
+        self.settle();
+        let (missed, sent) = self.missed(since..self.now());
+        assert!(missed * 1_000 <= sent, "{missed} of {sent} missed");
+    }
+
+    #[track_caller]
+    pub fn expect_one_epoch(&self) {
+        for end in 0..self.ends.len() {
+            assert_eq!(self.epochs(end).len(), 1, "at end {end}");
+        }
+    }
+}
