@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-/// One bit for each of `64 * WORDS` consecutive numbers. It is a ring, so it slides for nothing;
-/// the owner keeps its members, and the ranges that it asks about, within one turn.
+/// One bit for each of `64 * WORDS` consecutive numbers. It is a ring, so sliding the window moves
+/// no data. The owner must keep all members and queried ranges within one such span.
 #[derive(Clone)]
 pub(crate) struct Bits<const WORDS: usize>([u64; WORDS]);
 

@@ -1,25 +1,25 @@
-//! The sender's window, and the repairs made from it.
+//! The sender's source symbols, and the repair symbols made from them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::slot::{Slot, Spares};
-use crate::{MAX_NAMED, MAX_SPAN, coefficient, field, names};
+use crate::buffer::{Buffer, BufferPool};
+use crate::{MAX_NAMED, MAX_SPAN, coefficient, field, symbol_set};
 
-/// Numbers symbols, keeps them until they are retired, and mixes any of them into repairs.
+/// Numbers source symbols, keeps them until they are retired, and combines them into repairs.
 ///
 /// Memory grows with what the window holds, and is then reused.
 pub struct Encoder {
     first: u64,
     max_len: usize,
-    symbols: VecDeque<Slot>,
-    spares: Spares,
+    symbols: VecDeque<Buffer>,
+    spares: BufferPool,
 }
 
 impl Encoder {
     /// An empty window for symbols of up to `max_len` bytes, to be numbered from `first`.
     pub fn new(first: u64, max_len: usize) -> Self {
-        Self { first, max_len, symbols: VecDeque::new(), spares: Spares::default() }
+        Self { first, max_len, symbols: VecDeque::new(), spares: BufferPool::default() }
     }
 
     /// The numbers of the symbols held. Its end is the number of the next one.
@@ -48,7 +48,7 @@ impl Encoder {
         &self.symbols[(number - self.first) as usize]
     }
 
-    /// Drops the symbols held that are older than `number`. Numbering carries on unbroken.
+    /// Drops the symbols older than `number`. The numbering continues without a gap.
     pub fn retire_before(&mut self, number: u64) {
         while self.first < number
             && let Some(symbol) = self.symbols.pop_front()
@@ -61,12 +61,12 @@ impl Encoder {
     /// Appends to `out` an equation over the symbols in `runs`.
     ///
     /// # Panics
-    /// Unless the runs are ascending, disjoint, not empty and inside the window, and name from
+    /// Unless the runs are ascending, disjoint, not empty and inside the window, and include from
     /// one to [`MAX_NAMED`] symbols.
     pub fn write_repair(&self, seed: u16, runs: &[Range<u64>], out: &mut Vec<u8>) {
-        assert!(self.can_mix(runs), "a repair over {runs:?} of {:?}", self.window());
+        assert!(self.can_combine(runs), "a repair over {runs:?} of {:?}", self.window());
         out.extend(seed.to_be_bytes());
-        names::write_runs(runs[0].start, runs.iter().cloned(), false, out);
+        symbol_set::write_runs(runs[0].start, runs.iter().cloned(), false, out);
 
         let index = |number| (number - self.first) as usize;
         let symbols = |run: &Range<u64>| self.symbols.range(index(run.start)..index(run.end));
@@ -74,10 +74,10 @@ impl Encoder {
         let terms = runs.iter().flat_map(|run| {
             symbols(run).zip(run.clone()).map(|(symbol, n)| (coefficient(seed, n), &symbol[..]))
         });
-        field::add_terms(names::append_zeros(out, longest.unwrap_or(0)), terms);
+        field::add_terms(symbol_set::append_zeros(out, longest.unwrap_or(0)), terms);
     }
 
-    fn can_mix(&self, runs: &[Range<u64>]) -> bool {
+    fn can_combine(&self, runs: &[Range<u64>]) -> bool {
         let window = self.window();
         let ascending = runs.iter().try_fold(window.start, |at, run| {
             (at <= run.start && run.start < run.end).then_some(run.end)

@@ -1,8 +1,9 @@
-//! A repair or a recoded packet: which symbols it mixes, by what coefficients, and their sum.
+//! The content of a repair or recoded packet: a set of symbols, their coefficients, and the linear
+//! combination.
 
 use std::ops::Range;
 
-use crate::names::{self, Names};
+use crate::symbol_set::{self, SymbolSet};
 use crate::{MAX_SPAN, Work};
 
 /// The seed, with which every equation starts.
@@ -10,16 +11,16 @@ pub(crate) const SEED_LEN: usize = 2;
 /// The scalar steps that it takes to read one run and to look it up in a set.
 const RUN_STEPS: usize = 4;
 
-/// A whole, true equation, borrowed from the wire.
+/// A parsed equation that borrows its bytes from the packet.
 ///
-/// Its coefficients are the sum of two parts. The *seeded* part names symbols and leaves their
-/// coefficients to [`coefficient`]; it is all that a sender writes. The *listed* part spells
-/// coefficients out, which a relay must do for a mix of mixes.
+/// Its coefficients are the sum of two parts. The *seeded* part is a set of symbols whose
+/// coefficients come from [`coefficient`]; a sender writes only this part. The *listed* part has
+/// explicit coefficients, which a relay needs when it recodes repairs.
 #[derive(Clone, Copy, Debug)]
 pub struct Equation<'a> {
     seed: u16,
-    seeded: Names<'a>,
-    listed: Names<'a>,
+    seeded: SymbolSet<'a>,
+    listed: SymbolSet<'a>,
     /// Everything before the payload. It ends with the listed coefficients.
     header: &'a [u8],
     payload: &'a [u8],
@@ -34,27 +35,27 @@ pub enum Malformed {
     /// A set of symbols is empty where it may not be, or its flags or bitmap break the rules.
     #[error("the equation names its symbols in no valid form")]
     Shape,
-    /// One part names more than [`MAX_NAMED`](crate::MAX_NAMED) symbols.
+    /// One part has more than [`MAX_NAMED`](crate::MAX_NAMED) symbols.
     #[error("the equation names too many symbols")]
     TooMany,
-    /// The symbols spread over more than [`MAX_SPAN`], or past the last number.
+    /// The symbols span more than [`MAX_SPAN`], or go past the last number.
     #[error("the equation's symbols are too far apart")]
     TooWide,
 }
 
 impl<'a> Equation<'a> {
-    /// Checks `bytes`, all of which belong to the equation, and widens its symbol numbers to
-    /// those nearest `near`.
+    /// Parses all of `bytes` as one equation. Its truncated symbol numbers are expanded near
+    /// `near`.
     #[inline]
     pub fn parse(bytes: &'a [u8], near: u64) -> Result<Self, Malformed> {
         let mut rest = bytes;
-        let seed = u16::from_be_bytes(names::take(&mut rest)?);
-        let seeded = Names::parse(&mut rest, near)?;
-        let mut listed = Names::default();
+        let seed = u16::from_be_bytes(symbol_set::take(&mut rest)?);
+        let seeded = SymbolSet::parse(&mut rest, near)?;
+        let mut listed = SymbolSet::default();
         if seeded.continued() {
-            listed = Names::parse(&mut rest, seeded.span().start)?;
+            listed = SymbolSet::parse(&mut rest, seeded.span().start)?;
         }
-        // An empty seeded part has no place of its own, and must not be given a misleading one.
+        // An empty seeded part must start where the listed part does, or the span would be wrong.
         if seeded.count() == 0 && seeded.continued() && seeded.span().start != listed.span().start {
             return Err(Malformed::Shape);
         }
@@ -71,7 +72,7 @@ impl<'a> Equation<'a> {
         if span.end - span.start > MAX_SPAN { Err(Malformed::TooWide) } else { Ok(equation) }
     }
 
-    /// From the oldest symbol named to one past the newest.
+    /// The encoding window: from the oldest symbol to one past the newest.
     #[inline]
     pub fn span(&self) -> Range<u64> {
         hull(self.seeded.span(), self.listed.span())
@@ -82,8 +83,8 @@ impl<'a> Equation<'a> {
         self.payload
     }
 
-    /// Each symbol named, with its coefficient: the seeded part, then the listed part. A symbol
-    /// that is in both comes twice, and the two add.
+    /// Each symbol with its coefficient: the seeded part, then the listed part. A symbol that is in
+    /// both appears twice, and its coefficients add.
     pub fn terms(&self) -> impl Iterator<Item = (u64, u8)> + use<'a> {
         let seed = self.seed;
         let seeded = self.seeded.runs().flatten().map(move |n| (n, coefficient(seed, n)));
@@ -91,7 +92,7 @@ impl<'a> Equation<'a> {
         seeded.chain(self.listed.runs().flatten().zip(coefficients.iter().copied()))
     }
 
-    /// The symbols named, in runs that may overlap.
+    /// The equation's symbols, in runs that may overlap.
     #[inline]
     pub(crate) fn runs(&self) -> impl Iterator<Item = Range<u64>> + use<'a> {
         self.seeded.runs().chain(self.listed.runs())
@@ -122,8 +123,9 @@ impl<'a> Equation<'a> {
 
 /// The coefficient that `seed` gives to the symbol `number`. It is never zero.
 ///
-/// It depends on nothing else, so a relay can name any symbols that it happens to hold, and only
-/// on the 32 bits of the number that travel, so it does not matter how a relay widened them.
+/// It does not depend on the equation's other symbols, so a relay can combine any symbols that it
+/// holds. It uses only the 32 bits of the number that are sent, so it does not matter how a relay
+/// expanded them.
 #[inline]
 pub fn coefficient(seed: u16, number: u64) -> u8 {
     // The fractional parts of the golden ratio and of the square root of three.
@@ -134,12 +136,12 @@ pub fn coefficient(seed: u16, number: u64) -> u8 {
     1 + (((x >> 32) * 255) >> 32) as u8
 }
 
-/// The most that comes before the payload in a repair over `runs` runs.
+/// The longest header of a repair with `runs` runs.
 ///
 /// A further run takes only two of the four bytes allowed for it if it has at most 64 symbols and
 /// starts within 255 of the last one's end.
 pub const fn max_header_len(runs: usize) -> usize {
-    SEED_LEN + names::FIXED_LEN + runs.saturating_sub(1) * names::LONG_RUN_LEN
+    SEED_LEN + symbol_set::FIXED_LEN + runs.saturating_sub(1) * symbol_set::LONG_RUN_LEN
 }
 
 /// The smallest range that holds the members of both.

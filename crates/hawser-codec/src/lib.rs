@@ -1,13 +1,15 @@
-//! Sliding-window random linear network coding over GF(256).
+//! Sliding-window random linear network coding (RLNC) over GF(256): a forward error correction
+//! (FEC) code like that of RFC 8681, with recoding.
 //!
-//! An [`Encoder`] mixes the symbols in its window into repairs. A [`Recoder`] mixes what a relay
-//! has forwarded, sources and repairs alike, without decoding. Both write an [`Equation`], which
-//! names its symbols by number and so is true wherever and whenever it arrives. A [`Decoder`]
-//! yields each missing symbol as soon as the equations determine it.
+//! An [`Encoder`] combines the source symbols in its window into repair symbols. A [`Recoder`]
+//! combines the sources and repairs that a relay has forwarded, without decoding them. Both write
+//! an [`Equation`], which identifies its symbols by number, so it is valid on any path and in any
+//! order. A [`Decoder`] recovers each missing symbol as soon as the equations determine it.
 //!
-//! Symbols may differ in length. A mix is as long as its longest symbol, and the others count as
-//! padded with zeros. This crate knows nothing of time, paths or keys: the caller says when to
-//! forget, and whether a solved symbol is authentic. `docs/coding.md` specifies the bytes.
+//! Symbols may differ in length. A combination is as long as its longest symbol, and the others
+//! count as padded with zeros. This crate knows nothing of time, paths or keys: the caller says
+//! when to drop symbols, and whether a decoded symbol is authentic. `docs/coding.md` specifies the
+//! bytes.
 //!
 //! ```
 //! use hawser_codec::{Added, Decoder, Encoder, Equation, Origins};
@@ -26,33 +28,33 @@
 //! let equation = Equation::parse(&repair, decoder.window().end)?;
 //! assert_eq!(decoder.add_equation(&equation, Origins(1)), Added::Innovative);
 //!
-//! // A real check opens the symbol's seal. This one just finds where the padding starts.
+//! // A real check verifies the symbol's tag. This one only finds where the padding starts.
 //! decoder.solve(|_, padded| padded.iter().position(|&byte| byte == 0)).unwrap();
 //! assert_eq!(decoder.symbol(1), Some(&b"the"[..]));
 //! # Ok::<(), hawser_codec::Malformed>(())
 //! ```
 
 mod bits;
+mod buffer;
 mod decoder;
 mod encoder;
 mod equation;
 pub mod field;
-mod names;
 mod recoder;
-mod slot;
+mod symbol_set;
 mod work;
 
 pub use decoder::{Added, Decoder, Origins};
 pub use encoder::Encoder;
 pub use equation::{Equation, Malformed, coefficient, max_header_len};
-pub use names::widen;
 pub use recoder::Recoder;
+pub use symbol_set::widen;
 pub use work::Work;
 
-/// The most symbols from the oldest to the newest of any window or mix.
+/// The widest span of any window or equation, in symbols.
 pub const MAX_SPAN: u64 = 16_384;
 
-/// The most symbols that the seeded part of an equation may name, and likewise the listed part.
+/// The most symbols in the seeded part of an equation, and also in the listed part.
 pub const MAX_NAMED: usize = 1024;
 
 /// The most unsolved equations that a decoder holds.

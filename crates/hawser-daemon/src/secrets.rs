@@ -46,7 +46,7 @@ pub fn create(file: &Path, text: &str, mode: u32) -> anyhow::Result<()> {
     }
 }
 
-/// The refusal to overwrite `file`.
+/// The error for a `file` that already exists.
 pub fn exists(file: &Path) -> anyhow::Error {
     anyhow!(
         "{} exists, and is never overwritten; remove it or choose another place",

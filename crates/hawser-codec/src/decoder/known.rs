@@ -1,18 +1,19 @@
-//! The symbols that a decoder has, whether they arrived or were solved.
+//! The symbols that a decoder has, whether they were received or decoded.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
 use crate::MAX_SPAN;
 use crate::bits::Bits;
-use crate::slot::{Slot, Spares};
+use crate::buffer::{Buffer, BufferPool};
 
 /// Authentic symbols by number, within [`MAX_SPAN`] of the oldest number remembered.
 pub(super) struct Known {
     first: u64,
     /// From `first` to the newest known.
-    symbols: VecDeque<Option<Slot>>,
-    /// The same again, so that most equations are refused after reading a word or two.
+    symbols: VecDeque<Option<Buffer>>,
+    /// One bit for each entry of `symbols`, so that most redundant equations are rejected after
+    /// reading one or two words.
     present: Box<Bits<{ MAX_SPAN as usize / 64 }>>,
 }
 
@@ -56,7 +57,7 @@ impl Known {
     }
 
     /// Stores a symbol that it [lacks](Self::lacks).
-    pub fn insert(&mut self, number: u64, symbol: Slot) {
+    pub fn insert(&mut self, number: u64, symbol: Buffer) {
         let index = (number - self.first) as usize;
         if index < self.symbols.len() {
             self.symbols[index] = Some(symbol);
@@ -68,7 +69,7 @@ impl Known {
     }
 
     /// Moves the window's start forward to `number`.
-    pub fn forget_before(&mut self, number: u64, spares: &mut Spares) {
+    pub fn forget_before(&mut self, number: u64, spares: &mut BufferPool) {
         let count = number.min(self.window().end) - self.first;
         self.present.remove_all(self.first..self.first + count);
         self.symbols.drain(..count as usize).flatten().for_each(|symbol| spares.give(symbol));

@@ -1,13 +1,16 @@
-//! Incremental elimination, over the missing symbols only.
+//! Incremental Gaussian elimination, over the missing symbols only.
 //!
-//! The rows are kept reduced: each has a missing symbol as its *pivot*, which no other row names.
-//! A symbol is then determined exactly when some row names no other missing one, so nothing is
-//! ever yielded later than it could be.
+//! The rows are kept in reduced echelon form: each has a missing symbol as its *pivot*, which is in
+//! no other row. A symbol is then determined exactly when its row includes no other missing symbol,
+//! so every symbol is decoded as early as possible.
 //!
-//! Three things keep this cheap. An equation that names no missing symbol is refused from a bitmap.
-//! A row's pivot is its newest unknown, so a source that comes after its repairs seldom disturbs
-//! them. And known symbols stay in a row until it yields, so a burst's repairs all read the window
-//! at the same moment, and only the first has to fetch it from memory.
+//! Three things keep this cheap:
+//!
+//! - An equation with no missing symbol is rejected by a bitmap test.
+//! - A row's pivot is its newest unknown, so a source that arrives after its repairs seldom
+//!   changes their rows.
+//! - Known symbols are subtracted from a row only when it is solved. So all repairs of a burst read
+//!   the window at the same time, and only the first has cache misses.
 
 mod known;
 mod row;
@@ -17,8 +20,8 @@ use std::ops::{BitOr, BitOrAssign, Range};
 
 use self::known::Known;
 use self::row::{Buffers, Coefficients, Row};
+use crate::buffer::Buffer;
 use crate::equation::hull;
-use crate::slot::Slot;
 use crate::work::WorkMeter;
 use crate::{Equation, MAX_ROWS, Work, field};
 
@@ -29,10 +32,10 @@ const CHECK_TERMS: usize = 8;
 /// The scalar steps that it takes to add a number to the window, or to remove one.
 const SLOT_STEPS: usize = 2;
 
-/// Holds the symbols that are known, and solves equations for those that are not.
+/// Holds the known symbols, and solves equations for the missing ones.
 ///
-/// Call [`solve`](Self::solve) after each addition. Memory grows with what is held, and is then
-/// reused.
+/// Call [`solve`](Self::solve) after each addition. Memory grows with the number of symbols and
+/// rows, and is then reused.
 pub struct Decoder {
     max_len: usize,
     known: Known,
@@ -44,21 +47,21 @@ pub struct Decoder {
     dropped_rows: u64,
 }
 
-/// Where an equation came from, as a set of bits that the caller assigns. Rows that are combined
-/// unite their origins, so that a bad result can be blamed.
+/// Where an equation came from, as a set of bits that the caller assigns. A combination of rows has
+/// the union of their origins, so a false result can be traced to its possible sources.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Origins(pub u16);
 
-/// What became of an equation.
+/// The result of adding an equation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Added {
-    /// It says something new, and is kept.
+    /// It increased the rank, and is kept.
     Innovative,
-    /// It names only known symbols.
+    /// It includes only known symbols.
     Redundant,
-    /// It names missing symbols, but follows from the equations already held.
+    /// It includes missing symbols, but is linearly dependent on the rows.
     Dependent,
-    /// It names a forgotten symbol.
+    /// It includes a symbol from before the window.
     Stale,
     /// It is too far ahead or too long, or [`MAX_ROWS`] are held already.
     Overflow,
@@ -121,7 +124,7 @@ impl Decoder {
         self.known.next_from(from)
     }
 
-    /// The equations held that have not yet yielded a symbol.
+    /// The number of equations that are held and not yet solved.
     pub fn rows(&self) -> usize {
         self.rows.len()
     }
@@ -169,8 +172,8 @@ impl Decoder {
         }
     }
 
-    /// Offers each newly determined symbol to `check`, oldest first and padded with zeros. `check`
-    /// returns its true length, which makes it known, or `None` if it is not authentic.
+    /// Passes each newly determined symbol to `check`, oldest first and padded with zeros. `check`
+    /// returns the symbol's true length, which makes it known, or `None` if it is not authentic.
     ///
     /// # Errors
     /// At the first symbol that fails, its row is dropped with every row that shares an origin
@@ -184,7 +187,7 @@ impl Decoder {
         }
         self.begin_call();
         self.meter.add(Work::steps(self.rows.len() * SORT_STEPS));
-        // No other row names a pivot, so learning one determines nothing further.
+        // A pivot is in no other row, so solving one row does not determine another.
         self.rows.sort_unstable_by_key(|row| (row.awaited.is_none(), Reverse(row.pivot)));
         while let Some(row) =
             self.rows.pop_if(|row| row.awaited.is_none() && !self.meter.should_pause())
@@ -209,7 +212,8 @@ impl Decoder {
         Ok(())
     }
 
-    /// Whether an equation that names only known symbols holds. `None` if it names any other.
+    /// Checks an equation against the known symbols. Returns `None` if it includes any other
+    /// symbol.
     pub fn audit(&mut self, equation: &Equation<'_>) -> Option<bool> {
         let (span, window) = (equation.span(), self.window());
         if span.start < window.start || span.end > window.end || !self.knows_all_of(equation) {
@@ -233,8 +237,8 @@ impl Decoder {
 
     /// Forgets the symbols older than `number`, which may be far past the window.
     ///
-    /// A missing one is never taken as zero: one row is spent on eliminating it from the others,
-    /// which keeps all that the rows say about later symbols.
+    /// A missing symbol is never treated as zero. One row is used to eliminate it from the others,
+    /// which keeps all the information about later symbols.
     ///
     /// If it reaches the [call limit](Self::with_call_limit), the window has not moved yet.
     pub fn forget_before(&mut self, number: u64) {
@@ -242,14 +246,14 @@ impl Decoder {
             return;
         }
         self.begin_call();
-        let names_older = |row: &Row| row.coefficients.span().start < number;
-        if self.rows.iter().any(names_older) {
+        let includes_older = |row: &Row| row.coefficients.span().start < number;
+        if self.rows.iter().any(includes_older) {
             self.discard_where(|row| row.pivot < number);
             // Spending the row with the oldest pivot leaves each pivot the newest unknown of its row.
             self.meter.add(Work::steps(self.rows.len() * SORT_STEPS));
             self.rows.sort_unstable_by_key(|row| row.pivot);
             let mut index = 0;
-            while let Some(skipped) = self.rows[index..].iter().position(names_older) {
+            while let Some(skipped) = self.rows[index..].iter().position(includes_older) {
                 if self.meter.should_pause() {
                     return;
                 }
@@ -277,7 +281,7 @@ impl Decoder {
         allowed
     }
 
-    fn learn(&mut self, number: u64, symbol: Slot) {
+    fn learn(&mut self, number: u64, symbol: Buffer) {
         let skipped = number.saturating_sub(self.window().end) as usize;
         self.meter.add(Work::steps(SLOT_STEPS * skipped) + Work::terms(1, symbol.len()));
         self.known.insert(number, symbol);
@@ -309,7 +313,7 @@ impl Decoder {
         original_payload: &[u8],
         mut origins: Origins,
     ) -> Added {
-        // No row names another's pivot, so every factor can be read from the equation as it came.
+        // A pivot is in no other row, so every factor can be read from the original equation.
         let cancelling = || {
             self.rows
                 .iter()
@@ -342,7 +346,7 @@ impl Decoder {
         }
     }
 
-    /// Takes in a row that names no pivot, making the symbol that it awaits its own.
+    /// Adds a row that includes no other row's pivot. Its awaited symbol becomes its pivot.
     fn insert(&mut self, mut row: Row) {
         row.pivot = row.awaited.expect("the row names a missing symbol");
         row.await_before(row.pivot, &self.known, &mut self.meter);
@@ -351,7 +355,7 @@ impl Decoder {
         self.may_yield = self.rows.iter().any(|row| row.awaited.is_none());
     }
 
-    /// Removes `number`, which `row` names, from `rows[from..]`.
+    /// Eliminates `number`, which `row` includes, from `rows[from..]`.
     fn eliminate(&mut self, row: &Row, number: u64, from: usize) {
         self.update_rows(
             from,
@@ -360,8 +364,8 @@ impl Decoder {
         );
     }
 
-    /// Makes the row at `index` name no symbol before `number`. If one of those is missing, the row
-    /// is spent on eliminating that symbol from the rows after it.
+    /// Removes all symbols before `number` from the row at `index`. If one is missing, the row is
+    /// used up to eliminate that symbol from the rows after it.
     fn clear_row_before(&mut self, index: usize, number: u64) {
         let row = &self.rows[index];
         if let Some(lost) = row.coefficients.unknown_before(number, &self.known, &mut self.meter) {

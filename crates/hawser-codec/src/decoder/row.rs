@@ -4,27 +4,27 @@ use std::ops::Range;
 
 use super::Origins;
 use super::known::Known;
-use crate::slot::{Slot, Spares};
+use crate::buffer::{Buffer, BufferPool};
 use crate::work::WorkMeter;
 use crate::{Equation, Work, field};
 
-/// A coefficient for each of a stretch of symbols, and zero for all others.
+/// Dense coefficients for a range of symbols. All others are zero.
 pub(super) struct Coefficients {
     first: u64,
-    pub bytes: Slot,
+    pub bytes: Buffer,
 }
 
 impl Coefficients {
-    /// Spreads out the coefficients of `equation` in an empty slot.
-    pub fn of(equation: &Equation<'_>, mut bytes: Slot) -> Self {
+    /// Expands the coefficients of `equation` into an empty buffer.
+    pub fn of(equation: &Equation<'_>, mut bytes: Buffer) -> Self {
         let span = equation.span();
         bytes.pad_to((span.end - span.start) as usize);
         equation.add_coefficients(&mut bytes);
         Self { first: span.start, bytes }
     }
 
-    /// A copy in an empty slot, padded with zeros to cover `span`.
-    pub fn widened(&self, span: Range<u64>, mut bytes: Slot) -> Self {
+    /// A copy in an empty buffer, padded with zeros to cover `span`.
+    pub fn widened(&self, span: Range<u64>, mut bytes: Buffer) -> Self {
         bytes.pad_to((self.first - span.start) as usize);
         bytes.append(&self.bytes);
         bytes.pad_to((span.end - span.start) as usize);
@@ -90,23 +90,23 @@ impl Coefficients {
     }
 }
 
-/// A true equation: the payload is the sum of the symbols, known or not, times their coefficients.
+/// An equation: the payload is the sum of the symbols, known or not, times their coefficients.
 pub(super) struct Row {
     pub coefficients: Coefficients,
-    pub payload: Slot,
+    pub payload: Buffer,
     pub origins: Origins,
-    /// The newest missing symbol that the row names, and the one it will yield. No other names it.
+    /// The row's newest missing symbol, which it will be solved for. It is in no other row.
     pub pivot: u64,
-    /// The next newest, which is likely to arrive last. Until it does the row need not be looked
-    /// at; if there is none, the pivot is determined.
+    /// The row's second newest missing symbol, which is likely to arrive last. The row needs no
+    /// work until then. If there is none, the pivot is determined.
     pub awaited: Option<u64>,
 }
 
 /// The buffers of rows and symbols that have gone, for reuse.
 #[derive(Default)]
 pub(super) struct Buffers {
-    pub symbols: Spares,
-    pub coefficients: Spares,
+    pub symbols: BufferPool,
+    pub coefficients: BufferPool,
 }
 
 impl Buffers {
@@ -117,7 +117,7 @@ impl Buffers {
 }
 
 impl Row {
-    /// The multiple of this row that cancels `number` in `other`. This row must name it.
+    /// The multiple of this row that cancels `number` in `other`. This row must include `number`.
     #[inline]
     pub fn factor_to_cancel(&self, number: u64, other: &Coefficients) -> Option<u8> {
         let theirs = other.get(number);
@@ -134,7 +134,7 @@ impl Row {
         self.coefficients.known_terms_work(self.payload.len())
     }
 
-    /// Removes `number`, which both rows name, from `other`, whose pivot is the newer.
+    /// Eliminates `number`, which both rows include, from `other`, whose pivot is the newer.
     pub fn eliminate(&self, number: u64, other: &mut Self, known: &Known, meter: &mut WorkMeter) {
         let Some(factor) = self.factor_to_cancel(number, &other.coefficients) else { return };
         let width = other.coefficients.bytes.len();
@@ -153,19 +153,19 @@ impl Row {
         }
     }
 
-    /// Finds what the row now awaits, given that it is older than `end`.
+    /// Updates `awaited`, given that it is older than `end`.
     pub fn await_before(&mut self, end: u64, known: &Known, meter: &mut WorkMeter) {
         self.awaited = self.coefficients.unknown_before(end, known, meter);
     }
 
-    /// Subtracts the known symbols, after which the row no longer names them.
+    /// Subtracts the known symbols from the row.
     pub fn settle(&mut self, known: &Known) {
         field::add_terms(&mut self.payload, self.coefficients.known_terms(known));
         self.coefficients.keep_unknowns(known);
     }
 
-    /// Writes the pivot of a determined row to an empty slot.
-    pub fn solve_into(&self, symbol: &mut Slot, known: &Known) {
+    /// Writes the pivot symbol of a determined row to an empty buffer.
+    pub fn solve_into(&self, symbol: &mut Buffer, known: &Known) {
         let scale = field::inverse(self.coefficients.get(self.pivot));
         let terms = self.coefficients.known_terms(known).chain([(1, &self.payload[..])]);
         symbol.pad_to(self.payload.len());

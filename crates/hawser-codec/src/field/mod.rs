@@ -3,7 +3,7 @@
 //! The polynomial is x⁸ + x⁴ + x³ + x + 1 (`0x11B`), because that is the one that x86 multiplies
 //! by in a single instruction. Addition and subtraction are both XOR.
 
-// Vector loads, and calls into code for a processor feature, cannot be written without it.
+// Vector loads and calls to functions with target features need `unsafe`.
 #![allow(unsafe_code)]
 
 #[cfg(target_arch = "aarch64")]
@@ -18,8 +18,8 @@ use std::sync::LazyLock;
 /// A factor, and the bytes that it multiplies.
 pub type Term<'a> = (u8, &'a [u8]);
 
-/// Terms handed to a kernel at once. A kernel may pass over them more than once, so a batch of
-/// full-sized symbols should about fit the first-level cache.
+/// Terms passed to a kernel in one call. A kernel may read them more than once, so a batch of
+/// full-sized symbols should about fit the L1 cache.
 const BATCH: usize = 32;
 
 /// Adds the sum of `terms` to `sum`. Shorter terms count as padded with zeros; longer ones are cut.
@@ -60,7 +60,8 @@ pub fn inverse(a: u8) -> u8 {
     INVERSES[usize::from(a)]
 }
 
-/// One implementation of the dot product. Only those that this processor can run are to be had.
+/// One implementation of the dot product. Only kernels that this processor supports can be
+/// obtained.
 #[derive(Clone, Copy, Debug)]
 pub struct Kernel {
     name: &'static str,
@@ -68,10 +69,10 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    /// The plain twin of the vector kernels, which runs anywhere.
+    /// The portable kernel. Tests compare the vector kernels with it.
     pub const SCALAR: Self = Self { name: "scalar", run: scalar };
 
-    /// The kernels that this processor can run, quickest first.
+    /// The kernels that this processor supports, fastest first.
     pub fn available() -> impl Iterator<Item = Self> {
         let kernels = std::iter::empty();
         #[cfg(target_arch = "x86_64")]
@@ -124,7 +125,7 @@ static NIBBLE_PRODUCTS: [[[u8; 16]; 2]; 256] = {
     table
 };
 
-/// 3 generates the field and `0xF6` is its inverse, so their powers pair every element off.
+/// 3 generates the field and `0xF6` is its inverse, so 3^n and 0xF6^n are inverses for every n.
 static INVERSES: [u8; 256] = {
     let mut table = [0; 256];
     let (mut power, mut inverse) = (1, 1);

@@ -1,8 +1,8 @@
 //! The dot product, written once for every width of vector.
 //!
-//! A stretch of the sum stays in registers while all the terms stream past, so each byte of a
-//! term is loaded once and nothing is stored until the end. Every load and store goes through a
-//! slice whose length is checked; the compiler removes nearly all of those checks.
+//! A block of the sum stays in registers while all the terms are added to it, so each byte of a
+//! term is loaded once, and nothing is stored until the end. Every load and store goes through a
+//! bounds-checked slice; the compiler removes nearly all of those checks.
 
 use super::{Term, scalar};
 
@@ -31,7 +31,7 @@ pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
     // SAFETY: the caller vouches for the instruction set.
     unsafe {
         // These go first because they touch every term, which starts all the fetches at once.
-        add_ragged_ends::<V, W>(sum, terms);
+        add_tails::<V, W>(sum, terms);
         let (vectors, _) = sum.as_chunks_mut::<W>();
         if let &[(factor, bytes)] = terms {
             let factor = V::factor(factor);
@@ -39,8 +39,8 @@ pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
                 V::load(sum).add(V::load(bytes).mul(factor)).store(sum);
             }
         } else {
-            for (index, stretch) in vectors.chunks_mut(N).enumerate() {
-                add_stretch::<V, W, N>(stretch, index * N, terms);
+            for (index, block) in vectors.chunks_mut(N).enumerate() {
+                add_block::<V, W, N>(block, index * N, terms);
             }
         }
     }
@@ -48,7 +48,7 @@ pub(super) unsafe fn add_terms<V: Vector<W>, const W: usize, const N: usize>(
 
 /// Adds the whole vectors of each term, from its `skip`th on, to at most `N` vectors of the sum.
 #[inline(always)]
-unsafe fn add_stretch<V: Vector<W>, const W: usize, const N: usize>(
+unsafe fn add_block<V: Vector<W>, const W: usize, const N: usize>(
     sum: &mut [[u8; W]],
     skip: usize,
     terms: &[Term<'_>],
@@ -78,11 +78,11 @@ unsafe fn add_stretch<V: Vector<W>, const W: usize, const N: usize>(
 /// Adds what follows each term's last whole vector, by loading its last `W` bytes and masking off
 /// those already added.
 #[inline(always)]
-unsafe fn add_ragged_ends<V: Vector<W>, const W: usize>(sum: &mut [u8], terms: &[Term<'_>]) {
+unsafe fn add_tails<V: Vector<W>, const W: usize>(sum: &mut [u8], terms: &[Term<'_>]) {
     // SAFETY: the caller vouches for the instruction set.
     unsafe {
-        // Most terms end where the sum does. Theirs stay in a register, since adding each to the
-        // sum would make it wait for the one before to be stored.
+        // Most terms end where the sum does. Their tails are added in a register, because adding
+        // each to the sum in memory would wait for the previous store.
         let mut shared = V::load(&[0; W]);
         for &(factor, bytes) in terms {
             let len = bytes.len().min(sum.len());
@@ -94,20 +94,20 @@ unsafe fn add_ragged_ends<V: Vector<W>, const W: usize>(sum: &mut [u8], terms: &
             if len == sum.len() {
                 shared = shared.add(product);
             } else {
-                add_ragged_end(&mut sum[..len], product);
+                add_tail(&mut sum[..len], product);
             }
         }
-        add_ragged_end(sum, shared);
+        add_tail(sum, shared);
     }
 }
 
 /// Adds `end`, which lines up with the last `W` bytes of `sum`, past its last whole vector.
 #[inline(always)]
-unsafe fn add_ragged_end<V: Vector<W>, const W: usize>(sum: &mut [u8], end: V) {
+unsafe fn add_tail<V: Vector<W>, const W: usize>(sum: &mut [u8], end: V) {
     static MASKS: [[u8; 64]; 2] = [[0; 64], [0xFF; 64]];
-    let ragged = sum.len() % W;
-    let mask = MASKS.as_flattened()[..64 + ragged].last_chunk();
-    if let (Some(sum), Some(mask), 1..) = (sum.last_chunk_mut(), mask, ragged) {
+    let tail_len = sum.len() % W;
+    let mask = MASKS.as_flattened()[..64 + tail_len].last_chunk();
+    if let (Some(sum), Some(mask), 1..) = (sum.last_chunk_mut(), mask, tail_len) {
         // SAFETY: the caller vouches for the instruction set.
         unsafe { V::load(sum).add(end.and(V::load(mask))).store(sum) }
     }

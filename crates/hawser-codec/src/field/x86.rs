@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use super::vector::{self, Vector};
 use super::{Kernel, NIBBLE_PRODUCTS, Term};
 
-/// The kernels that this processor can run, quickest first.
+/// The kernels that this processor supports, fastest first.
 pub(super) fn kernels() -> impl Iterator<Item = Kernel> {
     let has_gfni = is_x86_feature_detected!("gfni");
     let has_avx2 = is_x86_feature_detected!("avx2");

@@ -1,28 +1,28 @@
-//! What a relay holds of one stream, and fresh mixes of it.
+//! Recoding: a relay's window of one stream's packets, and new linear combinations of them.
 //!
-//! Nothing here eliminates. Sources are mixed under a new seed, so naming hundreds of them takes a
-//! few bytes. Equations are mixed by random weights, and the same weights are applied to their
-//! coefficients, which are then listed.
+//! The recoder does no elimination. Sources are combined under a new seed, so the header for
+//! hundreds of them takes a few bytes. Equations are combined with random weights. The same weights
+//! are applied to their coefficients, which are then listed in the header.
 
+mod partial_sums;
 mod selection;
-mod stock;
 
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use self::partial_sums::PartialSums;
 use self::selection::Selection;
-use self::stock::Stock;
+use crate::buffer::{Buffer, BufferPool, LINE};
 use crate::equation::SEED_LEN;
-use crate::slot::{LINE, Slot, Spares};
 use crate::work::WorkMeter;
-use crate::{Equation, MAX_NAMED, Work, coefficient, field, max_header_len, names};
+use crate::{Equation, MAX_NAMED, Work, coefficient, field, max_header_len, symbol_set};
 
 /// The scalar steps that each entry costs in every combination, whether or not it is chosen.
 const ENTRY_STEPS: usize = 4;
 /// The scalar steps that it takes to parse an equation and to try it, apart from its runs.
 const TRIAL_STEPS: usize = 32;
 
-/// The sources and equations that a relay forwarded lately, oldest first.
+/// The sources and equations that a relay forwarded recently, oldest first.
 ///
 /// Each has a `stamp`, which is the caller's time of arrival and should not decrease. A recoded
 /// equation takes its sources from a span of at most [`MAX_NAMED`] symbols and its equations from
@@ -30,36 +30,37 @@ const TRIAL_STEPS: usize = 32;
 pub struct Recoder {
     capacity: usize,
     held: VecDeque<Held>,
-    stock: Stock,
-    spares: Spares,
+    partial_sums: PartialSums,
+    spares: BufferPool,
     meter: WorkMeter,
 }
 
 struct Held {
     stamp: u64,
-    /// The oldest symbol named.
+    /// The oldest symbol in this entry.
     first: u64,
-    /// A source; or a coefficient for each symbol of an equation's span and then the equation as
-    /// it arrived, each padded so that the kernels work on whole lines.
-    bytes: Slot,
+    /// A source symbol; or an equation's dense coefficients followed by its original bytes. Both
+    /// parts are padded so that the kernels work on whole cache lines.
+    bytes: Buffer,
     /// Zero for a source.
     header_len: u16,
     /// The length of an equation's span.
     width: u16,
-    /// Whether it is in the mix that is being written.
+    /// Whether it is in the combination that is being written.
     chosen: bool,
-    /// Whether it is in the sums of the stock.
-    stocked: bool,
+    /// Whether it is in the precomputed sums.
+    precomputed: bool,
 }
 
 impl Recoder {
-    /// Holds up to `capacity` entries, after which the oldest goes. Allocates only as they come.
+    /// Holds up to `capacity` entries, and then drops the oldest. It allocates only as entries are
+    /// added.
     pub fn new(capacity: usize) -> Self {
         Self {
             capacity,
             held: VecDeque::new(),
-            stock: Stock::default(),
-            spares: Spares::default(),
+            partial_sums: PartialSums::default(),
+            spares: BufferPool::default(),
             meter: WorkMeter::new(Work::UNLIMITED),
         }
     }
@@ -74,12 +75,13 @@ impl Recoder {
         self.meter.take()
     }
 
-    /// Like [`new`](Self::new), for a caller that writes a mix for every entry that it adds.
+    /// Like [`new`](Self::new), for a caller that writes one combination for every entry that it
+    /// adds.
     ///
-    /// It begins several mixes in each pass over the window, so it picks their seeds itself, from
-    /// one of those that it is given. Each is still a combination of everything held.
+    /// It precomputes several combinations in each pass over the window, so it derives their seeds
+    /// from one of the seeds that it is given. Each is still a combination of everything held.
     pub fn eager(capacity: usize) -> Self {
-        Self { stock: Stock::for_capacity(capacity), ..Self::new(capacity) }
+        Self { partial_sums: PartialSums::for_capacity(capacity), ..Self::new(capacity) }
     }
 
     /// The entries held.
@@ -94,7 +96,7 @@ impl Recoder {
 
     /// Keeps a copy of a source. They may come in any order, and more than once.
     pub fn hold_source(&mut self, number: u64, symbol: &[u8], stamp: u64) {
-        // An equation can neither have an empty payload nor name the very last number.
+        // An equation cannot have an empty payload, or include the number `u64::MAX`.
         if !symbol.is_empty() && number < u64::MAX && self.make_room() {
             self.meter.add(Work::terms(2, symbol.len()));
             let bytes = self.spares.copy_of(symbol);
@@ -130,8 +132,8 @@ impl Recoder {
         self.held.drain(..).for_each(|held| self.spares.give(held.bytes));
     }
 
-    /// Appends to `out` a random combination of what is held, of at most `room` bytes with its
-    /// header. Sources have the first claim on the room, then equations from the newest back.
+    /// Appends to `out` a random combination of the entries, of at most `room` bytes including its
+    /// header. Sources are included first, then equations from the newest back.
     ///
     /// Returns false, and writes nothing, if nothing is held or nothing fits.
     pub fn write_recoded(&mut self, seed: u16, room: usize, out: &mut Vec<u8>) -> bool {
@@ -142,15 +144,15 @@ impl Recoder {
         if longest == 0 {
             return false;
         }
-        let begun = self.stock.draw(seed, &mut self.held, &mut self.spares);
-        let seed = begun.as_ref().map_or(seed, |&(seed, _)| seed);
-        let is_owed = |held: &Held| held.chosen && !(held.stocked && begun.is_some());
-        // An equation's weight comes from its place in the queue, by a seed that its sources do
-        // not use.
+        let partial = self.partial_sums.draw(seed, &mut self.held, &mut self.spares);
+        let seed = partial.as_ref().map_or(seed, |&(seed, _)| seed);
+        let is_owed = |held: &Held| held.chosen && !(held.precomputed && partial.is_some());
+        // An equation's weight comes from its index in the queue, with a different seed from the
+        // one for sources.
         let owed = || {
-            self.held.iter().zip(0..).filter(|(held, _)| is_owed(held)).map(|(held, place)| {
+            self.held.iter().zip(0..).filter(|(held, _)| is_owed(held)).map(|(held, index)| {
                 let (seed, key) =
-                    if held.is_source() { (seed, held.first) } else { (!seed, place) };
+                    if held.is_source() { (seed, held.first) } else { (!seed, index) };
                 (coefficient(seed, key), held)
             })
         };
@@ -175,10 +177,10 @@ impl Recoder {
         }
         let terms = owed().map(|(weight, held)| (weight, held.payload()));
         let start = out.len();
-        out.extend_from_slice(begun.as_ref().map_or(&[], |(_, sum)| sum));
+        out.extend_from_slice(partial.as_ref().map_or(&[], |(_, sum)| sum));
         out.resize(start + longest, 0);
         field::add_terms(&mut out[start..], terms);
-        if let Some((_, sum)) = begun {
+        if let Some((_, sum)) = partial {
             self.spares.give(sum);
         }
         true
@@ -187,8 +189,8 @@ impl Recoder {
     /// Marks one copy of each source that fits. Returns their numbers and the longest's length.
     fn choose_sources(&mut self, room: usize) -> (Selection, usize) {
         let (mut seeded, mut longest) = (Selection::default(), 0);
-        // Sources mostly come in order, so those just before all that are selected are gathered
-        // here and inserted together.
+        // Sources mostly arrive in order, so collect a run of those just before the selection, and
+        // insert it at once.
         let mut run = 0..0;
         for held in self.held.iter_mut().rev() {
             held.chosen = held.is_source() && max_header_len(1) + held.bytes.len() <= room;
@@ -220,8 +222,8 @@ impl Recoder {
         (seeded, longest)
     }
 
-    /// Marks the equations that fit beside the sources. Returns the symbols that they name and the
-    /// length of the whole mix.
+    /// Marks the equations that fit beside the sources. Returns their symbols and the length of the
+    /// combination's payload.
     fn choose_equations(
         &mut self,
         seeded: &Selection,
@@ -233,10 +235,10 @@ impl Recoder {
         for held in self.held.iter_mut().rev().filter(|held| !held.is_source()) {
             let len = longest.max(held.payload().len());
             let near = seeded.reaches(held.first..held.first + 1) && listed.reaches(held.span());
-            if !near || len + names::FIXED_LEN >= room {
+            if !near || len + symbol_set::FIXED_LEN >= room {
                 continue;
             }
-            // One that names only sources already in the mix would add nothing to it.
+            // An equation of only sources that are already included would add nothing.
             let equation = held.equation();
             // Once to parse it, once to compare it with the sources, and once to list it.
             self.meter.add([equation.runs_work(); 3].into_iter().sum());
@@ -265,8 +267,8 @@ impl Recoder {
 }
 
 impl Held {
-    fn new(stamp: u64, first: u64, bytes: Slot) -> Self {
-        Self { stamp, first, bytes, header_len: 0, width: 0, chosen: false, stocked: false }
+    fn new(stamp: u64, first: u64, bytes: Buffer) -> Self {
+        Self { stamp, first, bytes, header_len: 0, width: 0, chosen: false, precomputed: false }
     }
 
     fn is_source(&self) -> bool {

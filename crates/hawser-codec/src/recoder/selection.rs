@@ -1,13 +1,13 @@
-//! The symbols that one part of a recoded equation will name, and what naming them costs.
+//! The set of symbols in one part of a recoded equation, and its encoded length.
 
 use std::ops::Range;
 
 use crate::bits::Bits;
 use crate::equation::hull;
 use crate::work::WorkMeter;
-use crate::{Equation, MAX_NAMED, Work, names};
+use crate::{Equation, MAX_NAMED, Work, symbol_set};
 
-/// A set of symbol numbers whose span is at most [`MAX_NAMED`], so it cannot name too many.
+/// A set of symbol numbers whose span is at most [`MAX_NAMED`], so it cannot have too many members.
 #[derive(Clone, Default)]
 pub(super) struct Selection {
     members: Bits<{ MAX_NAMED / 64 }>,
@@ -65,7 +65,7 @@ impl Selection {
         equation.runs().for_each(|run| wider.members.insert_all(run));
         // The exact length takes a walk over the runs, so its upper bound is tried first.
         let fits = room.checked_sub(wider.members.count(wider.span())).is_some_and(|room| {
-            names::FIXED_LEN + wider.bitmap_len() <= room || {
+            symbol_set::FIXED_LEN + wider.bitmap_len() <= room || {
                 meter.add(Work::steps(wider.width() / 2));
                 wider.wire_len() <= room
             }
@@ -89,17 +89,20 @@ impl Selection {
 
     /// The bytes that [`write`](Self::write) appends.
     pub fn wire_len(&self) -> usize {
-        names::FIXED_LEN + self.further_runs_len().unwrap_or(self.bitmap_len())
+        symbol_set::FIXED_LEN + self.further_runs_len().unwrap_or(self.bitmap_len())
     }
 
     /// Appends the set in its shorter form. If it is empty, it is placed at `fallback`.
     pub fn write(&self, fallback: u64, continued: bool, out: &mut Vec<u8>) {
         let first = if self.is_empty() { fallback } else { self.span.start };
         match self.further_runs_len() {
-            Some(_) => names::write_runs(first, self.runs(), continued, out),
-            None => {
-                names::write_bitmap(self.span(), self.members.present(self.span()), continued, out)
-            }
+            Some(_) => symbol_set::write_runs(first, self.runs(), continued, out),
+            None => symbol_set::write_bitmap(
+                self.span(),
+                self.members.present(self.span()),
+                continued,
+                out,
+            ),
         }
     }
 
@@ -107,12 +110,12 @@ impl Selection {
         self.width().div_ceil(8)
     }
 
-    /// What the runs after the first take to write, unless a bitmap is shorter.
+    /// The encoded length of the runs after the first, or `None` if a bitmap is shorter.
     fn further_runs_len(&self) -> Option<usize> {
         let mut runs = self.runs();
         let mut at = runs.next().map_or(0, |opening| opening.end);
         runs.try_fold(0, |len, run| {
-            let len = len + names::further_run_len(run.start - at, run.end - run.start);
+            let len = len + symbol_set::further_run_len(run.start - at, run.end - run.start);
             at = run.end;
             (len <= self.bitmap_len()).then_some(len)
         })

@@ -14,7 +14,7 @@ use crate::secrets::{self, PRIVATE, PUBLIC};
 const STREAM: StreamId = StreamId(1);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
-/// Each path's name and rate, and a plausible least delay to show.
+/// Each path's name and rate, and an example of its `min_delay`.
 const PATHS: [(&str, Rate, &str); 3] = [
     ("fibre", Rate(45_000_000), "8ms"),
     ("5g", Rate(40_000_000), "25ms"),
@@ -41,7 +41,7 @@ type File = (String, String, u32);
 
 pub fn run(Args { directory, port }: Args) -> anyhow::Result<ExitCode> {
     let files = plan(port)?;
-    // Look first, so that a refusal leaves no half of a new set among an old one.
+    // Check first, so that a failure does not leave a mix of new and old files.
     if let Some(file) = files.iter().map(|(name, ..)| directory.join(name)).find(|f| f.exists()) {
         return Err(secrets::exists(&file));
     }

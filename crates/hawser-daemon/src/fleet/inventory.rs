@@ -59,7 +59,7 @@ pub struct Pool {
     pub also_accept_version: Option<u32>,
 }
 
-/// Like relays. In each address, `{n}` stands for the relay's number.
+/// A group of similar relays. In each address, `{n}` stands for the relay's number.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Relays {
@@ -125,12 +125,12 @@ pub struct Centre {
     pub threads: Option<NonZeroUsize>,
 }
 
-/// What sets some cranes apart from the rest.
+/// Settings that differ for some cranes.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Exception {
     pub cranes: Numbers,
-    /// Of their consoles; raised when another host is to take them over.
+    /// The generation of their consoles. Raise it when another host is to take them over.
     pub generation: Option<u32>,
     /// Raised to give them and their consoles new keys.
     pub key_version: Option<u32>,
@@ -170,7 +170,7 @@ impl Inventory {
         Ok(inventory)
     }
 
-    /// The value that the last exception to give one gives for `crane`.
+    /// The value from the last exception that sets this key for `crane`.
     pub fn exception(&self, crane: u16, key: impl Fn(&Exception) -> Option<u32>) -> Option<u32> {
         self.exceptions.iter().rev().filter(|e| e.cranes.contains(crane)).find_map(key)
     }

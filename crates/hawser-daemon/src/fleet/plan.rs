@@ -231,8 +231,8 @@ impl Relay<'_> {
     }
 }
 
-/// Stands in for a host of the fleet. Its DNS is not this machine's, so every name is taken to be
-/// good, and to have addresses of its own.
+/// A stand-in for a host of the fleet. That host's DNS may differ from this machine's, so every
+/// name is assumed to resolve, each to different addresses.
 #[derive(Default)]
 struct FarHost {
     names: Cell<u32>,
@@ -248,7 +248,7 @@ impl Host for FarHost {
         Ok(vec![(address, 1).into(), (address.to_ipv6_mapped(), 1).into()])
     }
 
-    /// The one date of all the tokens is checked apart.
+    /// The tokens' expiry date is checked separately.
     fn unix_seconds(&self) -> u64 {
         0
     }

@@ -66,7 +66,7 @@ pub enum Event {
     },
     /// An epoch is over.
     EpochEnded {
-        /// Which.
+        /// The epoch that ended.
         #[serde(with = "text")]
         epoch: Epoch,
         /// A receiver has accounted for every message before this number; a sender has sent them.

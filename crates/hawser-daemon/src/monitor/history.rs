@@ -253,7 +253,7 @@ fn troubles(stream: &StreamSnapshot, paths: &[PathStatus], miss_ratio: f64) -> V
         ProtocolStats::Sender(stats) => {
             (stats.epoch.is_some() && working > 0, stats.survives_a_cut, false)
         }
-        // Only the sender knows whether two paths would do. One never does.
+        // Only the sender can tell whether two paths are enough. One path never is.
         ProtocolStats::Receiver(stats) => (stats.link_up, working > 1, stats.clock_claim_dropped),
     };
     let faults = [

@@ -158,7 +158,8 @@ pub struct PathSummary {
 pub enum PathState {
     /// It delivers.
     Working,
-    /// The other end is not heard over it. A sender still uses it, but covers for it.
+    /// Nothing arrives from the other end on it. A sender still uses it, but the other paths also
+    /// protect its traffic.
     Silent,
     /// Sender: it has been silent or too slow for long, and carries only probes.
     GivenUp,
@@ -173,15 +174,15 @@ pub struct PathFigures {
     pub counts: PathCounts,
     /// Recent bits each second.
     pub bits_per_s: f64,
-    /// The recent share of datagrams lost, before repair.
+    /// The recent packet loss rate, before FEC.
     pub loss: Option<f64>,
-    /// The recent mean number lost in a row.
+    /// The recent mean length of a loss burst, in packets.
     pub burst: Option<f64>,
     /// The one-way delay, by the receiver's clock bound.
     pub delay_ms: Option<f64>,
     /// Receiver: the recent share of its repairs that increased the decoder's rank.
     pub useful_share: Option<f64>,
-    /// Receiver: the recent share of its repairs that mixed a symbol past its deadline.
+    /// Receiver: the recent share of its repairs that included a symbol past its deadline.
     pub late_share: Option<f64>,
 }
 

@@ -125,8 +125,8 @@ impl RelayControl {
     }
 }
 
-/// One thread's share of the limits. It is the thread that runs out of time, not the process, so
-/// one thread's spare room is of no use to another.
+/// One thread's share of the limits. CPU time runs out for each thread separately, so one thread
+/// cannot use another's free capacity.
 fn share(config: &RelayConfig, threads: usize) -> RelayConfig {
     RelayConfig {
         max_streams: config.max_streams.div_ceil(threads),

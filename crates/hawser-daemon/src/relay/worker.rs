@@ -23,8 +23,8 @@ const QUEUE: u64 = 1;
 const BATCHES: usize = 8;
 /// The bytes that may wait to be passed to one thread: as much as waits in its socket.
 const QUEUE_BYTES: usize = 4 << 20;
-/// A thread is behind when even the newest datagram of a batch has waited this long. It is more
-/// than the scheduler's usual hiccup, and little of a deadline.
+/// A thread is behind when even the newest datagram of a batch has waited this long. That is more
+/// than usual scheduling jitter, and a small part of a deadline.
 const BEHIND: TimeDelta = TimeDelta::from_millis(4);
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
 /// The time that a stream is charged for each of its datagrams, and for each one that is sent for
@@ -43,8 +43,8 @@ pub(super) struct Worker {
     socket: Socket,
     inbox: Inbox,
     outbox: Outbox,
-    /// Every worker's. The kernel steers a coalesced run by its first datagram, so the rest of a
-    /// run that mixes streams may come to the wrong one.
+    /// Every worker's queue. The kernel steers a GRO run by its first datagram, so the rest of a
+    /// run with several streams may reach the wrong worker.
     queues: Arc<[BatchQueue<Origin>]>,
     redirected: Packed<Origin>,
     fair_queue: FairQueue<StreamId, Origin>,
@@ -70,7 +70,7 @@ impl Work for Worker {
         if self.sweeping.is_due(now) {
             self.relay.sweep(now);
         }
-        // What has been through another thread is the older.
+        // Handle redirected datagrams first, because they are older.
         if ready.contains(&QUEUE) {
             self.read_queue();
         }

@@ -15,7 +15,7 @@ const AMPLE_DEADLINE: TimeDelta = TimeDelta::from_secs(1);
 
 impl StreamEntry {
     /// Whether the cut of one path could make the other paths useless, because the entry states
-    /// neither its clocks' error nor the least delay of at least two paths.
+    /// neither its clocks' error nor the minimum delay of at least two paths.
     pub fn lacks_clock_claim(&self) -> bool {
         !self.same_host && self.clock_error.is_none() && self.lacks_min_delays()
     }
@@ -56,7 +56,7 @@ pub(super) fn warnings(entry: &StreamEntry, stream: &StreamSettings) -> Vec<Conf
     warnings
 }
 
-/// Whether any path dials, or listens at, an address other than loopback.
+/// Whether any path connects to, or listens at, an address other than loopback.
 fn leaves_the_host(stream: &StreamSettings) -> bool {
     let is_outside = |address: std::net::SocketAddr| !address.ip().to_canonical().is_loopback();
     stream.config.paths.iter().zip(&stream.sockets).any(|(path, socket)| match &path.route {

@@ -41,7 +41,7 @@ impl EndpointFile {
         })
     }
 
-    /// Each relay and peer that it dials, as written.
+    /// The address of each relay and peer that it connects to, as written.
     fn addresses(&self) -> Vec<&str> {
         let paths = || self.streams.iter().flat_map(|stream| &stream.paths);
         let pools = self.pools.values().map(|pool| &pool.relays);

@@ -131,7 +131,7 @@ pub struct PathEntry {
     pub rate: Rate,
     /// Of this end's hop; by default [`DEFAULT_MTU`].
     pub mtu: Option<u16>,
-    /// A claim of the least time from sender to receiver.
+    /// A claim of the minimum one-way delay from sender to receiver.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
     /// The same from receiver to sender; by default `min_delay`.

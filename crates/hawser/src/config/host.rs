@@ -19,7 +19,7 @@ pub trait Host {
     fn read(&self, file: &Path) -> io::Result<Zeroizing<String>>;
     /// The addresses of a DNS name with a port.
     fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>>;
-    /// Told of names that it is about to be asked, so that it can look them up together.
+    /// Announces the names that will be looked up, so that the host can resolve them in parallel.
     fn prepare(&self, _names: &[&str]) {}
     /// The [index](super::Interface::index) of a network interface, or none if paths are to do
     /// without it for now. By default it is taken to be there.

@@ -14,7 +14,8 @@ use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
 /// A token that expires within this many seconds draws a warning.
 const EXPIRY_WARNING: u64 = 30 * 24 * 3600;
 
-/// The route of a path that cannot call anybody yet: it waits on a port that nobody knows.
+/// The route of a path that has no address to connect to yet. It listens on a port that no peer
+/// knows.
 const IDLE: Route = Route::Listen;
 
 impl<H: Host> Resolver<'_, H> {
@@ -32,7 +33,8 @@ impl<H: Host> Resolver<'_, H> {
         let (mut route, mut bind) = self.route(table, stream, path)?;
         let mut interface = None;
         if let Some(name) = &path.interface {
-            // A path that listens could not take its port later without a new epoch, so cannot wait.
+            // A listening path cannot wait for its interface, because binding its port later would
+            // need a new epoch.
             let index =
                 if path.listen.is_some() { Some(0) } else { self.host.interface_index(name) };
             interface = index.map(|index| Interface { name: name.clone(), index });
@@ -184,7 +186,8 @@ impl<H: Host> Resolver<'_, H> {
             return Err(refuse(&format!("this allows {allowed}, less than the path's rate")));
         }
         if claims.expires <= now {
-            // It is shown all the same: the relays go by their own calendars, and ours may be wrong.
+            // The token is still used: the relays check it against their own clocks, and this
+            // host's clock may be wrong.
             self.warn(refuse(&format!("this expired at {}", date(claims.expires))).outage());
         } else if claims.expires - now < EXPIRY_WARNING {
             self.warn(refuse(&format!("this expires at {}", date(claims.expires))));

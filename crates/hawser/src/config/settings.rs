@@ -33,7 +33,7 @@ pub struct StreamSettings {
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.
     pub same_host: bool,
-    /// How a sender spends its paths; a receiver has the default.
+    /// A sender's redundancy settings; a receiver has the default.
     pub redundancy: Redundancy,
     /// The name and socket of each of `config.paths`.
     pub sockets: Vec<PathSocket>,

@@ -25,8 +25,8 @@ pub struct EndpointSource {
     file: EndpointFile,
     secrets: RefCell<HashMap<PathBuf, Zeroizing<String>>>,
     last_found: Addresses,
-    /// Interfaces that a reload names for the first time. One that is not there is more likely
-    /// misspelt than away, and must not take the place of one that works.
+    /// Interfaces that a reload names for the first time. If one does not exist, it is more likely
+    /// misspelt than temporarily absent, so it must not replace one that works.
     new_interfaces: HashSet<String>,
 }
 
@@ -38,7 +38,7 @@ struct Remembering<'a> {
     source: &'a EndpointSource,
     found: RefCell<Addresses>,
     interfaces: RefCell<HashMap<String, Option<u32>>>,
-    /// The names that go by their last addresses, and why.
+    /// The names that use their last known addresses, each with the reason.
     stale: RefCell<BTreeSet<String>>,
 }
 

@@ -135,7 +135,8 @@ impl MessageSource for QueueSource {
     fn feed(&mut self, sender: &mut hawser_proto::Sender, _: &mut Inbox) {
         self.shared.queue.take(&mut self.batch);
         let now = now();
-        // What was numbered in an epoch that has since ended shares the fate of that epoch's rest.
+        // Messages that were numbered in an epoch that has ended are dropped. Their outcome is
+        // unknown, like the rest of that epoch.
         let live = self.batch.iter().filter(|((sent, _), _)| Some(sent.epoch) == self.epoch);
         for ((sent, sent_at), message) in live {
             assert_eq!(sender.send(now, sent_at, message), Ok(sent.seq), "the numbering slipped");

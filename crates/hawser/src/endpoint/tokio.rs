@@ -88,7 +88,7 @@ impl Readiness {
         AsyncFd::with_interest(handle.as_fd().try_clone_to_owned()?, Interest::READABLE).map(Self)
     }
 
-    /// Tries now and after each wake_application, until there is something or the stream or the runtime ends.
+    /// Tries now and after each wake-up, until it succeeds or the stream or the runtime ends.
     async fn until<T>(&self, mut attempt: impl FnMut() -> Result<T, RecvError>) -> Option<T> {
         // A stream that always has something must not starve the runtime's other tasks.
         coop::consume_budget().await;

@@ -14,7 +14,8 @@ use crate::stats::Datagrams;
 
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
 const FLUSH_BYTES: usize = 128 << 10;
-/// A socket that has not been emptied for this long is no hiccup: more comes than the thread can do.
+/// A socket that has not been emptied for this long is overloaded: datagrams arrive faster than the
+/// thread can handle them.
 const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
 /// Streams share a socket wherever their paths are bound alike, so that one call serves many.
@@ -42,14 +43,14 @@ struct Shared {
     socket: Socket,
     binding: Binding,
     users: usize,
-    /// The places of its datagrams in the outbox.
+    /// The indices of its datagrams in the outbox.
     waiting: Vec<usize>,
     /// Since when every read has left more to read.
     backlog_since: Option<Time>,
 }
 
 impl Sockets {
-    /// Finds or opens the socket for the path at this place in a stream, and returns its slot.
+    /// Finds or opens the socket for the path with this index in a stream, and returns its slot.
     pub fn acquire(
         &mut self,
         stream: &StreamSettings,

@@ -29,10 +29,10 @@ use crate::stats::{Datagrams, StreamSnapshot};
 const BATCHES: usize = 8;
 /// Half of the 100 ms within which a loss must be reported, since maintenance may find one.
 const MAINTAIN_EVERY: TimeDelta = TimeDelta::from_millis(50);
-/// What has waited this long in an overloaded socket is dropped unopened, or the queue would grow
-/// until everything was late, the event of losses included.
-const PATIENCE: TimeDelta = TimeDelta::from_millis(5);
-/// Shorter datagrams are never shed. They are mostly notes, which number the losses.
+/// A datagram that has waited this long in an overloaded socket is dropped unread. Otherwise the
+/// queue would grow until everything was late, including the reports of losses.
+const SHED_AFTER: TimeDelta = TimeDelta::from_millis(5);
+/// Shorter datagrams are never shed. They are mostly control packets, which reveal the losses.
 const SHORTEST_SHED: usize = 256;
 /// A turn leaves the remaining timers to the next turn after this long, or after as long as its
 /// other work took. Many streams' timers can be due together, as when their peers all fall silent.
@@ -141,12 +141,12 @@ impl Worker {
         Ok(())
     }
 
-    /// Gives the path at `place` the socket and the route that it has in `settings`.
-    pub fn reroute(&mut self, settings: &StreamSettings, place: usize) -> Result<(), Error> {
+    /// Gives the path at index `index` the socket and the route that it has in `settings`.
+    pub fn reroute(&mut self, settings: &StreamSettings, index: usize) -> Result<(), Error> {
         let stream = self.streams.find(key(settings)).ok_or(Error::Stopped)?;
-        let socket = self.sockets.acquire(settings, place, &self.poller)?;
-        self.sockets.release(&[std::mem::replace(&mut stream.sockets[place], socket)]);
-        stream.reroute(place, settings.config.paths[place].route.clone());
+        let socket = self.sockets.acquire(settings, index, &self.poller)?;
+        self.sockets.release(&[std::mem::replace(&mut stream.sockets[index], socket)]);
+        stream.reroute(index, settings.config.paths[index].route.clone());
         Ok(())
     }
 
@@ -174,8 +174,8 @@ impl Worker {
         slot: usize,
         settings: &StreamSettings,
     ) -> Result<(), Error> {
-        for place in 0..settings.sockets.len() {
-            stream.sockets.push(self.sockets.acquire(settings, place, &self.poller)?);
+        for index in 0..settings.sockets.len() {
+            stream.sockets.push(self.sockets.acquire(settings, index, &self.poller)?);
         }
         if let Some(source) = stream.source() {
             self.poller.add(&source, PollKey::Source(slot).into())?;
@@ -191,7 +191,7 @@ impl Worker {
             let (counts, mut clock) = (&mut self.sockets.counts, read_at);
             for Datagram { bytes, from, arrived, .. } in self.inbox.iter() {
                 let waited = read_at - Time::from_nanos(arrived);
-                if overloaded && waited > PATIENCE && bytes.len() >= SHORTEST_SHED {
+                if overloaded && waited > SHED_AFTER && bytes.len() >= SHORTEST_SHED {
                     counts.overflowed += 1;
                     continue;
                 }

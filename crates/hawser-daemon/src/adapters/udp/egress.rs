@@ -1,9 +1,9 @@
 //! From a receiver to the application's socket.
 //!
-//! The hand-over is the system call. The receiver read the clock before it; it is read again after,
-//! and a message whose time ran out in between is reported late. A message that the kernel would
-//! not take is reported lost. What the application's own socket then drops cannot be seen from
-//! here: in framed mode it shows as a gap in the numbers.
+//! The hand-over is the system call. The receiver read the clock before it, and it is read again
+//! afterwards: a message whose deadline passed in between is reported late. A message that the
+//! kernel rejects is reported lost. Drops in the application's own socket cannot be seen from here;
+//! in framed mode they show as a gap in the numbers.
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};

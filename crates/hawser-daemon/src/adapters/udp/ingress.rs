@@ -22,9 +22,9 @@ pub(super) struct Ingress {
     socket: Socket,
     log: StreamLog,
     counts: Handover,
-    /// Refusals that are not in the log yet. A line for each would flood it.
+    /// Refused messages that are not in the log yet. A line for each would flood it.
     unlogged: Option<(u64, SendError)>,
-    /// Whether datagrams have come since the socket's drops were last asked for.
+    /// Whether datagrams have arrived since the socket's drop counter was last read.
     unaudited: bool,
 }
 

@@ -24,8 +24,8 @@ impl Gateway {
         let old = self.engine.control.running();
         try_sockets(&old, &settings.streams)?;
         self.change_to(&settings.streams).inspect_err(|_| {
-            // What the trial could not foresee, such as the last descriptor. If going back fails
-            // too, the first error is still the one to mend.
+            // A failure that the trial could not detect, such as running out of descriptors. If the
+            // rollback also fails, the first error is still the one to report.
             self.change_to(&Vec::from_iter(old.into_values())).ok();
         })
     }

@@ -90,7 +90,7 @@ impl Reloader {
         Ok(changes)
     }
 
-    /// This is also how a token that nears its end comes to draw a warning.
+    /// This also repeats the warning for a token that is about to expire.
     fn look_up_again(&mut self) -> anyhow::Result<()> {
         let settings = self.source.resolve()?;
         let rerouted = self.with_gateway(|it| it.control().reroute_all(&settings.streams))?;

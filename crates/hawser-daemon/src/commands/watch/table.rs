@@ -3,7 +3,7 @@
 use ratatui::style::{Color, Style};
 use ratatui::text::{Line, Span};
 
-/// How a cell should strike the reader, worst first. The text says the same, for those without colour.
+/// A cell's severity, worst first. It sets the colour; the text says the same without colour.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Tone {
     Bad,
@@ -18,16 +18,16 @@ pub struct Cell {
 }
 
 pub struct Table {
-    /// A heading that starts with `>` is of a column that is set to the right.
+    /// A heading that starts with `>` marks a right-aligned column.
     headings: Vec<String>,
     pub rows: Vec<Vec<Cell>>,
-    /// The rows that there would be, had none been left out.
+    /// The number of rows before any were left out.
     pub whole: usize,
 }
 
 impl Cell {
     pub fn new(text: impl ToString, tone: Tone) -> Self {
-        // The text comes from another process, which must not get to steer the terminal.
+        // The text comes from another process, so remove control characters.
         Self { text: text.to_string().replace(char::is_control, " "), tone }
     }
 }

@@ -148,7 +148,7 @@ fn stream_row(stream: &StreamStatus, columns: &[&str]) -> Vec<Cell> {
 }
 
 fn path_health(PathStatus { state, figures, .. }: &PathStatus) -> Cell {
-    /// The promise is made for paths that lose no more.
+    /// The promise covers paths with at most this loss rate.
     const PROMISED_LOSS: f64 = 0.05;
     if *state != PathState::Working {
         return Cell::new(words(state.name()), Tone::Bad);
@@ -185,7 +185,7 @@ fn words(name: &str) -> String {
     name.replace('_', " ")
 }
 
-/// What is not nothing is never rounded to nothing.
+/// Formats a percentage. A value above zero is never shown as zero.
 fn percent(share: f64, decimals: usize) -> String {
     let least = 0.1_f64.powi(decimals as i32);
     match share * 100.0 {

@@ -7,20 +7,20 @@ pub(crate) const LINE: usize = 64;
 
 /// Bytes that start on a cache line, so that no vector load straddles two.
 #[derive(Default)]
-pub(crate) struct Slot {
+pub(crate) struct Buffer {
     memory: Box<[u8]>,
     start: u32,
     end: u32,
 }
 
-impl Slot {
-    /// As the slice's, without checking its bounds.
+impl Buffer {
+    /// The length, without the bounds check of going through the slice.
     #[inline]
     pub fn len(&self) -> usize {
         (self.end - self.start) as usize
     }
 
-    /// Adds zeros at the end until the slot is at least `len` long.
+    /// Adds zeros at the end until the buffer is at least `len` bytes long.
     pub fn pad_to(&mut self, len: usize) {
         let old = self.len();
         if len > old {
@@ -60,7 +60,7 @@ impl Slot {
     }
 }
 
-impl Deref for Slot {
+impl Deref for Buffer {
     type Target = [u8];
 
     #[inline]
@@ -69,43 +69,43 @@ impl Deref for Slot {
     }
 }
 
-impl DerefMut for Slot {
+impl DerefMut for Buffer {
     #[inline]
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.memory[self.start as usize..self.end as usize]
     }
 }
 
-/// Slots not in use. The last one returned is the first one taken, being the likeliest to be in
-/// the cache. There are never more than were once in use together, and each is only as large as
-/// the largest thing it has held.
+/// Free buffers. The last one returned is the first one taken, because it is the most likely to be
+/// in the cache. The pool never has more buffers than were once in use together, and each is only
+/// as large as the largest content it has held.
 #[derive(Default)]
-pub(crate) struct Spares(Vec<Slot>);
+pub(crate) struct BufferPool(Vec<Buffer>);
 
-impl Spares {
-    /// An empty slot.
-    pub fn take(&mut self) -> Slot {
-        let mut slot = self.0.pop().unwrap_or_default();
-        slot.truncate(0);
-        slot
+impl BufferPool {
+    /// An empty buffer.
+    pub fn take(&mut self) -> Buffer {
+        let mut buffer = self.0.pop().unwrap_or_default();
+        buffer.truncate(0);
+        buffer
     }
 
-    /// A slot holding a copy of `bytes`.
-    pub fn copy_of(&mut self, bytes: &[u8]) -> Slot {
-        let mut slot = self.take();
-        slot.append(bytes);
-        slot
+    /// A buffer with a copy of `bytes`.
+    pub fn copy_of(&mut self, bytes: &[u8]) -> Buffer {
+        let mut buffer = self.take();
+        buffer.append(bytes);
+        buffer
     }
 
-    /// A slot holding `len` zeros.
-    pub fn zeros(&mut self, len: usize) -> Slot {
-        let mut slot = self.take();
-        slot.pad_to(len);
-        slot
+    /// A buffer with `len` zeros.
+    pub fn zeros(&mut self, len: usize) -> Buffer {
+        let mut buffer = self.take();
+        buffer.pad_to(len);
+        buffer
     }
 
-    /// Keeps `slot` for reuse.
-    pub fn give(&mut self, slot: Slot) {
-        self.0.push(slot);
+    /// Keeps `buffer` for reuse.
+    pub fn give(&mut self, buffer: Buffer) {
+        self.0.push(buffer);
     }
 }

@@ -1,4 +1,4 @@
-//! How an equation names a set of symbols: as runs, or as a bitmap when they are scattered.
+//! The encoding of an equation's set of symbols: as runs, or as a bitmap if they are scattered.
 
 use std::ops::Range;
 
@@ -19,12 +19,13 @@ const CONTINUED: u16 = 1 << 13;
 const SIZE: u16 = CONTINUED - 1;
 /// In a further run: this word holds only the gap, and the next one the length.
 const LONG: u16 = 1 << 14;
-/// A short run has eight bits of gap above six of length less one.
+/// A short run has an 8-bit gap, followed by its length minus one in 6 bits.
 const SHORT_GAPS: u64 = 1 << 8;
 const SHORT_LENGTHS: u64 = 1 << 6;
 
-/// The number nearest to `near` whose lowest `bits` bits are those of `low`. Of two equally near
-/// it is the earlier, and it never wraps around either end of `u64`.
+/// Expands a truncated number, as in RFC 9000, appendix A.3: returns the number nearest to `near`
+/// whose lowest `bits` bits are those of `low`. Of two equally near numbers it returns the lower.
+/// It never wraps around either end of `u64`.
 #[inline]
 pub fn widen(low: u64, bits: u32, near: u64) -> u64 {
     let Some(period) = 1_u64.checked_shl(bits) else { return low };
@@ -38,7 +39,7 @@ pub fn widen(low: u64, bits: u32, near: u64) -> u64 {
 
 /// A checked set of symbol numbers, borrowed from the wire.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Names<'a> {
+pub(crate) struct SymbolSet<'a> {
     first: u64,
     shape: u16,
     /// The further runs, or the bitmap.
@@ -48,7 +49,7 @@ pub(crate) struct Names<'a> {
     count: u16,
 }
 
-impl<'a> Names<'a> {
+impl<'a> SymbolSet<'a> {
     /// Takes a set off the front of `bytes`.
     #[inline]
     pub fn parse(bytes: &mut &'a [u8], near: u64) -> Result<Self, Malformed> {
@@ -97,7 +98,7 @@ impl<'a> Names<'a> {
     pub fn runs(&self) -> Runs<'a> {
         let Self { first, shape, body, .. } = *self;
         match shape & BITMAP {
-            0 => Runs::Spelled { at: first, opening: (shape & SIZE).into(), further: body },
+            0 => Runs::Listed { at: first, opening: (shape & SIZE).into(), further: body },
             _ => Runs::Mapped { first, bit: 0, bitmap: body },
         }
     }
@@ -105,7 +106,7 @@ impl<'a> Names<'a> {
 
 /// Walks over a checked set.
 pub(crate) enum Runs<'a> {
-    Spelled { at: u64, opening: u64, further: &'a [u8] },
+    Listed { at: u64, opening: u64, further: &'a [u8] },
     Mapped { first: u64, bit: usize, bitmap: &'a [u8] },
 }
 
@@ -115,7 +116,7 @@ impl Iterator for Runs<'_> {
     #[inline]
     fn next(&mut self) -> Option<Range<u64>> {
         match self {
-            Self::Spelled { at, opening, further } => {
+            Self::Listed { at, opening, further } => {
                 let (gap, len) = match std::mem::take(opening) {
                     0 => take_run(further).ok().map(|run| (run.gap, run.len))?,
                     len => (0, len),
@@ -187,7 +188,7 @@ pub(crate) fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malform
     Ok(*taken)
 }
 
-/// What a run after the first takes to write.
+/// The encoded length of a run after the first.
 pub(crate) fn further_run_len(gap: u64, len: u64) -> usize {
     if gap < SHORT_GAPS && len <= SHORT_LENGTHS { SHORT_RUN_LEN } else { LONG_RUN_LEN }
 }
