@@ -4,7 +4,7 @@
 //!
 //! ```sh
 //! cargo build --release --bins --example flood -p hawser-cli
-//! target/release/examples/flood scenarios/promises/fibre-cut.toml relay knocks
+//! target/release/examples/flood scenarios/promises/fibre-cut.toml relay initials
 //! ```
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
@@ -52,8 +52,8 @@ enum Flood {
     Data,
     /// Initials at a relay, cookie replies at an end, and handshake initiations, wrong only in their MACs.
     Handshakes,
-    /// True knocks, as an eavesdropper has them. A relay answers every one.
-    Knocks,
+    /// Valid Initials, as an eavesdropper records them. A relay answers every one.
+    Initials,
 }
 
 fn main() -> Result<()> {
@@ -97,14 +97,14 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
     let (_, console) = endpoint(Role::Sender)?;
     let (pid, targets) = match args.victim {
         Victim::Relay => {
-            let knock = &knocks(&console, args.path)[0];
+            let initial = &initials(&console, args.path)[0];
             let serves = |file: &PathBuf| {
                 let settings = RelaySettings::load(file).ok()?;
                 let mut relay =
                     hawser_proto::Relay::new(settings.config, [0; 32], hawser_proto::WallOffset(0));
                 let now = Time::default();
                 relay
-                    .handle_datagram(now, now, settings.listen, knock, &mut Outbox::default())
+                    .handle_datagram(now, now, settings.listen, initial, &mut Outbox::default())
                     .ok()?;
                 Some(vec![settings.listen])
             };
@@ -123,7 +123,7 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
         "{targets:?} are not all local"
     );
 
-    let datagrams = forgeries(args, knocks(&console, args.path));
+    let datagrams = forgeries(args, initials(&console, args.path));
     let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
     let (before, start, mut sent) = (status(pid, "VmRSS:"), Instant::now(), 0);
     let lasts = Duration::from_secs(args.seconds).saturating_sub(WARM_UP);
@@ -142,37 +142,37 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
 }
 
 /// What each console says first on a path.
-fn knocks(console: &EndpointSettings, path: usize) -> Vec<Vec<u8>> {
+fn initials(console: &EndpointSettings, path: usize) -> Vec<Vec<u8>> {
     let mut outbox = Outbox::default();
     for stream in &console.streams {
         let (config, now) = (stream.config.clone(), Time::from_nanos(1));
         Sender::new(config, Redundancy::default(), [1; 32], now).poll_transmit(now, &mut outbox);
     }
-    outbox.iter().filter(|(it, _)| it.path == path).map(|(_, knock)| knock.to_vec()).collect()
+    outbox.iter().filter(|(it, _)| it.path == path).map(|(_, initial)| initial.to_vec()).collect()
 }
 
-/// The knocks lend their headers, so that every forgery is for a live stream and path.
-fn forgeries(args: &Args, knocks: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+/// The headers come from real Initials, so that every forgery is for a live stream and path.
+fn forgeries(args: &Args, initials: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
     const INITIAL: (u8, usize) = (0, 59);
     const COOKIE_REPLY: (u8, usize) = (1, 45);
     const INITIATION: (u8, usize) = (4, 131);
     const SOURCE: (u8, usize) = (7, 1_260);
     let shapes = match (args.flood, args.victim) {
         (Flood::None, _) => return Vec::new(),
-        (Flood::Knocks, _) => return knocks,
+        (Flood::Initials, _) => return initials,
         (Flood::Data, _) => [SOURCE; 2],
         (Flood::Handshakes, Victim::Relay) => [INITIAL, INITIATION],
         (Flood::Handshakes, _) => [COOKIE_REPLY, INITIATION],
     };
     let forge = |index: usize| {
-        let (knock, (kind, len)) = (&knocks[index / 2 % knocks.len()], shapes[index % 2]);
+        let (initial, (kind, len)) = (&initials[index / 2 % initials.len()], shapes[index % 2]);
         let mut bytes = vec![0; len];
         fastrand::fill(&mut bytes);
         let kept = if kind == INITIAL.0 { len - 16 } else { 5 };
-        bytes[..kept].copy_from_slice(&knock[..kept]);
-        bytes[0] = kind << 4 | knock[0] & if let Victim::Sender = args.victim { 7 } else { 15 };
+        bytes[..kept].copy_from_slice(&initial[..kept]);
+        bytes[0] = kind << 4 | initial[0] & if let Victim::Sender = args.victim { 7 } else { 15 };
         // A counter or a time that is not refused before the tag is checked.
-        bytes[5] = if kind == INITIAL.0 { knock[5] } else { 0x3f };
+        bytes[5] = if kind == INITIAL.0 { initial[5] } else { 0x3f };
         bytes
     };
     (0..4_001).map(forge).collect()

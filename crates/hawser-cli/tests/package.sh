@@ -7,7 +7,7 @@ share=$ROOT/usr/share
 test -z "$(dpkg --verify hawser | grep -v /usr/share/)"
 
 # The program has the services and no test code. The whole program shows that the search can succeed.
-test_code='hawser_lab|hawser_sim|hawser_proto::(puppet|insider|testing)'
+test_code='hawser_lab|hawser_sim|hawser_proto::testing'
 nm --demangle "$HAWSER_BUILD/hawser" | grep -Eq "$test_code"
 nm --demangle "$HAWSER_BUILD/hawser-service" >symbols
 grep -q hawser_daemon::relay symbols

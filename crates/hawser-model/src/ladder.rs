@@ -22,8 +22,8 @@ pub fn ladder(world: &World, extra: f64) -> Rule {
     };
     let lower_rate = lower.map_or(0.0, |hands| 1.0 / hands as f64);
     let share = ((extra - lower_rate) / (1.0 / upper as f64 - lower_rate)).clamp(0.0, 1.0);
-    quickest.push(dealt(upper, (0.0, share)));
-    quickest.extend(lower.map(|hands| dealt(hands, (share, 1.0))));
+    quickest.push(interleaved(upper, (0.0, share)));
+    quickest.extend(lower.map(|hands| interleaved(hands, (share, 1.0))));
 
     // The old tap's greatest lag lies beyond the horizon: it rides along and never forces a repair.
     let taps = vec![tap(0.0, 0.05), tap(0.7, 0.5)];
@@ -35,7 +35,7 @@ pub fn ladder(world: &World, extra: f64) -> Rule {
 }
 
 /// Sends each large symbol once more, `hands` at a time, their ages evenly spaced up to [`LATE`].
-fn dealt(hands: usize, stripe: (f64, f64)) -> Lane {
+fn interleaved(hands: usize, stripe: (f64, f64)) -> Lane {
     let hand = |index: usize| {
         let lags = match hands - index {
             1 if hands == 1 => tap(LATE_PLAIN, 0.02),

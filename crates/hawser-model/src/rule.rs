@@ -85,7 +85,7 @@ pub enum Shape {
 #[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tap {
-    /// `(i, k)`: the symbols are dealt into `k` hands in turn, and it walks only hand `i`. Its
+    /// `(i, k)`: the symbols go round-robin into `k` branches, and it uses only branch `i`. Its
     /// stride shrinks to match, so `k` such taps at a rate of `1 / k` give one symbol each.
     pub hand: Option<(usize, usize)>,
     /// It takes no symbol of a lesser lag.

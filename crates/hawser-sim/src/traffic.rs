@@ -27,7 +27,7 @@ pub struct Traffic {
     ticks: Metronome,
     tick_bytes: (usize, usize),
     video: Option<Video>,
-    duty: Option<Duty>,
+    cycle: Option<OnOffCycle>,
 }
 
 impl Traffic {
@@ -44,12 +44,12 @@ impl Traffic {
                 (group.pps * CONTROL_SHARE, (CONTROL_BYTES, CONTROL_BYTES), Some(video))
             }
         };
-        let duty = group.on_s.zip(group.off_s).map(|(on, off)| {
+        let cycle = group.on_s.zip(group.off_s).map(|(on, off)| {
             let period = time::seconds(on + off);
-            Duty { on: time::seconds(on), period, phase: rng.u64(..period) }
+            OnOffCycle { on: time::seconds(on), period, phase: rng.u64(..period) }
         });
         let ticks = Metronome::new(pps, &mut rng);
-        Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, duty }
+        Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, cycle }
     }
 
     fn next_if_always_on(&mut self) -> Message {
@@ -84,7 +84,7 @@ impl Iterator for Traffic {
             if message.at >= self.end {
                 return None;
             }
-            if self.duty.is_none_or(|duty| (message.at + duty.phase) % duty.period < duty.on) {
+            if self.cycle.is_none_or(|cycle| (message.at + cycle.phase) % cycle.period < cycle.on) {
                 return Some(message);
             }
         }
@@ -93,7 +93,7 @@ impl Iterator for Traffic {
 
 /// Sending and silence, by turns.
 #[derive(Clone, Copy, Debug)]
-struct Duty {
+struct OnOffCycle {
     on: Nanos,
     period: Nanos,
     phase: Nanos,

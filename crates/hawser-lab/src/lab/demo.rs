@@ -51,8 +51,8 @@ impl fmt::Display for Promises<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self(scenario, summary) = self;
         let report = &summary.report;
-        for Promise { words, standing, evidence } in report.promises(scenario) {
-            writeln!(f, "{standing:<7} {words}\n        {evidence}")?;
+        for Promise { words, status, evidence } in report.promises(scenario) {
+            writeln!(f, "{status:<7} {words}\n        {evidence}")?;
         }
 
         let (median, ratio) = (report.p50_ms, report.wire_ratio);

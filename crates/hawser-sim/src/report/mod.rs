@@ -10,7 +10,7 @@ use std::fmt;
 use serde::Serialize;
 
 pub use self::page::Page;
-pub use self::promise::{Promise, Standing};
+pub use self::promise::{Promise, PromiseStatus};
 use crate::checker::{Offence, Verdict};
 use crate::link::{Flow, Wire};
 use crate::scenario::{Hop, Scenario};

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::chart::Chart;
-use super::{PathReport, Promise, Report, Standing};
+use super::{PathReport, Promise, PromiseStatus, Report};
 use crate::scenario::{Direction, Scenario};
 use crate::time::as_millis;
 
@@ -85,11 +85,11 @@ impl Page<'_> {
 
     fn write_promises(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(f, "<h2>Promises</h2><ul>")?;
-        for Promise { words, standing, evidence } in self.report.promises(self.scenario) {
-            let class = match standing {
-                Standing::Kept => "kept",
-                Standing::Broken => "broken",
-                Standing::Untested => "untested",
+        for Promise { words, status, evidence } in self.report.promises(self.scenario) {
+            let class = match status {
+                PromiseStatus::Kept => "kept",
+                PromiseStatus::Broken => "broken",
+                PromiseStatus::Untested => "untested",
             };
             write!(f, r#"<li><b class="badge {class}">{class}</b>"#)?;
             writeln!(

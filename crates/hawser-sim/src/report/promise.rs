@@ -21,14 +21,14 @@ pub struct Promise {
     /// What was promised.
     pub words: String,
     /// Whether it was kept.
-    pub standing: Standing,
+    pub status: PromiseStatus,
     /// The figures that say so.
     pub evidence: String,
 }
 
 /// Whether a promise was kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Standing {
+pub enum PromiseStatus {
     /// It was.
     Kept,
     /// It was not.
@@ -37,13 +37,13 @@ pub enum Standing {
     Untested,
 }
 
-impl Standing {
+impl PromiseStatus {
     fn of(kept: bool) -> Self {
         if kept { Self::Kept } else { Self::Broken }
     }
 }
 
-impl fmt::Display for Standing {
+impl fmt::Display for PromiseStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(["kept", "BROKEN", "untested"][*self as usize])
     }
@@ -69,34 +69,34 @@ impl Report {
                 self.restart(scenario),
             ),
         ]
-        .map(|(words, (standing, evidence))| Promise {
+        .map(|(words, (status, evidence))| Promise {
             words: words.into(),
-            standing,
+            status,
             evidence,
         })
     }
 
-    fn intact(&self) -> (Standing, String) {
+    fn intact(&self) -> (PromiseStatus, String) {
         let (wrong, muddled) = (self.count(&[WrongBytes]), self.count(&[Duplicate, OutOfOrder]));
         let evidence = format!(
             "{} sent; {wrong} wrong, {muddled} repeated or out of order.",
             Grouped(self.sent)
         );
-        (Standing::of(wrong + muddled == 0), evidence)
+        (PromiseStatus::of(wrong + muddled == 0), evidence)
     }
 
-    fn timely(&self) -> (Standing, String) {
+    fn timely(&self) -> (PromiseStatus, String) {
         let late = self.count(&[SilentlyLate, FalseValidUntil]);
         let silent = self.count(&[Missing, Invented]);
         let evidence = format!(
             "{} reported lost; {late} silently late, {silent} unaccounted for.",
             Grouped(self.lost)
         );
-        (Standing::of(late + silent == 0), evidence)
+        (PromiseStatus::of(late + silent == 0), evidence)
     }
 
     /// Judges the times when one path was cut and nothing else was amiss.
-    fn one_cut(&self, scenario: &Scenario) -> (Standing, String) {
+    fn one_cut(&self, scenario: &Scenario) -> (PromiseStatus, String) {
         let (mut sent, mut missed, mut within_terms) = (0, 0, true);
         for path in &scenario.paths {
             let elsewhere = |f: &Fault| f.action.path() != Some(&path.name);
@@ -111,7 +111,7 @@ impl Report {
             (sent, missed) = (sent + during.0, missed + during.1);
         }
         if sent == 0 {
-            return (Standing::Untested, "At no time was a cut path the only fault.".into());
+            return (PromiseStatus::Untested, "At no time was a cut path the only fault.".into());
         }
         let on_time = 1.0 - missed as f64 / sent as f64;
         let evidence = format!(
@@ -121,18 +121,18 @@ impl Report {
             Grouped(sent)
         );
         if on_time < ON_TIME && !within_terms {
-            return (Standing::Untested, evidence + " Another path was set to lose over 5%.");
+            return (PromiseStatus::Untested, evidence + " Another path was set to lose over 5%.");
         }
-        (Standing::of(on_time >= ON_TIME), evidence)
+        (PromiseStatus::of(on_time >= ON_TIME), evidence)
     }
 
-    fn relay_down(&self, scenario: &Scenario) -> (Standing, String) {
+    fn relay_down(&self, scenario: &Scenario) -> (PromiseStatus, String) {
         let strikes =
             |f: &Fault| matches!(f.action, Action::KillRelay { .. } | Action::PauseRelay { .. });
         match self.during(scenario, strikes, |_| false) {
-            (0, _) => (Standing::Untested, "No relay was killed or paused.".into()),
+            (0, _) => (PromiseStatus::Untested, "No relay was killed or paused.".into()),
             (sent, missed) => (
-                Standing::of(self.count(&[WrongBytes]) == 0),
+                PromiseStatus::of(self.count(&[WrongBytes]) == 0),
                 format!(
                     "While one was down, {} of {} missed the deadline.",
                     Grouped(missed),
@@ -142,16 +142,16 @@ impl Report {
         }
     }
 
-    fn restart(&self, scenario: &Scenario) -> (Standing, String) {
+    fn restart(&self, scenario: &Scenario) -> (PromiseStatus, String) {
         let (mixed, resume) = (self.count(&[MixedEpochs, FalseEpochEnd]), self.resume_ms);
         let kills =
             |f: &Fault| matches!(f.action, Action::KillSender { .. } | Action::KillReceiver { .. });
         if mixed == 0 && self.during(scenario, kills, |_| false).0 == 0 {
-            return (Standing::Untested, "Neither end was restarted.".into());
+            return (PromiseStatus::Untested, "Neither end was restarted.".into());
         }
         let in_time = scenario.expect.resume_ms.is_none_or(|most| resume <= most);
         (
-            Standing::of(mixed == 0 && in_time),
+            PromiseStatus::of(mixed == 0 && in_time),
             format!("It resumed in {resume:.0} ms; {mixed} mixed."),
         )
     }
