@@ -39,7 +39,7 @@ Second senders, generations and takeovers held as written, at the relays' seats,
 
 ```sh
 cargo build --release --bins --example flood -p hawser-cli
-target/release/examples/flood scenarios/promises/fibre-cut.toml relay knocks
+target/release/examples/flood scenarios/promises/fibre-cut.toml relay initials
 ```
 
 Sixteen consoles run for 15 s with the fibre cut, so the flooded 5G relay is one of the two that they depend on. The flood lasts for the last 10 s, one system call
