@@ -239,7 +239,7 @@ local BODIES = {
         r:field("mac")
     end,
     [RESPONSE] = function(r)
-        r:field("id")
+        r:fields("id", "generation")
         local busy = r:left() == MAC
         if not busy then r:field("noise", r:left() - MAC) end
         r:field("mac")

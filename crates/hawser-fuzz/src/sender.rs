@@ -6,7 +6,7 @@ use hawser_proto::{
 };
 
 use crate::fixture::{Fixture, START, mirror, redundancy, stream};
-use crate::forge::{self, CONTROL, FIRST, INITIATION, REPAIR, RESPONSE, SOURCE};
+use crate::forge::{self, CONTROL, INITIATION, REPAIR, RESPONSE, SOURCE};
 use crate::tape::{Tape, assert_connects};
 
 /// The most bytes of messages for one input, to keep each run short.
@@ -155,12 +155,19 @@ impl HostileReceiver {
     }
 
     fn report(&mut self, tape: &mut Tape<'_>, path: usize) {
-        let mut report = vec![(8, self.fixture.now.as_nanos())];
+        // Every variable-length integer is written in its four-byte form.
+        let varint = |value: u64| (4, 0x8000_0000 | value);
+        let mut report = vec![(1, 1), (8, self.fixture.now.as_nanos()), (8, 0)];
         for &Seen { next, arrived, delay, losing } in &self.seen {
             let (next, missing) =
                 if losing == u8::MAX { (arrived, 0) } else { (next, next - arrived) };
-            report.extend([(8, FIRST + next), (8, arrived), (8, missing), (8, missing / 2)]);
-            report.extend([(8, missing * 2), (8, 0), (4, delay.as_micros()), (1, 0)]);
+            // One arrival: the newest packet, which came `delay` ago.
+            let (counters, arrival) = (
+                [next, arrived, missing, missing / 2, missing * 2, 0, arrived * 1_000],
+                [0, delay.as_micros() / 16],
+            );
+            report.push((1, 2));
+            report.extend(counters.into_iter().chain(arrival).map(varint));
         }
         let report = forge::fields(tape, &report);
         self.fixture.send(CONTROL, path, self.peer.body(CONTROL, path, &report));

@@ -26,6 +26,11 @@ const NOISE_ROOM: usize = 256;
 /// in one symbol at MTU 1,400, and 1,316 bytes (seven MPEG-TS packets) fit at MTU 1,500.
 const EQUATION_ROOM: usize = 72;
 
+/// The largest symbol size whose repairs fit this MTU, also over IPv6.
+pub fn max_symbol(mtu: usize) -> usize {
+    mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
+}
+
 /// The result of a handshake, the same at both ends.
 #[derive(Clone)]
 pub struct Agreement {
@@ -42,10 +47,9 @@ impl Offer {
         Self { deadline: config.deadline, clock_error: config.clock_error, paths }
     }
 
-    /// The largest symbol size whose repairs fit the MTU of every path, also over IPv6.
+    /// The largest symbol size for the MTUs of all paths.
     pub fn max_symbol(&self) -> usize {
-        let mtu = self.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
-        mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
+        max_symbol(self.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default())
     }
 
     /// Restricts this offer to what the other end's offer also allows. A path that only this end
@@ -76,13 +80,6 @@ pub struct Initiator {
     initiation: Vec<u8>,
 }
 
-/// The receiver's answer to an initiation.
-pub enum Reply {
-    Response(Agreement),
-    /// The receiver already has another sender.
-    Busy,
-}
-
 impl Initiator {
     /// `current` is the sender's epoch. A receiver that still has that epoch ignores the
     /// initiation, so an outage does not end the epoch.
@@ -103,21 +100,24 @@ impl Initiator {
         &self.initiation
     }
 
-    pub fn read(
+    /// Checks that a reply is authentic and answers this initiation.
+    pub fn verify<'a>(&self, pair: &Secret, body: &'a [u8]) -> Result<Response<'a>, DropReason> {
+        let reply = Response::parse(verified(pair, RESPONSE_LABEL, body)?)?;
+        let answers = self.initiation[Initiation::HEAD_LEN..].starts_with(&reply.id);
+        answers.then_some(reply).ok_or(DropReason::WrongEpoch)
+    }
+
+    /// The agreement that a verified reply makes, or `None` if the receiver has another sender.
+    pub fn finish(
         &mut self,
         config: &StreamConfig,
-        pair: &Secret,
-        body: &[u8],
-    ) -> Result<Reply, DropReason> {
-        let Response { id, message } = Response::parse(verified(pair, RESPONSE_LABEL, body)?)?;
-        if !self.initiation[Initiation::HEAD_LEN..].starts_with(&id) {
-            return Err(DropReason::WrongEpoch);
+        reply: &Response<'_>,
+    ) -> Result<Option<Agreement>, DropReason> {
+        if reply.message.is_empty() {
+            return Ok(None);
         }
-        if message.is_empty() {
-            return Ok(Reply::Busy);
-        }
-        let offer = read_offer(&mut self.noise, config, message)?;
-        Ok(Reply::Response(agree(&mut self.noise, offer)))
+        let offer = read_offer(&mut self.noise, config, reply.message)?;
+        Ok(Some(agree(&mut self.noise, offer)))
     }
 }
 
@@ -139,15 +139,17 @@ impl<'a> Initiation<'a> {
         let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
         let mut noise = noise(config, self.head, ephemeral, |builder| builder.build_responder());
         let offer = read_offer(&mut noise, config, self.message)?;
-        let mut response = self.id.to_vec();
+        let mut response = Response::head_bytes(self.id, config.generation);
         append_offer(&mut noise, config, &mut response);
         response.extend(pair.mac(RESPONSE_LABEL, &[&response]));
         Ok((agree(&mut noise, offer), response))
     }
 
     /// The body of a Busy reply.
-    pub fn busy(&self, pair: &Secret) -> Vec<u8> {
-        [&self.id[..], &pair.mac(RESPONSE_LABEL, &[&self.id])].concat()
+    pub fn busy(&self, config: &StreamConfig, pair: &Secret) -> Vec<u8> {
+        let mut busy = Response::head_bytes(self.id, config.generation);
+        busy.extend(pair.mac(RESPONSE_LABEL, &[&busy]));
+        busy
     }
 }
 

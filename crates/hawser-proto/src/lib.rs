@@ -33,6 +33,7 @@ mod event_queue;
 mod handshake;
 mod hop;
 mod keys;
+mod liveness;
 mod outbox;
 mod pacer;
 mod protection;

@@ -28,6 +28,8 @@ pub struct PacketProtection {
     pub packet_number: u64,
     incoming: Keyring,
     pub replay_window: ReplayWindow,
+    /// The number of the last packet that was accepted.
+    pub last_accepted: u64,
 }
 
 impl PacketProtection {
@@ -42,6 +44,7 @@ impl PacketProtection {
             packet_number: FIRST_NUMBER,
             incoming: keys(role),
             replay_window: ReplayWindow::new(FIRST_NUMBER),
+            last_accepted: 0,
         }
     }
 
@@ -112,6 +115,7 @@ impl PacketProtection {
             return Err(DropReason::Tampered);
         }
         self.replay_window.record(packet_number);
+        self.last_accepted = packet_number;
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Delays, Epoch, TimeDelta, Work};
+use crate::{Delays, Epoch, Rate, TimeDelta, Work};
 
 /// A sender's counters and estimates.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -42,18 +42,25 @@ pub struct SenderPathStats {
     pub burst: f64,
     /// The one-way delay, by the receiver's clock bound.
     pub delay: TimeDelta,
+    /// The rate that the congestion controller allows. It is never above the configured rate.
+    pub rate: Rate,
+    /// The largest packet that is known to pass, in bytes, if the path drops larger ones although
+    /// its configured MTU allows them.
+    pub mtu: Option<u16>,
 }
 
 /// How a path is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum PathState {
     /// It delivers in time.
-    Working,
-    /// It has just fallen silent. It is still used, but the others cover for it.
-    Silent,
-    /// It has been silent or too slow for long, and carries only probes.
+    Active,
+    /// It has just started to fail. It is still used, but the other paths cover for it.
+    Suspect,
+    /// It has failed for long, and carries only heartbeats.
     #[default]
-    GivenUp,
+    Down,
+    /// It was down and carries data again, but nothing depends on it yet.
+    Probing,
 }
 
 /// Why a path does not work, as far as one end can tell. The variants are ordered along the path,
@@ -79,6 +86,10 @@ pub enum Obstacle {
     BadHello,
     /// The path's one-way delay, by the receiver's clock bound, uses up the whole deadline.
     TooSlow,
+    /// Sender: the receiver that answers has a lower generation than one that had the stream.
+    OldGeneration,
+    /// Sender: the configured MTU is above what the path passes. See [`SenderPathStats::mtu`].
+    MtuTooHigh,
 }
 
 /// A receiver's counters and estimates. Every message number that it has reported is counted in

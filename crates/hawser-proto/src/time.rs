@@ -17,6 +17,16 @@ impl Time {
     pub const fn as_nanos(self) -> u64 {
         self.0
     }
+
+    /// The signed difference in nanoseconds. `other` may be a reading of another host's clock.
+    pub(crate) fn nanos_after(self, other: Self) -> i64 {
+        self.0.wrapping_sub(other.0) as i64
+    }
+
+    /// The same instant on a clock that is `offset` nanoseconds behind this one.
+    pub(crate) fn minus_nanos(self, offset: i64) -> Self {
+        Self(self.0.saturating_add_signed(offset.saturating_neg()))
+    }
 }
 
 /// A duration in nanoseconds. Arithmetic on times and durations saturates.
@@ -65,6 +75,11 @@ impl TimeDelta {
     /// The duration multiplied by `factor`.
     pub fn scaled(self, factor: f64) -> Self {
         Self((self.0 as f64 * factor) as u64)
+    }
+
+    /// How far `to` is above `from`, both in nanoseconds. It is zero if `to` is below.
+    pub(crate) fn between_nanos(from: i64, to: i64) -> Self {
+        Self(to.saturating_sub(from).try_into().unwrap_or(0))
     }
 }
 

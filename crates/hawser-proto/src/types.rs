@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use crate::TimeDelta;
+
 /// The most paths that a stream may have.
 pub const MAX_PATHS: usize = 8;
 /// The longest message, in bytes.
@@ -39,5 +41,16 @@ impl Role {
 }
 
 /// A rate in bits per second, including IP and UDP headers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rate(pub u64);
+
+impl Rate {
+    pub(crate) fn scaled(self, factor: f64) -> Self {
+        Self((self.0 as f64 * factor) as u64)
+    }
+
+    /// How long `bytes` take to send at this rate.
+    pub(crate) fn time_for(self, bytes: usize) -> TimeDelta {
+        TimeDelta::from_secs(8 * bytes as u64) / self.0.max(1)
+    }
+}

@@ -8,11 +8,11 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_codec::Encoder;
 
 use crate::crypto::{Entropy, Secret};
-use crate::handshake::{Agreement, Initiator, Reply};
+use crate::handshake::{Agreement, Initiator};
 use crate::hop::{Answer, FirstHop, HopServer, HopSession};
 use crate::protection::{PacketProtection, symbol_keys};
 use crate::replay::LossCounters;
-use crate::wire::control::{Echo, Heartbeat, HighWaterMark, PathReport, Report};
+use crate::wire::control::{Arrival, Echo, Heartbeat, HighWaterMark, PathReport, Report};
 use crate::wire::handshake::Initiation;
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::symbol::{self, Label, Piece};
@@ -170,14 +170,13 @@ fn an_epoch() {
     assert_eq!(initiator.initiation(), initiation);
 
     let initiation = Initiation::verify(&pair, &initiation).unwrap();
-    assert_eq!(initiation.busy(&pair), vector("busy"));
+    assert_eq!(initiation.busy(&receiver, &pair), vector("busy"));
     let seed = Secret::new(key("receiver-seed"));
     let (theirs, response) = initiation.respond(&receiver, &pair, &seed).unwrap();
     assert_eq!(response, vector("response"));
 
-    let Ok(Reply::Response(ours)) = initiator.read(&sender, &pair, &response) else {
-        panic!("the response is refused")
-    };
+    let reply = initiator.verify(&pair, &response).unwrap();
+    let ours = initiator.finish(&sender, &reply).unwrap().expect("a response, and not Busy");
     for Agreement { epoch, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("epoch-secret"));
         assert_eq!(epoch.0.to_be_bytes()[..], vector("epoch"));
@@ -257,21 +256,16 @@ fn the_senders_side_of_a_path() {
 
 #[test]
 fn the_receivers_side_of_a_path() {
-    let mut report = Report { at: secs(7), paths: Default::default() };
-    report.paths[0].counters.next = FIRST_NUMBER;
-    report.paths[PATH] = PathReport {
-        counters: LossCounters {
-            next: FIRST_NUMBER + 10,
-            arrived: 7,
-            missing: 3,
-            bursts: 2,
-            squares: 5,
-        },
-        recoded: 1,
-        delay: TimeDelta::from_millis(25),
-        shut_out: true,
-    };
+    let counters = LossCounters { next: FIRST_NUMBER, ..LossCounters::default() };
+    let silent = PathReport { counters, ..PathReport::default() };
+    let counters =
+        LossCounters { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2, squares: 5 };
+    let arrival = Arrival { number: FIRST_NUMBER + 8, at: secs(7) - TimeDelta::from_millis(4) };
+    let arrivals = [arrival].into_iter().collect();
+    let heard = PathReport { counters, recoded: 1, bytes: 20_000, quarantined: true, arrivals };
+    let (clock_offset, paths) = (Some(-4_993_000_000_000), [silent, heard].into_iter().collect());
+    let report = Report { at: secs(7), clock_offset, paths };
     let mut protection = PacketProtection::new(&agreement(), Role::Receiver, PATH);
-    let packet = written(|out| protection.seal_control(out, |out| report.write(2, out)));
+    let packet = written(|out| protection.seal_control(out, |out| report.write(out)));
     assert_eq!(packet, vector("report"));
 }

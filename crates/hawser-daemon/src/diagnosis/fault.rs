@@ -61,6 +61,10 @@ faults! {
     BadHandshake = "bad_handshake",
     /// See [`Obstacle::TooSlow`].
     TooSlow = "too_slow",
+    /// See [`Obstacle::OldGeneration`].
+    OldGeneration = "old_generation",
+    /// See [`Obstacle::MtuTooHigh`].
+    MtuTooHigh = "mtu_too_high",
     /// The path is fast enough, but the clock bound cannot prove that, now or after a long cut.
     ClockUncertain = "clock_uncertain",
 

@@ -27,7 +27,7 @@ pub struct Diagnosis {
 }
 
 /// A fault and its remedy. In the text, `{peer}` stands for the other end's role, `{keys}` for
-/// [`KEYS`] and `{order}` for [`ORDER`].
+/// [`KEYS`], `{order}` for [`ORDER`], and `{mtu}` for the lowest MTU that was discovered.
 type Cause = (Fault, &'static str);
 
 const KEYS: &str =
@@ -87,7 +87,12 @@ impl Affected<'_> {
         if !paths.is_empty() {
             message += &format!(", on {}", paths.join(", "));
         }
-        let remedy = remedy.replace("{peer}", &first.role().peer().to_text());
+        let mut remedy = remedy.replace("{peer}", &first.role().peer().to_text());
+        if let ProtocolStats::Sender(stats) = &first.protocol
+            && let Some(mtu) = stats.paths.iter().filter_map(|path| path.mtu).min()
+        {
+            remedy = remedy.replace("{mtu}", &mtu.to_string());
+        }
         message += &format!(": {}", remedy.replace("{keys}", KEYS).replace("{order}", ORDER));
         Diagnosis { fault, paths, message }
     }
@@ -169,6 +174,16 @@ fn explain(obstacle: Obstacle) -> Cause {
         Obstacle::BadHello => (
             Fault::BadHandshake,
             "the {peer} is there, but its handshakes fail to verify. Check that {keys}",
+        ),
+        Obstacle::OldGeneration => (
+            Fault::OldGeneration,
+            "the only {peer} that answers has a lower `generation` than one that had the stream. \
+             Start that one again, or raise this one's `generation`",
+        ),
+        Obstacle::MtuTooHigh => (
+            Fault::MtuTooHigh,
+            "the real MTU is {mtu} bytes, which is below the configured one. Messages are cut to \
+             fit where that is possible. Lower the path's `mtu` at both ends, or mend the link",
         ),
         Obstacle::TooSlow => (
             Fault::TooSlow,

@@ -216,9 +216,11 @@ fn path_status(stream: &StreamSnapshot, index: usize, recent: &PathCounts) -> Pa
         ProtocolStats::Sender(stats) => {
             let path = &stats.paths[index];
             let state = match path.state {
-                hawser_proto::PathState::Working => PathState::Working,
-                hawser_proto::PathState::Silent => PathState::Silent,
-                hawser_proto::PathState::GivenUp => PathState::GivenUp,
+                hawser_proto::PathState::Active => PathState::Working,
+                hawser_proto::PathState::Suspect | hawser_proto::PathState::Probing => {
+                    PathState::Silent
+                }
+                hawser_proto::PathState::Down => PathState::GivenUp,
             };
             if state == PathState::Working {
                 figures.loss = Some(path.loss);

@@ -165,12 +165,16 @@ impl ClockBound {
         self.floor.is_some()
     }
 
-    /// The earliest local time at which the sender's clock can have read `sent_at`.
-    pub fn earliest(&self, now: Time, sent_at: Time) -> Option<Time> {
+    /// The lower bound on the offset, in nanoseconds, for the messages that arrive now.
+    pub fn least_offset(&self, now: Time) -> Option<i64> {
         // Allow two deadlines of drift: the sample may be one deadline newer than the message, and
         // the result is used for one more.
-        let offset = self.floor?.as_floor(now + self.deadline * 2);
-        let nanos = Offset::from(sent_at.as_nanos()) + offset;
+        self.floor?.as_floor(now + self.deadline * 2).try_into().ok()
+    }
+
+    /// The earliest local time at which the sender's clock can have read `sent_at`.
+    pub fn earliest(&self, now: Time, sent_at: Time) -> Option<Time> {
+        let nanos = Offset::from(sent_at.as_nanos()) + Offset::from(self.least_offset(now)?);
         // A message that has arrived was not sent in the future, whatever its timestamp says.
         Some(Time::from_nanos(nanos.clamp(0, now.as_nanos().into()) as u64))
     }

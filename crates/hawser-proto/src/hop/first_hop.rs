@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use super::client::ClientContext;
-use super::pool::Pool;
+use super::pool::{PathHealth, Pool};
 use super::{Answer, HopServer, HopSession};
 use crate::crypto::{Entropy, Secret};
 use crate::pacer::Pacer;
@@ -149,11 +149,10 @@ impl FirstHop {
         }
     }
 
-    /// Avoids the active relay for a while. The sender calls this when the path fails although its
-    /// relay answers.
-    pub fn back_off(&mut self, now: Time) {
+    /// Sender only, at each tick: tries another relay if the path fails although its relay answers.
+    pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         if let Side::Client(pool) = &mut self.side {
-            pool.back_off(now);
+            pool.handle_path_health(now, health);
         }
     }
 

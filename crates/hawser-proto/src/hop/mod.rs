@@ -24,6 +24,7 @@ mod server;
 
 pub use client::{ClientContext, HopClient};
 pub use first_hop::FirstHop;
+pub use pool::PathHealth;
 pub use server::{Answer, HopServer, HopSession};
 
 use crate::wire::hop::HopReport;

@@ -37,6 +37,20 @@ const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
 const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
 /// For this long after a migration, the receiver's reports may still describe the previous relay.
 const MIGRATION_SETTLES_AFTER: TimeDelta = TimeDelta::from_millis(250);
+/// A relay that answers is blamed once its path has failed for this long while another path works.
+const BLAME_AFTER: TimeDelta = TimeDelta::from_millis(280);
+/// If no path works, the receiver may be away or cut off. An honest relay says so within 600 ms, so
+/// only one that goes on saying that the receiver is present is blamed.
+const BLAME_LAST_PATH_AFTER: TimeDelta = TimeDelta::from_millis(700);
+
+/// What the receiver's reports say of the path through the active relay.
+#[derive(Clone, Copy, Debug)]
+pub struct PathHealth {
+    pub failing: bool,
+    pub another_works: bool,
+    /// The relay has sent false recoded packets.
+    pub polluted: bool,
+}
 
 /// One end's view of the relays that a path can use.
 pub struct Pool {
@@ -48,6 +62,8 @@ pub struct Pool {
     migrated_at: Time,
     /// The relay that has been asked to reserve capacity.
     migrating_to: Option<usize>,
+    /// When the active relay will be blamed, if the path goes on failing.
+    blame_at: Option<Time>,
     /// The relay that sent the last datagram.
     last: usize,
     /// A cookie reply has arrived since the last poll, so an InitialWithCookie may be due.
@@ -59,7 +75,9 @@ struct Member {
     wanted: bool,
     /// Present while this relay is wanted, and for [`LINGER`] after that.
     client: Option<Box<HopClient>>,
+    /// When the client was made, and the last tick at which it was wanted.
     wanted_since: Time,
+    wanted_until: Time,
     /// Whether the configuration still lists this relay. An unlisted relay is kept while it is the
     /// active one.
     listed: bool,
@@ -85,6 +103,7 @@ impl Pool {
             active: 0,
             migrated_at: Time::default(),
             migrating_to: None,
+            blame_at: None,
             last: 0,
             got_cookie_reply: false,
         };
@@ -109,6 +128,7 @@ impl Pool {
                     wanted: false,
                     client: None,
                     wanted_since: Time::default(),
+                    wanted_until: Time::default(),
                     listed: true,
                     back_off_until: Time::default(),
                     back_off_for: TimeDelta::ZERO,
@@ -173,10 +193,12 @@ impl Pool {
         for (index, member) in self.members.iter_mut().enumerate() {
             if good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS || !member.listed {
                 member.wanted = index == self.active;
-                member.client.take_if(|client| !member.wanted && !client.heard_within(now, LINGER));
+                // A relay may have this end's session although its answer has not come yet.
+                let lingers = member.wanted || now - member.wanted_until <= LINGER;
+                member.client.take_if(|client| !lingers && !client.heard_within(now, LINGER));
                 continue;
             }
-            member.wanted = true;
+            (member.wanted, member.wanted_until) = (true, now);
             let not_backed_off = member.back_off_until <= now;
             let client = member.client.get_or_insert_with(|| {
                 member.wanted_since = now;
@@ -235,12 +257,21 @@ impl Pool {
         self.active = self.last;
     }
 
-    /// Makes the active relay the last choice for a while.
-    pub fn back_off(&mut self, now: Time) {
+    /// Sender only, at each tick: makes the active relay the last choice for a while, if it has lied
+    /// or if it is to blame for the path's failure.
+    pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         let Some(member) = self.members.get_mut(self.active) else { return };
         // A silent relay is replaced anyway, and the fault may be in the link to it.
-        let replies = member.faults(now).is_some_and(|faults| !faults.silent);
-        if replies && now - self.migrated_at >= MIGRATION_SETTLES_AFTER {
+        let faults = member.faults(now).filter(|faults| !faults.silent);
+        let patience = match faults.filter(|_| now - self.migrated_at >= MIGRATION_SETTLES_AFTER) {
+            Some(_) if health.polluted => Some(TimeDelta::ZERO),
+            Some(_) if health.failing && health.another_works => Some(BLAME_AFTER),
+            Some(faults) if health.failing && !faults.peer_absent => Some(BLAME_LAST_PATH_AFTER),
+            _ => None,
+        };
+        let blame_at = patience.map(|patience| now + patience);
+        self.blame_at = blame_at.map(|at| self.blame_at.map_or(at, |earlier| earlier.min(at)));
+        if self.blame_at.take_if(|at| *at <= now).is_some() {
             if member.back_off_until <= now {
                 member.back_off_for =
                     (member.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);

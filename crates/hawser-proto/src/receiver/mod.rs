@@ -1,5 +1,6 @@
 //! The receiving end. This file decides which epoch is live; [`stream`] handles one epoch's data.
 
+mod arrivals;
 mod budgets;
 mod pollution;
 mod reassembler;
@@ -36,8 +37,6 @@ pub struct Receiver {
     budgets: Budgets,
     /// The highest sender generation that has had an epoch.
     generation: u32,
-    /// Arrival time of the last authentic packet from a live epoch's sender.
-    heard: Option<Time>,
     /// The clock claims, kept between epochs. The live epoch has its own copy.
     claims: ClockClaims,
     wall: Option<WallOffset>,
@@ -63,7 +62,6 @@ impl Receiver {
             responder: Responder::new(config.paths.len(), pair, entropy),
             budgets: Budgets::new(&config.paths),
             generation: 0,
-            heard: None,
             claims: ClockClaims::new(&config.paths),
             wall: None,
             tick_at: now,
@@ -84,7 +82,8 @@ impl Receiver {
             return Ok(());
         };
         let Header { kind, path, .. } = header;
-        self.stats.paths[path].bytes += wire_len(from, datagram.len()) as u64;
+        let size = wire_len(from, datagram.len());
+        self.stats.paths[path].bytes += size as u64;
         match kind {
             Kind::Initiation => return self.handle_initiation(now, path, body),
             Kind::Control => self.confirm_offer(now, path, body),
@@ -98,7 +97,7 @@ impl Receiver {
             Kind::Source => live.handle_source(now, path, body, events),
             Kind::Repair => live.handle_repair(now, path, body, stats, events),
             Kind::Recoded if !self.hops[path].arrived_via_active_relay() => Err(DropReason::Stale),
-            Kind::Recoded => live.handle_recoded(now, path, body, stats, events),
+            Kind::Recoded => live.handle_recoded(now, path, body, size, stats, events),
             _ => Err(DropReason::Malformed),
         };
         self.budgets.charge_packet(now, kind, path, live.take_work());
@@ -111,8 +110,8 @@ impl Receiver {
             self.hops[path].follow();
             live.change_relay(path);
         }
-        self.heard = Some(now);
-        self.events.watch_link(now, now);
+        live.record_arrival(now, path, size);
+        self.events.watch_link(now, live.liveness.heard_at());
         Ok(())
     }
 
@@ -123,14 +122,14 @@ impl Receiver {
         } else if u64::from(initiation.generation) >= self.min_generation(now) {
             self.responder.respond(now, path, &initiation, &self.config)
         } else {
-            self.responder.refuse(now, path, &initiation).and(Err(DropReason::NoRoom))
+            self.responder.refuse(now, path, &initiation, &self.config).and(Err(DropReason::NoRoom))
         }
     }
 
     /// The lowest sender generation that may start an epoch now.
     fn min_generation(&self, now: Time) -> u64 {
         let taken =
-            self.live.is_some() && self.heard.is_some_and(|heard| now - heard < TAKEOVER_AFTER);
+            self.live.as_ref().is_some_and(|it| now - it.liveness.alive_at() < TAKEOVER_AFTER);
         u64::from(self.generation) + u64::from(taken)
     }
 
@@ -162,14 +161,14 @@ impl Receiver {
         let tick = now >= self.tick_at;
         if tick {
             self.tick_at = now + TICK;
-            if let (Some(live), Some(heard)) = (&mut self.live, self.heard) {
+            if let Some(live) = &mut self.live {
                 // Also for a relay that is over its budget, or it could escape the check that way.
                 for path in 0..self.hops.len() {
                     live.verify_samples(now, path, &mut self.events);
                     self.budgets.charge_packet(now, Kind::Recoded, path, live.take_work());
                 }
                 live.tick(now);
-                self.events.watch_link(now, heard);
+                self.events.watch_link(now, live.liveness.heard_at());
             }
         }
         let hears_peer = self.live.is_some() && !self.events.link_is_down();

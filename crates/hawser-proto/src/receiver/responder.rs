@@ -94,9 +94,10 @@ impl Responder {
         now: Time,
         path: usize,
         initiation: &Initiation<'_>,
+        config: &StreamConfig,
     ) -> Result<(), DropReason> {
         self.allow(now, path)?;
-        self.reply(initiation.busy(&self.pair));
+        self.reply(initiation.busy(config, &self.pair));
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins, Work};
 
+use super::arrivals::Arrivals;
 use super::pollution::{PollutionCheck, SENDERS_OWN};
 use super::reassembler::{Reassembler, Step};
 use super::reserve::Reserve;
@@ -11,6 +12,7 @@ use crate::clock::{ClockBound, ClockClaims};
 use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
 use crate::hop::FirstHop;
+use crate::liveness::Liveness;
 use crate::protection::PacketProtection;
 use crate::wire::control::{Heartbeat, PathReport, Report};
 use crate::wire::packet::{EpochTag, split_source};
@@ -52,6 +54,7 @@ pub struct RecvStream {
     forget_before: u64,
     reassembler: Reassembler,
     pub clock: ClockBound,
+    pub liveness: Liveness,
     /// Buffer for a decrypted control frame.
     frame: Vec<u8>,
 }
@@ -60,6 +63,7 @@ struct Path {
     protection: PacketProtection,
     pollution: PollutionCheck,
     recoded: u64,
+    arrivals: Arrivals,
     /// Arrival time of the last heartbeat.
     heard: Option<Time>,
     /// Upper bound on the last heartbeat's one-way delay.
@@ -76,6 +80,7 @@ impl RecvStream {
             protection: PacketProtection::new(agreement, Role::Receiver, path),
             pollution: PollutionCheck::default(),
             recoded: 0,
+            arrivals: Arrivals::default(),
             heard: None,
             delay: TimeDelta::ZERO,
             report_every: TICK,
@@ -95,6 +100,7 @@ impl RecvStream {
             forget_before: FIRST_NUMBER,
             reassembler: Reassembler::new(agreement),
             clock: ClockBound::new(claims, offer.deadline, offer.clock_error),
+            liveness: Liveness::new(now, offer.deadline),
             frame: Vec::new(),
         }
     }
@@ -120,9 +126,16 @@ impl RecvStream {
         let path = &mut self.paths[path];
         path.heard = Some(now);
         path.report_every = heartbeat.report_every;
-        path.delay =
-            self.clock.earliest(now, heartbeat.mark.at).map_or(TimeDelta::ZERO, |sent| now - sent);
+        let earliest = self.clock.earliest(now, heartbeat.mark.at);
+        path.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
+        self.liveness.handle_control(now, heartbeat.mark.at, earliest);
         Ok(())
+    }
+
+    /// Notes the size and the arrival time of the sender's packet that was just accepted.
+    pub fn record_arrival(&mut self, now: Time, path: usize, size: usize) {
+        let path = &mut self.paths[path];
+        path.arrivals.record(now, path.protection.last_accepted, size);
     }
 
     pub fn handle_source(
@@ -136,6 +149,9 @@ impl RecvStream {
         let (number, symbol) = split_source(content, self.named)?;
         self.make_room(number + 1);
         if self.decoder.add_source(number, symbol) {
+            if let Some(sent_at) = self.reassembler.sent_at(symbol) {
+                self.liveness.handle_packet(now, sent_at);
+            }
             self.solve(now, events);
         }
         Ok(())
@@ -166,6 +182,7 @@ impl RecvStream {
         now: Time,
         path: usize,
         body: &[u8],
+        size: usize,
         stats: &mut ReceiverPathStats,
         events: &mut EventQueue,
     ) -> Result<(), DropReason> {
@@ -184,6 +201,7 @@ impl RecvStream {
             return Err(DropReason::Tampered);
         }
         self.paths[path].recoded += 1;
+        self.paths[path].arrivals.bytes += size as u64;
         if self.add_equation(now, &equation, Origins(1 << path), stats)? == Added::Innovative {
             self.solve(now, events);
         }
@@ -314,16 +332,18 @@ impl RecvStream {
         if !self.paths.iter().any(is_due) {
             return;
         }
-        let mut report = Report { at: now, paths: Default::default() };
-        for (entry, path) in report.paths.iter_mut().zip(&self.paths) {
-            let (counters, shut_out) =
-                (path.protection.replay_window.counters(), path.pollution.is_quarantined(now));
-            *entry = PathReport { counters, recoded: path.recoded, delay: path.delay, shut_out };
-        }
-        let count = self.paths.len();
+        let entry = |path: &Path| PathReport {
+            counters: path.protection.replay_window.counters(),
+            recoded: path.recoded,
+            bytes: path.arrivals.bytes,
+            quarantined: path.pollution.is_quarantined(now),
+            arrivals: path.arrivals.recent(now),
+        };
+        let paths = self.paths.iter().map(entry).collect();
+        let report = Report { at: now, clock_offset: self.clock.least_offset(now), paths };
         for (path, hop) in self.paths.iter_mut().zip(hops).filter(|(path, _)| is_due(path)) {
             hop.send(Kind::Control, outbox, |out| {
-                path.protection.seal_control(out, |out| report.write(count, out))
+                path.protection.seal_control(out, |out| report.write(out))
             });
             let wants_extra = path.report_every < TICK && path.is_heard(now);
             path.report_at = wants_extra.then_some(now + path.report_every);

@@ -1,27 +1,31 @@
-//! The sending end. This file gets an epoch and keeps it; [`outflow`] is one epoch's work.
+//! The sending end. This file gets an epoch and keeps it, and [`epoch`] does one epoch's work.
+//!
+//! The receiver's reports steer the sender through five stages, which flow one way:
+//!
+//! | stage | answers | in |
+//! | --- | --- | --- |
+//! | 1. estimator | What are the path's delay, loss and delivery rate? | [`path`] |
+//! | 2. path state | May messages depend on it? | [`path`] |
+//! | 3. congestion controller | How fast may it send? | [`path`] |
+//! | 4. allocation | How many sources, copies and repairs does each path carry? | [`schedule`] |
+//! | 5. interleaver | Which symbols go into each packet, and when? | [`schedule`] |
+//!
+//! A report never names a symbol, and never moves the encoding window.
 
-mod congestion;
-mod crowding;
-mod duty;
-mod forecast;
-mod health;
-mod lane;
-mod outflow;
-mod plan;
-mod pulse;
-mod record;
-mod scheduler;
-mod spending;
-mod steering;
+mod epoch;
+mod heartbeat;
+mod path;
+mod schedule;
+mod stream;
 mod window;
 
 use std::net::SocketAddr;
 
-use self::outflow::Outflow;
+use self::epoch::SendEpoch;
 use crate::crypto::{Entropy, Secret};
 use crate::event_queue::EventQueue;
-use crate::handshake::{Initiator, Reply};
-use crate::hop::FirstHop;
+use crate::handshake::Initiator;
+use crate::hop::{FirstHop, PathHealth};
 use crate::wire::hop::HopReport;
 use crate::wire::{Header, Kind};
 use crate::{
@@ -29,10 +33,13 @@ use crate::{
     Role, Route, SendError, SenderStats, Seq, StreamConfig, TICK, Time, TimeDelta, WallOffset,
 };
 
-/// A restarted sender is refused for a moment too, so only a longer refusal is worth an alarm.
+/// A restarted sender is also refused for a moment, so only a longer refusal raises an alarm.
 const TAKEN_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(1);
-/// How long past the last message's deadline a closing sender goes on saying so.
+/// How long after the last message's deadline a closing sender goes on saying that it is closing.
 const LINGER: TimeDelta = TimeDelta::from_millis(150);
+/// A path that fails while others work may lead to a new receiver, which has taken the old one's
+/// session at that path's relay. So the path carries an initiation at this interval.
+const FAILING_PATH_INITIATION_INTERVAL: TimeDelta = TimeDelta::from_millis(60);
 
 /// The sending end of a stream. See the [crate's front page](crate) for how to drive it.
 pub struct Sender {
@@ -40,22 +47,25 @@ pub struct Sender {
     redundancy: Redundancy,
     pair: Secret,
     entropy: Entropy,
-    links: Vec<FirstHop>,
-    /// Runs whenever the receiver is not heard, since it may have restarted. The epoch goes on
-    /// meanwhile, since it may not have.
+    hops: Vec<FirstHop>,
+    /// Runs whenever the receiver may have restarted or been replaced. The epoch goes on meanwhile.
     handshake: Option<Box<Initiator>>,
-    outflow: Option<Box<Outflow>>,
-    /// When the receiver was last heard in this epoch, or else when the epoch was agreed.
-    heard: Time,
+    /// When the failing paths last carried an initiation.
+    initiated_at: Time,
+    epoch: Option<Box<SendEpoch>>,
+    /// The highest generation that a receiver has answered with. A lower one is never accepted.
+    peer_generation: u32,
+    /// Since the receiver was last alive, only one of a lower generation has answered.
+    outdated_peer: bool,
     rival: Option<Rival>,
     life: Life,
     wall: Option<WallOffset>,
     tick_at: Time,
-    notices: EventQueue,
+    events: EventQueue,
     stats: SenderStats,
 }
 
-/// Another sender, which is in the way.
+/// Another sender, which holds the receiver.
 struct Rival {
     since: Time,
     /// The operator has been told.
@@ -80,15 +90,17 @@ impl Sender {
         let pair = config.key.pair_secret(&config.peer, config.id);
         let paths = vec![Default::default(); config.paths.len()];
         Self {
-            links: FirstHop::all(&config, Role::Sender, &pair, &mut entropy),
+            hops: FirstHop::all(&config, Role::Sender, &pair, &mut entropy),
             handshake: None,
-            outflow: None,
-            heard: now,
+            epoch: None,
+            initiated_at: now,
+            peer_generation: 0,
+            outdated_peer: false,
             rival: None,
             life: Life::Running,
             wall: None,
             tick_at: now,
-            notices: EventQueue::default(),
+            events: EventQueue::default(),
             stats: SenderStats { paths, ..SenderStats::default() },
             config,
             redundancy,
@@ -98,13 +110,13 @@ impl Sender {
     }
 
     /// Numbers a message and queues it. Its deadline runs from `sent_at`, for which a gateway gives
-    /// the kernel's timestamp; erring early is safe. A message that is too old or too many to carry
-    /// still gets its number, and reaches the receiver as a loss.
+    /// the kernel's timestamp; erring early is safe. A message that no path can deliver in time
+    /// still gets its number, and the receiver reports it as lost.
     pub fn send(&mut self, now: Time, sent_at: Time, message: &[u8]) -> Result<Seq, SendError> {
         if message.len() > MAX_MESSAGE {
             return Err(SendError::TooLong);
         }
-        let (seq, carried) = self.open_outflow()?.send(now, sent_at.min(now), message);
+        let (seq, carried) = self.open_epoch()?.send(now, sent_at.min(now), message);
         self.stats.sent += 1;
         self.stats.shed += u64::from(!carried);
         self.stats.message_bytes += message.len() as u64;
@@ -113,23 +125,23 @@ impl Sender {
 
     /// Numbers `count` messages that were lost before they got here, as when a socket overflows.
     pub fn skip(&mut self, count: u64) -> Result<(), SendError> {
-        self.open_outflow()?.skip(count);
+        self.open_epoch()?.skip(count);
         self.stats.sent += count;
         self.stats.shed += count;
         Ok(())
     }
 
     /// The epoch that the application has been told of.
-    fn confirmed_outflow(&self) -> Option<&Outflow> {
-        self.outflow.as_deref().filter(|outflow| outflow.confirmed)
+    fn confirmed_epoch(&self) -> Option<&SendEpoch> {
+        self.epoch.as_deref().filter(|epoch| epoch.confirmed)
     }
 
     /// The same, while it takes messages.
-    fn open_outflow(&mut self) -> Result<&mut Outflow, SendError> {
+    fn open_epoch(&mut self) -> Result<&mut SendEpoch, SendError> {
         let running = self.life == Life::Running;
-        self.outflow
+        self.epoch
             .as_deref_mut()
-            .filter(|outflow| running && outflow.confirmed)
+            .filter(|epoch| running && epoch.confirmed)
             .ok_or(SendError::NoEpoch)
     }
 
@@ -140,51 +152,59 @@ impl Sender {
         from: SocketAddr,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
-        match FirstHop::receive(&mut self.links, now, from, datagram)? {
+        match FirstHop::receive(&mut self.hops, now, from, datagram)? {
             Some((Header { kind: Kind::Control, path, .. }, body)) => {
-                self.take_report(now, path, body)
+                self.handle_report(now, path, body)
             }
-            Some((Header { kind: Kind::Response, .. }, body)) => self.take_reply(now, body),
+            Some((Header { kind: Kind::Response, .. }, body)) => self.handle_reply(now, body),
             Some(_) => Err(DropReason::Malformed),
             None => Ok(()),
         }
     }
 
-    fn take_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
-        let outflow = self.outflow.as_mut().ok_or(DropReason::WrongEpoch)?;
-        outflow.take_report(now, path, body)?;
+    fn handle_report(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
+        let epoch = self.epoch.as_mut().ok_or(DropReason::WrongEpoch)?;
+        epoch.handle_report(now, path, body)?;
         // Only now is it certain that the receiver will account for what is sent.
-        if !std::mem::replace(&mut outflow.confirmed, true) {
-            self.notices.push(ConnectionEvent::NewEpoch(outflow.epoch));
+        if !std::mem::replace(&mut epoch.confirmed, true) {
+            self.events.push(ConnectionEvent::NewEpoch(epoch.epoch));
             self.tick_at = now;
         }
-        (self.heard, self.handshake, self.rival) = (now, None, None);
-        self.notices.watch_link(now, now);
+        self.events.watch_link(now, epoch.liveness.heard_at());
+        if self.peer_is_alive(now) {
+            (self.rival, self.outdated_peer) = (None, false);
+        }
         Ok(())
     }
 
-    /// Either reply means that the receiver no longer has the epoch that the hello named.
-    fn take_reply(&mut self, now: Time, body: &[u8]) -> Result<(), DropReason> {
+    fn peer_is_alive(&self, now: Time) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| now - epoch.liveness.alive_at() <= LINK_DOWN_AFTER)
+    }
+
+    /// A reply means that its writer does not have the epoch that the initiation named. A receiver
+    /// that is alive gives way only to a higher generation.
+    fn handle_reply(&mut self, now: Time, body: &[u8]) -> Result<(), DropReason> {
+        let least = u64::from(self.peer_generation) + u64::from(self.peer_is_alive(now));
         let handshake = self.handshake.as_mut().ok_or(DropReason::WrongEpoch)?;
-        let reply = handshake.read(&self.config, &self.pair, body)?;
-        // A slow path may yet bring the receiver into the epoch that is dropped here, and it would
-        // then ignore a hello that still named it, for ever.
-        if self.outflow.is_some() {
+        let reply = handshake.verify(&self.pair, body)?;
+        if u64::from(reply.generation) < least {
+            self.outdated_peer |= reply.generation < self.peer_generation;
+            return Err(DropReason::NoRoom);
+        }
+        let agreement = handshake.finish(&self.config, &reply)?;
+        (self.peer_generation, self.outdated_peer) = (reply.generation, false);
+        // A slow path may still bring the receiver into the epoch that ends here. It would then
+        // ignore an initiation that names that epoch, for ever.
+        if self.epoch.is_some() || agreement.is_some() {
             self.handshake = None;
         }
         self.end_epoch(false);
-        match reply {
-            Reply::Busy => self.meet_rival(now),
-            Reply::Response(agreement) => {
-                let outflow = Outflow::new(
-                    now,
-                    &agreement,
-                    &self.config,
-                    self.redundancy,
-                    self.entropy.u64(),
-                );
-                self.outflow = Some(Box::new(outflow));
-                (self.heard, self.handshake, self.tick_at) = (now, None, now);
+        match agreement {
+            None => self.meet_rival(now),
+            Some(agreement) => {
+                let seed = self.entropy.u64();
+                let epoch = SendEpoch::new(now, &agreement, &self.config, self.redundancy, seed);
+                (self.epoch, self.tick_at) = (Some(Box::new(epoch)), now);
             }
         }
         Ok(())
@@ -195,16 +215,13 @@ impl Sender {
     }
 
     fn end_epoch(&mut self, clean: bool) {
-        if let Some(outflow) = self.outflow.take().filter(|outflow| outflow.confirmed) {
-            self.notices.push(ConnectionEvent::EpochEnded {
-                epoch: outflow.epoch,
-                next: outflow.next_seq(),
-                clean,
-            });
+        if let Some(ended) = self.epoch.take().filter(|epoch| epoch.confirmed) {
+            let (epoch, next) = (ended.epoch, ended.next_seq());
+            self.events.push(ConnectionEvent::EpochEnded { epoch, next, clean });
         }
     }
 
-    /// Leaves in `outbox` whatever is due and the paths have room for.
+    /// Writes to `outbox` whatever is due and the paths have room for.
     pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
         let tick = now >= self.tick_at;
         if tick {
@@ -214,32 +231,50 @@ impl Sender {
         if self.life == Life::Closed {
             return;
         }
-        let hears_peer = self.confirmed_outflow().is_some() && !self.notices.link_is_down();
-        for (path, link) in self.links.iter_mut().enumerate() {
-            let mut report = HopReport::new(&self.config, &self.config.paths[path], hears_peer);
-            let mut tick = tick;
-            if let Some(outflow) = &self.outflow {
-                tick &= outflow.has_room_for_chatter(now, path);
-                (report.horizon, report.recoding_ratio) = outflow.relay_brief(path);
-            }
-            let mut bytes = link.poll(now, tick, report, outbox);
-            if let Some(handshake) = self.handshake.as_ref().filter(|_| tick) {
-                bytes += link.broadcast(Kind::Initiation, handshake.initiation(), outbox);
-            }
-            self.stats.paths[path].bytes += bytes as u64;
-            if let Some(outflow) = self.outflow.as_mut().filter(|_| bytes > 0) {
-                outflow.charge(now, path, bytes);
-            }
-        }
-        if let Some(outflow) = &mut self.outflow {
+        self.poll_hops(now, tick, outbox);
+        if let Some(epoch) = &mut self.epoch {
             if tick {
-                outflow.tick(
-                    now,
-                    &mut self.links,
-                    self.wall.filter(|_| self.config.clock_error.is_some()),
-                );
+                epoch.tick(now, self.wall.filter(|_| self.config.clock_error.is_some()));
             }
-            outflow.transmit(now, &mut self.links, outbox, &mut self.stats.paths);
+            epoch.transmit(now, &mut self.hops, outbox, &mut self.stats.paths);
+        }
+    }
+
+    /// Sends each hop's own packets, and the handshake initiation.
+    fn poll_hops(&mut self, now: Time, tick: bool, outbox: &mut Outbox) {
+        let hears_peer = self.confirmed_epoch().is_some() && !self.events.link_is_down();
+        let peer_is_alive = self.peer_is_alive(now);
+        let initiate_on_failing =
+            tick && now - self.initiated_at >= FAILING_PATH_INITIATION_INTERVAL;
+        if initiate_on_failing {
+            self.initiated_at = now;
+        }
+        for (index, hop) in self.hops.iter_mut().enumerate() {
+            let mut report = HopReport::new(&self.config, &self.config.paths[index], hears_peer);
+            let (mut tick, mut initiate) = (tick, !peer_is_alive);
+            if let Some(epoch) = &self.epoch {
+                let path = &epoch.paths[index];
+                let failing_for = path.failing_for(now);
+                if tick {
+                    let health = PathHealth {
+                        failing: failing_for > TimeDelta::ZERO,
+                        another_works: epoch.has_active_path(),
+                        polluted: path.quarantined,
+                    };
+                    hop.handle_path_health(now, health);
+                }
+                tick &= path.pacing.control_budget.has_room(now);
+                initiate |= initiate_on_failing && failing_for > LINK_DOWN_AFTER;
+                epoch.fill_hop_report(index, &mut report);
+            }
+            let mut bytes = hop.poll(now, tick, report, outbox);
+            if let Some(handshake) = self.handshake.as_ref().filter(|_| tick && initiate) {
+                bytes += hop.broadcast(Kind::Initiation, handshake.initiation(), outbox);
+            }
+            self.stats.paths[index].bytes += bytes as u64;
+            if let Some(epoch) = self.epoch.as_mut().filter(|_| bytes > 0) {
+                epoch.charge(now, index, bytes);
+            }
         }
     }
 
@@ -252,36 +287,41 @@ impl Sender {
                 return self.end_epoch(true);
             }
         }
-        if self.confirmed_outflow().is_some() {
-            self.notices.watch_link(now, self.heard);
+        let mut path_is_failing = false;
+        if let Some(epoch) = self.epoch.as_deref().filter(|epoch| epoch.confirmed) {
+            self.events.watch_link(now, epoch.liveness.heard_at());
+            path_is_failing =
+                epoch.paths.iter().any(|path| path.failing_for(now) > LINK_DOWN_AFTER);
         }
-        let unheard = self.outflow.is_none() || now - self.heard > LINK_DOWN_AFTER;
-        if unheard && self.handshake.is_none() {
-            let current = self.outflow.as_ref().map(|outflow| outflow.epoch);
+        let peer_is_alive = self.peer_is_alive(now);
+        if peer_is_alive && !path_is_failing {
+            self.handshake = None;
+        } else if self.handshake.is_none() {
+            let current = self.epoch.as_ref().map(|epoch| epoch.epoch);
             let handshake =
                 Initiator::new(&self.config, &self.pair, current, self.entropy.secret());
             self.handshake = Some(Box::new(handshake));
         }
-        if unheard && self.links.iter().any(FirstHop::is_taken) {
+        if !peer_is_alive && self.hops.iter().any(FirstHop::is_taken) {
             self.meet_rival(now);
         }
         if let Some(Rival { since, alarmed: alarmed @ false }) = &mut self.rival
             && now - *since >= TAKEN_ALARM_AFTER
         {
             *alarmed = true;
-            self.notices.alarm(Alarm::ReceiverTaken);
+            self.events.alarm(Alarm::ReceiverTaken);
         }
     }
 
     /// The next thing that the application should hear.
     pub fn poll_event(&mut self) -> Option<ConnectionEvent> {
-        self.notices.pop()
+        self.events.pop()
     }
 
     /// When to poll again, if no message or datagram comes first.
     pub fn next_wakeup(&self) -> Time {
-        let outflow = self.outflow.as_ref().and_then(|outflow| outflow.next_wakeup());
-        outflow.map_or(self.tick_at, |at| at.min(self.tick_at))
+        let epoch = self.epoch.as_ref().and_then(|epoch| epoch.next_wakeup());
+        epoch.map_or(self.tick_at, |at| at.min(self.tick_at))
     }
 
     /// Call it at the start, once a second, and at once when the wall clock is seen to step.
@@ -289,9 +329,9 @@ impl Sender {
         self.wall = Some(offset);
     }
 
-    /// Changes a path's pool, pass or address, without disturbing the epoch.
+    /// Changes a path's pool, token or address, without disturbing the epoch.
     pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
-        self.links[path].set_route(route);
+        self.hops[path].set_route(route);
         self.tick_at = now;
     }
 
@@ -301,7 +341,7 @@ impl Sender {
         if self.life != Life::Running {
             return;
         }
-        let linger = self.open_outflow().map(|outflow| outflow.close() + LINGER);
+        let linger = self.open_epoch().map(|epoch| epoch.close() + LINGER);
         self.life = Life::Closing { until: now + linger.unwrap_or_default() };
         (self.handshake, self.tick_at) = (None, now);
     }
@@ -311,17 +351,22 @@ impl Sender {
         self.life == Life::Closed
     }
 
-    /// What it has done, and what it believes.
+    /// Its counters and estimates.
     pub fn stats(&self) -> SenderStats {
-        let mut stats = self.stats.clone();
-        if let Some(outflow) = self.confirmed_outflow() {
-            outflow.add_readings(&mut stats);
+        let (now, mut stats) = (self.tick_at - TICK, self.stats.clone());
+        if let Some(epoch) = self.confirmed_epoch() {
+            epoch.set_gauges(&mut stats);
         }
-        let unwelcome = if self.rival.is_some() { Obstacle::Taken } else { Obstacle::NoWelcome };
-        let unwelcome = self.handshake.as_ref().map(|_| unwelcome);
-        for (stats, link) in stats.paths.iter_mut().zip(&self.links) {
-            stats.next_hop = link.next_hop();
-            stats.obstacle = link.obstacle(self.tick_at - TICK).or(unwelcome).or(stats.obstacle);
+        let unanswered = match (&self.rival, self.outdated_peer) {
+            (Some(_), _) => Obstacle::Taken,
+            (None, true) => Obstacle::OldGeneration,
+            (None, false) => Obstacle::NoWelcome,
+        };
+        let unanswered =
+            (self.handshake.is_some() && !self.peer_is_alive(now)).then_some(unanswered);
+        for (stats, hop) in stats.paths.iter_mut().zip(&self.hops) {
+            stats.next_hop = hop.next_hop();
+            stats.obstacle = hop.obstacle(now).or(unanswered).or(stats.obstacle);
         }
         stats
     }

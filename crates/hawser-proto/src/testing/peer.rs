@@ -20,9 +20,7 @@ use crate::wire::hop::{
 use crate::wire::packet::{ControlPacket, DataPacket, EpochTag};
 use crate::wire::symbol::{Piece, Sealed};
 use crate::wire::{FIRST_NUMBER, Header, Kind, Reader};
-use crate::{
-    Epoch, MAX_PATHS, Outbox, PoolSecret, Role, Seq, StreamConfig, Time, TimeDelta, Token,
-};
+use crate::{Epoch, Outbox, PoolSecret, Role, Seq, StreamConfig, Time, TimeDelta, Token};
 
 /// The numbers of the packet types, for [`HopPayload::kind`].
 #[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
@@ -162,9 +160,10 @@ impl TestPeer {
         let (arrived, missing, squares) = (400 * bursts, 100 * bursts, 10_000 * bursts);
         let next = FIRST_NUMBER + arrived + missing;
         let counters = LossCounters { next, arrived, missing, bursts, squares };
-        let paths = [PathReport { counters, ..PathReport::default() }; MAX_PATHS];
+        let path = |_| PathReport { counters, ..PathReport::default() };
+        let paths = self.config.paths.iter().map(path).collect();
         let mut content = Vec::new();
-        Report { at: now, paths }.write(self.config.paths.len(), &mut content);
+        Report { at: now, clock_offset: None, paths }.write(&mut content);
         content
     }
 
@@ -188,7 +187,7 @@ impl TestPeer {
 
     /// Starts the epoch that a response to the last initiation offers.
     pub fn accept(&mut self, response: &[u8]) -> Option<()> {
-        let message = response.get(8..response.len().checked_sub(TAG_LEN)?)?;
+        let message = response.get(12..response.len().checked_sub(TAG_LEN)?)?;
         self.initiated.as_mut()?.read_message(message, &mut vec![0; message.len()]).ok()?;
         self.initiated.take().map(|noise| self.start_epoch(noise))
     }
@@ -199,7 +198,8 @@ impl TestPeer {
             initiation.get(..initiation.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
         let mut noise = noise(&self.config, head, self.entropy.secret(), |it| it.build_responder());
         noise.read_message(message, &mut vec![0; message.len()]).ok()?;
-        let response = [&message[..8], &write_message(&mut noise, offer)].concat();
+        let generation = self.config.generation.to_be_bytes();
+        let response = [&message[..8], &generation, &write_message(&mut noise, offer)].concat();
         self.start_epoch(noise);
         Some(self.sign("welcome", &response))
     }
@@ -278,7 +278,7 @@ pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
     );
     rewrite(bytes, |it| RelayStatus::read(&mut Reader::new(it)).ok(), RelayStatus::write);
     rewrite(bytes, |it| Heartbeat::parse(it).ok(), Heartbeat::write);
-    rewrite(bytes, |it| Report::parse(it, MAX_PATHS).ok(), |it, out| it.write(MAX_PATHS, out));
+    rewrite(bytes, |it| Report::parse(it).ok(), Report::write);
     if let Ok(piece) = Piece::parse(bytes) {
         assert!(bytes.starts_with(&[&piece.head(), piece.bytes].concat()));
     }

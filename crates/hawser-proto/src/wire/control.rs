@@ -1,12 +1,14 @@
 //! Control frames: the sender's heartbeats and the receiver's reports. They are encrypted end to
 //! end under the epoch's keys.
 
-use super::{Reader, duration_bytes, flags};
+use arrayvec::ArrayVec;
+
+use super::{FIRST_NUMBER, Reader, flags, write_varint};
 use crate::replay::LossCounters;
 use crate::{DropReason, MAX_PATHS, Seq, Time, TimeDelta, WallOffset};
 
 /// The sender's control frame, sent on every path. It reveals losses at the tail of the stream,
-/// probes the path, and carries the clock samples.
+/// probes the path, and carries the clock samples. Padded with zeros, it is an MTU probe.
 #[derive(Clone, Copy, Debug)]
 pub struct Heartbeat {
     pub mark: HighWaterMark,
@@ -94,64 +96,96 @@ impl Heartbeat {
     }
 }
 
+/// The most arrival times for one path in one report.
+pub const MAX_ARRIVALS: usize = 8;
+/// The unit of an arrival's age, in nanoseconds. Two bytes then hold a quarter of a second.
+const AGE_UNIT: u64 = 16_000;
+
 /// The receiver's control frame, sent on every path. It has statistics for all paths. It is not an
 /// acknowledgement: it names no symbol or message.
 #[derive(Clone, Debug)]
 pub struct Report {
     pub at: Time,
-    pub paths: [PathReport; MAX_PATHS],
+    /// The least that the receiver's clock can be ahead of the sender's, in nanoseconds, if it has a
+    /// clock sample. It judges deadlines by this.
+    pub clock_offset: Option<i64>,
+    pub paths: ArrayVec<PathReport, MAX_PATHS>,
 }
 
 /// One path's part of a [`Report`]. The counters are cumulative from the start of the epoch, so the
 /// next report replaces a lost one.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct PathReport {
     pub counters: LossCounters,
     /// Recoded packets accepted.
     pub recoded: u64,
-    /// One-way delay: the upper bound on the last heartbeat's age on arrival. Zero if unknown.
-    pub delay: TimeDelta,
+    /// Bytes of the sender's packets and of recoded ones, with IP and UDP headers.
+    pub bytes: u64,
     /// The receiver is ignoring this path's recoded packets.
-    pub shut_out: bool,
+    pub quarantined: bool,
+    /// Some recent packets, oldest first.
+    pub arrivals: ArrayVec<Arrival, MAX_ARRIVALS>,
+}
+
+/// A packet number, and when that packet arrived by the receiver's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub number: u64,
+    pub at: Time,
 }
 
 impl Report {
-    pub fn write(&self, paths: usize, out: &mut Vec<u8>) {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.push(flags([self.clock_offset.is_some()]));
         out.extend(self.at.as_nanos().to_be_bytes());
-        for PathReport { counters, recoded, delay, shut_out } in &self.paths[..paths] {
-            for number in [
-                counters.next,
-                counters.arrived,
-                counters.missing,
-                counters.bursts,
-                counters.squares,
-                *recoded,
-            ] {
-                out.extend(number.to_be_bytes());
+        if let Some(offset) = self.clock_offset {
+            out.extend(offset.to_be_bytes());
+        }
+        for PathReport { counters, recoded, bytes, quarantined, arrivals } in &self.paths {
+            out.push((arrivals.len() as u8) << 1 | u8::from(*quarantined));
+            let LossCounters { next, arrived, missing, bursts, squares } = *counters;
+            for total in [next - FIRST_NUMBER, arrived, missing, bursts, squares, *recoded, *bytes]
+            {
+                write_varint(total, out);
             }
-            out.extend(duration_bytes(*delay));
-            out.push((*shut_out).into());
+            for Arrival { number, at } in arrivals {
+                write_varint(next - 1 - number, out);
+                write_varint((self.at - *at).as_nanos() / AGE_UNIT, out);
+            }
         }
     }
 
-    pub fn parse(text: &[u8], paths: usize) -> Result<Self, DropReason> {
+    pub fn parse(text: &[u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
-        let mut report = Self { at: reader.time()?, paths: Default::default() };
-        for path in &mut report.paths[..paths] {
-            // The receiver may have fewer paths than the sender. The others stay silent.
-            if reader.is_empty() {
-                break;
-            }
-            let (next, arrived) = (reader.u62()?, reader.u62()?);
-            let (missing, bursts, squares) = (reader.u62()?, reader.u62()?, reader.u62()?);
-            let counters = LossCounters { next, arrived, missing, bursts, squares };
-            *path = PathReport {
-                counters,
-                recoded: reader.u62()?,
-                delay: reader.duration()?,
-                shut_out: reader.flag()?,
-            };
+        let ([has_offset], at) = (reader.flags()?, reader.time()?);
+        let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
+        let mut paths = ArrayVec::new();
+        while !reader.is_empty() {
+            paths
+                .try_push(PathReport::read(&mut reader, at)?)
+                .map_err(|_| DropReason::Malformed)?;
         }
-        Ok(report)
+        Ok(Self { at, clock_offset, paths })
+    }
+}
+
+impl PathReport {
+    fn read(reader: &mut Reader<'_>, written: Time) -> Result<Self, DropReason> {
+        let first = reader.u8()?;
+        let counters = LossCounters {
+            next: FIRST_NUMBER + reader.varint()?,
+            arrived: reader.varint()?,
+            missing: reader.varint()?,
+            bursts: reader.varint()?,
+            squares: reader.varint()?,
+        };
+        let (recoded, bytes, mut arrivals) = (reader.varint()?, reader.varint()?, ArrayVec::new());
+        for _ in 0..first >> 1 {
+            let number = (counters.next - 1).checked_sub(reader.varint()?);
+            let at = written - TimeDelta::from_nanos(AGE_UNIT) * reader.varint()?;
+            let arrival = Arrival { number: number.ok_or(DropReason::Malformed)?, at };
+            arrivals.try_push(arrival).map_err(|_| DropReason::Malformed)?;
+        }
+        Ok(Self { counters, recoded, bytes, quarantined: first & 1 != 0, arrivals })
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! Initiation  generation:4  current epoch:8  noise( e, es, ss, Offer )  mac:16
-//! Response    initiation id:8                noise( e, ee, se, Offer )  mac:16
-//! Busy        initiation id:8                                           mac:16
+//! Response    initiation id:8  generation:4  noise( e, ee, se, Offer )  mac:16
+//! Busy        initiation id:8  generation:4                             mac:16
 //! ```
 
 use super::{Reader, duration_bytes};
@@ -45,14 +45,21 @@ impl<'a> Initiation<'a> {
 pub struct Response<'a> {
     /// The id of the initiation that it answers.
     pub id: [u8; 8],
+    /// The receiver's generation.
+    pub generation: u32,
     /// The Noise message. It is empty in a Busy reply.
     pub message: &'a [u8],
 }
 
 impl<'a> Response<'a> {
+    /// The fields before the Noise message.
+    pub fn head_bytes(id: [u8; 8], generation: u32) -> Vec<u8> {
+        [&id[..], &generation.to_be_bytes()].concat()
+    }
+
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
-        Ok(Self { id: reader.array()?, message: reader.rest() })
+        Ok(Self { id: reader.array()?, generation: reader.u32()?, message: reader.rest() })
     }
 }
 

@@ -150,6 +150,13 @@ impl<'a> Reader<'a> {
         Some(self.u64()?).filter(|value| value >> 62 == 0).ok_or(DropReason::Malformed)
     }
 
+    /// The counterpart of [`write_varint`].
+    pub fn varint(&mut self) -> Result<u64, DropReason> {
+        let first = self.u8()?;
+        let rest = self.take((1 << (first >> 6)) - 1)?;
+        Ok(rest.iter().fold(u64::from(first & 0x3f), |value, &byte| value << 8 | u64::from(byte)))
+    }
+
     pub fn flag(&mut self) -> Result<bool, DropReason> {
         self.u8().map(|byte| byte != 0)
     }
@@ -190,4 +197,13 @@ pub fn duration_bytes(duration: TimeDelta) -> [u8; 4] {
 /// Splits the tag or MAC off the end of a packet.
 pub fn split_tag<const N: usize>(bytes: &[u8]) -> Result<(&[u8], &[u8; N]), DropReason> {
     bytes.split_last_chunk().ok_or(DropReason::Malformed)
+}
+
+/// Appends a variable-length integer (RFC 9000, section 16). A value above 2^62 - 1 is cut to that.
+pub fn write_varint(value: u64, out: &mut Vec<u8>) {
+    let value = value.min((1 << 62) - 1);
+    let prefix = [6, 14, 30].into_iter().filter(|bits| value >> bits != 0).count();
+    let (start, len) = (out.len(), 1 << prefix);
+    out.extend(&value.to_be_bytes()[8 - len..]);
+    out[start] |= (prefix as u8) << 6;
 }

@@ -186,10 +186,12 @@ impl Reassembler {
         decoder: &Decoder,
         clock: &ClockBound,
     ) -> Option<Time> {
-        clock.valid_until(
-            now,
-            Sealed::parse(decoder.symbol(number)?, self.latest.at).ok()?.sent_at(),
-        )
+        clock.valid_until(now, self.sent_at(decoder.symbol(number)?)?)
+    }
+
+    /// When a symbol's messages were sent, by the sender's clock.
+    pub fn sent_at(&self, symbol: &[u8]) -> Option<Time> {
+        Some(Sealed::parse(symbol, self.latest.at).ok()?.sent_at())
     }
 
     /// Returns the work done since this was last called.

@@ -1,0 +1,117 @@
+//! A path's one-way delay, queueing delay and delivery rate, from the arrival times in reports.
+//!
+//! An arrival time less a departure time is a *raw delay*: the one-way delay plus the unknown
+//! offset between the two clocks. Queueing delay is a difference of raw delays, so the offset
+//! cancels, as in LEDBAT (RFC 6817, section 3.1.2). The one-way delay itself uses the receiver's
+//! bound on the offset, because the receiver judges deadlines by that bound.
+
+use super::recent::Recent;
+use crate::{Rate, TICK, Time, TimeDelta};
+
+/// The shortest measurement interval. It is a little under the usual time between two reports.
+const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
+/// The base delay rises by one part in this many of the time that passes, until a sample lowers it
+/// again. At 1 ms a second it outruns clock drift.
+const BASE_DELAY_AGEING: u64 = 1_000;
+/// How many intervals the share of late packets is averaged over: about 10 s.
+const LATE_MEMORY: f64 = 500.0;
+
+/// What was measured between two reports.
+#[derive(Clone, Copy, Debug)]
+pub struct Interval {
+    /// The least queueing delay of its packets. Jitter and short bursts do not raise it.
+    pub queue: TimeDelta,
+    /// What arrived, the relay's recoded packets included.
+    pub delivery_rate: Rate,
+}
+
+/// The bytes that one path had delivered when the receiver wrote a report.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivered {
+    pub at: Time,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct DelayEstimator {
+    /// The start of the open interval, and its samples so far.
+    start: Option<Delivered>,
+    samples: Option<Samples>,
+    /// The raw delay with no queue, in nanoseconds, and when it was last updated.
+    base: Option<(i64, Time)>,
+    /// One-way delays by the receiver's clock bound: each interval's mean, and its least.
+    means: Recent<TimeDelta>,
+    minimums: Recent<TimeDelta>,
+    /// The one-way delay with no queue, by the same bound.
+    pub floor: Option<TimeDelta>,
+    /// The share of packets that arrive too late to be of use.
+    pub late: f64,
+}
+
+/// Raw delays in nanoseconds.
+#[derive(Clone, Copy, Debug)]
+struct Samples {
+    least: i64,
+    sum: i128,
+    count: u32,
+    late: u32,
+}
+
+impl DelayEstimator {
+    /// Adds a packet that left at `departure` by the sender's clock, and came at `arrival` by the
+    /// receiver's. A raw delay above `late_above` is too late.
+    pub fn add_sample(&mut self, departure: Time, arrival: Time, late_above: Option<i64>) {
+        let raw = arrival.nanos_after(departure);
+        let first = Samples { least: raw, sum: 0, count: 0, late: 0 };
+        let samples = self.samples.get_or_insert(first);
+        samples.least = samples.least.min(raw);
+        samples.sum += i128::from(raw);
+        samples.count += 1;
+        samples.late += u32::from(late_above.is_some_and(|limit| raw > limit));
+    }
+
+    /// Ends the open interval, if it is long enough and has a sample. `offset` is the least that
+    /// the receiver's clock can be ahead of the sender's, in nanoseconds.
+    pub fn end_interval(&mut self, end: Delivered, offset: Option<i64>) -> Option<Interval> {
+        let start = *self.start.get_or_insert(end);
+        if end.at - start.at < MIN_INTERVAL {
+            return None;
+        }
+        self.start = Some(end);
+        let Samples { least, sum, count, late } = self.samples.take()?;
+
+        let aged = |(base, at): (i64, Time)| {
+            base.saturating_add_unsigned((end.at - at).as_nanos() / BASE_DELAY_AGEING)
+        };
+        let base = self.base.map_or(least, aged).min(least);
+        self.base = Some((base, end.at));
+        let above = |raw: i64, origin: i64| TimeDelta::between_nanos(origin, raw);
+        if let Some(offset) = offset {
+            self.means.push(above((sum / i128::from(count)) as i64, offset));
+            self.minimums.push(above(least, offset));
+            self.floor = Some(above(base, offset));
+        }
+        self.late += (f64::from(late) / f64::from(count) - self.late) / LATE_MEMORY;
+
+        let bits = end.bytes.saturating_sub(start.bytes) as f64 * 8.0;
+        Some(Interval {
+            queue: above(least, base),
+            delivery_rate: Rate((bits / (end.at - start.at).as_secs_f64()) as u64),
+        })
+    }
+
+    /// Makes the next interval's least delay the base delay.
+    pub fn reset_base(&mut self) {
+        self.base = None;
+    }
+
+    /// A one-way delay that most packets beat.
+    pub fn typical(&self) -> Option<TimeDelta> {
+        self.means.upper_quartile()
+    }
+
+    /// The least one-way delay in the last three intervals.
+    pub fn standing(&self) -> Option<TimeDelta> {
+        self.minimums.newest(3).min()
+    }
+}
