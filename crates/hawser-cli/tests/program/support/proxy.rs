@@ -56,6 +56,11 @@ impl Proxy {
         *self.hop.filter.lock() = Box::new(passes);
     }
 
+    /// Drops everything from now on.
+    pub fn cut(&self) {
+        self.filter(|_, _| false);
+    }
+
     /// A function that sends a datagram this way, whatever the filter says.
     pub fn injector(&self, direction: Direction) -> impl Fn(&[u8]) + Send + 'static {
         let hop = self.hop.clone();

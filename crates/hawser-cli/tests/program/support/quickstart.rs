@@ -6,7 +6,7 @@ use hawser_daemon::monitor::Target;
 use hawser_testkit::{eventually, reserve_ports};
 
 use crate::fixture::{Fixture, Service};
-use crate::load::{MessageLen, Source};
+use crate::load::{MessageLen, Sink, Source};
 
 pub const PATHS: [&str; 3] = ["fibre", "5g", "microwave"];
 
@@ -56,6 +56,12 @@ impl Quickstart {
             per_second,
             len,
         )
+    }
+
+    /// Starts the application of the receiver at `offset`, and turns on frames in its `NAME.toml`.
+    pub fn sink(&self, name: &str, offset: u16, source: &Source) -> Sink {
+        self.fixture.edit(&format!("{name}.toml"), "#framed", "framed");
+        Sink::start(UdpSocket::bind(self.address(offset)).unwrap(), source)
     }
 
     pub fn start_relay(&self, path: &str) -> Service {
