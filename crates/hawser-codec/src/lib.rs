@@ -48,7 +48,7 @@ pub use decoder::{Added, Decoder, Origins};
 pub use encoder::Encoder;
 pub use equation::{Equation, Malformed, coefficient, max_header_len};
 pub use recoder::Recoder;
-pub use symbol_set::widen;
+pub use symbol_set::expand;
 pub use work::Work;
 
 /// The widest span of any window or equation, in symbols.

@@ -27,7 +27,7 @@ const SHORT_LENGTHS: u64 = 1 << 6;
 /// whose lowest `bits` bits are those of `low`. Of two equally near numbers it returns the lower.
 /// It never wraps around either end of `u64`.
 #[inline]
-pub fn widen(low: u64, bits: u32, near: u64) -> u64 {
+pub fn expand(low: u64, bits: u32, near: u64) -> u64 {
     let Some(period) = 1_u64.checked_shl(bits) else { return low };
     let ahead = low.wrapping_sub(near) & (period - 1);
     let behind = period - ahead;
@@ -53,7 +53,7 @@ impl<'a> SymbolSet<'a> {
     /// Takes a set off the front of `bytes`.
     #[inline]
     pub fn parse(bytes: &mut &'a [u8], near: u64) -> Result<Self, Malformed> {
-        let first = widen(u32::from_be_bytes(take(bytes)?).into(), 32, near);
+        let first = expand(u32::from_be_bytes(take(bytes)?).into(), 32, near);
         let shape = u16::from_be_bytes(take(bytes)?);
         let (size, after_shape) = (shape & SIZE, *bytes);
         let (width, count) = match shape & (MORE | BITMAP) {

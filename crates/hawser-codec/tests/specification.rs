@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use hawser_codec::{
-    Added, Decoder, Encoder, Equation, Origins, coefficient, field, max_header_len, widen,
+    Added, Decoder, Encoder, Equation, Origins, coefficient, expand, field, max_header_len,
 };
 
 /// For each line that starts with `kind`: the next word, and the rest of the line.
@@ -99,10 +99,10 @@ fn widening_finds_the_nearest_number_without_wrapping() {
         for (near, low) in (base..=base + 63).flat_map(|near| (0..16).map(move |low| (near, low))) {
             let candidates = near.saturating_sub(16)..=near.saturating_add(16);
             let nearest = candidates.filter(|n| n % 16 == low).min_by_key(|n| n.abs_diff(near));
-            assert_eq!(Some(widen(low, 4, near)), nearest, "{low} near {near}");
+            assert_eq!(Some(expand(low, 4, near)), nearest, "{low} near {near}");
         }
     }
-    assert_eq!(widen(5, 64, u64::MAX), 5);
+    assert_eq!(expand(5, 64, u64::MAX), 5);
 }
 
 /// Senders count seeds upwards, so neighbouring seeds and numbers must give unrelated coefficients.

@@ -1,6 +1,6 @@
 //! The codec alone: an encoder, a recoder and a decoder, with true equations and false ones.
 
-use hawser_codec::{Decoder, Encoder, Equation, MAX_NAMED, MAX_ROWS, Origins, Recoder, widen};
+use hawser_codec::{Decoder, Encoder, Equation, MAX_NAMED, MAX_ROWS, Origins, Recoder, expand};
 
 use crate::forge::{self, FIRST};
 use crate::tape::Tape;
@@ -76,7 +76,7 @@ impl Codec {
             }
             14 => self.decoder.forget_before(held.end.saturating_sub(tape.len(4_000) as u64)),
             _ if tape.rarely() => {
-                self.decoder.forget_before(widen(tape.number(held.end), 24, held.end));
+                self.decoder.forget_before(expand(tape.number(held.end), 24, held.end));
                 self.recoder.clear();
             }
             _ => self.recoder.retire_stamped_before(held.end.saturating_sub(tape.len(300) as u64)),

@@ -190,7 +190,7 @@ impl<E: End> Fixture<E> {
                     2 => pool(&self.token, tape.byte()),
                     _ => {
                         let claims =
-                            TokenClaims { expires: tape.number(1 << 40), ..self.token.terms() };
+                            TokenClaims { expires: tape.number(1 << 40), ..self.token.claims() };
                         pool(&direct_secret(&self.config).issue(claims), u8::MAX)
                     }
                 };
@@ -213,7 +213,7 @@ impl<E: End> Fixture<E> {
 fn pool(token: &Token, members: u8) -> Route {
     let relay = |relay: usize| RelayAddress { name: relay.to_string(), address: address(relay) };
     let pool = (0..RELAYS).filter(|relay| members & 1 << relay != 0).map(relay).collect();
-    Route::Relays { pool, pass: token.clone() }
+    Route::Relays { pool, token: token.clone() }
 }
 
 /// Checks what a receiver tells its application, as far as that can be done without the sender.

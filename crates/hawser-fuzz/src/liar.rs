@@ -163,7 +163,7 @@ impl World {
             let content = &body[4..body.len() - 8];
             tag = &body[..2];
             if let (SOURCE, Some((number, symbol))) = (*kind, content.split_first_chunk()) {
-                near = hawser_codec::widen(u32::from_be_bytes(*number).into(), 32, near);
+                near = hawser_codec::expand(u32::from_be_bytes(*number).into(), 32, near);
                 recoder.hold_source(near, symbol, 0);
             } else {
                 recoder

@@ -118,8 +118,8 @@ impl World {
     fn start(&mut self, tape: &mut Tape<'_>, client: usize) {
         let Client { token, hops, .. } = &mut self.clients[client];
         let pool = vec![RelayAddress { name: String::new(), address: address(0) }];
-        let TokenClaims { stream: id, role, .. } = token.terms();
-        let config = routed(&self.stream, &Route::Relays { pool, pass: token.clone() });
+        let TokenClaims { stream: id, role, .. } = token.claims();
+        let config = routed(&self.stream, &Route::Relays { pool, token: token.clone() });
         let config = StreamConfig { id, generation: tape.below(2) as u32, ..config };
         *hops = Some(TestHops::new(&config, role, [tape.byte() ^ client as u8; 32]));
         (0..3).for_each(|_| self.poll(client));
@@ -158,7 +158,7 @@ impl World {
         else {
             return;
         };
-        let TokenClaims { stream, role, rate, expires } = self.clients[client].token.terms();
+        let TokenClaims { stream, role, rate, expires } = self.clients[client].token.claims();
         let claims = TokenClaims {
             stream,
             role,

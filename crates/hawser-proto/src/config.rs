@@ -63,7 +63,7 @@ pub enum Route {
         /// The pool; both ends list the same relays, in any order.
         pool: Vec<RelayAddress>,
         /// Admits this end of this stream to any relay of the pool.
-        pass: Token,
+        token: Token,
     },
     /// With no relay: connect to the other end, which listens at this address.
     Connect(SocketAddr),

@@ -83,7 +83,7 @@ pub enum Alarm {
     DriftExceeded,
     /// A path's recoded packets were proved false, and are ignored for a while.
     #[error("the relay on path {path} has sent false equations, and is quarantined")]
-    RelayShutOut {
+    RelayQuarantined {
         /// The path's index.
         path: usize,
     },
@@ -131,7 +131,7 @@ pub enum DropReason {
     Stale,
     /// Its token has expired.
     #[error("expired_token")]
-    ExpiredPass,
+    ExpiredToken,
     /// Its stream is over its rate.
     #[error("over_rate")]
     OverRate,
@@ -159,7 +159,7 @@ impl DropReason {
         Self::Tampered,
         Self::WrongEpoch,
         Self::Stale,
-        Self::ExpiredPass,
+        Self::ExpiredToken,
         Self::OverRate,
         Self::OverMtu,
         Self::NoPeer,

@@ -116,7 +116,7 @@ pub struct Token {
 
 impl Token {
     /// What the token allows.
-    pub fn terms(&self) -> TokenClaims {
+    pub fn claims(&self) -> TokenClaims {
         self.claims
     }
 

@@ -5,7 +5,7 @@
 //! are already encrypted. The tag makes a malicious relay no worse than a dead one: it cannot
 //! change the sender's equations, or make its path look better than it is.
 
-use hawser_codec::widen;
+use hawser_codec::expand;
 
 use crate::crypto::Keyring;
 use crate::handshake::Agreement;
@@ -92,7 +92,7 @@ impl PacketProtection {
         // After a gap of over 2^15 packets this expansion is wrong, until a control packet brings
         // the full packet number.
         let packet_number =
-            widen(data.packet_number.into(), 16, self.replay_window.counters().next);
+            expand(data.packet_number.into(), 16, self.replay_window.counters().next);
         self.accept(data.epoch, packet_number, |keys| {
             keys.cipher(packet_number).verifies(nonce(kind, packet_number), tagged, tag)
         })?;

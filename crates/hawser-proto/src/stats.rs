@@ -81,9 +81,9 @@ pub enum Obstacle {
     /// Another process holds this end's session.
     Taken,
     /// Sender: the receiver is present, but does not answer the handshake.
-    NoWelcome,
+    NoHandshake,
     /// Receiver: handshake initiations arrive, but do not match the configured keys.
-    BadHello,
+    BadHandshake,
     /// The path's one-way delay, by the receiver's clock bound, uses up the whole deadline.
     TooSlow,
     /// Sender: the receiver that answers has a lower generation than one that had the stream.
@@ -128,9 +128,9 @@ pub struct ReceiverPathStats {
     /// Why the path does not work, if this end can tell.
     pub obstacle: Option<Obstacle>,
     /// Whether the relay is in quarantine, so that its recoded packets are ignored.
-    pub shut_out: bool,
+    pub quarantined: bool,
     /// How often a relay on this path has been quarantined.
-    pub shut_outs: u64,
+    pub quarantines: u64,
     /// Bytes of every kind, with IP and UDP headers.
     pub bytes: u64,
     /// Packets from the sender that arrived.

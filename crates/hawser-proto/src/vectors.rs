@@ -150,7 +150,7 @@ fn a_pool() {
     let mut names = b"abcde".to_vec();
     for first in vector("order") {
         let pool = names.iter().map(relay).collect();
-        config.paths[0].route = Route::Relays { pool, pass: token.clone() };
+        config.paths[0].route = Route::Relays { pool, token: token.clone() };
         let pair = Secret::new(key("pair"));
         let mut hops = FirstHop::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
         let report = HopReport::new(&config, &config.paths[0], false);

@@ -54,7 +54,7 @@ pub fn role(end: End) -> Role {
     }
 }
 
-/// The rate of an end's own hop, for its configuration and its pass.
+/// The rate of an end's own hop, for its configuration and its token.
 pub fn rate(scenario: &Scenario, stream: usize, path: usize, end: End) -> Rate {
     let hop = match end {
         End::Sender => Hop::Near,

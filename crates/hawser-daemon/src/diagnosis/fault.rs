@@ -55,9 +55,9 @@ faults! {
     NoPeer = "no_peer",
     /// See [`Obstacle::Taken`].
     Taken = "taken",
-    /// See [`Obstacle::NoWelcome`].
+    /// See [`Obstacle::NoHandshake`].
     NoHandshake = "no_handshake",
-    /// See [`Obstacle::BadHello`].
+    /// See [`Obstacle::BadHandshake`].
     BadHandshake = "bad_handshake",
     /// See [`Obstacle::TooSlow`].
     TooSlow = "too_slow",
@@ -81,7 +81,7 @@ faults! {
     ClockClaimContradicted = "clock_claim_contradicted",
     /// See [`Alarm::DriftExceeded`].
     DriftExceeded = "drift_exceeded",
-    /// See [`Alarm::RelayShutOut`].
+    /// See [`Alarm::RelayQuarantined`].
     RelayQuarantined = "relay_quarantined",
     /// See [`Alarm::ReceiverTaken`].
     ReceiverTaken = "receiver_taken",
@@ -104,7 +104,7 @@ impl Fault {
             Alarm::MinDelayContradicted { path } => (Self::MinDelayContradicted, Some(path)),
             Alarm::ClockClaimContradicted => (Self::ClockClaimContradicted, None),
             Alarm::DriftExceeded => (Self::DriftExceeded, None),
-            Alarm::RelayShutOut { path } => (Self::RelayQuarantined, Some(path)),
+            Alarm::RelayQuarantined { path } => (Self::RelayQuarantined, Some(path)),
             Alarm::ReceiverTaken => (Self::ReceiverTaken, None),
         }
     }

@@ -66,7 +66,7 @@ impl Diagnosis {
     pub fn of_relay_drops(reason: DropReason) -> Option<Self> {
         let (fault, why) = match reason {
             DropReason::Forged => (Fault::WrongToken, "is not from any of its `secrets`"),
-            DropReason::ExpiredPass => (Fault::ExpiredToken, "has expired, by this host's clock"),
+            DropReason::ExpiredToken => (Fault::ExpiredToken, "has expired, by this host's clock"),
             _ => return None,
         };
         let message = format!(
@@ -167,11 +167,11 @@ fn explain(obstacle: Obstacle) -> Cause {
             "another process is already this end of the stream. Stop that one, or raise this \
              one's `generation`",
         ),
-        Obstacle::NoWelcome => (
+        Obstacle::NoHandshake => (
             Fault::NoHandshake,
             "the {peer} is there, but does not answer the handshake. Check that {keys}",
         ),
-        Obstacle::BadHello => (
+        Obstacle::BadHandshake => (
             Fault::BadHandshake,
             "the {peer} is there, but its handshakes fail to verify. Check that {keys}",
         ),

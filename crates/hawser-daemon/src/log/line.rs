@@ -302,7 +302,7 @@ mod tests {
 
     #[test]
     fn an_alarm_names_its_path() {
-        let alarm = ConnectionEvent::Alarm(Alarm::RelayShutOut { path: 1 });
+        let alarm = ConnectionEvent::Alarm(Alarm::RelayQuarantined { path: 1 });
         let Event::Alarm { alarm, path, message } = Event::of_connection(alarm, &["fibre", "5g"])
         else {
             panic!("not an alarm");

@@ -137,7 +137,7 @@ counters! {
     /// Bursts of packet loss.
     bursts as "path_bursts_total" { Receiver: path.bursts }
     /// The times that the path's relay was proved to send false symbols, and was quarantined.
-    quarantines as "path_quarantines_total" { Receiver: path.shut_outs }
+    quarantines as "path_quarantines_total" { Receiver: path.quarantines }
 }
 
 counters! {

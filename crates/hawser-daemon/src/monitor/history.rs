@@ -238,7 +238,7 @@ fn path_status(stream: &StreamSnapshot, index: usize, recent: &PathCounts) -> Pa
                 figures.useful_share = share(recent.useful_repairs, recent.repairs);
                 figures.late_share = share(recent.late_repairs, recent.repairs);
             }
-            let state = match (path.heard, path.shut_out) {
+            let state = match (path.heard, path.quarantined) {
                 (_, true) => PathState::Quarantined,
                 (true, false) => PathState::Working,
                 (false, false) => PathState::Silent,

@@ -101,7 +101,7 @@ fn streams_are_told_worst_first_and_one_trouble_does_not_hide_another() {
     let mut streams = vec![
         receiver("well", |_| {}),
         receiver("cut", |it| it.paths[0].heard = false),
-        receiver("lied-to", |it| it.paths[0].shut_out = true),
+        receiver("lied-to", |it| it.paths[0].quarantined = true),
         receiver("boastful", |it| it.clock_claim_dropped = true),
         receiver("last-path", |it| (it.paths[0].heard, it.paths[1].heard) = (false, false)),
         receiver("lossy", |it| (it.received, it.lost) = (990, 10)),

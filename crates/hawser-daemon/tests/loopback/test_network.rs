@@ -76,7 +76,7 @@ impl Path {
                     TokenClaims { stream: StreamId(id), role, rate: RATE, expires: 1 << 33 };
                 Route::Relays {
                     pool: relays.iter().map(named).collect(),
-                    pass: pool_secret().issue(claims),
+                    token: pool_secret().issue(claims),
                 }
             }
             (&Self::Direct(address), Role::Sender) => Route::Connect(address),

@@ -252,7 +252,7 @@ impl HopClient {
         let len = outbox.push(header.path, self.address, |out| {
             let start = out.len();
             out.extend(header.bytes());
-            Initial { claims: context.token.terms(), nonce, issued }.write(out);
+            Initial { claims: context.token.claims(), nonce, issued }.write(out);
             if let Some(with_cookie) = with_cookie {
                 with_cookie.write(out);
             }

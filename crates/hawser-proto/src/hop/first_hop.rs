@@ -59,7 +59,7 @@ impl FirstHop {
         let Header { stream, towards, .. } = self.header;
         self.relayed = matches!(route, Route::Relays { .. });
         let (relays, token) = match route {
-            Route::Relays { pool, pass: token } => (pool, token),
+            Route::Relays { pool, token } => (pool, token),
             Route::Connect(address) => {
                 let claims = TokenClaims {
                     stream,

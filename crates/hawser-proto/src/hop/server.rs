@@ -71,7 +71,7 @@ impl HopServer {
             return Err(DropReason::Forged);
         }
         if claims.expires <= unix_seconds {
-            return Err(DropReason::ExpiredPass);
+            return Err(DropReason::ExpiredToken);
         }
         if session.is_some_and(|session| session.issued() == issued && session.address == from) {
             return Ok(Answer::AlreadyAdmitted);

@@ -235,8 +235,8 @@ impl Receiver {
     }
 
     fn count_event(&mut self, event: ConnectionEvent) -> Event<'static> {
-        if let ConnectionEvent::Alarm(Alarm::RelayShutOut { path }) = event {
-            self.stats.paths[path].shut_outs += 1;
+        if let ConnectionEvent::Alarm(Alarm::RelayQuarantined { path }) = event {
+            self.stats.paths[path].quarantines += 1;
         }
         Event::Connection(event)
     }
@@ -271,7 +271,8 @@ impl Receiver {
             live.set_gauges(now, &mut stats);
         }
         for (path, stats) in stats.paths.iter_mut().enumerate().filter(|(_, stats)| !stats.heard) {
-            let bad_initiation = self.responder.suspects(now, path).then_some(Obstacle::BadHello);
+            let bad_initiation =
+                self.responder.suspects(now, path).then_some(Obstacle::BadHandshake);
             stats.obstacle = self.hops[path].obstacle(now).or(bad_initiation);
         }
         stats

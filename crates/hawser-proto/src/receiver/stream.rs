@@ -248,7 +248,7 @@ impl RecvStream {
 
     fn quarantine(&mut self, now: Time, path: usize, events: &mut EventQueue) {
         if self.paths[path].pollution.quarantine(now) {
-            events.alarm(Alarm::RelayShutOut { path });
+            events.alarm(Alarm::RelayQuarantined { path });
         }
     }
 
@@ -376,7 +376,7 @@ impl RecvStream {
         stats.clock_claim_dropped = self.clock.claims.any_dropped;
         for (stats, path) in stats.paths.iter_mut().zip(&self.paths) {
             stats.heard = path.is_heard(now);
-            stats.shut_out = path.pollution.is_quarantined(now);
+            stats.quarantined = path.pollution.is_quarantined(now);
             stats.delay = path.delay;
             stats.obstacle = (path.delay + GUARD >= self.deadline).then_some(Obstacle::TooSlow);
         }

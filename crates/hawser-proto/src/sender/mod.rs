@@ -360,7 +360,7 @@ impl Sender {
         let unanswered = match (&self.rival, self.outdated_peer) {
             (Some(_), _) => Obstacle::Taken,
             (None, true) => Obstacle::OldGeneration,
-            (None, false) => Obstacle::NoWelcome,
+            (None, false) => Obstacle::NoHandshake,
         };
         let unanswered =
             (self.handshake.is_some() && !self.peer_is_alive(now)).then_some(unanswered);

@@ -64,7 +64,7 @@ impl LoadGenerator {
         entropy: [u8; 32],
     ) -> Self {
         let (TokenClaims { stream, role, rate, .. }, mut entropy) =
-            (token.terms(), Entropy::new(entropy));
+            (token.claims(), Entropy::new(entropy));
         let header = Header { kind: Kind::Status, towards: role.peer(), path: 0, stream };
         let mut context = ClientContext { header, token, instance: entropy.u64(), entropy };
         let report = HopReport {
@@ -81,7 +81,7 @@ impl LoadGenerator {
     }
 
     /// Whether the relay has said that both ends are present.
-    pub fn is_joined(&self) -> bool {
+    pub fn is_peer_present(&self) -> bool {
         self.client.status.peer_present
     }
 

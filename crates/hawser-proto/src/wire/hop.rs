@@ -1,6 +1,6 @@
 //! The packets of the hop layer, between an end and its relay or the end that listens.
 
-use hawser_codec::widen;
+use hawser_codec::expand;
 
 use super::{Header, Reader, duration_bytes, flags, split_tag};
 use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
@@ -43,7 +43,7 @@ impl<'a> HopPacket<'a> {
 
     /// The full packet number that is closest to `expected` (RFC 9000, appendix A.3).
     pub fn expand_number(&self, expected: u64) -> u64 {
-        widen(self.truncated_number.into(), 8 * PACKET_NUMBER_LEN as u32, expected)
+        expand(self.truncated_number.into(), 8 * PACKET_NUMBER_LEN as u32, expected)
     }
 }
 

@@ -7,7 +7,7 @@
 //! Recoded  epoch:2                   equation
 //! ```
 
-use hawser_codec::widen;
+use hawser_codec::expand;
 
 use super::{Reader, split_tag};
 use crate::crypto::SHORT_TAG_LEN;
@@ -69,5 +69,5 @@ impl<'a> DataPacket<'a> {
 /// Splits a source packet's content into the symbol number, expanded near `near`, and the symbol.
 pub fn split_source(content: &[u8], near: u64) -> Result<(u64, &[u8]), DropReason> {
     let mut reader = Reader::new(content);
-    Ok((widen(reader.u32()?.into(), 32, near), reader.rest()))
+    Ok((expand(reader.u32()?.into(), 32, near), reader.rest()))
 }

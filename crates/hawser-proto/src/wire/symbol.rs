@@ -9,7 +9,7 @@
 //! encrypted, so that a waiting symbol's deadline is known without decrypting it. All 64 bits of
 //! the timestamp are authenticated as associated data.
 
-use hawser_codec::widen;
+use hawser_codec::expand;
 
 use super::Reader;
 use crate::crypto::{Keyring, TAG_LEN};
@@ -83,7 +83,7 @@ impl<'a> Sealed<'a> {
     pub fn parse(padded: &'a [u8], near: Time) -> Result<Self, DropReason> {
         let mut reader = Reader::new(padded);
         let len = usize::from(reader.u16()?);
-        let stamp = widen(reader.u32()?.into(), 32, near.as_nanos() / 1_000);
+        let stamp = expand(reader.u32()?.into(), 32, near.as_nanos() / 1_000);
         if len < OVERHEAD {
             return Err(DropReason::Malformed);
         }
@@ -115,7 +115,7 @@ impl<'a> Sealed<'a> {
         if !keys.cipher(number).open(number, &self.stamp.to_be_bytes(), self.sealed, text) {
             return None;
         }
-        let seq = Seq(widen(Reader::new(text).u32().ok()?.into(), 32, near.0));
+        let seq = Seq(expand(Reader::new(text).u32().ok()?.into(), 32, near.0));
         Some(Label { seq, sent_at: self.sent_at() })
     }
 }

@@ -114,7 +114,7 @@ pub enum Action {
         stream: usize,
         by_ms: f64,
     },
-    /// An end that dials out has a new address on a path from now on, as when a NAT forgets it.
+    /// An end that connects has a new address on a path from now on, as when a NAT forgets it.
     ChangeAddress {
         end: End,
         #[serde(default)]

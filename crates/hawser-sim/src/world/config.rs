@@ -80,6 +80,6 @@ impl<'a> Provisioner<'a> {
             rate: transport::rate(self.scenario, stream, path, end),
             expires: UNIX_START + TOKEN_LIFE_S,
         };
-        Route::Relays { pool: pool.collect(), pass: self.secrets[path].issue(claims) }
+        Route::Relays { pool: pool.collect(), token: self.secrets[path].issue(claims) }
     }
 }

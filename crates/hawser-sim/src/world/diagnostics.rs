@@ -104,7 +104,7 @@ impl Diagnostics {
             actions.any(|action| matches!(action, Action::Lie { path, .. } if path == name))
         };
         let blames = match alarm {
-            Alarm::RelayShutOut { path } => !lies_on(&scenario.paths[path].name),
+            Alarm::RelayQuarantined { path } => !lies_on(&scenario.paths[path].name),
             Alarm::MinDelayContradicted { .. } | Alarm::DriftExceeded => true,
             _ => false,
         };

@@ -65,8 +65,8 @@ fn nothing_of_a_message_or_a_secret_is_on_the_wire() {
 
     let mut secrets = vec![rig.relays[0].config.secrets[0].reveal()];
     for end in &rig.ends {
-        let Route::Relays { pass, .. } = &end.config.paths[FIBRE].route else { panic!() };
-        secrets.extend([end.config.key.reveal(), pass.reveal()]);
+        let Route::Relays { token, .. } = &end.config.paths[FIBRE].route else { panic!() };
+        secrets.extend([end.config.key.reveal(), token.reveal()]);
     }
     let decode = |text: &String| base64::engine::general_purpose::STANDARD.decode(text).unwrap();
     let keys = secrets.iter().map(decode).map(|bytes| bytes[bytes.len() - 32..].to_vec());
@@ -251,8 +251,8 @@ fn a_flood_of_replayed_initials_costs_the_stream_nothing() {
         let initials: Vec<_> = history.iter().filter(|it| it.kind() == kind::INITIAL).collect();
         let since = rig.now();
         for port in 0..50_000 {
-            let knock = rig.rng.choice(&initials).unwrap();
-            _ = rig.inject(&Datagram { from: elsewhere(port), ..Datagram::clone(knock) });
+            let initial = rig.rng.choice(&initials).unwrap();
+            _ = rig.inject(&Datagram { from: elsewhere(port), ..Datagram::clone(initial) });
             rig.run(10_000);
         }
         rig.expect_no_miss(since);
@@ -260,9 +260,9 @@ fn a_flood_of_replayed_initials_costs_the_stream_nothing() {
 }
 
 /// A token whose claims were edited, keeping its key.
-fn doctored(pass: &Token, like: &Token) -> Token {
+fn doctored(token: &Token, like: &Token) -> Token {
     // The claims are 21 bytes, which is a whole number of base64 characters.
-    format!("{}{}", &like.reveal()[..28], &pass.reveal()[28..]).parse().unwrap()
+    format!("{}{}", &like.reveal()[..28], &token.reveal()[28..]).parse().unwrap()
 }
 
 #[test]
@@ -273,21 +273,21 @@ fn a_token_is_good_for_no_other_stream_role_rate_or_pool() {
     let wrong =
         [claims(1, Role::Receiver, rate), claims(0, Role::Sender, rate)].map(|it| secret.issue(it));
     let slow = secret.issue(claims(0, Role::Receiver, Rate(1_000)));
-    let mut passes = wrong.to_vec();
-    passes.extend(wrong.iter().chain([&slow]).map(|pass| doctored(pass, &secret.issue(right))));
-    passes.push(PoolSecret::from_bytes(rig.entropy()).issue(right));
+    let mut tokens = wrong.to_vec();
+    tokens.extend(wrong.iter().chain([&slow]).map(|token| doctored(token, &secret.issue(right))));
+    tokens.push(PoolSecret::from_bytes(rig.entropy()).issue(right));
 
     // With a higher generation, any token that the relay believed would take the crane's hop session.
     let thief = rig.add_twin(CRANE);
     rig.ends[thief].config.generation = 9;
-    let mut relay_answers = |pass: Token| {
+    let mut relay_answers = |token: Token| {
         let Route::Relays { pool, .. } = rig.route(FIBRE, right) else { panic!() };
-        rig.set_route(thief, FIBRE, Route::Relays { pool, pass });
+        rig.set_route(thief, FIBRE, Route::Relays { pool, token });
         rig.start(thief);
         rig.overhear(300 * MS).iter().any(|it| it.to == rig.address(thief, FIBRE))
     };
-    for pass in passes {
-        assert!(!relay_answers(pass));
+    for token in tokens {
+        assert!(!relay_answers(token));
     }
     assert!(relay_answers(secret.issue(right)));
 }

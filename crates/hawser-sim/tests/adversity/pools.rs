@@ -23,8 +23,10 @@ fn roll_out(rig: &mut Rig, listed: &[usize], change: impl Fn(TokenClaims) -> Tok
     let mut ends: Vec<_> = (0..rig.ends.len()).collect();
     rig.rng.shuffle(&mut ends);
     for end in ends {
-        let Route::Relays { pass, .. } = &rig.ends[end].config.paths[FIBRE].route else { panic!() };
-        let mut route = rig.route(FIBRE, change(pass.terms()));
+        let Route::Relays { token, .. } = &rig.ends[end].config.paths[FIBRE].route else {
+            panic!()
+        };
+        let mut route = rig.route(FIBRE, change(token.claims()));
         if let Route::Relays { pool, .. } = &mut route {
             *pool = listed.iter().map(|&relay| pool[relay].clone()).collect();
         }

@@ -86,7 +86,7 @@ impl<H: Host> Resolver<'_, H> {
             }
         };
         let bind = local(path.bind, pool.first().map(|relay| relay.address));
-        Ok((Route::Relays { pool, pass: self.token(table, stream, path)? }, bind))
+        Ok((Route::Relays { pool, token: self.token(table, stream, path)? }, bind))
     }
 
     /// Those of a pool's relays that can be found today, which may be none: a retired relay or a
@@ -171,7 +171,7 @@ impl<H: Host> Resolver<'_, H> {
         };
         let token = path.token.as_ref().ok_or_else(|| refuse("missing, and relays ask for it"))?;
         let token = token.get(self.host, table, "token")?;
-        let (claims, now) = (token.terms(), self.host.unix_seconds());
+        let (claims, now) = (token.claims(), self.host.unix_seconds());
         if claims.stream.0 != stream.id {
             return Err(refuse(&format!(
                 "this is for stream {}, not {}",

@@ -223,7 +223,7 @@ impl Stream {
 
 fn expiry(route: &Route) -> Option<u64> {
     match route {
-        Route::Relays { pass: token, .. } => Some(token.terms().expires),
+        Route::Relays { token, .. } => Some(token.claims().expires),
         Route::Connect(_) | Route::Listen => None,
     }
 }

@@ -37,7 +37,11 @@ const LINGER: Nanos = 100 * MILLI;
 pub fn serve() -> Result<()> {
     let mut load = Load::new(json_lines::read(io::stdin().lock())?)?;
     let give_up = now() + JOIN_WITHIN;
-    while !load.streams.iter().all(|it| it.sender.is_joined() && it.receiver.is_joined()) {
+    while !load
+        .streams
+        .iter()
+        .all(|it| it.sender.is_peer_present() && it.receiver.is_peer_present())
+    {
         ensure!(now() < give_up, "the relay does not answer");
         load.attend()?;
     }

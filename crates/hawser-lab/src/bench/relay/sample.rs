@@ -1,6 +1,6 @@
 //! Checks the relay's output for one stream, byte for byte.
 
-use hawser_codec::{Decoder, Equation, Origins, field, widen};
+use hawser_codec::{Decoder, Equation, Origins, expand, field};
 use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
 
 use super::plan::SYMBOL_LEN;
@@ -32,7 +32,7 @@ impl Sample {
     pub fn check(&mut self, packet: &RelayedPacket<'_>, checks: &mut Checks) {
         match *packet {
             RelayedPacket::Source { number, symbol: bytes, .. } => {
-                let number = widen(number.into(), 32, self.newest);
+                let number = expand(number.into(), 32, self.newest);
                 checks.wrong += u64::from(bytes != symbol(self.stream, number));
                 self.advance(number + 1);
                 self.decoder.add_source(number, bytes);

@@ -58,7 +58,7 @@ fn false_equations_cost_nothing_on_clean_paths() {
 }
 
 #[test]
-fn a_false_equation_is_traced_to_its_relay_within_a_second_and_nobody_else_stays_shut_out() {
+fn a_false_equation_is_traced_to_its_relay_within_a_second_and_nobody_else_stays_quarantined() {
     for name in
         ["false equations", "false equations, 5 a second", "false equations that name the future"]
     {
@@ -68,12 +68,16 @@ fn a_false_equation_is_traced_to_its_relay_within_a_second_and_nobody_else_stays
             rig.run(SECOND);
             for _ in 0..100 {
                 let receiver = rig.ends[CRANE].receiver().unwrap();
-                let shut_out: Vec<_> =
-                    receiver.stats().paths.iter().map(|it| (it.shut_out, it.shut_outs)).collect();
-                assert_eq!(shut_out, [(true, 1), (false, 0), (false, 0)], "{name}, seed {seed}");
+                let quarantined: Vec<_> = receiver
+                    .stats()
+                    .paths
+                    .iter()
+                    .map(|it| (it.quarantined, it.quarantines))
+                    .collect();
+                assert_eq!(quarantined, [(true, 1), (false, 0), (false, 0)], "{name}, seed {seed}");
                 rig.run(100 * MS);
             }
-            assert_eq!(rig.alarms(CRANE), [Alarm::RelayShutOut { path: FIBRE }]);
+            assert_eq!(rig.alarms(CRANE), [Alarm::RelayQuarantined { path: FIBRE }]);
         }
     }
 }

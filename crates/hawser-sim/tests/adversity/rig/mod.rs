@@ -186,7 +186,7 @@ impl Rig {
         let relay = self.relays.iter().find(|relay| relay.path == path).unwrap();
         Route::Relays {
             pool: pool.clone(),
-            pass: relay.config.secrets.last().unwrap().issue(claims),
+            token: relay.config.secrets.last().unwrap().issue(claims),
         }
     }
 
