@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::recovery::excess_misses;
 use crate::report::Report;
-use crate::scenario::{PATIENCE, Scenario};
+use crate::scenario::{DRIVER_TIMEOUT, Scenario};
 use crate::time::SECOND;
 use crate::world::{Diagnostics, Played, World};
 
@@ -36,7 +36,11 @@ pub fn run(scenario: &Scenario) -> Outcome {
     let sum = play(scenario);
     let mut report = Report::new(scenario, &sum.verdict, &sum.wire);
     if sum.never_up > 0 {
-        report.fail(format!("{} streams were not up after {} s", sum.never_up, PATIENCE / SECOND));
+        report.fail(format!(
+            "{} streams were not up after {} s",
+            sum.never_up,
+            DRIVER_TIMEOUT / SECOND
+        ));
     }
     let alarms = sum.diagnostics.blaming_alarms;
     if let Some(most) = scenario.expect.blaming_alarms.filter(|&most| alarms > most) {

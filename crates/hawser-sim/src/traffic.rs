@@ -24,7 +24,7 @@ pub struct Traffic {
     rng: Rng,
     end: Nanos,
     /// Steady messages, or a console's control messages.
-    ticks: Metronome,
+    ticks: Ticker,
     tick_bytes: (usize, usize),
     video: Option<Video>,
     cycle: Option<OnOffCycle>,
@@ -48,7 +48,7 @@ impl Traffic {
             let period = time::seconds(on + off);
             OnOffCycle { on: time::seconds(on), period, phase: rng.u64(..period) }
         });
-        let ticks = Metronome::new(pps, &mut rng);
+        let ticks = Ticker::new(pps, &mut rng);
         Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, cycle }
     }
 
@@ -101,13 +101,13 @@ struct OnOffCycle {
 
 /// Evenly spaced beats at a random phase.
 #[derive(Clone, Debug)]
-struct Metronome {
+struct Ticker {
     interval: f64,
     phase: f64,
     beats: u64,
 }
 
-impl Metronome {
+impl Ticker {
     fn new(per_second: f64, rng: &mut Rng) -> Self {
         Self { interval: 1e9 / per_second, phase: rng.f64(), beats: 0 }
     }
@@ -126,11 +126,11 @@ impl Metronome {
 /// A console's cameras, which take turns.
 #[derive(Clone, Debug)]
 struct Video {
-    frames: Metronome,
+    frames: Ticker,
     mean_messages: f64,
     bytes: usize,
     /// One for each camera, or none.
-    keyframes: Vec<Metronome>,
+    keyframes: Vec<Ticker>,
     keyframe_times: f64,
     frame_at: Nanos,
     left_in_frame: u64,
@@ -142,9 +142,9 @@ impl Video {
         let frames_per_second = cameras as f64 * group.fps.unwrap_or(60.0);
         let keyframes = (0..cameras).filter_map(|_| group.keyframe_every_s);
         Self {
-            keyframes: keyframes.map(|every| Metronome::new(1.0 / every, rng)).collect(),
+            keyframes: keyframes.map(|every| Ticker::new(1.0 / every, rng)).collect(),
             keyframe_times: group.keyframe_times.unwrap_or(3.0),
-            frames: Metronome::new(frames_per_second, rng),
+            frames: Ticker::new(frames_per_second, rng),
             mean_messages: group.pps * (1.0 - CONTROL_SHARE) / frames_per_second,
             bytes: group.bytes,
             frame_at: 0,

@@ -163,7 +163,7 @@ fn a_cut_repeats_and_may_be_one_way() {
         at_s = 1
         for_s = 0.5
         every_s = 3"#;
-    // The spell due at 10 s, when the traffic stops, does not fire.
+    // The interval due at 10 s, when the traffic stops, does not fire.
     let spared = (0..11_000).filter(|n| n >= &10_000 || !(1_000..1_500).contains(&(n % 3_000)));
     assert_eq!(numbers(&one_path("", cut), FAR, 11_000, MILLI), spared.collect::<Vec<_>>());
     assert_eq!(numbers(&one_path("", cut), BACK, 11_000, MILLI).len(), 11_000);

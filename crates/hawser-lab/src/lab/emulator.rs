@@ -22,7 +22,9 @@ use super::usage::Job;
 use crate::process::{Process, log_lines};
 use hawser_sim::checker::Verdict;
 use hawser_sim::report::{PathReport, Report};
-use hawser_sim::scenario::{self, Action, Direction, End, Hop, Overrides, PATIENCE, Scenario};
+use hawser_sim::scenario::{
+    self, Action, DRIVER_TIMEOUT, Direction, End, Hop, Overrides, Scenario,
+};
 use hawser_sim::time::{MILLI, Nanos};
 
 /// Interval between checks that the processes are alive.
@@ -89,7 +91,7 @@ pub fn carry(
         follow(service.job, service.process.start()?, &line_sender);
     }
 
-    let give_up = now() + PATIENCE;
+    let give_up = now() + DRIVER_TIMEOUT;
     while lab.epochs < 2 * user_streams.len() && lab.wait_until(now() + MILLI)? {
         ensure!(now() < give_up, "the streams did not come up");
     }
@@ -154,9 +156,9 @@ fn prepare(
 fn faults(scenario: &Scenario) -> Vec<(Nanos, EmulatorEvent<'_>)> {
     let mut edges = Vec::new();
     for fault in &scenario.faults {
-        for spell in scenario.spells(fault).iter() {
-            edges.push((spell.start, EmulatorEvent::Fault(spell.start, &fault.action)));
-            edges.push((spell.end, EmulatorEvent::Healed(spell.end, &fault.action)));
+        for active in scenario.active_times(fault).iter() {
+            edges.push((active.start, EmulatorEvent::Fault(active.start, &fault.action)));
+            edges.push((active.end, EmulatorEvent::Healed(active.end, &fault.action)));
         }
     }
     edges.sort_by_key(|&(at, _)| at);

@@ -27,7 +27,7 @@ use super::usage::{Job, Reading, Ticks, Usage};
 use super::{Progress, Settings};
 use crate::process::log_lines;
 use hawser_sim::checker::Checker;
-use hawser_sim::scenario::{End, Hop, Incident, PATIENCE, Process};
+use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Hop, Incident, Process};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// Interval between checks that the processes are alive.
@@ -192,7 +192,7 @@ impl<'a> Host<'a> {
         let origin = match self.network {
             Some(network) => network.origin,
             None => {
-                let give_up = now() + PATIENCE;
+                let give_up = now() + DRIVER_TIMEOUT;
                 while let down @ 1.. = self.ends_down() {
                     ensure!(now() < give_up, "{down} ends of streams did not come up");
                     self.wait_until(processes, now() + TICK)?;
@@ -262,7 +262,7 @@ impl<'a> Host<'a> {
     /// Waits until the last losses have been numbered, or should have been.
     fn await_settling(&self, processes: &mut Processes, origin: Nanos) -> Result<()> {
         let end = origin + self.plan.scenario.end();
-        let give_up = end + if self.network.is_some() { LINGER } else { PATIENCE };
+        let give_up = end + if self.network.is_some() { LINGER } else { DRIVER_TIMEOUT };
         let settled = |checker: &SharedChecker<'_>| checker.lock().is_settled(now());
         // A message that was handed over late has this long to be reported as such.
         self.wait_until(processes, end + LEAD)?;

@@ -1,10 +1,10 @@
-//! Whether some path was working at a given time, as far as the scenario lets one be sure.
+//! Whether some path was working at a given time, judged from the scenario alone.
 
 use std::ops::Range;
 
 use super::outage::Outages;
 use crate::scenario::{
-    Action, BurstShape, Direction, Hop, HopKeys, Playback, Radio, Scenario, Spells,
+    Action, ActiveTimes, BurstShape, Direction, Hop, HopKeys, Playback, Radio, Scenario,
 };
 use crate::time::{self, MILLI, Nanos};
 
@@ -14,7 +14,7 @@ const SETTLING: Nanos = 500 * MILLI;
 const IDLE_DATAGRAMS_PER_SECOND: f64 = 40.0;
 /// A path's own losses can silence it for a while. The checker holds that the paths worked only when
 /// the chance of all of them being silent is below this.
-pub(super) const DOUBT: f64 = 1e-6;
+pub(super) const NEGLIGIBLE: f64 = 1e-6;
 /// The most queueing that is excused. The transport is told each hop's rate, so it can keep a deeper
 /// queue from filling.
 const MOST_QUEUE_MS: f64 = 50.0;
@@ -34,7 +34,7 @@ pub(super) struct Availability {
 #[derive(Debug)]
 pub(super) struct PathAvailability {
     /// The faults that harm it, each with the time that its queues need to drain afterwards.
-    faults: Vec<(Spells, Nanos)>,
+    faults: Vec<(ActiveTimes, Nanos)>,
     /// Every host at the stream's ends can use it.
     reachable: bool,
     hops: [HopKeys; 2],
@@ -67,7 +67,7 @@ impl Availability {
             PathAvailability {
                 joining: 2 * if path.relays == 0 { near + far } else { near.max(far) },
                 faults: harmful
-                    .map(|fault| (scenario.spells(fault), scenario.drain_time(fault)))
+                    .map(|fault| (scenario.active_times(fault), scenario.drain_time(fault)))
                     .collect(),
                 reachable: scenario.rivals_reach(stream, index),
                 radio: Playback::new(scenario, stream, index),
@@ -114,7 +114,7 @@ impl Availability {
         let (alone, together) = silences.fold((1.0, 1.0), |(alone, together), (chance, shared)| {
             if shared { (alone, chance.min(together)) } else { (alone * chance, together) }
         });
-        alone * together < DOUBT
+        alone * together < NEGLIGIBLE
     }
 }
 
@@ -122,7 +122,7 @@ impl PathAvailability {
     /// Since when the path has been free of faults and their queues, if it is so throughout `times`.
     pub(super) fn clear_since(&self, times: Range<Nanos>) -> Option<Nanos> {
         let ends = self.faults.iter().filter_map(|(fault, drain)| {
-            fault.last_before(times.end).map(|spell| spell.end + drain)
+            fault.last_before(times.end).map(|active| active.end + drain)
         });
         Some(ends.max().unwrap_or(0)).filter(|&clear| self.reachable && clear <= times.start)
     }

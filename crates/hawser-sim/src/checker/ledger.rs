@@ -18,20 +18,20 @@ const BLACKOUT: Nanos = SECOND;
 /// Promise 6: the time in which delivery must resume, unless the scenario gives another.
 const RESUME_MS: f64 = 500.0;
 /// How long an entry stays after its deadline, in case a driver tells of a kill a little late.
-const NEWS_GRACE: Nanos = 250 * MILLI;
+const KILL_GRACE: Nanos = 250 * MILLI;
 /// How long an entry waits to be reported as late; the process may be paused meanwhile.
 const LATE_GRACE: Nanos = 30 * SECOND;
 /// The most entries; beyond it the oldest count as missing. Half an hour's blackout fits.
 const CAPACITY: usize = 1 << 22;
 
-/// The messages that are still of interest, by index, and the sum of those that are not.
+/// An entry for each recent message, by index, and the totals of the older ones.
 #[derive(Debug)]
 pub(super) struct Ledger {
     pub(super) verdict: Verdict,
     pub(super) outages: Outages,
     /// The latest time at which the receiving application believed that the link was down.
     pub(super) link_down_until: Option<Nanos>,
-    /// Sends that are known to have failed visibly or been reported lost, but not which.
+    /// How many messages were refused or reported lost without the checker knowing which.
     pub(super) unplaced: u64,
     /// A host with a higher generation than the epoch's is waiting for the stream.
     pub(super) outranked: bool,
@@ -130,7 +130,7 @@ impl Ledger {
         self.entries.iter_mut().rev().take(count).for_each(|entry| entry.by = at.max(entry.at));
     }
 
-    /// The length of a message that is still on the books.
+    /// The length of a message that still has an entry.
     pub(super) fn len(&self, index: u64) -> Option<usize> {
         self.entry(index).map(|entry| entry.len as usize)
     }
@@ -148,7 +148,12 @@ impl Ledger {
         match (!self.outranked).then(|| self.outages.delivered(at, sent.at, epoch)).flatten() {
             Some(Resumption::After(wait)) => self.verdict.resume = self.verdict.resume.max(wait),
             Some(Resumption::InDeadEpoch) => {
-                self.charge(at, Offence::MixedEpochs, 1, format!("{epoch:016x} outlived a kill"));
+                self.add_offence(
+                    at,
+                    Offence::MixedEpochs,
+                    1,
+                    format!("{epoch:016x} outlived a kill"),
+                );
             }
             None => {}
         }
@@ -180,14 +185,14 @@ impl Ledger {
         let due = self.entries[(index - self.first) as usize].by + self.deadline;
         self.check_valid_until(at, index, due, valid_until);
         if at > due {
-            self.charge(at, Offence::SilentlyLate, 1, format!("message {index}"));
+            self.add_offence(at, Offence::SilentlyLate, 1, format!("message {index}"));
         }
     }
 
     fn check_valid_until(&mut self, at: Nanos, index: u64, due: Nanos, valid_until: Nanos) {
         if valid_until > due {
             let detail = format!("message {index}, by {} ms", as_millis(valid_until - due));
-            self.charge(at, Offence::FalseValidUntil, 1, detail);
+            self.add_offence(at, Offence::FalseValidUntil, 1, detail);
         }
     }
 
@@ -205,7 +210,7 @@ impl Ledger {
             && !self.outages.overlap(sent..at)
         {
             let detail = format!("message {index}, sent at {} s", as_seconds(sent));
-            self.charge(at, Offence::BlackoutUnreported, 1, detail);
+            self.add_offence(at, Offence::BlackoutUnreported, 1, detail);
         }
         self.settle(at, index, Fate::Missed);
     }
@@ -225,7 +230,7 @@ impl Ledger {
         }
     }
 
-    /// Whether nothing more is owed to the application.
+    /// Whether every message has an outcome, or is excused by a kill.
     pub(super) fn is_settled(&self) -> bool {
         self.unsettled().is_empty() || self.outages.kill_after(self.last_send).is_some()
     }
@@ -237,7 +242,7 @@ impl Ledger {
         }
         if let Some((count, index, sent)) = self.unnumbered.filter(|u| u.0 > self.unplaced) {
             let detail = format!("from message {index}, sent at {} s", as_seconds(sent));
-            self.charge(at, Offence::Missing, count - self.unplaced, detail);
+            self.add_offence(at, Offence::Missing, count - self.unplaced, detail);
         }
         self.end_gap(self.last_send);
         // A stream that has sent nothing since had no chance to resume.
@@ -252,8 +257,8 @@ impl Ledger {
         self.verdict
     }
 
-    pub(super) fn charge(&mut self, at: Nanos, offence: Offence, times: u64, detail: String) {
-        self.verdict.charge(Example { at, stream: self.stream, offence, detail }, times);
+    pub(super) fn add_offence(&mut self, at: Nanos, offence: Offence, times: u64, detail: String) {
+        self.verdict.add_offence(Example { at, stream: self.stream, offence, detail }, times);
     }
 
     fn entry(&self, index: u64) -> Option<&Entry> {
@@ -289,7 +294,7 @@ impl Ledger {
             |from: Nanos| self.availability.some_path_worked(from..from + allowed, &self.outages);
         if at > sent + allowed && (worked(sent) || worked(at - allowed)) {
             let detail = format!("message {index}, {} ms after its send", as_millis(at - sent));
-            self.charge(at, Offence::LossOverdue, 1, detail);
+            self.add_offence(at, Offence::LossOverdue, 1, detail);
         }
     }
 
@@ -308,7 +313,7 @@ impl Ledger {
             let done = match entry.fate {
                 Fate::Open => false,
                 Fate::Late => age > LATE_GRACE,
-                Fate::OnTime | Fate::Outranked | Fate::Missed => age > NEWS_GRACE,
+                Fate::OnTime | Fate::Outranked | Fate::Missed => age > KILL_GRACE,
             };
             if !done && self.entries.len() < CAPACITY {
                 break;
@@ -322,7 +327,7 @@ impl Ledger {
         let Some(Entry { at, len, fate, .. }) = self.entries.pop_front() else { return };
         if fate == Fate::Late {
             let detail = format!("message {}, sent at {} s", self.first, as_seconds(at));
-            self.charge(now, Offence::SilentlyLate, 1, detail);
+            self.add_offence(now, Offence::SilentlyLate, 1, detail);
         }
         self.first += 1;
         let restored = self.outages.restored_by(at + self.deadline).unwrap_or(0);

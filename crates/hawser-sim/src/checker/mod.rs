@@ -1,11 +1,18 @@
-//! Holds one stream to its promises, from what its applications sent and got and nothing else.
+//! Checks one stream against the promises, using only what its applications sent and received.
 //!
-//! A sending application need not learn its messages' numbers. Within an epoch the numbers run in
-//! step with the sends, so one delivery that carries its index ties them all; whatever comes out
-//! before that is held, and judged then.
+//! | part | checks |
+//! | --- | --- |
+//! | `numbering` | that each epoch's numbers come once and in order, with the right bytes |
+//! | `ledger` | that each message has an outcome in time; it also counts the misses |
+//! | `stall` | for how long nothing was delivered although a path worked |
+//! | `rivals` | which host may have the stream |
+//!
+//! `outage` follows the faults on the stream's ends, and `availability` those on its paths. They
+//! say what is excused.
 
 mod availability;
 mod ledger;
+mod numbering;
 mod outage;
 mod rivals;
 mod sending;
@@ -16,6 +23,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use self::ledger::Ledger;
+use self::numbering::Numbering;
 pub use self::rivals::Peer;
 use self::rivals::Rivals;
 use self::sending::SentEpochs;
@@ -28,8 +36,6 @@ use crate::time::Nanos;
 /// How many past epochs, and past runs of undelivered numbers, are remembered. Forgetting changes
 /// at most the name of an offence.
 const MEMORY: usize = 64;
-/// The most events held for an epoch that is not tied yet; the rest count as unplaced losses.
-const MOST_HELD: usize = 1 << 16;
 
 /// Something that the receiving application was handed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,29 +72,6 @@ pub struct Checker {
     unreturned: usize,
 }
 
-/// The live epoch, as the receiving application has seen it.
-#[derive(Debug, Default)]
-struct Numbering {
-    id: u64,
-    next: u64,
-    /// The index of number zero.
-    base: Option<u64>,
-    held: Vec<(Nanos, Held)>,
-    undelivered: VecDeque<Range<u64>>,
-    /// The receiver was killed, so nobody is left to report the epoch's end.
-    orphaned: bool,
-    /// The sender has left it, perhaps for a rival receiver, which then settles the messages.
-    displaced: bool,
-}
-
-/// What came out before its epoch was tied.
-#[derive(Debug)]
-enum Held {
-    Delivered { seq: u64, payload: Vec<u8>, valid_until: Nanos },
-    Lost(Range<u64>),
-    Late(u64),
-}
-
 impl Checker {
     /// The checker of `stream`.
     pub fn new(scenario: &Scenario, stream: usize) -> Self {
@@ -121,7 +104,7 @@ impl Checker {
     pub fn numbered(&mut self, at: Nanos, index: u64, epoch: u64, seq: u64) {
         if !self.sent_epochs.entry(epoch).number(index, seq) {
             let detail = format!("the sender gave message {index} number {seq}");
-            self.ledger.charge(at, Offence::Invented, 1, detail);
+            self.ledger.add_offence(at, Offence::Invented, 1, detail);
         }
     }
 
@@ -185,9 +168,12 @@ impl Checker {
             | Seen::EpochEnded { epoch, .. } => {
                 match slot(&mut self.epochs, peer.host).take_if(|live| live.id == epoch) {
                     Some(live) => self.epochs[peer.host] = self.got_in_epoch(at, live, seen),
-                    None => {
-                        self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{epoch:016x}"))
-                    }
+                    None => self.ledger.add_offence(
+                        at,
+                        Offence::MixedEpochs,
+                        1,
+                        format!("{epoch:016x}"),
+                    ),
                 }
             }
         }
@@ -204,7 +190,12 @@ impl Checker {
             _ => true,
         };
         if !is_right {
-            self.ledger.charge(at, Offence::FalseEpochEnd, 1, format!("the sender saw {seen:?}"));
+            self.ledger.add_offence(
+                at,
+                Offence::FalseEpochEnd,
+                1,
+                format!("the sender saw {seen:?}"),
+            );
         }
     }
 
@@ -233,7 +224,7 @@ impl Checker {
         &self.ledger.verdict
     }
 
-    /// Closes the books: what has not been accounted for by `at` is missing.
+    /// Ends the check. What has not been accounted for by `at` is missing.
     pub fn finish(mut self, at: Nanos) -> Verdict {
         for live in std::mem::take(&mut self.epochs).into_iter().flatten() {
             self.close(at, &live);
@@ -241,196 +232,8 @@ impl Checker {
         self.ledger.finish(at)
     }
 
-    fn new_epoch(&mut self, at: Nanos, host: usize, id: u64) {
-        if let Some(old) = slot(&mut self.epochs, host).take() {
-            if !old.orphaned {
-                self.ledger.charge(at, Offence::FalseEpochEnd, 1, format!("{:016x}", old.id));
-            }
-            self.close(at, &old);
-        }
-        if self.past_epochs.contains(&id) || self.epochs.iter().flatten().any(|it| it.id == id) {
-            self.ledger.charge(at, Offence::MixedEpochs, 1, format!("{id:016x} began twice"));
-        }
-        self.link_up(at);
-        self.ledger.verdict.epochs += 1;
-        self.epochs[host] = Some(Numbering { id, ..Numbering::default() });
-    }
-
     fn link_up(&mut self, at: Nanos) {
         self.ledger.link_down_until = self.ledger.link_down_until.map(|until| until.min(at));
-    }
-
-    fn close(&mut self, at: Nanos, epoch: &Numbering) {
-        remember(&mut self.past_epochs, epoch.id);
-        if epoch.base.is_none() {
-            let outstanding = self.ledger.unsettled();
-            self.are_unsettled(at, outstanding.start..outstanding.start.saturating_add(epoch.next));
-            self.ledger.unplaced = self.ledger.unplaced.saturating_add(epoch.next);
-        }
-    }
-
-    /// Returns the epoch, unless it has ended.
-    fn got_in_epoch(
-        &mut self,
-        at: Nanos,
-        mut live: Numbering,
-        seen: Seen<'_>,
-    ) -> Option<Numbering> {
-        if live.base.is_none() {
-            self.tie(&mut live, &seen);
-        }
-        match seen {
-            Seen::Delivered { seq, payload, valid_until, .. } => {
-                if self.advance(at, &mut live, seq..seq.saturating_add(1), true) {
-                    match live.base {
-                        Some(base) => self.delivered(at, &live, base, seq, payload, valid_until),
-                        // It is long enough to carry an index, and yet tied nothing.
-                        None if self.payloads.index(payload).is_some() => {
-                            self.ledger.charge(at, Offence::WrongBytes, 1, format!("number {seq}"));
-                        }
-                        None => {
-                            let payload = payload.to_vec();
-                            self.hold(at, &mut live, Held::Delivered { seq, payload, valid_until });
-                        }
-                    }
-                }
-            }
-            Seen::Lost { seqs, .. } => {
-                if self.advance(at, &mut live, seqs.clone(), false) {
-                    let lost = &mut self.ledger.verdict.lost;
-                    *lost = lost.saturating_add(seqs.end - seqs.start);
-                    match live.base {
-                        _ if live.displaced => {}
-                        Some(base) => self.lost(at, base, seqs),
-                        None => self.hold(at, &mut live, Held::Lost(seqs)),
-                    }
-                }
-            }
-            Seen::Late { seq, .. } => match live.base {
-                Some(base) => self.ledger.reported_late(base.wrapping_add(seq)),
-                None => self.hold(at, &mut live, Held::Late(seq)),
-            },
-            Seen::EpochEnded { next, .. } => {
-                if next != live.next {
-                    let detail = format!("it said {next}, and had got to {}", live.next);
-                    self.ledger.charge(at, Offence::FalseEpochEnd, 1, detail);
-                }
-                self.close(at, &live);
-                return None;
-            }
-            Seen::NewEpoch { .. } | Seen::LinkDown | Seen::LinkUp => {}
-        }
-        Some(live)
-    }
-
-    /// Checks that `seqs` come next, and returns whether they are news.
-    fn advance(&mut self, at: Nanos, live: &mut Numbering, seqs: Range<u64>, came: bool) -> bool {
-        let detail = || format!("numbers {seqs:?}, when {} was next", live.next);
-        if seqs.start < live.next || seqs.is_empty() {
-            let overtaken = came && live.undelivered.iter().any(|run| run.contains(&seqs.start));
-            let offence = if overtaken { Offence::OutOfOrder } else { Offence::Duplicate };
-            self.ledger.charge(at, offence, 1, detail());
-            return false;
-        }
-        if let Some(sent) = self.sent_epochs.get(live.id).filter(|sent| seqs.end > sent.next) {
-            let detail = format!("numbers {seqs:?}, when the sender had used {}", sent.next);
-            self.ledger.charge(at, Offence::Invented, 1, detail);
-        }
-        let skipped = seqs.start - live.next;
-        if skipped > 0 {
-            self.ledger.charge(at, Offence::Missing, skipped, detail());
-            if let Some(base) = live.base {
-                let indices = base.saturating_add(live.next)..base.saturating_add(seqs.start);
-                for index in intersection(indices, self.ledger.unsettled()) {
-                    self.ledger.spoiled(at, index);
-                }
-            }
-        }
-        if skipped > 0 || !came {
-            remember(&mut live.undelivered, live.next..if came { seqs.start } else { seqs.end });
-        }
-        live.next = seqs.end;
-        true
-    }
-
-    /// Learns the index of the epoch's number zero if it can, and then judges what was held.
-    fn tie(&mut self, live: &mut Numbering, seen: &Seen<'_>) {
-        let told = self.sent_epochs.get(live.id).and_then(|sent| sent.base);
-        let shown = || match *seen {
-            Seen::Delivered { seq, payload, .. } => {
-                let index = self.payloads.index(payload)?;
-                index.checked_sub(seq).filter(|_| index < self.ledger.verdict.sent)
-            }
-            _ => None,
-        };
-        live.base = told.or_else(shown);
-        let Some(base) = live.base else { return };
-        for (at, held) in std::mem::take(&mut live.held) {
-            match held {
-                Held::Delivered { seq, payload, valid_until } => {
-                    self.delivered(at, live, base, seq, &payload, valid_until);
-                }
-                Held::Lost(seqs) => self.lost(at, base, seqs),
-                Held::Late(seq) => self.ledger.reported_late(base.wrapping_add(seq)),
-            }
-        }
-    }
-
-    fn hold(&mut self, at: Nanos, live: &mut Numbering, held: Held) {
-        match held {
-            _ if live.held.len() < MOST_HELD => live.held.push((at, held)),
-            Held::Lost(seqs) => self.ledger.unplaced += seqs.end - seqs.start,
-            Held::Delivered { .. } => self.ledger.unplaced += 1,
-            Held::Late(_) => {}
-        }
-    }
-
-    fn delivered(
-        &mut self,
-        at: Nanos,
-        live: &Numbering,
-        base: u64,
-        seq: u64,
-        bytes: &[u8],
-        until: Nanos,
-    ) {
-        let index = base.saturating_add(seq);
-        if !live.displaced && !self.are_unsettled(at, index..index.saturating_add(1)) {
-            return;
-        }
-        if self.ledger.len(index) == Some(bytes.len()) && self.payloads.matches(index, bytes) {
-            return match live.displaced {
-                false => self.ledger.delivered(at, index, live.id, until),
-                true => self.ledger.delivered_by_displaced(at, index, until),
-            };
-        }
-        // An intact message from before this epoch's first is another epoch's.
-        let stale = |&other: &u64| other < base && self.payloads.matches(other, bytes);
-        let stale = self.payloads.index(bytes).filter(stale).is_some();
-        let offence = if stale { Offence::MixedEpochs } else { Offence::WrongBytes };
-        self.ledger.charge(at, offence, 1, format!("number {seq}, message {index}"));
-        if !live.displaced {
-            self.ledger.spoiled(at, index);
-        }
-    }
-
-    fn lost(&mut self, at: Nanos, base: u64, seqs: Range<u64>) {
-        let indices = base.saturating_add(seqs.start)..base.saturating_add(seqs.end);
-        self.are_unsettled(at, indices.clone());
-        intersection(indices, self.ledger.unsettled()).for_each(|i| self.ledger.lost(at, i));
-    }
-
-    /// Charges an offence unless all of `indices` were sent and have no fate yet.
-    fn are_unsettled(&mut self, at: Nanos, indices: Range<u64>) -> bool {
-        let unsettled = self.ledger.unsettled();
-        let offence = match () {
-            () if indices.start < unsettled.start => Offence::MixedEpochs,
-            () if indices.end > unsettled.end => Offence::Invented,
-            () => return true,
-        };
-        let detail = format!("messages {indices:?}, when {unsettled:?} were outstanding");
-        self.ledger.charge(at, offence, 1, detail);
-        false
     }
 }
 
@@ -439,8 +242,4 @@ fn remember<T>(memory: &mut VecDeque<T>, item: T) {
         memory.pop_front();
     }
     memory.push_back(item);
-}
-
-fn intersection(a: Range<u64>, b: Range<u64>) -> Range<u64> {
-    a.start.max(b.start)..a.end.min(b.end)
 }

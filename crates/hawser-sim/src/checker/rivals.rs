@@ -101,7 +101,7 @@ impl Rivals {
             let highest = &mut self.hosts[end][self.pair[end]].highest_peer;
             if generation < *highest {
                 let detail = format!("{} {generation} after {highest}", End::BOTH[other]);
-                ledger.charge(at, Offence::LowerGeneration, 1, detail);
+                ledger.add_offence(at, Offence::LowerGeneration, 1, detail);
             }
             *highest = generation.max(*highest);
         }
@@ -116,7 +116,12 @@ impl Rivals {
         self.host(peer).epoch = None;
         if self.contested.is_some_and(|contested| contested != peer.end) {
             if ledger.some_path_just_worked(at) {
-                ledger.charge(at, Offence::NeedlessHandover, 1, format!("at the {}", peer.end));
+                ledger.add_offence(
+                    at,
+                    Offence::NeedlessHandover,
+                    1,
+                    format!("at the {}", peer.end),
+                );
             }
             ledger.outages.abandon_epoch(at);
         }

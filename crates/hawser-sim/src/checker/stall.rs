@@ -4,7 +4,7 @@
 //! path and both ends were working. It counts once chance can no longer explain it: the path has
 //! had time for all handshakes, and has then worked for several more messages.
 
-use super::availability::{DOUBT, PathAvailability, chance_of_silence};
+use super::availability::{NEGLIGIBLE, PathAvailability, chance_of_silence};
 use crate::scenario::{BurstShape, Direction, HopKeys, Scenario};
 use crate::time::{self, MILLI, Nanos};
 
@@ -131,11 +131,11 @@ impl Evidence {
         let survives: f64 = hops.iter().map(|hop| 1.0 - hop.spoiled_share()).product();
         let share = 1.0 - survives.powi(fragments as i32);
         let chance = |hop| chance_of_silence(hop, share, self.span, self.messages as f64);
-        self.span >= LEAST_EVIDENCE && hops.iter().map(chance).sum::<f64>() < DOUBT
+        self.span >= LEAST_EVIDENCE && hops.iter().map(chance).sum::<f64>() < NEGLIGIBLE
     }
 }
 
-/// The time that the handshakes can lose to the losses of `hops`, except with chance [`DOUBT`].
+/// The time that the handshakes can lose to the losses of `hops`, except with chance [`NEGLIGIBLE`].
 ///
 /// Each crossing of a hop needs no retry with chance `1 - first`, and otherwise a geometric number
 /// of them. This convolves those distributions.
@@ -158,7 +158,7 @@ fn retry_time(hops: &[HopKeys; 2]) -> Option<Nanos> {
             chance = (1.0 - first) * chance + retried;
         }
         rest -= chance;
-        if rest < DOUBT {
+        if rest < NEGLIGIBLE {
             return Some(total as Nanos * RETRY);
         }
     }

@@ -186,7 +186,7 @@ impl Verdict {
     }
 
     /// Counts `times` offences, and keeps the description of the first of each kind.
-    pub(super) fn charge(&mut self, example: Example, times: u64) {
+    pub(super) fn add_offence(&mut self, example: Example, times: u64) {
         let count = self.offences.entry(example.offence).or_default();
         if *count == 0 && self.examples.len() < EXAMPLES {
             self.examples.push(example);

@@ -3,25 +3,25 @@
 use fastrand::Rng;
 
 use super::queue::Queue;
-use crate::scenario::Spells;
+use crate::scenario::ActiveTimes;
 use crate::time::{self, Nanos};
 
 /// Delivers again what the hop carried a while ago.
 #[derive(Debug)]
 pub(super) struct Replayer<Tag> {
-    spells: Spells,
+    active_times: ActiveTimes,
     ago: Nanos,
     recorded: Queue<Tag>,
 }
 
 impl<Tag: Copy> Replayer<Tag> {
-    pub(super) fn new(spells: Spells, ago_s: f64) -> Self {
-        Self { spells, ago: time::seconds(ago_s), recorded: Queue::default() }
+    pub(super) fn new(active_times: ActiveTimes, ago_s: f64) -> Self {
+        Self { active_times, ago: time::seconds(ago_s), recorded: Queue::default() }
     }
 
     /// Before the start nobody knows what will be wanted, so all is kept, the handshake included.
     pub(super) fn overhear(&mut self, origin: Option<Nanos>, at: Nanos, tag: Tag, datagram: &[u8]) {
-        if origin.is_none() || in_force(&self.spells, origin, at + self.ago) {
+        if origin.is_none() || in_force(&self.active_times, origin, at + self.ago) {
             self.recorded.push(at + self.ago, tag, datagram);
         }
     }
@@ -37,21 +37,21 @@ impl<Tag: Copy> Replayer<Tag> {
         deliver: &mut impl FnMut(Nanos, Tag, &[u8]),
     ) {
         while let Some((due, tag, datagram)) = self.recorded.pop(now) {
-            if in_force(&self.spells, origin, due) {
+            if in_force(&self.active_times, origin, due) {
                 deliver(due, tag, datagram);
             }
         }
     }
 }
 
-fn in_force(spells: &Spells, origin: Option<Nanos>, at: Nanos) -> bool {
-    origin.and_then(|origin| at.checked_sub(origin)).is_some_and(|at| spells.contains(at))
+fn in_force(active_times: &ActiveTimes, origin: Option<Nanos>, at: Nanos) -> bool {
+    origin.and_then(|origin| at.checked_sub(origin)).is_some_and(|at| active_times.contains(at))
 }
 
 /// Delivers random datagrams and mutated real ones, by turns.
 #[derive(Debug)]
 pub(super) struct Forger<Tag> {
-    spells: Spells,
+    active_times: ActiveTimes,
     interval: Nanos,
     longest: usize,
     rng: Rng,
@@ -66,9 +66,9 @@ pub(super) struct Forger<Tag> {
 }
 
 impl<Tag: Copy> Forger<Tag> {
-    pub(super) fn new(spells: Spells, pps: f64, longest: usize, rng: Rng) -> Self {
+    pub(super) fn new(active_times: ActiveTimes, pps: f64, longest: usize, rng: Rng) -> Self {
         Self {
-            spells,
+            active_times,
             interval: time::seconds(1.0 / pps),
             longest,
             rng,
@@ -110,8 +110,8 @@ impl<Tag: Copy> Forger<Tag> {
     }
 
     fn plan_from(&mut self, elapsed: Nanos) {
-        let spell = self.spells.current_or_next(elapsed);
-        self.next_due = spell.map(|spell| self.origin + spell.start.max(elapsed));
+        let active = self.active_times.current_or_next(elapsed);
+        self.next_due = active.map(|active| self.origin + active.start.max(elapsed));
     }
 
     fn forge(&mut self) {

@@ -2,14 +2,14 @@
 //! that it releases is authentic and has not been seen before.
 
 use super::queue::Queue;
-use crate::scenario::Spells;
+use crate::scenario::ActiveTimes;
 use crate::time::{self, Nanos};
 
 /// Plays one `hold` fault. It keeps only as many datagrams as it can release before the fault ends.
 #[derive(Debug)]
 pub(super) struct Holder<Tag> {
-    spells: Spells,
-    /// How long it collects datagrams, from the start of each spell.
+    active_times: ActiveTimes,
+    /// How long it collects datagrams, from the start of each interval.
     collecting: Nanos,
     /// The time between two releases.
     interval: Nanos,
@@ -19,19 +19,20 @@ pub(super) struct Holder<Tag> {
 }
 
 impl<Tag: Copy> Holder<Tag> {
-    pub(super) fn new(spells: Spells, hold_s: f64, release_ms: f64) -> Self {
+    pub(super) fn new(active_times: ActiveTimes, hold_s: f64, release_ms: f64) -> Self {
         let (collecting, interval) = (time::seconds(hold_s), time::millis(release_ms));
-        Self { spells, collecting, interval, next_release: 0, held: Queue::default() }
+        Self { active_times, collecting, interval, next_release: 0, held: Queue::default() }
     }
 
     /// Returns whether it keeps or drops a datagram that the hop would deliver at `at`.
     pub(super) fn takes(&mut self, origin: Nanos, at: Nanos, tag: Tag, datagram: &[u8]) -> bool {
         let Some(elapsed) = at.checked_sub(origin) else { return false };
-        let spell = self.spells.current_or_next(elapsed).filter(|spell| spell.start <= elapsed);
-        let Some(spell) = spell else { return false };
-        let first_release = spell.start + self.collecting;
+        let active =
+            self.active_times.current_or_next(elapsed).filter(|active| active.start <= elapsed);
+        let Some(active) = active else { return false };
+        let first_release = active.start + self.collecting;
         let release = self.next_release.max(first_release);
-        if elapsed < first_release && release < spell.end {
+        if elapsed < first_release && release < active.end {
             self.held.push(origin + release, tag, datagram);
             self.next_release = release + self.interval;
         }

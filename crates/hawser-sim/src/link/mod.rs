@@ -78,16 +78,17 @@ impl<Tag: Copy> Link<Tag> {
         let plan = Plan::new(scenario, id);
         let (mut replayers, mut forgers, mut holders) = (Vec::new(), Vec::new(), Vec::new());
         for (n, fault) in (0..).zip(scenario.hop_faults(id.path, id.hop)) {
-            let (spells, rng) = (scenario.spells(fault), plan.seed.named("forger").child(n).rng());
+            let (active_times, rng) =
+                (scenario.active_times(fault), plan.seed.named("forger").child(n).rng());
             match fault.action {
-                Action::Replay { ago_s, .. } => replayers.push(Replayer::new(spells, ago_s)),
+                Action::Replay { ago_s, .. } => replayers.push(Replayer::new(active_times, ago_s)),
                 Action::Hold { direction, hold_s, release_ms, .. }
                     if direction.stops(id.direction) =>
                 {
-                    holders.push(Holder::new(spells, hold_s, release_ms));
+                    holders.push(Holder::new(active_times, hold_s, release_ms));
                 }
                 Action::Garbage { pps, .. } => {
-                    forgers.push(Forger::new(spells, pps, plan.mtu - plan.header_bytes, rng));
+                    forgers.push(Forger::new(active_times, pps, plan.mtu - plan.header_bytes, rng));
                 }
                 _ => {}
             }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::LinkId;
 use super::loss::{Loss, LossModel};
 use crate::scenario::{
-    Action, BYTES_PER_MBIT_MS, Direction, Hop, HopKeys, Playback, Reseed, Scenario, Spells,
+    Action, ActiveTimes, BYTES_PER_MBIT_MS, Direction, Hop, HopKeys, Playback, Reseed, Scenario,
 };
 use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos};
@@ -30,8 +30,8 @@ pub(super) struct Conditions {
 pub(super) struct Plan {
     usual: HopKeys,
     pub(super) radio: Option<Playback>,
-    cuts: Vec<Spells>,
-    degrades: Vec<(Spells, HopKeys)>,
+    cuts: Vec<ActiveTimes>,
+    degrades: Vec<(ActiveTimes, HopKeys)>,
     path_rate_mbit: f64,
     rate_times: f64,
     pub(super) queue: Nanos,
@@ -51,9 +51,9 @@ impl Plan {
         for fault in scenario.hop_faults(id.path, id.hop) {
             match fault.action {
                 Action::Cut { direction, .. } if direction.stops(id.direction) => {
-                    cuts.push(scenario.spells(fault));
+                    cuts.push(scenario.active_times(fault));
                 }
-                Action::Degrade { set, .. } => degrades.push((scenario.spells(fault), set)),
+                Action::Degrade { set, .. } => degrades.push((scenario.active_times(fault), set)),
                 _ => {}
             }
         }
@@ -81,8 +81,10 @@ impl Plan {
 
     /// The conditions at `elapsed`, or before the start. Later degrades in the file prevail.
     pub(super) fn conditions(&self, direction: Direction, elapsed: Option<Nanos>) -> Conditions {
-        let in_force = |spells: &Spells| elapsed.is_some_and(|elapsed| spells.contains(elapsed));
-        let degrades = self.degrades.iter().filter(|(spells, _)| in_force(spells));
+        let in_force = |active_times: &ActiveTimes| {
+            elapsed.is_some_and(|elapsed| active_times.contains(elapsed))
+        };
+        let degrades = self.degrades.iter().filter(|(active_times, _)| in_force(active_times));
         let keys = degrades.fold(self.usual, |keys, (_, set)| keys.degraded(set));
         Conditions {
             cut: self.cuts.iter().any(in_force),
@@ -98,9 +100,11 @@ impl Plan {
     }
 
     pub(super) fn next_change(&self, elapsed: Nanos) -> Option<Nanos> {
-        let faults = self.cuts.iter().chain(self.degrades.iter().map(|(spells, _)| spells));
-        let spells = faults.filter_map(|spells| spells.current_or_next(elapsed));
-        let edges = spells.map(|spell| if spell.start > elapsed { spell.start } else { spell.end });
+        let faults =
+            self.cuts.iter().chain(self.degrades.iter().map(|(active_times, _)| active_times));
+        let active_times = faults.filter_map(|active_times| active_times.current_or_next(elapsed));
+        let edges = active_times
+            .map(|active| if active.start > elapsed { active.start } else { active.end });
         edges.chain(self.reseed.map(|reseed| reseed.at)).min()
     }
 

@@ -46,7 +46,7 @@ struct Series {
 
 impl Display for Chart<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let fires = |fault: &&Fault| self.scenario.spells(fault).iter().next().is_some();
+        let fires = |fault: &&Fault| self.scenario.active_times(fault).iter().next().is_some();
         let faults = Vec::from_iter(self.scenario.faults.iter().filter(fires));
         let panels = self.panels();
         let first = FAULT_ROW * faults.len() as f64;
@@ -147,12 +147,12 @@ impl Chart<'_> {
         slots.into_iter().map(|(sum, lowest)| (Some(sum / streams), Some(lowest))).unzip()
     }
 
-    /// Its spells as bars, and its name in the first if there is room, or else beside it.
+    /// Its intervals as bars, and its name in the first if there is room, or else beside it.
     fn write_fault(&self, f: &mut Formatter<'_>, fault: &Fault, top: f64) -> fmt::Result {
         self.write_spells(f, fault, "fault", top, FAULT_ROW - 3.0)?;
         let name = fault.action.to_string();
         let width = LETTER * name.len() as f64 + 10.0;
-        let bar = self.spells(fault).next().unwrap_or(PLOT);
+        let bar = self.active_times(fault).next().unwrap_or(PLOT);
         let (x, class) = match bar {
             Range { start, end } if end - start >= width => (start + 5.0, "strong"),
             Range { start, .. } if start - PLOT.start >= width => (start - 5.0, "strong end"),
@@ -175,7 +175,7 @@ impl Chart<'_> {
         height: f64,
     ) -> fmt::Result {
         write!(f, r#"<path class="{class}" d=""#)?;
-        for Range { start, end } in self.spells(fault) {
+        for Range { start, end } in self.active_times(fault) {
             write!(f, "M{start:.1} {y}H{end:.1}v{height}H{start:.1}z")?;
         }
         writeln!(f, r#""/>"#)
@@ -268,10 +268,10 @@ impl Chart<'_> {
         self.report.timeline.iter().map(move |m| self.x(m.at_s)..self.x(m.at_s + width))
     }
 
-    /// Where each of a fault's spells lies. Even an instant is wide enough to see.
-    fn spells(&self, fault: &Fault) -> impl Iterator<Item = Range<f64>> {
-        self.scenario.spells(fault).iter().map(|spell| {
-            let [start, end] = [spell.start, spell.end].map(|time| self.x(as_seconds(time)));
+    /// Where each of a fault's intervals lies. Even an instant is wide enough to see.
+    fn active_times(&self, fault: &Fault) -> impl Iterator<Item = Range<f64>> {
+        self.scenario.active_times(fault).iter().map(|active| {
+            let [start, end] = [active.start, active.end].map(|time| self.x(as_seconds(time)));
             start..end.max(start + 1.5)
         })
     }

@@ -172,10 +172,12 @@ impl Report {
             let start = time::seconds(moment.at_s);
             let end = start + scenario.slot();
             let wider = start.saturating_sub(AFTERMATH)..end + scenario.deadline();
-            let faults = || scenario.faults.iter().map(|fault| (fault, scenario.spells(fault)));
-            faults().any(|(fault, spells)| wanted(fault) && spells.overlaps(start..end))
-                && !faults()
-                    .any(|(fault, spells)| spoiling(fault) && spells.overlaps(wider.clone()))
+            let faults =
+                || scenario.faults.iter().map(|fault| (fault, scenario.active_times(fault)));
+            faults().any(|(fault, active_times)| wanted(fault) && active_times.overlaps(start..end))
+                && !faults().any(|(fault, active_times)| {
+                    spoiling(fault) && active_times.overlaps(wider.clone())
+                })
         });
         moments.fold((0, 0), |(sent, missed), m| (sent + m.sent, missed + m.missed))
     }

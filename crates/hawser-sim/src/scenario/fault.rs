@@ -1,13 +1,11 @@
-//! What breaks, and when.
+//! A scenario's faults: what each does, and to what.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Direction, Hop, HopKeys, Scenario};
-use crate::time::{self, Nanos};
+use super::{Direction, Hop, HopKeys};
+use crate::time::Nanos;
 
 /// One fault, which may repeat.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -240,7 +238,7 @@ impl Action {
         }
     }
 
-    fn hop(&self) -> Option<Hop> {
+    pub(super) fn hop(&self) -> Option<Hop> {
         match self {
             Self::Cut { hop, .. }
             | Self::Degrade { hop, .. }
@@ -298,133 +296,5 @@ impl fmt::Display for Action {
                 write!(f, "{end} {stream} changes address on {path}")
             }
         }
-    }
-}
-
-/// The spells for which one fault is in force.
-#[derive(Clone, Copy, Debug)]
-pub struct Spells {
-    first: Nanos,
-    length: Nanos,
-    period: Nanos,
-    count: u64,
-    end: Nanos,
-}
-
-impl Spells {
-    fn nth(&self, n: u64) -> Range<Nanos> {
-        let start = self.first + n * self.period;
-        start..self.end.min(start + self.length)
-    }
-
-    /// Every interval, in order.
-    pub fn iter(self) -> impl DoubleEndedIterator<Item = Range<Nanos>> {
-        (0..self.count).map(move |n| self.nth(n))
-    }
-
-    /// The first spell that is not over at `time`.
-    pub(crate) fn current_or_next(&self, time: Nanos) -> Option<Range<Nanos>> {
-        let over = time.checked_sub(self.first + self.length).map_or(0, |t| t / self.period + 1);
-        (over < self.count && time < self.end).then(|| self.nth(over))
-    }
-
-    /// The last spell that began before `time`.
-    pub(crate) fn last_before(&self, time: Nanos) -> Option<Range<Nanos>> {
-        let begun = time.checked_sub(self.first + 1)? / self.period;
-        Some(self.nth(begun.min(self.count.checked_sub(1)?)))
-    }
-
-    pub(crate) fn contains(&self, time: Nanos) -> bool {
-        self.current_or_next(time).is_some_and(|spell| spell.start <= time)
-    }
-
-    pub(crate) fn overlaps(&self, times: Range<Nanos>) -> bool {
-        self.current_or_next(times.start).is_some_and(|spell| spell.start < times.end)
-    }
-}
-
-impl Scenario {
-    /// Every kill, restart, pause and wake-up, in order. Where faults on one process overlap, it
-    /// stays down until the last of them ends.
-    pub fn incidents(&self) -> Vec<Incident> {
-        let mut faults = BTreeMap::<_, Vec<_>>::new();
-        for fault in &self.faults {
-            if let Some((process, change)) = self.victim(&fault.action) {
-                faults.entry(process).or_default().push((change, self.spells(fault)));
-            }
-        }
-        let mut incidents = Vec::new();
-        for (process, faults) in faults {
-            let spells = faults.iter().flat_map(|(_, spells)| spells.iter());
-            let edges: BTreeSet<_> = spells.flat_map(|spell| [spell.start, spell.end]).collect();
-            let mut last = Change::Restart;
-            for at in edges {
-                let under = |change| faults.iter().any(|f| f.0 == change && f.1.contains(at));
-                let change = match (last, under(Change::Kill), under(Change::Pause)) {
-                    (Change::Kill, false, false) => Change::Restart,
-                    (Change::Kill, ..) => continue,
-                    (_, true, _) => Change::Kill,
-                    (Change::Pause, _, false) => Change::Wake,
-                    (Change::Restart | Change::Wake, _, true) => Change::Pause,
-                    _ => continue,
-                };
-                incidents.push(Incident { at, process, change });
-                last = change;
-            }
-        }
-        incidents.sort_by_key(|incident| incident.at);
-        incidents
-    }
-
-    fn victim(&self, action: &Action) -> Option<(Process, Change)> {
-        let of_pool = |path, relay| Some(Process::Relay { path: self.path_index(path)?, relay });
-        let of_stream = |stream, end| Process::End { stream, end };
-        Some(match *action {
-            Action::KillRelay { ref path, relay } => (of_pool(path, relay)?, Change::Kill),
-            Action::PauseRelay { ref path, relay } => (of_pool(path, relay)?, Change::Pause),
-            Action::KillSender { stream } => (of_stream(stream, End::Sender), Change::Kill),
-            Action::PauseSender { stream } => (of_stream(stream, End::Sender), Change::Pause),
-            Action::KillReceiver { stream } => (of_stream(stream, End::Receiver), Change::Kill),
-            Action::PauseReceiver { stream } => (of_stream(stream, End::Receiver), Change::Pause),
-            _ => return None,
-        })
-    }
-
-    /// The place of the path with this name.
-    pub fn path_index(&self, name: &str) -> Option<usize> {
-        self.paths.iter().position(|path| path.name == name)
-    }
-
-    /// When the last fault ends; zero if none fires.
-    pub fn healed_at(&self) -> Nanos {
-        let last = self.faults.iter().filter_map(|fault| self.spells(fault).iter().next_back());
-        last.map(|spell| spell.end).max().unwrap_or(0)
-    }
-
-    /// When the stream must have recovered from the last fault: `heal_ms` after it.
-    pub fn recovered_at(&self) -> Nanos {
-        self.healed_at() + time::millis(self.expect.heal_ms.unwrap_or(0.0))
-    }
-
-    /// When `fault` is in force. A change that is never undone counts as one instant.
-    pub fn spells(&self, fault: &Fault) -> Spells {
-        let (first, end) = (time::seconds(fault.at_s), self.end());
-        let period = fault.every_s.map_or(end, time::seconds);
-        let length = match fault.action {
-            Action::ChangeAddress { .. } => 1,
-            Action::Rival { .. } if fault.for_s.is_none() => 1,
-            _ => fault.for_s.map_or(end, time::seconds),
-        };
-        let count = self.traffic_end().saturating_sub(first).div_ceil(period);
-        Spells { first, length, period, count, end }
-    }
-
-    /// The faults that act on one hop, and fire.
-    pub(crate) fn hop_faults(&self, path: usize, hop: Hop) -> impl Iterator<Item = &Fault> {
-        let name = self.paths[path].name.as_str();
-        self.faults.iter().filter(move |fault| {
-            let Fault { action, at_s, .. } = fault;
-            action.path() == Some(name) && action.hop() == Some(hop) && *at_s < self.seconds
-        })
     }
 }

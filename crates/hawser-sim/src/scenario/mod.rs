@@ -7,6 +7,7 @@ mod fault;
 mod path;
 mod physics;
 mod radio;
+mod schedule;
 mod trace;
 mod unsupported;
 
@@ -15,13 +16,13 @@ use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::fault::Spells;
 pub use self::fault::{
     Action, Change, CutDirection, End, Fault, Incident, OWN_GENERATION, Process,
 };
 pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
 pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
 pub use self::radio::{Radio, Stalls, Swing};
+pub use self::schedule::ActiveTimes;
 pub use self::trace::TraceFile;
 use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos, SECOND};
@@ -29,7 +30,7 @@ use crate::transport::Options;
 
 /// The longest that a driver waits for every stream to come up, and again for the last losses to be
 /// numbered.
-pub const PATIENCE: Nanos = 10 * SECOND;
+pub const DRIVER_TIMEOUT: Nanos = 10 * SECOND;
 
 /// One scenario. Its times count from the moment when every stream is up.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

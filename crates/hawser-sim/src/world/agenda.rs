@@ -63,8 +63,8 @@ pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, 
         if let Action::Lie { ref path, relay, ref lie } = fault.action {
             let path = scenario.path_index(path).expect("the scenario was checked");
             let step = |lie| Step::Lie { path, relay, lie };
-            for spell in scenario.spells(fault).iter() {
-                agenda.extend([(spell.start, step(lies::named(lie))), (spell.end, step(None))]);
+            for active in scenario.active_times(fault).iter() {
+                agenda.extend([(active.start, step(lies::named(lie))), (active.end, step(None))]);
             }
         }
         let Some(stream) = fault.action.stream().filter(|it| streams.contains(it)) else {
@@ -72,21 +72,21 @@ pub(super) fn agenda(scenario: &Scenario, streams: Range<usize>) -> Vec<(Nanos, 
         };
         let stream = stream - streams.start;
         rivals[stream] += usize::from(matches!(fault.action, Action::Rival { .. }));
-        for spell in scenario.spells(fault).iter() {
+        for active in scenario.active_times(fault).iter() {
             match fault.action {
                 Action::StepClock { end, by_ms, .. } => {
                     let step = |by| Step::Clock { stream, end, by };
                     let by = (by_ms * 1e6) as i64;
-                    agenda.extend([(spell.start, step(by)), (spell.end, step(-by))]);
+                    agenda.extend([(active.start, step(by)), (active.end, step(-by))]);
                 }
                 Action::ChangeAddress { end, ref path, .. } => {
                     let path = scenario.path_index(path).expect("the scenario was checked");
-                    agenda.push((spell.start, Step::Address { stream, end, path }));
+                    agenda.push((active.start, Step::Address { stream, end, path }));
                 }
                 Action::Rival { end, .. } => {
                     let step = |change| Step::Rival { stream, end, number: rivals[stream], change };
-                    agenda.push((spell.start, step(Change::Restart)));
-                    agenda.extend(fault.for_s.map(|_| (spell.end, step(Change::Kill))));
+                    agenda.push((active.start, step(Change::Restart)));
+                    agenda.extend(fault.for_s.map(|_| (active.end, step(Change::Kill))));
                 }
                 _ => {}
             }

@@ -8,7 +8,7 @@ use crate::time::{self, Nanos};
 
 /// The true time at which every simulation begins, in seconds since 1970.
 pub const UNIX_START: u64 = 1_800_000_000;
-/// What an undisciplined host's clocks are like, where the scenario does not say.
+/// The limits of a host's random uptime, drift and wall clock error, where the scenario gives none.
 const MOST_UPTIME_S: f64 = 3e7;
 const MOST_DRIFT_PPM: f64 = 25.0;
 const MOST_WALL_ERROR_MS: f64 = 2_000.0;

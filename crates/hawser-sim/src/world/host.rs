@@ -7,9 +7,9 @@ use super::network::Route;
 use crate::scenario::ClockKeys;
 use crate::time::Nanos;
 
-/// What a kernel may keep for a paused process: a crowded socket's share, Linux's default, or plenty.
+/// Receive buffer sizes: one stream's share of a busy socket, Linux's default, and a large one.
 const SOCKET_BYTES: [usize; 3] = [32 << 10, 208 << 10, 4 << 20];
-/// What it charges for each datagram, besides its bytes.
+/// The buffer space that Linux counts for each datagram, besides its bytes.
 const DATAGRAM_OVERHEAD: usize = 768;
 /// A real process reads so many datagrams in one call.
 const BATCH: usize = 64;

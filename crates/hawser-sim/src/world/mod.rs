@@ -42,7 +42,7 @@ use self::stream::Stream;
 use self::timers::{NEVER, Timers};
 use crate::checker::Verdict;
 use crate::link::{Bottlenecks, Wire};
-use crate::scenario::{Change, End, PATIENCE, Scenario};
+use crate::scenario::{Change, DRIVER_TIMEOUT, End, Scenario};
 use crate::time::{MILLI, Nanos};
 
 /// The interval at which relays free their expired state.
@@ -138,7 +138,7 @@ impl World {
         // The rivals come after the streams' own ends.
         (0..2 * self.streams.len()).for_each(|end| self.change_end(end, Change::Restart));
         while !self.streams.iter().all(|stream| self.is_up(stream)) {
-            if !self.step(PATIENCE) {
+            if !self.step(DRIVER_TIMEOUT) {
                 let never_up = self.streams.iter().filter(|stream| !self.is_up(stream)).count();
                 return Played { never_up, ..Played::default() };
             }
@@ -147,7 +147,9 @@ impl World {
         (0..self.streams.len()).for_each(|stream| self.schedule_send(stream));
         let end = self.now.origin + self.scenario.end();
         self.run_until(end);
-        while !self.streams.iter().all(|it| it.checker.is_settled()) && self.step(end + PATIENCE) {}
+        while !self.streams.iter().all(|it| it.checker.is_settled())
+            && self.step(end + DRIVER_TIMEOUT)
+        {}
         self.finish()
     }
 
