@@ -17,7 +17,7 @@ use crate::record::{Crane, DEADLINE, Kind, MS, Node, Phase, Record};
 use crate::script::{self, Fault, Step, Who};
 
 /// How long to wait for what should take a moment, so that only a stuck stream outlasts it.
-const PATIENCE: u64 = 30_000 * MS;
+const TIMEOUT: u64 = 30_000 * MS;
 
 /// Plays one run.
 pub fn play(options: &Options) -> Result<Record> {
@@ -109,7 +109,7 @@ impl Runner<'_> {
                 schedule = script::schedule(groups.len(), hold, rng);
             }
             let phase = self.phase(schedule.pop().expect("it was just filled"), rest)?;
-            let is_stuck = phase.until > phase.healed + PATIENCE;
+            let is_stuck = phase.until > phase.healed + TIMEOUT;
             phases.push(phase);
             if is_stuck {
                 break;
@@ -132,7 +132,7 @@ impl Runner<'_> {
         phases.push(Phase { name, kind, group, from, healed, until: now() });
         for end in [Who::Sender, Who::Receiver] {
             let nodes: Vec<Node> = groups.clone().map(|group| self.node(end(group))).collect();
-            self.processes.stop(&nodes, now() + PATIENCE)?;
+            self.processes.stop(&nodes, now() + TIMEOUT)?;
             sleep_until(now() + 1000 * MS);
         }
         (0..PATHS.len()).try_for_each(|path| self.processes.kill(Node::Relay(path)))?;
@@ -163,7 +163,7 @@ impl Runner<'_> {
 
     /// Waits until `is_done` holds for each crane and the console that holds it.
     fn wait(&self, is_done: impl Fn(&Client, usize) -> bool) {
-        let limit = now() + PATIENCE;
+        let limit = now() + TIMEOUT;
         for (group, &(console, _)) in self.groups.iter().zip(&self.holders) {
             while now() < limit && !group.clients.iter().all(|client| is_done(client, console)) {
                 sleep_until(now() + 5 * MS);

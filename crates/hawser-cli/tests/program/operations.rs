@@ -14,7 +14,7 @@ use crate::docs::blocks;
 use crate::fixture::Fixture;
 use crate::load::Load;
 use crate::namespace::{rerun_in_namespaces, run, within};
-use crate::package::workshop;
+use crate::package::packaging_shell;
 
 const PAGE: &str = include_str!("../../../../docs/operations.md");
 
@@ -49,7 +49,7 @@ struct Operator {
 impl Operator {
     #[expect(clippy::zombie_processes, reason = "it ends with the test's namespace")]
     fn new(fixture: &Fixture) -> Self {
-        let mut shell = workshop(fixture, "exec timeout 300 sh -eu");
+        let mut shell = packaging_shell(fixture, "exec timeout 300 sh -eu");
         let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (keyboard, screen) = (shell.stdin.take().unwrap(), shell.stdout.take().unwrap());
         Self {

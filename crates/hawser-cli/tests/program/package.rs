@@ -11,7 +11,7 @@ const CRATE: &str = env!("CARGO_MANIFEST_DIR");
 
 /// A shell in which `scripts/package` packs the build that is being tested, and in which that build
 /// and the stand-ins come first on the path.
-pub fn workshop(fixture: &Fixture, script: &str) -> Command {
+pub fn packaging_shell(fixture: &Fixture, script: &str) -> Command {
     symlink(format!("{CRATE}/../../scripts"), fixture.path("scripts")).unwrap();
     let mut shell = shell(&format!("PATH=$STAND_INS:$HAWSER_BUILD:$PATH\n{script}"));
     shell.current_dir(fixture.path("")).env("STAND_INS", format!("{CRATE}/tests/stand-ins"));
@@ -21,7 +21,10 @@ pub fn workshop(fixture: &Fixture, script: &str) -> Command {
 }
 
 fn check(how: &str) {
-    output(&mut workshop(&Fixture::new(), &format!("{how} sh -eux {CRATE}/tests/package.sh")));
+    output(&mut packaging_shell(
+        &Fixture::new(),
+        &format!("{how} sh -eux {CRATE}/tests/package.sh"),
+    ));
 }
 
 #[test]

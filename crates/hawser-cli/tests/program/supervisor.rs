@@ -43,15 +43,15 @@ impl Supervisor {
         (network, Self { socket, service: Service::start(&mut command) })
     }
 
-    fn next(&self, patience: Duration) -> Option<String> {
+    fn next(&self, timeout: Duration) -> Option<String> {
         let mut bytes = [0; 1_024];
-        self.socket.set_read_timeout(Some(patience)).unwrap();
+        self.socket.set_read_timeout(Some(timeout)).unwrap();
         let len = self.socket.recv(&mut bytes).ok()?;
         Some(String::from_utf8(bytes[..len].to_vec()).unwrap())
     }
 
     /// The next notification that is not for the watchdog.
-    fn news(&self) -> String {
+    fn notification(&self) -> String {
         let mut all = std::iter::from_fn(|| self.next(TIMEOUT)).take(1_000);
         all.find(|text| text != "WATCHDOG=1\n").unwrap()
     }
@@ -74,19 +74,19 @@ impl Supervisor {
 fn systemd_hears_of_readiness_reloads_and_the_stop() {
     for (kind, file, _) in KINDS {
         let (network, mut systemd) = Supervisor::start(kind, file);
-        assert_eq!(systemd.news(), "READY=1\nSTATUS=running\n");
+        assert_eq!(systemd.notification(), "READY=1\nSTATUS=running\n");
 
         let good = network.fixture.read(file);
         for (text, status) in [("mistake", "not reloaded"), (&*good, "running\n")] {
             network.fixture.write(file, text);
             systemd.service.signal(Signal::HUP);
-            assert!(systemd.news().starts_with("RELOADING=1\nMONOTONIC_USEC="));
-            let outcome = systemd.news();
+            assert!(systemd.notification().starts_with("RELOADING=1\nMONOTONIC_USEC="));
+            let outcome = systemd.notification();
             assert!(outcome.starts_with(&format!("READY=1\nSTATUS={status}")), "{outcome}");
         }
 
         systemd.service.signal(Signal::TERM);
-        assert!(systemd.news().starts_with("STOPPING=1\n"));
+        assert!(systemd.notification().starts_with("STOPPING=1\n"));
         systemd.service.stop(Signal::TERM);
     }
 }
@@ -98,7 +98,7 @@ fn the_watchdog_goes_hungry_while_any_one_worker_is_stuck() {
     }
     for (kind, file, worker) in KINDS {
         let (_quay, systemd) = Supervisor::start(kind, file);
-        systemd.news();
+        systemd.notification();
         systemd.is_fed();
 
         // A debugger can stop one thread, where a signal would stop them all.
