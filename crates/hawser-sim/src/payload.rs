@@ -1,6 +1,6 @@
 //! The bytes of each message, made so that any of them can be checked without keeping a copy.
 
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, StreamRef};
 use crate::seed::Seed;
 
 /// Makes and checks the messages of one stream. A message's index is its place among all that the
@@ -14,7 +14,7 @@ pub struct Payloads(Seed);
 
 impl Payloads {
     /// The payloads of `stream`.
-    pub fn new(scenario: &Scenario, stream: usize) -> Self {
+    pub fn new(scenario: &Scenario, stream: impl Into<StreamRef>) -> Self {
         Self(scenario.seed_for("payload", stream))
     }
 

@@ -20,7 +20,7 @@ pub(crate) fn excess_misses(
     play: impl Fn(&Scenario) -> Verdict,
 ) -> Option<[f64; 2]> {
     let (healed, from) = (scenario.healed_at(), scenario.recovered_at());
-    let missed = |verdict: &Verdict| verdict.since(scenario, from).1;
+    let missed = |verdict: &Verdict| verdict.parts().map(|it| it.since(scenario, from).1).sum();
     let (mut faulty, mut control) = (scenario.clone(), without_faults(scenario));
     let mut sums = [0; 2];
     for pair in 0..PAIRS {

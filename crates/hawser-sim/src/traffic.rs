@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 
-use crate::scenario::{Group, Scenario, Shape};
+use crate::scenario::{Scenario, Shape, StreamRef, TrafficKeys};
 use crate::time::{self, Nanos};
 
 const CONTROL_SHARE: f64 = 0.1;
@@ -32,19 +32,18 @@ pub struct Traffic {
 
 impl Traffic {
     /// The traffic of `stream`.
-    pub fn new(scenario: &Scenario, stream: usize) -> Self {
+    pub fn new(scenario: &Scenario, stream: impl Into<StreamRef>) -> Self {
+        let stream = stream.into();
         let mut rng = scenario.seed_for("traffic", stream).rng();
-        let group = scenario.group(stream);
-        let (pps, tick_bytes, video) = match group.traffic {
-            Shape::Steady => {
-                (group.pps, (group.min_bytes.unwrap_or(group.bytes), group.bytes), None)
-            }
+        let keys = scenario.stream(stream).traffic;
+        let (pps, tick_bytes, video) = match keys.shape {
+            Shape::Steady => (keys.pps, (keys.min_bytes.unwrap_or(keys.bytes), keys.bytes), None),
             Shape::Console => {
-                let video = Video::new(group, &mut rng);
-                (group.pps * CONTROL_SHARE, (CONTROL_BYTES, CONTROL_BYTES), Some(video))
+                let video = Video::new(keys, &mut rng);
+                (keys.pps * CONTROL_SHARE, (CONTROL_BYTES, CONTROL_BYTES), Some(video))
             }
         };
-        let cycle = group.on_s.zip(group.off_s).map(|(on, off)| {
+        let cycle = keys.on_s.zip(keys.off_s).map(|(on, off)| {
             let period = time::seconds(on + off);
             OnOffCycle { on: time::seconds(on), period, phase: rng.u64(..period) }
         });
@@ -137,16 +136,16 @@ struct Video {
 }
 
 impl Video {
-    fn new(group: &Group, rng: &mut Rng) -> Self {
-        let cameras = group.cameras.unwrap_or(4);
-        let frames_per_second = cameras as f64 * group.fps.unwrap_or(60.0);
-        let keyframes = (0..cameras).filter_map(|_| group.keyframe_every_s);
+    fn new(keys: &TrafficKeys, rng: &mut Rng) -> Self {
+        let cameras = keys.cameras.unwrap_or(4);
+        let frames_per_second = cameras as f64 * keys.fps.unwrap_or(60.0);
+        let keyframes = (0..cameras).filter_map(|_| keys.keyframe_every_s);
         Self {
             keyframes: keyframes.map(|every| Ticker::new(1.0 / every, rng)).collect(),
-            keyframe_times: group.keyframe_times.unwrap_or(3.0),
+            keyframe_times: keys.keyframe_times.unwrap_or(3.0),
             frames: Ticker::new(frames_per_second, rng),
-            mean_messages: group.pps * (1.0 - CONTROL_SHARE) / frames_per_second,
-            bytes: group.bytes,
+            mean_messages: keys.pps * (1.0 - CONTROL_SHARE) / frames_per_second,
+            bytes: keys.bytes,
             frame_at: 0,
             left_in_frame: 0,
         }

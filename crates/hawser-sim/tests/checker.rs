@@ -4,12 +4,12 @@ mod common;
 
 use std::ops::Range;
 
-use common::one_path;
+use common::{one_path, with_also};
 use hawser_sim::checker::{Checker, Offence, Peer, Seen, Verdict};
 use hawser_sim::link::Wire;
 use hawser_sim::payload::Payloads;
 use hawser_sim::report::Report;
-use hawser_sim::scenario::{Change, End, Scenario};
+use hawser_sim::scenario::{Change, End, Scenario, StreamRef};
 use hawser_sim::time::MILLI;
 
 /// A record in the making, in milliseconds. As behind a gateway, the sender learns no numbers.
@@ -32,7 +32,11 @@ impl Record {
     }
 
     fn of(scenario: &Scenario) -> Self {
-        let (checker, payloads) = (Checker::new(scenario, 0), Payloads::new(scenario, 0));
+        Self::of_stream(scenario, 0.into())
+    }
+
+    fn of_stream(scenario: &Scenario, stream: StreamRef) -> Self {
+        let (checker, payloads) = (Checker::new(scenario, stream), Payloads::new(scenario, stream));
         let mut record = Self {
             checker,
             payloads,
@@ -333,6 +337,53 @@ fn verdicts_travel_and_add_up_to_a_report() {
         assert_eq!((report.pass, report.failures.len()), (false, 1), "{expect}");
     }
     assert_eq!((report("").timeline[1].sent, report("").timeline[1].missed), (6, 1));
+}
+
+#[test]
+fn an_also_stream_has_its_own_deadline_figures_and_expectations() {
+    let report = |keys: &str, wait| {
+        let scenario = with_also(keys);
+        let mut also = Record::of_stream(&scenario, StreamRef { main: 0, also: Some(0) });
+        let mut sum = begun().deliver(1..3).finish();
+        sum.merge(&also.send(2).lose(0..1).wait(wait).deliver(1..2).finish());
+        Report::new(&scenario, &sum, &Wire::default())
+    };
+    let met = report("expect = { on_time = 0.5, p99_ms = 61 }", 60);
+    assert!(met.pass, "{met}");
+    assert_eq!(
+        (met.sent, met.on_time, met.also["x"].sent, met.also["x"].on_time),
+        (3, 1.0, 2, 0.5)
+    );
+    for expect in
+        ["on_time = 0.6", "worst_stream_on_time = 0.6", "p99_ms = 9", "longest_gap_ms = 9"]
+    {
+        let failures = report(&format!("expect = {{ {expect} }}"), 10).failures;
+        assert!(matches!(&failures[..], [only] if only.starts_with("also.x: ")), "{failures:?}");
+    }
+    assert!(report("deadline_ms = 100", 100).pass);
+    let late = report("deadline_ms = 100", 101);
+    assert_eq!((late.pass, late.breaches, late.offences[&Offence::SilentlyLate]), (false, 1, 1));
+}
+
+#[test]
+fn the_receiver_of_a_back_stream_is_at_the_scenarios_sender() {
+    let breaches = |killed| {
+        let stream = StreamRef { main: 0, also: Some(0) };
+        let mut record = Record::of_stream(&with_also("direction = 'back'"), stream);
+        // Only a receiver that was killed need not report the end of its epoch.
+        record.incident(killed, Change::Kill).incident(killed, Change::Restart);
+        record.new_epoch().deliver_one().finish().breaches()
+    };
+    assert_eq!(End::BOTH.map(breaches), [0, 1]);
+}
+
+#[test]
+fn a_message_of_another_stream_of_the_connection_is_wrong_bytes() {
+    let scenario = with_also("");
+    let mut record = Record::of(&scenario);
+    record.payloads = Payloads::new(&scenario, StreamRef { main: 0, also: Some(0) });
+    record.numbers = true;
+    record.deliver_one().commits(&[Offence::WrongBytes]);
 }
 
 #[test]

@@ -4,7 +4,7 @@ mod common;
 
 use std::path::Path;
 
-use common::{one_path, one_path_text};
+use common::{one_path, one_path_text, with_also_text};
 use hawser_sim::scenario::{Change, Direction, Overrides, Scenario};
 use hawser_sim::time::{MILLI, SECOND};
 use hawser_sim::traffic::{Message, Traffic};
@@ -17,7 +17,7 @@ fn shipped(name: &str) -> Scenario {
 #[test]
 fn every_shipped_scenario_is_written_as_it_was_read() {
     let mut count = 0;
-    for folder in ["promises", "faults", "frontier", "scale"] {
+    for folder in ["promises", "faults", "frontier", "scale", "crane"] {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(folder);
         for file in folder.read_dir().unwrap() {
             let scenario = Scenario::load(&file.unwrap().path()).unwrap();
@@ -46,6 +46,17 @@ fn an_error_names_the_key_and_the_remedy() {
         ("shared = true", "", "`paths.far.shared` is not supported yet"),
     ] {
         let error = one_path_text(far, rest).parse::<Scenario>().unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    for (file, expected) in [
+        (with_also_text("count = 2"), "unknown field `count`"),
+        (with_also_text("adapts = true"), "`streams.also.adapts` is not supported yet"),
+        (with_also_text("expect = { resume_ms = 1 }"), "unknown field `resume_ms`"),
+        (with_also_text("on_s = 1"), "`streams[0].also[0].on_s` and `off_s` go together"),
+        (with_also_text("").replace("'x'", "'main'"), "`streams[0].also[0].name` is the main"),
+        (with_also_text("").replace("count = 1", "count = 1, ppm = 1"), "unknown field `ppm`"),
+    ] {
+        let error = file.parse::<Scenario>().unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");
     }
     assert!(Scenario::load(Path::new("none.toml")).unwrap_err().to_string().contains("none.toml"));
@@ -124,7 +135,7 @@ fn keyframes_come_on_top_and_silences_come_off() {
 #[test]
 fn a_range_of_sizes_reaches_both_ends() {
     let mut scenario = one_path("", "");
-    (scenario.streams[0].min_bytes, scenario.streams[0].bytes) = (Some(0), 65536);
+    (scenario.streams[0].traffic.min_bytes, scenario.streams[0].traffic.bytes) = (Some(0), 65536);
     let sizes = Traffic::new(&scenario, 0).map(|message| message.len);
     assert_eq!((sizes.clone().min(), sizes.max()), (Some(0), Some(65536)));
 }

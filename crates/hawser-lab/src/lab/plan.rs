@@ -55,8 +55,8 @@ impl Resize {
     /// The changed scenario.
     pub fn apply(self, mut scenario: Scenario) -> Result<Scenario> {
         for group in &mut scenario.streams {
-            group.bytes = self.bytes.unwrap_or(group.bytes);
-            group.pps = self.pps.unwrap_or(group.pps);
+            group.traffic.bytes = self.bytes.unwrap_or(group.traffic.bytes);
+            group.traffic.pps = self.pps.unwrap_or(group.traffic.pps);
         }
         if let Some(relays) = self.relays {
             scenario.paths.iter_mut().for_each(|path| path.relays = relays);
@@ -86,7 +86,7 @@ impl Plan {
             bail!("only `hawser sim` can play a scenario with `{key}`");
         }
         ensure!(
-            scenario.streams.iter().all(|group| group.bytes <= LONGEST_MESSAGE),
+            scenario.streams.iter().all(|group| group.traffic.bytes <= LONGEST_MESSAGE),
             "a gateway carries messages of at most {LONGEST_MESSAGE} bytes; lower `bytes`"
         );
         let streams = scenario.stream_count();
@@ -136,7 +136,10 @@ impl Plan {
 
     /// The work of carrying these streams, in messages a second.
     pub(super) fn work(&self, streams: impl IntoIterator<Item = usize>) -> f64 {
-        streams.into_iter().map(|stream| self.scenario.group(stream).pps.max(LEAST_WORK)).sum()
+        streams
+            .into_iter()
+            .map(|stream| self.scenario.group(stream).traffic.pps.max(LEAST_WORK))
+            .sum()
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::outage::Outages;
 use crate::scenario::{
-    Action, ActiveTimes, BurstShape, Direction, Hop, HopKeys, Playback, Radio, Scenario,
+    Action, ActiveTimes, BurstShape, Direction, Hop, HopKeys, Playback, Radio, Scenario, StreamRef,
 };
 use crate::time::{self, MILLI, Nanos};
 
@@ -46,18 +46,18 @@ pub(super) struct PathAvailability {
 }
 
 impl Availability {
-    pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
+    pub(super) fn new(scenario: &Scenario, stream: StreamRef) -> Self {
+        let (spec, main) = (scenario.stream(stream), stream.main);
         let paths = scenario.paths.iter().enumerate().map(|(index, path)| {
             let harmful = scenario.faults.iter().filter(|fault| {
                 let harmless =
                     matches!(fault.action, Action::Replay { .. } | Action::Garbage { .. })
-                        || fault.action.stream().is_some_and(|named| named != stream);
+                        || fault.action.stream().is_some_and(|named| named != main);
                 !harmless && fault.action.path() == Some(&path.name)
             });
             let hops = Hop::BOTH.map(|hop| *path.hop(hop));
             let longest = |hop: &HopKeys| {
-                hop.longest_delay(Direction::Forward)
-                    + time::millis(path.queue_ms.min(MOST_QUEUE_MS))
+                hop.longest_delay(spec.direction) + time::millis(path.queue_ms.min(MOST_QUEUE_MS))
             };
             let [near, far] =
                 hops.map(|hop| hop.delay(Direction::Forward) + hop.delay(Direction::Back));
@@ -69,14 +69,13 @@ impl Availability {
                 faults: harmful
                     .map(|fault| (scenario.active_times(fault), scenario.drain_time(fault)))
                     .collect(),
-                reachable: scenario.rivals_reach(stream, index),
-                radio: Playback::new(scenario, stream, index),
+                reachable: scenario.rivals_reach(main, index),
+                radio: Playback::new(scenario, main, index),
                 longest_delay: shared_queue + hops.iter().map(longest).sum::<Nanos>(),
                 hops,
             }
         });
-        let group = scenario.group(stream);
-        let pps = if group.off_s.is_some() { 0.0 } else { group.pps };
+        let pps = if spec.traffic.off_s.is_some() { 0.0 } else { spec.traffic.pps };
         Self {
             paths: paths.collect(),
             pps: pps / scenario.paths.len() as f64,

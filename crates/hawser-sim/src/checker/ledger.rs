@@ -8,7 +8,7 @@ use super::outage::{Outages, Resumption};
 use super::stall::{Stalls, TAKEOVER};
 use super::verdict::{Example, Offence, Verdict};
 use crate::histogram::slot;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, StreamRef};
 use crate::time::{MILLI, Nanos, SECOND, as_millis, as_seconds, millis};
 
 /// How long after its deadline a loss may be reported while a path works.
@@ -86,15 +86,15 @@ enum Healing {
 }
 
 impl Ledger {
-    pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
+    pub(super) fn new(scenario: &Scenario, stream: StreamRef) -> Self {
         Self {
             verdict: Verdict::default(),
             outages: Outages::new(millis(scenario.expect.resume_ms.unwrap_or(RESUME_MS))),
             link_down_until: None,
             unplaced: 0,
             outranked: false,
-            stream,
-            deadline: scenario.deadline(),
+            stream: stream.main,
+            deadline: scenario.stream(stream).deadline(),
             measured_from: scenario.measured_from(),
             slot: scenario.slot(),
             availability: Availability::new(scenario, stream),

@@ -30,7 +30,7 @@ use self::sending::SentEpochs;
 pub use self::verdict::{Example, Offence, Slot, Verdict};
 use crate::histogram::slot;
 use crate::payload::Payloads;
-use crate::scenario::{Change, End, Scenario};
+use crate::scenario::{Change, End, Scenario, StreamRef};
 use crate::time::Nanos;
 
 /// How many past epochs, and past runs of undelivered numbers, are remembered. Forgetting changes
@@ -59,9 +59,16 @@ pub enum Seen<'a> {
 
 /// The checker of one stream. Times count from the scenario's start, and are zero before it.
 ///
+/// A driver names the ends as the scenario's faults do, after the main stream. Inside the checker,
+/// [`End::Sender`] is the end that sends the stream that is being checked.
+///
 /// Its memory is that of the messages still unaccounted for and those of the last third of a second.
 #[derive(Debug)]
 pub struct Checker {
+    /// The scenario's name for the end that sends this stream.
+    source: End,
+    /// The stream's place in [`Verdict::also`], unless it is a main stream.
+    also_table: Option<usize>,
     payloads: Payloads,
     ledger: Ledger,
     rivals: Rivals,
@@ -74,8 +81,11 @@ pub struct Checker {
 
 impl Checker {
     /// The checker of `stream`.
-    pub fn new(scenario: &Scenario, stream: usize) -> Self {
+    pub fn new(scenario: &Scenario, stream: impl Into<StreamRef>) -> Self {
+        let stream = stream.into();
         Self {
+            source: scenario.stream(stream).source(),
+            also_table: scenario.also_table_of(stream),
             payloads: Payloads::new(scenario, stream),
             ledger: Ledger::new(scenario, stream),
             rivals: Rivals::default(),
@@ -129,12 +139,13 @@ impl Checker {
 
     /// The receiving application was handed something.
     pub fn got(&mut self, at: Nanos, seen: Seen<'_>) {
-        self.got_at(at, Peer::sole(End::Receiver), seen);
+        self.got_at(at, Peer::sole(self.source.other()), seen);
     }
 
     /// Like [`incident`](Self::incident), where an end may have rival hosts. The driver must also
     /// tell of each host's first start, as a restart.
     pub fn incident_at(&mut self, at: Nanos, peer: Peer, change: Change) {
+        let peer = self.as_end_of_stream(peer);
         match (peer.end, change) {
             (End::Sender, Change::Kill) => self.sender_left(peer),
             (End::Receiver, Change::Kill) => {
@@ -148,6 +159,7 @@ impl Checker {
     /// Like [`got`](Self::got), where an end may have rival hosts. The driver must also show the
     /// starts and ends of epochs that the sending applications see.
     pub fn got_at(&mut self, at: Nanos, peer: Peer, seen: Seen<'_>) {
+        let peer = self.as_end_of_stream(peer);
         if peer.end == End::Sender {
             self.sender_saw(at, peer, &seen);
         }
@@ -177,6 +189,10 @@ impl Checker {
                 }
             }
         }
+    }
+
+    fn as_end_of_stream(&self, peer: Peer) -> Peer {
+        Peer { end: if peer.end == self.source { End::Sender } else { End::Receiver }, ..peer }
     }
 
     fn sender_saw(&mut self, at: Nanos, sender: Peer, seen: &Seen<'_>) {
@@ -224,12 +240,17 @@ impl Checker {
         &self.ledger.verdict
     }
 
-    /// Ends the check. What has not been accounted for by `at` is missing.
+    /// Ends the check. What has not been accounted for by `at` is missing. The findings on an
+    /// `also` stream are returned in [`Verdict::also`], so a driver merges all verdicts alike.
     pub fn finish(mut self, at: Nanos) -> Verdict {
         for live in std::mem::take(&mut self.epochs).into_iter().flatten() {
             self.close(at, &live);
         }
-        self.ledger.finish(at)
+        let verdict = self.ledger.finish(at);
+        let Some(table) = self.also_table else { return verdict };
+        let mut whole = Verdict::default();
+        *slot(&mut whole.also, table) = verdict;
+        whole
     }
 
     fn link_up(&mut self, at: Nanos) {

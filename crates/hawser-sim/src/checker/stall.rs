@@ -5,7 +5,7 @@
 //! had time for all handshakes, and has then worked for several more messages.
 
 use super::availability::{NEGLIGIBLE, PathAvailability, chance_of_silence};
-use crate::scenario::{BurstShape, Direction, HopKeys, Scenario};
+use crate::scenario::{BurstShape, Direction, HopKeys, Scenario, StreamRef};
 use crate::time::{self, MILLI, Nanos};
 
 /// An end must be silent for this long before another process may replace it.
@@ -29,6 +29,7 @@ const OVERHEAD: usize = 200;
 pub(super) struct Stalls {
     paths: Vec<FastPath>,
     deadline: Nanos,
+    direction: Direction,
     /// The most bytes of a message in one datagram.
     fragment_bytes: usize,
     /// When the last delivered message was sent.
@@ -60,7 +61,8 @@ struct Evidence {
 }
 
 impl Stalls {
-    pub(super) fn new(scenario: &Scenario, stream: usize) -> Self {
+    pub(super) fn new(scenario: &Scenario, stream: StreamRef) -> Self {
+        let spec = scenario.stream(stream);
         let fast = scenario.paths.iter().enumerate().filter_map(|(index, path)| {
             scenario.is_fast_enough(stream, index).then_some(())?;
             let (hops, round_trip) = ([path.near, path.far], path.longest_round_trip());
@@ -72,7 +74,8 @@ impl Stalls {
         let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
         Self {
             paths: fast.collect(),
-            deadline: scenario.deadline(),
+            deadline: spec.deadline(),
+            direction: spec.direction,
             fragment_bytes: mtu - OVERHEAD,
             last_success: 0,
             since: None,
@@ -111,7 +114,7 @@ impl Stalls {
             }
             evidence.add(at, len);
             if evidence.is_beyond_chance(hops, self.fragment_bytes) {
-                let one_way: Nanos = hops.iter().map(|hop| hop.delay(Direction::Forward)).sum();
+                let one_way: Nanos = hops.iter().map(|hop| hop.delay(self.direction)).sum();
                 self.longest = self.longest.max(at + one_way - since);
             }
         }

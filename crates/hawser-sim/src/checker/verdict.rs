@@ -116,6 +116,9 @@ pub struct Verdict {
     pub examples: Vec<Example>,
     /// The messages by when they were sent.
     pub timeline: Vec<Slot>,
+    /// The findings on the streams of each of [`Scenario::also_tables`]. The fields above count
+    /// only main streams.
+    pub also: Vec<Verdict>,
 }
 
 /// The messages sent in one slot of the timeline.
@@ -160,6 +163,14 @@ impl Verdict {
             ours.missed += theirs.missed;
             ours.delays.merge(&theirs.delays);
         }
+        for (index, theirs) in other.also.iter().enumerate() {
+            slot(&mut self.also, index).merge(theirs);
+        }
+    }
+
+    /// The findings on the main streams, and then those on the `also` streams.
+    pub fn parts(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.also)
     }
 
     /// The share of the messages that count that was not delivered within the deadline.
@@ -180,9 +191,10 @@ impl Verdict {
         1.0 - missed as f64 / sent.max(1) as f64
     }
 
-    /// How often a safety promise was broken.
+    /// How often a safety promise was broken, on `also` streams too.
     pub fn breaches(&self) -> u64 {
-        self.offences.iter().filter(|(offence, _)| offence.is_breach()).map(|(_, n)| n).sum()
+        let offences = self.parts().flat_map(|part| &part.offences);
+        offences.filter(|(offence, _)| offence.is_breach()).map(|(_, n)| n).sum()
     }
 
     /// Counts `times` offences, and keeps the description of the first of each kind.

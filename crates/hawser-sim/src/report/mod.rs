@@ -1,5 +1,6 @@
 //! The outcome of a run, held against what its scenario expects: as JSON, as text and as a page.
 
+mod also;
 mod chart;
 mod page;
 mod promise;
@@ -9,17 +10,19 @@ use std::fmt;
 
 use serde::Serialize;
 
+pub use self::also::AlsoReport;
 pub use self::page::Page;
 pub use self::promise::{Promise, PromiseStatus};
 use crate::checker::{Offence, Verdict};
 use crate::link::{Flow, Wire};
-use crate::scenario::{Hop, Scenario};
+use crate::scenario::{Direction, Hop, Scenario};
 use crate::time::{as_millis, as_seconds};
 
 /// A run fails if more than this share of its messages is handed over late, even if reported.
 const MOST_LATE: f64 = 1e-5;
 
-/// The outcome of a run. `docs/scenarios.md` describes the keys.
+/// The outcome of a run. `docs/scenarios.md` describes the keys. Offences, late hand-overs and
+/// wire ratios count all streams. The other figures count only main streams.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     /// Whether every promise was kept and every expectation met.
@@ -82,6 +85,9 @@ pub struct Report {
     pub heal_ms: f64,
     /// The longest time in which nothing was delivered although both ends and some path worked.
     pub stall_ms: f64,
+    /// The `also` streams, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub also: BTreeMap<String, AlsoReport>,
     /// Each path.
     pub paths: Vec<PathReport>,
     /// The run from moment to moment. It is long, so it is not part of the JSON.
@@ -152,7 +158,12 @@ impl Queueing {
 impl Report {
     /// Sums up a run from the verdicts on all its streams and the tallies of all its links.
     pub fn new(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Self {
-        let paths = path_reports(scenario, verdict, wire);
+        let forward_bytes = forward_bytes(scenario, verdict).max(1) as f64;
+        let paths = path_reports(scenario, forward_bytes, wire);
+        let mut offences = BTreeMap::new();
+        for (&offence, count) in verdict.parts().flat_map(|part| &part.offences) {
+            *offences.entry(offence).or_default() += count;
+        }
         let mut report = Self {
             pass: true,
             failures: Vec::new(),
@@ -169,12 +180,12 @@ impl Report {
             overall_on_time: verdict.on_time_since(scenario, 0),
             lost: verdict.lost,
             refused: verdict.refused,
-            late_reported: verdict.late_reported,
+            late_reported: verdict.parts().map(|part| part.late_reported).sum(),
             breaches: verdict.breaches(),
-            offences: verdict.offences.clone(),
+            offences,
             epochs: verdict.epochs,
             wire_ratio: paths.iter().map(|path| path.wire_ratio).sum(),
-            sender_ratio: senders_bytes(scenario, wire) as f64 / verdict.bytes.max(1) as f64,
+            sender_ratio: senders_bytes(scenario, wire) as f64 / forward_bytes,
             tcp_share: wire.tcp_share(),
             p50_ms: as_millis(verdict.delays.quantile(0.5)),
             p99_ms: as_millis(verdict.delays.quantile(0.99)),
@@ -183,11 +194,13 @@ impl Report {
             resume_ms: as_millis(verdict.resume),
             heal_ms: as_millis(verdict.heal),
             stall_ms: as_millis(verdict.stall),
+            also: AlsoReport::by_name(scenario, verdict),
             paths,
             timeline: timeline(scenario, verdict, wire),
         };
         report.check_promises(verdict);
         report.check_expectations(scenario, verdict);
+        report.check_also(scenario, verdict);
         report
     }
 
@@ -197,16 +210,21 @@ impl Report {
         self.failures.push(reason);
     }
 
-    fn check_promises(&mut self, verdict: &Verdict) {
+    fn check_offences(&mut self, prefix: &str, verdict: &Verdict) {
         for (offence, count) in &verdict.offences {
             let example = verdict.examples.iter().find(|example| example.offence == *offence);
             let first = example.map_or(String::new(), |example| {
                 let at = as_seconds(example.at);
                 format!("; stream {} at {at:.4} s: {}", example.stream, example.detail)
             });
-            self.fail(format!("{offence} ({count} in all{first})"));
+            self.fail(format!("{prefix}{offence} ({count} in all{first})"));
         }
-        if self.late_reported as f64 > MOST_LATE * self.sent as f64 {
+    }
+
+    fn check_promises(&mut self, verdict: &Verdict) {
+        self.check_offences("", verdict);
+        let sent: u64 = verdict.parts().map(|part| part.sent).sum();
+        if self.late_reported as f64 > MOST_LATE * sent as f64 {
             self.fail(format!("{} were handed over late: over 1 in 100,000", self.late_reported));
         }
         let oversized: u64 = self.paths.iter().map(|path| path.oversized).sum();
@@ -218,17 +236,13 @@ impl Report {
     fn check_expectations(&mut self, scenario: &Scenario, verdict: &Verdict) {
         let expect = scenario.expect;
         let healed_on_time = verdict.on_time_since(scenario, scenario.recovered_at());
-        for (key, value, least) in [
+        let lower_limits = [
             ("on_time", self.on_time, expect.on_time),
             ("worst_stream_on_time", self.worst_stream_on_time, expect.worst_stream_on_time),
             ("healed_on_time", healed_on_time, expect.healed_on_time),
             ("tcp_share", self.tcp_share.unwrap_or(0.0), expect.tcp_share),
-        ] {
-            if let Some(least) = least.filter(|&least| value < least) {
-                self.fail(format!("{key} is {value:.6}, below {least}"));
-            }
-        }
-        for (key, value, most) in [
+        ];
+        let upper_limits = [
             ("wire_ratio", self.wire_ratio, expect.wire_ratio),
             ("sender_ratio", self.sender_ratio, expect.sender_ratio),
             ("longest_gap_ms", self.longest_gap_ms, expect.longest_gap_ms),
@@ -237,12 +251,32 @@ impl Report {
             ("resume_ms", self.resume_ms, expect.resume_ms),
             ("heal_ms", self.heal_ms, expect.heal_ms),
             ("stall_ms", self.stall_ms, expect.stall_ms),
-        ] {
+        ];
+        self.check_limits("", &lower_limits, &upper_limits);
+    }
+
+    fn check_limits(&mut self, prefix: &str, lower: &[Limit], upper: &[Limit]) {
+        for &(key, value, least) in lower {
+            if let Some(least) = least.filter(|&least| value < least) {
+                self.fail(format!("{prefix}{key} is {value:.6}, below {least}"));
+            }
+        }
+        for &(key, value, most) in upper {
             if let Some(most) = most.filter(|&most| value > most) {
-                self.fail(format!("{key} is {value:.3}, above {most}"));
+                self.fail(format!("{prefix}{key} is {value:.3}, above {most}"));
             }
         }
     }
+}
+
+/// A key of `expect`, the run's figure, and the limit if the scenario gives one.
+type Limit = (&'static str, f64, Option<f64>);
+
+/// The bytes of the messages of all streams that go forward.
+fn forward_bytes(scenario: &Scenario, verdict: &Verdict) -> u64 {
+    let also = scenario.also_tables().zip(&verdict.also);
+    let forward = also.filter(|(also, _)| also.direction == Direction::Forward);
+    verdict.bytes + forward.map(|(_, verdict)| verdict.bytes).sum::<u64>()
 }
 
 /// The bytes offered to all the near hops.
@@ -250,7 +284,7 @@ fn senders_bytes(scenario: &Scenario, wire: &Wire) -> u64 {
     (0..scenario.paths.len()).map(|path| wire.hop(path, Hop::Near).total().bytes).sum()
 }
 
-fn path_reports(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<PathReport> {
+fn path_reports(scenario: &Scenario, forward_bytes: f64, wire: &Wire) -> Vec<PathReport> {
     let totals = |path| Hop::BOTH.map(|hop| wire.hop(path, hop).total());
     let senders_bytes = senders_bytes(scenario, wire);
     let senders_rates: f64 = scenario.paths.iter().map(|path| path.hop_rate_mbit(Hop::Near)).sum();
@@ -260,7 +294,7 @@ fn path_reports(scenario: &Scenario, verdict: &Verdict, wire: &Wire) -> Vec<Path
             name: path.name.clone(),
             byte_share: near.bytes as f64 / senders_bytes.max(1) as f64,
             rate_share: path.hop_rate_mbit(Hop::Near) / senders_rates,
-            wire_ratio: near.bytes.max(far.bytes) as f64 / verdict.bytes.max(1) as f64,
+            wire_ratio: near.bytes.max(far.bytes) as f64 / forward_bytes,
             dropped: either(near.dropped_share(), far.dropped_share()),
             overflowed: near.overflowed + far.overflowed,
             oversized: near.oversized + far.oversized,
@@ -331,6 +365,7 @@ impl Report {
         }
         let Self { wire_ratio, sender_ratio, .. } = self;
         writeln!(f, "  wire ratio    {wire_ratio:.3}  ({sender_ratio:.3} from the senders)\n")?;
+        self.write_also(f)?;
         writeln!(f, "  path          of bytes  of rates  wire ratio  dropped  queue full")?;
         for path in &self.paths {
             let PathReport { name, wire_ratio, overflowed, .. } = path;

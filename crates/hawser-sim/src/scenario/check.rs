@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use super::trace::Format;
-use super::{Action, ClockKeys, Fault, Group, Hop, HopKeys, Path, Radio};
-use super::{Scenario, ScenarioError, Shape};
+use super::{Action, Also, ClockKeys, Direction, Fault, Group, Hop, HopKeys, Path, Radio};
+use super::{MAIN_NAME, Scenario, ScenarioError, Shape, TrafficKeys};
 use crate::adversary::lies;
 
 type Checked = Result<(), ScenarioError>;
@@ -14,6 +14,7 @@ const MILLIS: RangeInclusive<f64> = 0.0..=1e6;
 const SECONDS: RangeInclusive<f64> = 1e-6..=1e7;
 const MBIT: RangeInclusive<f64> = 1e-3..=1e6;
 const PPS: RangeInclusive<f64> = 1e-3..=1e7;
+const MOST_STREAMS: usize = 32;
 
 /// A table of the file, as the prefix of its keys' names.
 struct Table(String);
@@ -150,28 +151,50 @@ impl Scenario {
 
 fn check_group(table: &Table, group: &Group) -> Checked {
     table.within("count", group.count as f64, 1.0..=1e6)?;
-    table.within("pps", group.pps, PPS)?;
-    table.within("bytes", group.bytes as f64, group.min_bytes.unwrap_or(32) as f64..=65536.0)?;
-    let steady = group.traffic == Shape::Steady;
-    table.require(
-        "min_bytes",
-        steady || group.min_bytes.is_none(),
-        "is for steady traffic only",
-    )?;
+    check_traffic(table, &group.traffic)?;
+    table.within("rate_times", group.rate_times, 1e-3..=1e3)?;
+    let remedy = format!("has too many; a connection has {MOST_STREAMS} streams each way at most");
+    let forward = 1 + group.also.iter().filter(|it| it.direction == Direction::Forward).count();
+    table.require("also", forward.max(1 + group.also.len() - forward) <= MOST_STREAMS, &remedy)?;
+    group.also.iter().enumerate().try_for_each(|(i, also)| {
+        let table = table.table(format!("also[{i}]"));
+        let taken = also.name == MAIN_NAME || group.also[..i].iter().any(|it| it.name == also.name);
+        table.require("name", !taken, "is the main stream's or an earlier one's; rename it")?;
+        check_also(&table, also)
+    })
+}
+
+fn check_also(table: &Table, also: &Also) -> Checked {
+    table.within("deadline_ms", also.deadline_ms, 1.0..=1e6)?;
+    check_traffic(table, &also.traffic)?;
+    let (table, expect) = (table.table("expect"), &also.expect);
+    table.within("on_time", expect.on_time, SHARE)?;
+    table.within("worst_stream_on_time", expect.worst_stream_on_time, SHARE)?;
+    table.within("healed_on_time", expect.healed_on_time, SHARE)?;
+    table.within("p99_ms", expect.p99_ms, MILLIS)?;
+    table.within("longest_gap_ms", expect.longest_gap_ms, MILLIS)?;
+    table.within("heal_ms", expect.heal_ms, MILLIS)?;
+    table.within("stall_ms", expect.stall_ms, MILLIS)
+}
+
+fn check_traffic(table: &Table, keys: &TrafficKeys) -> Checked {
+    table.within("pps", keys.pps, PPS)?;
+    table.within("bytes", keys.bytes as f64, keys.min_bytes.unwrap_or(32) as f64..=65536.0)?;
+    let steady = keys.shape == Shape::Steady;
+    table.require("min_bytes", steady || keys.min_bytes.is_none(), "is for steady traffic only")?;
     for (key, value, range) in [
-        ("cameras", group.cameras.map(|cameras| cameras as f64), 1.0..=1e3),
-        ("fps", group.fps, 1e-3..=1e4),
-        ("keyframe_every_s", group.keyframe_every_s, SECONDS),
-        ("keyframe_times", group.keyframe_times, 1.0..=1e3),
+        ("cameras", keys.cameras.map(|cameras| cameras as f64), 1.0..=1e3),
+        ("fps", keys.fps, 1e-3..=1e4),
+        ("keyframe_every_s", keys.keyframe_every_s, SECONDS),
+        ("keyframe_times", keys.keyframe_times, 1.0..=1e3),
     ] {
         table.require(key, !steady || value.is_none(), "is for console traffic only")?;
         table.within(key, value, range)?;
     }
-    let paired = group.on_s.is_some() == group.off_s.is_some();
+    let paired = keys.on_s.is_some() == keys.off_s.is_some();
     table.require("on_s", paired, "and `off_s` go together; give both or neither")?;
-    table.within("on_s", group.on_s, SECONDS)?;
-    table.within("off_s", group.off_s, 0.0..=1e7)?;
-    table.within("rate_times", group.rate_times, 1e-3..=1e3)
+    table.within("on_s", keys.on_s, SECONDS)?;
+    table.within("off_s", keys.off_s, 0.0..=1e7)
 }
 
 fn check_path(table: &Table, path: &Path) -> Checked {

@@ -170,6 +170,11 @@ pub enum End {
 impl End {
     /// Both, in the order of `end as usize`.
     pub const BOTH: [Self; 2] = [Self::Sender, Self::Receiver];
+
+    /// The other end.
+    pub fn other(self) -> Self {
+        Self::BOTH[1 - self as usize]
+    }
 }
 
 impl fmt::Display for End {

@@ -8,6 +8,7 @@ mod path;
 mod physics;
 mod radio;
 mod schedule;
+mod stream;
 mod trace;
 mod unsupported;
 
@@ -23,8 +24,9 @@ pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
 pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
 pub use self::radio::{Radio, Stalls, Swing};
 pub use self::schedule::ActiveTimes;
+pub use self::stream::{Also, AlsoExpect, Group, MAIN_NAME, Priority, Shape};
+pub use self::stream::{StreamRef, StreamSpec, TrafficKeys};
 pub use self::trace::TraceFile;
-use crate::seed::Seed;
 use crate::time::{self, MILLI, Nanos, SECOND};
 use crate::transport::Options;
 
@@ -77,46 +79,6 @@ pub struct Reseed {
     pub at: Nanos,
     /// Each number gives other ones.
     pub number: u64,
-}
-
-/// A group of like streams.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Group {
-    /// How many.
-    pub count: usize,
-    /// The shape of their traffic.
-    pub traffic: Shape,
-    /// Mean messages a second.
-    pub pps: f64,
-    /// The size of a full message.
-    pub bytes: usize,
-    /// Steady traffic's sizes range from this to `bytes`, each doubling about as likely as the next.
-    pub min_bytes: Option<usize>,
-    /// A console's cameras; 4 by default.
-    pub cameras: Option<usize>,
-    /// Each camera's frames a second; 60 by default.
-    pub fps: Option<f64>,
-    /// How often each camera sends a keyframe.
-    pub keyframe_every_s: Option<f64>,
-    /// How many usual frames a keyframe weighs; 3 by default.
-    pub keyframe_times: Option<f64>,
-    /// How long the stream sends before each silence.
-    pub on_s: Option<f64>,
-    /// How long each silence lasts.
-    pub off_s: Option<f64>,
-    /// Multiplies every rate for these streams.
-    pub rate_times: Option<f64>,
-}
-
-/// The shape of a stream's traffic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Shape {
-    /// Evenly spaced messages.
-    Steady,
-    /// Control messages and video frames.
-    Console,
 }
 
 /// One host's clocks. What is not given is drawn from the seed, within what real hosts do.
@@ -262,21 +224,6 @@ impl Scenario {
         }
     }
 
-    /// How many streams there are in all.
-    pub fn stream_count(&self) -> usize {
-        self.streams.iter().map(|group| group.count).sum()
-    }
-
-    /// The group that `stream` belongs to. Panics if there is no such stream.
-    pub fn group(&self, stream: usize) -> &Group {
-        let mut end = 0;
-        let group = self.streams.iter().find(|group| {
-            end += group.count;
-            stream < end
-        });
-        group.expect("the stream is one of the scenario's")
-    }
-
     /// The clocks at one end.
     pub fn clock(&self, end: End) -> ClockKeys {
         match end {
@@ -285,7 +232,7 @@ impl Scenario {
         }
     }
 
-    /// From send to hand-over.
+    /// The main streams' time from send to hand-over.
     pub fn deadline(&self) -> Nanos {
         time::millis(self.deadline_ms)
     }
@@ -303,7 +250,7 @@ impl Scenario {
     /// When the last message's deadline has passed. Every fault heals then, so that the last losses
     /// can be numbered, and the wire is counted no further.
     pub fn end(&self) -> Nanos {
-        self.traffic_end() + self.deadline()
+        self.traffic_end() + time::millis(self.longest_deadline_ms())
     }
 
     /// The width of a slot of the report's timeline, of which there are about 600 at most.
@@ -320,20 +267,17 @@ impl Scenario {
             Action::ChangeAddress { .. } => Some("change_address"),
             _ => None,
         });
+        let main = self.streams.iter().map(|group| &group.traffic);
+        let mut traffic = main.chain(self.also_tables().map(|also| &also.traffic));
         let keys = [
             ("sender_clock", !is_default(&self.sender_clock)),
             ("receiver_clock", !is_default(&self.receiver_clock)),
-            ("min_bytes", self.streams.iter().any(|group| group.min_bytes.is_some())),
+            ("min_bytes", traffic.any(|keys| keys.min_bytes.is_some())),
             ("blaming_alarms", self.expect.blaming_alarms.is_some()),
             ("recovers_fully", self.expect.recovers_fully),
             ("ipv6", self.paths.iter().any(|path| path.ipv6)),
         ];
         keys.into_iter().filter_map(|(key, used)| used.then_some(key)).chain(faults).next()
-    }
-
-    /// The seed of one of a stream's random processes.
-    pub fn seed_for(&self, process: &str, stream: usize) -> Seed {
-        Seed(self.seed).named(process).child(stream as u64)
     }
 }
 

@@ -106,10 +106,11 @@ impl fmt::Display for Hop {
 }
 
 /// Which way along a path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
     /// Towards the receiver.
+    #[default]
     Forward,
     /// Towards the sender.
     Back,
@@ -118,6 +119,11 @@ pub enum Direction {
 impl Direction {
     /// Both, in the order of `direction as usize`.
     pub const BOTH: [Self; 2] = [Self::Forward, Self::Back];
+
+    /// The other direction.
+    pub fn reversed(self) -> Self {
+        Self::BOTH[1 - self as usize]
+    }
 }
 
 /// What a file says of a hop, or what a `degrade` changes in one.

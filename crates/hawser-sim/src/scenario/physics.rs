@@ -1,9 +1,9 @@
 //! What a scenario's paths can physically do, whatever the transport is.
 
-use super::{Action, Direction, End, Fault, Group, Hop, HopKeys, Path, Scenario};
+use super::{Action, Direction, End, Fault, Hop, HopKeys, Path, Scenario, StreamRef, TrafficKeys};
 use crate::time::{self, Nanos};
 
-impl Group {
+impl TrafficKeys {
     /// The mean size of a message, or a little more.
     pub(crate) fn mean_bytes(&self) -> f64 {
         let bytes = self.bytes as f64;
@@ -51,18 +51,29 @@ impl Path {
 }
 
 impl Scenario {
+    /// The rate that is [ample](TrafficKeys::ample_mbit) for all streams of one connection that go
+    /// in `direction`. Any of them may wait behind another, so the shortest deadline counts for all.
+    pub(crate) fn ample_mbit(&self, main: usize, direction: Direction) -> f64 {
+        let specs = self.streams_of(main).map(|stream| self.stream(stream));
+        let specs: Vec<_> = specs.filter(|spec| spec.direction == direction).collect();
+        let deadline_ms = specs.iter().map(|spec| spec.deadline_ms).fold(f64::MAX, f64::min);
+        specs.iter().map(|spec| spec.traffic.ample_mbit(deadline_ms)).sum()
+    }
+
     /// Whether `path` is fast enough to carry `stream` by itself while it has no fault. Its losses
     /// are not considered.
     ///
-    /// It must have an [ample](Group::ample_mbit) rate and the MTU that the transport is told. The
+    /// It must have an [ample](Self::ample_mbit) rate and the MTU that the transport is told. The
     /// age that a receiver can prove is the round trip less the claimed return delay
     /// (`docs/clocks.md`). That must leave 3 ms for timers, and 30% of the deadline for sending.
-    pub(crate) fn is_fast_enough(&self, stream: usize, path: usize) -> bool {
-        let (keys, group) = (&self.paths[path], self.group(stream));
-        let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, Direction::Back) };
+    pub(crate) fn is_fast_enough(&self, stream: StreamRef, path: usize) -> bool {
+        let (keys, spec) = (&self.paths[path], self.stream(stream));
+        let back = spec.direction.reversed();
+        let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, back) };
         let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
-        let ample = |hop| self.rate(stream, path, hop) >= group.ample_mbit(self.deadline_ms) * 1e6;
-        age_ms + 3.0 <= 0.7 * self.deadline_ms
+        let ample_mbit = self.ample_mbit(stream.main, spec.direction);
+        let ample = |hop| self.rate(stream.main, path, hop) >= ample_mbit * 1e6;
+        age_ms + 3.0 <= 0.7 * spec.deadline_ms
             && keys.radio.is_none()
             && Hop::BOTH.into_iter().all(|hop| ample(hop) && keys.hop(hop).real_mtu.is_none())
     }

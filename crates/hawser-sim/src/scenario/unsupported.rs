@@ -6,8 +6,8 @@ use super::ScenarioError;
 
 /// Each key, as the names of the tables that lead to it, and the feature that it needs.
 const KEYS: [(&[&str], &str); 5] = [
-    (&["streams", "also"], "several streams in one connection"),
     (&["streams", "adapts"], "a target rate for the application"),
+    (&["streams", "also", "adapts"], "a target rate for the application"),
     (&["expect", "rate_share"], "a target rate for the application"),
     (&["paths", "near", "shared"], "one hop session for many streams"),
     (&["paths", "far", "shared"], "one hop session for many streams"),

@@ -9,7 +9,7 @@ use hawser_proto::{MAX_MESSAGE, Policy};
 use super::dice::{Dice, round};
 use super::faults::draw_faults;
 use crate::scenario::{Action, BurstShape, ClockKeys, Expect, Group, Hop, HopKeys};
-use crate::scenario::{Path, Scenario, Shape};
+use crate::scenario::{Path, Scenario, Shape, TrafficKeys};
 use crate::seed::Seed;
 use crate::time;
 use crate::transport::Options;
@@ -74,7 +74,8 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
     };
     scenario.faults = draw_faults(dice, &scenario, stormy_s);
     // One delivery could be luck. A busy stream sends enough to show that it has truly mended.
-    let busy = scenario.streams[0].pps >= 100.0 && scenario.streams[0].off_s.is_none();
+    let busy =
+        scenario.streams[0].traffic.pps >= 100.0 && scenario.streams[0].traffic.off_s.is_none();
     scenario.expect.healed_on_time = busy.then_some(0.5);
     scenario.expect.resume_ms = (busy && owes_a_quick_resumption(&scenario)).then_some(RESUME_MS);
     scenario
@@ -90,29 +91,33 @@ fn group(dice: &mut Dice, seconds: f64, off_s: Option<f64>) -> Group {
     let min_bytes = (!console && (bytes < 32 || dice.chance(0.6))).then_some(0);
     let mut group = Group {
         count: 1,
-        traffic: if console { Shape::Console } else { Shape::Steady },
-        pps: 0.0,
-        bytes,
-        min_bytes,
-        cameras: console.then(|| dice.0.usize(1..=4)),
-        fps: console.then(|| dice.pick(&[15.0, 30.0, 60.0])),
-        keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.2, 2.0)).filter(|_| console),
-        keyframe_times: None,
-        on_s: off_s.map(|_| dice.scale(0.2, 1.0)),
-        off_s,
+        traffic: TrafficKeys {
+            shape: if console { Shape::Console } else { Shape::Steady },
+            pps: 0.0,
+            bytes,
+            min_bytes,
+            cameras: console.then(|| dice.0.usize(1..=4)),
+            fps: console.then(|| dice.pick(&[15.0, 30.0, 60.0])),
+            keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.2, 2.0)).filter(|_| console),
+            keyframe_times: None,
+            on_s: off_s.map(|_| dice.scale(0.2, 1.0)),
+            off_s,
+        },
         rate_times: None,
+        also: Vec::new(),
     };
     // A few runs are dear, so that windows fill and overflow.
     let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 };
-    let most_pps = (work / seconds / (group.mean_bytes() / 1e3).max(1.0)).max(20.0);
-    group.pps = dice.scale((most_pps / 10.0).max(20.0), most_pps);
+    let most_pps = (work / seconds / (group.traffic.mean_bytes() / 1e3).max(1.0)).max(20.0);
+    group.traffic.pps = dice.scale((most_pps / 10.0).max(20.0), most_pps);
     group
 }
 
 fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: bool) -> Path {
     let good = good || dice.chance(0.4);
-    let rate_mbit =
-        round(group.ample_mbit(deadline_ms) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
+    let rate_mbit = round(
+        group.traffic.ample_mbit(deadline_ms) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0),
+    );
     let mut hop = || {
         let most_ms = if good { deadline_ms.min(200.0) * 0.2 } else { deadline_ms * 0.6 };
         let mut hop = HopKeys {
@@ -192,7 +197,7 @@ fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {
 pub(super) fn is_viable(scenario: &Scenario) -> bool {
     // Without repairs, a long message needs every one of its pieces to come.
     let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
-    let pieces = 1 + scenario.streams[0].bytes / (mtu - 200);
+    let pieces = 1 + scenario.streams[0].traffic.bytes / (mtu - 200);
     let unrepaired = scenario.transport.policy == Some(Policy::Copies);
     let most_loss = if unrepaired { (0.25 / pieces as f64).min(0.05) } else { 0.05 };
     scenario.paths.iter().enumerate().any(|(index, path)| {
@@ -204,7 +209,8 @@ pub(super) fn is_viable(scenario: &Scenario) -> bool {
         time::as_millis(path.longest_round_trip()) <= 160.0
             && Hop::BOTH.into_iter().all(|hop| mild(path.hop(hop)))
             && (0..scenario.stream_count()).all(|stream| {
-                scenario.is_fast_enough(stream, index) && scenario.rivals_reach(stream, index)
+                scenario.is_fast_enough(stream.into(), index)
+                    && scenario.rivals_reach(stream, index)
             })
     })
 }

@@ -5,7 +5,7 @@
 
 use super::dice::{Dice, round};
 use crate::scenario::{Action, BurstShape, CutDirection, Direction, Fault, Group, Hop, HopKeys};
-use crate::scenario::{Path, Radio, Scenario, Shape, Stalls, Swing};
+use crate::scenario::{Path, Radio, Scenario, Shape, Stalls, Swing, TrafficKeys};
 use crate::seed::Seed;
 
 /// Long enough for a queue to build up after a fault, and for the sender to react.
@@ -44,22 +44,25 @@ fn group(dice: &mut Dice) -> Group {
     let off_s = dice.maybe(0.15, |dice| dice.scale(0.1, 2.0));
     Group {
         count,
-        traffic: if console { Shape::Console } else { Shape::Steady },
-        pps: dice.scale(200.0, 3_000.0).round(),
-        bytes: if console { 1_200 } else { dice.pick(&[100, 400, 1_200, 1_316]) },
-        min_bytes: None,
-        cameras: console.then(|| dice.0.usize(1..=4)),
-        fps: console.then(|| dice.pick(&[30.0, 60.0, 60.0])),
-        keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.5, 2.0)).filter(|_| console),
-        keyframe_times: None,
-        on_s: off_s.map(|_| dice.scale(0.5, 3.0)),
-        off_s,
+        traffic: TrafficKeys {
+            shape: if console { Shape::Console } else { Shape::Steady },
+            pps: dice.scale(200.0, 3_000.0).round(),
+            bytes: if console { 1_200 } else { dice.pick(&[100, 400, 1_200, 1_316]) },
+            min_bytes: None,
+            cameras: console.then(|| dice.0.usize(1..=4)),
+            fps: console.then(|| dice.pick(&[30.0, 60.0, 60.0])),
+            keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.5, 2.0)).filter(|_| console),
+            keyframe_times: None,
+            on_s: off_s.map(|_| dice.scale(0.5, 3.0)),
+            off_s,
+        },
         rate_times: None,
+        also: Vec::new(),
     }
 }
 
 fn path(dice: &mut Dice, index: usize, group: &Group, deadline_ms: f64) -> Path {
-    let one_copy_mbit = group.pps * (group.bytes as f64 + OVERHEAD_BYTES) * 8e-6;
+    let one_copy_mbit = group.traffic.pps * (group.traffic.bytes as f64 + OVERHEAD_BYTES) * 8e-6;
     let rate_mbit = round(one_copy_mbit * dice.scale(0.8, 4.0));
     let delay_ms = deadline_ms * dice.uniform(0.08, 0.75);
     let near_share = dice.uniform(0.1, 0.5);

@@ -18,8 +18,8 @@ const OF_PATHS: [Simplification; 6] = [
 const OF_THE_WHOLE: [Simplification; 4] = [
     |s, _| s.transport = Default::default(),
     |s, _| (s.sender_clock, s.receiver_clock) = (ClockKeys::default(), ClockKeys::default()),
-    |s, _| (s.streams[0].on_s, s.streams[0].off_s) = (None, None),
-    |s, _| (s.streams[0].min_bytes, s.streams[0].bytes) = (None, 100),
+    |s, _| (s.streams[0].traffic.on_s, s.streams[0].traffic.off_s) = (None, None),
+    |s, _| (s.streams[0].traffic.min_bytes, s.streams[0].traffic.bytes) = (None, 100),
 ];
 
 /// The simplest scenario that could be made of `scenario`, step by step, that still `fails`.

@@ -8,7 +8,21 @@ pub fn one_path(far: &str, rest: &str) -> Scenario {
     one_path_text(far, rest).parse().unwrap_or_else(|error| panic!("{error}"))
 }
 
-/// The same as a file.
+/// The same with a second stream, named `x`, that has `keys` besides its traffic.
+#[allow(dead_code, reason = "not every test program uses it")]
+pub fn with_also(keys: &str) -> Scenario {
+    with_also_text(keys).parse().unwrap_or_else(|error| panic!("{error}"))
+}
+
+/// [`with_also`] as a file.
+pub fn with_also_text(keys: &str) -> String {
+    let comma = if keys.is_empty() { "" } else { "," };
+    let also = format!("name = 'x', traffic = 'steady', pps = 500, bytes = 100{comma} {keys}");
+    one_path_text("", "")
+        .replace("bytes = 100 }", &format!("bytes = 100, also = [{{ {also} }}] }}"))
+}
+
+/// [`one_path`] as a file.
 pub fn one_path_text(far: &str, rest: &str) -> String {
     format!(
         r#"
