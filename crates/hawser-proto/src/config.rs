@@ -2,57 +2,146 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use crate::{
-    MAX_PATHS, MTU_RANGE, PoolSecret, PrivateKey, PublicKey, Rate, StreamId, TimeDelta, Token,
+    ConnectionId, MAX_PATHS, MTU_RANGE, PoolSecret, PrivateKey, PublicKey, Rate, Role, TimeDelta,
+    Token,
 };
 
-/// The configuration of one end of one stream.
+/// The keep-alive intervals that a connection may have.
+pub const KEEP_ALIVE_RANGE: RangeInclusive<TimeDelta> =
+    TimeDelta::from_millis(20)..=TimeDelta::from_secs(5);
+/// With this keep-alive interval, an idle connection over three relay pools sends and receives 34
+/// datagrams a second in all.
+pub const DEFAULT_KEEP_ALIVE: TimeDelta = TimeDelta::from_millis(250);
+
+/// The configuration of one end of one connection.
 #[derive(Clone, Debug, PartialEq)]
-pub struct StreamConfig {
-    /// The stream's id, the same at both ends.
-    pub id: StreamId,
+pub struct ConnectionConfig {
+    /// The connection's id, the same at both ends.
+    pub id: ConnectionId,
+    /// Which end this is.
+    pub role: Role,
     /// This end's private key.
     pub key: PrivateKey,
     /// The other end's public key.
     pub peer: PublicKey,
-    /// The latency limit, from the application's send to delivery. If the ends differ, the shorter
-    /// one applies.
-    pub deadline: TimeDelta,
-    /// An end with a higher generation takes the stream over from an end with a lower one.
+    /// An end with a higher generation takes the connection over from an end with a lower one.
     pub generation: u32,
     /// The operator's claim that this host's wall clock is within this much of true time. It is
     /// used only if both ends make it.
     pub clock_error: Option<TimeDelta>,
+    /// The time between control packets while there is nothing to send, within [`KEEP_ALIVE_RANGE`].
+    pub keep_alive: TimeDelta,
     /// One to [`MAX_PATHS`], in the same order at both ends.
     pub paths: Vec<PathConfig>,
 }
 
-impl StreamConfig {
+impl ConnectionConfig {
     pub(crate) fn assert_valid(&self) {
-        assert!((1..=MAX_PATHS).contains(&self.paths.len()), "a stream has 1 to {MAX_PATHS} paths");
-        assert!(
-            self.paths.iter().all(|path| MTU_RANGE.contains(&path.mtu)),
-            "an MTU is out of range"
-        );
+        let paths = &self.paths;
+        assert!((1..=MAX_PATHS).contains(&paths.len()), "a connection has 1 to {MAX_PATHS} paths");
+        assert!(paths.iter().all(|path| MTU_RANGE.contains(&path.mtu)), "an MTU is out of range");
+        assert!(KEEP_ALIVE_RANGE.contains(&self.keep_alive), "the keep-alive is out of range");
+    }
+}
+
+/// The configuration of a stream that this end sends.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SendConfig {
+    /// The peer must receive a stream of the same name.
+    pub name: String,
+    /// The latency limit, from the application's send to delivery. If the ends differ, the shorter
+    /// one applies.
+    pub deadline: TimeDelta,
+    /// What it gives way to when the paths are full.
+    pub priority: Priority,
+    /// How it is protected.
+    pub redundancy: Redundancy,
+}
+
+/// The configuration of a stream that this end receives.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RecvConfig {
+    /// The peer must send a stream of the same name.
+    pub name: String,
+    /// The latency limit. See [`SendConfig::deadline`].
+    pub deadline: TimeDelta,
+}
+
+/// The order in which streams are served. It is strict: a stream gets only the capacity that the
+/// higher ones and their redundancy leave. Streams of one priority share evenly.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// For commands and status. A small stream is also repeated on every path.
+    High,
+    /// For video, and the default.
+    #[default]
+    Normal,
+    /// For bulk data.
+    Low,
+}
+
+impl Priority {
+    /// Every priority, highest first.
+    pub const ALL: [Self; 3] = [Self::High, Self::Normal, Self::Low];
+
+    /// Its name in configuration files.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::High => "high",
+            Self::Normal => "normal",
+            Self::Low => "low",
+        }
+    }
+}
+
+impl fmt::Display for Priority {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
+}
+
+/// A name that is not a [`Priority`].
+#[derive(Debug, thiserror::Error)]
+#[error("unknown priority `{0}`; use one of: {names}", names = Priority::ALL.map(Priority::name).join(", "))]
+pub struct UnknownPriority(String);
+
+impl FromStr for Priority {
+    type Err = UnknownPriority;
+
+    fn from_str(name: &str) -> Result<Self, UnknownPriority> {
+        let known = Self::ALL.into_iter().find(|priority| priority.name() == name);
+        known.ok_or_else(|| UnknownPriority(name.to_owned()))
     }
 }
 
 /// The configuration of one path at one end.
 #[derive(Clone, Debug, PartialEq)]
 pub struct PathConfig {
-    /// The most that this stream may send on this end's hop.
+    /// The most that this connection may send on this end's hop.
     pub rate: Rate,
     /// The MTU of this end's hop, within [`MTU_RANGE`].
     pub mtu: u16,
-    /// The operator's claim of the minimum one-way delay from sender to receiver. Zero means no
+    /// The operator's claim of the minimum one-way delay from initiator to responder. Zero means no
     /// claim.
     pub min_delay: TimeDelta,
-    /// The same from receiver to sender. Only this direction tightens the clock bound.
+    /// The same from responder to initiator.
     pub min_delay_back: TimeDelta,
     /// How this end reaches the other.
     pub route: Route,
+}
+
+impl PathConfig {
+    /// The claimed minimum delay of what the end with this role sends.
+    pub fn min_delay_from(&self, role: Role) -> TimeDelta {
+        match role {
+            Role::Initiator => self.min_delay,
+            Role::Responder => self.min_delay_back,
+        }
+    }
 }
 
 /// How one end of a path reaches the other.
@@ -62,7 +151,7 @@ pub enum Route {
     Relays {
         /// The pool; both ends list the same relays, in any order.
         pool: Vec<RelayAddress>,
-        /// Admits this end of this stream to any relay of the pool.
+        /// Admits this end of this connection to any relay of the pool.
         token: Token,
     },
     /// With no relay: connect to the other end, which listens at this address.
@@ -143,8 +232,8 @@ impl FromStr for Policy {
 pub struct RelayConfig {
     /// A token issued under any of these is valid. There are two during a rotation of the secret.
     pub secrets: Vec<PoolSecret>,
-    /// Beyond this many streams, new ones are refused.
-    pub max_streams: usize,
+    /// Beyond this many connections, new ones are refused.
+    pub max_connections: usize,
     /// New streams are refused beyond this sum of the rates in the senders' tokens.
     pub max_rate: Option<Rate>,
     /// The recoding mode.

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use crate::{MAX_MESSAGE, Time};
+use crate::{MAX_MESSAGE, MAX_STREAMS, StreamId, Time};
 
 /// A message's number within its epoch, from zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,6 +18,15 @@ impl fmt::Display for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
     }
+}
+
+/// What an event is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The whole connection. Only alarms have this scope.
+    Connection,
+    /// One stream.
+    Stream(StreamId),
 }
 
 /// An event from a receiver. Within an epoch, deliveries and losses cover every message number
@@ -91,7 +100,18 @@ pub enum Alarm {
     #[error(
         "the receiver is taken by another sender; stop that one, or raise this one's generation"
     )]
-    ReceiverTaken,
+    PeerTaken,
+}
+
+/// Why a stream was not added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StreamError {
+    /// The connection has a stream of this name in the same direction.
+    #[error("the connection already has a stream of this name in this direction")]
+    DuplicateName,
+    /// The connection has [`MAX_STREAMS`] streams in this direction.
+    #[error("a connection has at most {MAX_STREAMS} streams in each direction")]
+    TooMany,
 }
 
 /// Why a message was not accepted. It got no number, so the receiver will not report it.
@@ -112,8 +132,8 @@ pub enum DropReason {
     #[error("malformed")]
     Malformed,
     /// Its stream, path or hop session is unknown here.
-    #[error("unknown_stream")]
-    UnknownStream,
+    #[error("unknown_connection")]
+    UnknownConnection,
     /// Its hop tag is wrong.
     #[error("forged")]
     Forged,
@@ -153,7 +173,7 @@ impl DropReason {
     /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
     pub const ALL: [Self; 13] = [
         Self::Malformed,
-        Self::UnknownStream,
+        Self::UnknownConnection,
         Self::Forged,
         Self::Replayed,
         Self::Tampered,

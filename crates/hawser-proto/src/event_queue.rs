@@ -1,46 +1,48 @@
-//! The queue of connection events for the application.
+//! The queue of events for the application, apart from deliveries and losses.
 
 use std::collections::VecDeque;
 
-use crate::{Alarm, ConnectionEvent, LINK_DOWN_AFTER, Time};
+use crate::{Alarm, ConnectionEvent, Scope, StreamId};
 
-/// Connection events that wait to be polled.
+/// Events that wait to be polled.
 #[derive(Debug, Default)]
-pub struct EventQueue {
-    queue: VecDeque<ConnectionEvent>,
-    link_down: bool,
-}
+pub struct EventQueue(VecDeque<(Scope, ConnectionEvent)>);
 
 impl EventQueue {
     /// Only a driver that never polls fills the queue. The oldest event is then dropped, so the
     /// newest state is always reported.
-    const CAPACITY: usize = 256;
+    const CAPACITY: usize = 4_096;
 
-    pub fn push(&mut self, event: ConnectionEvent) {
-        if self.queue.len() == Self::CAPACITY {
-            self.queue.pop_front();
-        }
-        self.queue.push_back(event);
+    pub fn push(&mut self, stream: StreamId, event: ConnectionEvent) {
+        self.push_scoped(Scope::Stream(stream), event);
     }
 
     pub fn alarm(&mut self, alarm: Alarm) {
-        self.push(ConnectionEvent::Alarm(alarm));
+        self.push_scoped(Scope::Connection, ConnectionEvent::Alarm(alarm));
     }
 
-    pub fn pop(&mut self) -> Option<ConnectionEvent> {
-        self.queue.pop_front()
+    fn push_scoped(&mut self, scope: Scope, event: ConnectionEvent) {
+        if self.0.len() == Self::CAPACITY {
+            self.0.pop_front();
+        }
+        self.0.push_back((scope, event));
     }
 
-    /// Queues `LinkDown` or `LinkUp` if the state has changed. `heard` is the arrival time of the
-    /// last packet from the other end.
-    pub fn watch_link(&mut self, now: Time, heard: Time) {
-        let down = now - heard > LINK_DOWN_AFTER;
-        if std::mem::replace(&mut self.link_down, down) != down {
-            self.push(if down { ConnectionEvent::LinkDown } else { ConnectionEvent::LinkUp });
+    /// Queues `LinkDown` or `LinkUp`, unless `reported_down` shows that the stream has been told.
+    pub fn report_link(&mut self, stream: StreamId, reported_down: &mut bool, down: bool) {
+        if std::mem::replace(reported_down, down) != down {
+            self.push(
+                stream,
+                if down { ConnectionEvent::LinkDown } else { ConnectionEvent::LinkUp },
+            );
         }
     }
 
-    pub fn link_is_down(&self) -> bool {
-        self.link_down
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn pop(&mut self) -> Option<(Scope, ConnectionEvent)> {
+        self.0.pop_front()
     }
 }

@@ -1,4 +1,4 @@
-//! The handshake that starts an epoch: Noise KK between two known static keys.
+//! The handshake that starts a session: Noise KK between two known static keys.
 //! [`crate::wire::handshake`] has the message formats.
 //!
 //! Each message also carries an outer MAC under the secret that only the two ends share. Like
@@ -11,20 +11,20 @@ use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
 use crate::wire::handshake::{Initiation, Offer, PathOffer, Response};
-use crate::wire::packet::DATA_OVERHEAD;
+use crate::wire::packet::{DATA_OVERHEAD, SessionId};
 use crate::wire::{MAX_IP_OVERHEAD, hop, split_tag};
-use crate::{DropReason, Epoch, MTU_RANGE, StreamConfig};
+use crate::{ConnectionConfig, DropReason, MTU_RANGE};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// Key-derivation labels of the outer MACs. They are part of the wire format.
-const INITIATION_LABEL: &str = "hello";
-const RESPONSE_LABEL: &str = "welcome";
+const INITIATION_LABEL: &str = "initiation";
+const RESPONSE_LABEL: &str = "response";
 /// Buffer size for either Noise message, enough for an offer with eight paths.
 const NOISE_ROOM: usize = 256;
 
 /// Bytes of the MTU reserved for a repair's coefficients. With this value a 1,200-byte message fits
 /// in one symbol at MTU 1,400, and 1,316 bytes (seven MPEG-TS packets) fit at MTU 1,500.
-const EQUATION_ROOM: usize = 72;
+const EQUATION_ROOM: usize = 71;
 
 /// The largest symbol size whose repairs fit this MTU, also over IPv6.
 pub fn max_symbol(mtu: usize) -> usize {
@@ -34,17 +34,17 @@ pub fn max_symbol(mtu: usize) -> usize {
 /// The result of a handshake, the same at both ends.
 #[derive(Clone)]
 pub struct Agreement {
-    pub epoch: Epoch,
+    pub session: SessionId,
     pub secret: Secret,
     /// The negotiated parameters.
     pub offer: Offer,
 }
 
 impl Offer {
-    pub fn of(config: &StreamConfig) -> Self {
+    pub fn of(config: &ConnectionConfig) -> Self {
         let paths =
             config.paths.iter().map(|path| PathOffer { rate: path.rate, mtu: path.mtu }).collect();
-        Self { deadline: config.deadline, clock_error: config.clock_error, paths }
+        Self { clock_error: config.clock_error, paths }
     }
 
     /// The largest symbol size for the MTUs of all paths.
@@ -55,7 +55,6 @@ impl Offer {
     /// Restricts this offer to what the other end's offer also allows. A path that only this end
     /// has keeps its values, and stays silent.
     pub fn negotiate(mut self, theirs: &Self) -> Self {
-        self.deadline = self.deadline.min(theirs.deadline);
         self.clock_error = self.clock_error.zip(theirs.clock_error).map(|(a, b)| a + b);
         for (path, their_path) in theirs.paths.iter().enumerate() {
             if let Some(PathOffer { rate, .. }) = self.paths.get_mut(path) {
@@ -73,7 +72,7 @@ impl Offer {
     }
 }
 
-/// The sender's side of the handshake. It repeats one initiation until that is answered or no
+/// The initiator's side of the handshake. It repeats one initiation until that is answered or no
 /// longer needed.
 pub struct Initiator {
     noise: HandshakeState,
@@ -81,12 +80,12 @@ pub struct Initiator {
 }
 
 impl Initiator {
-    /// `current` is the sender's epoch. A receiver that still has that epoch ignores the
-    /// initiation, so an outage does not end the epoch.
+    /// `current` is the initiator's session. A responder that still has that session ignores the
+    /// initiation, so an outage does not end the session.
     pub fn new(
-        config: &StreamConfig,
+        config: &ConnectionConfig,
         pair: &Secret,
-        current: Option<Epoch>,
+        current: Option<SessionId>,
         ephemeral: Secret,
     ) -> Self {
         let mut initiation = Initiation::head_bytes(config.generation, current);
@@ -107,10 +106,10 @@ impl Initiator {
         answers.then_some(reply).ok_or(DropReason::WrongEpoch)
     }
 
-    /// The agreement that a verified reply makes, or `None` if the receiver has another sender.
+    /// The agreement that a verified reply makes, or `None` if the responder has another initiator.
     pub fn finish(
         &mut self,
-        config: &StreamConfig,
+        config: &ConnectionConfig,
         reply: &Response<'_>,
     ) -> Result<Option<Agreement>, DropReason> {
         if reply.message.is_empty() {
@@ -132,7 +131,7 @@ impl<'a> Initiation<'a> {
     /// keys.
     pub fn respond(
         &self,
-        config: &StreamConfig,
+        config: &ConnectionConfig,
         pair: &Secret,
         seed: &Secret,
     ) -> Result<(Agreement, Vec<u8>), DropReason> {
@@ -146,7 +145,7 @@ impl<'a> Initiation<'a> {
     }
 
     /// The body of a Busy reply.
-    pub fn busy(&self, config: &StreamConfig, pair: &Secret) -> Vec<u8> {
+    pub fn busy(&self, config: &ConnectionConfig, pair: &Secret) -> Vec<u8> {
         let mut busy = Response::head_bytes(self.id, config.generation);
         busy.extend(pair.mac(RESPONSE_LABEL, &[&busy]));
         busy
@@ -159,12 +158,12 @@ fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<&'a [u8], 
 }
 
 pub fn noise(
-    config: &StreamConfig,
+    config: &ConnectionConfig,
     initiation_head: &[u8],
     ephemeral: Secret,
     build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
-    let prologue = [b"hawser 1", &config.id.0.to_be_bytes()[..], initiation_head].concat();
+    let prologue = [b"hawser 2", &config.id.0.to_be_bytes()[..], initiation_head].concat();
     let params = NOISE.parse().expect("a Noise protocol name");
     Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
         .local_private_key(config.key.0.bytes())
@@ -174,7 +173,7 @@ pub fn noise(
         .expect("KK needs only the two keys")
 }
 
-fn append_offer(noise: &mut HandshakeState, config: &StreamConfig, out: &mut Vec<u8>) {
+fn append_offer(noise: &mut HandshakeState, config: &ConnectionConfig, out: &mut Vec<u8>) {
     let mut message = [0; NOISE_ROOM];
     let len = noise.write_message(&Offer::of(config).bytes(), &mut message);
     out.extend(&message[..len.expect("it is our turn, and the offer fits")]);
@@ -182,7 +181,7 @@ fn append_offer(noise: &mut HandshakeState, config: &StreamConfig, out: &mut Vec
 
 fn read_offer(
     noise: &mut HandshakeState,
-    config: &StreamConfig,
+    config: &ConnectionConfig,
     message: &[u8],
 ) -> Result<Offer, DropReason> {
     let mut offer = [0; NOISE_ROOM];
@@ -192,9 +191,9 @@ fn read_offer(
 
 pub fn agree(noise: &mut HandshakeState, offer: Offer) -> Agreement {
     let secret = Secret::new(noise.dangerously_get_raw_split().0);
-    // In an initiation, zero means "no epoch".
-    let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));
-    Agreement { epoch, secret, offer }
+    // In an initiation, zero means "no session".
+    let session = SessionId(u64::from_be_bytes(secret.derive("session", &[]).prefix()).max(1));
+    Agreement { session, secret, offer }
 }
 
 /// snow's default primitives, with a given ephemeral key in place of the system's random source.
@@ -232,6 +231,6 @@ impl Agreement {
     pub fn example() -> Self {
         let paths = vec![PathOffer { rate: crate::Rate(45_000_000), mtu: 1400 }];
         let offer = Offer { deadline: crate::TimeDelta::from_millis(60), clock_error: None, paths };
-        Self { epoch: Epoch(1), secret: Secret::new([7; 32]), offer }
+        Self { session: SessionId(1), secret: Secret::new([7; 32]), offer }
     }
 }

@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use crate::crypto::Secret;
 use crate::wire::Reader;
-use crate::{StreamId, TokenClaims};
+use crate::{ConnectionId, TokenClaims};
 
 /// The text is not a valid key, pool secret or token.
 #[derive(Debug, thiserror::Error)]
@@ -45,10 +45,10 @@ impl PrivateKey {
         BASE64.encode(self.0.bytes())
     }
 
-    /// A secret that the two ends of a stream share before any handshake: static-static X25519.
-    pub(crate) fn pair_secret(&self, peer: &PublicKey, stream: StreamId) -> Secret {
+    /// A secret that the two ends of a connection share before any handshake: static-static X25519.
+    pub(crate) fn pair_secret(&self, peer: &PublicKey, connection: ConnectionId) -> Secret {
         let shared = Secret::new(MontgomeryPoint(peer.0).mul_clamped(*self.0.bytes()).0);
-        shared.derive("pair", &[&stream.0.to_be_bytes()])
+        shared.derive("pair", &[&connection.0.to_be_bytes()])
     }
 }
 
@@ -106,7 +106,7 @@ impl FromStr for PoolSecret {
     }
 }
 
-/// Admits one end of one stream to the relays of a pool. The claims are sent to the relay. The key
+/// Admits one end of one connection to the relays of a pool. The claims are sent to the relay. The key
 /// is never sent: the relay derives it from the claims and the pool secret.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Token {

@@ -1,11 +1,12 @@
 //! The Hawser protocol, without I/O. `docs/protocol.md` is the specification, and has a glossary.
 //!
-//! A [`Sender`], a [`Relay`] and a [`Receiver`] are plain state machines. Sockets, threads, clocks
+//! A [`Connection`] and a [`Relay`] are plain state machines. Sockets, threads, clocks
 //! and entropy belong to their *driver*, so the services and the simulator run the same code.
 //!
-//! # Driving an end
+//! # Driving a connection
 //!
-//! 1. Give it input: `send` for messages, `handle_datagram` for received datagrams.
+//! 1. Give it input: `add_sender` and `add_receiver` for streams, `send` for messages,
+//!    `handle_datagram` for received datagrams.
 //! 2. Call `poll_transmit` once, and send what it wrote to the [`Outbox`].
 //! 3. Call `poll_event` until it returns `None`.
 //! 4. Sleep until there is more input, or until `next_wakeup`.
@@ -26,6 +27,7 @@
 
 mod clock;
 mod config;
+mod connection;
 mod crypto;
 mod delays;
 mod event;
@@ -33,14 +35,11 @@ mod event_queue;
 mod handshake;
 mod hop;
 mod keys;
-mod liveness;
 mod outbox;
 mod pacer;
 mod protection;
-mod receiver;
 mod relay;
 mod replay;
-mod sender;
 mod stats;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -53,25 +52,24 @@ mod work_budget;
 
 pub use clock::MAX_DRIFT_PPM;
 pub use config::*;
+pub use connection::{Connection, HANDOVER_MARGIN};
 pub use delays::Delays;
 pub use event::*;
 pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;
-pub use receiver::{HANDOVER_MARGIN, Receiver};
 pub use relay::{Envelope, Relay};
-pub use sender::Sender;
 pub use stats::*;
 pub use time::*;
 pub use types::*;
 pub use wire::token::TokenClaims;
-pub use wire::{STREAM_ID_OFFSET, addressee};
+pub use wire::{CONNECTION_ID_OFFSET, addressee};
 
-/// Period of the one timer for heartbeats, reports and retransmitted handshakes. With one timer, an
-/// idle stream wakes only once for all of them.
+/// Period of the one timer for control packets and retransmitted handshakes. While a connection is
+/// idle, the timer has the keep-alive interval instead.
 const TICK: TimeDelta = TimeDelta::from_millis(20);
 
-/// Silence after which the peer is reported as down: five heartbeats or reports.
+/// Silence after which the peer is reported as down: five control packets.
 const LINK_DOWN_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
 /// Silence after which another process of the same generation may replace an end. A restart may

@@ -1,5 +1,5 @@
 //! Packet protection for the path layer: end-to-end authentication and replay protection for one
-//! path in one epoch. [`crate::wire::packet`] has the formats.
+//! path in one session. [`crate::wire::packet`] has the formats.
 //!
 //! Control packets are encrypted. Source and repair packets only carry a tag, because their symbols
 //! are already encrypted. The tag makes a malicious relay no worse than a dead one: it cannot
@@ -7,21 +7,61 @@
 
 use hawser_codec::expand;
 
-use crate::crypto::Keyring;
+use crate::crypto::{Keyring, Secret, TAG_LEN};
 use crate::handshake::Agreement;
 use crate::replay::ReplayWindow;
-use crate::wire::packet::{ControlPacket, DataPacket, EpochTag};
+use crate::wire::packet::{ControlPacket, DataPacket, SessionTag, StreamNumber};
 use crate::wire::{FIRST_NUMBER, Kind, split_tag};
-use crate::{DropReason, Role};
+use crate::{DropReason, Epoch, Role, TimeDelta};
 
-/// The keys that encrypt symbols.
-pub fn symbol_keys(agreement: &Agreement) -> Keyring {
-    Keyring::new(agreement.secret.derive("symbol", &[]))
+/// What both ends derive for one epoch of one stream.
+#[derive(Clone)]
+pub struct StreamParameters {
+    pub number: StreamNumber,
+    pub epoch: Epoch,
+    pub deadline: TimeDelta,
+    /// The longest symbol at the configured MTUs.
+    pub max_symbol: usize,
+    secret: Secret,
+}
+
+impl StreamParameters {
+    /// For the stream with this number that the end with the role `sender` sends.
+    pub fn new(
+        agreement: &Agreement,
+        sender: Role,
+        number: StreamNumber,
+        deadline: TimeDelta,
+    ) -> Self {
+        let direction = [u8::from(sender == Role::Initiator)];
+        let secret = agreement.secret.derive("stream", &[&direction, &number.0.to_be_bytes()]);
+        // Some interfaces use zero for "no epoch".
+        let epoch = Epoch(u64::from_be_bytes(secret.derive("epoch", &[]).prefix()).max(1));
+        Self { number, epoch, deadline, max_symbol: agreement.offer.max_symbol(), secret }
+    }
+
+    /// The keys that encrypt its symbols.
+    pub fn symbol_keys(&self) -> Keyring {
+        Keyring::new(self.secret.derive("symbol", &[]))
+    }
+}
+
+#[cfg(test)]
+impl StreamParameters {
+    /// For a deadline of 60 ms.
+    pub fn example() -> Self {
+        Self::new(
+            &Agreement::example(),
+            Role::Initiator,
+            StreamNumber(0),
+            TimeDelta::from_millis(60),
+        )
+    }
 }
 
 /// One end's keys and packet numbers for one path.
 pub struct PacketProtection {
-    epoch: EpochTag,
+    session: SessionTag,
     outgoing: Keyring,
     /// The next packet number to send. Control, source and repair packets share one number space,
     /// so every gap is a loss.
@@ -35,11 +75,11 @@ pub struct PacketProtection {
 impl PacketProtection {
     pub fn new(agreement: &Agreement, role: Role, path: usize) -> Self {
         let keys = |towards: Role| {
-            let direction = [path as u8, u8::from(towards == Role::Receiver)];
+            let direction = [path as u8, u8::from(towards == Role::Responder)];
             Keyring::new(agreement.secret.derive("path", &[&direction]))
         };
         Self {
-            epoch: EpochTag::of(agreement.epoch),
+            session: SessionTag::of(agreement.session),
             outgoing: keys(role.peer()),
             packet_number: FIRST_NUMBER,
             incoming: keys(role),
@@ -48,64 +88,85 @@ impl PacketProtection {
         }
     }
 
-    /// Whether a body has this epoch's tag. It is a cheap test to make before deriving keys.
+    /// Whether a body has this session's tag. It is a cheap test to make before deriving keys.
     pub fn could_open(agreement: &Agreement, body: &[u8]) -> bool {
-        body.starts_with(&EpochTag::of(agreement.epoch).0)
+        body.starts_with(&SessionTag::of(agreement.session).0)
     }
 
-    /// Appends a control packet, and encrypts the frame that `write` appends.
-    pub fn seal_control(&mut self, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    /// Appends a control packet with these frames.
+    pub fn seal_control(&mut self, out: &mut Vec<u8>, frames: &[u8]) {
         let packet_number = self.next_packet_number();
-        out.extend(self.epoch.0);
+        out.extend(self.session.0);
         out.extend(packet_number.to_be_bytes());
-        let start = out.len();
-        write(out);
-        let nonce = nonce(Kind::Control, packet_number);
+        self.seal_frames(packet_number, frames, out);
+    }
+
+    fn seal_frames(&mut self, packet_number: u64, frames: &[u8], out: &mut Vec<u8>) {
+        let (start, nonce) = (out.len(), nonce(Kind::Control, packet_number));
+        out.extend_from_slice(frames);
         let tag = self.outgoing.cipher(packet_number).seal(nonce, &[], &mut out[start..]);
         out.extend(tag);
     }
 
-    /// Decrypts a control packet into `text`, if it is authentic and not a replay.
+    /// Decrypts a control packet's frames into `text`, if it is authentic and not a replay.
     pub fn open_control(&mut self, body: &[u8], text: &mut Vec<u8>) -> Result<(), DropReason> {
-        let ControlPacket { epoch, packet_number, sealed } = ControlPacket::parse(body)?;
-        self.accept(epoch, packet_number, |keys| {
-            keys.cipher(packet_number).open(nonce(Kind::Control, packet_number), &[], sealed, text)
-        })
+        let ControlPacket { session, packet_number, sealed } = ControlPacket::parse(body)?;
+        self.accept(session, packet_number, |keys| open_frames(keys, packet_number, sealed, text))
     }
 
-    /// Appends a source or repair packet whose content `write` appends.
-    pub fn tag_data(&mut self, kind: Kind, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    /// Appends a source or repair packet whose content `write` appends. `frames` are used only by
+    /// the kinds that have them.
+    pub fn tag_data(
+        &mut self,
+        kind: Kind,
+        stream: u8,
+        frames: &[u8],
+        out: &mut Vec<u8>,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
         let (packet_number, start) = (self.next_packet_number(), out.len());
-        out.extend(self.epoch.0);
-        out.extend((packet_number as u16).to_be_bytes());
+        let ([a, b], [c, d]) = (self.session.0, (packet_number as u16).to_be_bytes());
+        out.extend([a, b, stream, c, d]);
+        if kind.has_frames() {
+            out.extend(((frames.len() + TAG_LEN) as u16).to_be_bytes());
+            self.seal_frames(packet_number, frames, out);
+        }
         write(out);
-        let tag = self
-            .outgoing
-            .cipher(packet_number)
-            .short_tag(nonce(kind, packet_number), &out[start..]);
+        let nonce = nonce(kind, packet_number);
+        let tag = self.outgoing.cipher(packet_number).short_tag(nonce, &out[start..]);
         out.extend(tag);
     }
 
-    /// Returns the content of a source or repair packet that is authentic and not a replay.
-    pub fn check_data<'a>(&mut self, kind: Kind, body: &'a [u8]) -> Result<&'a [u8], DropReason> {
-        let (data, (tagged, tag)) = (DataPacket::parse(body)?, split_tag(body)?);
+    /// Parses a source or repair packet that is authentic and not a replay. If it has control frames,
+    /// they are decrypted into `text`.
+    pub fn check_data<'a>(
+        &mut self,
+        kind: Kind,
+        body: &'a [u8],
+        text: &mut Vec<u8>,
+    ) -> Result<DataPacket<'a>, DropReason> {
+        let (data, (tagged, tag)) = (DataPacket::parse(kind, body)?, split_tag(body)?);
         // After a gap of over 2^15 packets this expansion is wrong, until a control packet brings
         // the full packet number.
-        let packet_number =
-            expand(data.packet_number.into(), 16, self.replay_window.counters().next);
-        self.accept(data.epoch, packet_number, |keys| {
-            keys.cipher(packet_number).verifies(nonce(kind, packet_number), tagged, tag)
+        let number = expand(data.packet_number.into(), 16, self.replay_window.counters().next);
+        self.accept(data.session, number, |keys| {
+            keys.cipher(number).verifies(nonce(kind, number), tagged, tag)
+                && data.frames.is_none_or(|sealed| open_frames(keys, number, sealed, text))
         })?;
-        Ok(data.content)
+        Ok(data)
+    }
+
+    pub fn session(&self) -> SessionTag {
+        self.session
     }
 
     fn accept(
         &mut self,
-        epoch: EpochTag,
+        session: SessionTag,
         packet_number: u64,
         authentic: impl FnOnce(&mut Keyring) -> bool,
     ) -> Result<(), DropReason> {
-        if epoch != self.epoch {
+        if session != self.session {
             return Err(DropReason::WrongEpoch);
         }
         if !self.replay_window.is_fresh(packet_number) {
@@ -123,6 +184,10 @@ impl PacketProtection {
         self.packet_number += 1;
         self.packet_number - 1
     }
+}
+
+fn open_frames(keys: &mut Keyring, packet_number: u64, sealed: &[u8], text: &mut Vec<u8>) -> bool {
+    keys.cipher(packet_number).open(nonce(Kind::Control, packet_number), &[], sealed, text)
 }
 
 /// The AEAD nonce. It includes the packet type, which is in the hop header where a relay could

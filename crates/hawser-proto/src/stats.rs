@@ -2,12 +2,41 @@
 
 use std::net::SocketAddr;
 
-use crate::{Delays, Epoch, Rate, TimeDelta, Work};
+use crate::{Delays, Epoch, Rate, StreamId, TimeDelta, Work};
 
-/// A sender's counters and estimates.
+/// A connection's counters and estimates.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct SenderStats {
-    /// The live epoch.
+pub struct ConnectionStats {
+    /// Whether a handshake is complete.
+    pub connected: bool,
+    /// Whether recent packets from the peer are arriving.
+    pub link_up: bool,
+    /// Whether it has nothing to send, and so sends only keep-alives.
+    pub idle: bool,
+    /// Whether what it sends would still meet the delivery target if any one working path failed.
+    pub survives_a_cut: bool,
+    /// How much the clock bound may overestimate a message's age.
+    pub clock_uncertainty: Option<TimeDelta>,
+    /// Whether the samples have contradicted a `min_delay` or a `clock_error`.
+    pub clock_claim_dropped: bool,
+    /// The work of decoding and delivery.
+    pub work: Work,
+    /// Packets, and equations already in a decoder, that were dropped to bound that work.
+    pub over_budget: u64,
+    /// Each path, in the order of the configuration.
+    pub paths: Vec<PathStats>,
+    /// The streams that this end sends.
+    pub senders: Vec<SendStats>,
+    /// The streams that it receives.
+    pub receivers: Vec<RecvStats>,
+}
+
+/// The counters of a stream that this end sends.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SendStats {
+    /// Which stream.
+    pub stream: StreamId,
+    /// Its epoch, while it has one.
     pub epoch: Option<Epoch>,
     /// Messages that got a number.
     pub sent: u64,
@@ -15,21 +44,46 @@ pub struct SenderStats {
     pub shed: u64,
     /// The bytes of the messages.
     pub message_bytes: u64,
-    /// Whether the delivery target would still be met if any one working path failed.
-    pub survives_a_cut: bool,
-    /// Each path, in the order of the configuration.
-    pub paths: Vec<SenderPathStats>,
+    /// The peer receives no stream of this name.
+    pub refused: bool,
 }
 
-/// A sender's counters and estimates for one path.
+/// The counters of a stream that this end receives. Every message number that it has reported is
+/// counted in exactly one of `received`, `repaired` and `lost`.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct SenderPathStats {
-    /// The path's state.
-    pub state: PathState,
+pub struct RecvStats {
+    /// Which stream.
+    pub stream: StreamId,
+    /// Its epoch, while it has one.
+    pub epoch: Option<Epoch>,
+    /// Delivered messages that arrived as source symbols.
+    pub received: u64,
+    /// Delivered messages that FEC recovered.
+    pub repaired: u64,
+    /// Messages reported lost.
+    pub lost: u64,
+    /// The latency of delivered messages, by the clock bound.
+    pub delays: Delays,
+}
+
+/// The counters and estimates of one path.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PathStats {
     /// Why the path does not work, if this end can tell.
     pub obstacle: Option<Obstacle>,
     /// The relay or peer in use.
     pub next_hop: Option<SocketAddr>,
+    /// From this end to the peer.
+    pub send: SendPathStats,
+    /// From the peer to this end.
+    pub recv: RecvPathStats,
+}
+
+/// What this end sends on one path, and what the peer reports of it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SendPathStats {
+    /// The path's state.
+    pub state: PathState,
     /// Bytes of every kind, with IP and UDP headers.
     pub bytes: u64,
     /// Sources sent.
@@ -76,66 +130,36 @@ pub enum Obstacle {
     NoContact,
     /// Every relay that answers is full or draining.
     NoRoom,
-    /// A relay answers, but the other end has no session there for this stream and path.
+    /// A relay answers, but the other end has no session there for this connection and path.
     NoPeer,
     /// Another process holds this end's session.
     Taken,
-    /// Sender: the receiver is present, but does not answer the handshake.
+    /// Initiator: the peer is present, but does not answer the handshake.
     NoHandshake,
-    /// Receiver: handshake initiations arrive, but do not match the configured keys.
+    /// Responder: handshake initiations arrive, but do not match the configured keys.
     BadHandshake,
     /// The path's one-way delay, by the receiver's clock bound, uses up the whole deadline.
     TooSlow,
-    /// Sender: the receiver that answers has a lower generation than one that had the stream.
+    /// Initiator: the peer that answers has a lower generation than one that had the connection.
     OldGeneration,
-    /// Sender: the configured MTU is above what the path passes. See [`SenderPathStats::mtu`].
+    /// The configured MTU is above what the path passes. See [`SendPathStats::mtu`].
     MtuTooHigh,
 }
 
-/// A receiver's counters and estimates. Every message number that it has reported is counted in
-/// exactly one of `received`, `repaired` and `lost`.
+/// What arrives on one path.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct ReceiverStats {
-    /// The live epoch.
-    pub epoch: Option<Epoch>,
-    /// Whether packets from the sender are arriving.
-    pub link_up: bool,
-    /// Delivered messages that arrived as source symbols.
-    pub received: u64,
-    /// Delivered messages that FEC recovered.
-    pub repaired: u64,
-    /// Messages reported lost.
-    pub lost: u64,
-    /// The latency of delivered messages, by the clock bound.
-    pub delays: Delays,
-    /// How much the clock bound may overestimate a message's age.
-    pub clock_uncertainty: Option<TimeDelta>,
-    /// Whether the samples have contradicted a `min_delay` or a `clock_error`.
-    pub clock_claim_dropped: bool,
-    /// The work of decoding and delivery.
-    pub work: Work,
-    /// Packets, and equations already in the decoder, that were dropped to bound that work.
-    pub over_budget: u64,
-    /// Each path, in the order of the configuration.
-    pub paths: Vec<ReceiverPathStats>,
-}
-
-/// A receiver's counters and estimates for one path.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub struct ReceiverPathStats {
-    /// Whether packets from the sender are arriving on this path.
+pub struct RecvPathStats {
+    /// Whether packets from the peer are arriving on this path.
     pub heard: bool,
-    /// Why the path does not work, if this end can tell.
-    pub obstacle: Option<Obstacle>,
     /// Whether the relay is in quarantine, so that its recoded packets are ignored.
     pub quarantined: bool,
     /// How often a relay on this path has been quarantined.
     pub quarantines: u64,
     /// Bytes of every kind, with IP and UDP headers.
     pub bytes: u64,
-    /// Packets from the sender that arrived.
+    /// Packets from the peer that arrived.
     pub arrived: u64,
-    /// Packets from the sender that were lost.
+    /// Packets from the peer that were lost.
     pub missing: u64,
     /// Loss bursts.
     pub bursts: u64,
@@ -152,11 +176,11 @@ pub struct ReceiverPathStats {
 /// A relay's counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStats {
-    /// Streams with a session at this relay, active or standby.
-    pub streams: usize,
-    /// Streams whose sender is using this relay.
-    pub active_streams: usize,
-    /// Whether the relay is asking its streams to migrate.
+    /// Connections with a session at this relay, active or standby.
+    pub connections: usize,
+    /// Connections whose initiator is using this relay.
+    pub active_connections: usize,
+    /// Whether the relay is asking its connections to migrate.
     pub draining: bool,
     /// Datagrams forwarded, in both directions.
     pub forwarded: u64,
@@ -166,6 +190,6 @@ pub struct RelayStats {
     pub bytes: u64,
     /// The work of recoding.
     pub work: Work,
-    /// Packets that were forwarded but not recoded, because their stream was over its work budget.
+    /// Packets that were forwarded but not recoded, because their connection was over its work budget.
     pub over_budget: u64,
 }

@@ -4,38 +4,44 @@ use std::fmt;
 
 use crate::TimeDelta;
 
-/// The most paths that a stream may have.
+/// The most paths that a connection may have.
 pub const MAX_PATHS: usize = 8;
+/// The most streams that a connection may have in each direction.
+pub const MAX_STREAMS: usize = 32;
 /// The longest message, in bytes.
 pub const MAX_MESSAGE: usize = 64 * 1024;
 /// The MTUs that a path may have.
 pub const MTU_RANGE: std::ops::RangeInclusive<u16> = 576..=9000;
 
-/// Identifies a stream among all those that share a relay or an endpoint.
+/// Identifies a connection among all those that share a relay or an endpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct StreamId(pub u32);
+pub struct ConnectionId(pub u32);
 
-impl fmt::Display for StreamId {
+impl fmt::Display for ConnectionId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
     }
 }
 
-/// The two ends of a stream.
+/// A handle for one stream at one end. A connection never gives out the same handle twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId(pub(crate) u64);
+
+/// The two ends of a connection. Both send and receive streams in the same way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Role {
-    /// The end that sends the messages.
-    Sender,
-    /// The end that receives them.
-    Receiver,
+    /// The end that starts the handshake, and chooses each path's relay.
+    Initiator,
+    /// The other end.
+    Responder,
 }
 
 impl Role {
     /// The other end.
     pub fn peer(self) -> Self {
         match self {
-            Self::Sender => Self::Receiver,
-            Self::Receiver => Self::Sender,
+            Self::Initiator => Self::Responder,
+            Self::Responder => Self::Initiator,
         }
     }
 }

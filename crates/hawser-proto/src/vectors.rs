@@ -19,11 +19,11 @@ use crate::wire::symbol::{self, Label, Piece};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::*;
 
-const STREAM: StreamId = StreamId(4007);
+const STREAM: ConnectionId = ConnectionId(4007);
 const PATH: usize = 1;
 const CLAIMS: TokenClaims = TokenClaims {
     stream: STREAM,
-    role: Role::Sender,
+    role: Role::Initiator,
     rate: Rate(40_000_000),
     expires: 2_000_000_000,
 };
@@ -53,11 +53,11 @@ fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     out
 }
 
-fn config(role: Role) -> StreamConfig {
+fn config(role: Role) -> ConnectionConfig {
     let keys = ["sender-key", "receiver-key"].map(|name| PrivateKey::from_bytes(key(name)));
     let (deadline, clock_error, paths) = match role {
-        Role::Sender => (60, Some(TimeDelta::from_micros(100)), [(45, 1500), (40, 1400)]),
-        Role::Receiver => (50, None, [(42, 1500); 2]),
+        Role::Initiator => (60, Some(TimeDelta::from_micros(100)), [(45, 1500), (40, 1400)]),
+        Role::Responder => (50, None, [(42, 1500); 2]),
     };
     let path = |(mbit, mtu): (u64, u16)| PathConfig {
         rate: Rate(mbit * 1_000_000),
@@ -66,7 +66,7 @@ fn config(role: Role) -> StreamConfig {
         min_delay_back: TimeDelta::ZERO,
         route: Route::Listen,
     };
-    StreamConfig {
+    ConnectionConfig {
         id: STREAM,
         key: keys[role as usize].clone(),
         peer: keys[role.peer() as usize].public(),
@@ -116,7 +116,7 @@ fn a_hop() {
     );
     assert_eq!(outbox.bytes(), vector("relay-status"));
 
-    let config = config(Role::Sender);
+    let config = config(Role::Initiator);
     let report = HopReport::new(&config, &config.paths[PATH], true);
     let report = HopReport { horizon: TimeDelta::from_millis(33), recoding_ratio: 2, ..report };
     let report = written(|out| report.write(out));
@@ -133,7 +133,7 @@ fn a_taken_session() {
     with_cookie.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
     with_cookie.truncate(with_cookie.len() - 16);
     let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
-    with_cookie.extend(token.key.mac("call", &[&with_cookie]));
+    with_cookie.extend(token.key.mac("initial", &[&with_cookie]));
     let (Ok(Answer::Admit(holder)), _) = send_initial(earlier, &with_cookie, None) else {
         panic!("no holder")
     };
@@ -143,7 +143,7 @@ fn a_taken_session() {
 
 #[test]
 fn a_pool() {
-    let mut config = config(Role::Sender);
+    let mut config = config(Role::Initiator);
     let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
     let address = |name: u8| SocketAddr::from(([192, 0, 2, name], 5000));
     let relay = |&name: &u8| RelayAddress { name: char::from(name).into(), address: address(name) };
@@ -152,7 +152,7 @@ fn a_pool() {
         let pool = names.iter().map(relay).collect();
         config.paths[0].route = Route::Relays { pool, token: token.clone() };
         let pair = Secret::new(key("pair"));
-        let mut hops = FirstHop::all(&config, Role::Sender, &pair, &mut Entropy::new([0; 32]));
+        let mut hops = FirstHop::all(&config, Role::Initiator, &pair, &mut Entropy::new([0; 32]));
         let report = HopReport::new(&config, &config.paths[0], false);
         hops[0].poll(secs(1), true, report, &mut Outbox::default());
         assert_eq!(hops[0].next_hop(), Some(address(first)));
@@ -162,7 +162,7 @@ fn a_pool() {
 
 #[test]
 fn an_epoch() {
-    let (sender, receiver) = (config(Role::Sender), config(Role::Receiver));
+    let (sender, receiver) = (config(Role::Initiator), config(Role::Responder));
     let pair = receiver.key.pair_secret(&receiver.peer, STREAM);
     assert_eq!(pair.bytes(), &key("pair"));
     let mut initiator = Initiator::new(&sender, &pair, None, Secret::new(key("sender-ephemeral")));
@@ -187,7 +187,7 @@ fn an_epoch() {
 
 #[test]
 fn a_path_with_no_relay() {
-    let mut config = config(Role::Sender);
+    let mut config = config(Role::Initiator);
     let address = SocketAddr::from(([192, 0, 2, 7], 5000));
     config.paths[0].route = Route::Connect(address);
     let (mut sender, mut outbox) =
@@ -206,7 +206,7 @@ fn agreement() -> Agreement {
     let initiation = vector("initiation");
     Initiation::verify(&pair, &initiation)
         .unwrap()
-        .respond(&config(Role::Receiver), &pair, &seed)
+        .respond(&config(Role::Responder), &pair, &seed)
         .unwrap()
         .0
 }
@@ -227,7 +227,7 @@ fn symbols() {
 
 #[test]
 fn the_senders_side_of_a_path() {
-    let mut protection = PacketProtection::new(&agreement(), Role::Sender, PATH);
+    let mut protection = PacketProtection::new(&agreement(), Role::Initiator, PATH);
     let heartbeat = Heartbeat {
         earlier: None,
         mark: HighWaterMark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
@@ -265,7 +265,7 @@ fn the_receivers_side_of_a_path() {
     let heard = PathReport { counters, recoded: 1, bytes: 20_000, quarantined: true, arrivals };
     let (clock_offset, paths) = (Some(-4_993_000_000_000), [silent, heard].into_iter().collect());
     let report = Report { at: secs(7), clock_offset, paths };
-    let mut protection = PacketProtection::new(&agreement(), Role::Receiver, PATH);
+    let mut protection = PacketProtection::new(&agreement(), Role::Responder, PATH);
     let packet = written(|out| protection.seal_control(out, |out| report.write(out)));
     assert_eq!(packet, vector("report"));
 }

@@ -1,15 +1,15 @@
-//! A token bucket of CPU work, which bounds one stream's share of a thread.
+//! A token bucket of CPU work, which bounds one connection's share of a thread.
 //!
 //! The peer chooses how costly its packets are: a repair of 65 bytes can take a millisecond to
-//! reduce. A limit on bytes therefore does not protect the other streams of the thread. Work is
+//! reduce. A limit on bytes therefore does not protect the other connections of the thread. Work is
 //! counted in deterministic units ([`Work`]), so the simulator and a real host drop the same packets.
 
 use hawser_codec::Work;
 
 use crate::{Rate, Time, TimeDelta};
 
-/// The rate that earns a whole thread: two units of work for each bit. A stream with the 115 Mbit/s
-/// of three typical paths may use 23% of a thread. `journal/isolation.md` has what honest streams use.
+/// The rate that earns a whole thread: two units of work for each bit. A connection with the 115 Mbit/s
+/// of three typical paths may use 23% of a thread. `journal/isolation.md` has what honest connections use.
 const RATE_PER_THREAD: Rate = Rate(500_000_000);
 /// The smallest share of a thread. Small messages on a thin path cost more for each bit.
 const MIN_SHARE: f64 = 0.05;

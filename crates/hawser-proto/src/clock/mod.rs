@@ -1,8 +1,8 @@
 //! An upper bound on a message's age, without synchronised clocks. `docs/clocks.md` has the proof.
 //!
 //! The *offset* is the receiver's clock minus the sender's clock. A packet cannot arrive before it
-//! leaves. So each report that reaches the sender gives a lower limit (a *floor*) for the offset,
-//! and each heartbeat that reaches the receiver gives an upper limit (a *ceiling*). These are the
+//! leaves. So each control packet that reaches the sender gives a lower limit (a *floor*) for the offset,
+//! and each control packet that reaches the receiver gives an upper limit (a *ceiling*). These are the
 //! two halves of NTP's offset measurement (RFC 5905, section 8), kept as limits and not averaged.
 //!
 //! The floor gives the earliest time at which a message can have been sent, and so its deadline.
@@ -11,8 +11,8 @@
 #[cfg(test)]
 mod tests;
 
-use crate::wire::control::{Echo, Heartbeat};
-use crate::{Alarm, PathConfig, Time, TimeDelta, WallOffset};
+use crate::wire::control::{Control, Echo};
+use crate::{Alarm, PathConfig, Role, Time, TimeDelta, WallOffset};
 
 /// The two ends' monotonic clocks are assumed to differ in rate by no more than this, in parts per
 /// million. Ordinary crystals are within 50 each.
@@ -98,12 +98,13 @@ struct MinDelay {
 }
 
 impl ClockClaims {
-    pub fn new(paths: &[PathConfig]) -> Self {
+    /// For the end with this role, as the receiver.
+    pub fn new(paths: &[PathConfig], role: Role) -> Self {
         // Allow for drift: a true delay measures slightly short on slow clocks.
         let measured = |claim: TimeDelta| claim - claim / (1_000_000 / MAX_DRIFT_PPM);
         let min_delay = |path: &PathConfig| MinDelay {
-            forward: measured(path.min_delay),
-            back: measured(path.min_delay_back),
+            forward: measured(path.min_delay_from(role.peer())),
+            back: measured(path.min_delay_from(role)),
         };
         Self {
             min_delays: paths.iter().map(min_delay).collect(),
@@ -117,7 +118,6 @@ impl ClockClaims {
 #[derive(Debug)]
 pub struct ClockBound {
     pub claims: ClockClaims,
-    deadline: TimeDelta,
     paths: Vec<Samples>,
     /// The sum of the wall-clock errors that the two operators claim.
     wall_error: Option<TimeDelta>,
@@ -147,11 +147,10 @@ struct Evidence {
 }
 
 impl ClockBound {
-    pub fn new(claims: ClockClaims, deadline: TimeDelta, wall_error: Option<TimeDelta>) -> Self {
+    pub fn new(claims: ClockClaims, wall_error: Option<TimeDelta>) -> Self {
         let paths = vec![Samples::default(); claims.min_delays.len()];
         Self {
             claims,
-            deadline,
             paths,
             wall_error,
             wall: None,
@@ -166,26 +165,27 @@ impl ClockBound {
     }
 
     /// The lower bound on the offset, in nanoseconds, for the messages that arrive now.
-    pub fn least_offset(&self, now: Time) -> Option<i64> {
+    pub fn least_offset(&self, now: Time, deadline: TimeDelta) -> Option<i64> {
         // Allow two deadlines of drift: the sample may be one deadline newer than the message, and
         // the result is used for one more.
-        self.floor?.as_floor(now + self.deadline * 2).try_into().ok()
+        self.floor?.as_floor(now + deadline * 2).try_into().ok()
     }
 
     /// The earliest local time at which the sender's clock can have read `sent_at`.
-    pub fn earliest(&self, now: Time, sent_at: Time) -> Option<Time> {
-        let nanos = Offset::from(sent_at.as_nanos()) + Offset::from(self.least_offset(now)?);
+    pub fn earliest(&self, now: Time, sent_at: Time, deadline: TimeDelta) -> Option<Time> {
+        let nanos =
+            Offset::from(sent_at.as_nanos()) + Offset::from(self.least_offset(now, deadline)?);
         // A message that has arrived was not sent in the future, whatever its timestamp says.
         Some(Time::from_nanos(nanos.clamp(0, now.as_nanos().into()) as u64))
     }
 
     /// Until when a message stamped `sent_at` is provably within its deadline.
-    pub fn valid_until(&self, now: Time, sent_at: Time) -> Option<Time> {
+    pub fn valid_until(&self, now: Time, sent_at: Time, deadline: TimeDelta) -> Option<Time> {
         // `earliest` saturates at zero. The true time may be earlier, so the message counts as
         // late.
         let until =
-            |earliest| if earliest > Time::default() { earliest + self.deadline } else { earliest };
-        self.earliest(now, sent_at).map(until)
+            |earliest| if earliest > Time::default() { earliest + deadline } else { earliest };
+        self.earliest(now, sent_at, deadline).map(until)
     }
 
     /// How much the bound may overestimate a message's age.
@@ -196,21 +196,21 @@ impl ClockBound {
         Some(self.wall.and(self.wall_error).map_or(sampled, |error| sampled.min(error * 2)))
     }
 
-    /// Takes the clock samples from a heartbeat on `path`, and checks every claim against them.
+    /// Takes the clock samples from a control packet on `path`, and checks every claim against them.
     pub fn sample(
         &mut self,
         now: Time,
         path: usize,
-        heartbeat: &Heartbeat,
+        control: &Control,
         local_wall: Option<WallOffset>,
         mut alarm: impl FnMut(Alarm),
     ) {
-        let ceiling = Limit { offset: between(now, heartbeat.mark.at), at: now };
+        let ceiling = Limit { offset: between(now, control.at), at: now };
         let best = &mut self.paths[path].ceiling;
         if best.is_none_or(|best| ceiling.offset <= best.as_ceiling(now)) {
             *best = Some(ceiling);
         }
-        if let Some(echo) = heartbeat.echo.filter(|echo| (self.since..=now).contains(&echo.left))
+        if let Some(echo) = control.echo.filter(|echo| (self.since..=now).contains(&echo.left))
             && let Some(Samples { floor: best, .. }) = self.paths.get_mut(echo.path)
         {
             let floor = Limit { offset: between(echo.left, echo.arrived), at: echo.left };
@@ -225,7 +225,7 @@ impl ClockBound {
             self.paths.fill(Samples::default());
             (self.wall, self.since) = (None, now);
             alarm(Alarm::DriftExceeded);
-        } else if let (Some(theirs), Some(ours)) = (heartbeat.wall, local_wall) {
+        } else if let (Some(theirs), Some(ours)) = (control.wall, local_wall) {
             let offset = Offset::from(theirs.0) - Offset::from(ours.0);
             self.follow_wall(now, offset, &mut alarm);
         }

@@ -98,8 +98,8 @@ fn a_clock_that_jumps_voids_the_bound_until_there_are_new_samples() {
 
 impl ClockBound {
     /// A bound for a sender that shares the receiver's clock.
-    pub fn exact(deadline: TimeDelta) -> Self {
+    pub fn exact() -> Self {
         let floor = Some(Limit { offset: 0, at: Time::default() });
-        Self { floor, ..Self::new(ClockClaims::new(&[]), deadline, None) }
+        Self { floor, ..Self::new(ClockClaims::new(&[], Role::Responder), None) }
     }
 }

@@ -93,6 +93,13 @@ impl HopClient {
         self.heard.is_some_and(|heard| now - heard <= duration)
     }
 
+    /// Takes `idle` off the silence and puts it on the report timer. Nothing was expected in that
+    /// time, so every limit here counts ticks, also while they are far apart.
+    pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta) {
+        self.heard = self.heard.map(|heard| (heard + idle).min(now));
+        self.report_at += idle;
+    }
+
     /// Asks for a new session. The old one stays in use until the new one is confirmed.
     pub fn renew(&mut self) {
         (self.observed_address, self.deferred_cookie) = (None, None);
@@ -134,7 +141,7 @@ impl HopClient {
         let mut reader = Reader::after_header(signed)?;
         let key = &context.token.key;
         let is_reply_to =
-            |nonce: u64| key.verifies("challenge", &[&nonce.to_be_bytes(), signed], mac);
+            |nonce: u64| key.verifies("cookie reply", &[&nonce.to_be_bytes(), signed], mac);
         match CookieReply::read(&mut reader)? {
             CookieReply::Cookie(cookie) if is_reply_to(self.nonce) => {
                 if self.observed_address.is_none_or(|known| known == cookie.observed_address()) {
@@ -162,7 +169,7 @@ impl HopClient {
 
     fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
         let opened =
-            self.keys.as_mut().map_or(Err(DropReason::UnknownStream), |it| it.open(datagram));
+            self.keys.as_mut().map_or(Err(DropReason::UnknownConnection), |it| it.open(datagram));
         let body = opened.or_else(|reason| self.confirm_pending(now, datagram).ok_or(reason))?;
         self.heard = Some(now);
         self.taken = false;
@@ -256,7 +263,7 @@ impl HopClient {
             if let Some(with_cookie) = with_cookie {
                 with_cookie.write(out);
             }
-            out.extend(context.token.key.mac("call", &[&out[start..]]));
+            out.extend(context.token.key.mac("initial", &[&out[start..]]));
         });
         wire_len(self.address, len)
     }

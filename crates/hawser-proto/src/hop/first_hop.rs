@@ -10,7 +10,7 @@ use crate::pacer::Pacer;
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    DropReason, Obstacle, Outbox, PoolSecret, Rate, RelayAddress, Role, Route, StreamConfig, Time,
+    ConnectionConfig, DropReason, Obstacle, Outbox, PoolSecret, Rate, RelayAddress, Route, Time,
     TimeDelta, TokenClaims,
 };
 
@@ -33,18 +33,13 @@ enum Side {
 }
 
 impl FirstHop {
-    /// Creates one for each path of a stream.
-    pub fn all(
-        config: &StreamConfig,
-        role: Role,
-        pair: &Secret,
-        entropy: &mut Entropy,
-    ) -> Vec<Self> {
+    /// Creates one for each path of a connection.
+    pub fn all(config: &ConnectionConfig, pair: &Secret, entropy: &mut Entropy) -> Vec<Self> {
         config.assert_valid();
-        let instance = entropy.u64();
+        let (role, instance) = (config.role, entropy.u64());
         let hop = |(path, route): (usize, &Route)| {
             let header =
-                Header { kind: Kind::Status, towards: role.peer(), path, stream: config.id };
+                Header { kind: Kind::Status, towards: role.peer(), path, connection: config.id };
             let direct = PoolSecret(pair.derive("direct", &[]));
             let side = Side::Server(Listener::new(&direct, entropy));
             let mut hop =
@@ -56,13 +51,13 @@ impl FirstHop {
     }
 
     pub fn set_route(&mut self, route: Route) {
-        let Header { stream, towards, .. } = self.header;
+        let Header { connection, towards, .. } = self.header;
         self.relayed = matches!(route, Route::Relays { .. });
         let (relays, token) = match route {
             Route::Relays { pool, token } => (pool, token),
             Route::Connect(address) => {
                 let claims = TokenClaims {
-                    stream,
+                    connection,
                     role: towards.peer(),
                     rate: Rate(u64::MAX),
                     expires: u64::MAX,
@@ -86,21 +81,30 @@ impl FirstHop {
         }
     }
 
-    /// Gives a datagram to the hop of its path. Returns the header and body if they are for the
-    /// path layer, and `None` if the hop layer has consumed the datagram.
+    /// Checks a datagram with this header. Returns its body if that is for the path layer, and `None`
+    /// if the hop layer has consumed it.
     pub fn receive<'a>(
-        hops: &mut [Self],
+        &mut self,
         now: Time,
         from: SocketAddr,
+        header: Header,
         datagram: &'a [u8],
-    ) -> Result<Option<(Header, &'a [u8])>, DropReason> {
-        let header = Header::parse(datagram)?;
-        let hop = hops.get_mut(header.path).filter(|hop| hop.header.answer(header.kind) == header);
-        let body = match &mut hop.ok_or(DropReason::UnknownStream)?.side {
-            Side::Client(pool) => pool.handle(now, from, header.kind, datagram)?,
-            Side::Server(listener) => listener.handle(now, from, header.kind, datagram)?,
-        };
-        Ok(body.map(|body| (header, body)))
+    ) -> Result<Option<&'a [u8]>, DropReason> {
+        if self.header.answer(header.kind) != header {
+            return Err(DropReason::UnknownConnection);
+        }
+        match &mut self.side {
+            Side::Client(pool) => pool.handle(now, from, header.kind, datagram),
+            Side::Server(listener) => listener.handle(now, from, header.kind, datagram),
+        }
+    }
+
+    /// Whether [`poll`](Self::poll) has an answer to send before the next tick.
+    pub fn has_pending_packets(&self) -> bool {
+        match &self.side {
+            Side::Client(pool) => pool.has_pending_packets(),
+            Side::Server(listener) => !listener.replies.transmits().is_empty(),
+        }
     }
 
     /// Sends the hop layer's own packets. A hop has no timer: the caller sets `tick` every
@@ -141,18 +145,33 @@ impl FirstHop {
         !matches!(&self.side, Side::Client(pool) if !pool.last_was_active())
     }
 
-    /// Makes the relay that brought the last datagram the active one. The receiver calls this after
-    /// an authentic packet from the sender.
+    /// Makes the relay that brought the last datagram the active one. The responder calls this after
+    /// an authentic packet from the initiator.
     pub fn follow(&mut self) {
         if let Side::Client(pool) = &mut self.side {
             pool.follow();
         }
     }
 
-    /// Sender only, at each tick: tries another relay if the path fails although its relay answers.
+    /// Initiator only, at each tick: tries another relay if the path fails although its relay answers.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         if let Side::Client(pool) = &mut self.side {
             pool.handle_path_health(now, health);
+        }
+    }
+
+    /// Call it after a time with no ticks. `idle` is that time less one tick.
+    pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta, waking: bool) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.skip_idle_time(now, idle, waking);
+        }
+    }
+
+    /// Whether the last datagram showed that a new process has come for one end of the connection.
+    pub fn take_wake_request(&mut self) -> bool {
+        match &mut self.side {
+            Side::Client(pool) => pool.take_wake_request(),
+            Side::Server(listener) => std::mem::take(&mut listener.wake_requested),
         }
     }
 
@@ -167,7 +186,9 @@ impl FirstHop {
         match &self.side {
             Side::Client(pool) => pool.obstacle(now, silence),
             Side::Server(listener) => {
-                let heard = |session: &HopSession| now - session.heard <= Listener::GONE_AFTER;
+                let heard = |session: &HopSession| {
+                    now - session.heard <= Listener::GONE_AFTER + session.idle_allowance()
+                };
                 (!listener.session.as_ref().is_some_and(heard)).then_some(silence)
             }
         }
@@ -190,11 +211,14 @@ struct Listener {
     /// Limits the rate of cookie replies. Anyone can replay an Initial, and each reply uses the
     /// path's bandwidth.
     cookie_replies: Pacer,
+    wake_requested: bool,
 }
 
 impl Listener {
     /// Silence after which the client counts as gone: four hop reports.
     const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
+    const STATUS: RelayStatus =
+        RelayStatus { peer_present: true, refusing: false, carrying: true, wake: false };
     const MAX_REPLIES: usize = 256;
     const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);
     const COOKIE_REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
@@ -202,7 +226,13 @@ impl Listener {
     fn new(direct: &PoolSecret, entropy: &mut Entropy) -> Box<Self> {
         let server = HopServer::new(vec![direct.clone()], entropy.secret());
         let cookie_replies = Pacer::new(Self::COOKIE_REPLY_RATE);
-        Box::new(Self { server, session: None, replies: Outbox::default(), cookie_replies })
+        Box::new(Self {
+            server,
+            session: None,
+            replies: Outbox::default(),
+            cookie_replies,
+            wake_requested: false,
+        })
     }
 
     fn handle<'a>(
@@ -230,10 +260,15 @@ impl Listener {
                     return self.limit_cookie_replies(now, from, datagram).map(|()| None);
                 }
                 Answer::AlreadyAdmitted => {}
-                Answer::Admit(session) => session.install(&mut self.session),
+                Answer::Contested => return self.contest(now),
+                Answer::Admit(new) => {
+                    let old = self.session.as_ref();
+                    self.wake_requested |= !old.is_some_and(|old| old.is_same_process(&new));
+                    new.install(&mut self.session);
+                }
             }
         }
-        let session = self.session.as_mut().ok_or(DropReason::UnknownStream)?;
+        let session = self.session.as_mut().ok_or(DropReason::UnknownConnection)?;
         if !answered {
             return session.open(now, datagram).map(Some);
         }
@@ -241,12 +276,18 @@ impl Listener {
             let body = session.open(now, datagram)?;
             session.handle_report(body)?;
         }
-        session.send_status(
-            now,
-            RelayStatus { peer_present: true, refusing: false, carrying: true },
-            &mut self.replies,
-        );
+        session.send_status(now, Self::STATUS, &mut self.replies);
         Ok(None)
+    }
+
+    /// A rival was refused. An idle client must now show that it is alive.
+    fn contest<T>(&mut self, now: Time) -> Result<T, DropReason> {
+        if let Some(session) = self.session.as_mut().filter(|session| session.is_idle()) {
+            session.contest(now);
+            session.send_status(now, RelayStatus { wake: true, ..Self::STATUS }, &mut self.replies);
+            self.wake_requested = true;
+        }
+        Err(DropReason::NoRoom)
     }
 
     /// Removes the last cookie reply from the queue if it is over the rate limit.

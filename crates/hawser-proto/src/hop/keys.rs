@@ -21,7 +21,7 @@ impl HopKeys {
     /// the server chose the cookie, so an attacker cannot make either side reuse a key.
     pub fn new(token_key: &Secret, nonce: u64, cookie: Cookie, towards: Role) -> Self {
         let cipher = |towards: Role| {
-            let direction = [u8::from(towards == Role::Receiver)];
+            let direction = [u8::from(towards == Role::Responder)];
             Cipher::new(&token_key.derive("hop", &[&nonce.to_be_bytes(), &cookie.mac, &direction]))
         };
         Self {

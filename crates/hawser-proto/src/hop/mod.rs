@@ -22,6 +22,7 @@ mod keys;
 mod pool;
 mod server;
 
+#[cfg(any(test, feature = "testing"))]
 pub use client::{ClientContext, HopClient};
 pub use first_hop::FirstHop;
 pub use pool::PathHealth;
@@ -29,25 +30,25 @@ pub use server::{Answer, HopServer, HopSession};
 
 use crate::wire::hop::HopReport;
 pub use crate::wire::hop::OVERHEAD;
-use crate::{PathConfig, StreamConfig, TimeDelta};
+use crate::{ConnectionConfig, LINK_DOWN_AFTER, PathConfig, TICK, TimeDelta};
 
 /// A client replaces its session this often, long before its keys reach the usage limits of AES-GCM
 /// (RFC 9001, section 6.6).
 const RENEW_AFTER: TimeDelta = TimeDelta::from_secs(600);
 
 impl HopReport {
-    /// A report with only the values that come from the configuration.
-    pub fn new(stream: &StreamConfig, path: &PathConfig, hears_peer: bool) -> Self {
-        let (generation, horizon) = (stream.generation, stream.deadline);
+    /// The report of an end that is awake and asks for no recoding.
+    pub fn new(connection: &ConnectionConfig, path: &PathConfig, hears_peer: bool) -> Self {
         Self {
-            generation,
+            generation: connection.generation,
             hears_peer,
             migrating: false,
             rate: path.rate,
             mtu: path.mtu,
-            horizon,
+            horizon: LINK_DOWN_AFTER,
             loss: 0.0,
-            recoding_ratio: 0,
+            tick: TICK,
+            recoding: Default::default(),
         }
     }
 }

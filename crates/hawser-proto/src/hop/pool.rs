@@ -1,52 +1,56 @@
 //! Relay selection and failover within a path's pool, with no coordinator.
 //!
-//! Both ends sort the pool in the same order for a stream, by rendezvous hashing. Each end keeps
+//! Both ends sort the pool in the same order for a connection, by rendezvous hashing. Each end keeps
 //! sessions with the first two relays that accept it: the *active* relay and a *standby*. The
-//! sender chooses a relay at which the receiver is present, and the receiver follows.
+//! initiator chooses a relay at which the responder is present, and the responder follows.
 //!
-//! Unless the active relay has failed, the sender migrates only after the next relay has reserved
-//! capacity for it. So no packet is lost when many streams try to move to the same relay.
+//! Unless the active relay has failed, the initiator migrates only after the next relay has reserved
+//! capacity for it. So no packet is lost when many connections try to move to the same relay.
 
 use std::net::SocketAddr;
 
 use super::client::{ClientContext, HopClient};
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind};
-use crate::{DropReason, Obstacle, Outbox, RelayAddress, Role, StreamId, Time, TimeDelta, Token};
+use crate::{
+    ConnectionId, DropReason, Obstacle, Outbox, RelayAddress, Role, Time, TimeDelta, Token,
+};
 
 /// Number of usable relays to keep sessions with: the active one and a standby.
 const WANTED_RELAYS: usize = 2;
-/// A sender that finds the receiver at no relay tries at most this many live relays.
+/// A initiator that finds the responder at no relay tries at most this many live relays.
 const MAX_SEARCHED_RELAYS: usize = 4;
 /// Silence from the active relay after which the client sends Initials. That relay forwards a
 /// heartbeat or a report every tick, so this is two missed packets.
 const ACTIVE_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(45);
 /// The same for a standby relay, which only answers a hop report every five ticks.
 const STANDBY_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(110);
-/// Silence from the active relay after which the sender fails over to a standby.
+/// Silence from the active relay after which the initiator fails over to a standby.
 const FAILOVER_AFTER: TimeDelta = TimeDelta::from_millis(130);
 /// Silence after which a relay no longer counts as a standby.
 const REPLACE_AFTER: TimeDelta = TimeDelta::from_millis(400);
 /// How long packets are still accepted from a relay that is no longer wanted. Until that relay
-/// notices the silence, it tells the sender that the receiver is present, and the sender may
+/// notices the silence, it tells the initiator that the responder is present, and the initiator may
 /// migrate to it.
 const LINGER: TimeDelta = TimeDelta::from_secs(1);
 /// How long a relay that answers but does not deliver is the last choice. The time doubles with
 /// each failure, up to [`LONGEST_BACK_OFF`].
 const FIRST_BACK_OFF: TimeDelta = TimeDelta::from_secs(30);
 const LONGEST_BACK_OFF: TimeDelta = TimeDelta::from_secs(1_000);
-/// For this long after a migration, the receiver's reports may still describe the previous relay.
+/// For this long after a migration, the responder's reports may still describe the previous relay.
 const MIGRATION_SETTLES_AFTER: TimeDelta = TimeDelta::from_millis(250);
 /// A relay that answers is blamed once its path has failed for this long while another path works.
 const BLAME_AFTER: TimeDelta = TimeDelta::from_millis(280);
-/// If no path works, the receiver may be away or cut off. An honest relay says so within 600 ms, so
-/// only one that goes on saying that the receiver is present is blamed.
+/// If no path works, the responder may be away or cut off. An honest relay says so within 600 ms, so
+/// only one that goes on saying that the responder is present is blamed.
 const BLAME_LAST_PATH_AFTER: TimeDelta = TimeDelta::from_millis(700);
 
-/// What the receiver's reports say of the path through the active relay.
+/// What the responder's reports say of the path through the active relay.
 #[derive(Clone, Copy, Debug)]
 pub struct PathHealth {
     pub failing: bool,
+    /// This end receives streams, and nothing from the peer arrives on this path.
+    pub unheard: bool,
     pub another_works: bool,
     /// The relay has sent false recoded packets.
     pub polluted: bool,
@@ -55,7 +59,7 @@ pub struct PathHealth {
 /// One end's view of the relays that a path can use.
 pub struct Pool {
     context: ClientContext,
-    /// In this stream's order of preference.
+    /// In this connection's order of preference.
     members: Vec<Member>,
     /// Index of the active relay.
     active: usize,
@@ -113,7 +117,7 @@ impl Pool {
 
     /// Replaces the list of relays. Sessions with relays that stay in the list are kept.
     pub fn set_relays(&mut self, mut relays: Vec<RelayAddress>) {
-        relays.sort_by_cached_key(|relay| rendezvous(self.context.header.stream, &relay.name));
+        relays.sort_by_cached_key(|relay| rendezvous(self.context.header.connection, &relay.name));
         let listed = relays.len();
         let active = self.active().and(self.members.get(self.active)).map(|it| it.relay.clone());
         relays.extend(active.clone().filter(|active| !relays.contains(active)));
@@ -157,13 +161,13 @@ impl Pool {
         self.last = known.unwrap_or(self.active);
         self.got_cookie_reply |= kind == Kind::CookieReply;
         let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());
-        client.ok_or(DropReason::UnknownStream)?.handle(now, &mut self.context, kind, datagram)
+        client.ok_or(DropReason::UnknownConnection)?.handle(now, &mut self.context, kind, datagram)
     }
 
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
         let mut bytes = 0;
         if tick {
-            if self.context.header.towards == Role::Receiver {
+            if self.context.header.towards == Role::Responder {
                 self.choose(now, report.hears_peer);
             }
             self.update_wanted(now);
@@ -186,9 +190,9 @@ impl Pool {
     }
 
     /// Connects to relays in order of preference until enough of them are usable. The client keeps
-    /// trying the unusable ones before those, so that the stream returns to them when they recover.
+    /// trying the unusable ones before those, so that the connection returns to them when they recover.
     fn update_wanted(&mut self, now: Time) {
-        let seeks_receiver = self.context.header.towards == Role::Receiver;
+        let seeks_responder = self.context.header.towards == Role::Responder;
         let (mut good, mut live) = (0, 0);
         for (index, member) in self.members.iter_mut().enumerate() {
             if good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS || !member.listed {
@@ -207,12 +211,12 @@ impl Pool {
             let new = now - member.wanted_since < REPLACE_AFTER && !client.status.refusing;
             let open = client.heard_within(now, REPLACE_AFTER) && !client.status.refusing;
             live += usize::from(new || open);
-            let usable = new || (open && (client.status.peer_present || !seeks_receiver));
+            let usable = new || (open && (client.status.peer_present || !seeks_responder));
             good += usize::from(usable && not_backed_off);
         }
     }
 
-    /// Sender only: chooses the active relay, or starts a migration to a better one.
+    /// Initiator only: chooses the active relay, or starts a migration to a better one.
     fn choose(&mut self, now: Time, hears_peer: bool) {
         let asked = self.migrating_to.take();
         let faults = |(index, member): (usize, &Member)| Some((member.faults(now)?, index));
@@ -222,9 +226,9 @@ impl Pool {
         else {
             return;
         };
-        // A relay that does not hear the receiver may still reach it; if not, the sender will back
+        // A relay that does not hear the responder may still reach it; if not, the initiator will back
         // off from it. So stay with it rather than return to a relay that has failed before, whose
-        // status may be false. The exception is a sender that hears no receiver at all: it may have
+        // status may be false. The exception is a initiator that hears no responder at all: it may have
         // no epoch, so it cannot detect a failing path, and a move costs it nothing.
         let ours = self.members.get(self.active).and_then(|member| member.faults(now));
         let ours = ours.filter(|it| hears_peer || !it.peer_absent);
@@ -234,7 +238,7 @@ impl Pool {
             return;
         }
         let serving = self.active().is_some_and(|client| {
-            let RelayStatus { peer_present, refusing, carrying } = client.status;
+            let RelayStatus { peer_present, refusing, carrying, .. } = client.status;
             client.heard_within(now, FAILOVER_AFTER) && peer_present && (carrying || !refusing)
         });
         let Some(next) = &mut self.members[best].client else { return };
@@ -248,6 +252,26 @@ impl Pool {
         }
     }
 
+    /// See [`HopClient::skip_idle_time`]. At a wake-up the relays are also told at once.
+    pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta, waking: bool) {
+        for client in clients(&mut self.members) {
+            client.skip_idle_time(now, idle);
+            if waking {
+                client.report_now();
+            }
+        }
+    }
+
+    /// Whether the relay that sent the last datagram asks this end to wake up.
+    pub fn take_wake_request(&mut self) -> bool {
+        let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());
+        client.is_some_and(|client| std::mem::take(&mut client.status.wake))
+    }
+
+    pub fn has_pending_packets(&self) -> bool {
+        self.got_cookie_reply
+    }
+
     pub fn last_was_active(&self) -> bool {
         self.last == self.active
     }
@@ -257,12 +281,14 @@ impl Pool {
         self.active = self.last;
     }
 
-    /// Sender only, at each tick: makes the active relay the last choice for a while, if it has lied
+    /// Initiator only, at each tick: makes the active relay the last choice for a while, if it has lied
     /// or if it is to blame for the path's failure.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         let Some(member) = self.members.get_mut(self.active) else { return };
         // A silent relay is replaced anyway, and the fault may be in the link to it.
         let faults = member.faults(now).filter(|faults| !faults.silent);
+        let withholds = health.unheard && faults.as_ref().is_some_and(|it| !it.peer_absent);
+        let health = PathHealth { failing: health.failing || withholds, ..health };
         let patience = match faults.filter(|_| now - self.migrated_at >= MIGRATION_SETTLES_AFTER) {
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
             Some(_) if health.failing && health.another_works => Some(BLAME_AFTER),
@@ -338,8 +364,12 @@ fn clients(members: &mut [Member]) -> impl Iterator<Item = &mut HopClient> {
     members.iter_mut().filter_map(|member| member.client.as_deref_mut())
 }
 
-/// A relay's sort key for a stream, lowest first (rendezvous hashing; Thaler and Ravishankar,
-/// 1998). Adding or removing a relay moves only the streams for which it comes first.
-fn rendezvous(stream: StreamId, name: &str) -> [u8; 32] {
-    blake3::Hasher::new().update(&stream.0.to_be_bytes()).update(name.as_bytes()).finalize().into()
+/// A relay's sort key for a connection, lowest first (rendezvous hashing; Thaler and Ravishankar,
+/// 1998). Adding or removing a relay moves only the connections for which it comes first.
+fn rendezvous(connection: ConnectionId, name: &str) -> [u8; 32] {
+    blake3::Hasher::new()
+        .update(&connection.0.to_be_bytes())
+        .update(name.as_bytes())
+        .finalize()
+        .into()
 }

@@ -10,19 +10,22 @@ use crate::wire::hop::{
     Cookie, CookieReply, HopReport, Initial, InitialWithCookie, ObservedAddress, RelayStatus,
 };
 use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
-use crate::{DropReason, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time, TimeDelta, TokenClaims};
+use crate::{
+    DropReason, KEEP_ALIVE_RANGE, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time, TimeDelta,
+    TokenClaims,
+};
 
 /// How long a cookie is accepted after it was issued.
 const COOKIE_LIFETIME: TimeDelta = TimeDelta::from_secs(4);
 /// Idle timeout of a session. It must be longer than [`COOKIE_LIFETIME`], or a replayed
 /// InitialWithCookie could restart the session's packet numbers under the same keys.
 const IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(5);
-/// Idle timeout of a session that the relay is forwarding a stream to. A hop that is cut in one
+/// Idle timeout of a session that the relay is forwarding a connection to. A hop that is cut in one
 /// direction only still delivers. After this time the clock bound has loosened by 12 ms anyway.
 const FORWARDING_IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(60);
 
 /// Status packets use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
-/// heartbeats.
+/// control packets.
 const STATUS_RATE_DIVISOR: u64 = 16;
 
 /// Checks tokens and issues cookies. It keeps no state for a client until the client has shown a
@@ -39,6 +42,9 @@ pub enum Answer {
     CookieSent,
     /// The client already has this session. Send it a [`RelayStatus`].
     AlreadyAdmitted,
+    /// The client was refused, because another process holds the session. Call
+    /// [`HopSession::contest`], and wake that process if it is idle.
+    Contested,
     /// Install this new session, and send the client a [`RelayStatus`].
     Admit(Box<HopSession>),
 }
@@ -49,7 +55,7 @@ impl HopServer {
     }
 
     /// Handles an Initial or an InitialWithCookie. `session` is the existing session for the same
-    /// stream, path and role. The steps are those of `docs/protocol.md`, section 3.
+    /// connection, path and role. The steps are those of `docs/protocol.md`, section 3.
     pub fn handle_initial(
         &self,
         now: Time,
@@ -65,9 +71,9 @@ impl HopServer {
         let Initial { claims, nonce, issued } = Initial::read(&mut reader)?;
         let mut token_keys = self.secrets.iter().map(|secret| secret.issue(claims).key);
         let key = token_keys
-            .find(|key| key.verifies("call", &[signed], mac))
+            .find(|key| key.verifies("initial", &[signed], mac))
             .ok_or(DropReason::Forged)?;
-        if claims.stream != header.stream || claims.role != header.towards.peer() {
+        if claims.connection != header.connection || claims.role != header.towards.peer() {
             return Err(DropReason::Forged);
         }
         if claims.expires <= unix_seconds {
@@ -82,7 +88,7 @@ impl HopServer {
                 let start = out.len();
                 out.extend(header.answer(Kind::CookieReply).bytes());
                 reply.write(out);
-                out.extend(key.mac("challenge", &[&nonce.to_be_bytes(), &out[start..]]));
+                out.extend(key.mac("cookie reply", &[&nonce.to_be_bytes(), &out[start..]]));
             })
         };
         if header.kind == Kind::Initial {
@@ -101,7 +107,7 @@ impl HopServer {
         }
         if session.is_some_and(|session| session.outranks(now, instance, &report)) {
             send_reply(CookieReply::Taken);
-            return Err(DropReason::NoRoom);
+            return Ok(Answer::Contested);
         }
         let header = header.answer(Kind::Status);
         Ok(Answer::Admit(Box::new(HopSession {
@@ -116,6 +122,7 @@ impl HopServer {
             claims,
             instance,
             next_status_at: now,
+            contested_at: Time::default(),
         })))
     }
 
@@ -137,7 +144,7 @@ impl HopServer {
             [&issued.as_nanos().to_be_bytes(), &ip, &port, &header, &nonce.to_be_bytes()];
         let mut mac = self.cookie_key.mac("cookie", &parts);
         let observed_address: ObservedAddress =
-            token_key.derive("whereabouts", &[&ip, &port]).prefix();
+            token_key.derive("observed address", &[&ip, &port]).prefix();
         mac[..observed_address.len()].copy_from_slice(&observed_address);
         Cookie { issued, mac }
     }
@@ -149,7 +156,7 @@ pub struct HopSession {
     /// Header template for packets to the client.
     header: Header,
     /// The client's validated address. Only a new cookie changes it, so a copied datagram cannot
-    /// redirect the stream.
+    /// redirect the connection.
     pub address: SocketAddr,
     /// The local address that the client sent to. Replies must come from it, or the client's NAT
     /// drops them.
@@ -164,6 +171,8 @@ pub struct HopSession {
     pub claims: TokenClaims,
     instance: u64,
     next_status_at: Time,
+    /// When a rival first asked for this session since the client was last heard.
+    contested_at: Time,
 }
 
 impl HopSession {
@@ -218,12 +227,35 @@ impl HopSession {
     }
 
     /// Whether the session is idle, too old to use, or its token has expired. `forwarding` says
-    /// whether the relay is forwarding a stream to this client.
+    /// whether the relay is forwarding a connection to this client.
     pub fn has_expired(&self, now: Time, unix_seconds: u64, forwarding: bool) -> bool {
         let age = now - self.issued();
-        now - self.heard > if forwarding { FORWARDING_IDLE_TIMEOUT } else { IDLE_TIMEOUT }
+        let timeout = if forwarding { FORWARDING_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        now - self.heard > timeout + self.idle_allowance() * 2
             || age > RENEW_AFTER * 2
             || (age > IDLE_TIMEOUT && self.claims.expires <= unix_seconds)
+    }
+
+    /// How much longer the client may be silent because it is idle: one hop report interval, and one
+    /// tick to spare.
+    pub fn idle_allowance(&self) -> TimeDelta {
+        (self.report.tick.min(*KEEP_ALIVE_RANGE.end()) - TICK) * 6
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.report.tick > TICK
+    }
+
+    /// Whether `other` belongs to the same process.
+    pub fn is_same_process(&self, other: &Self) -> bool {
+        self.instance == other.instance
+    }
+
+    /// Notes that a rival has asked for this session, and was refused.
+    pub fn contest(&mut self, now: Time) {
+        if self.contested_at <= self.heard {
+            self.contested_at = now;
+        }
     }
 
     fn issued(&self) -> Time {
@@ -231,11 +263,15 @@ impl HopSession {
     }
 
     /// Whether this session's client keeps the session against a rival process. This is the
-    /// receiver's rule for a second sender. Without it, a rival that the receiver refuses could
-    /// still take the first sender's paths.
+    /// responder's rule for a second initiator. Without it, a rival that the responder refuses could
+    /// still take the first initiator's paths.
     fn outranks(&self, now: Time, instance: u64, rival: &HopReport) -> bool {
+        // An idle client is woken by the rival's first attempt, and its silence counts from then.
+        let expected = self.heard + self.idle_allowance();
+        let silent_from =
+            if self.contested_at > self.heard { self.contested_at.min(expected) } else { expected };
         instance != self.instance
-            && now - self.heard < TAKEOVER_AFTER
+            && now - silent_from < TAKEOVER_AFTER
             && rival.rank() <= self.report.rank()
     }
 }

@@ -1,4 +1,4 @@
-//! The forwarding entry for one path of one stream: a hop session with each end, and its recoding.
+//! The forwarding entry for one path of one connection: a hop session with each end, and its recoding.
 
 use std::ops::RangeInclusive;
 
@@ -8,7 +8,8 @@ use super::admission::{Admission, IDLE_AFTER, Reservation};
 use super::recoding::Recoding;
 use crate::hop::{self, HopSession};
 use crate::wire::hop::RelayStatus;
-use crate::wire::{Header, Kind, wire_len};
+use crate::wire::packet::DataPacket;
+use crate::wire::{Header, wire_len};
 use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Role, Time, TimeDelta};
 
 /// How far an end may get ahead of its token's rate. Jitter makes packets arrive in bursts.
@@ -20,35 +21,45 @@ const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
 /// Recoded packets for each forwarded one. Below this range, buffering is not worth its cost.
 const RECODED_PER_FORWARDED: RangeInclusive<f64> = 0.005..=0.5;
 
+/// The arrays are indexed by [`Role`].
 #[derive(Default)]
 pub struct ForwardingEntry {
-    sender: Option<HopSession>,
-    receiver: Option<HopSession>,
-    /// Present while the sender uses this relay.
+    sessions: [Option<HopSession>; 2],
+    /// Present while the initiator uses this relay.
     reservation: Option<Reservation>,
-    pub recoding: Recoding,
+    /// For what each end sends.
+    recoding: [Recoding; 2],
 }
 
 impl ForwardingEntry {
     pub fn session(&mut self, end: Role) -> &mut Option<HopSession> {
-        match end {
-            Role::Sender => &mut self.sender,
-            Role::Receiver => &mut self.receiver,
-        }
+        &mut self.sessions[end as usize]
     }
 
-    /// Gives an end its session, in place of any that it had.
-    pub fn install(&mut self, end: Role, session: HopSession) {
+    pub fn recoding(&mut self, author: Role) -> &mut Recoding {
+        &mut self.recoding[author as usize]
+    }
+
+    /// Gives an end its session, in place of any that it had. Returns whether it is a new process.
+    pub fn install(&mut self, end: Role, session: HopSession) -> bool {
+        self.recoding(end).set_rate(session.claims.rate);
+        let is_new = !self.session(end).as_ref().is_some_and(|old| old.is_same_process(&session));
         session.install(self.session(end));
-        self.recoding.set_rate(self.rate());
+        is_new
     }
 
-    /// The stream's rate, from either end's token.
+    /// The connection's rate, from either end's token.
     fn rate(&self) -> Rate {
-        self.sender.as_ref().or(self.receiver.as_ref()).map_or(Rate(0), |it| it.claims.rate)
+        self.sessions.iter().flatten().next().map_or(Rate(0), |session| session.claims.rate)
     }
 
-    /// Makes or keeps the stream active. Returns false if the relay has no room for it.
+    /// Keeps the connection active, if it is. The responder's data does this, in case the
+    /// initiator's hop is cut in one direction.
+    pub fn renew_reservation(&mut self, now: Time) {
+        self.reservation.iter_mut().for_each(|reservation| reservation.renew(now));
+    }
+
+    /// Makes or keeps the connection active. Returns false if the relay has no room for it.
     pub fn reserve(&mut self, now: Time, admission: &mut Admission) -> bool {
         admission.reserve(now, self.rate(), &mut self.reservation)
     }
@@ -61,7 +72,7 @@ impl ForwardingEntry {
         author: Role,
         datagram: &'a [u8],
     ) -> Result<&'a [u8], DropReason> {
-        let session = self.session(author).as_mut().ok_or(DropReason::UnknownStream)?;
+        let session = self.session(author).as_mut().ok_or(DropReason::UnknownConnection)?;
         if now - arrived > session.report.horizon.max(FORWARD_BACKLOG) {
             return Err(DropReason::Stale);
         }
@@ -86,7 +97,7 @@ impl ForwardingEntry {
         }
         // On a thin hop, one full datagram exceeds the backlog limit. Control packets must still
         // pass, since they report the losses.
-        let slack = if header.kind == Kind::Control { next.report.mtu.into() } else { 0 };
+        let slack = if header.kind.has_frames() { next.report.mtu.into() } else { 0 };
         if !next.outbound.admit(now, bytes, FORWARD_BACKLOG + next.outbound.time_for(slack)) {
             return Err(DropReason::OverRate);
         }
@@ -97,25 +108,31 @@ impl ForwardingEntry {
     pub fn buffer(
         &mut self,
         arrived: Time,
-        kind: Kind,
+        header: Header,
         body: &[u8],
         mode: Recode,
         stats: &mut RelayStats,
     ) -> Result<(), DropReason> {
-        let (Some(sender), Some(receiver)) = (&self.sender, &self.receiver) else { return Ok(()) };
-        let fitted = receiver.report.loss * f64::from(sender.report.recoding_ratio);
+        let (from, to) = (header.towards.peer() as usize, header.towards as usize);
+        let (Some(sender), Some(receiver)) = (&self.sessions[from], &self.sessions[to]) else {
+            return Ok(());
+        };
+        let packet = DataPacket::parse(header.kind, body)?;
+        let request = sender.report.recoding.iter().flatten().find(|it| it.stream == packet.stream);
+        let fitted = receiver.report.loss * f64::from(request.map_or(0, |it| it.ratio));
         let (min, max) = RECODED_PER_FORWARDED.into_inner();
         let credit = match mode {
             Recode::All { .. } => 1.0,
             Recode::Fitted if fitted >= min => fitted.min(max),
             Recode::Fitted | Recode::Off => return Ok(()),
         };
-        if !self.recoding.is_within_budget(arrived) {
+        let recoding = &mut self.recoding[from];
+        if !recoding.is_within_budget(arrived) {
             stats.over_budget += 1;
             return Ok(());
         }
-        stats.work += self.recoding.buffer(arrived, sender.report.horizon, kind, body, mode)?;
-        self.recoding.add_credit(credit);
+        let horizon = request.map_or(sender.report.horizon, |it| it.horizon);
+        stats.work += recoding.buffer(arrived, horizon, header.kind, &packet, mode, credit)?;
         Ok(())
     }
 
@@ -130,17 +147,24 @@ impl ForwardingEntry {
         outbox: &mut Outbox,
         stats: &mut RelayStats,
     ) {
-        let Some(receiver) = &mut self.receiver else { return };
         let backlog = if mode == Recode::Fitted { RECODE_BACKLOG } else { FORWARD_BACKLOG };
-        while self.recoding.is_due()
-            && receiver.outbound.backlog(now) <= backlog
-            && stats.work < work_limit
-        {
-            self.recoding.send(now, receiver, rng.u16(..), outbox, stats);
+        for (recoding, receiver) in self.recoding.iter_mut().zip(self.sessions.iter_mut().rev()) {
+            let Some(receiver) = receiver else { continue };
+            while recoding.is_due()
+                && receiver.outbound.backlog(now) <= backlog
+                && stats.work < work_limit
+            {
+                recoding.send(now, receiver, rng.u16(..), outbox, stats);
+            }
         }
     }
 
-    /// Tells an end whether its peer is here, and whether the relay will forward the stream.
+    /// Gives up the recoded packets that are due.
+    pub fn cancel_recoding(&mut self) {
+        self.recoding.iter_mut().for_each(Recoding::cancel);
+    }
+
+    /// Tells an end whether its peer is here, and whether the relay will forward the connection.
     pub fn send_status(
         &mut self,
         now: Time,
@@ -148,28 +172,46 @@ impl ForwardingEntry {
         admission: &Admission,
         outbox: &mut Outbox,
     ) {
-        let (carrying, rate) = (self.reservation.is_some(), self.rate());
-        let peer = self.session(end.peer()).as_ref();
-        let status = RelayStatus {
-            peer_present: peer.is_some_and(|peer| now - peer.heard <= IDLE_AFTER),
-            refusing: admission.draining || !(carrying || admission.has_room(rate)),
-            carrying,
-        };
+        let status = self.status(now, end, admission);
         if let Some(session) = self.session(end) {
             session.send_status(now, status, outbox);
         }
     }
 
-    /// Drops expired sessions, and the reservation and buffer of an idle stream. Returns whether
-    /// either end still has a session.
+    /// Asks an end to wake up, if it is idle.
+    pub fn wake(&mut self, now: Time, end: Role, admission: &Admission, outbox: &mut Outbox) {
+        let status = RelayStatus { wake: true, ..self.status(now, end, admission) };
+        if let Some(session) = self.session(end).as_mut().filter(|session| session.is_idle()) {
+            session.send_status(now, status, outbox);
+        }
+    }
+
+    fn status(&self, now: Time, end: Role, admission: &Admission) -> RelayStatus {
+        let (carrying, peer) = (self.reservation.is_some(), &self.sessions[end.peer() as usize]);
+        let is_present = |peer: &HopSession| now - peer.heard <= IDLE_AFTER + peer.idle_allowance();
+        RelayStatus {
+            peer_present: peer.as_ref().is_some_and(is_present),
+            refusing: admission.draining || !(carrying || admission.has_room(self.rate())),
+            carrying,
+            wake: false,
+        }
+    }
+
+    /// Drops expired sessions, and the reservation and buffers of a connection that has left.
+    /// Returns whether either end still has a session.
     pub fn expire(&mut self, now: Time, unix_seconds: u64, admission: &mut Admission) -> bool {
         let forwarding = self.reservation.is_some();
-        self.sender.take_if(|session| session.has_expired(now, unix_seconds, false));
-        self.receiver.take_if(|session| session.has_expired(now, unix_seconds, forwarding));
-        let in_use = self.sender.is_some() || self.receiver.is_some();
-        if let Some(reservation) = self.reservation.take_if(|it| !in_use || it.is_idle(now)) {
-            admission.release(reservation);
-            self.recoding.clear();
+        for session in &mut self.sessions {
+            session.take_if(|session| session.has_expired(now, unix_seconds, forwarding));
+        }
+        let in_use = self.sessions.iter().any(Option::is_some);
+        let initiator = self.session(Role::Initiator).as_ref();
+        let allowance = initiator.map_or(TimeDelta::ZERO, HopSession::idle_allowance);
+        if let Some(lapsed) =
+            self.reservation.take_if(|it| !in_use || it.has_lapsed(now, allowance))
+        {
+            admission.release(lapsed);
+            self.recoding.iter_mut().for_each(Recoding::clear);
         }
         in_use
     }

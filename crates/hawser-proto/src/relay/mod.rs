@@ -17,20 +17,20 @@ use crate::crypto::Entropy;
 use crate::hop::{Answer, HopServer};
 use crate::wire::{Header, Kind};
 use crate::{
-    DropReason, Outbox, Recode, RelayConfig, RelayStats, Role, StreamId, Time, TimeDelta,
+    ConnectionId, DropReason, Outbox, Recode, RelayConfig, RelayStats, Role, Time, TimeDelta,
     WallOffset,
 };
 
 /// An Initial packet that waited longer in the socket is dropped. Its client has sent a newer one.
 const STALE_INITIAL: TimeDelta = TimeDelta::from_millis(100);
-/// Forwarding entries beyond `max_streams`, for streams that use this relay as a standby. The last
-/// relay of a pool that has room is every stream's standby, so this is sized for a whole pool.
+/// Forwarding entries beyond `max_connections`, for connections that use this relay as a standby. The last
+/// relay of a pool that has room is every connection's standby, so this is sized for a whole pool.
 const STANDBY_ENTRIES: usize = 16_384;
-/// One stream starts no more recoded packets in a poll after this much work, over all its paths.
+/// One connection starts no more recoded packets in a poll after this much work, over all its paths.
 const RECODING_PER_POLL: Work = Work::from_micros(200);
 
-/// A stream and the index of one of its paths.
-type EntryKey = (StreamId, u8);
+/// A connection and the index of one of its paths.
+type EntryKey = (ConnectionId, u8);
 
 /// The addresses of a datagram that arrived at a relay.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +48,7 @@ impl From<SocketAddr> for Envelope {
     }
 }
 
-/// A relay, or one thread's share of one. Both ends of a stream must reach the same value.
+/// A relay, or one thread's share of one. Both ends of a connection must reach the same value.
 ///
 /// Give it a batch with [`handle_datagram`](Self::handle_datagram), then call
 /// [`poll_recoded`](Self::poll_recoded) and send the outbox. It sends only in response to input, and
@@ -72,7 +72,7 @@ impl Relay {
         let mut entropy = Entropy::new(entropy);
         Self {
             admission: Admission::new(&config),
-            max_entries: config.max_streams.saturating_add(STANDBY_ENTRIES),
+            max_entries: config.max_connections.saturating_add(STANDBY_ENTRIES),
             recode: config.recode,
             server: HopServer::new(config.secrets, entropy.secret()),
             entries: HashMap::new(),
@@ -94,7 +94,7 @@ impl Relay {
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
         let header = Header::parse(datagram)?;
-        let (key, author) = ((header.stream, header.path as u8), header.towards.peer());
+        let (key, author) = ((header.connection, header.path as u8), header.towards.peer());
         match (header.kind, author) {
             (Kind::Initial | Kind::InitialWithCookie, _) if now - arrived > STALE_INITIAL => {
                 return Err(DropReason::Stale);
@@ -102,23 +102,24 @@ impl Relay {
             (Kind::Initial | Kind::InitialWithCookie, _) => {
                 return self.handle_initial(now, envelope.into(), key, author, datagram, outbox);
             }
-            (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Receiver) => {}
-            (Kind::Initiation | Kind::Source | Kind::Repair, Role::Sender) => {}
+            (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Responder) => {}
+            (Kind::Initiation, Role::Initiator) => {}
+            (kind, _) if kind.is_data() => {}
             _ => return Err(DropReason::Malformed),
         }
-        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownStream)?;
+        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
         let body = entry.open(now, arrived, author, datagram)?;
         if header.kind == Kind::Status {
-            let session = entry.session(author).as_mut().ok_or(DropReason::UnknownStream)?;
+            let session = entry.session(author).as_mut().ok_or(DropReason::UnknownConnection)?;
             session.handle_report(body)?;
-            if author == Role::Sender && session.report.migrating {
+            if author == Role::Initiator && session.report.migrating {
                 entry.reserve(now, &mut self.admission);
             }
             entry.send_status(now, author, &self.admission, outbox);
             return Ok(());
         }
         // Handshake initiations also go through standby relays, and must not reserve room there.
-        if author == Role::Sender
+        if author == Role::Initiator
             && header.kind != Kind::Initiation
             && !entry.reserve(now, &mut self.admission)
         {
@@ -126,21 +127,23 @@ impl Relay {
             return Err(DropReason::NoRoom);
         }
         let (mode, stats) = (self.recode, &mut self.stats);
-        let is_data = matches!(header.kind, Kind::Source | Kind::Repair);
+        let is_data = header.kind.is_data();
         let is_replaced = is_data
+            && !header.kind.has_frames()
             && matches!(mode, Recode::All { .. })
-            && entry.recoding.is_within_budget(arrived);
+            && entry.recoding(author).is_within_budget(arrived);
         if !is_replaced {
             stats.bytes += entry.forward(now, header, body, outbox)? as u64;
             stats.forwarded += 1;
         }
         if is_data {
-            entry.buffer(arrived, header.kind, body, mode, stats)?;
+            entry.renew_reservation(now);
+            entry.buffer(arrived, header, body, mode, stats)?;
         }
         if let Recode::All { .. } = mode {
             // Each combination must be made before the next packet moves the window.
             entry.recode(now, mode, stats.work + RECODING_PER_POLL, &mut self.rng, outbox, stats);
-        } else if entry.recoding.is_due() && self.due.last() != Some(&key) {
+        } else if entry.recoding(author).is_due() && self.due.last() != Some(&key) {
             self.due.push(key);
         }
         Ok(())
@@ -168,10 +171,22 @@ impl Relay {
             }
             Answer::Admit(mut session) => {
                 session.local_ip = to;
-                self.entries.entry(key).or_default().install(client, *session);
+                let entry = self.entries.entry(key).or_default();
+                if entry.install(client, *session) {
+                    entry.wake(now, client.peer(), &self.admission, outbox);
+                }
+            }
+            Answer::Contested => {
+                // Both ends wake up, so that the peer too finds out whether the client is dead.
+                if let Some(entry) = self.entries.get_mut(&key) {
+                    entry.session(client).iter_mut().for_each(|session| session.contest(now));
+                    entry.wake(now, client, &self.admission, outbox);
+                    entry.wake(now, client.peer(), &self.admission, outbox);
+                }
+                return Err(DropReason::NoRoom);
             }
         }
-        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownStream)?;
+        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
         entry.send_status(now, client, &self.admission, outbox);
         Ok(())
     }
@@ -194,12 +209,12 @@ impl Relay {
     pub fn shed_recoding(&mut self) {
         for key in self.due.drain(..) {
             if let Some(entry) = self.entries.get_mut(&key) {
-                entry.recoding.cancel();
+                entry.cancel_recoding();
             }
         }
     }
 
-    /// Frees the state of streams that have gone. Call it about ten times a second.
+    /// Frees the state of connections that have gone. Call it about ten times a second.
     pub fn sweep(&mut self, now: Time) {
         let unix_seconds = self.wall.unix_seconds(now);
         self.entries.retain(|_, entry| entry.expire(now, unix_seconds, &mut self.admission));
@@ -210,15 +225,15 @@ impl Relay {
         self.wall = offset;
     }
 
-    /// Changes the configuration. Active streams stay. Tokens under a removed secret stop working
+    /// Changes the configuration. Active connections stay. Tokens under a removed secret stop working
     /// when their sessions are next renewed, within twenty minutes.
     pub fn reconfigure(&mut self, config: RelayConfig) {
         self.admission.set_limits(&config);
-        self.max_entries = config.max_streams.saturating_add(STANDBY_ENTRIES);
+        self.max_entries = config.max_connections.saturating_add(STANDBY_ENTRIES);
         (self.recode, self.server.secrets) = (config.recode, config.secrets);
     }
 
-    /// A draining relay still forwards, admits no new streams, and asks its streams to migrate.
+    /// A draining relay still forwards, admits no new connections, and asks its connections to migrate.
     pub fn set_draining(&mut self, draining: bool) {
         self.admission.draining = draining;
     }
@@ -226,8 +241,8 @@ impl Relay {
     /// A snapshot of the counters.
     pub fn stats(&self) -> RelayStats {
         RelayStats {
-            streams: self.entries.len(),
-            active_streams: self.admission.active_streams(),
+            connections: self.entries.len(),
+            active_connections: self.admission.active_connections(),
             draining: self.admission.draining,
             ..self.stats
         }

@@ -1,14 +1,17 @@
-//! Recoding for one forwarding entry: a buffer of recent packets, and combinations of them.
+//! Recoding for what one end sends: a buffer of each stream's recent packets, and their combinations.
 //!
 //! The ends choose the recoding ratio, how long packets are buffered and what the equations look
-//! like. So all of this is charged to a [`WorkBudget`], and a stream that is over its budget is
+//! like. So all of this is charged to a [`WorkBudget`], and a connection that is over its budget is
 //! only forwarded.
+
+use std::cmp::Reverse;
 
 use hawser_codec::{Equation, Recoder, Work};
 
 use crate::hop::{self, HopSession};
 use crate::replay::ReplayWindow;
-use crate::wire::packet::{DataPacket, EpochTag, split_source};
+use crate::wire::hop::MAX_RECODED_STREAMS;
+use crate::wire::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
 use crate::wire::{FIRST_NUMBER, Kind, wire_len};
 use crate::work_budget::WorkBudget;
 use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Time, TimeDelta};
@@ -27,16 +30,19 @@ const BUDGET_DEPTH: TimeDelta = TimeDelta::from_millis(40);
 const CALL_LIMIT: Work = Work::from_micros(150);
 
 pub struct Recoding {
-    buffer: Option<Buffer>,
-    /// Recoded packets that are due and not yet sent.
-    credit: f64,
+    /// At most [`MAX_RECODED_STREAMS`].
+    buffers: Vec<Buffer>,
     budget: WorkBudget,
 }
 
-/// The recent packets of one epoch. Each is a true equation over absolute symbol numbers, so a
+/// The recent packets of one stream. Each is a true equation over absolute symbol numbers, so a
 /// combination of them is true however old they are.
 struct Buffer {
-    epoch: EpochTag,
+    session: SessionTag,
+    stream: u8,
+    /// Recoded packets that are due and not yet sent.
+    credit: f64,
+    used_at: Time,
     /// The mode that `recoder` was made for.
     mode: Recode,
     recoder: Recoder,
@@ -49,7 +55,7 @@ struct Buffer {
 
 impl Default for Recoding {
     fn default() -> Self {
-        Self { buffer: None, credit: 0.0, budget: WorkBudget::new(Rate(0), BUDGET_DEPTH) }
+        Self { buffers: Vec::new(), budget: WorkBudget::new(Rate(0), BUDGET_DEPTH) }
     }
 }
 
@@ -63,38 +69,48 @@ impl Recoding {
         self.budget.has_room(now)
     }
 
-    /// Buffers the body of a source or repair packet, after dropping the packets that arrived more
-    /// than `horizon` before it. The decoder cannot use a combination of symbols that it has dropped.
+    /// Buffers a source or repair packet, and makes `credit` more recoded packets due. It first
+    /// drops the stream's packets that arrived more than `horizon` earlier, because the decoder
+    /// cannot use a combination of symbols that it has dropped.
     pub fn buffer(
         &mut self,
         arrived: Time,
         horizon: TimeDelta,
         kind: Kind,
-        body: &[u8],
+        packet: &DataPacket<'_>,
         mode: Recode,
+        credit: f64,
     ) -> Result<Work, DropReason> {
-        let DataPacket { epoch, content, .. } = DataPacket::parse(body)?;
-        self.buffer.take_if(|buffer| buffer.epoch != epoch || buffer.mode != mode);
-        let buffer = self.buffer.get_or_insert_with(|| Buffer::new(epoch, mode));
+        let buffer = self.buffer_for(packet, mode);
         buffer.recoder.retire_stamped_before((arrived - horizon).as_nanos());
-        let work = match kind {
-            Kind::Source => buffer.add_source(arrived, content),
-            _ => buffer.add_repair(arrived, content),
+        let work = if kind.is_source() {
+            buffer.add_source(arrived, packet.content)
+        } else {
+            buffer.add_repair(arrived, packet.content)
         }?;
+        (buffer.credit, buffer.used_at) = ((buffer.credit + credit).min(MAX_CREDIT), arrived);
         self.budget.charge(arrived, work);
         Ok(work)
     }
 
-    /// Makes `packets` more recoded packets due. It is usually a fraction.
-    pub fn add_credit(&mut self, packets: f64) {
-        self.credit = (self.credit + packets).min(MAX_CREDIT);
+    /// A new stream's buffer replaces the least recently used one, if there is no room for both.
+    fn buffer_for(&mut self, packet: &DataPacket<'_>, mode: Recode) -> &mut Buffer {
+        self.buffers.retain(|buffer| buffer.session == packet.session && buffer.mode == mode);
+        let found = self.buffers.iter().position(|buffer| buffer.stream == packet.stream);
+        let index = found.unwrap_or_else(|| {
+            self.buffers.sort_by_key(|buffer| Reverse(buffer.used_at));
+            self.buffers.truncate(MAX_RECODED_STREAMS - 1);
+            self.buffers.push(Buffer::new(packet, mode));
+            self.buffers.len() - 1
+        });
+        &mut self.buffers[index]
     }
 
     pub fn is_due(&self) -> bool {
-        self.credit >= 1.0
+        self.buffers.iter().any(Buffer::is_due)
     }
 
-    /// Sends the receiver one recoded packet that is due, if any combination fits its MTU.
+    /// Sends one recoded packet that is due, if any combination fits the receiver's MTU.
     pub fn send(
         &mut self,
         now: Time,
@@ -103,16 +119,17 @@ impl Recoding {
         outbox: &mut Outbox,
         stats: &mut RelayStats,
     ) {
-        self.credit -= 1.0;
-        let Some(Buffer { epoch, recoder, .. }) = &mut self.buffer else { return };
-        let overhead = wire_len(receiver.address, hop::OVERHEAD + epoch.0.len());
+        let Some(buffer) = self.buffers.iter_mut().find(|buffer| buffer.is_due()) else { return };
+        buffer.credit -= 1.0;
+        let overhead = wire_len(receiver.address, hop::OVERHEAD + RecodedPacket::OVERHEAD);
         let room = usize::from(receiver.report.mtu).saturating_sub(overhead);
         let mut written = false;
         let bytes = receiver.send(Kind::Recoded, outbox, |out| {
-            out.extend(epoch.0);
-            written = recoder.write_recoded(seed, room, out);
+            out.extend(buffer.session.0);
+            out.push(buffer.stream);
+            written = buffer.recoder.write_recoded(seed, room, out);
         });
-        let work = recoder.take_work();
+        let work = buffer.recoder.take_work();
         self.budget.charge(now, work);
         stats.work += work;
         if written {
@@ -126,24 +143,36 @@ impl Recoding {
 
     /// Gives up the recoded packets that are due.
     pub fn cancel(&mut self) {
-        self.credit = 0.0;
+        self.buffers.iter_mut().for_each(|buffer| buffer.credit = 0.0);
     }
 
-    /// Frees the buffer.
+    /// Frees the buffers.
     pub fn clear(&mut self) {
-        self.buffer = None;
-        self.cancel();
+        self.buffers = Vec::new();
     }
 }
 
 impl Buffer {
-    fn new(epoch: EpochTag, mode: Recode) -> Self {
+    fn new(packet: &DataPacket<'_>, mode: Recode) -> Self {
         let recoder = match mode {
             Recode::All { window } => Recoder::eager(window.into()),
             Recode::Fitted | Recode::Off => Recoder::new(BUFFER_PACKETS),
         };
         let recoder = recoder.with_call_limit(CALL_LIMIT);
-        Self { epoch, mode, recoder, near: 2 * FIRST_NUMBER, seen: ReplayWindow::new(0) }
+        Self {
+            session: packet.session,
+            stream: packet.stream,
+            credit: 0.0,
+            used_at: Time::default(),
+            mode,
+            recoder,
+            near: 2 * FIRST_NUMBER,
+            seen: ReplayWindow::new(0),
+        }
+    }
+
+    fn is_due(&self) -> bool {
+        self.credit >= 1.0
     }
 
     fn add_source(&mut self, arrived: Time, content: &[u8]) -> Result<Work, DropReason> {

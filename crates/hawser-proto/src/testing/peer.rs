@@ -20,7 +20,7 @@ use crate::wire::hop::{
 use crate::wire::packet::{ControlPacket, DataPacket, EpochTag};
 use crate::wire::symbol::{Piece, Sealed};
 use crate::wire::{FIRST_NUMBER, Header, Kind, Reader};
-use crate::{Epoch, Outbox, PoolSecret, Role, Seq, StreamConfig, Time, TimeDelta, Token};
+use crate::{ConnectionConfig, Epoch, Outbox, PoolSecret, Role, Seq, Time, TimeDelta, Token};
 
 /// The numbers of the packet types, for [`HopPayload::kind`].
 #[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
@@ -49,7 +49,7 @@ pub struct HopPayload {
 
 /// One end's first hops. They open and keep their sessions normally, and then carry any payload.
 pub struct TestHops {
-    config: StreamConfig,
+    config: ConnectionConfig,
     hops: Vec<FirstHop>,
     /// The horizon and the recoding ratio for the hop reports.
     recoding: (TimeDelta, u8),
@@ -57,7 +57,7 @@ pub struct TestHops {
 
 impl TestHops {
     /// Creates the hops of an end with this configuration.
-    pub fn new(config: &StreamConfig, role: Role, entropy: [u8; 32]) -> Self {
+    pub fn new(config: &ConnectionConfig, role: Role, entropy: [u8; 32]) -> Self {
         let hops = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
         Self { config: config.clone(), hops, recoding: (config.deadline, 0) }
     }
@@ -98,7 +98,7 @@ impl TestHops {
 /// One end's handshake and epoch keys. Methods that need an epoch return no bytes until there is
 /// one.
 pub struct TestPeer {
-    config: StreamConfig,
+    config: ConnectionConfig,
     role: Role,
     pair: Secret,
     entropy: Entropy,
@@ -110,7 +110,7 @@ pub struct TestPeer {
 
 impl TestPeer {
     /// Creates the keys of an end with this configuration.
-    pub fn new(config: &StreamConfig, role: Role) -> Self {
+    pub fn new(config: &ConnectionConfig, role: Role) -> Self {
         Self {
             config: config.clone(),
             role,
@@ -172,7 +172,7 @@ impl TestPeer {
         let mut response = self.response(initiation, &self.offer())?;
         response.truncate(response.len() - TAG_LEN);
         *response.last_mut()? ^= 1;
-        Some(self.sign("welcome", &response))
+        Some(self.sign("response", &response))
     }
 
     /// A handshake initiation with any bytes as its offer.
@@ -182,7 +182,7 @@ impl TestPeer {
             noise(&self.config, &head, self.entropy.secret(), |it| it.build_initiator());
         let initiation = [head, write_message(&mut noise, offer)].concat();
         self.initiated = Some(noise);
-        self.sign("hello", &initiation)
+        self.sign("initiation", &initiation)
     }
 
     /// Starts the epoch that a response to the last initiation offers.
@@ -201,7 +201,7 @@ impl TestPeer {
         let generation = self.config.generation.to_be_bytes();
         let response = [&message[..8], &generation, &write_message(&mut noise, offer)].concat();
         self.start_epoch(noise);
-        Some(self.sign("welcome", &response))
+        Some(self.sign("response", &response))
     }
 
     fn start_epoch(&mut self, mut noise: HandshakeState) {
@@ -248,18 +248,18 @@ impl TestPeer {
 }
 
 /// The secret under which tokens are issued on a path with no relay.
-pub fn direct_secret(config: &StreamConfig) -> PoolSecret {
+pub fn direct_secret(config: &ConnectionConfig) -> PoolSecret {
     PoolSecret(pair(config).derive("direct", &[]))
 }
 
 /// Appends the MAC of an Initial or an InitialWithCookie to any bytes.
 pub fn sign_initial(token: &Token, bytes: &[u8]) -> Vec<u8> {
-    [bytes, &token.key.mac("call", &[bytes])].concat()
+    [bytes, &token.key.mac("initial", &[bytes])].concat()
 }
 
 /// Appends the MAC of a cookie reply, for the Initial with this nonce, to any bytes.
 pub fn sign_cookie_reply(token: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
-    [bytes, &token.key.mac("challenge", &[nonce, bytes])].concat()
+    [bytes, &token.key.mac("cookie reply", &[nonce, bytes])].concat()
 }
 
 /// Gives `bytes` to every parser in this crate.
@@ -267,7 +267,7 @@ pub fn sign_cookie_reply(token: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
 /// # Panics
 ///
 /// If a value that was parsed and written again does not parse to the same value.
-pub fn parse_as_everything(bytes: &[u8], config: &StreamConfig, near: Time) {
+pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) {
     rewrite(bytes, |it| Header::parse(it).ok(), |it, out| out.extend(it.bytes()));
     rewrite(bytes, |it| Initial::read(&mut Reader::new(it)).ok(), Initial::write);
     rewrite(bytes, |it| CookieReply::read(&mut Reader::new(it)).ok(), CookieReply::write);
@@ -303,7 +303,7 @@ fn rewrite<T: std::fmt::Debug>(
     assert_eq!(format!("{:?}", read(&again)), format!("{:?}", Some(first)));
 }
 
-fn pair(config: &StreamConfig) -> Secret {
+fn pair(config: &ConnectionConfig) -> Secret {
     config.key.pair_secret(&config.peer, config.id)
 }
 

@@ -1,31 +1,98 @@
-//! Control frames: the sender's heartbeats and the receiver's reports. They are encrypted end to
-//! end under the epoch's keys.
+//! The control frames that the ends exchange. They are encrypted end to end under the session's keys.
+//!
+//! ```text
+//! timestamp:8  flags:1  interval:varint  report every:1  { type:1  length:varint  value }...
+//! ```
+//!
+//! A frame of an unknown type is skipped, so that a later version can add some.
 
 use arrayvec::ArrayVec;
 
+use super::packet::StreamNumber;
+use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_varint};
-use crate::replay::LossCounters;
-use crate::{DropReason, MAX_PATHS, Seq, Time, TimeDelta, WallOffset};
+use crate::{DropReason, Seq, Time, TimeDelta, WallOffset};
 
-/// The sender's control frame, sent on every path. It reveals losses at the tail of the stream,
-/// probes the path, and carries the clock samples. Padded with zeros, it is an MTU probe.
-#[derive(Clone, Copy, Debug)]
-pub struct Heartbeat {
-    pub mark: HighWaterMark,
-    /// No message will follow the mark in this epoch.
-    pub closing: bool,
-    /// How often the sender wants a report on this path.
+/// The most earlier marks in one [`StreamFrame::Mark`].
+pub const MAX_EARLIER_MARKS: usize = 4;
+
+/// The most stream frames that are read from one packet, which bounds the work that it can cause. An
+/// honest packet has no room for more.
+const MAX_STREAM_FRAMES: usize = 160;
+
+/// The frame types. Padding has no length, and runs to the end.
+const PADDING: u8 = 0;
+const ECHO: u8 = 1;
+const WALL_CLOCK: u8 = 2;
+const REPORT: u8 = 3;
+const OPEN: u8 = 4;
+const ACCEPT: u8 = 5;
+const REFUSE: u8 = 6;
+const STOP: u8 = 7;
+const MARK: u8 = 8;
+
+/// What one control packet says about the connection. [`StreamFrame`]s follow it.
+#[derive(Clone, Debug)]
+pub struct Control {
+    /// When it was written, by its writer's clock.
+    pub at: Time,
+    /// The writer wants control packets at every tick, and not only at the keep-alive interval.
+    pub busy: bool,
+    /// The longest time until the writer's next control packet.
+    pub interval: TimeDelta,
+    /// How often the writer wants control packets on this path, if that is more often than a tick.
     pub report_every: TimeDelta,
     pub echo: Option<Echo>,
-    /// The sender's wall clock. Present if its operator claims that the clock is synchronised.
+    /// The writer's wall clock. Present if its operator claims that the clock is synchronised.
     pub wall: Option<WallOffset>,
-    /// A repeat of the mark from almost one deadline ago. If the heartbeats of that time were lost,
-    /// losses from that time would otherwise be reported only at the deadline of the next message.
-    pub earlier: Option<HighWaterMark>,
+    pub report: Option<Report>,
 }
 
-/// How far the sender had got at time `at`. Every message before `seq` was sent by then, and is
-/// either in a symbol before `symbol` or was shed.
+/// The departure and arrival times of one of the reader's control packets, as a clock sample.
+#[derive(Clone, Copy, Debug)]
+pub struct Echo {
+    pub path: usize,
+    /// Departure time on the reader's clock. It is never later than the true departure.
+    pub left: Time,
+    /// Arrival time on the writer's clock. It is never earlier than the true arrival.
+    pub arrived: Time,
+}
+
+/// A frame about one stream. Each is repeated until it is answered, so any may be lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum StreamFrame {
+    /// The writer wants to send the stream with this name.
+    Open { number: StreamNumber, name: NameHash, deadline: TimeDelta },
+    /// The writer will receive it, with this deadline.
+    Accept { number: StreamNumber, deadline: TimeDelta },
+    /// The writer has no stream of that name.
+    Refuse { number: StreamNumber },
+    /// The writer no longer receives it.
+    Stop { number: StreamNumber },
+    /// How far the writer has got. If it is `closing`, no message will follow.
+    Mark {
+        number: StreamNumber,
+        mark: HighWaterMark,
+        closing: bool,
+        /// Marks from almost one deadline ago. If the control packets of that time were lost, its
+        /// losses would otherwise be reported only at the deadline of the next message.
+        earlier: ArrayVec<HighWaterMark, MAX_EARLIER_MARKS>,
+    },
+}
+
+/// Stands for a stream's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NameHash(pub [u8; 8]);
+
+impl NameHash {
+    pub fn of(name: &str) -> Self {
+        let hash = blake3::hash(name.as_bytes());
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// How far a stream's sender had got at time `at`. Every message before `seq` was sent by then, and
+/// is either in a symbol before `symbol` or was shed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HighWaterMark {
     pub at: Time,
@@ -33,159 +100,135 @@ pub struct HighWaterMark {
     pub seq: Seq,
 }
 
-impl HighWaterMark {
-    fn write(&self, out: &mut Vec<u8>) {
-        for number in [self.at.as_nanos(), self.symbol, self.seq.0] {
-            out.extend(number.to_be_bytes());
-        }
-    }
-
-    fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        Ok(Self { at: reader.time()?, symbol: reader.u62()?, seq: Seq(reader.u62()?) })
-    }
-}
-
-/// The departure and arrival times of one report, which the sender returns as a clock sample.
-#[derive(Clone, Copy, Debug)]
-pub struct Echo {
-    pub path: usize,
-    /// Departure time on the receiver's clock. It is never later than the true departure.
-    pub left: Time,
-    /// Arrival time on the sender's clock. It is never earlier than the true arrival.
-    pub arrived: Time,
-}
-
-impl Heartbeat {
+impl Control {
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(flags([
-            self.closing,
-            self.echo.is_some(),
-            self.wall.is_some(),
-            self.earlier.is_some(),
-        ]));
+        out.extend(self.at.as_nanos().to_be_bytes());
+        out.push(flags([self.busy]));
+        write_varint(self.interval.as_micros().div_ceil(1_000), out);
         out.push((self.report_every.as_micros() / 1_000) as u8);
-        self.mark.write(out);
-        if let Some(echo) = self.echo {
-            out.push(echo.path as u8);
-            out.extend(echo.left.as_nanos().to_be_bytes());
-            out.extend(echo.arrived.as_nanos().to_be_bytes());
+        if let Some(Echo { path, left, arrived }) = self.echo {
+            write_frame(ECHO, out, |out| {
+                out.push(path as u8);
+                out.extend(left.as_nanos().to_be_bytes());
+                write_varint((self.at - arrived).as_micros(), out);
+            });
         }
         if let Some(wall) = self.wall {
-            out.extend(wall.0.to_be_bytes());
+            write_frame(WALL_CLOCK, out, |out| out.extend(wall.0.to_be_bytes()));
         }
-        if let Some(earlier) = self.earlier {
-            earlier.write(out);
+        if let Some(report) = &self.report {
+            write_frame(REPORT, out, |out| report.write(self.at, out));
         }
     }
 
-    pub fn parse(text: &[u8]) -> Result<Self, DropReason> {
+    /// Parses a whole payload. The stream frames replace what was in `streams`.
+    pub fn parse(text: &[u8], streams: &mut Vec<StreamFrame>) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
-        let [closing, has_echo, has_wall, has_earlier] = reader.flags()?;
+        let (at, [busy]) = (reader.time()?, reader.flags()?);
+        let interval = TimeDelta::from_millis(reader.varint()?);
         let report_every = TimeDelta::from_millis(reader.u8()?.max(1).into());
-        let mark = HighWaterMark::read(&mut reader)?;
-        let (mut echo, mut wall) = (None, None);
-        if has_echo {
-            let path = reader.u8()?.into();
-            echo = Some(Echo { path, left: reader.time()?, arrived: reader.time()? });
-        }
-        if has_wall {
-            wall = Some(WallOffset(reader.u64()? as i64));
-        }
-        let earlier = has_earlier.then(|| HighWaterMark::read(&mut reader)).transpose()?;
-        Ok(Self { mark, closing, report_every, echo, wall, earlier })
-    }
-}
-
-/// The most arrival times for one path in one report.
-pub const MAX_ARRIVALS: usize = 8;
-/// The unit of an arrival's age, in nanoseconds. Two bytes then hold a quarter of a second.
-const AGE_UNIT: u64 = 16_000;
-
-/// The receiver's control frame, sent on every path. It has statistics for all paths. It is not an
-/// acknowledgement: it names no symbol or message.
-#[derive(Clone, Debug)]
-pub struct Report {
-    pub at: Time,
-    /// The least that the receiver's clock can be ahead of the sender's, in nanoseconds, if it has a
-    /// clock sample. It judges deadlines by this.
-    pub clock_offset: Option<i64>,
-    pub paths: ArrayVec<PathReport, MAX_PATHS>,
-}
-
-/// One path's part of a [`Report`]. The counters are cumulative from the start of the epoch, so the
-/// next report replaces a lost one.
-#[derive(Clone, Debug, Default)]
-pub struct PathReport {
-    pub counters: LossCounters,
-    /// Recoded packets accepted.
-    pub recoded: u64,
-    /// Bytes of the sender's packets and of recoded ones, with IP and UDP headers.
-    pub bytes: u64,
-    /// The receiver is ignoring this path's recoded packets.
-    pub quarantined: bool,
-    /// Some recent packets, oldest first.
-    pub arrivals: ArrayVec<Arrival, MAX_ARRIVALS>,
-}
-
-/// A packet number, and when that packet arrived by the receiver's clock.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrival {
-    pub number: u64,
-    pub at: Time,
-}
-
-impl Report {
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(flags([self.clock_offset.is_some()]));
-        out.extend(self.at.as_nanos().to_be_bytes());
-        if let Some(offset) = self.clock_offset {
-            out.extend(offset.to_be_bytes());
-        }
-        for PathReport { counters, recoded, bytes, quarantined, arrivals } in &self.paths {
-            out.push((arrivals.len() as u8) << 1 | u8::from(*quarantined));
-            let LossCounters { next, arrived, missing, bursts, squares } = *counters;
-            for total in [next - FIRST_NUMBER, arrived, missing, bursts, squares, *recoded, *bytes]
-            {
-                write_varint(total, out);
-            }
-            for Arrival { number, at } in arrivals {
-                write_varint(next - 1 - number, out);
-                write_varint((self.at - *at).as_nanos() / AGE_UNIT, out);
+        let mut control =
+            Self { at, busy, interval, report_every, echo: None, wall: None, report: None };
+        streams.clear();
+        while let Some(kind) = reader.u8().ok().filter(|&kind| kind != PADDING) {
+            let len = reader.varint()?.try_into().map_err(|_| DropReason::Malformed)?;
+            let mut value = Reader::new(reader.take(len)?);
+            match kind {
+                ECHO => {
+                    let (path, left) = (value.u8()?.into(), value.time()?);
+                    let arrived = at - TimeDelta::from_micros(value.varint()?);
+                    control.echo = Some(Echo { path, left, arrived });
+                }
+                WALL_CLOCK => control.wall = Some(WallOffset(value.u64()?.cast_signed())),
+                REPORT => control.report = Some(Report::parse(at, value)?),
+                OPEN..=MARK if streams.len() < MAX_STREAM_FRAMES => {
+                    streams.push(StreamFrame::parse(kind, at, value)?);
+                }
+                _ => {}
             }
         }
-    }
-
-    pub fn parse(text: &[u8]) -> Result<Self, DropReason> {
-        let mut reader = Reader::new(text);
-        let ([has_offset], at) = (reader.flags()?, reader.time()?);
-        let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
-        let mut paths = ArrayVec::new();
-        while !reader.is_empty() {
-            paths
-                .try_push(PathReport::read(&mut reader, at)?)
-                .map_err(|_| DropReason::Malformed)?;
-        }
-        Ok(Self { at, clock_offset, paths })
+        Ok(control)
     }
 }
 
-impl PathReport {
-    fn read(reader: &mut Reader<'_>, written: Time) -> Result<Self, DropReason> {
-        let first = reader.u8()?;
-        let counters = LossCounters {
-            next: FIRST_NUMBER + reader.varint()?,
-            arrived: reader.varint()?,
-            missing: reader.varint()?,
-            bursts: reader.varint()?,
-            squares: reader.varint()?,
+impl StreamFrame {
+    pub fn number(&self) -> StreamNumber {
+        let (Self::Open { number, .. }
+        | Self::Accept { number, .. }
+        | Self::Refuse { number }
+        | Self::Stop { number }
+        | Self::Mark { number, .. }) = self;
+        *number
+    }
+
+    /// Appends the frame to a [`Control`] that has the timestamp `at`.
+    pub fn write(&self, at: Time, out: &mut Vec<u8>) {
+        let kind = match self {
+            Self::Open { .. } => OPEN,
+            Self::Accept { .. } => ACCEPT,
+            Self::Refuse { .. } => REFUSE,
+            Self::Stop { .. } => STOP,
+            Self::Mark { .. } => MARK,
         };
-        let (recoded, bytes, mut arrivals) = (reader.varint()?, reader.varint()?, ArrayVec::new());
-        for _ in 0..first >> 1 {
-            let number = (counters.next - 1).checked_sub(reader.varint()?);
-            let at = written - TimeDelta::from_nanos(AGE_UNIT) * reader.varint()?;
-            let arrival = Arrival { number: number.ok_or(DropReason::Malformed)?, at };
-            arrivals.try_push(arrival).map_err(|_| DropReason::Malformed)?;
-        }
-        Ok(Self { counters, recoded, bytes, quarantined: first & 1 != 0, arrivals })
+        write_frame(kind, out, |out| {
+            write_varint(self.number().0, out);
+            match self {
+                Self::Open { name, deadline, .. } => {
+                    out.extend(name.0);
+                    write_varint(deadline.as_micros(), out);
+                }
+                Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
+                Self::Refuse { .. } | Self::Stop { .. } => {}
+                Self::Mark { mark, closing, earlier, .. } => {
+                    out.push(flags([*closing]));
+                    write_varint(mark.symbol - FIRST_NUMBER, out);
+                    write_varint(mark.seq.0, out);
+                    for old in earlier {
+                        // The age is rounded down, and a mark is still true at a later time.
+                        write_varint((at - old.at).as_micros() / 1_000, out);
+                        write_varint(mark.symbol - old.symbol, out);
+                        write_varint(mark.seq.0 - old.seq.0, out);
+                    }
+                }
+            }
+        });
     }
+
+    fn parse(kind: u8, at: Time, mut value: Reader<'_>) -> Result<Self, DropReason> {
+        let number = StreamNumber(value.varint()?);
+        Ok(match kind {
+            OPEN => {
+                let name = NameHash(value.array()?);
+                Self::Open { number, name, deadline: TimeDelta::from_micros(value.varint()?) }
+            }
+            ACCEPT => Self::Accept { number, deadline: TimeDelta::from_micros(value.varint()?) },
+            REFUSE => Self::Refuse { number },
+            STOP => Self::Stop { number },
+            _ => {
+                let ([closing], symbols, seq) = (value.flags()?, value.varint()?, value.varint()?);
+                let mut earlier = ArrayVec::new();
+                while !value.is_empty() && !earlier.is_full() {
+                    let at = at - TimeDelta::from_millis(value.varint()?);
+                    let mut before = |total: u64| {
+                        total.checked_sub(value.varint()?).ok_or(DropReason::Malformed)
+                    };
+                    let (symbol, seq) = (FIRST_NUMBER + before(symbols)?, Seq(before(seq)?));
+                    earlier.push(HighWaterMark { at, symbol, seq });
+                }
+                let mark = HighWaterMark { at, symbol: FIRST_NUMBER + symbols, seq: Seq(seq) };
+                Self::Mark { number, mark, closing, earlier }
+            }
+        })
+    }
+}
+
+/// Appends a frame whose value `write` appends. The value must be under 16,384 bytes.
+fn write_frame(kind: u8, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    out.push(kind);
+    let start = out.len();
+    write(out);
+    let end = out.len();
+    write_varint((end - start) as u64, out);
+    let length_bytes = out.len() - end;
+    out[start..].rotate_right(length_bytes);
 }

@@ -1,40 +1,41 @@
 //! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
 //!
 //! ```text
-//! Initiation  generation:4  current epoch:8  noise( e, es, ss, Offer )  mac:16
+//! Initiation  generation:4  current session:8noise( e, es, ss, Offer )  mac:16
 //! Response    initiation id:8  generation:4  noise( e, ee, se, Offer )  mac:16
 //! Busy        initiation id:8  generation:4                             mac:16
 //! ```
 
+use super::packet::SessionId;
 use super::{Reader, duration_bytes};
-use crate::{DropReason, Epoch, Rate, TimeDelta};
+use crate::{DropReason, Rate, TimeDelta};
 
 /// A handshake initiation. It may be a replay of an old one.
 pub struct Initiation<'a> {
     pub generation: u32,
-    /// The sender's epoch, or zero.
-    pub current: Epoch,
+    /// The initiator's session, or zero.
+    pub current: SessionId,
     /// The first bytes of the ephemeral key, which are the same in every retransmission.
     pub id: [u8; 8],
-    /// The generation and epoch as they were sent, for the Noise prologue.
+    /// The generation and session as they were sent, for the Noise prologue.
     pub head: &'a [u8],
     /// The Noise message.
     pub message: &'a [u8],
 }
 
 impl<'a> Initiation<'a> {
-    /// Length of the generation and the current epoch.
+    /// Length of the generation and the current session.
     pub const HEAD_LEN: usize = 12;
 
     /// The fields before the Noise message.
-    pub fn head_bytes(generation: u32, current: Option<Epoch>) -> Vec<u8> {
-        let current = current.map_or(0, |epoch| epoch.0);
+    pub fn head_bytes(generation: u32, current: Option<SessionId>) -> Vec<u8> {
+        let current = current.map_or(0, |session| session.0);
         [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat()
     }
 
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
-        let (generation, current) = (reader.u32()?, Epoch(reader.u64()?));
+        let (generation, current) = (reader.u32()?, SessionId(reader.u64()?));
         let message = reader.rest();
         let id = Reader::new(message).array()?;
         Ok(Self { generation, current, id, head: &signed[..Self::HEAD_LEN], message })
@@ -45,7 +46,7 @@ impl<'a> Initiation<'a> {
 pub struct Response<'a> {
     /// The id of the initiation that it answers.
     pub id: [u8; 8],
-    /// The receiver's generation.
+    /// The responder's generation.
     pub generation: u32,
     /// The Noise message. It is empty in a Busy reply.
     pub message: &'a [u8],
@@ -66,7 +67,6 @@ impl<'a> Response<'a> {
 /// One end's transport parameters or, after negotiation, the values that both ends use.
 #[derive(Clone, Debug)]
 pub struct Offer {
-    pub deadline: TimeDelta,
     /// The claimed error of the wall clock. After negotiation, the sum of both ends' claims.
     pub clock_error: Option<TimeDelta>,
     pub paths: Vec<PathOffer>,
@@ -81,8 +81,7 @@ pub struct PathOffer {
 
 impl Offer {
     pub fn bytes(&self) -> Vec<u8> {
-        let mut out = duration_bytes(self.deadline).to_vec();
-        out.push(self.clock_error.is_some().into());
+        let mut out = vec![self.clock_error.is_some().into()];
         // Round up, so that encoding never makes the claim stronger.
         out.extend(duration_bytes(
             self.clock_error.unwrap_or_default() + TimeDelta::from_nanos(999),
@@ -96,11 +95,11 @@ impl Offer {
 
     pub fn parse(bytes: &[u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(bytes);
-        let (deadline, claimed, error) = (reader.duration()?, reader.flag()?, reader.duration()?);
+        let (claimed, error) = (reader.flag()?, reader.duration()?);
         let mut paths = Vec::new();
         while !reader.is_empty() {
             paths.push(PathOffer { rate: Rate(reader.u64()?), mtu: reader.u16()? });
         }
-        Ok(Self { deadline, clock_error: claimed.then_some(error), paths })
+        Ok(Self { clock_error: claimed.then_some(error), paths })
     }
 }

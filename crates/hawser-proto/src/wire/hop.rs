@@ -7,7 +7,7 @@ use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
 use crate::{DropReason, Rate, Time, TimeDelta, TokenClaims};
 
 /// The protocol version. Every Initial carries it.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 const PACKET_NUMBER_LEN: usize = 3;
 /// Bytes that the hop layer adds to each body.
@@ -144,13 +144,13 @@ impl InitialWithCookie {
 }
 
 /// The client's Status packet, sent ten times a second. It is all that a relay knows about a
-/// stream.
+/// connection.
 #[derive(Clone, Copy, Debug)]
 pub struct HopReport {
     pub generation: u32,
     /// This end hears the other end. It then outranks a rival of the same generation that does not.
     pub hears_peer: bool,
-    /// The sender wants to migrate to this relay, and asks it to reserve capacity.
+    /// The initiator wants to migrate to this relay, and asks it to reserve capacity.
     pub migrating: bool,
     pub rate: Rate,
     pub mtu: u16,
@@ -158,8 +158,24 @@ pub struct HopReport {
     pub horizon: TimeDelta,
     /// Packet loss rate from the relay to this end, from 0 to 1.
     pub loss: f64,
-    /// Recoded packets that the sender wants for each packet lost on the receiver's hop.
-    pub recoding_ratio: u8,
+    /// The time between this end's ticks, which is longer while it is idle.
+    pub tick: TimeDelta,
+    /// The streams of this end that the relay should recode. Unused entries come last.
+    pub recoding: [Option<RecodingRequest>; MAX_RECODED_STREAMS],
+}
+
+/// The most streams of one end that a relay recodes.
+pub const MAX_RECODED_STREAMS: usize = 4;
+
+/// Asks a relay to recode one stream.
+#[derive(Clone, Copy, Debug)]
+pub struct RecodingRequest {
+    /// The stream's byte in data packets.
+    pub stream: u8,
+    /// Recoded packets that are wanted for each packet lost on the next hop.
+    pub ratio: u8,
+    /// How long after its arrival at the relay a symbol is still worth recoding.
+    pub horizon: TimeDelta,
 }
 
 impl HopReport {
@@ -175,12 +191,16 @@ impl HopReport {
         out.extend(self.mtu.to_be_bytes());
         out.extend(duration_bytes(self.horizon));
         out.extend(((self.loss * f64::from(u16::MAX)) as u16).to_be_bytes());
-        out.push(self.recoding_ratio);
+        out.extend((self.tick.as_micros().div_ceil(1_000) as u16).to_be_bytes());
+        for request in self.recoding.iter().flatten() {
+            out.extend([request.stream, request.ratio]);
+            out.extend(duration_bytes(request.horizon));
+        }
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let (generation, [hears_peer, migrating]) = (reader.u32()?, reader.flags()?);
-        Ok(Self {
+        let mut report = Self {
             generation,
             hears_peer,
             migrating,
@@ -188,8 +208,16 @@ impl HopReport {
             mtu: reader.u16()?,
             horizon: reader.duration()?,
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
-            recoding_ratio: reader.u8()?,
-        })
+            tick: TimeDelta::from_millis(reader.u16()?.into()),
+            recoding: Default::default(),
+        };
+        for request in &mut report.recoding {
+            if !reader.is_empty() {
+                let (stream, ratio, horizon) = (reader.u8()?, reader.u8()?, reader.duration()?);
+                *request = Some(RecodingRequest { stream, ratio, horizon });
+            }
+        }
+        Ok(report)
     }
 }
 
@@ -198,19 +226,21 @@ impl HopReport {
 pub struct RelayStatus {
     /// The other end also has a session at this relay.
     pub peer_present: bool,
-    /// The relay is full or draining, and asks this stream to use another relay.
+    /// The relay is full or draining, and asks this connection to use another relay.
     pub refusing: bool,
-    /// The relay has admitted the stream, and will forward it.
+    /// The relay has admitted the connection, and will forward it.
     pub carrying: bool,
+    /// A new process has come for one end of the connection, so an idle end should wake up.
+    pub wake: bool,
 }
 
 impl RelayStatus {
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(flags([self.peer_present, self.refusing, self.carrying]));
+        out.push(flags([self.peer_present, self.refusing, self.carrying, self.wake]));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let [peer_present, refusing, carrying] = reader.flags()?;
-        Ok(Self { peer_present, refusing, carrying })
+        let [peer_present, refusing, carrying, wake] = reader.flags()?;
+        Ok(Self { peer_present, refusing, carrying, wake })
     }
 }

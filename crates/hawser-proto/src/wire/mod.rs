@@ -5,16 +5,17 @@ pub mod control;
 pub mod handshake;
 pub mod hop;
 pub mod packet;
+pub mod report;
 pub mod symbol;
 pub mod token;
 
 use std::net::SocketAddr;
 
-use crate::{DropReason, Role, StreamId, Time, TimeDelta};
+use crate::{ConnectionId, DropReason, Role, Time, TimeDelta};
 
-/// Offset of the stream id (four bytes, big-endian) in every datagram. The kernel reads it to steer
-/// each datagram to its stream's thread.
-pub const STREAM_ID_OFFSET: usize = 1;
+/// Offset of the connection id (four bytes, big-endian) in every datagram. The kernel reads it to steer
+/// each datagram to its connection's thread.
+pub const CONNECTION_ID_OFFSET: usize = 1;
 
 /// The first symbol number, and the first packet number of a path. It is just below 2^32, so even a
 /// short run tests the wrap of the truncated numbers and a key update.
@@ -23,9 +24,9 @@ pub const FIRST_NUMBER: u64 = (1 << 32) - 500;
 /// Size of the IPv6 and UDP headers, in bytes.
 pub const MAX_IP_OVERHEAD: usize = 48;
 
-/// The stream that a datagram claims to belong to, and the end that it travels towards.
-pub fn addressee(datagram: &[u8]) -> Result<(StreamId, Role), DropReason> {
-    Header::parse(datagram).map(|header| (header.stream, header.towards))
+/// The connection that a datagram claims to belong to, and the end that it travels towards.
+pub fn addressee(datagram: &[u8]) -> Result<(ConnectionId, Role), DropReason> {
+    Header::parse(datagram).map(|header| (header.connection, header.towards))
 }
 
 /// Size of a datagram of `len` bytes with the IP and UDP headers for `address`.
@@ -47,12 +48,15 @@ pub enum Kind {
     Control,
     Source,
     Repair,
-    // Written by a relay for the receiver.
+    // Written by a relay.
     Recoded,
+    // A source or a repair that also carries control frames.
+    SourceWithFrames,
+    RepairWithFrames,
 }
 
 impl Kind {
-    const ALL: [Self; 10] = [
+    const ALL: [Self; 12] = [
         Self::Initial,
         Self::CookieReply,
         Self::InitialWithCookie,
@@ -63,7 +67,31 @@ impl Kind {
         Self::Source,
         Self::Repair,
         Self::Recoded,
+        Self::SourceWithFrames,
+        Self::RepairWithFrames,
     ];
+
+    pub fn data(is_source: bool, has_frames: bool) -> Self {
+        match (is_source, has_frames) {
+            (true, false) => Self::Source,
+            (false, false) => Self::Repair,
+            (true, true) => Self::SourceWithFrames,
+            (false, true) => Self::RepairWithFrames,
+        }
+    }
+
+    pub fn is_source(self) -> bool {
+        matches!(self, Self::Source | Self::SourceWithFrames)
+    }
+
+    /// Whether it is a source or a repair.
+    pub fn is_data(self) -> bool {
+        self.is_source() || matches!(self, Self::Repair | Self::RepairWithFrames)
+    }
+
+    pub fn has_frames(self) -> bool {
+        matches!(self, Self::Control | Self::SourceWithFrames | Self::RepairWithFrames)
+    }
 }
 
 /// The header of every datagram.
@@ -72,7 +100,7 @@ pub struct Header {
     pub kind: Kind,
     pub towards: Role,
     pub path: usize,
-    pub stream: StreamId,
+    pub connection: ConnectionId,
 }
 
 impl Header {
@@ -83,15 +111,15 @@ impl Header {
         let first = usize::from(reader.u8()?);
         Ok(Self {
             kind: *Kind::ALL.get(first >> 4).ok_or(DropReason::Malformed)?,
-            towards: if first & 8 == 0 { Role::Sender } else { Role::Receiver },
+            towards: if first & 8 == 0 { Role::Initiator } else { Role::Responder },
             path: first & 7,
-            stream: StreamId(reader.u32()?),
+            connection: ConnectionId(reader.u32()?),
         })
     }
 
     pub fn bytes(self) -> [u8; Self::LEN] {
-        let towards = u8::from(self.towards == Role::Receiver);
-        let [a, b, c, d] = self.stream.0.to_be_bytes();
+        let towards = u8::from(self.towards == Role::Responder);
+        let [a, b, c, d] = self.connection.0.to_be_bytes();
         [(self.kind as u8) << 4 | towards << 3 | self.path as u8, a, b, c, d]
     }
 

@@ -1,68 +1,108 @@
 //! The packets of the path layer. Each is the body of a hop packet.
 //!
 //! ```text
-//! Control  epoch:2  packet number:8  sealed( heartbeat or report )  tag:16
-//! Source   epoch:2  packet number:2  symbol number:4  symbol        tag:8
-//! Repair   epoch:2  packet number:2  equation                       tag:8
-//! Recoded  epoch:2                   equation
+//! Control  session:2            packet number:8  sealed( frames )  tag:16
+//! Source   session:2  stream:1  packet number:2  [frames]  symbol number:4  symbol  tag:8
+//! Repair   session:2  stream:1  packet number:2  [frames]  equation                 tag:8
+//! Recoded  session:2  stream:1                             equation
+//!
+//! [frames] length:2  sealed( frames )  tag:16       only in the kinds "with frames"
 //! ```
 
 use hawser_codec::expand;
 
-use super::{Reader, split_tag};
-use crate::crypto::SHORT_TAG_LEN;
-use crate::{DropReason, Epoch};
+use super::{Kind, Reader, split_tag};
+use crate::DropReason;
+use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
 
 /// Bytes that the path layer adds to a source's number and symbol, or to a repair's equation.
-pub const DATA_OVERHEAD: usize = 4 + SHORT_TAG_LEN;
+pub const DATA_OVERHEAD: usize = 5 + SHORT_TAG_LEN;
+/// Bytes that it adds to control frames which ride in such a packet.
+pub const FRAMES_OVERHEAD: usize = 2 + TAG_LEN;
 
-/// The low two bytes of an epoch. A relay uses it to keep epochs apart, and an end to select keys.
+/// Identifies one session of a connection. Both ends derive it from the handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SessionId(pub u64);
+
+/// The low two bytes of a [`SessionId`]. A relay uses it to keep sessions apart, and an end to
+/// select keys.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct EpochTag(pub [u8; 2]);
+pub struct SessionTag(pub [u8; 2]);
 
-impl EpochTag {
-    pub fn of(epoch: Epoch) -> Self {
-        Self((epoch.0 as u16).to_be_bytes())
+impl SessionTag {
+    pub fn of(session: SessionId) -> Self {
+        Self((session.0 as u16).to_be_bytes())
     }
+}
 
-    /// Splits a body into its epoch tag and the rest.
-    pub fn split(body: &[u8]) -> Result<(Self, &[u8]), DropReason> {
-        body.split_first_chunk().map(|(tag, rest)| (Self(*tag), rest)).ok_or(DropReason::Malformed)
+/// Identifies one epoch of one stream, among those that one end sends in one session. The numbers
+/// count up, and none is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StreamNumber(pub u64);
+
+impl StreamNumber {
+    /// The byte that data packets carry. No two open streams of one end have the same.
+    pub fn tag(self) -> u8 {
+        self.0 as u8
     }
 }
 
 /// A control packet, parsed but not decrypted.
 pub struct ControlPacket<'a> {
-    pub epoch: EpochTag,
+    pub session: SessionTag,
     pub packet_number: u64,
-    /// The encrypted frame and its tag.
+    /// The encrypted frames and their tag.
     pub sealed: &'a [u8],
 }
 
 impl<'a> ControlPacket<'a> {
     pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(body);
-        let (epoch, packet_number) = (EpochTag(reader.array()?), reader.u62()?);
-        Ok(Self { epoch, packet_number, sealed: reader.rest() })
+        let (session, packet_number) = (SessionTag(reader.array()?), reader.u62()?);
+        Ok(Self { session, packet_number, sealed: reader.rest() })
     }
 }
 
 /// A source or repair packet, parsed but not authenticated. This is all that a relay can see.
 pub struct DataPacket<'a> {
-    pub epoch: EpochTag,
+    pub session: SessionTag,
+    pub stream: u8,
     /// The low 16 bits.
     pub packet_number: u16,
+    /// Encrypted control frames and their tag.
+    pub frames: Option<&'a [u8]>,
     pub content: &'a [u8],
 }
 
 impl<'a> DataPacket<'a> {
-    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
+    pub fn parse(kind: Kind, body: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(split_tag::<SHORT_TAG_LEN>(body)?.0);
-        Ok(Self {
-            epoch: EpochTag(reader.array()?),
-            packet_number: reader.u16()?,
-            content: reader.rest(),
-        })
+        let (session, stream, packet_number) =
+            (SessionTag(reader.array()?), reader.u8()?, reader.u16()?);
+        let mut frames = None;
+        if kind.has_frames() {
+            let len = reader.u16()?;
+            frames = Some(reader.take(len.into())?);
+        }
+        Ok(Self { session, stream, packet_number, frames, content: reader.rest() })
+    }
+}
+
+/// A packet that a relay made. Only the hop's tag covers it.
+pub struct RecodedPacket<'a> {
+    pub session: SessionTag,
+    pub stream: u8,
+    pub equation: &'a [u8],
+}
+
+impl<'a> RecodedPacket<'a> {
+    /// Bytes before the equation.
+    pub const OVERHEAD: usize = 3;
+
+    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::new(body);
+        let (session, stream) = (SessionTag(reader.array()?), reader.u8()?);
+        Ok(Self { session, stream, equation: reader.rest() })
     }
 }
 

@@ -1,0 +1,93 @@
+//! The connection's tick, which is slow while there is nothing to send.
+//!
+//! | state | when | tick |
+//! | --- | --- | --- |
+//! | busy | this end has recent messages, or waits for an answer | [`TICK`]; it asks the peer for the same |
+//! | awake | either end was busy a moment ago | [`TICK`] |
+//! | idle | otherwise | the keep-alive interval |
+
+use crate::{TICK, Time, TimeDelta};
+
+/// How long an end stays awake after either end was busy.
+const STAY_AWAKE: TimeDelta = TimeDelta::from_millis(300);
+/// For the last part of that time it announces the keep-alive interval. Several control packets and
+/// one hop report then say so, and the loss of one does not look like this end's death.
+const ANNOUNCE_IDLE: TimeDelta = TimeDelta::from_millis(150);
+
+#[derive(Debug)]
+pub struct Activity {
+    keep_alive: TimeDelta,
+    busy_until: Time,
+    awake_until: Time,
+    idle: bool,
+    last_tick: Time,
+    next_tick: Time,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tick {
+    /// How much later it is than a tick of an end that is awake.
+    pub idle_time: TimeDelta,
+    /// It is the first tick after being idle.
+    pub waking: bool,
+}
+
+impl Activity {
+    pub fn new(now: Time, keep_alive: TimeDelta) -> Self {
+        Self {
+            keep_alive,
+            busy_until: now,
+            awake_until: now + STAY_AWAKE,
+            idle: false,
+            last_tick: now,
+            next_tick: now,
+        }
+    }
+
+    pub fn keep_busy(&mut self, until: Time) {
+        self.busy_until = self.busy_until.max(until);
+        self.keep_awake(until);
+    }
+
+    /// Notes that an end was busy at this time.
+    pub fn keep_awake(&mut self, busy_at: Time) {
+        self.awake_until = self.awake_until.max(busy_at + STAY_AWAKE);
+    }
+
+    pub fn is_busy(&self, now: Time) -> bool {
+        now < self.busy_until
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.idle
+    }
+
+    /// The longest time to the next tick, as the peer and the relays are told it.
+    pub fn announced_interval(&self, now: Time) -> TimeDelta {
+        if self.awake_until - now <= ANNOUNCE_IDLE { self.keep_alive } else { TICK }
+    }
+
+    pub fn tick_now(&mut self, now: Time) {
+        self.next_tick = now;
+    }
+
+    pub fn poll_tick(&mut self, now: Time) -> Option<Tick> {
+        let awake = now < self.awake_until || self.keep_alive == TICK;
+        let waking = self.idle && awake;
+        if now < self.next_tick && !waking {
+            return None;
+        }
+        let idle_time = if self.idle { now - self.last_tick - TICK } else { TimeDelta::ZERO };
+        (self.idle, self.last_tick) = (!awake, now);
+        self.next_tick = now + if awake { TICK } else { self.keep_alive };
+        Some(Tick { idle_time, waking })
+    }
+
+    pub fn last_tick(&self) -> Time {
+        self.last_tick
+    }
+
+    pub fn next_tick(&self) -> Time {
+        self.next_tick
+    }
+}

@@ -1,0 +1,157 @@
+//! Whether the peer is alive now.
+//!
+//! An authentic packet is not enough. A hop needs no key to hold packets and release them slowly,
+//! long after their writer has died. So each packet is dated by the timestamp inside it. Its
+//! *staleness* is how much longer it took than the quickest packet that the peer has sent.
+//!
+//! Silence is not enough either, if the peer has said that it is idle. Its silence counts only from
+//! when it has had time to answer a call to wake up.
+
+use crate::wire::control::Control;
+use crate::{KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, MAX_DRIFT_PPM, TICK, Time, TimeDelta};
+
+/// How late a control packet may be before this end calls the peer to wake up.
+const OVERDUE_AFTER: TimeDelta = TimeDelta::from_millis(50);
+
+#[derive(Debug)]
+pub struct Liveness {
+    /// The longest deadline of any stream. A packet that is much staler is too old to be of use.
+    pub deadline: TimeDelta,
+    /// The least arrival time less timestamp, in nanoseconds, and when it was last updated. It is
+    /// the quickest one-way delay plus the offset between the two clocks.
+    quickest: Option<(i64, Time)>,
+    /// When the newest packet would have arrived over the quickest path. No hop can move this past
+    /// the peer's death, so it decides when the peer may be replaced.
+    alive_at: Time,
+    /// When a packet last arrived that was new enough to be of use. This decides whether the link
+    /// is reported as up, also when only a slow path is left.
+    heard_at: Time,
+    /// The newest control packet's timestamp, and the interval that it announced.
+    newest: Time,
+    interval: TimeDelta,
+    /// When an idle peer's answer to this end's call is due.
+    answer_due: Option<Time>,
+}
+
+impl Liveness {
+    pub fn new(now: Time) -> Self {
+        Self {
+            deadline: TimeDelta::ZERO,
+            quickest: None,
+            alive_at: now,
+            heard_at: now,
+            newest: Time::default(),
+            interval: TICK,
+            answer_due: None,
+        }
+    }
+
+    /// Takes in a control packet. If it answers something from
+    /// this end, `not_before` is the local time of that. A jump of the peer's clock then does not make
+    /// the peer seem dead for ever.
+    pub fn handle_control(&mut self, now: Time, control: &Control, not_before: Option<Time>) {
+        let drifted = |(quickest, at): (i64, Time)| {
+            quickest.saturating_add_unsigned((now - at).as_nanos() / (1_000_000 / MAX_DRIFT_PPM))
+        };
+        let known = self.quickest.map_or(i64::MAX, drifted);
+        let proven = not_before.map_or(i64::MIN, |time| time.nanos_after(control.at));
+        self.quickest = Some((known.max(proven).min(now.nanos_after(control.at)), now));
+        self.handle_packet(now, control.at);
+        if self.is_newest(control) {
+            self.newest = control.at;
+            self.interval = control.interval.clamp(TICK, *KEEP_ALIVE_RANGE.end());
+            self.answer_due.take_if(|due| self.interval == TICK || *due <= self.alive_at);
+        }
+    }
+
+    pub fn is_newest(&self, control: &Control) -> bool {
+        control.at > self.newest
+    }
+
+    /// Takes in any packet that the peer wrote at `timestamp` or later.
+    pub fn handle_packet(&mut self, now: Time, timestamp: Time) {
+        let Some((quickest, _)) = self.quickest else { return };
+        let staleness = TimeDelta::between_nanos(quickest, now.nanos_after(timestamp));
+        self.alive_at = self.alive_at.max(now - staleness);
+        if staleness <= self.deadline + LINK_DOWN_AFTER {
+            self.heard_at = now;
+        }
+    }
+
+    /// The longest time between the peer's control packets, as it last announced it.
+    pub fn peer_interval(&self) -> TimeDelta {
+        self.interval
+    }
+
+    /// Notes that this end is calling the peer to wake up, and expects the answer by `due`.
+    pub fn expect_answer(&mut self, due: Time) {
+        if self.interval > TICK {
+            self.answer_due.get_or_insert(due);
+        }
+    }
+
+    /// When the peer's next control packet is overdue.
+    pub fn overdue_at(&self) -> Time {
+        self.heard_at + self.interval + OVERDUE_AFTER
+    }
+
+    /// For how long the peer has shown no sign of life, although it should have.
+    pub fn dead_for(&self, now: Time) -> TimeDelta {
+        self.silence_since(self.alive_at, now)
+    }
+
+    /// For how long nothing of use has arrived, although it should have.
+    pub fn unheard_for(&self, now: Time) -> TimeDelta {
+        self.silence_since(self.heard_at, now)
+    }
+
+    pub fn is_alive(&self, now: Time) -> bool {
+        self.dead_for(now) <= LINK_DOWN_AFTER
+    }
+
+    pub fn link_is_up(&self, now: Time) -> bool {
+        self.unheard_for(now) <= LINK_DOWN_AFTER
+    }
+
+    fn silence_since(&self, last: Time, now: Time) -> TimeDelta {
+        match self.answer_due {
+            _ if self.interval == TICK => now - last,
+            Some(due) => now - last.max(due),
+            None => TimeDelta::ZERO,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time::default() + TimeDelta::from_millis(millis)
+    }
+
+    fn control(millis: u64, interval: TimeDelta) -> Control {
+        let (echo, wall, report) = (None, None, None);
+        Control { at: at(millis), busy: false, interval, report_every: TICK, echo, wall, report }
+    }
+
+    #[test]
+    fn a_held_packet_is_no_sign_of_life_unless_it_proves_that_the_clock_jumped() {
+        let mut liveness = Liveness::new(at(0));
+        liveness.handle_control(at(10_000), &control(70_000, TICK), None);
+        liveness.handle_control(at(13_000), &control(70_020, TICK), None);
+        assert!(!liveness.is_alive(at(13_000)) && !liveness.link_is_up(at(13_000)));
+
+        liveness.handle_control(at(14_000), &control(70_040, TICK), Some(at(13_980)));
+        assert!(liveness.is_alive(at(14_000)) && liveness.link_is_up(at(14_000)));
+    }
+
+    #[test]
+    fn an_idle_peer_is_dead_only_once_it_has_failed_to_answer() {
+        let mut liveness = Liveness::new(at(0));
+        liveness.handle_control(at(1_000), &control(1_000, TimeDelta::from_secs(1)), None);
+        assert!(liveness.is_alive(at(1_900)));
+        liveness.expect_answer(at(1_950));
+        assert!(liveness.is_alive(at(2_050)) && !liveness.is_alive(at(2_051)));
+    }
+}

@@ -1,0 +1,303 @@
+//! One end of a connection: everything between two peers.
+//!
+//! | part | lasts for | owns |
+//! | --- | --- | --- |
+//! | [`Connection`] | its configuration | the first hops, the handshake, the tick, the list of streams |
+//! | [`Session`] | one handshake | the keys, the clock bound, the paths |
+//! | [`Path`](path::Path) | a session | one estimator, state, congestion controller and pacer |
+//! | [`stream`] | until it is closed | numbering, deadline, encoding window or decoder |
+//!
+//! This file has the application's calls. [`receive`] handles datagrams, and [`transmit`] writes them.
+
+mod activity;
+mod budgets;
+mod initiator;
+mod liveness;
+mod path;
+mod receive;
+mod responder;
+mod schedule;
+mod session;
+mod stream;
+mod transmit;
+
+pub use self::stream::HANDOVER_MARGIN;
+
+use self::activity::Activity;
+use self::budgets::Budgets;
+use self::initiator::InitiatorState;
+use self::responder::Responder;
+use self::session::Session;
+use self::stream::{Receivers, Senders};
+use crate::clock::ClockClaims;
+use crate::crypto::Entropy;
+use crate::event_queue::EventQueue;
+use crate::handshake::Agreement;
+use crate::hop::FirstHop;
+use crate::pacer::ControlBudget;
+use crate::wire::control::StreamFrame;
+use crate::{
+    ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, PathStats, RecvConfig,
+    Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta,
+    WallOffset,
+};
+
+/// How long an end goes on looking for its peer at every tick, after it starts or loses the peer.
+/// Later it looks only at the keep-alive interval.
+const SEARCH_FOR: TimeDelta = TimeDelta::from_secs(10);
+/// How long it stays busy after a change that the peer or a relay has to answer.
+const BUSY_AFTER_CHANGE: TimeDelta = TimeDelta::from_millis(500);
+
+/// One end of a connection. See the [crate's front page](crate) for how to drive it.
+pub struct Connection {
+    config: ConnectionConfig,
+    entropy: Entropy,
+    /// One for each path.
+    hops: Vec<Hop>,
+    handshake: Handshake,
+    session: Option<Box<Session>>,
+    /// Since when there has been no confirmed session.
+    searching_since: Time,
+    activity: Activity,
+    senders: Senders,
+    receivers: Receivers,
+    next_stream: StreamId,
+    budgets: Budgets,
+    /// The clock claims, kept between sessions. The live session has its own copy.
+    claims: ClockClaims,
+    wall: Option<WallOffset>,
+    events: EventQueue,
+    /// When a path next has something to send.
+    transmit_at: Option<Time>,
+    /// Buffers for the control frames of one packet: as bytes, and those about streams as values.
+    frames: Vec<u8>,
+    stream_frames: Vec<StreamFrame>,
+}
+
+/// What a path keeps from one session to the next.
+struct Hop {
+    link: FirstHop,
+    /// Limits the handshake and the hop's own packets.
+    control_budget: ControlBudget,
+    stats: PathStats,
+}
+
+enum Handshake {
+    Initiator(InitiatorState),
+    Responder(Responder),
+}
+
+impl Connection {
+    /// `entropy` is 32 fresh random bytes.
+    ///
+    /// # Panics
+    ///
+    /// If the number of paths, an MTU or the keep-alive interval is out of range.
+    pub fn new(config: ConnectionConfig, entropy: [u8; 32], now: Time) -> Self {
+        let mut entropy = Entropy::new(entropy);
+        let pair = config.key.pair_secret(&config.peer, config.id);
+        let links = FirstHop::all(&config, &pair, &mut entropy);
+        let hop = |(link, path): (FirstHop, &crate::PathConfig)| Hop {
+            link,
+            control_budget: ControlBudget::new(path.rate),
+            stats: PathStats::default(),
+        };
+        let handshake = match config.role {
+            Role::Initiator => Handshake::Initiator(InitiatorState::new(pair, entropy.fork())),
+            Role::Responder => {
+                Handshake::Responder(Responder::new(config.paths.len(), pair, entropy.fork()))
+            }
+        };
+        Self {
+            hops: links.into_iter().zip(&config.paths).map(hop).collect(),
+            handshake,
+            session: None,
+            searching_since: now,
+            activity: Activity::new(now, config.keep_alive),
+            senders: Senders::default(),
+            receivers: Receivers::default(),
+            next_stream: StreamId::default(),
+            budgets: Budgets::new(&config.paths),
+            claims: ClockClaims::new(&config.paths, config.role),
+            wall: None,
+            events: EventQueue::default(),
+            transmit_at: None,
+            frames: Vec::new(),
+            stream_frames: Vec::new(),
+            entropy,
+            config,
+        }
+    }
+
+    /// Adds a stream that this end sends. It gets an epoch once the peer has accepted it.
+    pub fn add_sender(&mut self, now: Time, config: SendConfig) -> Result<StreamId, StreamError> {
+        self.senders.add(self.next_stream, config)?;
+        Ok(self.take_stream_id(now))
+    }
+
+    /// Adds a stream that this end receives.
+    pub fn add_receiver(&mut self, now: Time, config: RecvConfig) -> Result<StreamId, StreamError> {
+        self.receivers.add(self.next_stream, config)?;
+        Ok(self.take_stream_id(now))
+    }
+
+    fn take_stream_id(&mut self, now: Time) -> StreamId {
+        self.keep_busy(now, BUSY_AFTER_CHANGE);
+        let next = StreamId(self.next_stream.0 + 1);
+        std::mem::replace(&mut self.next_stream, next)
+    }
+
+    /// Removes a stream. A stream that this end sends ends its epoch with its last number. Go on
+    /// driving the connection until it [`is_closed`](Self::is_closed), so that the last messages get
+    /// their repairs. Its name may be used again at once.
+    pub fn close_stream(&mut self, now: Time, stream: StreamId) {
+        self.receivers.remove(stream, &mut self.events);
+        let linger = self.senders.close(now, stream);
+        self.keep_busy(now, linger + BUSY_AFTER_CHANGE);
+    }
+
+    /// Whether a stream is gone. Its last event has then been queued.
+    pub fn is_closed(&self, stream: StreamId) -> bool {
+        !self.senders.contains(stream) && !self.receivers.contains(stream)
+    }
+
+    /// Numbers a message and queues it. Its deadline runs from `sent_at`, for which a gateway gives
+    /// the kernel's timestamp. A time that is too early is safe. A message that no path can deliver
+    /// in time still gets its number, and the peer reports it as lost.
+    pub fn send(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        sent_at: Time,
+        message: &[u8],
+    ) -> Result<Seq, SendError> {
+        if message.len() > MAX_MESSAGE {
+            return Err(SendError::TooLong);
+        }
+        self.note_message(now, stream);
+        let session = self.session.as_ref().ok_or(SendError::NoEpoch)?;
+        self.senders.send(now, stream, sent_at.min(now), message, &session.paths)
+    }
+
+    /// Numbers `count` messages that were lost before they got here, as when a socket overflows.
+    pub fn skip(&mut self, now: Time, stream: StreamId, count: u64) -> Result<(), SendError> {
+        self.note_message(now, stream);
+        self.senders.skip(stream, count)
+    }
+
+    /// Keeps the connection busy until the peer has had time to report the message as lost.
+    fn note_message(&mut self, now: Time, stream: StreamId) {
+        self.keep_busy(now, self.senders.linger(stream));
+        if let Some(session) = &mut self.session {
+            session.tail.note_message(now);
+        }
+    }
+
+    /// Makes both ends tick quickly for at least `duration`.
+    fn keep_busy(&mut self, now: Time, duration: TimeDelta) {
+        let was_busy = self.activity.is_busy(now);
+        self.activity.keep_busy(now + duration);
+        if let Some(session) = self.session.as_mut().filter(|_| !was_busy)
+            && session.handle_wake(now)
+        {
+            self.senders.reallocate(now, session);
+        }
+    }
+
+    fn start_session(&mut self, now: Time, agreement: Agreement) {
+        self.end_session(now);
+        let session = Session::new(now, agreement, &self.config, self.claims.clone());
+        self.session = Some(Box::new(session));
+        self.activity.keep_busy(now + BUSY_AFTER_CHANGE);
+        self.activity.tick_now(now);
+    }
+
+    fn end_session(&mut self, now: Time) {
+        let Some(session) = self.session.take() else { return };
+        self.senders.end_session(&mut self.events);
+        self.receivers.end_session(&mut self.events);
+        for (hop, path) in self.hops.iter_mut().zip(&session.paths) {
+            path.add_counters(&mut hop.stats);
+        }
+        if session.confirmed {
+            self.searching_since = now;
+        }
+        self.claims = session.clock.claims;
+    }
+
+    fn confirmed_session(&self) -> Option<&Session> {
+        self.session.as_deref().filter(|session| session.confirmed)
+    }
+
+    /// Returns the next event for the application. Pass a fresh `now`. After handing a message
+    /// over, read the clock again: if its `valid_until` has passed, report it as late.
+    ///
+    /// The work between two results of `None` is bounded. If more is waiting,
+    /// [`next_wakeup`](Self::next_wakeup) says when to continue.
+    pub fn poll_event(&mut self, now: Time) -> Option<(Scope, Event<'_>)> {
+        let delivery = match (&mut self.session, self.events.is_empty()) {
+            (Some(session), true) => {
+                self.receivers.poll(now, session, &mut self.budgets, &mut self.events)
+            }
+            _ => None,
+        };
+        match delivery {
+            Some((stream, event)) => Some((Scope::Stream(stream), event)),
+            None => self.events.pop().map(|(scope, event)| (scope, Event::Connection(event))),
+        }
+    }
+
+    /// Returns the next event that is already queued. That is never a delivery or a loss.
+    pub fn poll_queued_event(&mut self) -> Option<(Scope, ConnectionEvent)> {
+        self.events.pop()
+    }
+
+    /// When to poll again, if no message or datagram comes first.
+    pub fn next_wakeup(&self) -> Time {
+        let deliver_at = self.budgets.resume_at().or_else(|| self.receivers.gives_up_at());
+        let times = [self.transmit_at, deliver_at.filter(|_| self.session.is_some())];
+        times.into_iter().flatten().fold(self.activity.next_tick(), Time::min)
+    }
+
+    /// Sets the wall clock's offset. Call this at the start, once a second, and at once after a
+    /// step of the wall clock.
+    pub fn set_wall_offset(&mut self, offset: WallOffset) {
+        self.wall = Some(offset);
+    }
+
+    /// Changes a path's pool, token or address. The streams' epochs continue.
+    pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
+        self.hops[path].link.set_route(route);
+        self.keep_busy(now, BUSY_AFTER_CHANGE);
+        self.activity.tick_now(now);
+    }
+
+    /// A snapshot of the counters and estimates.
+    pub fn stats(&self) -> ConnectionStats {
+        let now = self.activity.last_tick();
+        let mut stats = ConnectionStats {
+            idle: self.activity.is_idle(),
+            clock_claim_dropped: self.claims.any_dropped,
+            work: self.budgets.total(),
+            over_budget: self.budgets.dropped_packets + self.receivers.dropped_rows(),
+            paths: self.hops.iter().map(|hop| hop.stats.clone()).collect(),
+            senders: self.senders.stats(),
+            receivers: self.receivers.stats(),
+            ..ConnectionStats::default()
+        };
+        if let Some(session) = self.confirmed_session() {
+            session.add_stats(now, self.receivers.longest_deadline(), &mut stats);
+        }
+        let peer_is_alive = self.confirmed_session().is_some_and(|it| it.liveness.is_alive(now));
+        for (index, (stats, hop)) in stats.paths.iter_mut().zip(&self.hops).enumerate() {
+            let handshake = match &self.handshake {
+                Handshake::Initiator(initiator) => initiator.obstacle().filter(|_| !peer_is_alive),
+                Handshake::Responder(responder) => responder.obstacle(now, index),
+            };
+            let works = stats.recv.heard && stats.send.state == crate::PathState::Active;
+            let nearest = hop.link.obstacle(now).or(handshake).filter(|_| !works);
+            (stats.next_hop, stats.obstacle) = (hop.link.next_hop(), nearest.or(stats.obstacle));
+        }
+        stats
+    }
+}

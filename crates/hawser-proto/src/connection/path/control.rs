@@ -1,0 +1,50 @@
+//! When one path carries control frames.
+
+use crate::{Time, TimeDelta};
+
+/// The control frames of a tick may leave this much earlier, to ride in a data packet.
+pub const RIDE_EARLY: TimeDelta = TimeDelta::from_millis(4);
+
+/// Frames are due at each tick, and in between when the peer or the tail timer asks for them.
+#[derive(Debug, Default)]
+pub struct ControlTimer {
+    due: bool,
+    /// The next tick's frames have already left, in a data packet.
+    sent_early: bool,
+    /// When the peer wants the next report, if that is before the next tick.
+    next_extra: Option<Time>,
+    /// The length of the last frames in bytes, as a guess at the next.
+    last_len: usize,
+    /// Where the stream frames of the last packet ended, if not all of them fit.
+    pub next_stream_frame: usize,
+}
+
+impl ControlTimer {
+    pub fn tick(&mut self) {
+        self.due |= !std::mem::take(&mut self.sent_early);
+    }
+
+    pub fn request(&mut self) {
+        self.due = true;
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due || self.next_extra.is_some_and(|at| at <= now)
+    }
+
+    /// Whether the next tick's frames are still to be sent, and would probably fit in `room` bytes.
+    pub fn may_ride_early(&self, room: usize) -> bool {
+        !self.sent_early && self.last_len < room
+    }
+
+    /// `interval` is how soon the peer wants the next report, if that is less than a tick.
+    pub fn handle_sent(&mut self, now: Time, early: bool, len: usize, interval: Option<TimeDelta>) {
+        (self.due, self.last_len) = (false, len);
+        self.sent_early |= early;
+        self.next_extra = interval.map(|interval| now + interval);
+    }
+
+    pub fn next_extra(&self) -> Option<Time> {
+        self.next_extra
+    }
+}

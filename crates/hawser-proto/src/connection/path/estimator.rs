@@ -1,0 +1,224 @@
+//! Stage 1, the estimator: everything that an end measures about what it sends on one path.
+//!
+//! It sees packets before any repair (RFC 9265), and makes no decisions.
+
+use super::control::RIDE_EARLY;
+use super::delay::{DelayEstimator, Delivered, Interval};
+use super::loss::LossEstimator;
+use super::recent::Recent;
+use super::sent::{SentPacket, SentPackets};
+use crate::replay::LossCounters;
+use crate::wire::FIRST_NUMBER;
+use crate::wire::control::Control;
+use crate::wire::report::{PathReport, Report};
+use crate::{Rate, TICK, Time, TimeDelta};
+
+/// The time between reports on a path that has fast reports. See [`Estimator::set_fast_reports`].
+pub const FAST_REPORT_INTERVAL: TimeDelta = TimeDelta::from_millis(3);
+/// The least allowance for jitter before a report is overdue.
+const MIN_JITTER_ALLOWANCE: TimeDelta = TimeDelta::from_millis(4);
+/// A path that loses more than this share of about this many packets is failing.
+const FAILING_LOSS: f64 = 0.5;
+const FAILING_LOSS_MEMORY: f64 = 128.0;
+/// A path with fast reports has few repairs. It is failing if one report shows more losses than
+/// this, because those repairs may not be enough.
+const MAX_UNCOVERED_BURST: u64 = 2;
+/// How long past its deadline a packet is remembered, waiting for a report.
+const REPORT_WAIT: TimeDelta = TimeDelta::from_secs(2);
+
+#[derive(Debug)]
+pub struct Estimator {
+    /// The configured rate.
+    link_rate: Rate,
+    /// The longest one-way delay that is of any use.
+    max_delay: TimeDelta,
+    sent: SentPackets,
+    /// From sending a packet to reading the first report that covers it.
+    rtts: Recent<TimeDelta>,
+    pub delay: DelayEstimator,
+    pub loss: LossEstimator,
+    /// The loss rate of the last [`FAILING_LOSS_MEMORY`] packets or so.
+    short_term_loss: f64,
+    /// The last report showed more than [`MAX_UNCOVERED_BURST`] losses.
+    in_burst: bool,
+    fast_reports_since: Option<Time>,
+    /// The time between the peer's reports that is expected. It is longer while the peer is idle.
+    pub peer_interval: TimeDelta,
+    /// The path is not trusted until a packet that left after this time is reported.
+    doubted_at: Option<Time>,
+    /// The counters of the last report, and the newest arrival time that any report has given.
+    counters: LossCounters,
+    last_arrival: Time,
+    /// When the last report was written, by the sender's clock. It errs late.
+    reported_at: Time,
+}
+
+/// What one report adds to what was known.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Feedback {
+    /// The departure time of the newest packet that it covers.
+    pub newest_departure: Option<Time>,
+    /// The largest size among the packets that it covers, and among those that it says arrived.
+    pub largest_covered: usize,
+    pub largest_arrived: usize,
+    /// The measurement interval that it ends.
+    pub interval: Option<Interval>,
+}
+
+impl Estimator {
+    pub fn new(now: Time, link_rate: Rate, max_delay: TimeDelta) -> Self {
+        Self {
+            link_rate,
+            max_delay,
+            sent: SentPackets::new(max_delay + REPORT_WAIT),
+            rtts: Recent::default(),
+            delay: DelayEstimator::default(),
+            loss: LossEstimator::new(now),
+            short_term_loss: 0.0,
+            in_burst: false,
+            fast_reports_since: None,
+            peer_interval: TICK,
+            doubted_at: None,
+            counters: LossCounters { next: FIRST_NUMBER, ..LossCounters::default() },
+            last_arrival: Time::default(),
+            reported_at: now,
+        }
+    }
+
+    pub fn max_delay(&self) -> TimeDelta {
+        self.max_delay
+    }
+
+    pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
+        (self.max_delay, self.sent.memory) = (max_delay, max_delay + REPORT_WAIT);
+    }
+
+    /// Stops trusting the path until there is news of it.
+    pub fn doubt(&mut self, now: Time) {
+        self.doubted_at = Some(now);
+    }
+
+    pub fn handle_sent(&mut self, packet: SentPacket) {
+        self.sent.push(packet);
+    }
+
+    /// Takes in this path's part of a report. While the path is not `carrying_data`, its few
+    /// control packets do not show how it would lose data, so its losses are not counted.
+    pub fn handle_report(
+        &mut self,
+        now: Time,
+        control: &Control,
+        report: &Report,
+        path: &PathReport,
+        carrying_data: bool,
+    ) -> Feedback {
+        let mut feedback = Feedback::default();
+        self.reported_at =
+            report.clock_offset.map_or(now, |offset| control.at.minus_nanos(offset)).min(now);
+        let late_above = report
+            .clock_offset
+            .map(|offset| offset.saturating_add_unsigned(self.max_delay.as_nanos()));
+        let mut newest_rtt = None;
+        for arrival in &path.arrivals {
+            if arrival.at > self.last_arrival
+                && let Some(SentPacket { departure, size }) = self.sent.get(arrival.number)
+            {
+                self.last_arrival = arrival.at;
+                newest_rtt = Some(now - departure - (control.at - arrival.at));
+                feedback.largest_arrived = feedback.largest_arrived.max(size);
+                // The second hop takes longer for a larger packet, and that is not a queue.
+                let departure = departure + self.link_rate.time_for(size);
+                self.delay.add_sample(departure, arrival.at, late_above);
+            }
+        }
+        let counters = path.counters;
+        self.sent.cover(counters.next, |packet| {
+            feedback.newest_departure = Some(packet.departure);
+            feedback.largest_covered = feedback.largest_covered.max(packet.size);
+        });
+        if let Some(departure) = feedback.newest_departure {
+            self.doubted_at.take_if(|doubted| *doubted <= departure);
+            // An idle peer's report may have waited for a whole keep-alive interval.
+            let idle = control.interval > TICK;
+            if let Some(rtt) = if idle { newest_rtt } else { Some(now - departure) } {
+                self.rtts.push(rtt);
+            }
+        }
+        let delivered = Delivered { at: control.at, bytes: path.bytes };
+        feedback.interval = self.delay.end_interval(delivered, report.clock_offset);
+
+        let before = std::mem::replace(&mut self.counters, counters);
+        self.in_burst = counters.missing > before.missing + MAX_UNCOVERED_BURST;
+        if !carrying_data {
+            self.short_term_loss = 0.0;
+            self.loss.skip(now, path);
+        } else if counters.next > before.next {
+            let count = (counters.next - before.next) as f64;
+            let loss = 1.0 - counters.arrived.saturating_sub(before.arrived) as f64 / count;
+            let weight = count / (count + FAILING_LOSS_MEMORY);
+            self.short_term_loss += (loss - self.short_term_loss) * weight;
+            self.loss.update(now, path);
+        }
+        feedback
+    }
+
+    /// Why the path cannot be relied on now, or `None` if it can.
+    pub fn failure(&self, now: Time) -> Option<Failure> {
+        let overdue = self.overdue_at().is_some_and(|overdue| now >= overdue);
+        if overdue || self.doubted_at.is_some() || self.min_rtt().is_none() {
+            Some(Failure::Unreported)
+        } else if self.delay.standing().is_some_and(|delay| delay >= self.max_delay) {
+            Some(Failure::Late)
+        } else if self.short_term_loss >= FAILING_LOSS
+            || (self.in_burst && self.fast_reports_since.is_some())
+        {
+            Some(Failure::Lossy)
+        } else {
+            None
+        }
+    }
+
+    /// When a report of the oldest packet in flight will be overdue.
+    pub fn overdue_at(&self) -> Option<Time> {
+        let (sent, rtt) = (self.sent.oldest_in_flight()?.departure, self.min_rtt()?);
+        // The peer reads the request in a control packet, and follows it from its next tick.
+        let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
+        // One lost keep-alive is allowed for.
+        let idle = (self.peer_interval - TICK) * 3;
+        let usual = TICK + (rtt / 2).max(MIN_JITTER_ALLOWANCE + RIDE_EARLY);
+        Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
+    }
+
+    /// Asks for reports often enough to notice a cut while other paths can still repair it.
+    pub fn set_fast_reports(&mut self, now: Time, wanted: bool) {
+        self.fast_reports_since = wanted.then(|| self.fast_reports_since.unwrap_or(now));
+    }
+
+    pub fn report_interval(&self) -> TimeDelta {
+        if self.fast_reports_since.is_some() { FAST_REPORT_INTERVAL } else { TICK }
+    }
+
+    /// The least of the last few RTTs. A report may come back over any path.
+    pub fn min_rtt(&self) -> Option<TimeDelta> {
+        self.rtts.min()
+    }
+
+    pub fn reported_at(&self) -> Time {
+        self.reported_at
+    }
+
+    pub fn bytes_in_flight(&self) -> usize {
+        self.sent.bytes_in_flight()
+    }
+}
+
+/// Why a path cannot be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// No report has covered its packets in the usual time.
+    Unreported,
+    /// Its packets arrive after their deadline.
+    Late,
+    /// It loses more than repairs can make up for.
+    Lossy,
+}

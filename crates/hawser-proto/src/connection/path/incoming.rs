@@ -1,0 +1,78 @@
+//! What arrives on one path. The peer's estimator learns it from this end's reports.
+
+use std::net::SocketAddr;
+
+use super::arrivals::Arrivals;
+use super::pollution::PollutionCheck;
+use crate::clock::BestEcho;
+use crate::wire::control::{Control, Echo};
+use crate::wire::packet::RecodedPacket;
+use crate::{DropReason, LINK_DOWN_AFTER, TICK, Time, TimeDelta};
+
+#[derive(Debug, Default)]
+pub struct Incoming {
+    pub arrivals: Arrivals,
+    /// The best clock sample for the peer.
+    pub echo: BestEcho,
+    /// The last control packet's arrival time, and the upper bound on its one-way delay.
+    heard_at: Option<Time>,
+    pub delay: TimeDelta,
+    /// How often the peer wants a report on this path.
+    report_every: TimeDelta,
+    /// Recoded packets accepted.
+    pub recoded: u64,
+    pub pollution: PollutionCheck,
+    /// The relay that `pollution` is about.
+    relay: Option<SocketAddr>,
+    /// How often a relay of this path has been quarantined.
+    pub quarantines: u64,
+}
+
+impl Incoming {
+    /// `earliest` is the earliest that the packet can have been written, by this end's clock.
+    pub fn handle_control(
+        &mut self,
+        now: Time,
+        path: usize,
+        control: &Control,
+        earliest: Option<Time>,
+    ) {
+        self.echo.offer(Echo { path, left: control.at, arrived: now });
+        (self.heard_at, self.report_every) = (Some(now), control.report_every);
+        self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
+    }
+
+    /// Whether control packets arrive. `peer_interval` is the time between two of them.
+    pub fn is_heard(&self, now: Time, peer_interval: TimeDelta) -> bool {
+        let limit = LINK_DOWN_AFTER + (peer_interval - TICK) * 2;
+        self.heard_at.is_some_and(|heard| now - heard <= limit)
+    }
+
+    /// The time between reports, if the peer wants them more often than at each tick.
+    pub fn wanted_report_interval(&self, now: Time) -> Option<TimeDelta> {
+        (self.report_every < TICK && self.is_heard(now, TICK)).then_some(self.report_every)
+    }
+
+    /// Starts the pollution check afresh if the path now goes through a different relay.
+    pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
+        if std::mem::replace(&mut self.relay, relay) != relay {
+            self.pollution = PollutionCheck::default();
+        }
+    }
+
+    /// Samples and counts a recoded packet, unless its relay is in quarantine.
+    pub fn admit_recoded(
+        &mut self,
+        now: Time,
+        packet: &RecodedPacket<'_>,
+        size: usize,
+    ) -> Result<(), DropReason> {
+        self.pollution.sample(now, packet.stream, packet.equation);
+        if self.pollution.is_quarantined(now) {
+            return Err(DropReason::Tampered);
+        }
+        self.recoded += 1;
+        self.arrivals.bytes += size as u64;
+        Ok(())
+    }
+}

@@ -1,0 +1,74 @@
+//! How a path loses packets, and how many its relay adds. These figures change slowly, and set how
+//! much redundancy is sent.
+
+use crate::replay::{LossCounters, LossEstimate};
+use crate::wire::report::PathReport;
+use crate::{Time, TimeDelta};
+
+/// The least time between updates. It is long enough to measure the spacing of packets, which
+/// turns the length of a burst into a duration.
+const UPDATE_INTERVAL: TimeDelta = TimeDelta::from_millis(100);
+/// How many packets must have been counted before a low loss rate is believed.
+const MIN_EVIDENCE: f64 = 1_000.0;
+/// The loss rate and remaining burst duration that a new path is assumed to have: the worst that
+/// the 99.9% promise covers.
+const INITIAL_LOSS: f64 = 0.05;
+const INITIAL_BURST: TimeDelta = TimeDelta::from_millis(10);
+/// The weight of a new sample in the mean of what the relay adds.
+const RECODED_GAIN: f64 = 0.25;
+
+#[derive(Debug)]
+pub struct LossEstimator {
+    /// Over about 3 s of a console's traffic.
+    pub recent: LossEstimate,
+    /// Over about 10 s of it.
+    long_term: LossEstimate<30_000>,
+    /// Recoded packets that the relay adds for each packet of the sender's.
+    pub recoded: f64,
+    /// The time and the totals of the last update.
+    updated: (Time, LossCounters, u64),
+}
+
+impl LossEstimator {
+    pub fn new(now: Time) -> Self {
+        Self {
+            recent: LossEstimate::default(),
+            long_term: LossEstimate::assuming(MIN_EVIDENCE, INITIAL_LOSS, INITIAL_BURST),
+            recoded: 0.0,
+            updated: (now, LossCounters::default(), 0),
+        }
+    }
+
+    pub fn update(&mut self, now: Time, report: &PathReport) {
+        let ((then, before, recoded_before), after) = (self.updated, report.counters);
+        if now - then < UPDATE_INTERVAL || after == before {
+            return;
+        }
+        self.skip(now, report);
+        self.recent.update(before, after, now - then);
+        self.long_term.update(before, after, now - then);
+        let arrived = after.arrived.saturating_sub(before.arrived).max(1);
+        let recoded = report.recoded.saturating_sub(recoded_before) as f64 / arrived as f64;
+        self.recoded += (recoded.min(1.0) - self.recoded) * RECODED_GAIN;
+    }
+
+    /// Leaves everything up to `report` out of the estimates.
+    pub fn skip(&mut self, now: Time, report: &PathReport) {
+        self.updated = (now, report.counters, report.recoded);
+    }
+
+    /// A loss rate that rises quickly and falls slowly.
+    pub fn cautious(&self) -> f64 {
+        self.long_term.loss().max(self.recent.loss())
+    }
+
+    /// The recent loss rate, once it rests on enough packets.
+    pub fn proven(&self) -> Option<f64> {
+        (self.recent.evidence() >= MIN_EVIDENCE).then(|| self.recent.loss())
+    }
+
+    /// The mean time for which a burst goes on after a lost packet.
+    pub fn burst_left(&self) -> TimeDelta {
+        self.long_term.burst_left()
+    }
+}

@@ -1,0 +1,383 @@
+//! One path in one session. [`Path`] owns all that this end knows about it, in both directions.
+//!
+//! The peer's reports steer what is sent through five stages, which flow one way:
+//!
+//! | stage | answers | in |
+//! | --- | --- | --- |
+//! | 1. estimator | What are the path's delay, loss and delivery rate? | [`estimator`] |
+//! | 2. path state | May messages depend on it? | [`state`] |
+//! | 3. congestion controller | How fast may it send? | [`congestion`] |
+//! | 4. allocation | How many sources, copies and repairs of a stream does it carry? | [`schedule`](super::schedule) |
+//! | 5. interleaver | Which symbols go into each packet, and when? | [`schedule`](super::schedule) |
+//!
+//! A report never names a symbol, and never moves an encoding window.
+
+mod arrivals;
+mod congestion;
+mod control;
+mod delay;
+mod estimator;
+mod incoming;
+mod loss;
+mod mtu;
+mod pacing;
+mod pollution;
+mod recent;
+mod sent;
+mod state;
+
+pub use self::control::RIDE_EARLY;
+pub use self::estimator::FAST_REPORT_INTERVAL;
+pub use self::pollution::Audit;
+pub use self::state::Context;
+
+use self::congestion::Controller;
+use self::control::ControlTimer;
+use self::estimator::Estimator;
+use self::incoming::Incoming;
+use self::mtu::MtuDiscovery;
+use self::pacing::Pacing;
+use self::sent::SentPacket;
+use self::state::StateMachine;
+use super::schedule::{EncodingWindow, PathEstimate};
+use crate::event_queue::EventQueue;
+use crate::handshake::Agreement;
+use crate::hop::{self, FirstHop};
+use crate::protection::PacketProtection;
+use crate::wire::control::Control;
+use crate::wire::packet::{DATA_OVERHEAD, FRAMES_OVERHEAD};
+use crate::wire::report::{PathReport, Report};
+use crate::wire::{FIRST_NUMBER, Kind, MAX_IP_OVERHEAD};
+use crate::{
+    Alarm, ConnectionConfig, GUARD, Obstacle, Outbox, PathState, PathStats, Rate, Time, TimeDelta,
+};
+
+/// The deadline that a path is judged by while this end sends no stream.
+const NO_STREAM_DEADLINE: TimeDelta = TimeDelta::from_secs(1);
+/// A stream limits the path's queue only if the path's delay is within this share of its deadline.
+/// A stream that the path can hardly serve must not slow the others down.
+const SERVABLE_SHARE: f64 = 0.85;
+/// The least share of a path that a stream is assumed to get, whatever the higher priorities take.
+const MIN_SHARE: f64 = 0.001;
+/// The share of a path's rate that is left for control frames and the hop's own packets.
+const CONTROL_SHARE: f64 = 0.02;
+/// A path that passes only smaller packets than this is not used for data. Messages would be cut
+/// into too many pieces, on the other paths as well.
+const MIN_USABLE_MTU: usize = 512;
+
+pub struct Path {
+    pub index: usize,
+    /// The configured MTU.
+    max_size: usize,
+    /// The operator's claim of the least delay. It is used until a delay has been measured.
+    min_delay: TimeDelta,
+    /// The longest one-way delay that the most urgent stream can use.
+    urgent_delay: TimeDelta,
+    /// If every stream has the `copies` policy, the path keeps to its configured rate, so that it
+    /// stays a plain yardstick.
+    adapts_rate: bool,
+    pub protection: PacketProtection,
+    pub estimator: Estimator,
+    state: StateMachine,
+    controller: Controller,
+    pub pacing: Pacing,
+    mtu: MtuDiscovery,
+    pub control: ControlTimer,
+    /// The path whose clock sample the last control packet carried.
+    pub last_echoed: usize,
+    /// The peer ignores this path's recoded packets, because some were false.
+    pub quarantined_by_peer: bool,
+    pub incoming: Incoming,
+}
+
+/// What a path needs to know about a stream, to say how much of it the path can carry.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    /// What one copy of the stream takes on the wire, in bits a second.
+    pub rate: f64,
+    /// The size on the wire of its usual packet, in bytes.
+    pub packet_size: usize,
+    /// The longest one-way delay that is of any use to it: its deadline less the guard time.
+    pub max_delay: TimeDelta,
+    pub bursts_overflow: bool,
+    pub leftover: Leftover,
+}
+
+/// What other streams take of a path before one stream gets its share. Rates are in bits a second.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leftover {
+    /// The rate of the streams that have their allocation already, and the part of that which has a
+    /// higher priority.
+    pub used: f64,
+    pub higher: f64,
+    /// How many streams share the rest evenly, this one included.
+    pub sharers: usize,
+}
+
+impl Path {
+    pub fn new(now: Time, index: usize, agreement: &Agreement, config: &ConnectionConfig) -> Self {
+        let offer = agreement.offer.paths[index];
+        Self {
+            index,
+            max_size: offer.mtu.into(),
+            min_delay: config.paths[index].min_delay_from(config.role),
+            urgent_delay: NO_STREAM_DEADLINE,
+            adapts_rate: true,
+            protection: PacketProtection::new(agreement, config.role, index),
+            estimator: Estimator::new(now, offer.rate, NO_STREAM_DEADLINE),
+            state: StateMachine::new(now),
+            controller: Controller::new(now, offer.rate),
+            pacing: Pacing::new(offer.rate),
+            mtu: MtuDiscovery::default(),
+            control: ControlTimer::default(),
+            last_echoed: index,
+            quarantined_by_peer: false,
+            incoming: Incoming::default(),
+        }
+    }
+
+    /// Tells the path the deadlines of the streams that this end sends.
+    pub fn set_streams(
+        &mut self,
+        deadlines: impl Iterator<Item = TimeDelta> + Clone,
+        adapts_rate: bool,
+    ) {
+        let max_delays = deadlines.map(|deadline| deadline - GUARD);
+        let longest = max_delays.clone().max().unwrap_or(NO_STREAM_DEADLINE);
+        let servable = max_delays.filter(|it| self.least_delay() <= it.scaled(SERVABLE_SHARE));
+        self.urgent_delay = servable.min().unwrap_or(longest);
+        self.estimator.set_max_delay(longest);
+        self.adapts_rate = adapts_rate;
+    }
+
+    pub fn tick(&mut self) {
+        self.protection.replay_window.settle();
+        self.control.tick();
+    }
+
+    /// This path's part of this end's report.
+    pub fn report(&self, now: Time) -> PathReport {
+        PathReport {
+            counters: self.protection.replay_window.counters(),
+            recoded: self.incoming.recoded,
+            bytes: self.incoming.arrivals.bytes,
+            quarantined: self.incoming.pollution.is_quarantined(now),
+            arrivals: self.incoming.arrivals.recent(now),
+        }
+    }
+
+    /// Ignores the relay's recoded packets for a while, because one was proved false.
+    pub fn quarantine(&mut self, now: Time, events: &mut EventQueue) {
+        if self.incoming.pollution.quarantine(now) {
+            self.incoming.quarantines += 1;
+            events.alarm(Alarm::RelayQuarantined { path: self.index });
+        }
+    }
+
+    /// Takes in this path's part of a report that came over any path. Returns when the newest
+    /// packet was sent that the report covers.
+    pub fn handle_report(&mut self, now: Time, control: &Control, report: &Report) -> Option<Time> {
+        // The peer may have fewer paths than this end. The others stay silent.
+        let entry = report.paths.get(self.index)?;
+        self.quarantined_by_peer = entry.quarantined;
+        let carrying_data = self.state() != PathState::Down;
+        let feedback = self.estimator.handle_report(now, control, report, entry, carrying_data);
+        self.mtu.handle_feedback(&feedback);
+        if let Some(interval) = feedback.interval.filter(|_| self.adapts_rate) {
+            self.controller.handle_interval(now, &interval, self.slack());
+            if self.controller.queue_is_foreign() {
+                self.estimator.delay.reset_base();
+            }
+            // What the relay adds counts against the rate too (RFC 9265).
+            let added =
+                if self.controller.is_limited() { self.estimator.loss.recoded } else { 0.0 };
+            self.pacing.set_rate(self.controller.pacing_rate().scaled(1.0 / (1.0 + added)));
+        }
+        feedback.newest_departure
+    }
+
+    /// Brings the state up to date, and returns whether it changed.
+    pub fn update_state(&mut self, now: Time, context: Context) -> bool {
+        let (from, failure) = (self.state(), self.estimator.failure(now));
+        let changed = self.state.update(now, failure.is_none(), context);
+        if changed {
+            let (path, to) = (self.index, self.state());
+            tracing::debug!(path, ?from, ?to, ?failure, ?context, "path state changed");
+        }
+        changed
+    }
+
+    pub fn state(&self) -> PathState {
+        self.state.state()
+    }
+
+    pub fn failing_for(&self, now: Time) -> TimeDelta {
+        self.state.failing_for(now)
+    }
+
+    /// A one-way delay that most packets beat.
+    pub fn delay(&self) -> TimeDelta {
+        self.estimator.delay.typical().unwrap_or(self.min_delay)
+    }
+
+    fn least_delay(&self) -> TimeDelta {
+        self.estimator.delay.floor.unwrap_or(self.min_delay)
+    }
+
+    /// The queueing delay at which its packets would be late.
+    fn slack(&self) -> TimeDelta {
+        self.urgent_delay - self.least_delay()
+    }
+
+    /// The MTU that was discovered, if it is below the configured one and can still be used.
+    pub fn reduced_mtu(&self) -> Option<usize> {
+        self.mtu.limit().filter(|&mtu| mtu >= MIN_USABLE_MTU)
+    }
+
+    /// Whether a packet of this size could arrive within `max_delay`, with no queue in its way.
+    pub fn can_deliver(&self, packet_size: usize, max_delay: TimeDelta) -> bool {
+        self.least_delay() + self.pacing.time_for(packet_size) <= max_delay + GUARD
+            && self.mtu.limit() == self.reduced_mtu()
+    }
+
+    pub fn estimate(&self, demand: Demand) -> PathEstimate {
+        let Demand { leftover, max_delay, .. } = demand;
+        let left_of = |rate: Rate, used: f64| {
+            (rate.0 as f64 * (1.0 - CONTROL_SHARE) - used).max(rate.0 as f64 * MIN_SHARE)
+        };
+        let ratio = |rate| left_of(rate, leftover.used) / leftover.sharers as f64 / demand.rate;
+        let (loss, delay) = (&self.estimator.loss, self.delay());
+        let (rate, packet_time) =
+            (self.controller.pacing_rate(), self.pacing.time_for(demand.packet_size));
+        // The path's own state is for the stream with the longest deadline.
+        let late = self.estimator.delay.standing().is_some_and(|delay| delay >= max_delay);
+        PathEstimate {
+            index: self.index,
+            state: if late && self.state() == PathState::Active {
+                PathState::Suspect
+            } else {
+                self.state()
+            },
+            capacity: ratio(rate),
+            repair_capacity: ratio(self.controller.repair_limit()),
+            time_share: left_of(rate, leftover.higher) / left_of(rate, 0.0),
+            congested: self.controller.is_limited(),
+            bursts_overflow: demand.bursts_overflow,
+            delay,
+            rtt: self.estimator.min_rtt().unwrap_or(max_delay),
+            window: EncodingWindow::new(max_delay, delay, packet_time),
+            loss: loss.cautious(),
+            proven_loss: loss.proven(),
+            late: self.estimator.delay.late,
+            burst_left: loss.burst_left(),
+            recoded: if self.accepts_recoding() { loss.recoded } else { 0.0 },
+        }
+    }
+
+    /// Whether the relay's recoded packets would be of use. The relay knows only the configured MTU.
+    pub fn accepts_recoding(&self) -> bool {
+        !self.quarantined_by_peer && self.mtu.limit().is_none()
+    }
+
+    /// Whether the congestion window has room. A packet that is sent now waits behind all that is in
+    /// flight, which cannot have started to leave before the last report was written. So the window
+    /// opens by itself while reports are lost.
+    fn window_is_open(&self, now: Time) -> bool {
+        let time = now - self.estimator.reported_at() + self.least_delay();
+        let window = self.controller.window(now, time, self.slack());
+        window.is_none_or(|window| self.estimator.bytes_in_flight() <= window)
+    }
+
+    pub fn has_room_for_data(&self, now: Time) -> bool {
+        self.pacing.has_room_for_data(now) && self.window_is_open(now)
+    }
+
+    /// How many bytes of control frames may ride with a source or repair of `len` bytes. None ride on
+    /// a path that is failing or may be dropping large packets: they must get through if anything does.
+    pub fn room_for_frames(&self, len: usize) -> usize {
+        let overhead = MAX_IP_OVERHEAD + hop::OVERHEAD + DATA_OVERHEAD + FRAMES_OVERHEAD;
+        let sound = self.state() == PathState::Active && !self.mtu.is_searching();
+        if sound { self.max_size.saturating_sub(overhead + len) } else { 0 }
+    }
+
+    /// Sends a control packet, and an MTU probe if one is due. Returns the bytes on the wire.
+    pub fn send_control(
+        &mut self,
+        now: Time,
+        frames: &[u8],
+        hop: &mut FirstHop,
+        outbox: &mut Outbox,
+    ) -> usize {
+        let mut send = |path: &mut Self, frames: &[u8]| {
+            let size =
+                hop.send(Kind::Control, outbox, |out| path.protection.seal_control(out, frames));
+            if size > 0 {
+                let departure = path.pacing.sent_control(now, size);
+                path.estimator.handle_sent(SentPacket { departure, size });
+            }
+            size
+        };
+        let size = send(self, frames);
+        let may_probe = size > 0 && self.pacing.probe_budget.has_room(now);
+        let Some(probe_size) = may_probe.then(|| self.mtu.poll_probe(now)).flatten() else {
+            return size;
+        };
+        self.pacing.probe_budget.spend(now, probe_size);
+        let mut padded = frames.to_vec();
+        padded.resize(frames.len() + probe_size.saturating_sub(size), 0);
+        size + send(self, &padded)
+    }
+
+    /// Sends a source or a repair whose content `write` appends. The header has its kind, its
+    /// stream's tag and its control frames. Returns the bytes on the wire, which are zero if the hop
+    /// has no session.
+    pub fn send_data(
+        &mut self,
+        now: Time,
+        (kind, stream, frames): (Kind, u8, &[u8]),
+        hop: &mut FirstHop,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let size = hop
+            .send(kind, outbox, |out| self.protection.tag_data(kind, stream, frames, out, write));
+        if size > 0 {
+            let departure = self.pacing.sent_data(now, size);
+            self.estimator.handle_sent(SentPacket { departure, size });
+        }
+        size
+    }
+
+    /// Adds this session's counters to `stats`.
+    pub fn add_counters(&self, stats: &mut PathStats) {
+        let counters = self.protection.replay_window.counters();
+        stats.recv.arrived += counters.arrived;
+        stats.recv.missing += counters.next - FIRST_NUMBER - counters.arrived;
+        stats.recv.bursts += counters.bursts;
+        stats.recv.quarantines += self.incoming.quarantines;
+    }
+
+    /// Sets the values in `stats` that describe the present state. `recv_deadline` is the longest
+    /// deadline of the streams that this end receives.
+    pub fn set_gauges(
+        &self,
+        now: Time,
+        peer_interval: TimeDelta,
+        recv_deadline: Option<TimeDelta>,
+        PathStats { send, recv, obstacle, .. }: &mut PathStats,
+    ) {
+        send.state = self.state();
+        send.loss = self.estimator.loss.recent.loss();
+        send.burst = self.estimator.loss.recent.burst();
+        send.delay = self.delay();
+        send.rate = self.controller.pacing_rate();
+        send.mtu = self.mtu.limit().map(|mtu| mtu as u16);
+        recv.heard = self.incoming.is_heard(now, peer_interval);
+        recv.quarantined = self.incoming.pollution.is_quarantined(now);
+        recv.delay = self.incoming.delay;
+        let too_slow = send.delay >= self.estimator.max_delay()
+            || recv_deadline.is_some_and(|deadline| recv.delay + GUARD >= deadline);
+        *obstacle =
+            too_slow.then_some(Obstacle::TooSlow).or(send.mtu.map(|_| Obstacle::MtuTooHigh));
+    }
+}

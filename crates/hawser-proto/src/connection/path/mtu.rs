@@ -1,0 +1,98 @@
+//! Path MTU discovery, for a path that silently drops packets below its configured MTU.
+//!
+//! This follows Datagram PLPMTUD (RFC 8899): the probes are padded control packets, and reports confirm
+//! them. It departs from it in one way. The configured MTU is used until it is seen to fail, so a
+//! correctly configured path is never probed.
+
+use super::estimator::Feedback;
+use crate::{TICK, Time, TimeDelta};
+
+/// After this many reports in a row in which large packets were lost and smaller ones arrived, the
+/// large size is probed...
+const PROBE_AFTER: u32 = 2;
+/// ...and after this many it is known not to pass.
+const BLACK_HOLE_AFTER: u32 = 8;
+/// The search sends one probe at each tick at first. Later it only watches for the MTU to rise.
+const FAST_PROBES: u32 = 64;
+const SLOW_PROBE_INTERVAL: TimeDelta = TimeDelta::from_millis(100);
+/// Every third probe has the size that fails. The others add half of the range between the size that
+/// passes and that one, then a quarter, and so on, down to nothing. A probe is never declared lost.
+/// Each arrival narrows the range, so random loss only slows the search.
+const FULL_SIZE_EVERY: u32 = 3;
+const HALVINGS: u32 = 14;
+/// The size that passes is forgotten unless it passes again within so many probes, because the MTU
+/// may fall further.
+const CONFIRM_WITHIN: u32 = 2 * FULL_SIZE_EVERY * HALVINGS;
+
+/// Sizes are in bytes, with IP and UDP headers.
+#[derive(Debug, Default)]
+pub struct MtuDiscovery {
+    search: Option<Search>,
+}
+
+/// Lasts from the first loss of a large packet until one of that size arrives.
+#[derive(Debug)]
+struct Search {
+    fails: usize,
+    passes: usize,
+    /// The largest size that has passed since `passes` was last confirmed or replaced.
+    passed_lately: usize,
+    /// How many reports have shown the loss of a packet of the size that fails.
+    failures: u32,
+    probes: u32,
+    next_probe: Time,
+}
+
+impl MtuDiscovery {
+    pub fn handle_feedback(&mut self, feedback: &Feedback) {
+        let Feedback { largest_covered, largest_arrived, .. } = *feedback;
+        self.search.take_if(|search| largest_arrived >= search.fails);
+        if largest_arrived == 0 {
+            return;
+        }
+        if let Some(search) = &mut self.search {
+            search.passes = search.passes.max(largest_arrived);
+            search.passed_lately = search.passed_lately.max(largest_arrived);
+            search.failures =
+                search.failures.saturating_add((largest_covered >= search.fails).into());
+        } else if largest_covered > largest_arrived {
+            self.search = Some(Search {
+                fails: largest_covered,
+                passes: largest_arrived,
+                passed_lately: largest_arrived,
+                failures: 1,
+                probes: 0,
+                next_probe: Time::default(),
+            });
+        }
+    }
+
+    /// The largest size that has passed, while a larger one is known to fail.
+    pub fn limit(&self) -> Option<usize> {
+        let search = self.search.as_ref().filter(|search| search.failures >= BLACK_HOLE_AFTER)?;
+        Some(search.passes)
+    }
+
+    /// Whether a packet has been lost and none as large has arrived since.
+    pub fn is_searching(&self) -> bool {
+        self.search.is_some()
+    }
+
+    /// The size of the probe that is due, if one is.
+    pub fn poll_probe(&mut self, now: Time) -> Option<usize> {
+        let search = self.search.as_mut()?;
+        if search.failures < PROBE_AFTER || now < search.next_probe {
+            return None;
+        }
+        search.probes = search.probes.wrapping_add(1);
+        let fast = search.probes < FAST_PROBES;
+        search.next_probe = now + if fast { TICK * 3 / 4 } else { SLOW_PROBE_INTERVAL };
+        if search.probes.is_multiple_of(CONFIRM_WITHIN) && search.passed_lately > 0 {
+            search.passes = std::mem::take(&mut search.passed_lately);
+        }
+        if search.failures < BLACK_HOLE_AFTER || search.probes.is_multiple_of(FULL_SIZE_EVERY) {
+            return Some(search.fails);
+        }
+        Some(search.passes + ((search.fails - search.passes) >> (1 + search.probes % HALVINGS)))
+    }
+}

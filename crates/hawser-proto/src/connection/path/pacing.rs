@@ -1,0 +1,88 @@
+//! When one path may send its next packet.
+//!
+//! Nothing goes faster than the configured rate. Data also keeps to the congestion controller's
+//! rate. Control packets go before data and do not wait for the controller, because the peer needs
+//! them to report losses in time.
+
+use crate::pacer::{ControlBudget, Pacer};
+use crate::{Rate, Time, TimeDelta};
+
+/// How far ahead of its rate a path may get. A frame then leaves in one or two system calls, and
+/// waits no longer in the link's queue than it would have waited here.
+const BURST: TimeDelta = TimeDelta::from_millis(2);
+/// Data is paced at this share of the rate, so that a link with a slow clock builds no queue.
+const CLOCK_MARGIN: f64 = 0.995;
+
+#[derive(Debug)]
+pub struct Pacing {
+    /// The first hop's queue, at the configured rate.
+    link: Pacer,
+    /// The same at the controller's rate.
+    controlled: Pacer,
+    /// The earliest time for the next control packet.
+    control_at: Time,
+    /// Limits MTU probes.
+    pub probe_budget: ControlBudget,
+}
+
+impl Pacing {
+    pub fn new(rate: Rate) -> Self {
+        Self {
+            link: Pacer::new(rate),
+            controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
+            control_at: Time::default(),
+            probe_budget: ControlBudget::new(rate),
+        }
+    }
+
+    pub fn set_rate(&mut self, rate: Rate) {
+        self.controlled.set_rate(rate.scaled(CLOCK_MARGIN));
+    }
+
+    /// How long `bytes` of data take to send.
+    pub fn time_for(&self, bytes: usize) -> TimeDelta {
+        self.controlled.time_for(bytes)
+    }
+
+    /// How long a packet that is sent now waits behind earlier ones.
+    pub fn backlog(&self, now: Time) -> TimeDelta {
+        self.controlled.backlog(now)
+    }
+
+    pub fn has_room_for_data(&self, now: Time) -> bool {
+        self.backlog(now) <= BURST
+    }
+
+    /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.
+    pub fn data_wakeup(&self) -> Time {
+        self.controlled.drained_to(BURST / 4)
+    }
+
+    pub fn control_at(&self) -> Time {
+        self.control_at
+    }
+
+    /// Counts a source or a repair, and returns its departure time. A short control packet would catch
+    /// up with it in a thin second hop's queue and be dropped, so the next control packet leaves a gap.
+    pub fn sent_data(&mut self, now: Time, bytes: usize) -> Time {
+        self.sent(now, bytes, bytes)
+    }
+
+    /// Counts a control packet, and returns its departure time.
+    pub fn sent_control(&mut self, now: Time, bytes: usize) -> Time {
+        self.sent(now, bytes, bytes / 4)
+    }
+
+    /// Counts packets of the handshake or of the hop itself.
+    pub fn sent_hop_packets(&mut self, now: Time, bytes: usize) {
+        self.sent(now, bytes, 0);
+    }
+
+    fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize) -> Time {
+        self.link.spend(now, bytes);
+        self.controlled.spend(now, bytes);
+        let clear_at = self.link.drained_to(BURST) + self.link.time_for(gap_bytes);
+        self.control_at = self.control_at.max(clear_at);
+        self.link.drained_to(TimeDelta::ZERO)
+    }
+}

@@ -1,0 +1,87 @@
+//! The packets that one path has sent lately, for matching against the receiver's reports.
+
+use std::collections::VecDeque;
+
+use crate::wire::FIRST_NUMBER;
+use crate::{Time, TimeDelta};
+
+/// The most packets that are remembered, at 16 bytes each. Beyond it the oldest are forgotten.
+const CAPACITY: usize = 1 << 16;
+/// How many covered packets are kept, because a later report may name one that was reordered.
+const KEEP_COVERED: usize = 32;
+
+#[derive(Clone, Copy, Debug)]
+pub struct SentPacket {
+    /// When its last byte leaves the first hop's queue, at the configured rate.
+    pub departure: Time,
+    /// Its size in bytes, with IP and UDP headers.
+    pub size: usize,
+}
+
+/// A packet is *covered* once the receiver has reported it or any later packet. It has then
+/// arrived or been lost. Until then it is *in flight*.
+#[derive(Debug)]
+pub struct SentPackets {
+    /// The packet number of `packets[0]`.
+    first: u64,
+    packets: VecDeque<SentPacket>,
+    /// How many of `packets` are covered.
+    covered: usize,
+    bytes_in_flight: usize,
+    /// How long a packet is remembered while no report covers it.
+    pub memory: TimeDelta,
+}
+
+impl SentPackets {
+    pub fn new(memory: TimeDelta) -> Self {
+        let packets = VecDeque::new();
+        Self { first: FIRST_NUMBER, packets, covered: 0, bytes_in_flight: 0, memory }
+    }
+
+    /// Adds the packet with the next packet number.
+    pub fn push(&mut self, packet: SentPacket) {
+        let oldest_kept = packet.departure - self.memory;
+        while self.packets.len() == CAPACITY
+            || self.packets.front().is_some_and(|oldest| oldest.departure < oldest_kept)
+        {
+            self.forget_oldest();
+        }
+        self.packets.push_back(packet);
+        self.bytes_in_flight += packet.size;
+    }
+
+    pub fn get(&self, number: u64) -> Option<SentPacket> {
+        self.packets.get(number.checked_sub(self.first)?.try_into().ok()?).copied()
+    }
+
+    /// Marks the packets numbered below `next` as covered, and visits those that were in flight.
+    pub fn cover(&mut self, next: u64, mut visit: impl FnMut(SentPacket)) {
+        while self.first + (self.covered as u64) < next
+            && let Some(packet) = self.oldest_in_flight()
+        {
+            self.covered += 1;
+            self.bytes_in_flight -= packet.size;
+            visit(packet);
+        }
+        while self.covered > KEEP_COVERED {
+            self.forget_oldest();
+        }
+    }
+
+    pub fn oldest_in_flight(&self) -> Option<SentPacket> {
+        self.packets.get(self.covered).copied()
+    }
+
+    pub fn bytes_in_flight(&self) -> usize {
+        self.bytes_in_flight
+    }
+
+    fn forget_oldest(&mut self) {
+        let Some(packet) = self.packets.pop_front() else { return };
+        self.first += 1;
+        match self.covered.checked_sub(1) {
+            Some(covered) => self.covered = covered,
+            None => self.bytes_in_flight -= packet.size,
+        }
+    }
+}

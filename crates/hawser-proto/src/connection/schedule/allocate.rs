@@ -1,0 +1,309 @@
+//! Stage 4, the allocation: what each path carries for one stream. It is a pure function.
+//!
+//! [`ratios`](super::ratios) decides how much each path carries. This file spends each ratio in
+//! three layers:
+//!
+//! 1. Every symbol is sent as a source, on the quickest path with room.
+//! 2. Every symbol is sent again at once, on another path. This survives a cut.
+//! 3. The rest goes on repairs that are spread over time. These survive two paths fading together.
+
+use super::estimate::{PathEstimate, relied_on};
+use super::interleaver::EncodingWindow;
+use super::profile::RepairProfile;
+use super::ratios::{Goal, Planner, Ratios, fit_to_capacity};
+use crate::{MAX_PATHS, PathState, Policy, Redundancy, TimeDelta};
+
+/// A repair ratio below this goes wholly on dense repairs: so few sparse ones would leave most
+/// symbols in none.
+const MIN_SPARSE_RATIO: f64 = 0.1;
+/// A path with this capacity carries three copies of a stream in a tenth of its rate.
+const CHEAP_CAPACITY: f64 = 30.0;
+
+/// What one path carries. Ratios are packets for each symbol of the stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Allocation {
+    /// The symbols that are sent first on this path.
+    pub sources: Share,
+    /// The symbols that are sent at once on this path, as sources or as copies.
+    pub copies: Share,
+    /// Each copy on this path is coded with one older symbol near its deadline.
+    pub staggered: bool,
+    /// The ratios of sparse and of dense repairs.
+    pub sparse: f64,
+    pub dense: f64,
+    /// The ratio of recoded packets that the relay is asked for.
+    pub recoded: f64,
+    /// No other path covers its sources, so a cut must be detected in time to resend them.
+    pub fast_reports: bool,
+    /// These are copied from the estimate, for the path's queue.
+    pub state: PathState,
+    pub time_share: f64,
+    pub congested: bool,
+    pub delay: TimeDelta,
+    pub window: EncodingWindow,
+}
+
+impl Allocation {
+    /// All that the sender sends on the path.
+    pub fn ratio(&self) -> f64 {
+        self.copies.size() + self.sparse + self.dense
+    }
+
+    /// Whether the change is worth a trace point. Ratios move a little at every tick.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        let outline = |it: &Self| {
+            let tenths =
+                [it.sources.size(), it.copies.size(), it.ratio()].map(|x| (x * 10.0) as u8);
+            (tenths, it.staggered, it.fast_reports, it.congested)
+        };
+        outline(self) != outline(other)
+    }
+}
+
+/// Each path's allocation, by its index in the configuration. `paths` are quickest first.
+pub fn allocate(goal: Goal, paths: &[PathEstimate]) -> [Allocation; MAX_PATHS] {
+    let mut allocations = [Allocation::default(); MAX_PATHS];
+    for &PathEstimate { index, state, time_share, congested, delay, window, .. } in paths {
+        allocations[index] =
+            Allocation { state, time_share, congested, delay, window, ..Default::default() };
+    }
+    if goal.redundancy.policy == Policy::Copies {
+        allocations.iter_mut().for_each(|allocation| allocation.copies = Share::ALL);
+        return allocations;
+    }
+
+    let planner = Planner { goal, paths };
+    let usual = planner.usual();
+    // This must not depend on whether the path is active. Fast reports make a path suspect sooner,
+    // so each would switch the other on and off.
+    let mut usable = paths.iter().filter(|path| !path.is_down());
+    if let Some(first) = usable.next() {
+        let (cover, capacity) = usable.fold((0.0, 0.0), |(cover, capacity), other| {
+            (cover + usual[other.index], capacity + other.capacity)
+        });
+        allocations[first.index].fast_reports = cover < 1.0 && capacity > 1.0;
+    }
+
+    let mut ratios = planner.with_failures(usual);
+    let excesses = fit_to_capacity(paths, &mut ratios);
+    // The relay's hop may have room for what the sender's hop has not, unless it is the bottleneck.
+    for path in paths.iter().filter(|path| !path.congested) {
+        allocations[path.index].recoded = excesses[path.index];
+    }
+    assign_sources(paths, &ratios, &mut allocations);
+    let shared = assign_copies(paths, &ratios, &mut allocations);
+    assign_repairs(paths, &ratios, shared, &mut allocations);
+    if goal.urgent && goal.redundancy == Redundancy::default() {
+        repeat_where_cheap(paths, &mut allocations);
+    }
+    allocations
+}
+
+/// Layer 1. With less capacity than the stream needs, every symbol still gets a path.
+fn assign_sources(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [Allocation]) {
+    let total: f64 = relied_on(paths).map(|path| ratios[path.index]).sum();
+    let mut share = Share::default();
+    for path in relied_on(paths) {
+        share = share.next(ratios[path.index] / total.clamp(f64::EPSILON, 1.0));
+        allocations[path.index].sources = share;
+    }
+}
+
+/// Layer 2. Returns whether several paths share one copy.
+fn assign_copies(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [Allocation]) -> bool {
+    for path in paths {
+        let allocation = &mut allocations[path.index];
+        // A path that stalls has no steady capacity. It is given every symbol, and sends what it can.
+        let ratio = ratios[path.index];
+        let whole = if path.stalls() { ratio > 0.0 } else { ratio >= 1.0 && !path.bursts_overflow };
+        allocation.copies = if whole { Share::ALL } else { allocation.sources };
+    }
+    // If no single path can cover the first, the others may be able to cover it together.
+    let copies = allocations.iter().map(|allocation| allocation.copies);
+    let copies: arrayvec::ArrayVec<_, MAX_PATHS> = copies.collect();
+    let whole = relied_on(paths).filter(|path| copies[path.index] == Share::ALL).count();
+    let sharers = relied_on(paths)
+        .filter(|path| ratios[path.index] < 1.0 && copies[path.index].size() == 0.0);
+    let shared = whole == 1 && sharers.clone().map(|path| ratios[path.index]).sum::<f64>() >= 1.0;
+    let mut share = Share::default();
+    for path in sharers.filter(|_| shared) {
+        share = share.next(ratios[path.index]);
+        allocations[path.index].copies = share;
+    }
+    shared
+}
+
+/// Layer 3.
+fn assign_repairs(
+    paths: &[PathEstimate],
+    ratios: &Ratios,
+    shared_copy: bool,
+    allocations: &mut [Allocation],
+) {
+    // Copies and sparse repairs of a burst that overflows would leave its end unprotected. Dense
+    // repairs cover all of it, however few get through.
+    let overflow = relied_on(paths)
+        .any(|path| path.bursts_overflow && !path.stalls() && ratios[path.index] >= 1.0);
+    let mut stagger = false;
+    for path in paths {
+        let (allocation, profile) = (&mut allocations[path.index], RepairProfile::of(path));
+        let whole = allocation.copies == Share::ALL;
+        let repairs = (ratios[path.index] - allocation.copies.size()).max(0.0);
+        // A staggered copy is of use only if a quicker path brings its older symbol.
+        allocation.staggered = whole && stagger;
+        stagger |= path.is_active()
+            && !path.stalls()
+            && allocation.sources == Share::ALL
+            && repairs < profile.stagger_below;
+
+        let sparse = ((whole && !overflow) || shared_copy) && repairs >= MIN_SPARSE_RATIO;
+        allocation.dense = if sparse { repairs * profile.dense_share } else { repairs };
+        allocation.sparse = repairs - allocation.dense;
+        if whole && !allocation.staggered {
+            // A relay that holds every symbol makes dense repairs as well as the sender, and spares
+            // the first hop. The sender makes whatever the relay is not seen to make.
+            let added = path.recoded * ratios[path.index] - allocation.recoded;
+            allocation.recoded += allocation.dense;
+            allocation.dense -= added.clamp(0.0, allocation.dense);
+        }
+    }
+}
+
+/// Sends an urgent stream in full on every path that hardly notices it. With fewer than three active
+/// paths it is also repeated: twice on the quickest path, and once on the others.
+fn repeat_where_cheap(paths: &[PathEstimate], allocations: &mut [Allocation]) {
+    let active = paths.iter().filter(|path| path.is_active()).count();
+    let cheap = paths.iter().filter(|path| !path.is_down() && path.capacity >= CHEAP_CAPACITY);
+    for (rank, path) in cheap.enumerate() {
+        let allocation = &mut allocations[path.index];
+        let repeats = if active >= 3 {
+            0.0
+        } else if rank == 0 {
+            2.0
+        } else {
+            1.0
+        };
+        (allocation.copies, allocation.staggered) = (Share::ALL, false);
+        (allocation.sparse, allocation.dense, allocation.recoded) = (repeats, 0.0, 0.0);
+    }
+}
+
+/// A share of a stream's symbols, evenly scattered through it.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Share {
+    from: f64,
+    to: f64,
+}
+
+impl Share {
+    pub const ALL: Self = Self { from: 0.0, to: 1.0 };
+
+    pub fn size(self) -> f64 {
+        self.to - self.from
+    }
+
+    pub fn contains(self, number: u64) -> bool {
+        // Multiples of the golden ratio fill an interval more evenly than those of any other number.
+        let point = (number.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as f64 / f64::from(1 << 24);
+        (self.from..self.to).contains(&point)
+    }
+
+    /// The share of this `size` that follows this one, as far as there are symbols left.
+    fn next(self, size: f64) -> Self {
+        // Rounding must not leave a sliver of the symbols with no path.
+        Self { from: self.to, to: if self.to + size > 0.999 { 1.0 } else { self.to + size } }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::budget::Allowance;
+    use super::*;
+
+    const PATH: fn(usize, u64, f64) -> PathEstimate = PathEstimate::example;
+
+    /// Fibre, 5G and microwave.
+    fn port() -> [PathEstimate; 3] {
+        [PATH(0, 8, 0.0001), PATH(1, 25, 0.05), PATH(2, 40, 0.05)]
+    }
+
+    fn under(redundancy: Redundancy, paths: &[PathEstimate]) -> [Allocation; MAX_PATHS] {
+        let (allowance, detection_delay) = (Allowance::UNLIMITED, TimeDelta::from_millis(6));
+        allocate(Goal { redundancy, urgent: false, allowance, detection_delay }, paths)
+    }
+
+    fn by_default(paths: &[PathEstimate]) -> [Allocation; MAX_PATHS] {
+        under(Redundancy::default(), paths)
+    }
+
+    #[test]
+    fn sources_take_the_quickest_path_and_the_others_share_a_copy() {
+        let [fibre, radio, microwave, ..] = by_default(&port());
+        assert_eq!((fibre.sources, fibre.fast_reports), (Share::ALL, false));
+        assert!((0..1_000).all(|n| radio.copies.contains(n) != microwave.copies.contains(n)));
+        assert!(fibre.ratio() + radio.ratio() + microwave.ratio() < 3.0);
+    }
+
+    #[test]
+    fn every_symbol_has_one_source_however_little_capacity_there_is() {
+        for capacities in [[1.5, 1.0], [0.7, 0.7], [0.2, 0.1]] {
+            let path = |index: usize| PathEstimate { capacity: capacities[index], ..port()[index] };
+            let [one, other, ..] = by_default(&[path(0), path(1)]);
+            assert!((0..1_000).all(|n| one.sources.contains(n) != other.sources.contains(n)));
+        }
+    }
+
+    #[test]
+    fn a_suspect_path_is_still_used_but_nothing_depends_on_it() {
+        let mut paths = port();
+        paths[0].state = PathState::Suspect;
+        let [fibre, radio, microwave, ..] = by_default(&paths);
+        assert!(fibre.ratio() >= 1.0 && fibre.sources.size() == 0.0);
+        assert_eq!((radio.sources, microwave.copies), (Share::ALL, Share::ALL));
+
+        paths[0].state = PathState::Down;
+        assert_eq!(by_default(&paths)[0].ratio(), 0.0);
+    }
+
+    #[test]
+    fn copies_are_staggered_until_the_first_path_has_late_repairs() {
+        let second = |capacity| {
+            by_default(&[PathEstimate { capacity, ..PATH(0, 25, 0.05) }, PATH(1, 40, 0.05)])[1]
+        };
+        assert!(second(1.2).staggered);
+        assert_eq!((second(3.0).copies, second(3.0).staggered), (Share::ALL, false));
+    }
+
+    #[test]
+    fn repairs_avoid_a_path_that_stalls() {
+        let stalling = PathEstimate { late: 0.05, ..PATH(0, 25, 0.0) };
+        let [radio, microwave, ..] = by_default(&[stalling, PATH(1, 40, 0.05)]);
+        assert!(radio.ratio() < 1.2 && microwave.sparse >= 0.4 && !microwave.staggered);
+    }
+
+    #[test]
+    fn the_target_miss_rate_counts_however_many_paths_there_are() {
+        for count in 1..=MAX_PATHS {
+            let paths = Vec::from_iter((0..count).map(|index| PATH(index, 20, 0.2)));
+            let total = |target| {
+                let redundancy = Redundancy { target_miss: Some(target), ..Redundancy::default() };
+                under(redundancy, &paths).iter().map(Allocation::ratio).sum::<f64>()
+            };
+            assert!(total(1e-7) > total(0.1) + 0.5, "{count} paths");
+        }
+    }
+
+    #[test]
+    fn lean_uses_one_path_while_that_is_clean_and_can_be_replaced_in_time() {
+        let leans = |paths: [PathEstimate; 3]| {
+            let lean = Redundancy { policy: Policy::Lean, ..Redundancy::default() };
+            let [fibre, radio, microwave, ..] = under(lean, &paths);
+            assert_eq!(fibre.fast_reports, radio.ratio() + microwave.ratio() < 1.0);
+            fibre.fast_reports
+        };
+        let [fibre, radio, microwave] = port();
+        assert!(leans([fibre, radio, microwave]));
+        assert!(!leans([PATH(0, 8, 0.002), radio, microwave]));
+        assert!(!leans([fibre, PATH(1, 39, 0.05), microwave]));
+    }
+}

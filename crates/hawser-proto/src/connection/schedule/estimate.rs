@@ -1,0 +1,95 @@
+//! What the allocation knows about one path.
+
+use super::interleaver::EncodingWindow;
+use crate::{PathState, TimeDelta};
+
+/// A path stalls if at least this share of its packets arrive late...
+const MIN_LATE_SHARE: f64 = 0.0005;
+/// ...and the late ones are at least this many for each one that is lost.
+const MIN_LATE_PER_LOST: f64 = 0.25;
+
+/// One path as one stream sees it. A *ratio* is a rate divided by the stream's own rate, so a ratio
+/// of 1.0 is one copy of the stream. It is the inverse of the code rate.
+#[derive(Clone, Copy, Debug)]
+pub struct PathEstimate {
+    /// The path's index in the configuration.
+    pub index: usize,
+    /// A path that is too slow to deliver anything in time counts as down.
+    pub state: PathState,
+    /// The ratio that it can carry, and the ratio up to which repairs may fill it.
+    pub capacity: f64,
+    pub repair_capacity: f64,
+    /// The share of the path's time that streams of higher priority leave.
+    pub time_share: f64,
+    /// The congestion controller holds it below its configured rate.
+    pub congested: bool,
+    /// Some of the stream's bursts are too large for it to send in time, whatever its capacity.
+    pub bursts_overflow: bool,
+    /// Its one-way delay, and its RTT.
+    pub delay: TimeDelta,
+    pub rtt: TimeDelta,
+    pub window: EncodingWindow,
+    /// A cautious estimate of its loss rate.
+    pub loss: f64,
+    /// Its recent loss rate, once enough packets have been counted.
+    pub proven_loss: Option<f64>,
+    /// The share of its packets that arrive after their deadline.
+    pub late: f64,
+    /// The mean time for which a burst goes on after a lost packet.
+    pub burst_left: TimeDelta,
+    /// Recoded packets that its relay adds for each packet of the sender's.
+    pub recoded: f64,
+}
+
+impl PathEstimate {
+    pub fn is_active(&self) -> bool {
+        self.state == PathState::Active
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.state == PathState::Down
+    }
+
+    /// Whether it fails by delivering late. A repair on such a path would only wait in the same
+    /// queue as the packet that it should replace.
+    pub fn stalls(&self) -> bool {
+        self.late > MIN_LATE_SHARE.max(self.proven_loss.unwrap_or(self.loss) * MIN_LATE_PER_LOST)
+    }
+
+    /// Encoding window duration divided by the mean remaining burst duration.
+    pub fn window_to_burst(&self) -> f64 {
+        self.window.last_chance.as_secs_f64() / self.burst_left.as_secs_f64().max(1e-6)
+    }
+}
+
+/// The paths that a symbol may depend on: the active ones or, if there are none, all that are not
+/// down.
+pub fn relied_on(paths: &[PathEstimate]) -> impl Iterator<Item = &PathEstimate> + Clone {
+    let any_active = paths.iter().any(PathEstimate::is_active);
+    paths.iter().filter(move |path| path.is_active() || !(any_active || path.is_down()))
+}
+
+#[cfg(test)]
+impl PathEstimate {
+    /// An active path with room for three copies, which loses in fades of 10 ms.
+    pub fn example(index: usize, delay_ms: u64, loss: f64) -> Self {
+        let (delay, max_delay) = (TimeDelta::from_millis(delay_ms), TimeDelta::from_millis(58));
+        Self {
+            index,
+            state: PathState::Active,
+            capacity: 3.0,
+            repair_capacity: 3.0,
+            time_share: 1.0,
+            congested: false,
+            bursts_overflow: false,
+            delay,
+            rtt: delay * 2,
+            window: EncodingWindow::new(max_delay, delay, TimeDelta::from_micros(250)),
+            loss,
+            proven_loss: Some(loss),
+            late: 0.0,
+            burst_left: TimeDelta::from_millis(10),
+            recoded: 0.0,
+        }
+    }
+}

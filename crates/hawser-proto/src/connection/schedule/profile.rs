@@ -1,0 +1,57 @@
+//! The shapes of repair that work best for each kind of loss.
+//!
+//! A *dense* repair combines the whole encoding window. It repairs nothing until there are enough
+//! to repair everything, so it suits short bursts. A *sparse* repair combines two or three symbols
+//! of very different ages. It repairs one symbol at once, so it suits long fades.
+
+use super::estimate::PathEstimate;
+use super::interleaver::Lags;
+
+/// How a path spends the ratio that is left after its copy of the stream.
+#[derive(Clone, Copy, Debug)]
+pub struct RepairProfile {
+    /// The least [`PathEstimate::window_to_burst`] that the row is for.
+    from: f64,
+    /// The share that goes on dense repairs. The rest goes on sparse ones.
+    pub dense_share: f64,
+    /// The other paths stagger their copies only while this path's repair ratio is below this.
+    pub stagger_below: f64,
+}
+
+/// The figures are missed deadlines with the fibre cut, from `journal/what-goes-where.md`.
+const PROFILES: [RepairProfile; 4] = [
+    // Fades of 2 ms: all dense misses 0.0013%, and all sparse 0.0070%.
+    RepairProfile { from: 12.0, dense_share: 1.0, stagger_below: f64::INFINITY },
+    // Bursts of 20 packets: a third dense misses 0.0028%, and all sparse 0.0076%.
+    RepairProfile { from: 6.5, dense_share: 1.0 / 3.0, stagger_below: f64::INFINITY },
+    // Fades of 5 ms: all sparse misses 0.020%, and all dense 0.024%.
+    RepairProfile { from: 4.5, dense_share: 0.0, stagger_below: f64::INFINITY },
+    // Fades of 10 ms: all sparse misses 0.065%, and all dense 0.100%. Plain copies on the other
+    // path miss 0.052%, and staggered ones 0.055%, because a fade also takes the older symbol.
+    RepairProfile { from: 0.0, dense_share: 0.0, stagger_below: 0.4 },
+];
+
+impl RepairProfile {
+    pub fn of(path: &PathEstimate) -> Self {
+        let row = PROFILES.into_iter().find(|row| path.window_to_burst() >= row.from);
+        row.unwrap_or(PROFILES[PROFILES.len() - 1])
+    }
+}
+
+// The lags are from the search in `journal/repair-shape.md`.
+
+/// A plain copy, sent at once.
+pub const COPY_LAGS: &[Lags] = &[Lags::AT_ONCE];
+/// A staggered copy: the new symbol, coded with one older symbol that is near its deadline.
+pub const STAGGERED_LAGS: &[Lags] = &[Lags::AT_ONCE, Lags::optional_from(0.72)];
+/// Sparse repairs of degree one, two and three.
+pub const SPARSE_LAGS: [&[Lags]; 3] = [
+    &[Lags::between(0.95, 0.97)],
+    // If the early branch could wait much longer, its symbols would be neighbours of the late
+    // branch's, and one fade would take both.
+    &[Lags::between(0.29, 0.7), LAST_CHANCE],
+    &[Lags::between(0.13, 0.55), Lags::between(0.45, 0.86), LAST_CHANCE],
+];
+/// A second whole repeat. It goes halfway, so that one fade seldom takes both.
+pub const SECOND_REPEAT_LAGS: &[Lags] = &[Lags::between(0.45, 0.5)];
+const LAST_CHANCE: Lags = Lags::between(0.98, 1.0);

@@ -1,0 +1,277 @@
+//! What one stream has waiting for one path.
+//!
+//! A new symbol is queued as the path's [`Allocation`] says. When the path has room, the queues are
+//! served in strict order: sources, copies, sparse repairs, dense repairs. A repair is encoded only
+//! then. So a path that is short of room drops its least valuable packets, and sends none that
+//! would arrive late.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use super::allocate::{Allocation, Share};
+use super::interleaver::Interleaver;
+use super::overflow::BurstOverflow;
+use super::profile::{COPY_LAGS, SECOND_REPEAT_LAGS, SPARSE_LAGS, STAGGERED_LAGS};
+use crate::connection::stream::window::{Symbol, Window};
+use crate::{GUARD, Time, TimeDelta};
+
+/// A path with at least this ratio gets a copy of every small symbol.
+const MIN_RATIO_FOR_SMALL: f64 = 0.25;
+/// The most symbols in a dense repair.
+const MAX_DENSE_DEGREE: u64 = 256;
+
+/// The interleavers, in the order in which they are served.
+const COPIES: usize = 0;
+const STAGGERED: usize = 1;
+const SPARSE: usize = 2;
+const MAX_SPARSE_DEGREE: usize = SPARSE_LAGS.len();
+const SECOND_REPEAT: usize = SPARSE + MAX_SPARSE_DEGREE;
+
+pub struct PathQueue {
+    allocation: Allocation,
+    /// The symbols that go first on this path, each with its size on the wire.
+    sources: VecDeque<(Symbol, usize)>,
+    source_bytes: usize,
+    interleavers: [Interleaver; SECOND_REPEAT + 1],
+    /// The symbol at which the path last stopped carrying a whole copy.
+    whole_until: u64,
+    pub overflow: BurstOverflow,
+    /// Repairs that the allocation allows and that have not been queued or sent yet.
+    sparse_credit: f64,
+    dense_credit: f64,
+    /// When the oldest symbol was sent that should be in a dense repair and has been in none.
+    unprotected_since: Option<Time>,
+    /// When a packet was last taken.
+    popped_at: Time,
+    /// The stream's place in the path's fair queue: about the bytes that it has sent there.
+    pub served: u64,
+}
+
+impl PathQueue {
+    pub fn new() -> Self {
+        let [one, two, three] = SPARSE_LAGS;
+        Self {
+            allocation: Allocation::default(),
+            sources: VecDeque::new(),
+            source_bytes: 0,
+            interleavers: [COPY_LAGS, STAGGERED_LAGS, one, two, three, SECOND_REPEAT_LAGS]
+                .map(Interleaver::new),
+            whole_until: 0,
+            overflow: BurstOverflow::default(),
+            sparse_credit: 0.0,
+            dense_credit: 0.0,
+            unprotected_since: None,
+            popped_at: Time::default(),
+            served: 0,
+        }
+    }
+
+    pub fn allocation(&self) -> &Allocation {
+        &self.allocation
+    }
+
+    /// A path that starts to carry a whole copy begins with the symbols that are still live. A cut
+    /// is then repaired from the instant that it happened, and not from when it was detected.
+    /// `queued_until` is the first symbol that has not been queued on any path.
+    pub fn set_allocation(
+        &mut self,
+        now: Time,
+        allocation: Allocation,
+        window: &Window,
+        queued_until: u64,
+    ) {
+        let carried = std::mem::replace(&mut self.allocation, allocation).copies;
+        if carried == Share::ALL {
+            self.whole_until = queued_until;
+        } else if allocation.copies == Share::ALL && !allocation.congested {
+            let live = window.sent_since(now - allocation.window.duration - GUARD / 2);
+            let missed = live.start.max(self.whole_until)..queued_until;
+            for number in missed.filter(|&number| !carried.contains(number)) {
+                self.push_source(window.symbol(number), window.wire_len(number));
+            }
+        }
+    }
+
+    /// The bytes that a new source would wait behind.
+    pub fn source_bytes(&self) -> usize {
+        self.source_bytes
+    }
+
+    pub fn push_source(&mut self, symbol: Symbol, wire_len: usize) {
+        self.sources.push_back((symbol, wire_len));
+        self.source_bytes += wire_len;
+    }
+
+    /// Queues the redundancy for a small symbol. In a repair it would cost as much as a large one,
+    /// so it is repeated by itself.
+    pub fn protect_small(&mut self, symbol: Symbol, has_source: bool) {
+        let allocation = &self.allocation;
+        if !has_source && allocation.ratio() >= MIN_RATIO_FOR_SMALL {
+            self.interleavers[COPIES].push_to_all(symbol, allocation.window);
+        }
+        if allocation.copies == Share::ALL && allocation.sparse > 0.0 {
+            self.interleavers[SPARSE].push_to_all(symbol, allocation.window);
+        }
+        if allocation.sparse >= 2.0 {
+            self.interleavers[SECOND_REPEAT].push_to_all(symbol, allocation.window);
+        }
+    }
+
+    /// Queues the redundancy for any other symbol.
+    pub fn protect(&mut self, symbol: Symbol, has_source: bool) {
+        let Allocation { copies, staggered, sparse, dense, window, .. } = self.allocation;
+        if !has_source && copies.contains(symbol.number) {
+            let kind = if staggered { STAGGERED } else { COPIES };
+            self.interleavers[kind].push_to_all(symbol, window);
+        }
+        // A repair of degree d costs each of its symbols 1/d. Each symbol gets the lowest degree
+        // that the credit allows, so a ratio between two degrees gives some symbols each.
+        self.sparse_credit = (self.sparse_credit + sparse).min(sparse.ceil() + 1.0);
+        let mut ratio = sparse;
+        while ratio > 0.0 {
+            let lowest = ((1.0 / ratio) as usize).clamp(1, MAX_SPARSE_DEGREE);
+            let affordable = |&degree: &usize| self.sparse_credit * degree as f64 >= 1.0;
+            let Some(degree) = (lowest..=MAX_SPARSE_DEGREE).find(affordable) else { break };
+            let kind =
+                if degree == 1 && ratio < sparse { SECOND_REPEAT } else { SPARSE + degree - 1 };
+            self.interleavers[kind].push_to_next(symbol, window);
+            self.sparse_credit -= 1.0 / degree as f64;
+            ratio -= 1.0;
+        }
+        if dense > 0.0 {
+            self.dense_credit += dense;
+            self.unprotected_since.get_or_insert(symbol.sent_at);
+        }
+    }
+
+    /// Drops what the path can no longer deliver in time. This is what bounds the queues. `backlog`
+    /// is how long a packet that is sent now waits on the first hop.
+    pub fn expire(&mut self, now: Time, window: &Window, backlog: TimeDelta) {
+        let since = now + backlog - self.allocation.window.duration;
+        let first = window.numbers().start;
+        self.interleavers.iter_mut().for_each(|interleaver| interleaver.expire(since, first));
+        // A source is usually sent for as long as it lives, since the delay may be less than the
+        // estimate. But on a congested path, a late source makes the next one late too.
+        let congested = self.allocation.congested;
+        let expired = |it: &Symbol| it.number < first || (congested && it.sent_at + GUARD < since);
+        while let Some((_, bytes)) = self.sources.pop_front_if(|(symbol, _)| expired(symbol)) {
+            self.source_bytes -= bytes;
+        }
+    }
+
+    /// Fills `runs` with the symbols of the next packet. Returns whether one is due.
+    pub fn pop(
+        &mut self,
+        now: Time,
+        window: &Window,
+        backlog: TimeDelta,
+        runs: &mut Vec<Range<u64>>,
+    ) -> bool {
+        runs.clear();
+        self.expire(now, window, backlog);
+        let ages = self.allocation.window;
+        let soon = if self.popped_at == now { now + ages.batching } else { now };
+        let is_due = |it: &&mut Interleaver| it.due(ages).is_some_and(|due| due <= soon);
+        if let Some((Symbol { number, .. }, bytes)) = self.sources.pop_front() {
+            self.source_bytes -= bytes;
+            // Sources that were queued after a cut may be older than those before them.
+            if !window.numbers().contains(&number) {
+                return self.pop(now, window, backlog, runs);
+            }
+            runs.push(number..number + 1);
+            self.popped_at = now;
+        } else if let Some(interleaver) = self.interleavers.iter_mut().find(is_due) {
+            interleaver.pop(soon, ages, runs);
+            self.popped_at = now;
+        } else if self.dense_due().is_some_and(|due| due <= now) {
+            let live = window.sent_since(now + backlog - ages.duration);
+            let most = (live.end - live.start) as f64 * self.allocation.dense;
+            self.dense_credit = (self.dense_credit - 1.0).clamp(0.0, most);
+            self.unprotected_since = None;
+            if !live.is_empty() {
+                runs.push(live.start.max(live.end - MAX_DENSE_DEGREE)..live.end);
+            }
+        }
+        !runs.is_empty()
+    }
+
+    /// When there will next be a packet to send.
+    pub fn next_due(&self) -> Option<Time> {
+        let source = self.sources.front().map(|(symbol, _)| symbol.sent_at);
+        let repairs = self.interleavers.iter().filter_map(|it| it.due(self.allocation.window));
+        repairs.chain(source).chain(self.dense_due()).min()
+    }
+
+    /// A dense repair is due when there is credit for one. For the last symbols before a pause, it
+    /// is due at their last chance.
+    fn dense_due(&self) -> Option<Time> {
+        if self.dense_credit >= 1.0 {
+            return Some(Time::default());
+        }
+        Some(self.unprotected_since? + self.allocation.window.last_chance)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::interleaver::EncodingWindow;
+    use super::*;
+    use crate::protection::StreamParameters;
+    use crate::wire::FIRST_NUMBER;
+
+    fn at(millis: u64) -> Time {
+        Time::default() + TimeDelta::from_millis(1_000 + millis)
+    }
+
+    /// A path with an encoding window of 40 ms, and nothing to carry.
+    fn idle() -> Allocation {
+        let zero = TimeDelta::ZERO;
+        let window = EncodingWindow::new(TimeDelta::from_millis(40), zero, zero);
+        Allocation { window, ..Allocation::default() }
+    }
+
+    fn first() -> Allocation {
+        Allocation { sources: Share::ALL, copies: Share::ALL, ..idle() }
+    }
+
+    /// Queues a message at each of these times.
+    fn queued(allocation: Allocation, times: &[u64]) -> (PathQueue, Window) {
+        let (mut queue, mut window) = (PathQueue::new(), Window::new(&StreamParameters::example()));
+        queue.set_allocation(at(0), allocation, &window, FIRST_NUMBER);
+        times.iter().for_each(|&time| window.push(at(time), &[0; 1_000]));
+        for number in window.numbers() {
+            let has_source = allocation.sources.contains(number);
+            if has_source {
+                queue.push_source(window.symbol(number), window.wire_len(number));
+            }
+            queue.protect(window.symbol(number), has_source);
+        }
+        (queue, window)
+    }
+
+    /// The symbols of each packet that is due at this time.
+    fn sent((queue, window): &mut (PathQueue, Window), now: u64) -> Vec<Vec<u64>> {
+        let (mut sent, mut runs) = (Vec::new(), Vec::new());
+        while queue.pop(at(now), window, TimeDelta::ZERO, &mut runs) {
+            sent.push(runs.drain(..).flatten().map(|number| number - FIRST_NUMBER).collect());
+        }
+        sent
+    }
+
+    #[test]
+    fn sources_go_before_repairs_and_no_repair_goes_that_would_be_late() {
+        let mut path = queued(Allocation { dense: 0.5, ..first() }, &[0, 1]);
+        assert_eq!(sent(&mut path, 1), [vec![0], vec![1], vec![0, 1]]);
+
+        let mut held_up = queued(Allocation { dense: 0.5, sparse: 1.0, ..first() }, &[0, 1]);
+        assert_eq!(sent(&mut held_up, 42), [[0], [1]]);
+    }
+
+    #[test]
+    fn a_path_that_takes_over_starts_with_all_that_it_can_still_deliver() {
+        let mut path = queued(idle(), &[0, 20, 45]);
+        assert!(sent(&mut path, 50).is_empty());
+        path.0.set_allocation(at(50), first(), &path.1, FIRST_NUMBER + 3);
+        assert_eq!(sent(&mut path, 50), [[1], [2]]);
+    }
+}

@@ -1,0 +1,236 @@
+//! The first half of the allocation: the ratio that each path carries.
+//!
+//! The sender lists the cases that it has to survive. For each case it fills the paths that work in
+//! that case, quickest first. Each path then takes its largest ratio over all the cases.
+
+use arrayvec::ArrayVec;
+
+use super::budget::Allowance;
+use super::estimate::{PathEstimate, relied_on};
+use super::forecast::repairs_for;
+use super::profile::RepairProfile;
+use crate::{GUARD, MAX_PATHS, Policy, Redundancy, TimeDelta};
+
+/// With no `target_miss`, the sender aims for this miss rate while that is cheaper than three
+/// copies, which allows so many repairs for each symbol beside two copies...
+const DEFAULT_TARGET: f64 = 2e-5;
+const CHEAP_REPAIRS: f64 = 0.5;
+/// ...and for this one at any cost. It leaves some margin under the promised 0.1%.
+const PROMISE_TARGET: f64 = 6e-4;
+
+/// A few repairs beside the sources repair a single loss sooner than a slower path can.
+const MIN_REPAIRS: f64 = 0.02;
+/// What three or more paths carry together while the quickest is clean: the sources, one copy
+/// shared by the others, and some repairs for the time between a cut and its detection.
+const SHARED_COPY_TOTAL: f64 = 2.4;
+/// The shared copy then leaves this share of the misses that a whole copy on the second path would
+/// leave. From `journal/repair-shape.md`, "A cut that nobody has noticed".
+const SHARED_COPY_GAIN: f64 = 0.2;
+/// The total may be raised to this, so that proportional shares meet the paths' needs...
+const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
+/// ...and a share counts as proportional if it is within this factor.
+const PROPORTION_TOLERANCE: f64 = 1.05;
+/// No path has a use for more than a source and two repeats.
+const MAX_RATIO: f64 = 3.0;
+/// A path that stalls gets repairs only for what it loses: so many for each lost packet.
+const STALLING_REPAIRS_PER_LOSS: f64 = 10.0;
+/// Over its budget, a path that is not active keeps this share of its ratio, to show if it works.
+const MIN_PROBING_SHARE: f64 = 0.1;
+
+/// A path that loses less than this needs no help. The `lean` policy relies on no other.
+pub const CLEAN_LOSS: f64 = 0.001;
+/// What the quickest path carries under `lean`, and the capacity that it needs for that.
+const LEAN_RATIO: f64 = 1.05;
+const LEAN_CAPACITY: f64 = LEAN_RATIO * 1.1;
+/// The capacity that the second path needs, to send the live window as well after a cut.
+const FAILOVER_CAPACITY: f64 = 1.25;
+
+/// A ratio for each path, by its index in the configuration.
+pub type Ratios = [f64; MAX_PATHS];
+type Paths<'a> = ArrayVec<&'a PathEstimate, MAX_PATHS>;
+
+/// What one stream asks of the allocation.
+#[derive(Clone, Copy, Debug)]
+pub struct Goal {
+    pub redundancy: Redundancy,
+    /// It has high priority.
+    pub urgent: bool,
+    pub allowance: Allowance,
+    /// How long after its RTT a path with fast reports is known to be cut.
+    pub detection_delay: TimeDelta,
+}
+
+/// Works out the ratios of one stream.
+pub struct Planner<'a> {
+    pub goal: Goal,
+    /// Quickest first.
+    pub paths: &'a [PathEstimate],
+}
+
+impl Planner<'_> {
+    /// The ratios for the case that every path works that is not down.
+    pub fn usual(&self) -> Ratios {
+        self.fill(|_| true)
+    }
+
+    /// Raises the `usual` ratios for the failures that may already have happened. A path that is
+    /// not active may be cut. If no path is active, it may be the reports that are lost, and any
+    /// one path may be cut.
+    pub fn with_failures(&self, usual: Ratios) -> Ratios {
+        let mut ratios = usual;
+        let mut survive = |case: Ratios| {
+            ratios.iter_mut().zip(case).for_each(|(ratio, needed)| *ratio = ratio.max(needed));
+        };
+        if !self.paths.iter().any(PathEstimate::is_active) {
+            self.paths.iter().for_each(|cut| survive(self.fill(|path| path.index != cut.index)));
+        } else if self.paths.iter().any(|path| !path.is_active() && !path.is_down()) {
+            survive(self.fill(PathEstimate::is_active));
+        }
+        if self.goal.allowance.overdrawn {
+            self.keep_within_budget(&mut ratios);
+        }
+        ratios
+    }
+
+    /// The ratios for the case that exactly the paths work for which `works` is true.
+    fn fill(&self, works: impl Fn(&PathEstimate) -> bool) -> Ratios {
+        let paths: Paths<'_> = self.paths.iter().filter(|it| !it.is_down() && works(it)).collect();
+        let mut ratios = Ratios::default();
+        let Some(first) = paths.first() else { return ratios };
+        if self.goal.redundancy.policy == Policy::Lean && self.can_lean(&paths) {
+            ratios[first.index] = LEAN_RATIO;
+            return ratios;
+        }
+
+        // Each path that carries a copy needs all of it: a path with less than the whole stream
+        // cannot cover for another. A budget cuts the last copy short, and never the first.
+        let mut copies = Paths::from_iter(paths[..self.copies(&paths)].iter().copied());
+        let mut left = self.goal.allowance.ratio;
+        let mut give = |path: &PathEstimate, wanted: f64| {
+            ratios[path.index] += wanted.min(left);
+            left -= wanted.min(left);
+        };
+        copies.iter().for_each(|path| give(path, 1.0));
+
+        copies.sort_by_key(|path| path.stalls());
+        let shares_a_copy = copies.len() == 1 && paths.len() > 1;
+        let repairs = if shares_a_copy { 0.0 } else { self.repairs(&copies) }.max(MIN_REPAIRS);
+        let second = copies.get(1).filter(|path| !path.stalls()).unwrap_or(&copies[0]);
+        give(copies[0], repairs.min(1.0));
+        give(second, repairs - repairs.min(1.0));
+
+        // With two paths left after a cut, bytes beyond the needs would buy little.
+        if paths.len() >= 3 || paths.len() == self.paths.len() {
+            self.spread_in_proportion(&paths, &mut ratios);
+        }
+        ratios
+    }
+
+    /// How many of the quickest paths carry a whole copy.
+    fn copies(&self, paths: &[&PathEstimate]) -> usize {
+        let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
+        let [first, second, _, ..] = paths else { return paths.len() };
+        let failure = |path: &PathEstimate| path.loss + path.late;
+        let mut miss = (first.proven_loss.unwrap_or(0.0) + first.late) * failure(second);
+        if miss * SHARED_COPY_GAIN <= target {
+            return 1;
+        }
+        let further = paths[2..].iter().take_while(|path| {
+            let needed = miss > target;
+            miss *= failure(path);
+            needed
+        });
+        2 + further.count()
+    }
+
+    /// The repairs for each symbol, beside a whole copy on each of `paths`.
+    fn repairs(&self, paths: &[&PathEstimate]) -> f64 {
+        let cheap = if paths.len() <= 2 { CHEAP_REPAIRS } else { 0.0 };
+        let repairs = match self.goal.redundancy.target_miss {
+            Some(target) => repairs_for(paths, target),
+            None => repairs_for(paths, DEFAULT_TARGET)
+                .min(cheap)
+                .max(repairs_for(paths, PROMISE_TARGET)),
+        };
+        // Bursts that overflow get only dense repairs, and in long fades it takes more of those.
+        let forced_dense = paths.iter().any(|path| path.bursts_overflow)
+            && RepairProfile::of(paths[0]).dense_share == 0.0;
+        repairs + if forced_dense { cheap } else { 0.0 }
+    }
+
+    /// Raises the `needs` towards shares in proportion to the paths' capacities.
+    fn spread_in_proportion(&self, paths: &[&PathEstimate], needs: &mut Ratios) {
+        let capacity: f64 = paths.iter().map(|path| path.capacity).sum();
+        let share = |path: &PathEstimate| path.capacity / capacity;
+        let needed: f64 = needs.iter().sum();
+        let least = if paths.len() >= 3 { needed.max(SHARED_COPY_TOTAL) } else { needed };
+        let total = paths
+            .iter()
+            .map(|path| needs[path.index] / (share(path) * PROPORTION_TOLERANCE))
+            .filter(|&total| total <= MAX_PROPORTIONAL_TOTAL)
+            .fold(least, f64::max)
+            .min(self.goal.allowance.ratio);
+        // What is left after the needs goes to the paths that are below their share.
+        let shortfall = |path: &PathEstimate, need: f64| (total * share(path) - need).max(0.0);
+        let shortfalls: f64 = paths.iter().map(|path| shortfall(path, needs[path.index])).sum();
+        let scale = ((total - needed) / shortfalls.max(f64::EPSILON)).clamp(0.0, 1.0);
+        for path in paths {
+            let need = &mut needs[path.index];
+            *need = (*need + shortfall(path, *need) * scale).min(MAX_RATIO);
+        }
+    }
+
+    /// Being ready for several cases can cost more than any one of them. The paths that are not
+    /// active give way first.
+    fn keep_within_budget(&self, ratios: &mut Ratios) {
+        let allowance = self.goal.allowance.ratio;
+        let inactive = || self.paths.iter().filter(|path| !path.is_active()).map(|path| path.index);
+        let excess = ratios.iter().sum::<f64>() - allowance;
+        let theirs: f64 = inactive().map(|index| ratios[index]).sum();
+        if excess > 0.0 {
+            let share = (1.0 - excess / theirs).max(MIN_PROBING_SHARE);
+            inactive().for_each(|index| ratios[index] *= share);
+        }
+        // With a budget for two whole copies, it is better to stay in debt than to cut into either.
+        let total: f64 = ratios.iter().sum();
+        if total > allowance && allowance < 2.0 {
+            ratios.iter_mut().for_each(|ratio| *ratio *= allowance / total);
+        }
+    }
+
+    /// Whether the first path can carry the stream alone, with the second quick enough to resend
+    /// the live window after a cut is detected. The oldest symbol may use half of the guard time.
+    fn can_lean(&self, paths: &[&PathEstimate]) -> bool {
+        let [first, second, ..] = paths else { return false };
+        first.proven_loss.is_some_and(|loss| loss + first.late < CLEAN_LOSS)
+            && first.capacity > LEAN_CAPACITY
+            && second.capacity > FAILOVER_CAPACITY
+            && first.rtt + self.goal.detection_delay <= second.window.duration + GUARD / 2
+    }
+}
+
+/// Cuts each ratio to what its path can carry, and moves the excess to the quickest paths that
+/// have room. Returns what each path could not take.
+pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
+    // The margin that protects a congested path from repairs does not apply to its first copy.
+    let limit = |path: &PathEstimate| {
+        let useful = if path.stalls() {
+            1.0 + path.proven_loss.unwrap_or(0.0) * STALLING_REPAIRS_PER_LOSS
+        } else {
+            MAX_RATIO
+        };
+        path.capacity.min(path.repair_capacity.max(1.0)).min(useful)
+    };
+    let mut excesses = Ratios::default();
+    for path in paths {
+        excesses[path.index] = (ratios[path.index] - limit(path)).max(0.0);
+        ratios[path.index] = ratios[path.index].min(limit(path));
+    }
+    let mut excess: f64 = relied_on(paths).map(|path| excesses[path.index]).sum();
+    for path in relied_on(paths) {
+        let taken = (limit(path) - ratios[path.index]).clamp(0.0, excess);
+        ratios[path.index] += taken;
+        excess -= taken;
+    }
+    excesses
+}

@@ -1,0 +1,204 @@
+//! What one handshake gives the two ends: keys, a clock bound, and the state of each path.
+
+use std::ops::Range;
+
+use super::liveness::Liveness;
+use super::path::{Context, Path};
+use super::schedule::CLEAN_LOSS;
+use crate::clock::{ClockBound, ClockClaims};
+use crate::event_queue::EventQueue;
+use crate::handshake::Agreement;
+use crate::wire::control::{Control, Echo};
+use crate::wire::report::Report;
+use crate::{
+    ConnectionConfig, ConnectionStats, PathState, Role, TICK, Time, TimeDelta, WallOffset,
+};
+
+/// Paths that are this close in delay keep their order, or their allocations would swap often.
+const SAME_DELAY: TimeDelta = TimeDelta::from_millis(3);
+/// After this long with no report, several have been lost in a row.
+const REPORT_SILENCE: TimeDelta = TimeDelta::from_millis(70);
+/// The longest RTT that an idle peer is given to answer, so that a restart is noticed in time.
+const MAX_ANSWER_TIME: TimeDelta = TimeDelta::from_millis(200);
+
+pub struct Session {
+    pub agreement: Agreement,
+    /// This end's role.
+    pub role: Role,
+    /// A control packet has come, so the peer has this session's keys.
+    pub confirmed: bool,
+    pub liveness: Liveness,
+    pub clock: ClockBound,
+    pub paths: Vec<Path>,
+    /// The paths' indices, quickest first.
+    pub order: Vec<usize>,
+    pub tail: TailTimer,
+}
+
+impl Session {
+    pub fn new(
+        now: Time,
+        agreement: Agreement,
+        config: &ConnectionConfig,
+        claims: ClockClaims,
+    ) -> Self {
+        let path = |index| Path::new(now, index, &agreement, config);
+        Self {
+            role: config.role,
+            confirmed: false,
+            liveness: Liveness::new(now),
+            clock: ClockBound::new(claims, agreement.offer.clock_error),
+            paths: (0..config.paths.len()).map(path).collect(),
+            order: (0..config.paths.len()).collect(),
+            tail: TailTimer::default(),
+            agreement,
+        }
+    }
+
+    /// Takes in what a control packet on the path with this index says about the connection.
+    pub fn handle_control(
+        &mut self,
+        now: Time,
+        index: usize,
+        control: &Control,
+        wall: Option<WallOffset>,
+        events: &mut EventQueue,
+    ) {
+        self.confirmed = true;
+        self.clock.sample(now, index, control, wall, |alarm| events.alarm(alarm));
+        let earliest = self.clock.earliest(now, control.at, self.liveness.deadline);
+        self.paths[index].incoming.handle_control(now, index, control, earliest);
+        let mut answers = None;
+        // Every report covers every path, so one that a newer report has overtaken adds nothing.
+        if let Some(report) = control.report.as_ref().filter(|_| self.liveness.is_newest(control)) {
+            let handle = |path: &mut Path| path.handle_report(now, control, report);
+            answers = self.paths.iter_mut().filter_map(handle).max();
+        }
+        self.liveness.handle_control(now, control, answers.max(earliest));
+    }
+
+    /// What this end says about the connection, on the path with this index.
+    pub fn control(&mut self, now: Time, index: usize, template: &Control) -> Control {
+        let report = Report {
+            clock_offset: self.clock.least_offset(now, self.liveness.deadline),
+            paths: self.paths.iter().map(|path| path.report(now)).collect(),
+        };
+        Control {
+            report_every: self.paths[index].estimator.report_interval(),
+            echo: self.next_echo(index),
+            report: Some(report),
+            ..template.clone()
+        }
+    }
+
+    /// Each path carries every path's clock sample in turn, since any path may be cut one way.
+    fn next_echo(&mut self, index: usize) -> Option<Echo> {
+        let (count, last) = (self.paths.len(), self.paths[index].last_echoed);
+        let echo =
+            (1..=count).find_map(|step| self.paths[(last + step) % count].incoming.echo.0)?;
+        self.paths[index].last_echoed = echo.path;
+        Some(echo)
+    }
+
+    /// This end has become busy. If the peer is idle, what is known of the paths is old, and each is
+    /// suspect until a report shows that it works. Returns whether any path's state changed.
+    pub fn handle_wake(&mut self, now: Time) -> bool {
+        if self.liveness.peer_interval() > TICK {
+            self.paths.iter_mut().for_each(|path| path.estimator.doubt(now));
+        }
+        self.update_states(now, true)
+    }
+
+    /// Brings the paths' states up to date, and returns whether any changed. If this end is `busy`,
+    /// the peer is expected to be awake.
+    pub fn update_states(&mut self, now: Time, busy: bool) -> bool {
+        if busy && self.liveness.peer_interval() > TICK {
+            let in_use = self.paths.iter().filter(|path| path.state() != PathState::Down);
+            let rtt = in_use.filter_map(|path| path.estimator.min_rtt()).max();
+            let answer_time = rtt.unwrap_or(MAX_ANSWER_TIME).min(MAX_ANSWER_TIME);
+            self.liveness.expect_answer(now + answer_time);
+        }
+        let peer_interval = if busy { TICK } else { self.liveness.peer_interval() };
+        let is_active = |path: &Path| usize::from(path.state() == PathState::Active);
+        let active: usize = self.paths.iter().map(is_active).sum();
+        let reports_arrive = self.liveness.unheard_for(now) <= REPORT_SILENCE;
+        let update = |path: &mut Path| {
+            path.estimator.peer_interval = peer_interval;
+            let another_is_active = active > is_active(path);
+            path.update_state(now, Context { another_is_active, reports_arrive })
+        };
+        self.paths.iter_mut().map(update).fold(false, |any, changed| any | changed)
+    }
+
+    pub fn has_active_path(&self) -> bool {
+        self.paths.iter().any(|path| path.state() == PathState::Active)
+    }
+
+    pub fn tick(&mut self) {
+        self.paths.iter_mut().for_each(Path::tick);
+        for rank in 1..self.order.len() {
+            let delay = |rank: usize| self.paths[self.order[rank]].delay();
+            if delay(rank) + SAME_DELAY < delay(rank - 1) {
+                self.order.swap(rank, rank - 1);
+            }
+        }
+    }
+
+    /// Adds its counters and its present state to `stats`. `recv_deadline` is the longest deadline
+    /// of the streams that this end receives.
+    pub fn add_stats(
+        &self,
+        now: Time,
+        recv_deadline: Option<TimeDelta>,
+        stats: &mut ConnectionStats,
+    ) {
+        stats.connected = true;
+        stats.link_up = self.liveness.link_is_up(now);
+        stats.clock_uncertainty = self.clock.uncertainty();
+        stats.clock_claim_dropped = self.clock.claims.any_dropped;
+        for (path, stats) in self.paths.iter().zip(&mut stats.paths) {
+            path.add_counters(stats);
+            path.set_gauges(now, self.liveness.peer_interval(), recv_deadline, stats);
+        }
+        // The promise is made for two paths that lose up to 5%. One that hardly loses will do.
+        let active = stats.paths.iter().filter(|path| path.send.state == PathState::Active);
+        let clean = active.clone().filter(|path| path.send.loss < CLEAN_LOSS).count();
+        stats.survives_a_cut = active.count() >= 3 || clean >= 2;
+    }
+}
+
+/// Sends extra control packets after the last message. The peer can report a loss only once it knows
+/// that the message was sent, and a burst that is counted in packets could take a whole second of the
+/// usual ones. This has the same purpose as a tail loss probe (RFC 8985).
+#[derive(Debug, Default)]
+pub struct TailTimer {
+    last_message: Option<Time>,
+    next: Option<Time>,
+}
+
+impl TailTimer {
+    /// The times after the last message at which the extra packets are sent, and their interval.
+    const TAIL: Range<TimeDelta> = TimeDelta::from_millis(25)..TimeDelta::from_millis(125);
+    const INTERVAL: TimeDelta = TimeDelta::from_millis(5);
+
+    pub fn note_message(&mut self, now: Time) {
+        self.last_message = Some(now);
+    }
+
+    /// Whether extra control packets are due. While no path is `carrying_data`, no symbols follow
+    /// the messages either.
+    pub fn poll(&mut self, now: Time, tick: bool, carrying_data: impl FnOnce() -> bool) -> bool {
+        let due = self.next.take_if(|at| *at <= now).is_some();
+        if let Some(quiet) = self.last_message.filter(|_| tick || due).map(|last| now - last)
+            && quiet < Self::TAIL.end
+            && (quiet >= Self::TAIL.start || !carrying_data())
+        {
+            self.next = Some(now + Self::INTERVAL);
+        }
+        due
+    }
+
+    pub fn next(&self) -> Option<Time> {
+        self.next
+    }
+}

@@ -1,0 +1,50 @@
+//! The earlier high-water marks that a stream with a long deadline repeats.
+//!
+//! The receiver declares a missing message lost at the deadline of the next mark. If control packets
+//! are lost, or far apart on a thin path, that mark may be too much later than the message.
+
+use std::collections::VecDeque;
+
+use arrayvec::ArrayVec;
+
+use crate::wire::control::{HighWaterMark, MAX_EARLIER_MARKS};
+use crate::{TICK, Time, TimeDelta};
+
+/// A loss has to be reported within this time after its deadline. With a shorter deadline than this,
+/// the first control packet after an outage is in time, and no earlier marks are needed.
+const REPORT_LOSS_WITHIN: TimeDelta = TimeDelta::from_millis(100);
+/// The time between the repeated marks.
+const SPACING: TimeDelta = TimeDelta::from_millis(60);
+
+#[derive(Debug, Default)]
+pub struct MarkHistory {
+    /// One from each tick at which there were new messages, oldest first.
+    marks: VecDeque<HighWaterMark>,
+}
+
+impl MarkHistory {
+    pub fn tick(&mut self, mark: HighWaterMark, deadline: TimeDelta) {
+        let oldest = mark.at - deadline - REPORT_LOSS_WITHIN;
+        while self.marks.pop_front_if(|old| old.at < oldest).is_some() {}
+        if deadline > REPORT_LOSS_WITHIN && self.marks.back().is_none_or(|last| last.seq < mark.seq)
+        {
+            self.marks.push_back(mark);
+        }
+    }
+
+    /// The marks to repeat on a path with an encoding window of this duration. The oldest arrives
+    /// just after its deadline. The others arrive before theirs, in case the next packet is delayed.
+    pub fn repeats(
+        &self,
+        now: Time,
+        window: TimeDelta,
+    ) -> ArrayVec<HighWaterMark, MAX_EARLIER_MARKS> {
+        let mut repeats = ArrayVec::new();
+        for step in 0..MAX_EARLIER_MARKS as u64 {
+            let age = window + TICK - SPACING * step;
+            let mark = self.marks.iter().rfind(|mark| now - mark.at >= age);
+            repeats.extend(mark.filter(|&mark| repeats.last() != Some(mark)).copied());
+        }
+        repeats
+    }
+}

@@ -1,0 +1,26 @@
+//! The streams of a connection. Each goes one way, and has its own numbers, deadline and coding.
+//!
+//! A stream outlives sessions, and has an *epoch* while both ends have it open:
+//!
+//! ```text
+//! sender                       receiver
+//!   Open(number, name)     ->    starts the epoch, or answers Refuse
+//!   starts the epoch       <-  Accept(number)
+//!   Mark(number), and data ->
+//!   Mark(number, closing)  ->    ends the epoch when every message is accounted for
+//!   forgets the number     <-  Stop(number), which answers any Mark of a number that is not open
+//! ```
+
+mod marks;
+mod reassembler;
+mod receivers;
+mod recv;
+mod reserve;
+mod send;
+mod senders;
+mod sharing;
+pub mod window;
+
+pub use reassembler::HANDOVER_MARGIN;
+pub use receivers::Receivers;
+pub use senders::Senders;

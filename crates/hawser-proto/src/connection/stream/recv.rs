@@ -1,0 +1,262 @@
+//! One epoch of a stream at its receiver: packets go into the decoder, and messages come out.
+
+use std::collections::VecDeque;
+
+use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins, Work};
+
+use super::reassembler::{Reassembler, Step};
+use super::reserve::{Reserve, SENDERS_OWN};
+use crate::clock::ClockBound;
+use crate::connection::liveness::Liveness;
+use crate::connection::path::{Audit, Path};
+use crate::event_queue::EventQueue;
+use crate::protection::StreamParameters;
+use crate::wire::FIRST_NUMBER;
+use crate::wire::control::HighWaterMark;
+use crate::wire::packet::split_source;
+use crate::{DropReason, GUARD, RecvPathStats, Seq, Time};
+
+/// How many symbols a recoded packet may reach past the highest symbol that the sender has named.
+/// Without a limit, a relay could fill the decoder with equations that can never be verified.
+const RECODED_LEAD: u64 = 256;
+/// The widest encoding window of a recoded packet, in symbols. No relay needs more, and wide rows
+/// make Gaussian elimination expensive.
+const RECODED_WIDTH: u64 = 1024;
+/// The receiver stops waiting for a missing symbol after this many later symbols. The sender's
+/// window holds half of [`MAX_SPAN`], so it sends no more repairs for that symbol. The extra eighth
+/// allows for a slow path.
+const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
+/// Symbols that a full decoder keeps. This is more than [`LONGEST_WAIT`], so a symbol is delivered
+/// before it is dropped.
+const KEPT: u64 = MAX_SPAN * 3 / 4;
+/// The most work in one call to the decoder. Recovering a whole window of 256 symbols of 9,000 bytes
+/// just fits.
+const DECODER_CALL_LIMIT: Work = Work::from_micros(320);
+
+pub struct RecvStream {
+    pub parameters: StreamParameters,
+    decoder: Decoder,
+    reserve: Reserve,
+    /// One past the highest symbol that the sender has named.
+    named: u64,
+    /// The reassembler's next symbol number at each recent tick.
+    progress: VecDeque<(Time, u64)>,
+    /// The decoder is to drop the symbols before this one. That may take it several calls.
+    forget_before: u64,
+    reassembler: Reassembler,
+    verdict: Verdict,
+}
+
+/// Which relays had a part in false symbols, as one bit for each path.
+#[derive(Clone, Copy, Default)]
+pub struct Verdict {
+    /// Those that were alone in it, and those that were not.
+    guilty: u16,
+    suspect: u16,
+}
+
+impl Verdict {
+    pub fn apply(self, now: Time, paths: &mut [Path], events: &mut EventQueue) {
+        for path in paths.iter_mut().filter(|_| self.guilty | self.suspect != 0) {
+            if self.guilty >> path.index & 1 != 0 {
+                path.quarantine(now, events);
+            } else if self.suspect >> path.index & 1 != 0 {
+                path.incoming.pollution.suspect(now);
+            }
+        }
+    }
+}
+
+impl RecvStream {
+    /// `opened` is when the sender opened it, by the sender's clock.
+    pub fn new(parameters: StreamParameters, opened: Time) -> Self {
+        Self {
+            decoder: Decoder::new(FIRST_NUMBER, parameters.max_symbol)
+                .with_call_limit(DECODER_CALL_LIMIT),
+            reserve: Reserve::default(),
+            named: FIRST_NUMBER,
+            progress: VecDeque::new(),
+            forget_before: FIRST_NUMBER,
+            reassembler: Reassembler::new(&parameters, opened),
+            verdict: Verdict::default(),
+            parameters,
+        }
+    }
+
+    pub fn handle_marks(&mut self, mark: HighWaterMark, closing: bool, earlier: &[HighWaterMark]) {
+        self.make_room(mark.symbol);
+        self.reassembler.mark(mark, closing);
+        earlier.iter().for_each(|&mark| self.reassembler.mark(mark, false));
+    }
+
+    pub fn handle_source(
+        &mut self,
+        now: Time,
+        content: &[u8],
+        liveness: &mut Liveness,
+    ) -> Result<(), DropReason> {
+        let (number, symbol) = split_source(content, self.named)?;
+        self.make_room(number + 1);
+        if self.decoder.add_source(number, symbol) {
+            if let Some(sent_at) = self.reassembler.sent_at(symbol) {
+                liveness.handle_packet(now, sent_at);
+            }
+            self.solve();
+        }
+        Ok(())
+    }
+
+    pub fn handle_repair(
+        &mut self,
+        now: Time,
+        content: &[u8],
+        clock: &ClockBound,
+        stats: &mut RecvPathStats,
+    ) -> Result<(), DropReason> {
+        let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
+        self.make_room(equation.span().end);
+        let added = self.add_equation(now, &equation, SENDERS_OWN, clock, stats)?;
+        // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
+        if !matches!(added, Added::Redundant | Added::Stale) {
+            self.reserve.keep(equation.span(), content);
+            self.solve();
+        }
+        Ok(())
+    }
+
+    /// Parses a relay's equation, and checks that it stays near what the sender has named.
+    pub fn parse_recoded<'a>(&self, content: &'a [u8]) -> Result<Equation<'a>, DropReason> {
+        let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
+        let span = equation.span();
+        if span.end > self.named + RECODED_LEAD || span.end - span.start > RECODED_WIDTH {
+            return Err(DropReason::Stale);
+        }
+        Ok(equation)
+    }
+
+    pub fn handle_recoded(
+        &mut self,
+        now: Time,
+        path: usize,
+        equation: &Equation<'_>,
+        clock: &ClockBound,
+        stats: &mut RecvPathStats,
+    ) -> Result<(), DropReason> {
+        if self.add_equation(now, equation, Origins(1 << path), clock, stats)? == Added::Innovative
+        {
+            self.solve();
+        }
+        Ok(())
+    }
+
+    fn add_equation(
+        &mut self,
+        now: Time,
+        equation: &Equation<'_>,
+        origins: Origins,
+        clock: &ClockBound,
+        stats: &mut RecvPathStats,
+    ) -> Result<Added, DropReason> {
+        let added = self.decoder.add_equation(equation, origins);
+        let oldest = self.reassembler.valid_until(now, equation.span().start, &self.decoder, clock);
+        stats.repairs += 1;
+        stats.late_repairs +=
+            u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
+        stats.useful_repairs += u64::from(added == Added::Innovative);
+        if added == Added::TooCostly { Err(DropReason::OverBudget) } else { Ok(added) }
+    }
+
+    /// Decodes symbols, up to the decoder's call limit. A symbol counts as decoded only if it
+    /// authenticates. One that does not came from a false equation, which only a relay can write.
+    fn solve(&mut self) {
+        let solved = self.decoder.solve(|number, padded| self.reassembler.check(number, padded));
+        // With no relay involved the sender is at fault, and its repairs would fail again.
+        if let Some(Origins(paths)) = solved.err().filter(|&origins| origins != SENDERS_OWN) {
+            let Verdict { guilty, suspect } = &mut self.verdict;
+            *(if paths.is_power_of_two() { guilty } else { suspect }) |= paths;
+            self.reserve.begin_restore();
+        }
+        self.reserve.release(&self.decoder);
+    }
+
+    /// Returns the verdict on the false symbols since this was last called.
+    pub fn take_verdict(&mut self) -> Verdict {
+        std::mem::take(&mut self.verdict)
+    }
+
+    /// Makes room in the decoder for symbols up to `end`. This matters at very high rates and after
+    /// long gaps, when one deadline holds more symbols than the decoder. A received symbol that
+    /// waits for delivery is never dropped.
+    fn make_room(&mut self, end: u64) {
+        self.named = self.named.max(end);
+        self.reassembler.abandon_before(self.named - LONGEST_WAIT);
+        if end + RECODED_LEAD >= self.decoder.window().start + MAX_SPAN {
+            let waiting = self.decoder.next_known(self.reassembler.head());
+            self.decoder.forget_before(waiting.unwrap_or(u64::MAX).min(end - KEPT));
+        }
+    }
+
+    /// Does one bounded piece of work. Decoding comes first, so that the reassembler never skips a
+    /// symbol that the decoder could have recovered.
+    pub fn step(&mut self, now: Time, clock: &ClockBound) -> Step {
+        if self.reserve.restore_next(&mut self.decoder) {
+            // Solving waits until all the repairs are back.
+        } else if self.decoder.may_yield() {
+            self.solve();
+        } else {
+            match self.reassembler.step(now, &self.decoder, clock) {
+                Step::Wait if self.decoder.window().start < self.forget_before => {
+                    self.decoder.forget_before(self.forget_before);
+                }
+                step => return step,
+            }
+        }
+        Step::Continue
+    }
+
+    /// Returns the work done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        self.decoder.take_work() + self.reassembler.take_work()
+    }
+
+    pub fn payload(&self) -> &[u8] {
+        self.reassembler.payload()
+    }
+
+    pub fn next(&self) -> Seq {
+        self.reassembler.next()
+    }
+
+    /// Checks a sample of a relay's packets. Returns `None` if that is no longer possible.
+    pub fn audit(&mut self, sample: &[u8]) -> Option<Audit> {
+        let window = self.decoder.window();
+        let equation = Equation::parse(sample, window.end).ok()?;
+        let span = equation.span();
+        match self.decoder.audit(&equation) {
+            Some(is_true) => Some(Audit::Checked { is_true, symbols: span.end - span.start }),
+            None => (span.start >= window.start).then_some(Audit::Pending),
+        }
+    }
+
+    /// Marks old symbols to be dropped.
+    ///
+    /// Symbols are kept for one deadline after delivery passes them. A known symbol is needed to
+    /// cancel it from late repairs, and a missing one can still help to decode newer symbols.
+    pub fn tick(&mut self, now: Time) {
+        self.progress.push_back((now, self.reassembler.head()));
+        while let Some((_, head)) =
+            self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.parameters.deadline)
+        {
+            self.forget_before = head.min(self.reserve.needs_from(self.reassembler.head()));
+        }
+    }
+
+    pub fn gives_up_at(&self) -> Option<Time> {
+        self.reassembler.gives_up_at()
+    }
+
+    /// Equations that the decoder dropped to bound its work.
+    pub fn dropped_rows(&self) -> u64 {
+        self.decoder.dropped_rows()
+    }
+}

@@ -1,0 +1,313 @@
+//! One epoch of a stream at its sender: messages go into the window, and each path's queue gives
+//! packets.
+
+use std::ops::Range;
+
+use arrayvec::ArrayVec;
+
+use super::marks::MarkHistory;
+use super::window::{SOURCE_OVERHEAD, Window};
+use crate::connection::path::{Demand, FAST_REPORT_INTERVAL, Leftover, Path};
+use crate::connection::schedule::{Allocation, Budget, Goal, PathQueue, allocate};
+use crate::handshake::max_symbol;
+use crate::protection::StreamParameters;
+use crate::wire::control::{HighWaterMark, StreamFrame};
+use crate::wire::hop::RecodingRequest;
+use crate::{GUARD, MAX_PATHS, PathState, Priority, Redundancy, SendConfig, Seq, Time, TimeDelta};
+
+/// The most bytes before the symbol in a source or in one of the sender's own repairs.
+const MAX_CONTENT_HEADER: usize = 24;
+/// The least loss rate that the relay's recoding ratio is worked out for.
+const MIN_RECODING_LOSS: f64 = 0.01;
+/// A symbol is small if it is at most this share of the usual length.
+const SMALL_SHARE: f64 = 0.25;
+/// The usual length is the longest recent one. It shrinks by this factor with each symbol.
+const USUAL_LEN_DECAY: f64 = 0.99;
+
+pub struct SendStream {
+    pub parameters: StreamParameters,
+    pub priority: Priority,
+    redundancy: Redundancy,
+    window: Window,
+    marks: MarkHistory,
+    /// One for each path, by its index.
+    queues: Vec<PathQueue>,
+    /// The first symbol that has not been queued.
+    queued_until: u64,
+    usual_len: f64,
+    pub budget: Budget,
+    /// Draws the seeds of the coding coefficients.
+    rng: fastrand::Rng,
+    /// The symbols of the packet that was last popped.
+    popped: Vec<Range<u64>>,
+}
+
+/// The paths, and for each the bytes of other streams that would go before this stream's next symbol.
+#[derive(Clone, Copy)]
+struct Contention<'a> {
+    paths: &'a [Path],
+    bytes: &'a [usize; MAX_PATHS],
+}
+
+impl SendStream {
+    pub fn new(parameters: StreamParameters, config: &SendConfig, paths: usize, seed: u64) -> Self {
+        let window = Window::new(&parameters);
+        Self {
+            parameters,
+            priority: config.priority,
+            redundancy: config.redundancy,
+            queued_until: window.numbers().end,
+            window,
+            marks: MarkHistory::default(),
+            queues: (0..paths).map(|_| PathQueue::new()).collect(),
+            usual_len: 0.0,
+            budget: Budget::new(config.redundancy.budget),
+            rng: fastrand::Rng::with_seed(seed),
+            popped: Vec::new(),
+        }
+    }
+
+    /// Numbers a message. Returns whether it will be sent. If no path could deliver it in time, it
+    /// is shed, so that it does not make later messages late too.
+    pub fn send(
+        &mut self,
+        now: Time,
+        sent_at: Time,
+        message: &[u8],
+        paths: &[Path],
+        competing_bytes: &[usize; MAX_PATHS],
+    ) -> bool {
+        let contention = Contention { paths, bytes: competing_bytes };
+        if !(0..paths.len()).any(|index| self.has_room(index, now - sent_at, contention)) {
+            self.window.skip(1);
+            return false;
+        }
+        self.window.push(sent_at, message);
+        self.budget.add_message(message.len());
+        // With fewer packets, a burst that is counted in packets lasts longer and costs more misses.
+        // So messages share a symbol only when the operator is short of bytes.
+        if self.redundancy.budget.is_none() {
+            self.window.flush();
+        }
+        self.queue_new_symbols(now, contention);
+        true
+    }
+
+    /// Numbers `count` messages that were lost before they got here.
+    pub fn skip(&mut self, count: u64) {
+        self.window.skip(count);
+    }
+
+    pub fn next_seq(&self) -> Seq {
+        self.window.next_seq()
+    }
+
+    /// Call it before each round of packets. It seals the messages that wait, and drops the symbols
+    /// that have passed their deadline.
+    pub fn prepare(&mut self, now: Time, paths: &[Path]) {
+        self.window.flush();
+        self.queue_new_symbols(now, Contention { paths, bytes: &[0; MAX_PATHS] });
+        self.window.expire(now, self.parameters.deadline);
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.budget.tick(now);
+        self.marks.tick(self.mark(now), self.parameters.deadline);
+    }
+
+    pub fn mark(&self, now: Time) -> HighWaterMark {
+        self.window.mark(now)
+    }
+
+    /// The stream's frame for the path with this index.
+    pub fn mark_frame(&self, now: Time, index: usize, closing: bool) -> StreamFrame {
+        let earlier = self.marks.repeats(now, self.allocation(index).window.duration);
+        StreamFrame::Mark { number: self.parameters.number, mark: self.mark(now), closing, earlier }
+    }
+
+    fn queue_new_symbols(&mut self, now: Time, contention: Contention<'_>) {
+        let new = self.queued_until.max(self.window.numbers().start)..self.window.numbers().end;
+        self.queued_until = new.end;
+        for number in new {
+            let (symbol, wire_len) = (self.window.symbol(number), self.window.wire_len(number));
+            let len = (wire_len - SOURCE_OVERHEAD) as f64;
+            self.budget.add_source(wire_len);
+            self.usual_len = (self.usual_len * USUAL_LEN_DECAY).max(len);
+            let small = len <= self.usual_len * SMALL_SHARE;
+            let first = self.first_path(number, now - symbol.sent_at, small, contention);
+            for (index, (queue, path)) in self.queues.iter_mut().zip(contention.paths).enumerate() {
+                let (send_time, window) =
+                    (path.pacing.time_for(wire_len), queue.allocation().window);
+                queue.overflow.add_symbol(symbol.sent_at, send_time, window.duration);
+                let has_source = first == Some(index);
+                if has_source {
+                    queue.push_source(symbol, wire_len);
+                }
+                if small {
+                    queue.protect_small(symbol, has_source);
+                } else {
+                    queue.protect(symbol, has_source);
+                }
+            }
+        }
+    }
+
+    /// The path for a symbol's source. It is the one that the allocation names, unless a burst has
+    /// filled its queue. Then it is the soonest, so that the paths carry different parts of the
+    /// burst. An active path is preferred, but a suspect one is better than being late.
+    fn first_path(
+        &self,
+        number: u64,
+        age: TimeDelta,
+        small: bool,
+        contention: Contention<'_>,
+    ) -> Option<usize> {
+        let indices = 0..self.queues.len();
+        let planned = indices.clone().find(|&index| {
+            let Allocation { sources, window, .. } = self.allocation(index);
+            !small
+                && sources.contains(number)
+                && self.wait(index, contention) <= window.last_chance / 2
+        });
+        let rank = |&index: &usize| {
+            let Allocation { state, delay, .. } = *self.allocation(index);
+            let too_late = !self.has_room(index, age, contention);
+            (too_late, state != PathState::Active, delay + self.wait(index, contention))
+        };
+        planned.or_else(|| indices.filter(|&index| self.uses(index)).min_by_key(rank))
+    }
+
+    /// How long a new source would wait in a path's queue.
+    fn wait(&self, index: usize, Contention { paths, bytes }: Contention<'_>) -> TimeDelta {
+        let queue = &self.queues[index];
+        paths[index]
+            .pacing
+            .time_for(queue.source_bytes() + bytes[index])
+            .scaled(1.0 / queue.allocation().time_share)
+    }
+
+    fn has_room(&self, index: usize, age: TimeDelta, contention: Contention<'_>) -> bool {
+        self.uses(index)
+            && age + self.wait(index, contention) <= self.allocation(index).window.duration
+    }
+
+    fn uses(&self, index: usize) -> bool {
+        self.allocation(index).state != PathState::Down
+    }
+
+    pub fn queue(&self, index: usize) -> &PathQueue {
+        &self.queues[index]
+    }
+
+    pub fn queue_mut(&mut self, index: usize) -> &mut PathQueue {
+        &mut self.queues[index]
+    }
+
+    pub fn allocation(&self, index: usize) -> &Allocation {
+        self.queues[index].allocation()
+    }
+
+    /// Whether some path is known to deliver this stream's symbols in time.
+    pub fn has_active_path(&self) -> bool {
+        self.queues.iter().any(|queue| queue.allocation().state == PathState::Active)
+    }
+
+    /// Runs the allocation again. `order` has the paths' indices, quickest first.
+    pub fn reallocate(
+        &mut self,
+        now: Time,
+        paths: &[Path],
+        order: &[usize],
+        leftovers: &[Leftover],
+    ) {
+        let max_delay = self.parameters.deadline - GUARD;
+        let packet_size = self.usual_len as usize + SOURCE_OVERHEAD;
+        // A path that is never in time gets no data, which would only delay its control packets. But if
+        // full packets are too slow on every path, short ones are still tried.
+        let any_fits = paths.iter().any(|path| path.can_deliver(packet_size, max_delay));
+        let estimate = |&index: &usize| {
+            let (path, bursts_overflow) = (&paths[index], self.queues[index].overflow.overflows());
+            let demand = Demand {
+                rate: self.budget.stream_rate(),
+                packet_size,
+                max_delay,
+                bursts_overflow,
+                leftover: leftovers[index],
+            };
+            let mut estimate = path.estimate(demand);
+            if !path.can_deliver(if any_fits { packet_size } else { 0 }, max_delay) {
+                estimate.state = PathState::Down;
+            }
+            estimate
+        };
+        let estimates: ArrayVec<_, MAX_PATHS> = order.iter().map(estimate).collect();
+        let goal = Goal {
+            redundancy: self.redundancy,
+            urgent: self.priority == Priority::High,
+            allowance: self.budget.allowance(),
+            detection_delay: FAST_REPORT_INTERVAL * 2,
+        };
+        let allocations = allocate(goal, &estimates);
+        for estimate in &estimates {
+            let (queue, new) = (&mut self.queues[estimate.index], allocations[estimate.index]);
+            if new.differs_from(queue.allocation()) {
+                tracing::debug!(stream = self.parameters.number.0, ?estimate, allocation = ?new, "allocation changed");
+            }
+            queue.set_allocation(now, new, &self.window, self.queued_until);
+        }
+
+        let in_use = estimates.iter().filter(|estimate| !estimate.is_down());
+        let mtu = in_use.filter_map(|estimate| paths[estimate.index].reduced_mtu()).min();
+        let configured = self.parameters.max_symbol;
+        self.window.set_max_symbol(mtu.map_or(configured, max_symbol).min(configured));
+    }
+
+    /// Whether a cut of this path must be detected in time to resend its symbols. That is not so while
+    /// there are none.
+    pub fn wants_fast_reports(&self, now: Time, index: usize) -> bool {
+        let live = self.window.sent_since(now - self.parameters.deadline);
+        self.allocation(index).fast_reports && !live.is_empty()
+    }
+
+    /// What this stream asks of a path's relay, if anything.
+    pub fn recoding_request(&self, index: usize, path: &Path) -> Option<RecodingRequest> {
+        let allocation = self.allocation(index);
+        // The relay multiplies this by its own hop's loss, so it adds nothing if the loss is elsewhere.
+        let lost = allocation.ratio() * path.estimator.loss.cautious();
+        let ratio = (allocation.recoded / lost.max(MIN_RECODING_LOSS)) as u8;
+        let (stream, horizon) = (self.parameters.number.tag(), allocation.window.last_chance);
+        (ratio > 0 && path.accepts_recoding()).then_some(RecodingRequest { stream, ratio, horizon })
+    }
+
+    /// Drops what a path can no longer deliver in time. See [`PathQueue::expire`].
+    pub fn expire(&mut self, now: Time, index: usize, backlog: TimeDelta) {
+        self.queues[index].expire(now, &self.window, backlog);
+    }
+
+    /// Takes a path's next packet from its queue, if one is due. Returns the most bytes that
+    /// [`write_popped`](Self::write_popped) will write.
+    pub fn pop(&mut self, now: Time, index: usize, backlog: TimeDelta) -> Option<usize> {
+        if !self.queues[index].pop(now, &self.window, backlog, &mut self.popped) {
+            return None;
+        }
+        let symbols = self.popped.iter().cloned().flatten();
+        let longest = symbols.map(|number| self.window.encoder().symbol(number).len()).max()?;
+        Some(MAX_CONTENT_HEADER + longest)
+    }
+
+    pub fn popped_a_source(&self) -> bool {
+        matches!(&self.popped[..], [run] if run.end - run.start == 1)
+    }
+
+    /// Appends the source, or encodes the repair, that was last popped.
+    pub fn write_popped(&mut self, out: &mut Vec<u8>) {
+        let encoder = self.window.encoder();
+        if self.popped_a_source() {
+            let number = self.popped[0].start;
+            out.extend((number as u32).to_be_bytes());
+            out.extend_from_slice(encoder.symbol(number));
+        } else {
+            encoder.write_repair(self.rng.u16(..), &self.popped, out);
+        }
+    }
+}

@@ -1,0 +1,408 @@
+//! The streams that this end sends: opening and closing them, and choosing whose packet is next.
+
+use arrayvec::ArrayVec;
+
+use super::send::SendStream;
+use super::sharing::{self, FairQueue};
+use crate::connection::Hop;
+use crate::connection::path::Path;
+use crate::connection::session::Session;
+use crate::crypto::Entropy;
+use crate::event_queue::EventQueue;
+use crate::protection::StreamParameters;
+use crate::wire::control::{HighWaterMark, NameHash, StreamFrame};
+use crate::wire::hop::HopReport;
+use crate::wire::packet::StreamNumber;
+use crate::wire::{FIRST_NUMBER, Kind};
+use crate::{
+    ConnectionEvent, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig, SendError, SendStats, Seq,
+    StreamError, StreamId, Time, TimeDelta,
+};
+
+/// How long after a message's deadline the peer may still need its mark, to report it as lost.
+const LINGER: TimeDelta = TimeDelta::from_millis(150);
+
+#[derive(Default)]
+pub struct Senders {
+    /// Highest priority first.
+    senders: Vec<Sender>,
+    /// The last marks of closed streams. They are repeated until the peer answers with a Stop.
+    closed: Vec<(StreamNumber, HighWaterMark)>,
+    next_number: u64,
+    fair_queues: [FairQueue; MAX_PATHS],
+}
+
+struct Sender {
+    config: SendConfig,
+    name: NameHash,
+    state: State,
+    /// Once the application has closed it, the time until which it goes on sending repairs.
+    closing_until: Option<Time>,
+    /// The application has been told that the link is down.
+    link_down: bool,
+    stats: SendStats,
+}
+
+enum State {
+    /// It has no number in this session yet.
+    Waiting,
+    Opening(StreamNumber),
+    Open(Box<SendStream>),
+}
+
+/// A packet that [`Senders::pop`] has chosen, and that has not been encoded yet.
+#[derive(Clone, Copy)]
+pub struct NextPacket {
+    sender: usize,
+    /// The most bytes that its source or repair can take.
+    pub len: usize,
+}
+
+impl Senders {
+    pub fn add(&mut self, stream: StreamId, config: SendConfig) -> Result<(), StreamError> {
+        let name = NameHash::of(&config.name);
+        let in_use = || self.senders.iter().filter(|sender| sender.closing_until.is_none());
+        if in_use().any(|sender| sender.name == name) {
+            return Err(StreamError::DuplicateName);
+        }
+        if in_use().count() == MAX_STREAMS || self.senders.len() == 2 * MAX_STREAMS {
+            return Err(StreamError::TooMany);
+        }
+        let index =
+            self.senders.partition_point(|sender| sender.config.priority <= config.priority);
+        let (state, stats) = (State::Waiting, SendStats { stream, ..SendStats::default() });
+        let sender = Sender { config, name, state, closing_until: None, link_down: false, stats };
+        self.senders.insert(index, sender);
+        Ok(())
+    }
+
+    fn position(&self, stream: StreamId) -> Option<usize> {
+        self.senders.iter().position(|sender| sender.stats.stream == stream)
+    }
+
+    pub fn contains(&self, stream: StreamId) -> bool {
+        self.position(stream).is_some()
+    }
+
+    /// How long the stream needs the connection after its last message.
+    pub fn linger(&self, stream: StreamId) -> TimeDelta {
+        self.position(stream)
+            .map_or(TimeDelta::ZERO, |it| self.senders[it].config.deadline + LINGER)
+    }
+
+    /// Starts to close a stream, and returns how long that takes.
+    pub fn close(&mut self, now: Time, stream: StreamId) -> TimeDelta {
+        let (Some(index), linger) = (self.position(stream), self.linger(stream)) else {
+            return TimeDelta::ZERO;
+        };
+        match self.senders[index].state {
+            State::Open(_) => _ = self.senders[index].closing_until.get_or_insert(now + linger),
+            State::Opening(number) => {
+                self.senders.remove(index);
+                self.remember(number, HighWaterMark { at: now, symbol: FIRST_NUMBER, seq: Seq(0) });
+            }
+            State::Waiting => _ = self.senders.remove(index),
+        }
+        linger
+    }
+
+    fn remember(&mut self, number: StreamNumber, mark: HighWaterMark) {
+        if self.closed.len() == MAX_STREAMS {
+            self.closed.remove(0);
+        }
+        self.closed.push((number, mark));
+    }
+
+    pub fn send(
+        &mut self,
+        now: Time,
+        stream: StreamId,
+        sent_at: Time,
+        message: &[u8],
+        paths: &[Path],
+    ) -> Result<Seq, SendError> {
+        let index = self.position(stream).ok_or(SendError::NoEpoch)?;
+        let competing = self.competing_bytes(index, message.len(), paths.len());
+        let (stream, stats) = self.senders[index].accepting()?;
+        let seq = stream.next_seq();
+        stats.shed += u64::from(!stream.send(now, sent_at, message, paths, &competing));
+        stats.sent += 1;
+        stats.message_bytes += message.len() as u64;
+        Ok(seq)
+    }
+
+    /// For each path, the bytes of other streams that would go before a new message of one stream.
+    fn competing_bytes(&self, index: usize, len: usize, paths: usize) -> [usize; MAX_PATHS] {
+        let mut competing = [0; MAX_PATHS];
+        let Some(own) = self.senders[index].stream() else { return competing };
+        let others = self.open().filter(|other| !std::ptr::eq(*other, own));
+        for other in others.take_while(|other| other.priority <= own.priority) {
+            for (path, bytes) in competing.iter_mut().enumerate().take(paths) {
+                // A stream of the same priority takes turns with this one.
+                let turns = own.queue(path).source_bytes() + len;
+                let most = if other.priority == own.priority { turns } else { usize::MAX };
+                *bytes += other.queue(path).source_bytes().min(most);
+            }
+        }
+        competing
+    }
+
+    pub fn skip(&mut self, stream: StreamId, count: u64) -> Result<(), SendError> {
+        let index = self.position(stream).ok_or(SendError::NoEpoch)?;
+        let (stream, stats) = self.senders[index].accepting()?;
+        stream.skip(count);
+        stats.sent += count;
+        stats.shed += count;
+        Ok(())
+    }
+
+    fn open(&self) -> impl Iterator<Item = &SendStream> + Clone {
+        self.senders.iter().filter_map(Sender::stream)
+    }
+
+    fn open_mut(&mut self) -> impl Iterator<Item = &mut SendStream> {
+        self.senders.iter_mut().filter_map(Sender::stream_mut)
+    }
+
+    pub fn longest_deadline(&self) -> Option<TimeDelta> {
+        self.open().map(|stream| stream.parameters.deadline).max()
+    }
+
+    /// Whether some path is known to deliver some stream's symbols in time.
+    pub fn has_active_path(&self) -> bool {
+        self.open().any(SendStream::has_active_path)
+    }
+
+    /// Takes in the peer's answer about one stream. Returns whether that opened or ended an epoch.
+    pub fn handle_frame(
+        &mut self,
+        frame: StreamFrame,
+        session: &Session,
+        entropy: &mut Entropy,
+        events: &mut EventQueue,
+    ) -> bool {
+        let number = frame.number();
+        if matches!(frame, StreamFrame::Stop { .. }) {
+            self.closed.retain(|(closed, _)| *closed != number);
+        }
+        let Some(index) = self.senders.iter().position(|it| it.number() == Some(number)) else {
+            return false;
+        };
+        let sender = &mut self.senders[index];
+        match (frame, &sender.state) {
+            (StreamFrame::Accept { deadline, .. }, State::Opening(_)) => {
+                let deadline = deadline.min(sender.config.deadline);
+                let parameters =
+                    StreamParameters::new(&session.agreement, session.role, number, deadline);
+                events.push(sender.stats.stream, ConnectionEvent::NewEpoch(parameters.epoch));
+                let stream =
+                    SendStream::new(parameters, &sender.config, session.paths.len(), entropy.u64());
+                (sender.state, sender.stats.refused) = (State::Open(Box::new(stream)), false);
+                true
+            }
+            (StreamFrame::Refuse { .. }, State::Opening(_)) => {
+                sender.stats.refused = true;
+                false
+            }
+            (StreamFrame::Stop { .. }, _) => {
+                let closing = sender.closing_until.is_some();
+                sender.end_epoch(closing, events);
+                if closing {
+                    self.senders.remove(index);
+                }
+                false
+            }
+            _ => false,
+        }
+    }
+
+    /// Appends a frame for each stream, for the path with this index.
+    pub fn write_frames(&self, now: Time, path: usize, frames: &mut Vec<StreamFrame>) {
+        frames.extend(self.senders.iter().filter_map(|sender| match &sender.state {
+            State::Waiting => None,
+            &State::Opening(number) => Some(StreamFrame::Open {
+                number,
+                name: sender.name,
+                deadline: sender.config.deadline,
+            }),
+            State::Open(stream) => {
+                Some(stream.mark_frame(now, path, sender.closing_until.is_some()))
+            }
+        }));
+        frames.extend(self.closed.iter().map(|&(number, mark)| StreamFrame::Mark {
+            number,
+            mark,
+            closing: true,
+            earlier: [mark].into_iter().collect(),
+        }));
+    }
+
+    /// Call it before each round of packets.
+    pub fn prepare(&mut self, now: Time, paths: &[Path]) {
+        self.open_mut().for_each(|stream| stream.prepare(now, paths));
+    }
+
+    pub fn tick(&mut self, now: Time, has_session: bool, events: &mut EventQueue) {
+        let has_lingered = |sender: &Sender| sender.closing_until.is_some_and(|until| until <= now);
+        while let Some(index) = self.senders.iter().position(has_lingered) {
+            let mut sender = self.senders.remove(index);
+            if let Some(stream) = sender.stream() {
+                self.remember(stream.parameters.number, stream.mark(now));
+            }
+            sender.end_epoch(true, events);
+        }
+        if has_session {
+            self.number_new_streams();
+        }
+        self.open_mut().for_each(|stream| stream.tick(now));
+    }
+
+    fn number_new_streams(&mut self) {
+        for index in 0..self.senders.len() {
+            let Sender { name, state: State::Waiting, .. } = self.senders[index] else { continue };
+            // An Open of the same name would end a closing stream before its last messages arrive.
+            if self.senders.iter().any(|other| other.name == name && other.closing_until.is_some())
+            {
+                continue;
+            }
+            let in_use =
+                |tag| self.senders.iter().filter_map(Sender::number).any(|it| it.tag() == tag);
+            let mut numbers = (self.next_number..).map(StreamNumber);
+            let number =
+                numbers.find(|it| !in_use(it.tag())).expect("there are more tags than streams");
+            (self.senders[index].state, self.next_number) = (State::Opening(number), number.0 + 1);
+        }
+    }
+
+    pub fn end_session(&mut self, events: &mut EventQueue) {
+        self.senders.iter_mut().for_each(|sender| sender.end_epoch(false, events));
+        self.senders.retain(|sender| sender.closing_until.is_none());
+        self.closed.clear();
+        self.next_number = 0;
+    }
+
+    pub fn report_link(&mut self, down: bool, events: &mut EventQueue) {
+        for sender in self.senders.iter_mut().filter(|sender| sender.stream().is_some()) {
+            events.report_link(sender.stats.stream, &mut sender.link_down, down);
+        }
+    }
+
+    /// Runs the allocation again for every stream, and tells the paths what the streams need.
+    pub fn reallocate(&mut self, now: Time, session: &mut Session) {
+        let only_copies =
+            self.senders.iter().all(|it| it.config.redundancy.policy == Policy::Copies);
+        for path in &mut session.paths {
+            path.set_streams(self.open().map(|stream| stream.parameters.deadline), !only_copies);
+        }
+        sharing::reallocate(now, &mut self.open_mut().collect(), &session.paths, &session.order);
+        for (index, path) in session.paths.iter_mut().enumerate() {
+            let wanted = self.open().any(|stream| stream.wants_fast_reports(now, index));
+            path.estimator.set_fast_reports(now, wanted);
+        }
+    }
+
+    /// Adds what a path's relay needs for recoding.
+    pub fn fill_hop_report(&self, index: usize, path: &Path, report: &mut HopReport) {
+        let horizons = self.open().map(|stream| stream.allocation(index).window.last_chance);
+        report.horizon = horizons.max().unwrap_or(report.horizon);
+        let mut requests = self.open().filter_map(|stream| stream.recoding_request(index, path));
+        report.recoding = std::array::from_fn(|_| requests.next());
+    }
+
+    /// Counts bytes that belong to no stream against the busiest stream's overhead budget.
+    pub fn add_overhead(&mut self, bytes: usize) {
+        let rate = |stream: &&mut SendStream| stream.budget.stream_rate();
+        if let Some(busiest) = self.open_mut().max_by(|a, b| rate(a).total_cmp(&rate(b))) {
+            busiest.budget.add_wire(bytes as f64);
+        }
+    }
+
+    /// Takes the next packet for one path from the queues, if one is due and the path has room.
+    pub fn pop(&mut self, now: Time, index: usize, path: &Path) -> Option<NextPacket> {
+        let backlog = path.pacing.backlog(now);
+        if !path.has_room_for_data(now) {
+            self.open_mut().for_each(|stream| stream.expire(now, index, backlog));
+            return None;
+        }
+        let fair_queue = &self.fair_queues[index];
+        let mut turns = ArrayVec::<_, { 2 * MAX_STREAMS }>::new();
+        for (sender, stream) in self.senders.iter().map(Sender::stream).enumerate() {
+            turns.extend(stream.map(|stream| (fair_queue.rank(stream, index), sender)));
+        }
+        turns.sort_unstable();
+        turns.into_iter().find_map(|(_, sender)| {
+            let len = self.senders[sender].stream_mut()?.pop(now, index, backlog)?;
+            Some(NextPacket { sender, len })
+        })
+    }
+
+    /// Encodes and sends the packet that was just popped. Returns false if the hop has no session.
+    pub fn transmit(
+        &mut self,
+        now: Time,
+        packet: NextPacket,
+        frames: Option<&[u8]>,
+        path: &mut Path,
+        hop: &mut Hop,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Some(stream) = self.senders[packet.sender].stream_mut() else { return false };
+        let kind = Kind::data(stream.popped_a_source(), frames.is_some());
+        let header = (kind, stream.parameters.number.tag(), frames.unwrap_or_default());
+        let size =
+            path.send_data(now, header, &mut hop.link, outbox, |out| stream.write_popped(out));
+        if size > 0 {
+            let stats = &mut hop.stats.send;
+            *(if kind.is_source() { &mut stats.sources } else { &mut stats.repairs }) += 1;
+            stats.bytes += size as u64;
+            // What the relay adds is on the wire too.
+            stream.budget.add_wire(size as f64 * (1.0 + path.estimator.loss.recoded));
+            self.fair_queues[path.index].charge(stream, path.index, size);
+        }
+        size > 0
+    }
+
+    /// When a path will next have a packet to send.
+    pub fn next_due(&self, index: usize) -> Option<Time> {
+        self.open().filter_map(|stream| stream.queue(index).next_due()).min()
+    }
+
+    pub fn stats(&self) -> Vec<SendStats> {
+        let epoch = |sender: &Sender| sender.stream().map(|stream| stream.parameters.epoch);
+        self.senders.iter().map(|it| SendStats { epoch: epoch(it), ..it.stats }).collect()
+    }
+}
+
+impl Sender {
+    fn stream(&self) -> Option<&SendStream> {
+        if let State::Open(stream) = &self.state { Some(stream) } else { None }
+    }
+
+    fn stream_mut(&mut self) -> Option<&mut SendStream> {
+        if let State::Open(stream) = &mut self.state { Some(stream) } else { None }
+    }
+
+    /// The stream and its counters, while it takes messages.
+    fn accepting(&mut self) -> Result<(&mut SendStream, &mut SendStats), SendError> {
+        match &mut self.state {
+            State::Open(stream) if self.closing_until.is_none() => Ok((stream, &mut self.stats)),
+            _ => Err(SendError::NoEpoch),
+        }
+    }
+
+    fn number(&self) -> Option<StreamNumber> {
+        match &self.state {
+            State::Waiting => None,
+            State::Opening(number) => Some(*number),
+            State::Open(stream) => Some(stream.parameters.number),
+        }
+    }
+
+    fn end_epoch(&mut self, clean: bool, events: &mut EventQueue) {
+        self.stats.refused = false;
+        if let State::Open(stream) = std::mem::replace(&mut self.state, State::Waiting) {
+            let (epoch, next) = (stream.parameters.epoch, stream.next_seq());
+            events.push(self.stats.stream, ConnectionEvent::EpochEnded { epoch, next, clean });
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! How the streams of a connection share its paths: strictly by priority, and evenly within one.
+
+use arrayvec::ArrayVec;
+
+use super::send::SendStream;
+use crate::connection::path::{Leftover, Path};
+use crate::{MAX_PATHS, MAX_STREAMS, Priority, Time};
+
+/// The open streams, highest priority first. One that is closing may be there beside its successor.
+pub type Streams<'a> = ArrayVec<&'a mut SendStream, { 2 * MAX_STREAMS }>;
+
+/// Runs each stream's allocation on the capacity that is left for it. Within one priority the slowest
+/// stream goes first, with an equal share. What it does not use goes to the others, which is max-min
+/// fairness.
+pub fn reallocate(now: Time, streams: &mut Streams<'_>, paths: &[Path], order: &[usize]) {
+    let mut leftovers = [Leftover::default(); MAX_PATHS];
+    for class in streams.chunk_by_mut(|a, b| a.priority == b.priority) {
+        class.sort_by(|a, b| a.budget.stream_rate().total_cmp(&b.budget.stream_rate()));
+        leftovers.iter_mut().for_each(|leftover| leftover.higher = leftover.used);
+        let count = class.len();
+        for (rank, stream) in class.iter_mut().enumerate() {
+            leftovers.iter_mut().for_each(|leftover| leftover.sharers = count - rank);
+            stream.reallocate(now, paths, order, &leftovers);
+            for (index, leftover) in leftovers.iter_mut().enumerate().take(paths.len()) {
+                leftover.used += stream.allocation(index).ratio() * stream.budget.stream_rate();
+            }
+        }
+    }
+}
+
+/// Start-time fair queueing on one path (Goyal, Vin and Cheng, 1996). Each stream has a count of the
+/// bytes that it has sent, and the lowest count goes next.
+#[derive(Debug, Default)]
+pub struct FairQueue {
+    /// For each priority, the count of the stream that was served last. A stream that has been
+    /// silent starts from here, so that it cannot save up its share.
+    virtual_time: [u64; Priority::ALL.len()],
+}
+
+impl FairQueue {
+    /// Orders the streams, lowest first. Within a priority, sources go before any repair.
+    pub fn rank(&self, stream: &SendStream, path: usize) -> (Priority, bool, u64) {
+        let queue = stream.queue(path);
+        let served = queue.served.max(self.virtual_time[stream.priority as usize]);
+        (stream.priority, queue.source_bytes() == 0, served)
+    }
+
+    pub fn charge(&mut self, stream: &mut SendStream, path: usize, bytes: usize) {
+        let (priority, _, served) = self.rank(stream, path);
+        self.virtual_time[priority as usize] = served;
+        stream.queue_mut(path).served = served + bytes as u64;
+    }
+}

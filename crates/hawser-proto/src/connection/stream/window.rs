@@ -1,0 +1,155 @@
+//! From messages to source symbols: numbering, sealing, and the window that repairs are encoded from.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use hawser_codec::{Encoder, MAX_SPAN};
+
+use crate::crypto::Keyring;
+use crate::protection::StreamParameters;
+use crate::wire::FIRST_NUMBER;
+use crate::wire::control::HighWaterMark;
+use crate::wire::symbol::{self, Label, Piece};
+use crate::{Seq, Time, TimeDelta};
+
+/// The most symbols that are kept. A busier stream's oldest leave early, and are less protected.
+const CAPACITY: usize = MAX_SPAN as usize / 2;
+/// What a source packet takes on the wire beside its symbol, in bytes.
+pub const SOURCE_OVERHEAD: usize = 61;
+
+/// A symbol's number, and when the application sent its first message.
+#[derive(Clone, Copy, Debug)]
+pub struct Symbol {
+    pub number: u64,
+    pub sent_at: Time,
+}
+
+/// The source symbols that are still within their deadline.
+pub struct Window {
+    encoder: Encoder,
+    keys: Keyring,
+    /// When each symbol's messages were sent. These times never go back.
+    send_times: VecDeque<Time>,
+    /// The most bytes of a message that fit in one symbol.
+    max_piece: usize,
+    next_seq: Seq,
+    /// Small messages that have not been sealed yet, as pieces, and their symbol's label.
+    bundle: Vec<u8>,
+    bundle_label: Option<Label>,
+}
+
+impl Window {
+    pub fn new(parameters: &StreamParameters) -> Self {
+        let max_symbol = parameters.max_symbol;
+        let mut window = Self {
+            encoder: Encoder::new(FIRST_NUMBER, max_symbol),
+            keys: parameters.symbol_keys(),
+            send_times: VecDeque::new(),
+            max_piece: 0,
+            next_seq: Seq(0),
+            bundle: Vec::new(),
+            bundle_label: None,
+        };
+        window.set_max_symbol(max_symbol);
+        window
+    }
+
+    /// Sets the longest symbol from now on. It must not be above the agreed one.
+    pub fn set_max_symbol(&mut self, len: usize) {
+        self.max_piece = len - symbol::OVERHEAD - Piece::OVERHEAD;
+    }
+
+    pub fn next_seq(&self) -> Seq {
+        self.next_seq
+    }
+
+    /// Uses up message numbers without making symbols. The receiver reports them as lost.
+    pub fn skip(&mut self, count: u64) {
+        self.flush();
+        self.next_seq.0 += count;
+    }
+
+    /// Takes the next message. Small messages share a symbol until the next [`flush`](Self::flush).
+    pub fn push(&mut self, sent_at: Time, message: &[u8]) {
+        let label = Label { seq: self.next_seq, sent_at };
+        self.next_seq.0 += 1;
+        let small = message.len() <= self.max_piece / 4;
+        if !small || self.bundle.len() + message.len() > self.max_piece {
+            self.flush();
+        }
+        if small {
+            let first = self.bundle_label.get_or_insert(label);
+            first.sent_at = first.sent_at.min(sent_at);
+            self.bundle.extend(Piece { begins: true, ends: true, bytes: message }.head());
+            self.bundle.extend_from_slice(message);
+            return;
+        }
+        // A long message is cut into equal pieces, so that no repair is mostly padding.
+        let chunks = message.chunks(message.len().div_ceil(message.len().div_ceil(self.max_piece)));
+        let last = chunks.len() - 1;
+        for (index, bytes) in chunks.enumerate() {
+            let piece = Piece { begins: index == 0, ends: index == last, bytes };
+            self.seal(label, [&piece.head(), bytes]);
+        }
+    }
+
+    /// Seals the small messages that are waiting.
+    pub fn flush(&mut self) {
+        if let Some(label) = self.bundle_label.take() {
+            let mut bundle = std::mem::take(&mut self.bundle);
+            self.seal(label, [&bundle, &[]]);
+            bundle.clear();
+            self.bundle = bundle;
+        }
+    }
+
+    fn seal(&mut self, label: Label, parts: [&[u8]; 2]) {
+        if self.send_times.len() == CAPACITY {
+            self.retire(1);
+        }
+        let (number, len) =
+            (self.numbers().end, symbol::OVERHEAD + parts[0].len() + parts[1].len());
+        self.encoder.push(len, |room| symbol::seal(&mut self.keys, number, label, parts, room));
+        let previous = self.send_times.back().copied().unwrap_or_default();
+        self.send_times.push_back(previous.max(label.sent_at));
+    }
+
+    /// A symbol leaves the window at its deadline, and never because of a report.
+    pub fn expire(&mut self, now: Time, deadline: TimeDelta) {
+        self.retire(self.send_times.iter().take_while(|&&sent| now - sent > deadline).count());
+    }
+
+    fn retire(&mut self, count: usize) {
+        self.send_times.drain(..count);
+        self.encoder.retire_before(self.numbers().start + count as u64);
+    }
+
+    pub fn numbers(&self) -> Range<u64> {
+        self.encoder.window()
+    }
+
+    /// The symbol with this number, which must be in the window.
+    pub fn symbol(&self, number: u64) -> Symbol {
+        Symbol { number, sent_at: self.send_times[(number - self.numbers().start) as usize] }
+    }
+
+    /// The size on the wire of the same symbol's source packet.
+    pub fn wire_len(&self, number: u64) -> usize {
+        self.encoder.symbol(number).len() + SOURCE_OVERHEAD
+    }
+
+    /// The symbols whose messages were sent at `since` or later.
+    pub fn sent_since(&self, since: Time) -> Range<u64> {
+        let numbers = self.numbers();
+        numbers.start + self.send_times.partition_point(|&sent| sent < since) as u64..numbers.end
+    }
+
+    pub fn encoder(&self) -> &Encoder {
+        &self.encoder
+    }
+
+    pub fn mark(&self, now: Time) -> HighWaterMark {
+        debug_assert!(self.bundle_label.is_none(), "a mark would declare the bundle lost");
+        HighWaterMark { at: now, symbol: self.numbers().end, seq: self.next_seq }
+    }
+}

@@ -1,0 +1,205 @@
+//! What a connection sends: the work of each tick, and the loop that fills each path.
+
+use super::activity::Tick;
+use super::path::RIDE_EARLY;
+use super::{Connection, Handshake, SEARCH_FOR};
+use crate::hop::PathHealth;
+use crate::wire::Kind;
+use crate::wire::control::Control;
+use crate::wire::hop::HopReport;
+use crate::{Outbox, Role, TICK, Time, TimeDelta};
+
+/// No more stream frames are added to a control packet once it has this many bytes of frames. It
+/// then fits the smallest MTU. The other streams follow in the next packet.
+const FRAMES_ROOM: usize = 420;
+
+impl Connection {
+    /// Writes to `outbox` whatever is due and the paths have room for.
+    pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
+        self.search_for_peer(now);
+        let tick = self.activity.poll_tick(now);
+        if let Some(session) = &mut self.session {
+            self.senders.prepare(now, &session.paths);
+            if session.update_states(now, self.activity.is_busy(now)) && tick.is_none() {
+                self.senders.reallocate(now, session);
+            }
+        }
+        if let Some(tick) = tick {
+            self.tick(now, tick);
+        }
+        self.poll_hops(now, tick.is_some(), outbox);
+
+        self.transmit_at = None;
+        let Some(session) = &mut self.session else { return };
+        if session.tail.poll(now, tick.is_some(), || self.senders.has_active_path()) {
+            session.paths.iter_mut().for_each(|path| path.control.request());
+        }
+        let overdue = Some(session.liveness.overdue_at()).filter(|_| self.activity.is_idle());
+        let mut wakeups = [session.tail.next(), overdue, None];
+        for index in 0..self.hops.len() {
+            let path_wakeup = self.fill_path(now, index, outbox);
+            wakeups[2] = wakeups[2].into_iter().chain(path_wakeup).min();
+        }
+        self.transmit_at = wakeups.into_iter().flatten().filter(|&at| at > now).min();
+    }
+
+    /// Stays busy for a while when there is no peer, or when its control packets are overdue.
+    fn search_for_peer(&mut self, now: Time) {
+        let since =
+            self.confirmed_session().map_or(self.searching_since, |it| it.liveness.overdue_at());
+        if (since..since + SEARCH_FOR).contains(&now) {
+            self.keep_busy(now, TICK * 2);
+        }
+    }
+
+    fn tick(&mut self, now: Time, Tick { idle_time, waking }: Tick) {
+        if waking || idle_time > TimeDelta::ZERO {
+            self.hops.iter_mut().for_each(|hop| hop.link.skip_idle_time(now, idle_time, waking));
+        }
+        self.senders.tick(now, self.session.is_some(), &mut self.events);
+        if let Some(session) = &mut self.session {
+            session.tick();
+            let deadlines = self.senders.longest_deadline().max(self.receivers.longest_deadline());
+            session.liveness.deadline = deadlines.unwrap_or_default();
+            for (path, hop) in session.paths.iter_mut().zip(&self.hops) {
+                path.incoming.set_relay(hop.link.next_hop());
+            }
+            self.senders.reallocate(now, session);
+            self.receivers.tick(now, session, &mut self.budgets, &mut self.events);
+        }
+        self.report_link(now);
+        if let Handshake::Initiator(initiator) = &mut self.handshake {
+            let taken = self.hops.iter().any(|hop| hop.link.is_taken());
+            initiator.tick(now, &self.config, self.session.as_deref(), taken, &mut self.events);
+        }
+    }
+
+    /// Sends each hop's own packets, and those of the handshake.
+    fn poll_hops(&mut self, now: Time, tick: bool, outbox: &mut Outbox) {
+        let replies = match &mut self.handshake {
+            Handshake::Responder(responder) => responder.take_replies(),
+            Handshake::Initiator(_) => Vec::new(),
+        };
+        for index in 0..self.hops.len() {
+            if tick && self.config.role == Role::Initiator {
+                self.check_relay(now, index);
+            }
+            let tick = tick && self.hops[index].control_budget.has_room(now);
+            if !tick && replies.is_empty() && !self.hops[index].link.has_pending_packets() {
+                continue;
+            }
+            let report = self.hop_report(now, index);
+            let hop = &mut self.hops[index];
+            let mut bytes = hop.link.poll(now, tick, report, outbox);
+            if let Handshake::Initiator(initiator) = &self.handshake
+                && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
+            {
+                bytes += hop.link.broadcast(Kind::Initiation, initiation, outbox);
+            }
+            for reply in &replies {
+                bytes += hop.link.broadcast(Kind::Response, reply, outbox);
+            }
+            hop.control_budget.spend(now, bytes);
+            hop.stats.send.bytes += bytes as u64;
+            if let Some(session) = self.session.as_mut().filter(|_| bytes > 0) {
+                session.paths[index].pacing.sent_hop_packets(now, bytes);
+                self.senders.add_overhead(bytes);
+            }
+        }
+    }
+
+    /// Lets a path's pool try another relay if the path fails.
+    fn check_relay(&mut self, now: Time, index: usize) {
+        let Some(session) = &self.session else { return };
+        let path = &session.paths[index];
+        let heard = path.incoming.is_heard(now, session.liveness.peer_interval());
+        let health = PathHealth {
+            failing: path.failing_for(now) > TimeDelta::ZERO,
+            unheard: !heard && self.receivers.longest_deadline().is_some(),
+            another_works: session.has_active_path(),
+            polluted: path.quarantined_by_peer || path.incoming.pollution.is_quarantined(now),
+        };
+        self.hops[index].link.handle_path_health(now, health);
+    }
+
+    fn hop_report(&self, now: Time, index: usize) -> HopReport {
+        let hears_peer = self.confirmed_session().is_some_and(|it| it.liveness.link_is_up(now));
+        let mut report = HopReport::new(&self.config, &self.config.paths[index], hears_peer);
+        report.tick = self.activity.announced_interval(now);
+        report.horizon = self.receivers.longest_deadline().unwrap_or(report.horizon);
+        if let Some(session) = &self.session {
+            self.senders.fill_hop_report(index, &session.paths[index], &mut report);
+        }
+        report
+    }
+
+    /// Sends what is due on one path: the control frames first, then the streams' packets by
+    /// priority. The frames ride in a data packet if they fit. Returns when to do this again.
+    fn fill_path(&mut self, now: Time, index: usize, outbox: &mut Outbox) -> Option<Time> {
+        let early = !self.activity.is_idle() && self.activity.next_tick() - now <= RIDE_EARLY;
+        loop {
+            let path = &mut self.session.as_mut()?.paths[index];
+            let control_due = path.control.is_due(now);
+            if control_due && now < path.pacing.control_at() {
+                return Some(path.pacing.control_at());
+            }
+            let packet = self.senders.pop(now, index, path);
+            let room = packet.map_or(0, |packet| path.room_for_frames(packet.len));
+            let may_ride = early && path.control.may_ride_early(room);
+            let has_frames = control_due || may_ride;
+            if has_frames {
+                self.write_frames(now, index);
+            }
+            let rides = has_frames && self.frames.len() <= room;
+
+            let (path, hop) = (&mut self.session.as_mut()?.paths[index], &mut self.hops[index]);
+            if control_due && !rides {
+                let bytes = path.send_control(now, &self.frames, &mut hop.link, outbox);
+                hop.stats.send.bytes += bytes as u64;
+                self.senders.add_overhead(bytes);
+            }
+            if control_due || rides {
+                let fast_reports = path.incoming.wanted_report_interval(now);
+                path.control.handle_sent(now, !control_due, self.frames.len(), fast_reports);
+            }
+            let Some(packet) = packet else { break };
+            let frames = rides.then_some(&self.frames[..]);
+            if !self.senders.transmit(now, packet, frames, path, hop, outbox) {
+                // The hop has no session. What is queued for it will expire.
+                break;
+            }
+        }
+        let path = &self.session.as_ref()?.paths[index];
+        let data_at = self.senders.next_due(index).map(|due| due.max(path.pacing.data_wakeup()));
+        let times = [data_at, path.control.next_extra(), path.estimator.overdue_at()];
+        times.into_iter().flatten().filter(|&at| at > now).min()
+    }
+
+    /// Writes one path's control frames to `self.frames`.
+    fn write_frames(&mut self, now: Time, index: usize) {
+        let Some(session) = &mut self.session else { return };
+        let template = Control {
+            at: now,
+            busy: self.activity.is_busy(now),
+            interval: self.activity.announced_interval(now),
+            report_every: TICK,
+            echo: None,
+            wall: self.wall.filter(|_| self.config.clock_error.is_some()),
+            report: None,
+        };
+        self.frames.clear();
+        session.control(now, index, &template).write(&mut self.frames);
+
+        self.stream_frames.clear();
+        self.senders.write_frames(now, index, &mut self.stream_frames);
+        self.receivers.write_frames(&mut self.stream_frames);
+        let next = &mut session.paths[index].control.next_stream_frame;
+        for _ in 0..self.stream_frames.len() {
+            *next = (*next + 1) % self.stream_frames.len();
+            self.stream_frames[*next].write(now, &mut self.frames);
+            if self.frames.len() >= FRAMES_ROOM {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The report frame: what has arrived on each path. It is not an acknowledgement, since it names no
+//! symbol or message.
+
+use arrayvec::ArrayVec;
+
+use super::{FIRST_NUMBER, Reader, flags, write_varint};
+use crate::replay::LossCounters;
+use crate::{DropReason, MAX_PATHS, Time, TimeDelta};
+
+/// The most arrival times for one path in one report.
+pub const MAX_ARRIVALS: usize = 8;
+/// The unit of an arrival's age, in nanoseconds. Two bytes then hold a quarter of a second.
+const AGE_UNIT: u64 = 16_000;
+
+/// Every report covers every path, because any path may be cut in one direction.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// The least that the writer's clock can be ahead of the reader's, in nanoseconds, if it has a
+    /// clock sample. It judges deadlines by this.
+    pub clock_offset: Option<i64>,
+    pub paths: ArrayVec<PathReport, MAX_PATHS>,
+}
+
+/// One path's part of a [`Report`]. The counters are cumulative from the start of the session, so
+/// the next report replaces a lost one.
+#[derive(Clone, Debug, Default)]
+pub struct PathReport {
+    pub counters: LossCounters,
+    /// Recoded packets accepted.
+    pub recoded: u64,
+    /// Bytes of the reader's packets and of recoded ones, with IP and UDP headers.
+    pub bytes: u64,
+    /// The writer is ignoring this path's recoded packets.
+    pub quarantined: bool,
+    /// Some recent packets, oldest first.
+    pub arrivals: ArrayVec<Arrival, MAX_ARRIVALS>,
+}
+
+/// A packet number, and when that packet arrived by the writer's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub number: u64,
+    pub at: Time,
+}
+
+impl Report {
+    /// `now` is the timestamp of the control packet.
+    pub fn write(&self, now: Time, out: &mut Vec<u8>) {
+        out.push(flags([self.clock_offset.is_some()]));
+        if let Some(offset) = self.clock_offset {
+            out.extend(offset.to_be_bytes());
+        }
+        for PathReport { counters, recoded, bytes, quarantined, arrivals } in &self.paths {
+            out.push((arrivals.len() as u8) << 1 | u8::from(*quarantined));
+            let LossCounters { next, arrived, missing, bursts, squares } = *counters;
+            for total in [next - FIRST_NUMBER, arrived, missing, bursts, squares, *recoded, *bytes]
+            {
+                write_varint(total, out);
+            }
+            for Arrival { number, at } in arrivals {
+                write_varint(next - 1 - number, out);
+                write_varint((now - *at).as_nanos() / AGE_UNIT, out);
+            }
+        }
+    }
+
+    pub fn parse(written: Time, mut reader: Reader<'_>) -> Result<Self, DropReason> {
+        let [has_offset] = reader.flags()?;
+        let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
+        let mut paths = ArrayVec::new();
+        while !reader.is_empty() {
+            let path = PathReport::read(&mut reader, written)?;
+            paths.try_push(path).map_err(|_| DropReason::Malformed)?;
+        }
+        Ok(Self { clock_offset, paths })
+    }
+}
+
+impl PathReport {
+    fn read(reader: &mut Reader<'_>, written: Time) -> Result<Self, DropReason> {
+        let first = reader.u8()?;
+        let counters = LossCounters {
+            next: FIRST_NUMBER + reader.varint()?,
+            arrived: reader.varint()?,
+            missing: reader.varint()?,
+            bursts: reader.varint()?,
+            squares: reader.varint()?,
+        };
+        let (recoded, bytes, mut arrivals) = (reader.varint()?, reader.varint()?, ArrayVec::new());
+        for _ in 0..first >> 1 {
+            let number = (counters.next - 1).checked_sub(reader.varint()?);
+            let at = written - TimeDelta::from_nanos(AGE_UNIT) * reader.varint()?;
+            let arrival = Arrival { number: number.ok_or(DropReason::Malformed)?, at };
+            arrivals.try_push(arrival).map_err(|_| DropReason::Malformed)?;
+        }
+        Ok(Self { counters, recoded, bytes, quarantined: first & 1 != 0, arrivals })
+    }
+}
