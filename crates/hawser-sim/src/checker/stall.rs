@@ -66,7 +66,13 @@ impl Stalls {
             let (hops, round_trip) = ([path.near, path.far], path.longest_round_trip());
             let [near, far] = hops.map(|hop| hop.longest_round_trip());
             let first_hop = if path.relays == 0 { round_trip } else { near.max(far) };
-            let setup = TAKEOVER.max(first_hop) + first_hop + 2 * round_trip + retry_time(&hops)?;
+            // A killed end is silent while its successor joins the hop. A displaced one falls silent
+            // only after that, and the other end needs a round trip to see it.
+            let takeover = match scenario.has_rivals(stream) {
+                false => TAKEOVER.max(first_hop),
+                true => first_hop + TAKEOVER + round_trip,
+            };
+            let setup = takeover + first_hop + 2 * round_trip + retry_time(&hops)?;
             Some(FastPath { index, hops, setup, evidence: Evidence::default() })
         });
         let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();

@@ -67,6 +67,13 @@ impl Scenario {
             && Hop::BOTH.into_iter().all(|hop| ample(hop) && keys.hop(hop).real_mtu.is_none())
     }
 
+    /// Whether another host ever runs an end of `stream`.
+    pub(crate) fn has_rivals(&self, stream: usize) -> bool {
+        let mut actions = self.faults.iter().map(|fault| &fault.action);
+        actions
+            .any(|action| matches!(*action, Action::Rival { stream: named, .. } if named == stream))
+    }
+
     /// Whether every rival end of `stream` can use `path`.
     pub(crate) fn rivals_reach(&self, stream: usize, path: usize) -> bool {
         let path = &self.paths[path];
