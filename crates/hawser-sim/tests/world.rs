@@ -241,3 +241,13 @@ fn the_swarm_draws_everything_and_its_files_replay() {
         assert!(all.contains(word), "{word}");
     }
 }
+
+/// The paused receiver reports the end of its epoch after the rival has had later messages.
+#[test]
+fn a_receiver_that_wakes_to_find_a_rival_is_not_charged_with_mixing_epochs() {
+    let faults = "[[faults]]\ndo = 'pause_receiver'\nat_s = 0.4\nfor_s = 0.9\n\
+        [[faults]]\ndo = 'kill_sender'\nat_s = 0.5\nfor_s = 0.4\n\
+        [[faults]]\ndo = 'rival'\nend = 'receiver'\ngeneration = 0\nat_s = 0.8";
+    let report = assert_passes(&Scenario { seconds: 3.0, ..common::one_path("", faults) });
+    assert_eq!(report.epochs, 3);
+}

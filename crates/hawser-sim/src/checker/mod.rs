@@ -182,7 +182,10 @@ impl Checker {
     fn sender_saw(&mut self, at: Nanos, sender: Peer, seen: &Seen<'_>) {
         let live = self.rivals.epoch(sender);
         let is_right = match *seen {
-            Seen::NewEpoch { epoch } => self.sent_epochs.entry(epoch).next == 0 && live.is_none(),
+            Seen::NewEpoch { epoch } => {
+                self.displace(|id| id != epoch);
+                self.sent_epochs.entry(epoch).next == 0 && live.is_none()
+            }
             Seen::EpochEnded { epoch, next } => {
                 self.sender_left(sender);
                 live == Some(epoch) && self.sent_epochs.entry(epoch).next == next
@@ -200,9 +203,14 @@ impl Checker {
     }
 
     fn sender_left(&mut self, sender: Peer) {
+        let epoch = self.rivals.epoch(sender);
+        self.displace(|id| Some(id) == epoch);
+    }
+
+    /// Marks the receivers' epochs that the sender has left, if receivers are competing.
+    fn displace(&mut self, has_left: impl Fn(u64) -> bool) {
         if self.rivals.contested() == Some(End::Receiver) {
-            let epoch = self.rivals.epoch(sender);
-            self.epochs.iter_mut().flatten().for_each(|it| it.displaced |= Some(it.id) == epoch);
+            self.epochs.iter_mut().flatten().for_each(|live| live.displaced |= has_left(live.id));
         }
     }
 

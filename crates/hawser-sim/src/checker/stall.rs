@@ -10,6 +10,9 @@ use crate::time::{self, MILLI, Nanos};
 
 /// An end must be silent for this long before another process may replace it.
 pub(super) const TAKEOVER: Nanos = 150 * MILLI;
+/// A hop must be silent for this long before an end takes its session for lost. Datagrams in
+/// flight delay the start of that silence.
+const SESSION_LOST: Nanos = 45 * MILLI;
 /// The interval at which a handshake message is repeated.
 const RETRY: Nanos = 20 * MILLI;
 /// How often the handshakes cross each hop: two round trips for the hop's own, two from end to end,
@@ -66,10 +69,10 @@ impl Stalls {
             let (hops, round_trip) = ([path.near, path.far], path.longest_round_trip());
             let [near, far] = hops.map(|hop| hop.longest_round_trip());
             let first_hop = if path.relays == 0 { round_trip } else { near.max(far) };
-            // A killed end is silent while its successor joins the hop. A displaced one falls silent
-            // only after that, and the other end needs a round trip to see it.
+            // A killed end is silent while its successor joins the hop. A displaced one falls
+            // silent only after that, and the other end needs a round trip to see it.
             let takeover = match scenario.has_rivals(stream) {
-                false => TAKEOVER.max(first_hop),
+                false => TAKEOVER.max(first_hop / 2 + SESSION_LOST + first_hop),
                 true => first_hop + TAKEOVER + round_trip,
             };
             let setup = takeover + first_hop + 2 * round_trip + retry_time(&hops)?;
