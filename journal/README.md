@@ -15,7 +15,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [lying-relays](lying-relays.md) | Keep the sender's repairs in reserve, and shut out only a relay that is proved to lie. |
 | [outsiders](outsiders.md) | What floods, replays, rivals and bad clocks can do, and what broke. |
 | [isolation](isolation.md) | A work budget and a time slice for each stream, and a new send buffer when dead cranes fill one. |
-| [swarm](swarm.md) | Random scenarios: what they found, the planted bugs, and endurance. |
+| [swarm](swarm.md) | Random scenarios: what they found, the planted bugs, endurance, and what the stricter swarm demands. |
 | [fuzzing](fuzzing.md) | Fuzz with real keys, so as to reach past authentication. |
 | [independent-check](independent-check.md) | The promises, checked from the outside by someone else. |
 | [test-isolation](test-isolation.md) | "Wrong bytes" were another test's. Each test has its own namespace, ports and messages. |

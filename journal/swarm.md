@@ -1,5 +1,7 @@
 # The swarm: what random scenarios found
 
+The first part is the swarm of 0.1. [The stricter swarm](#the-stricter-swarm) follows it.
+
 ## The problem
 The first protocol passed fifteen of the sixteen scenarios in `promises/` and `faults/` at its first try. They
 all use the same three paths, and mostly one fault at a time, so that said little about the rest.
@@ -75,7 +77,7 @@ stopped, so no tail was ever lost; and no run sent enough to fill a socket of 1 
 just before a long silence, and sockets come in three sizes. A demand for one delivery after healing was also too
 weak a test of recovery, and nothing looked at alarms; hence `healed_on_time` and `blaming_alarms`.
 
-The swarm has no lying relay, since that needs the protocol's insides. `crates/hawser-sim/tests/adversity` has those.
+That swarm had no lying relay.
 
 ## What it missed
 Reading the receiver found a bug that no run had shown. Once a deadline held more than the decoder's 16,384 symbols, making room
@@ -83,11 +85,11 @@ threw away the oldest quarter, with all that had come and was waiting behind a h
 14 of 100,000 were lost under a deadline of 1 s, and 20,347 under one of 5 s. Each was reported, so no promise was broken. Now such a hole is
 given up first, and 14 are lost under either (`more-than-a-decoder-spans.toml`).
 
-## Still open
+## Open in 0.1
 Under the stricter judge, 29,999 of seeds 0 to 29,999 pass at 0602e98. In seed 26005, which is not diagnosed, the deadline is 824 ms
 and the one path left has fades of 57 ms; a loss is reported 103 ms too late.
 
-## Where it stands
+## Where 0.1 stood
 At 0789c85, and again at 6f15fb0, all of seeds 0 to 99,999 pass. Those are the seeds whose failures were mended, so they flatter it. Of 50,000 fresh ones
 at 6f15fb0, from 7,000,000 on, **one fails, and is still open**: `hawser sim --swarm 1 --seed 7000105`. After the receiver is paused for a second, with
 pools of three on two paths of about 1 Mbit/s, some losses are reported 0.6 s after their deadline. It is not diagnosed, and is no breach of safety.
@@ -101,3 +103,75 @@ timeline included, went from 12.1 to 13.0 MB.
 of an end. It passed, with 0.0027% missed, no breach, no late hand-over, and every stream back within 257 ms. From the second minute to the last, the senders
 went from 66 to 68 MiB, the relays from 30 to 31 and the receivers from 71 to 75, which they reached soon after half-way. The lab's own proxies and load did not level
 off: 48 to 72 MiB, and 14 to 23.
+
+# The stricter swarm
+
+## The problem
+A review of 0.1 found ways to stop a stream that a million runs had passed over. The swarm demanded the 500 ms resumption only when
+no path had a fault, and only half on time after healing. It had one stream, no rival, no wrong MTU and no queue over 50 ms. A 3 s
+outage after a restart scored 100%. [`docs/scenarios.md`](../docs/scenarios.md) has the present draws and demands.
+
+## "Whenever any path works"
+| option | why not, or why |
+| --- | --- |
+| A fixed `resume_ms` for the scenarios that seem to allow it | This was 0.1. Each doubt removes the demand from a whole run |
+| Time each restart, from when a path works | It misses blackouts, hand-overs and a sender that has stopped by itself |
+| **Time every run of missed messages, on each path** (`stall_ms`) | One rule covers them all. A slow or lossy path raises the limit by what its handshakes need, and does not remove it |
+
+The third was the right one: most failures of the rebuilt sender involved no restart at all.
+
+## "No more misses than without the faults"
+Only the last of these was built. The others were rejected by calculation.
+
+| option | why not, or why |
+| --- | --- |
+| A Poisson bound on one pair of runs | Misses come in bursts, so it gives false alarms |
+| An outlier test against 48 fault-free runs | A rare burst that none of them shows needs an allowance of 200 ms of traffic, which is 29% of the window |
+| A sign test with new seeds | A bad state that needs one particular loss does not recur |
+| **A sign test with new losses only after the last fault** (`recovers_fully`) | It keeps the bad state, assumes no distribution, and a false alarm has a chance of 2^-24 |
+
+Its weakness is power. The harm must show in all 24 pairs, and in the 0.7 s that are compared.
+
+## Each demand can fail
+The protocol of 0.1 fails 413 of 20,000 runs: 365 by `stall_ms`, 18 by `lower_generation` and 2 by `recovers_fully`. Each bug below was
+planted in 2cdfece, which passes the same 3,000 runs (`--swarm 3000 --seed 500000`).
+
+| bug | runs that failed | mostly as |
+| --- | --- | --- |
+| An equal generation takes over without waiting for silence | 112 | `recovers_fully` 67, `stall_ms` 15, `needless_handover` 11 |
+| A receiver forgets the highest generation when its sender is silent | 4 | `lower_generation` |
+| A takeover waits for 600 ms | 124 | `stall_ms` 109, `resume_ms` 15 |
+| The limit on repairs never rises after congestion | 1 | `recovers_fully` |
+| A relay has room for one stream | 132 | streams that never came up 98, `heal_ms` 17 |
+| A decoded symbol is not checked before it is used | 29 | `blaming_alarms` |
+
+## Where the swarm or the checker was wrong
+- **Forgeries filled a queue.** On a path with no relay, they entered the second hop's queue, which the format forbids. The first
+  fix let them skip its delay too, so a replay beat `min_delay` and raised a true alarm.
+- **A hand-over was given only a restart's time.** The displaced host falls silent only after its rival has joined the hop, so those
+  steps add up. No promise sets this time. On the port's fibre the limit is still 500 ms.
+- **A lost hop session had to be noticed at once.** That takes the datagrams in flight and 45 ms. It matters above a hop round trip of 70 ms.
+- **A paused receiver's last reports** counted as mixed epochs, if the sender had restarted before a rival appeared.
+- **A bottleneck below the configured rate was drawn as a working path.** A sender learns of it only a round trip after it has filled
+  the queue, and 3 runs in 20,000 then reported losses late. The same lower rate as a `degrade` was excused, so the swarm now draws it
+  as that. Scenario files with such a `radio` are still held to the promise. The swarm should be too, once the sender probes for its rate.
+
+## What it found in the rebuilt sender
+At 2cdfece, 13 of 30,000 fresh runs fail (`--swarm 30000 --seed 600000`, 16 ms of processor each). Earlier, 120,000 runs of
+that sender showed these causes. None gave wrong data.
+
+| runs | cause |
+| --- | --- |
+| about 30 | The controller falls to its least rate after a delay step or a stall, and needs 0.5 to 2 s to return |
+| 6 | A client repeats a restarted server's cookie for 250 ms |
+| 3 | The loss estimate remembers a fault for seconds |
+| 3 | A thin last path does not get its heartbeats through in time |
+| 2 | A sender gives up an epoch that the receiver has begun, and then waits for its own takeover |
+| 1 | A sender stays at a relay that the receiver has left, and the stream stops |
+
+## One simulator
+The adversity tests had their own engine, link model and checker, of 1,107 lines. They now move a `World` on step by step, with the same
+workloads, limits and seeds, though the random draws differ. Twelve bugs were planted in the protocol, and both versions caught all twelve.
+The shared checker gained the old one's checks of the sender's numbers and epochs.
+
+The fuzz targets keep their own check of 30 lines. Most have a hostile sender, so there is no true record to check against.
