@@ -47,6 +47,10 @@ const LONG_FILTER: usize = 24;
 const REPAIR_HEADROOM: f64 = 0.9;
 /// No limit falls below this share of the ceiling.
 const MIN_RATE: f64 = 1.0 / 64.0;
+/// Sources are never held below this rate, which is QUIC's minimum window of two full packets
+/// (RFC 9002, section 7.2) in an RTT of 40 ms. At much less, heartbeats would take the whole rate,
+/// and no data would go out to show that the path has recovered.
+const MIN_CAPACITY: Rate = Rate(600_000);
 
 const CAPACITY_GROWTH: Growth = Growth { slow: 0.25, additive: 0.03, proven_at: 1.1 };
 const REPAIR_GROWTH: Growth = Growth { slow: 0.1, additive: 0.02, proven_at: 1.25 };
@@ -102,6 +106,10 @@ impl Controller {
     }
 
     pub fn handle_interval(&mut self, now: Time, interval: &Interval, slack: TimeDelta) {
+        // What was measured on a longer route says nothing of this one (RFC 9000, section 9.4).
+        if interval.base_fell > Self::max_queue(slack) {
+            *self = Self::new(now, Rate(self.ceiling as u64));
+        }
         let elapsed = (now - std::mem::replace(&mut self.updated_at, now)).min(MAX_GROWTH_STEP);
         self.queues.push(interval.queue);
         self.delivery_rates.push(interval.delivery_rate);
@@ -109,8 +117,8 @@ impl Controller {
         self.mean_rates.push(mean);
         let at_least_min =
             |rate: Option<Rate>| (rate.unwrap_or_default().0 as f64).max(self.ceiling * MIN_RATE);
-        let (short, long) =
-            (at_least_min(self.delivery_rates.max()), at_least_min(self.mean_rates.max()));
+        let short = at_least_min(self.delivery_rates.max());
+        let long = at_least_min(self.mean_rates.max().max(Some(MIN_CAPACITY)));
 
         let standing = self.queues.min().unwrap_or_default();
         if standing > slack.scaled(CONGESTED_QUEUE).max(MIN_QUEUE) {
@@ -131,7 +139,7 @@ impl Controller {
         } else {
             self.window_rate * WINDOW_INCREASE
         };
-        self.window_rate = window_rate.min(self.capacity.rate);
+        self.window_rate = window_rate.max(MIN_CAPACITY.0 as f64).min(self.capacity.rate);
         // A path that has lately delivered at its ceiling is stalling, and will drain by itself.
         let too_slow = self.capacity.rate < self.ceiling;
         let excess = if too_slow { interval.queue - max_queue } else { TimeDelta::ZERO };

@@ -21,6 +21,8 @@ const LATE_MEMORY: f64 = 500.0;
 pub struct Interval {
     /// The least queueing delay of its packets. Jitter and short bursts do not raise it.
     pub queue: TimeDelta,
+    /// How far the base delay fell in this interval.
+    pub base_fell: TimeDelta,
     /// What arrived, the relay's recoded packets included.
     pub delivery_rate: Rate,
 }
@@ -83,7 +85,8 @@ impl DelayEstimator {
         let aged = |(base, at): (i64, Time)| {
             base.saturating_add_unsigned((end.at - at).as_nanos() / BASE_DELAY_AGEING)
         };
-        let base = self.base.map_or(least, aged).min(least);
+        let old_base = self.base.map_or(least, aged);
+        let base = old_base.min(least);
         self.base = Some((base, end.at));
         let above = |raw: i64, origin: i64| TimeDelta::between_nanos(origin, raw);
         if let Some(offset) = offset {
@@ -96,6 +99,7 @@ impl DelayEstimator {
         let bits = end.bytes.saturating_sub(start.bytes) as f64 * 8.0;
         Some(Interval {
             queue: above(least, base),
+            base_fell: above(old_base, base),
             delivery_rate: Rate((bits / (end.at - start.at).as_secs_f64()) as u64),
         })
     }

@@ -113,9 +113,14 @@ fn assign_sources(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [Al
 fn assign_copies(paths: &[PathEstimate], ratios: &Ratios, allocations: &mut [Allocation]) -> bool {
     for path in paths {
         let allocation = &mut allocations[path.index];
-        // A path that stalls has no steady capacity. It is given every symbol, and sends what it can.
+        // A path that stalls has no steady capacity. If only that keeps it from a whole copy, it is
+        // given every symbol, and sends what it can.
         let ratio = ratios[path.index];
-        let whole = if path.stalls() { ratio > 0.0 } else { ratio >= 1.0 && !path.bursts_overflow };
+        let whole = if path.stalls() {
+            ratio > 0.0 && ratio >= path.capacity.min(1.0)
+        } else {
+            ratio >= 1.0 && !path.bursts_overflow
+        };
         allocation.copies = if whole { Share::ALL } else { allocation.sources };
     }
     // If no single path can cover the first, the others may be able to cover it together.
