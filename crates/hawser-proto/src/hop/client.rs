@@ -14,8 +14,11 @@ use crate::{DropReason, Outbox, Time, TimeDelta, Token};
 
 /// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
 const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
-/// How long the client retries with one cookie before it asks for a new one.
+/// How long the client retries with one cookie.
 const COOKIE_RETRY_FOR: TimeDelta = TimeDelta::from_millis(250);
+/// If a cookie gets no answer for this long, the client asks for a new one as well. The server may
+/// have restarted, and it then ignores the old one.
+const DOUBT_COOKIE_AFTER: TimeDelta = TimeDelta::from_millis(40);
 /// After this much silence the client asks for a new session, because the two sides' truncated
 /// packet numbers may no longer match.
 const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
@@ -66,7 +69,9 @@ struct PendingSession {
     nonce: u64,
     cookie: Cookie,
     keys: HopKeys,
-    until: Time,
+    since: Time,
+    /// When the server last showed that it knows the cookie.
+    answered_at: Time,
     sent: bool,
 }
 
@@ -117,10 +122,11 @@ impl HopClient {
             Kind::Initial | Kind::InitialWithCookie => Err(DropReason::Malformed),
             Kind::CookieReply => self.handle_cookie_reply(now, context, datagram).map(|()| None),
             Kind::Status => {
-                self.status = RelayStatus::read(&mut Reader::new(self.open(now, datagram)?))?;
+                self.status =
+                    RelayStatus::read(&mut Reader::new(self.open(now, context, datagram)?))?;
                 Ok(None)
             }
-            _ => self.open(now, datagram).map(Some),
+            _ => self.open(now, context, datagram).map(Some),
         }
     }
 
@@ -143,11 +149,13 @@ impl HopClient {
                     self.deferred_cookie.get_or_insert((cookie, now));
                 }
             }
-            CookieReply::Taken if self.pending.as_ref().is_some_and(|it| is_reply_to(it.nonce)) => {
+            CookieReply::Taken => {
+                let pending = self.pending.as_mut().filter(|it| is_reply_to(it.nonce));
+                pending.ok_or(DropReason::Replayed)?.answered_at = now;
                 self.taken = true;
             }
             // Usually the answer to an Initial that was repeated while the first was in flight.
-            _ => return Err(DropReason::Replayed),
+            CookieReply::Cookie(_) => return Err(DropReason::Replayed),
         }
         Ok(())
     }
@@ -155,25 +163,39 @@ impl HopClient {
     fn accept_cookie(&mut self, now: Time, context: &mut ClientContext, cookie: Cookie) {
         let nonce = std::mem::replace(&mut self.nonce, context.entropy.u64());
         let keys = HopKeys::new(&context.token.key, nonce, cookie, context.header.towards);
-        let until = now + COOKIE_RETRY_FOR;
-        self.pending = Some(Box::new(PendingSession { nonce, cookie, keys, until, sent: false }));
+        let pending =
+            PendingSession { nonce, cookie, keys, since: now, answered_at: now, sent: false };
+        self.pending = Some(Box::new(pending));
         self.deferred_cookie = None;
     }
 
-    fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
+    fn open<'a>(
+        &mut self,
+        now: Time,
+        context: &mut ClientContext,
+        datagram: &'a [u8],
+    ) -> Result<&'a [u8], DropReason> {
         let opened =
             self.keys.as_mut().map_or(Err(DropReason::UnknownStream), |it| it.open(datagram));
-        let body = opened.or_else(|reason| self.confirm_pending(now, datagram).ok_or(reason))?;
+        let body =
+            opened.or_else(|reason| self.confirm_pending(now, context, datagram).ok_or(reason))?;
         self.heard = Some(now);
         self.taken = false;
         Ok(body)
     }
 
-    fn confirm_pending<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Option<&'a [u8]> {
+    fn confirm_pending<'a>(
+        &mut self,
+        now: Time,
+        context: &mut ClientContext,
+        datagram: &'a [u8],
+    ) -> Option<&'a [u8]> {
         let body = self.pending.as_mut()?.keys.open(datagram).ok()?;
         let PendingSession { cookie, keys, .. } = *self.pending.take()?;
         self.keys = Some(HopKeySet::new(keys, self.keys.take()));
         self.observed_address = Some(cookie.observed_address());
+        // A cookie that was asked for in doubt is no longer wanted.
+        (self.nonce, self.deferred_cookie) = (context.entropy.u64(), None);
         self.renew_at = now + RENEW_AFTER;
         self.reported_counters = LossCounters::default();
         Some(body)
@@ -224,10 +246,16 @@ impl HopClient {
             bytes += self.send(context.header.with(Kind::Status), outbox, |out| report.write(out));
             self.report_at = now + REPORT_EVERY;
         }
-        if let Some(pending) = self.pending.as_mut().filter(|pending| now < pending.until) {
+        if let Some(pending) = self.pending.as_mut().filter(|it| now - it.since < COOKIE_RETRY_FOR)
+        {
             pending.sent = false;
+            let trusted = now - pending.answered_at < DOUBT_COOKIE_AFTER;
             bytes += self.send_pending_initial(context, report, outbox);
-        } else if now >= self.renew_at || !self.heard_within(now, silence_limit) {
+            if trusted {
+                return bytes;
+            }
+        }
+        if now >= self.renew_at || !self.heard_within(now, silence_limit) {
             let keep = now < self.renew_at && self.heard_within(now, ABANDON_AFTER);
             let kept = self.keys.as_ref().filter(|_| keep);
             let issued = kept.map_or(Time::default(), |keys| keys.current.issued);

@@ -64,6 +64,8 @@ pub struct Pool {
     migrating_to: Option<usize>,
     /// When the active relay will be blamed, if the path goes on failing.
     blame_at: Option<Time>,
+    /// Neither this path nor any other delivers.
+    nothing_works: bool,
     /// The relay that sent the last datagram.
     last: usize,
     /// A cookie reply has arrived since the last poll, so an InitialWithCookie may be due.
@@ -104,6 +106,7 @@ impl Pool {
             migrated_at: Time::default(),
             migrating_to: None,
             blame_at: None,
+            nothing_works: false,
             last: 0,
             got_cookie_reply: false,
         };
@@ -224,10 +227,10 @@ impl Pool {
         };
         // A relay that does not hear the receiver may still reach it; if not, the sender will back
         // off from it. So stay with it rather than return to a relay that has failed before, whose
-        // status may be false. The exception is a sender that hears no receiver at all: it may have
-        // no epoch, so it cannot detect a failing path, and a move costs it nothing.
+        // status may be false. The exception is a sender that reaches the receiver on no path, or
+        // does not hear it: a move costs it nothing.
         let ours = self.members.get(self.active).and_then(|member| member.faults(now));
-        let ours = ours.filter(|it| hears_peer || !it.peer_absent);
+        let ours = ours.filter(|it| !it.peer_absent || (hears_peer && !self.nothing_works));
         if ours
             .is_some_and(|it| !it.silent && !it.refusing && it.back_off_left < theirs.back_off_left)
         {
@@ -260,6 +263,7 @@ impl Pool {
     /// Sender only, at each tick: makes the active relay the last choice for a while, if it has lied
     /// or if it is to blame for the path's failure.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
+        self.nothing_works = health.failing && !health.another_works;
         let Some(member) = self.members.get_mut(self.active) else { return };
         // A silent relay is replaced anyway, and the fault may be in the link to it.
         let faults = member.faults(now).filter(|faults| !faults.silent);

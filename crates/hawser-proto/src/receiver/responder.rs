@@ -74,6 +74,10 @@ impl Responder {
         initiation: &Initiation<'_>,
         config: &StreamConfig,
     ) -> Result<(), DropReason> {
+        // Its sender has this offer, and is about to confirm it. A new one would make it give that up.
+        if self.offers().any(|offered| offered.agreement.epoch == initiation.current) {
+            return Ok(());
+        }
         self.allow(now, path)?;
         let earlier = self.offers().find(|offered| offered.response.starts_with(&initiation.id));
         let offered = match earlier {

@@ -15,6 +15,9 @@ use crate::{Rate, TICK, Time, TimeDelta};
 pub const FAST_REPORT_INTERVAL: TimeDelta = TimeDelta::from_millis(3);
 /// The least allowance for jitter before a report is overdue.
 const MIN_JITTER_ALLOWANCE: TimeDelta = TimeDelta::from_millis(4);
+/// Reports that are read closer together than this give one RTT sample. They have waited in a queue,
+/// or for this process to run, and must not push all the true samples out of the filter.
+const MIN_RTT_SPACING: TimeDelta = TimeDelta::from_millis(1);
 /// A path that loses more than this share of about this many packets is failing.
 const FAILING_LOSS: f64 = 0.5;
 const FAILING_LOSS_MEMORY: f64 = 128.0;
@@ -33,6 +36,7 @@ pub struct Estimator {
     sent: SentPackets,
     /// From sending a packet to reading the first report that covers it.
     rtts: Recent<TimeDelta>,
+    rtt_sampled_at: Time,
     pub delay: DelayEstimator,
     pub loss: LossEstimator,
     /// The loss rate of the last [`FAILING_LOSS_MEMORY`] packets or so.
@@ -66,6 +70,7 @@ impl Estimator {
             max_delay,
             sent: SentPackets::new(max_delay + REPORT_WAIT),
             rtts: Recent::default(),
+            rtt_sampled_at: Time::default(),
             delay: DelayEstimator::default(),
             loss: LossEstimator::new(now),
             short_term_loss: 0.0,
@@ -112,7 +117,10 @@ impl Estimator {
             feedback.newest_departure = Some(packet.departure);
             feedback.largest_covered = feedback.largest_covered.max(packet.size);
         });
-        if let Some(departure) = feedback.newest_departure {
+        if let Some(departure) = feedback.newest_departure
+            && now - self.rtt_sampled_at >= MIN_RTT_SPACING
+        {
+            self.rtt_sampled_at = now;
             self.rtts.push(now - departure);
         }
         let delivered = Delivered { at: report.at, bytes: path.bytes };
