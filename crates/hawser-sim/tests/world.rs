@@ -200,11 +200,30 @@ fn a_stream_that_cannot_come_up_fails() {
     assert_eq!(report.failures, ["16 streams were not up after 10 s"]);
 }
 
+/// Runs every file in `folder`, and names all that fail.
+fn assert_all_pass(folder: &str) {
+    let files = in_crate(folder).read_dir().unwrap().map(|file| file.unwrap().path());
+    let failed = files.filter(|file| file.is_file()).filter_map(|file| {
+        let report = hawser_sim::run(&Scenario::load(&file).unwrap()).report;
+        (!report.pass).then(|| format!("{}: {:?}", file.display(), report.failures))
+    });
+    let failed: Vec<_> = failed.collect();
+    assert!(failed.is_empty(), "{}", failed.join("\n"));
+}
+
+#[test]
+fn the_bugs_reported_against_0_1_stay_fixed() {
+    assert_all_pass("tests/reported");
+}
+
+#[test]
+fn the_seeds_reported_against_0_1_stay_fixed() {
+    assert_all_pass("tests/reported/swarm");
+}
+
 #[test]
 fn what_the_swarm_once_found_stays_fixed() {
-    for file in in_crate("tests/found").read_dir().unwrap() {
-        assert_passes(&Scenario::load(&file.unwrap().path()).unwrap());
-    }
+    assert_all_pass("tests/found");
 }
 
 /// Unpaced heartbeats fail on about one seed in fourteen, and which ones changes with the scheduler.
@@ -236,7 +255,7 @@ fn the_swarm_draws_everything_and_its_files_replay() {
     }
     let drawn = "cut degrade replay garbage kill_relay pause_relay kill_sender pause_sender \
         kill_receiver pause_receiver step_clock change_address claimed_error_ms fade_group ipv6 \
-        back_delay_ms reorder min_bytes 65536 copies lean";
+        back_delay_ms reorder min_bytes 65536 copies lean hold real_mtu rival relay_sharers radio";
     for word in drawn.split(' ').chain(["relays = 0", "start_s = 429"]) {
         assert!(all.contains(word), "{word}");
     }

@@ -6,22 +6,18 @@
 
 use hawser_proto::{MAX_MESSAGE, Policy};
 
+use super::demands::{HEALED_S, is_viable, set_demands};
 use super::dice::{Dice, round};
 use super::faults::draw_faults;
-use crate::scenario::{Action, BurstShape, ClockKeys, Expect, Group, Hop, HopKeys};
-use crate::scenario::{Path, Scenario, Shape};
+use crate::scenario::{BurstShape, ClockKeys, Expect, Group, HopKeys};
+use crate::scenario::{Hop, Path, Radio, Scenario, Shape, Stalls, Swing};
 use crate::seed::Seed;
-use crate::time;
 use crate::transport::Options;
 
 /// What a run may send, to keep it short: in kilobytes, with a message counting as one at least.
 const MOST_WORK: f64 = 2_500.0;
 /// The most that each end's clock is off true time, so 200 ppm between them.
 const MOST_DRIFT_PPM: f64 = 100.0;
-/// The first delivery after the faults may take a second, for a relay's sake, and its deadline.
-const HEAL_MS: f64 = 1_000.0;
-/// Promise 6.
-const RESUME_MS: f64 = 500.0;
 
 /// The scenario that `seed` stands for.
 pub fn draw(seed: u64) -> Scenario {
@@ -32,12 +28,17 @@ pub fn draw(seed: u64) -> Scenario {
 
 fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
     let deadline_ms = dice.maybe(0.5, |dice| dice.scale(10.0, 1_000.0)).unwrap_or(60.0);
-    let stormy_s =
-        dice.maybe(0.03, |dice| dice.uniform(5.0, 20.0)).unwrap_or(dice.uniform(0.3, 2.0));
+    let faults_s = match dice.0.u32(..10_000) {
+        // Hop keys are renewed after ten minutes.
+        0 => dice.uniform(610.0, 650.0),
+        1..15 => dice.uniform(60.0, 180.0),
+        15..300 => dice.uniform(5.0, 20.0),
+        _ => dice.uniform(0.3, 2.0),
+    };
     // Only a silence shows whether the last losses before it are reported.
     let off_s = dice.maybe(0.25, |dice| dice.pick(&[0.02, 0.1, 0.5, 1.5, 1.5, 2.0]));
-    let heal_ms = round(HEAL_MS + 2.0 * deadline_ms + off_s.unwrap_or(0.0) * 1e3);
-    let seconds = round(stormy_s + heal_ms / 1e3 + 0.5);
+    // An estimate. The faults decide the true length.
+    let seconds = faults_s + 1.0 + deadline_ms / 500.0 + off_s.unwrap_or(0.0) + HEALED_S;
     let group = group(dice, seconds, off_s);
     let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
     let good = dice.0.usize(..count);
@@ -57,7 +58,7 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
         seed,
         seconds,
         deadline_ms,
-        relay_sharers: None,
+        relay_sharers: (group.count > 1).then_some(group.count),
         streams: vec![group],
         paths,
         faults: Vec::new(),
@@ -70,13 +71,10 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
             target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
         },
         reseed: None,
-        expect: Expect { heal_ms: Some(heal_ms), blaming_alarms: Some(0), ..Expect::default() },
+        expect: Expect::default(),
     };
-    scenario.faults = draw_faults(dice, &scenario, stormy_s);
-    // One delivery could be luck. A busy stream sends enough to show that it has truly mended.
-    let busy = scenario.streams[0].pps >= 100.0 && scenario.streams[0].off_s.is_none();
-    scenario.expect.healed_on_time = busy.then_some(0.5);
-    scenario.expect.resume_ms = (busy && owes_a_quick_resumption(&scenario)).then_some(RESUME_MS);
+    scenario.faults = draw_faults(dice, &scenario, faults_s);
+    set_demands(&mut scenario, faults_s);
     scenario
 }
 
@@ -89,7 +87,7 @@ fn group(dice: &mut Dice, seconds: f64, off_s: Option<f64>) -> Group {
     let bytes = if console { bytes.clamp(32, 4_000) } else { bytes };
     let min_bytes = (!console && (bytes < 32 || dice.chance(0.6))).then_some(0);
     let mut group = Group {
-        count: 1,
+        count: dice.maybe(0.1, |dice| dice.0.usize(2..=4)).unwrap_or(1),
         traffic: if console { Shape::Console } else { Shape::Steady },
         pps: 0.0,
         bytes,
@@ -103,7 +101,7 @@ fn group(dice: &mut Dice, seconds: f64, off_s: Option<f64>) -> Group {
         rate_times: None,
     };
     // A few runs are dear, so that windows fill and overflow.
-    let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 };
+    let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 } / group.count as f64;
     let most_pps = (work / seconds / (group.mean_bytes() / 1e3).max(1.0)).max(20.0);
     group.pps = dice.scale((most_pps / 10.0).max(20.0), most_pps);
     group
@@ -128,15 +126,18 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
             hop.corrupt = hop.corrupt.map(|share| round(share / 10.0));
             hop.burst_ms = hop.burst_ms.map(|ms| ms.min(10.0));
             hop.burst_packets = hop.burst_packets.map(|run| run.min(2.0));
+        } else {
+            hop.real_mtu = dice.maybe(0.08, real_mtu);
         }
         hop
     };
     let (near, far) = (hop(), hop());
+    let deep_ms = dice.scale(100.0, 3_000.0);
     let odd_mtu = dice.0.u16(576..=1_500);
     Path {
         name: format!("p{number}"),
         rate_mbit,
-        queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0]),
+        queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0, deep_ms]),
         mtu: dice.pick(&[1_500, 1_500, 1_500, 1_400, 1_280, 576, 9_000, odd_mtu]),
         relays: dice.pick(&[0, 1, 1, 1, 2, 3]),
         sender_listens: false,
@@ -144,8 +145,31 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         unknown_delay: dice.chance(0.25),
         near,
         far,
-        radio: None,
+        radio: dice.maybe(0.15, |dice| radio(dice, rate_mbit, group.count)).filter(|_| !good),
     }
+}
+
+/// A bottleneck with a deep queue, which mostly carries less than the transport is told.
+fn radio(dice: &mut Dice, rate_mbit: f64, streams: usize) -> Radio {
+    Radio {
+        hop: dice.pick(&Hop::BOTH),
+        mean_mbit: Some(round((rate_mbit * dice.scale(0.1, 2.0)).max(0.1))),
+        swing: dice.maybe(0.5, |dice| Swing {
+            by: dice.uniform(0.1, 0.9),
+            every_ms: dice.0.u64(20..1_000),
+        }),
+        stalls: dice.maybe(0.2, |dice| Stalls { mean_ms: dice.0.u64(5..100), every_ms: 1_000 }),
+        buffer_ms: Some(dice.scale(20.0, 3_000.0)),
+        sharers: dice.maybe(0.5, |_| streams),
+        fifo: dice.chance(0.3),
+        ..Radio::default()
+    }
+}
+
+/// The MTU of a black hole. IPv4 guarantees 576 bytes.
+pub(super) fn real_mtu(dice: &mut Dice) -> u16 {
+    let any = dice.0.u16(576..1_500);
+    dice.pick(&[576, 1_200, 1_280, 1_400, any])
 }
 
 /// All that may be wrong with a hop but its delay and its rate.
@@ -178,42 +202,11 @@ fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {
     let wall_ahead_ms =
         dice.pick(&[-1.0, 1.0]) * dice.scale(0.001, if synchronised { 1.0 } else { 1e8 });
     // The claim must hold to the end, which may be some seconds after the traffic's.
-    let error_ms = wall_ahead_ms.abs() + drift_ppm.abs() * 1e-3 * (seconds + 5.0);
+    let error_ms = wall_ahead_ms.abs() + drift_ppm.abs() * 1e-3 * (seconds + 20.0);
     ClockKeys {
         start_s: Some(dice.pick(&[0.0, before_a_wrap, before_a_wrap, anywhere])),
         drift_ppm: Some(drift_ppm),
         wall_ahead_ms: Some(wall_ahead_ms),
         claimed_error_ms: synchronised.then(|| round(error_ms * 1.01)),
     }
-}
-
-/// Whether some path is fit to carry the stream while nothing is broken, even by the cautious bound
-/// on a message's age that its return trip gives.
-pub(super) fn is_viable(scenario: &Scenario) -> bool {
-    // Without repairs, a long message needs every one of its pieces to come.
-    let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
-    let pieces = 1 + scenario.streams[0].bytes / (mtu - 200);
-    let unrepaired = scenario.transport.policy == Some(Policy::Copies);
-    let most_loss = if unrepaired { (0.25 / pieces as f64).min(0.05) } else { 0.05 };
-    scenario.paths.iter().enumerate().any(|(index, path)| {
-        let mild = |hop: &HopKeys| {
-            hop.spoiled_share() <= most_loss
-                && hop.burst_ms.is_none_or(|ms| ms <= 10.0)
-                && hop.burst_packets.is_none_or(|run| run <= 2.0)
-        };
-        time::as_millis(path.longest_round_trip()) <= 160.0
-            && Hop::BOTH.into_iter().all(|hop| mild(path.hop(hop)))
-            && (0..scenario.stream_count()).all(|stream| {
-                scenario.is_fast_enough(stream, index) && scenario.rivals_reach(stream, index)
-            })
-    })
-}
-
-/// Promise 6 is for paths like the port's, with nothing else broken.
-fn owes_a_quick_resumption(scenario: &Scenario) -> bool {
-    let spares_the_paths = |action: &Action| {
-        action.path().is_none() || matches!(action, Action::Replay { .. } | Action::Garbage { .. })
-    };
-    scenario.faults.iter().all(|fault| spares_the_paths(&fault.action))
-        && scenario.deadline_ms <= 60.0
 }

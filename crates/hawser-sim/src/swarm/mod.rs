@@ -1,6 +1,7 @@
 //! Plays many random scenarios, to find the failures that nobody thought to write down.
 
 mod against_copies;
+mod demands;
 mod dice;
 mod draw;
 mod faults;

@@ -1,21 +1,31 @@
 //! Takes out of a failing scenario whatever it does not need in order to fail.
 
-use super::draw::is_viable;
-use crate::scenario::{ClockKeys, HopKeys, Scenario};
+use super::demands::{is_viable, set_demands};
+use crate::scenario::{Action, ClockKeys, HopKeys, Scenario};
 
 /// A way to make a scenario simpler at one of its faults or paths.
 type Simplification = fn(&mut Scenario, usize);
 
-const OF_FAULTS: [Simplification; 1] = [|s, fault| drop(s.faults.remove(fault))];
-const OF_PATHS: [Simplification; 6] = [
-    |s, path| drop(s.paths.remove(path)),
+const OF_FAULTS: [Simplification; 2] = [
+    |s, fault| drop(s.faults.remove(fault)),
+    |s, fault| {
+        if let Action::Degrade { set, .. } = &mut s.faults[fault].action {
+            *set = bare(*set);
+        }
+    },
+];
+const OF_PATHS: [Simplification; 8] = [
+    remove_path,
+    |s, path| s.paths[path].radio = None,
+    |s, path| s.paths[path].queue_ms = 10.0,
     |s, path| s.paths[path].near = bare(s.paths[path].near),
     |s, path| s.paths[path].far = bare(s.paths[path].far),
     |s, path| s.paths[path].relays = 1,
     |s, path| (s.paths[path].ipv6, s.paths[path].mtu) = (false, 1500),
     |s, path| s.paths[path].unknown_delay = false,
 ];
-const OF_THE_WHOLE: [Simplification; 4] = [
+const OF_THE_WHOLE: [Simplification; 5] = [
+    |s, _| (s.streams[0].count, s.relay_sharers) = (1, None),
     |s, _| s.transport = Default::default(),
     |s, _| (s.sender_clock, s.receiver_clock) = (ClockKeys::default(), ClockKeys::default()),
     |s, _| (s.streams[0].on_s, s.streams[0].off_s) = (None, None),
@@ -24,15 +34,15 @@ const OF_THE_WHOLE: [Simplification; 4] = [
 
 /// The simplest scenario that could be made of `scenario`, step by step, that still `fails`.
 pub(super) fn shrink(mut scenario: Scenario, fails: impl Fn(&Scenario) -> bool) -> Scenario {
-    let fair = |simpler: &Scenario| simpler.check().is_ok() && is_viable(simpler);
     loop {
-        let Some(simpler) = simplifications(&scenario).find(|s| fair(s) && fails(s)) else {
+        let Some(simpler) = simplifications(&scenario).find(&fails) else {
             return scenario;
         };
         scenario = simpler;
     }
 }
 
+/// The scenarios that are one step simpler, and still fair.
 fn simplifications(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
     let places = [
         (&OF_FAULTS[..], scenario.faults.len()),
@@ -45,8 +55,22 @@ fn simplifications(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
     steps.filter_map(|(simplify, place)| {
         let mut simpler = scenario.clone();
         simplify(&mut simpler, place);
-        (simpler != *scenario).then_some(simpler)
+        if simpler == *scenario || simpler.check().is_err() || !is_viable(&simpler) {
+            return None;
+        }
+        set_demands(&mut simpler, 0.0);
+        Some(simpler)
     })
+}
+
+fn remove_path(scenario: &mut Scenario, path: usize) {
+    let name = scenario.paths.remove(path).name;
+    scenario.faults.retain(|fault| fault.action.path() != Some(&name));
+    for fault in &mut scenario.faults {
+        if let Action::Rival { cut, .. } = &mut fault.action {
+            cut.retain(|other| *other != name);
+        }
+    }
 }
 
 fn bare(hop: HopKeys) -> HopKeys {
