@@ -134,7 +134,7 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
     let (near, far) = (hop(), hop());
     let deep_ms = dice.scale(100.0, 3_000.0);
     let odd_mtu = dice.0.u16(576..=1_500);
-    Path {
+    let path = Path {
         name: format!("p{number}"),
         rate_mbit,
         queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0, deep_ms]),
@@ -145,15 +145,22 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         unknown_delay: dice.chance(0.25),
         near,
         far,
-        radio: dice.maybe(0.15, |dice| radio(dice, rate_mbit, group.count)).filter(|_| !good),
+        radio: None,
+    };
+    Path {
+        radio: dice.maybe(0.15, |dice| radio(dice, &path, group.count)).filter(|_| !good),
+        ..path
     }
 }
 
-/// A bottleneck with a deep queue, which mostly carries less than the transport is told.
-fn radio(dice: &mut Dice, rate_mbit: f64, streams: usize) -> Radio {
+/// A bottleneck with a deep queue, which swings and stalls. The checker counts on it while it has
+/// half its mean capacity, so that half must be the rate that the transport is told. A hop that
+/// carries less than that is a fault, and is drawn as one.
+fn radio(dice: &mut Dice, path: &Path, streams: usize) -> Radio {
+    let hop = dice.pick(&Hop::BOTH);
     Radio {
-        hop: dice.pick(&Hop::BOTH),
-        mean_mbit: Some(round((rate_mbit * dice.scale(0.1, 2.0)).max(0.1))),
+        hop,
+        mean_mbit: Some(round(path.hop_rate_mbit(hop) * streams as f64 * dice.scale(2.01, 4.0))),
         swing: dice.maybe(0.5, |dice| Swing {
             by: dice.uniform(0.1, 0.9),
             every_ms: dice.0.u64(20..1_000),

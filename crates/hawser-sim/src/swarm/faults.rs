@@ -43,6 +43,7 @@ pub(super) fn draw_faults(dice: &mut Dice, scenario: &Scenario, faults_s: f64) -
             .flatten(),
     );
     faults.extend(dice.maybe(0.12, |dice| rivals(dice, scenario, faults_s)).into_iter().flatten());
+    faults.extend(dice.maybe(0.08, |dice| overstated_rate(dice, scenario, faults_s)));
     faults.extend(blackout_before_a_silence(dice, scenario, faults_s));
     // An end that starts with its wall clock already stepped cannot know that its claim is false.
     let starts = |action: &Action| {
@@ -69,6 +70,14 @@ fn shrinking_rate(dice: &mut Dice, scenario: &Scenario, faults_s: f64) -> Vec<Fa
         once(Action::Degrade { path: path.name.clone(), hop, set }, at_s, faults_s - at_s)
     };
     (0..4).map(step).collect()
+}
+
+/// From the start, a hop carries less than the transport is told.
+fn overstated_rate(dice: &mut Dice, scenario: &Scenario, faults_s: f64) -> Fault {
+    let (path, hop) = (any_path(dice, scenario), dice.pick(&Hop::BOTH));
+    let mbit = round((path.hop_rate_mbit(hop) * dice.scale(0.05, 0.9)).max(0.05));
+    let set = HopKeys { rate_mbit: Some(mbit), ..HopKeys::default() };
+    once(Action::Degrade { path: path.name.clone(), hop, set }, 0.0, faults_s)
 }
 
 /// An end restarts while one path still brings datagrams of its last life.
