@@ -57,6 +57,8 @@ fn without_faults(scenario: &Scenario) -> Scenario {
             }
             // A step disproves a claim of synchronised clocks, which is then never used again.
             Action::StepClock { .. } => control.sender_clock.claimed_error_ms = None,
+            // The recoded packets of a relay that has lied are ignored for a long time.
+            Action::Lie { .. } => control.transport.recode = Some(false),
             // A rival that keeps the stream has only its own paths.
             Action::Rival { end, generation: 1.., cut, .. } if fault.for_s.is_none() => {
                 let closed = scenario.paths.iter().filter(|path| !path.is_open_to_rival(*end, cut));

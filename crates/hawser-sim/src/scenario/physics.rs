@@ -86,11 +86,17 @@ impl Scenario {
     }
 
     /// How long after its end `fault` can still delay datagrams. A hop keeps their order, so they
-    /// wait behind those that met a longer delay or a lower rate.
+    /// wait behind those that met a longer delay or a lower rate, or that a lying relay added.
     pub(crate) fn drain_time(&self, fault: &Fault) -> Nanos {
-        let Action::Degrade { path, hop, set } = &fault.action else { return 0 };
-        let index = self.path_index(path).expect("the scenario was checked");
+        let Some(index) = fault.action.path().and_then(|path| self.path_index(path)) else {
+            return 0;
+        };
         let path = &self.paths[index];
+        let (hop, set) = match &fault.action {
+            Action::Degrade { hop, set, .. } => (hop, set),
+            Action::Lie { .. } => return time::millis(path.queue_ms),
+            _ => return 0,
+        };
         let rates = self.hop_faults(index, *hop).filter_map(|fault| match fault.action {
             Action::Degrade { set, .. } => set.rate_mbit,
             _ => None,

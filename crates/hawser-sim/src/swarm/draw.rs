@@ -132,6 +132,7 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         hop
     };
     let (near, far) = (hop(), hop());
+    let relays = dice.pick(&[0, 1, 1, 1, 2, 3]);
     let deep_ms = dice.scale(100.0, 3_000.0);
     let odd_mtu = dice.0.u16(576..=1_500);
     let path = Path {
@@ -139,8 +140,8 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         rate_mbit,
         queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0, deep_ms]),
         mtu: dice.pick(&[1_500, 1_500, 1_500, 1_400, 1_280, 576, 9_000, odd_mtu]),
-        relays: dice.pick(&[0, 1, 1, 1, 2, 3]),
-        sender_listens: false,
+        relays,
+        sender_listens: relays == 0 && dice.chance(0.5),
         ipv6: dice.chance(0.25),
         unknown_delay: dice.chance(0.25),
         near,

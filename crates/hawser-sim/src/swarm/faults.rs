@@ -2,6 +2,7 @@
 
 use super::dice::{Dice, round};
 use super::draw::{impairments, real_mtu};
+use crate::adversary::lies;
 use crate::scenario::{
     Action, CutDirection, End, Fault, Hop, HopKeys, OWN_GENERATION, Path, Scenario,
 };
@@ -141,7 +142,7 @@ fn blackout_before_a_silence(dice: &mut Dice, scenario: &Scenario, faults_s: f64
 /// Draws some actions that strike together, and last for so many seconds.
 type Kind = fn(&mut Dice, &Scenario, f64) -> Vec<Action>;
 
-const KINDS: [Kind; 16] = [
+const KINDS: [Kind; 17] = [
     |dice, scenario, _| vec![cut(any_hop(dice, scenario), dice)],
     |dice, scenario, _| {
         let cuts =
@@ -170,6 +171,10 @@ const KINDS: [Kind; 16] = [
     |dice, scenario, _| at_a_relay(dice, scenario, |path, relay| Action::KillRelay { path, relay }),
     |dice, scenario, _| {
         at_a_relay(dice, scenario, |path, relay| Action::PauseRelay { path, relay })
+    },
+    |dice, scenario, _| {
+        let (lie, _) = dice.pick(lies::ALL);
+        at_a_relay(dice, scenario, |path, relay| Action::Lie { path, relay, lie: lie.into() })
     },
     |dice, scenario, _| vec![Action::KillSender { stream: any_stream(dice, scenario) }],
     |dice, scenario, _| vec![Action::KillReceiver { stream: any_stream(dice, scenario) }],
@@ -223,7 +228,7 @@ fn degrade(dice: &mut Dice, scenario: &Scenario, _for_s: f64) -> Vec<Action> {
 fn at_a_relay(
     dice: &mut Dice,
     scenario: &Scenario,
-    action: fn(String, usize) -> Action,
+    action: impl Fn(String, usize) -> Action,
 ) -> Vec<Action> {
     let path = any_path(dice, scenario);
     let struck = (0..path.relays).filter(|_| path.relays == 1 || dice.chance(0.6));

@@ -20,7 +20,7 @@ const OF_PATHS: [Simplification; 8] = [
     |s, path| s.paths[path].queue_ms = 10.0,
     |s, path| s.paths[path].near = bare(s.paths[path].near),
     |s, path| s.paths[path].far = bare(s.paths[path].far),
-    |s, path| s.paths[path].relays = 1,
+    |s, path| (s.paths[path].relays, s.paths[path].sender_listens) = (1, false),
     |s, path| (s.paths[path].ipv6, s.paths[path].mtu) = (false, 1500),
     |s, path| s.paths[path].unknown_delay = false,
 ];
