@@ -181,7 +181,9 @@ impl Pool {
             }
         }
         if std::mem::take(&mut self.got_cookie_reply) {
-            for client in clients(&mut self.members) {
+            // A new session at an unwanted relay would make it report that this end is present.
+            let wanted = self.members.iter_mut().filter(|member| member.wanted);
+            for client in wanted.filter_map(|member| member.client.as_mut()) {
                 bytes += client.send_pending_initial(&self.context, report, outbox);
             }
         }
