@@ -34,6 +34,7 @@ mod send;
 mod socket;
 mod sys;
 mod tempo;
+mod unreachable;
 
 pub use clock::{boot_offset, now, wall_offset};
 pub use poller::{Poller, Waker};

@@ -9,7 +9,7 @@ use std::{mem, ptr};
 use libc::{SOL_SOCKET, SOL_UDP, c_int};
 
 use crate::clock::{self, WallWatch};
-use crate::socket::Socket;
+use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
 
 /// The most messages that one call reads. With GRO, each is a run of datagrams.
@@ -202,6 +202,10 @@ impl Socket {
                 arrived_by: dating.arrived_by(messages.stamp),
                 dropped_before: messages.drops.map_or(0, |counter| self.drops.report(counter)),
             });
+        }
+        let mut unreachable = lock(&self.unreachable);
+        if !unreachable.is_empty() {
+            inbox.runs.iter().for_each(|run| unreachable.heard(run.from.ip()));
         }
         if let Some(counter) = self.drops.sampled.take_if(|_| emptied) {
             inbox.dropped_after = self.drops.report(counter);

@@ -14,7 +14,8 @@ use std::{mem, ptr};
 
 use arrayvec::ArrayVec;
 
-use crate::socket::Socket;
+use crate::clock::now;
+use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
 
 /// The most runs and datagrams in one call.
@@ -71,6 +72,8 @@ struct Batch<'s, 'a> {
     runs: ArrayVec<Run, BATCH_RUNS>,
     on_refusal: OnRefusal,
     counts: SendCounts,
+    /// Whether the send buffer was found full, and renewed.
+    renewed: bool,
     /// Keeps alive what `datagrams` points to.
     bytes: PhantomData<&'a [u8]>,
 }
@@ -131,6 +134,7 @@ impl<'s, 'a> Batch<'s, 'a> {
             runs: ArrayVec::new(),
             on_refusal,
             counts: SendCounts::default(),
+            renewed: false,
             bytes: PhantomData,
         }
     }
@@ -139,13 +143,21 @@ impl<'s, 'a> Batch<'s, 'a> {
         &mut self,
         datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
     ) -> SendCounts {
+        let mut unreachable = lock(&self.socket.unreachable);
         for (from, to, bytes) in datagrams {
+            if !unreachable.admits(to.ip()) {
+                self.counts.dropped += 1;
+                continue;
+            }
             if self.runs.is_full() || self.datagrams.is_full() {
                 self.flush();
             }
             self.push(from, to, bytes);
         }
         self.flush();
+        if self.renewed || !unreachable.is_empty() {
+            unreachable.refresh(now());
+        }
         self.counts
     }
 
@@ -194,7 +206,10 @@ impl<'s, 'a> Batch<'s, 'a> {
                 Err(error)
                     if error.kind() == io::ErrorKind::WouldBlock
                         && renewed_at.replace(next) != Some(next)
-                        && self.socket.renew_send_buffer() => {}
+                        && self.socket.renew_send_buffer() =>
+                {
+                    self.renewed = true
+                }
                 Err(error) => {
                     self.send_singly(&self.runs[next], &error, &mut counts);
                     next += 1;

@@ -14,6 +14,7 @@ use crate::arrivals::Arrivals;
 use crate::clock;
 use crate::recv::Drops;
 use crate::sys::set_option;
+use crate::unreachable::UnreachablePeers;
 
 /// A UDP socket that never blocks. One bound to `[::]` serves IPv4 as well.
 #[derive(Debug)]
@@ -21,6 +22,7 @@ pub struct Socket {
     pub(crate) inner: socket2::Socket,
     /// Sends in place of `inner`, after [`Socket::renew_send_buffer`].
     sender: Mutex<Option<socket2::Socket>>,
+    pub(crate) unreachable: Mutex<UnreachablePeers>,
     local: SocketAddr,
     options: Options,
     /// Whether the port's `SO_REUSEPORT` group has a program that picks the receiving socket.
@@ -50,12 +52,12 @@ pub struct Options {
     pub coalesce: bool,
     /// Report which of the host's addresses each datagram was sent to.
     pub destinations: bool,
-    /// Take a new send buffer whenever the present one is full, so that peers who are unreachable
-    /// cannot block the others.
+    /// Keep peers that are unreachable from blocking the others.
     ///
-    /// A datagram that waits for ARP or neighbour discovery stays charged to its socket, for up to
-    /// three seconds, and 40 dead peers on the local link fill 8 MiB. With this option, only the
-    /// kernel's limits for each neighbour (`unres_qlen_bytes`) and each interface apply.
+    /// A datagram that waits for ARP or neighbour discovery stays charged to its socket for up to
+    /// three seconds, and 40 dead peers on the local link fill 8 MiB. With this option, a socket
+    /// whose send buffer is full takes a new one. It then drops what is sent to the peers that the
+    /// kernel cannot reach, for as long as there are any.
     pub many_peers: bool,
 }
 
@@ -135,7 +137,7 @@ impl Socket {
 
     /// Calls `send` with the kernel socket that sends.
     pub(crate) fn with_sender<T>(&self, send: impl FnOnce(&socket2::Socket) -> T) -> T {
-        send(self.lock_sender().as_ref().unwrap_or(&self.inner))
+        send(lock(&self.sender).as_ref().unwrap_or(&self.inner))
     }
 
     /// Sends through a new kernel socket at the same address from now on, if the socket has
@@ -156,11 +158,7 @@ impl Socket {
             }
             io::Result::Ok(sender)
         };
-        self.options.many_peers && open_sender().map(|new| *self.lock_sender() = Some(new)).is_ok()
-    }
-
-    fn lock_sender(&self) -> MutexGuard<'_, Option<socket2::Socket>> {
-        self.sender.lock().unwrap_or_else(PoisonError::into_inner)
+        self.options.many_peers && open_sender().map(|new| *lock(&self.sender) = Some(new)).is_ok()
     }
 
     fn open(address: SocketAddr, options: &Options, join_group: bool) -> io::Result<Self> {
@@ -214,6 +212,7 @@ impl Socket {
         Ok(Self {
             inner,
             sender: Mutex::default(),
+            unreachable: Mutex::default(),
             local,
             options: options.clone(),
             steered: false.into(),
@@ -236,6 +235,10 @@ impl Socket {
         let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
         set_option(&self.inner, SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
     }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn set_mtu_discovery(socket: &socket2::Socket, mode: c_int) -> io::Result<()> {
