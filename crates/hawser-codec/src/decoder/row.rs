@@ -126,7 +126,8 @@ impl Row {
 
     /// The work of adding a multiple of this row to another.
     pub fn addition_work(&self) -> Work {
-        Work::terms(1, self.coefficients.bytes.len()) + Work::terms(1, self.payload.len())
+        // Coefficients count twice. When they matter, the rows are too wide to stay in the cache.
+        Work::terms(1, 2 * self.coefficients.bytes.len()) + Work::terms(1, self.payload.len())
     }
 
     /// The work of [`settle`](Self::settle) or of [`solve_into`](Self::solve_into).

@@ -27,11 +27,10 @@ const QUEUE_BYTES: usize = 4 << 20;
 /// than usual scheduling jitter, and a small part of a deadline.
 const BEHIND: TimeDelta = TimeDelta::from_millis(4);
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
-/// The time that a stream is charged for each of its datagrams, and for each one that is sent for
-/// it. Sending happens later and for all streams together, so it cannot be measured. This is its
-/// cost when the stream varies its lengths, so that GSO cannot be used.
-const HANDLE_TIME: TimeDelta = TimeDelta::from_nanos(300);
-const SEND_TIME: TimeDelta = TimeDelta::from_micros(2);
+/// The time that a stream is charged for each of its datagrams, and for each GSO run that is sent for
+/// it. Sending happens later and for all streams together, so it cannot be measured.
+const DATAGRAM_TIME: TimeDelta = TimeDelta::from_nanos(400);
+const RUN_TIME: TimeDelta = TimeDelta::from_micros(3);
 
 /// Where a datagram came from, and when.
 type Origin = (Envelope, Time);
@@ -75,11 +74,11 @@ impl Work for Worker {
             self.read_queue();
         }
         let drained = !ready.contains(&SOCKET) || (0..BATCHES).any(|_| self.read_socket());
+        let caught_up = drained && !self.fair_queue.is_busy();
         if let Some(stream) = self.fair_queue.next_stream() {
             self.serve_deferred(stream);
-            return AT_ONCE;
         }
-        if drained { self.sweeping.next() } else { AT_ONCE }
+        if caught_up { self.sweeping.next() } else { AT_ONCE }
     }
 }
 
@@ -243,9 +242,9 @@ impl<'a> Batch<'a> {
         if self.stream != Some(stream) {
             self.recode();
         }
-        let before = self.time_used();
+        let before = self.progress();
         let outcome = self.relay.handle_datagram(self.now, arrived, envelope, bytes, self.outbox);
-        let time = HANDLE_TIME + (self.time_used() - before);
+        let time = DATAGRAM_TIME + self.time_since(before);
         // Anyone can invent stream ids, and they must not take up memory.
         if outcome != Err(DropReason::UnknownStream) {
             self.fair_queue.charge(stream, time);
@@ -257,21 +256,28 @@ impl<'a> Batch<'a> {
     /// Makes the recoded packets that are due, and returns the time that their stream was charged.
     fn recode(&mut self) -> TimeDelta {
         let Some(stream) = self.stream.take() else { return TimeDelta::ZERO };
-        let before = self.time_used();
+        let before = self.progress();
         if self.behind {
             self.relay.shed_recoding();
         } else {
             self.relay.poll_recoded(self.now, self.outbox);
         }
-        let time = self.time_used() - before;
+        let time = self.time_since(before);
         self.fair_queue.charge(stream, time);
         time
     }
 
-    /// A running total of the time for recoding and for sending what is in the outbox.
-    fn time_used(&self) -> TimeDelta {
-        let recoding = TimeDelta::from_nanos(self.relay.stats().work.0);
-        recoding + SEND_TIME * self.outbox.transmits().len() as u64
+    /// The work of recoding so far, and the number of datagrams to send.
+    fn progress(&self) -> (hawser_proto::Work, usize) {
+        (self.relay.stats().work, self.outbox.transmits().len())
+    }
+
+    /// The time that the recoding since then took, and that the new runs will take to send.
+    fn time_since(&self, (work, transmits): (hawser_proto::Work, usize)) -> TimeDelta {
+        let pairs = self.outbox.transmits()[transmits.saturating_sub(1)..].windows(2);
+        let breaks =
+            pairs.filter(|it| (it[0].to, it[0].range.len()) != (it[1].to, it[1].range.len()));
+        TimeDelta::from_nanos(self.relay.stats().work.0 - work.0) + RUN_TIME * breaks.count() as u64
     }
 }
 

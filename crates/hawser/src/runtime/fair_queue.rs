@@ -92,9 +92,15 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         dropped
     }
 
-    /// The deferred stream that gets this turn's slice.
+    /// Whether any stream is deferred.
+    pub fn is_busy(&self) -> bool {
+        !self.order.is_empty()
+    }
+
+    /// The deferred stream that gets this turn's slice. It is not one that has just had a slice.
     pub fn next_stream(&mut self) -> Option<K> {
-        let stream = self.order.pop_front()?;
+        let has_had_one = |stream: &mut K| self.used.get(stream).is_some_and(|&used| used >= SLICE);
+        let stream = self.order.pop_front_if(|stream| !has_had_one(stream))?;
         self.order.push_back(stream);
         Some(stream)
     }
@@ -147,7 +153,8 @@ mod tests {
         for stream in ['b', 'c', 'b', 'c', 'b'] {
             fair.charge(stream, SLICE / 2);
         }
-        assert!(!fair.is_deferred('a'));
+        assert!(!fair.is_deferred('a') && fair.is_busy() && fair.next_stream().is_none());
+        fair.begin_turn();
         assert_eq!([(); 4].map(|()| fair.next_stream().unwrap()), ['b', 'c', 'b', 'c']);
         fair.remove('b');
         assert_eq!([(); 2].map(|()| fair.next_stream().unwrap()), ['c', 'c']);

@@ -97,10 +97,10 @@ impl Work for Worker {
         self.serve_listed();
         caught_up &= self.serve_timers((now() - began).max(MIN_TIMER_TIME));
         self.sockets.flush();
+        caught_up &= !self.fair_queue.is_busy();
         if let Some(slot) = self.fair_queue.next_stream() {
             self.serve_deferred(slot);
             self.sockets.flush();
-            return AT_ONCE;
         }
         if !caught_up {
             return AT_ONCE;

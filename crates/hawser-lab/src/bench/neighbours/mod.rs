@@ -5,6 +5,7 @@
 
 mod attack;
 mod attacker;
+mod cores;
 mod link;
 mod probe;
 mod report;
@@ -17,12 +18,14 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use hawser::config::StreamEntry;
 use hawser_io::{Inbox, Poller, Socket, now};
 use hawser_proto::{Outbox, Role, Time};
 use hawser_sim::time::{self, MILLI, Nanos, SECOND};
 
 pub use self::attack::{Attack, Target};
 pub use self::attacker::Attacker;
+use self::cores::{Cores, Party};
 pub use self::probe::Delivery;
 use self::probe::Probe;
 pub use self::report::{Outcome, Report};
@@ -73,16 +76,25 @@ impl Case {
 pub fn run((case, name): (Case, &'static str), options: &Options) -> Result<Outcome> {
     // A thread of its own can change its network namespace, and its processes end with it.
     let outcome = thread::scope(|scope| {
-        let run = scope.spawn(|| match case {
-            Case::Attack(attack) => beside_attacker(name, attack, options),
-            Case::Dead(target) => beside_dead_cranes(name, target, options),
+        let run = scope.spawn(|| {
+            let cores = Cores::new()?;
+            cores.pin(Party::Others)?;
+            match case {
+                Case::Attack(attack) => beside_attacker(name, attack, &cores, options),
+                Case::Dead(target) => beside_dead_cranes(name, target, &cores, options),
+            }
         });
         run.join().expect("a case does not panic")
     });
     outcome.with_context(|| format!("case `{name}`"))
 }
 
-fn beside_attacker(name: &'static str, attack: Attack, options: &Options) -> Result<Outcome> {
+fn beside_attacker(
+    name: &'static str,
+    attack: Attack,
+    cores: &Cores,
+    options: &Options,
+) -> Result<Outcome> {
     let [a, b] = [fastrand::u8(1..255), fastrand::u8(..)];
     let site = Site::new(Ipv4Addr::new(127, a, b, 1));
     let (target, crane) = (attack.target(), Ipv4Addr::new(127, a, b, 2));
@@ -94,11 +106,11 @@ fn beside_attacker(name: &'static str, attack: Attack, options: &Options) -> Res
     };
     let attacker = Attacker::new(attack, &config, far_end.as_ref());
 
-    let mut run = Run::start(&site, target, attack.paths().min(3), at_centre, options)?;
+    let mut run = Run::start(&site, target, attack.paths().min(3), at_centre, cores, options)?;
     let before = run.probe.measure(time::seconds(options.seconds / 2.0))?;
     let fed = if target == Target::Sender { vec![site.ingress(OTHER)] } else { Vec::new() };
     let (outcome, bytes) = in_background(
-        |stop| drive(attacker, &addresses, stop),
+        |stop| cores.pin(Party::Attacker).and_then(|()| drive(attacker, &addresses, stop)),
         || {
             in_background(
                 |stop| feed(&fed, ATTACKER_INTERVAL, stop),
@@ -109,7 +121,12 @@ fn beside_attacker(name: &'static str, attack: Attack, options: &Options) -> Res
     Ok(Outcome { attack_mbit: bytes as f64 * 8e-6 / options.seconds, ..outcome.0 })
 }
 
-fn beside_dead_cranes(name: &'static str, target: Target, options: &Options) -> Result<Outcome> {
+fn beside_dead_cranes(
+    name: &'static str,
+    target: Target,
+    cores: &Cores,
+    options: &Options,
+) -> Result<Outcome> {
     link::enter()?;
     let (site, streams) = (Site::new(link::HOME), OTHER..OTHER + options.dead);
     let (mut cranes, mut consoles) = (Vec::new(), Vec::new());
@@ -124,7 +141,7 @@ fn beside_dead_cranes(name: &'static str, target: Target, options: &Options) -> 
     let mut cranes = start_endpoint(&options.program, 4, cranes)?;
     let separate = (target == Target::Relay).then(|| std::mem::take(&mut consoles));
     let _consoles = separate.map(|ends| start_endpoint(&options.program, 4, ends)).transpose()?;
-    let mut run = Run::start(&site, target, 1, consoles, options)?;
+    let mut run = Run::start(&site, target, 1, consoles, cores, options)?;
 
     let fed = Vec::from_iter(streams.map(|stream| site.ingress(stream)));
     let measure = || {
@@ -148,7 +165,7 @@ pub fn ends(
     crane: Ipv4Addr,
     paths: usize,
     mtu: u16,
-) -> [hawser::config::StreamEntry; 2] {
+) -> [StreamEntry; 2] {
     let (role, own, other) = match target {
         Target::Receiver => (Role::Sender, Via::Listen(crane), Via::Connect(crane)),
         Target::Sender => (Role::Receiver, Via::Listen(crane), Via::Connect(crane)),
@@ -170,18 +187,23 @@ impl Run {
         site: &Site,
         target: Target,
         paths: usize,
-        mut at_centre: Vec<hawser::config::StreamEntry>,
+        mut at_centre: Vec<StreamEntry>,
+        cores: &Cores,
         Options { program, .. }: &Options,
     ) -> Result<Self> {
         let paths = if target == Target::Relay { 1 } else { paths };
         let [crane, centre] = ends(site, target, HONEST, site.home, paths, MTU);
         at_centre.push(centre);
-        let centre = start_endpoint(program, 1, at_centre)?;
-        let crane = start_endpoint(program, 1, vec![crane])?;
-        let (target, _honest_ends) = match target {
-            Target::Relay => (site.start_relay(program)?, vec![crane, centre]),
-            Target::Receiver | Target::Sender => (centre, vec![crane]),
+        let mut _honest_ends = vec![start_endpoint(program, 1, vec![crane])?];
+        if target == Target::Relay {
+            _honest_ends.push(start_endpoint(program, 1, std::mem::take(&mut at_centre))?);
+        }
+        cores.pin(Party::Target)?;
+        let target = match target {
+            Target::Relay => site.start_relay(program)?,
+            Target::Receiver | Target::Sender => start_endpoint(program, 1, at_centre)?,
         };
+        cores.pin(Party::Others)?;
         let probe = Probe::new(site.ingress(HONEST), site.egress(HONEST))?;
         let mut run = Self { target, _honest_ends, probe };
         run.probe.connect().or_else(|error| run.target.check().and(Err(error)))?;
