@@ -8,6 +8,10 @@ use crate::buffer::{Buffer, BufferPool};
 use crate::work::WorkMeter;
 use crate::{Equation, Work, field};
 
+/// Coefficients beyond this many in a row count twice as work. A full decoder of wider rows does not
+/// fit the second-level cache.
+const CACHED_WIDTH: usize = 4096;
+
 /// Dense coefficients for a range of symbols. All others are zero.
 pub(super) struct Coefficients {
     first: u64,
@@ -126,8 +130,9 @@ impl Row {
 
     /// The work of adding a multiple of this row to another.
     pub fn addition_work(&self) -> Work {
-        // Coefficients count twice. When they matter, the rows are too wide to stay in the cache.
-        Work::terms(1, 2 * self.coefficients.bytes.len()) + Work::terms(1, self.payload.len())
+        let width = self.coefficients.bytes.len();
+        let uncached = width.saturating_sub(CACHED_WIDTH);
+        Work::terms(1, width + uncached) + Work::terms(1, self.payload.len())
     }
 
     /// The work of [`settle`](Self::settle) or of [`solve_into`](Self::solve_into).

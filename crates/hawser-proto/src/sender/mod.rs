@@ -191,7 +191,10 @@ impl Sender {
             self.outdated_peer |= reply.generation < self.peer_generation;
             return Err(DropReason::NoRoom);
         }
-        let agreement = handshake.finish(&self.config, &reply)?;
+        // Only a hostile receiver can write an authentic reply that fails. Each one costs a key
+        // exchange, so no more are read until the next tick starts a new handshake.
+        let agreement =
+            handshake.finish(&self.config, &reply).inspect_err(|_| self.handshake = None)?;
         (self.peer_generation, self.outdated_peer) = (reply.generation, false);
         // A slow path may still bring the receiver into the epoch that ends here. It would then
         // ignore an initiation that names that epoch, for ever.

@@ -23,6 +23,8 @@ pub struct Diagnostics {
     pub receiver_wakeups: u64,
     /// How often an end asked to be woken at a time that had already come.
     pub spins: u64,
+    /// Packets and equations that a receiver or a relay left out to bound its work.
+    pub over_budget: u64,
     /// Each path.
     pub paths: Vec<PathDiagnostics>,
     /// Datagrams dropped, by who dropped them and why.
@@ -73,6 +75,7 @@ impl Diagnostics {
 
     pub(super) fn add_receiver(&mut self, stats: &ReceiverStats) {
         self.repaired += stats.repaired;
+        self.over_budget += stats.over_budget;
         for (index, theirs) in stats.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
             path.arrived_repairs += theirs.repairs;
@@ -83,6 +86,7 @@ impl Diagnostics {
 
     pub(super) fn add_relay(&mut self, path: usize, stats: &RelayStats) {
         slot(&mut self.paths, path).recoded += stats.recoded;
+        self.over_budget += stats.over_budget;
     }
 
     pub(super) fn add_drops(&mut self, who: impl fmt::Display, drops: Drops) {
@@ -118,6 +122,7 @@ impl Diagnostics {
         self.sender_wakeups += other.sender_wakeups;
         self.receiver_wakeups += other.receiver_wakeups;
         self.spins += other.spins;
+        self.over_budget += other.over_budget;
         self.blaming_alarms += other.blaming_alarms;
         for (index, theirs) in other.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
@@ -159,6 +164,9 @@ impl Diagnostics {
         writeln!(f, "  timers        {sender:.2} at the sender, {receiver:.2} at the receiver")?;
         if self.spins > 0 {
             writeln!(f, "  spins         {} in all", self.spins)?;
+        }
+        if self.over_budget > 0 {
+            writeln!(f, "  over budget   {} in all", self.over_budget)?;
         }
         for (what, counts) in [("refused", &self.refusals), ("alarm", &self.alarms)] {
             for (name, count) in counts {

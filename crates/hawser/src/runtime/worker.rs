@@ -94,8 +94,8 @@ impl Work for Worker {
         if self.maintenance.is_due(now()) {
             self.maintain();
         }
-        self.serve_listed();
-        caught_up &= self.serve_timers((now() - began).max(MIN_TIMER_TIME));
+        let served = self.serve_listed(now());
+        caught_up &= self.serve_timers(served, (served - began).max(MIN_TIMER_TIME));
         self.sockets.flush();
         caught_up &= !self.fair_queue.is_busy();
         if let Some(slot) = self.fair_queue.next_stream() {
@@ -226,48 +226,53 @@ impl Worker {
         }
     }
 
-    /// Returns whether the stream has finished its work.
-    fn serve(&mut self, slot: usize) -> bool {
+    /// Returns when the stream next wants to be served.
+    fn serve(&mut self, slot: usize) -> Time {
         let stream = &mut self.streams.slots[slot];
         let next = stream.serve(&mut self.sockets, &mut self.deliveries);
         // A closed stream is removed when its timer fires, since the list may still name it.
         self.timers.set(slot, Some(if stream.is_closed() { Time::default() } else { next }));
-        next > now() + UNFINISHED_WITHIN
+        next
     }
 
-    /// Serves a stream within its slice of this turn. A deferred stream is only marked.
-    fn serve_fairly(&mut self, slot: usize) {
+    /// Serves a stream and charges it the time since `began`, or only marks it if it is deferred.
+    /// Returns the time when that ended.
+    fn serve_fairly(&mut self, slot: usize, began: Time) -> Time {
         if self.fair_queue.is_deferred(slot) {
             self.streams.slots[slot].needs_serving = true;
-            return;
+            return began;
         }
-        let began = now();
-        if !self.serve(slot) {
+        let (next, ended) = (self.serve(slot), now());
+        if next <= ended + UNFINISHED_WITHIN {
             self.fair_queue.defer(slot);
         }
-        self.fair_queue.charge(slot, now() - began);
+        self.fair_queue.charge(slot, ended - began);
+        ended
     }
 
-    fn serve_listed(&mut self) {
+    /// Returns the time when it ended.
+    fn serve_listed(&mut self, mut clock: Time) -> Time {
         let mut list = std::mem::take(&mut self.streams.list);
         for slot in list.drain(..) {
             self.streams.slots[slot].listed = false;
-            self.serve_fairly(slot);
+            clock = self.serve_fairly(slot, clock);
         }
         self.streams.list = list;
+        clock
     }
 
-    /// Serves the streams whose timers are due, earliest first. Returns false if `limit` has passed
-    /// before all were served.
-    fn serve_timers(&mut self, limit: TimeDelta) -> bool {
-        let began = now();
+    /// Serves the streams whose timers were due at `began`, earliest first. Returns false if `limit`
+    /// has passed before all were served.
+    fn serve_timers(&mut self, began: Time, limit: TimeDelta) -> bool {
+        let mut clock = began;
         while let Some(slot) = self.timers.pop_due(began) {
             if self.streams.slots[slot].is_closed() {
                 self.remove(slot);
+                clock = now();
             } else {
-                self.serve_fairly(slot);
+                clock = self.serve_fairly(slot, clock);
             }
-            if now() - began > limit {
+            if clock - began > limit {
                 return false;
             }
         }
@@ -288,7 +293,8 @@ impl Worker {
             }
         }
         stream.needs_serving = false;
-        if self.serve(slot) && now() < until {
+        let (next, ended) = (self.serve(slot), now());
+        if next > ended + UNFINISHED_WITHIN && ended < until {
             self.fair_queue.remove_if_empty(slot);
         }
     }
