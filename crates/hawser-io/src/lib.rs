@@ -1,8 +1,8 @@
 //! Batched UDP, kernel timestamps and precise timers on Linux. It knows nothing of the protocol.
 //!
 //! A thread owns a [`Poller`], an [`Inbox`] and any number of [`Socket`]s. Only [`Poller::wait`] and
-//! [`Waker::wait`] block, and nothing allocates after set-up. Every time is in nanoseconds on
-//! `CLOCK_MONOTONIC`, as [`now`] gives it.
+//! [`Waker::wait`] block. Nothing allocates after set-up, unless peers are unreachable. Every time is
+//! in nanoseconds on `CLOCK_MONOTONIC`, as [`now`] gives it.
 //!
 //! ```
 //! use hawser_io::{Inbox, Options, Poller, Socket, now};

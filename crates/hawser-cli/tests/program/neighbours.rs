@@ -11,7 +11,8 @@ use serde_json::Value;
 use crate::fixture::Fixture;
 use crate::namespace::{rerun_in_namespaces, run};
 
-/// Without isolation, each of these cases stops the honest stream almost completely.
+/// Without isolation, these cases stop the honest stream almost completely. Costly recoding is the
+/// exception: it mostly delays it, and `hawser-lab/tests/isolation.rs` tests the bound on that.
 fn expect_progress(arguments: &str) {
     let report = Fixture::new().run(&format!("bench neighbours --json --seconds 3 {arguments}"));
     let report: Value = serde_json::from_str(&report).unwrap();
