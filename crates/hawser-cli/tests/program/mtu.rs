@@ -31,8 +31,15 @@ fn is_named_and_messages_arrive(end: &str, holed: &[&str], per_second: u32) {
     let _running = (quickstart.start_relays(), quickstart.start_ends());
 
     sink.flows();
+    let mut shown = Vec::new();
     eventually("the sender's status names exactly the holed paths", || {
         let status = quickstart.status(SENDER);
+        let lines =
+            Vec::from_iter(status.lines().filter(|it| it.contains("MTU")).map(String::from));
+        if lines != shown {
+            println!("{status}");
+            shown = lines;
+        }
         PATHS.iter().all(|path| names_mtu(&status, path) == holed.contains(path))
     });
     sink.flows();
