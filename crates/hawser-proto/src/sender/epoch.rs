@@ -103,6 +103,8 @@ impl SendEpoch {
             self.reported_at = report.at;
             answers =
                 self.paths.iter_mut().filter_map(|path| path.handle_report(now, &report)).max();
+            let are_cut = self.paths.iter().any(|path| path.reduced_mtu().is_some());
+            self.paths.iter_mut().for_each(|path| path.set_messages_are_cut(are_cut));
         }
         self.liveness.handle_control(now, report.at, answers);
         Ok(())

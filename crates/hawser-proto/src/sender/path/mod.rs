@@ -92,7 +92,7 @@ impl Path {
             state: StateMachine::new(now),
             controller: Controller::new(now, rate),
             pacing: Pacing::new(rate),
-            mtu: MtuDiscovery::default(),
+            mtu: MtuDiscovery::new(agreement.offer.paths[index].mtu.into()),
             echo: BestEcho::default(),
             heartbeat_due: false,
             quarantined: false,
@@ -170,6 +170,10 @@ impl Path {
     /// The MTU that was discovered, if it is below the configured one and can still be used.
     pub fn reduced_mtu(&self) -> Option<usize> {
         self.mtu.limit().filter(|&mtu| mtu >= MIN_USABLE_MTU)
+    }
+
+    pub fn set_messages_are_cut(&mut self, are_cut: bool) {
+        self.mtu.set_messages_are_cut(are_cut);
     }
 
     /// Whether a packet of this size could arrive in time, with no queue in its way.

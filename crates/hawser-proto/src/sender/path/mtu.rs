@@ -1,8 +1,8 @@
 //! Path MTU discovery, for a path that silently drops packets below its configured MTU.
 //!
 //! This follows Datagram PLPMTUD (RFC 8899): the probes are padded heartbeats, and reports confirm
-//! them. It departs from it in one way. The configured MTU is used until it is seen to fail, so a
-//! correctly configured path is never probed.
+//! them. It departs from it in one way. The configured MTU is used until it is seen to fail, on this
+//! path or another, so a correctly configured stream is never probed.
 
 use super::estimator::Feedback;
 use crate::{TICK, Time, TimeDelta};
@@ -23,10 +23,14 @@ const HALVINGS: u32 = 14;
 /// The size that passes is forgotten unless it passes again within so many probes, because the MTU
 /// may fall further.
 const CONFIRM_WITHIN: u32 = 2 * FULL_SIZE_EVERY * HALVINGS;
+/// An IPv6 header is this many bytes longer than an IPv4 one, and the hop behind a relay may need it.
+const IPV6_ROOM: usize = 20;
 
 /// Sizes are in bytes, with IP and UDP headers.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct MtuDiscovery {
+    configured: usize,
+    messages_are_cut: bool,
     search: Option<Search>,
 }
 
@@ -43,7 +47,28 @@ struct Search {
     next_probe: Time,
 }
 
+impl Search {
+    fn new(fails: usize, passes: usize) -> Self {
+        let next_probe = Time::default();
+        Self { fails, passes, passed_lately: passes, failures: 1, probes: 0, next_probe }
+    }
+}
+
 impl MtuDiscovery {
+    pub fn new(configured: usize) -> Self {
+        Self { configured, messages_are_cut: false, search: None }
+    }
+
+    /// Once messages are cut to fit some path, they no longer test the others. So each path is then
+    /// probed until a large packet passes.
+    pub fn set_messages_are_cut(&mut self, are_cut: bool) {
+        if are_cut && !self.messages_are_cut {
+            let search = self.search.get_or_insert(Search::new(self.configured - IPV6_ROOM, 0));
+            search.failures = search.failures.max(PROBE_AFTER);
+        }
+        self.messages_are_cut = are_cut;
+    }
+
     pub fn handle_feedback(&mut self, feedback: &Feedback) {
         let Feedback { largest_covered, largest_arrived, .. } = *feedback;
         self.search.take_if(|search| largest_arrived >= search.fails);
@@ -56,14 +81,7 @@ impl MtuDiscovery {
             search.failures =
                 search.failures.saturating_add((largest_covered >= search.fails).into());
         } else if largest_covered > largest_arrived {
-            self.search = Some(Search {
-                fails: largest_covered,
-                passes: largest_arrived,
-                passed_lately: largest_arrived,
-                failures: 1,
-                probes: 0,
-                next_probe: Time::default(),
-            });
+            self.search = Some(Search::new(largest_covered, largest_arrived));
         }
     }
 
