@@ -44,6 +44,7 @@ says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at
 | The lab outlived SIGINT. | Always, in a script's background job | The shell ignores SIGINT there, and children inherit that. | The fixture restores the signal. |
 | The dissector showed a malformed packet. | 8 of 147, on crowded cores | A relay that was held up sent two "taken" replies in one GSO run, which the dissector did not split. | It splits runs of handshake packets. |
 | The dissector missed a flow. | 1 of 147 | A socket was given port 34980, which Wireshark takes for EtherCAT. | The guide and the test set `udp.try_heuristic_first`. |
+| `hawser status` did not name one of three MTU black holes. | 5 of 40, on crowded cores | A slow stream was cut to fit two paths before the third had lost enough large packets to be probed. | Every path is probed once messages are cut: 0 of 62. |
 
 **Wall time.** Cargo runs one test program at a time, and those on real processes mostly wait. `scripts/test` now runs one for
 every four cores, with the simulations at a lower priority. On 32 cores that other work shared, that took the suite from 110 s to 39 s.
