@@ -123,7 +123,9 @@ impl InitiatorState {
             self.outdated_peer |= reply.generation < self.peer_generation;
             return Ok(Reply::Outranked);
         }
-        let agreement = attempt.finish(config, &reply)?;
+        // Only a hostile responder can write an authentic reply that fails. Each one costs a key
+        // exchange, so no more are read until the next tick starts a new handshake.
+        let agreement = attempt.finish(config, &reply).inspect_err(|_| self.attempt = None)?;
         (self.peer_generation, self.outdated_peer) = (reply.generation, false);
         // A slow path may still bring the peer into the session that ends here. It would then
         // ignore an initiation that names that session, for ever.

@@ -82,6 +82,10 @@ impl Responder {
         taken: bool,
         config: &ConnectionConfig,
     ) -> Result<(), DropReason> {
+        // The initiator has this offer, and is about to confirm it. A new one would make it give that up.
+        if self.offers().any(|offered| offered.agreement.session == initiation.current) {
+            return Ok(());
+        }
         self.allow(now, path)?;
         if u64::from(initiation.generation) < self.min_generation(taken) {
             self.reply(initiation.busy(config, &self.pair));

@@ -73,6 +73,8 @@ impl Session {
         if let Some(report) = control.report.as_ref().filter(|_| self.liveness.is_newest(control)) {
             let handle = |path: &mut Path| path.handle_report(now, control, report);
             answers = self.paths.iter_mut().filter_map(handle).max();
+            let are_cut = self.paths.iter().any(|path| path.reduced_mtu().is_some());
+            self.paths.iter_mut().for_each(|path| path.set_messages_are_cut(are_cut));
         }
         self.liveness.handle_control(now, control, answers.max(earliest));
     }

@@ -73,7 +73,7 @@ impl Stalls {
             let first_hop = if path.relays == 0 { round_trip } else { near.max(far) };
             // A killed end is silent while its successor joins the hop. A displaced one falls
             // silent only after that, and the other end needs a round trip to see it.
-            let takeover = match scenario.has_rivals(stream) {
+            let takeover = match scenario.has_rivals(stream.main) {
                 false => TAKEOVER.max(first_hop / 2 + SESSION_LOST + first_hop),
                 true => first_hop + TAKEOVER + round_trip,
             };

@@ -17,6 +17,9 @@ use crate::{Rate, TICK, Time, TimeDelta};
 pub const FAST_REPORT_INTERVAL: TimeDelta = TimeDelta::from_millis(3);
 /// The least allowance for jitter before a report is overdue.
 const MIN_JITTER_ALLOWANCE: TimeDelta = TimeDelta::from_millis(4);
+/// Reports that are read closer together than this give one RTT sample. They have waited in a queue,
+/// or for this process to run, and must not push all the true samples out of the filter.
+const MIN_RTT_SPACING: TimeDelta = TimeDelta::from_millis(1);
 /// A path that loses more than this share of about this many packets is failing.
 const FAILING_LOSS: f64 = 0.5;
 const FAILING_LOSS_MEMORY: f64 = 128.0;
@@ -35,6 +38,7 @@ pub struct Estimator {
     sent: SentPackets,
     /// From sending a packet to reading the first report that covers it.
     rtts: Recent<TimeDelta>,
+    rtt_sampled_at: Time,
     pub delay: DelayEstimator,
     pub loss: LossEstimator,
     /// The loss rate of the last [`FAILING_LOSS_MEMORY`] packets or so.
@@ -72,6 +76,7 @@ impl Estimator {
             max_delay,
             sent: SentPackets::new(max_delay + REPORT_WAIT),
             rtts: Recent::default(),
+            rtt_sampled_at: Time::default(),
             delay: DelayEstimator::default(),
             loss: LossEstimator::new(now),
             short_term_loss: 0.0,
@@ -140,7 +145,9 @@ impl Estimator {
             self.doubted_at.take_if(|doubted| *doubted <= departure);
             // An idle peer's report may have waited for a whole keep-alive interval.
             let idle = control.interval > TICK;
-            if let Some(rtt) = if idle { newest_rtt } else { Some(now - departure) } {
+            let rtt = if idle { newest_rtt } else { Some(now - departure) };
+            if let Some(rtt) = rtt.filter(|_| now - self.rtt_sampled_at >= MIN_RTT_SPACING) {
+                self.rtt_sampled_at = now;
                 self.rtts.push(rtt);
             }
         }

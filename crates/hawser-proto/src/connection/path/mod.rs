@@ -128,7 +128,7 @@ impl Path {
             state: StateMachine::new(now),
             controller: Controller::new(now, offer.rate),
             pacing: Pacing::new(offer.rate),
-            mtu: MtuDiscovery::default(),
+            mtu: MtuDiscovery::new(offer.mtu.into()),
             control: ControlTimer::default(),
             last_echoed: index,
             quarantined_by_peer: false,
@@ -232,6 +232,10 @@ impl Path {
     /// The MTU that was discovered, if it is below the configured one and can still be used.
     pub fn reduced_mtu(&self) -> Option<usize> {
         self.mtu.limit().filter(|&mtu| mtu >= MIN_USABLE_MTU)
+    }
+
+    pub fn set_messages_are_cut(&mut self, are_cut: bool) {
+        self.mtu.set_messages_are_cut(are_cut);
     }
 
     /// Whether a packet of this size could arrive within `max_delay`, with no queue in its way.
