@@ -166,6 +166,7 @@ impl HopClient {
         let pending =
             PendingSession { nonce, cookie, keys, since: now, answered_at: now, sent: false };
         self.pending = Some(Box::new(pending));
+        tracing::debug!(path = context.header.path, server = %self.address, "cookie accepted");
         self.deferred_cookie = None;
     }
 
@@ -197,6 +198,7 @@ impl HopClient {
         // A cookie that was asked for in doubt is no longer wanted.
         (self.nonce, self.deferred_cookie) = (context.entropy.u64(), None);
         self.renew_at = now + RENEW_AFTER;
+        tracing::debug!(path = context.header.path, server = %self.address, "hop session opened");
         self.reported_counters = LossCounters::default();
         Some(body)
     }
@@ -237,11 +239,12 @@ impl HopClient {
         let mut bytes = 0;
         if let Some(keys) = self.keys.as_ref().filter(|_| now >= self.report_at) {
             let counters = keys.current.counters();
-            self.loss.update(
-                std::mem::replace(&mut self.reported_counters, counters),
-                counters,
-                REPORT_EVERY,
-            );
+            let before = std::mem::replace(&mut self.reported_counters, counters);
+            // Losing most packets is an outage. Counting it would make the relay recode for loss that
+            // has ended, in place of the sender's repairs for the loss on the other hop.
+            if counters.missing + before.arrived <= counters.arrived + before.missing {
+                self.loss.update(before, counters, REPORT_EVERY);
+            }
             let report = HopReport { loss: self.loss.loss(), ..report };
             bytes += self.send(context.header.with(Kind::Status), outbox, |out| report.write(out));
             self.report_at = now + REPORT_EVERY;
