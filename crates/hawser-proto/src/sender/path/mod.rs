@@ -241,11 +241,11 @@ impl Path {
             size
         };
         let heartbeat_size = send(self, 0);
-        let may_probe = heartbeat_size > 0 && self.pacing.control_budget.has_room(now);
+        let may_probe = heartbeat_size > 0 && self.pacing.probe_budget.has_room(now);
         let Some(size) = may_probe.then(|| self.mtu.poll_probe(now)).flatten() else {
             return heartbeat_size;
         };
-        self.pacing.control_budget.spend(now, size);
+        self.pacing.probe_budget.spend(now, size);
         heartbeat_size + send(self, size.saturating_sub(heartbeat_size))
     }
 

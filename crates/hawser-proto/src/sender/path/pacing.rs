@@ -21,8 +21,10 @@ pub struct Pacing {
     controlled: Pacer,
     /// The earliest time for the next heartbeat.
     heartbeat_at: Time,
-    /// Limits the handshake, MTU probes and the hop's own packets.
+    /// Limits the handshake and the hop's own packets.
     pub control_budget: ControlBudget,
+    /// Limits MTU probes. In the same budget they would keep the hop from opening a new session.
+    pub probe_budget: ControlBudget,
 }
 
 impl Pacing {
@@ -32,6 +34,7 @@ impl Pacing {
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
             heartbeat_at: Time::default(),
             control_budget: ControlBudget::new(rate),
+            probe_budget: ControlBudget::new(rate),
         }
     }
 
