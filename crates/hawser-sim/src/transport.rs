@@ -2,11 +2,12 @@
 //! never the losses, the bursts, the faults or the seed.
 
 use hawser_proto::{
-    MTU_RANGE, PathConfig, Policy, Rate, Recode, Redundancy, Role, Route, TimeDelta,
+    MTU_RANGE, PathConfig, Policy, Rate, Recode, RecvConfig, Redundancy, Role, Route, SendConfig,
+    TimeDelta,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::{Direction, End, Hop, Scenario};
+use crate::scenario::{Direction, End, Hop, Priority, Scenario, StreamRef};
 
 /// The operator's choices. Each that is not made is left to the transport's default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,9 +50,30 @@ impl Options {
 /// What the transport calls an end.
 pub fn role(end: End) -> Role {
     match end {
-        End::Sender => Role::Sender,
-        End::Receiver => Role::Receiver,
+        End::Sender => Role::Initiator,
+        End::Receiver => Role::Responder,
     }
+}
+
+/// What the end that sends `stream` is told of it.
+pub fn send_config(scenario: &Scenario, stream: impl Into<StreamRef>) -> SendConfig {
+    let spec = scenario.stream(stream);
+    SendConfig {
+        name: spec.name.into(),
+        deadline: TimeDelta::from_nanos(spec.deadline()),
+        priority: match spec.priority {
+            Priority::High => hawser_proto::Priority::High,
+            Priority::Normal => hawser_proto::Priority::Normal,
+            Priority::Low => hawser_proto::Priority::Low,
+        },
+        redundancy: scenario.transport.redundancy(),
+    }
+}
+
+/// What the end that receives `stream` is told of it.
+pub fn recv_config(scenario: &Scenario, stream: impl Into<StreamRef>) -> RecvConfig {
+    let spec = scenario.stream(stream);
+    RecvConfig { name: spec.name.into(), deadline: TimeDelta::from_nanos(spec.deadline()) }
 }
 
 /// The rate of an end's own hop, for its configuration and its token.

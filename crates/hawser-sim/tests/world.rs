@@ -75,6 +75,35 @@ scenarios!(faults:
 );
 
 #[test]
+fn video_status_and_commands_share_the_links_of_a_crane() {
+    let report = assert_passes(&shipped("crane/three-streams"));
+    assert!(report.also.values().map(|also| also.sent).eq([144_000; 2]), "{report}");
+}
+
+#[test]
+fn the_first_messages_after_a_silence_are_on_time() {
+    assert_passes(&shipped("crane/after-silence"));
+}
+
+#[test]
+fn faults_on_an_end_strike_its_also_streams_and_only_forward_bytes_divide_the_wire() {
+    let mut scenario = common::with_also("direction = 'back'");
+    let back = assert_passes(&scenario).wire_ratio;
+    let alone = assert_passes(&common::one_path("", "")).wire_ratio;
+    let forward = assert_passes(&common::with_also("")).wire_ratio;
+    assert!(
+        [back, forward].iter().all(|it| (it / alone - 1.0).abs() < 0.15),
+        "{back} {alone} {forward}"
+    );
+    for fault in ["kill_sender", "kill_receiver", "pause_sender", "pause_receiver"] {
+        let keys = format!("[[faults]]\ndo = '{fault}'\nat_s = 1\nfor_s = 1");
+        scenario.faults = common::one_path("", &keys).faults;
+        let also = &assert_passes(&scenario).also["x"];
+        assert!(also.missed == 0 && (500..780).contains(&also.left_out), "{fault}: {also:?}");
+    }
+}
+
+#[test]
 fn the_default_reaches_the_frontier() {
     for name in ["everyday", "fibre-cut", "long-fades"] {
         assert_passes(&shipped(&format!("frontier/{name}")));

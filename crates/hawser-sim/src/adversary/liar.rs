@@ -16,7 +16,7 @@ use crate::time::Nanos;
 const HEADER_LEN: usize = 5;
 const PACKET_NUMBER_LEN: usize = 3;
 const TAG_LEN: usize = 8;
-/// The bit of a header's first byte that is set in a packet towards the receiver.
+/// The bit of a header's first byte that is set in a packet towards the responder.
 const TO_RECEIVER: u8 = 8;
 
 /// A packet from a relay to an end, without the hop's packet number and tag.
@@ -26,7 +26,7 @@ pub struct HopPacket {
     pub at: Nanos,
     /// One of [`kind`].
     pub kind: u8,
-    /// Whether it is for the receiver.
+    /// Whether it is for the responder, which receives the main stream.
     pub to_receiver: bool,
     /// What the hop carries.
     pub body: Vec<u8>,
@@ -34,6 +34,17 @@ pub struct HopPacket {
     pub header: [u8; HEADER_LEN],
     /// The end's address.
     pub to: SocketAddr,
+}
+
+impl HopPacket {
+    /// Where the symbol number or the equation starts in the body of a data packet.
+    pub(super) fn content_start(&self) -> usize {
+        match self.kind {
+            kind::RECODED => 3,
+            kind::SOURCE | kind::REPAIR => 5,
+            _ => 7 + usize::from(u16::from_be_bytes([self.body[5], self.body[6]])),
+        }
+    }
 }
 
 /// Gives the packets to send in place of an honest one.

@@ -1,5 +1,7 @@
 //! What a relay can do with valid hop keys and nothing else.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 use hawser_codec::Encoder;
 
@@ -12,13 +14,15 @@ pub type Teller = fn() -> Lie;
 
 /// Every lie, by name.
 pub const ALL: &[(&str, Teller)] = &[
-    ("wrong payloads", || flip(1.0, &[SOURCE, REPAIR, RECODED], 100..300)),
-    ("a wrong payload in a hundred", || flip(0.01, &[SOURCE, REPAIR, RECODED], 100..300)),
-    ("wrong coefficients", || flip(1.0, &[REPAIR, RECODED], 2..6)),
-    ("wrong numbers", || flip(0.3, &[SOURCE, REPAIR, RECODED], 4..10)),
-    ("wrong epochs", || flip(0.3, &[CONTROL, SOURCE, REPAIR, RECODED], 0..2)),
-    ("wrong timestamps", || flip(1.0, &[SOURCE], 10..14)),
+    ("wrong payloads", || flip_content(1.0, DATA, 100..300)),
+    ("a wrong payload in a hundred", || flip_content(0.01, DATA, 100..300)),
+    ("wrong coefficients", || flip_content(1.0, EQUATIONS, 0..4)),
+    ("wrong numbers", || flip_content(0.3, DATA, 0..6)),
+    ("wrong epochs", || flip(0.3, CONTROL_AND_DATA, 0..2)),
+    ("wrong streams", || flip(0.3, DATA, 2..3)),
+    ("wrong timestamps", || flip_content(1.0, SOURCES, 6..10)),
     ("wrong heartbeats and reports", || flip(1.0, &[CONTROL], 2..40)),
+    ("wrong frames in data packets", || flip(1.0, DATA_WITH_FRAMES, 5..30)),
     ("wrong relay statuses", || flip(1.0, &[STATUS], 0..1)),
     ("wrong kinds", wrong_kinds),
     ("replays", replays),
@@ -26,22 +30,19 @@ pub const ALL: &[(&str, Teller)] = &[
     ("false equations, 5 a second", || false_equations(200 * MILLI, 0)),
     ("false equations that name the future", || false_equations(0, 100)),
     ("a source withheld, and a false one to solve it", withhold_and_falsify),
-    ("all data dropped", || drop_data(1.0, &[SOURCE, REPAIR, RECODED])),
-    ("45% of data dropped", || drop_data(0.45, &[SOURCE, REPAIR, RECODED])),
-    ("15% of data dropped", || drop_data(0.15, &[SOURCE, REPAIR, RECODED])),
-    ("sources dropped", || drop_data(1.0, &[SOURCE])),
-    ("data 18 ms late", || delay(18 * MILLI, &[SOURCE, REPAIR, RECODED])),
-    ("data 55 ms late", || delay(55 * MILLI, &[SOURCE, REPAIR, RECODED])),
-    ("everything 45 ms late", || delay(45 * MILLI, &[CONTROL, SOURCE, REPAIR, RECODED])),
+    ("all data dropped", || drop_data(1.0, DATA)),
+    ("45% of data dropped", || drop_data(0.45, DATA)),
+    ("15% of data dropped", || drop_data(0.15, DATA)),
+    ("data without frames dropped", || drop_data(1.0, &[SOURCE, REPAIR, RECODED])),
+    ("sources dropped", || drop_data(1.0, SOURCES)),
+    ("data 18 ms late", || delay(18 * MILLI, DATA)),
+    ("data 55 ms late", || delay(55 * MILLI, DATA)),
+    ("everything 45 ms late", || delay(45 * MILLI, CONTROL_AND_DATA)),
     ("reports 45 ms late", late_reports),
-    ("dropping by turns of 150 ms", || {
-        by_turns(150 * MILLI, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
-    }),
-    ("dropping by turns of 700 ms", || {
-        by_turns(700 * MILLI, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
-    }),
+    ("dropping by turns of 150 ms", || by_turns(150 * MILLI, drop_data(1.0, DATA))),
+    ("dropping by turns of 700 ms", || by_turns(700 * MILLI, drop_data(1.0, DATA))),
     ("dropping for 100 ms in each second", || {
-        now_and_then(100 * MILLI, SECOND, drop_data(1.0, &[SOURCE, REPAIR, RECODED]))
+        now_and_then(100 * MILLI, SECOND, drop_data(1.0, DATA))
     }),
     ("false equations by turns of 700 ms", || by_turns(700 * MILLI, false_equations(0, 0))),
 ];
@@ -52,11 +53,25 @@ pub fn named(name: &str) -> Option<Teller> {
 }
 
 /// Flips a bit among some bytes of the body, in a share of some kinds of datagram.
-fn flip(share: f64, kinds: &'static [u8], among: std::ops::Range<usize>) -> Lie {
+fn flip(share: f64, kinds: &'static [u8], among: Range<usize>) -> Lie {
+    flip_from(|_| 0, share, kinds, among)
+}
+
+/// The same, with the bytes counted from the symbol number or the equation of a data packet.
+fn flip_content(share: f64, kinds: &'static [u8], among: Range<usize>) -> Lie {
+    flip_from(HopPacket::content_start, share, kinds, among)
+}
+
+fn flip_from(
+    start: fn(&HopPacket) -> usize,
+    share: f64,
+    kinds: &'static [u8],
+    among: Range<usize>,
+) -> Lie {
     let mut rng = Rng::with_seed(1);
     Box::new(move |mut packet| {
         if kinds.contains(&packet.kind) && rng.f64() < share {
-            let (byte, bit) = (rng.usize(among.clone()), rng.u8(..8));
+            let (byte, bit) = (start(&packet) + rng.usize(among.clone()), rng.u8(..8));
             packet.body.get_mut(byte).into_iter().for_each(|byte| *byte ^= 1 << bit);
         }
         vec![packet]
@@ -66,7 +81,7 @@ fn flip(share: f64, kinds: &'static [u8], among: std::ops::Range<usize>) -> Lie 
 fn wrong_kinds() -> Lie {
     let mut rng = Rng::with_seed(2);
     Box::new(move |truth| {
-        vec![HopPacket { kind: rng.u8(STATUS..=RECODED), ..truth.clone() }, truth]
+        vec![HopPacket { kind: rng.u8(STATUS..=REPAIR_WITH_FRAMES), ..truth.clone() }, truth]
     })
 }
 
@@ -79,12 +94,14 @@ fn replays() -> Lie {
 
 /// In place of a source, an equation of the liar's own over the symbols around it.
 fn false_equation(source: &HopPacket, behind: u64, ahead: u64, rng: &mut Rng) -> HopPacket {
-    let number = u32::from_be_bytes(*source.body[4..].first_chunk().expect("a symbol number"));
+    let content = &source.body[source.content_start()..];
+    let number = u32::from_be_bytes(*content.first_chunk().expect("a symbol number"));
     let mut encoder =
-        Encoder::new((1 << 32) + u64::from(number) - behind, source.body.len().max(1_300));
-    encoder.push(source.body.len() - 16, |symbol| rng.fill(symbol));
+        Encoder::new((1 << 32) + u64::from(number) - behind, content.len().max(1_300));
+    // The symbol lies between its number and the tag.
+    encoder.push(content.len() - 12, |symbol| rng.fill(symbol));
     (0..behind + ahead).for_each(|_| _ = encoder.push(1, |_| {}));
-    let mut body = source.body[..2].to_vec();
+    let mut body = source.body[..3].to_vec();
     encoder.write_repair(rng.u16(..), &[encoder.window()], &mut body);
     HopPacket { kind: RECODED, body, ..source.clone() }
 }
@@ -94,7 +111,7 @@ fn false_equation(source: &HopPacket, behind: u64, ahead: u64, rng: &mut Rng) ->
 fn false_equations(every: Nanos, ahead: u64) -> Lie {
     let (mut rng, mut next) = (Rng::with_seed(4), 0);
     Box::new(move |truth| match truth.kind {
-        SOURCE if truth.at >= next => {
+        SOURCE | SOURCE_WITH_FRAMES if truth.at >= next => {
             next = truth.at + every;
             vec![false_equation(&truth, 60, ahead, &mut rng), truth]
         }
@@ -108,7 +125,9 @@ fn false_equations(every: Nanos, ahead: u64) -> Lie {
 fn withhold_and_falsify() -> Lie {
     let mut rng = Rng::with_seed(5);
     Box::new(move |truth| match truth.kind {
-        SOURCE if rng.u8(..50) == 0 => vec![false_equation(&truth, 60, 2, &mut rng)],
+        SOURCE | SOURCE_WITH_FRAMES if rng.u8(..50) == 0 => {
+            vec![false_equation(&truth, 60, 2, &mut rng)]
+        }
         _ => vec![truth],
     })
 }
@@ -117,7 +136,7 @@ fn withhold_and_falsify() -> Lie {
 pub fn withhold_once(run: usize, falsify: bool) -> Lie {
     let (mut rng, mut withheld) = (Rng::with_seed(7), 0);
     Box::new(move |truth| {
-        if truth.kind != SOURCE || withheld == run {
+        if !SOURCES.contains(&truth.kind) || withheld == run {
             return vec![truth];
         }
         withheld += 1;
@@ -127,7 +146,7 @@ pub fn withhold_once(run: usize, falsify: bool) -> Lie {
     })
 }
 
-/// Heartbeats and reports pass.
+/// Control packets pass.
 fn drop_data(share: f64, kinds: &'static [u8]) -> Lie {
     let mut rng = Rng::with_seed(6);
     Box::new(

@@ -21,6 +21,15 @@ pub mod kind {
     pub const SOURCE: u8 = 7;
     pub const REPAIR: u8 = 8;
     pub const RECODED: u8 = 9;
+    pub const SOURCE_WITH_FRAMES: u8 = 10;
+    pub const REPAIR_WITH_FRAMES: u8 = 11;
+
+    pub const SOURCES: &[u8] = &[SOURCE, SOURCE_WITH_FRAMES];
+    pub const EQUATIONS: &[u8] = &[REPAIR, REPAIR_WITH_FRAMES, RECODED];
+    pub const DATA: &[u8] = &[SOURCE, REPAIR, RECODED, SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES];
+    pub const DATA_WITH_FRAMES: &[u8] = &[SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES];
+    pub const CONTROL_AND_DATA: &[u8] =
+        &[CONTROL, SOURCE, REPAIR, RECODED, SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES];
 
     /// The kind of a datagram that is not empty.
     pub fn of(datagram: &[u8]) -> u8 {

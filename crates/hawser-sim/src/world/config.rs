@@ -1,7 +1,7 @@
 //! The keys, tokens and configuration that an operator would give the hosts of a world.
 
+use hawser_proto::{ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, TokenClaims};
 use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, TimeDelta};
-use hawser_proto::{StreamConfig, StreamId, TokenClaims};
 
 use super::clock::UNIX_START;
 use super::host::random_bytes;
@@ -29,7 +29,7 @@ impl<'a> Provisioner<'a> {
     pub(super) fn relay(&self, path: usize) -> RelayConfig {
         RelayConfig {
             secrets: vec![self.secrets[path].clone()],
-            max_streams: self.scenario.stream_count(),
+            max_connections: self.scenario.stream_count(),
             max_rate: None,
             recode: self.scenario.transport.recode(),
         }
@@ -41,7 +41,7 @@ impl<'a> Provisioner<'a> {
         stream: usize,
         network: &Network,
         hosts: [usize; 2],
-    ) -> [StreamConfig; 2] {
+    ) -> [ConnectionConfig; 2] {
         let scenario = self.scenario;
         let mut rng = scenario.seed_for("keys", stream).rng();
         let keys = [(); 2].map(|()| PrivateKey::from_bytes(random_bytes(&mut rng)));
@@ -57,13 +57,14 @@ impl<'a> Provisioner<'a> {
                 transport::path_config(scenario, stream, path, end, route)
             });
             let claim = scenario.clock(end).claimed_error_ms;
-            StreamConfig {
-                id: StreamId(stream as u32),
+            ConnectionConfig {
+                id: ConnectionId(stream as u32),
                 key: keys[end as usize].clone(),
                 peer: keys[1 - end as usize].public(),
-                deadline: TimeDelta::from_nanos(scenario.deadline()),
+                role: transport::role(end),
                 generation: OWN_GENERATION,
                 clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),
+                keep_alive: DEFAULT_KEEP_ALIVE,
                 paths: paths.collect(),
             }
         })
@@ -75,7 +76,7 @@ impl<'a> Provisioner<'a> {
             address,
         });
         let claims = TokenClaims {
-            stream: StreamId(stream as u32),
+            connection: ConnectionId(stream as u32),
             role: transport::role(end),
             rate: transport::rate(self.scenario, stream, path, end),
             expires: UNIX_START + TOKEN_LIFE_S,

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use hawser_proto::{DropReason, StreamConfig};
+use hawser_proto::{ConnectionConfig, DropReason};
 
 use super::World;
 use super::agenda::Step;
@@ -37,16 +37,16 @@ impl World {
         tracing::debug!(ms = self.now.elapsed() / MILLI, ?step, "fault");
         match step {
             Step::End { stream, end, change } => {
-                let stream = &mut self.streams[stream];
-                let host = stream.hosts(end)[0];
+                let ends = &mut self.connections[stream];
+                let host = ends.hosts(end)[0];
                 // A process may come back to its old ports, and to the datagrams in flight to them.
-                if change == Change::Restart && stream.rng.bool() {
+                if change == Change::Restart && ends.rng.bool() {
                     (0..self.scenario.paths.len()).for_each(|path| self.change_address(host, path));
                 }
                 self.change_end(host, change);
             }
             Step::Rival { stream, end, number, change } => {
-                self.change_end(self.streams[stream].hosts(end)[number], change);
+                self.change_end(self.connections[stream].hosts(end)[number], change);
             }
             Step::Relay { path, relay, change } => {
                 self.change_relay(self.network.relay_index(path, relay), change);
@@ -56,12 +56,12 @@ impl World {
                 self.relays[relay].liar().set_lie(lie.map(|tell| tell()));
             }
             Step::Clock { stream, end, by } => {
-                let host = self.streams[stream].hosts(end)[0];
+                let host = self.connections[stream].hosts(end)[0];
                 self.ends[host].step_wall_clock(by);
                 self.drive_end(host);
             }
             Step::Address { stream, end, path } => {
-                self.change_address(self.streams[stream].hosts(end)[0], path);
+                self.change_address(self.connections[stream].hosts(end)[0], path);
             }
         }
     }
@@ -80,17 +80,44 @@ impl World {
     /// Kills, starts, pauses or wakes an end.
     pub fn change_end(&mut self, end: usize, change: Change) {
         let host = &mut self.ends[end];
-        let stream = host.stream;
-        self.streams[stream].checker.incident_at(self.now.elapsed(), host.peer(), change);
+        let streams = self.connections[host.connection].streams.clone();
+        for &stream in &streams {
+            self.streams[stream].checker.incident_at(self.now.elapsed(), host.peer(), change);
+        }
         match change {
             Change::Kill => host.kill(&mut self.diagnostics),
             Change::Restart => host.start(self.now.at),
             Change::Pause => host.host.pause(),
             Change::Wake => {
                 self.wake(Node::End(end));
-                self.streams[stream].send_waiting(self.now, &mut self.ends[end]);
+                for stream in streams {
+                    self.streams[stream].send_waiting(self.now, &mut self.ends[end]);
+                }
             }
         }
+        self.drive_end(end);
+    }
+
+    /// The application at a running `end` closes a stream. For the checker, closing a receiver is
+    /// like killing it. A sender that is closed must still account for all its messages.
+    pub fn close_stream(&mut self, end: usize, stream: usize) {
+        let (host, stream) = (&mut self.ends[end], &mut self.streams[stream]);
+        if host.end != stream.source {
+            stream.checker.incident_at(self.now.elapsed(), host.peer(), Change::Kill);
+        }
+        host.close_stream(self.now.at, stream.place);
+        self.drive_end(end);
+    }
+
+    /// The application at a running `end` adds a stream that it has closed. For the checker, that
+    /// kills a sender that has not finished closing.
+    pub fn add_stream(&mut self, end: usize, stream: usize) {
+        let (host, stream) = (&mut self.ends[end], &mut self.streams[stream]);
+        if host.end == stream.source && host.streams[stream.place].epoch.is_some() {
+            stream.checker.incident_at(self.now.elapsed(), host.peer(), Change::Kill);
+        }
+        stream.checker.incident_at(self.now.elapsed(), host.peer(), Change::Restart);
+        host.add_stream(self.now.at, stream.place);
         self.drive_end(end);
     }
 
@@ -109,12 +136,12 @@ impl World {
         self.drive(node);
     }
 
-    /// Adds a host, not yet running, with a copy of the configuration of a stream's own end. Its
+    /// Adds a host, not yet running, with a copy of the configuration of a connection's own end. Its
     /// hops are like that end's, but share no bottleneck with it and lose other datagrams.
-    pub fn add_rival(&mut self, stream: usize, end: End, generation: u32) -> usize {
-        let (host, own) = (self.ends.len(), &mut self.streams[stream]);
-        let config = StreamConfig { generation, ..self.ends[own.hosts(end)[0]].config.clone() };
-        let mut rival = EndHost::new(&self.scenario, stream, end, config, &mut own.rng);
+    pub fn add_rival(&mut self, connection: usize, end: End, generation: u32) -> usize {
+        let (host, own) = (self.ends.len(), &mut self.connections[connection]);
+        let config = ConnectionConfig { generation, ..self.ends[own.hosts(end)[0]].config.clone() };
+        let mut rival = EndHost::new(&self.scenario, connection, end, config, &mut own.rng);
         rival.place = own.hosts(end).len();
         own.hosts[end as usize].push(host);
         self.ends.push(rival);
@@ -141,14 +168,14 @@ impl World {
 
     /// Makes a stream's application send one message now.
     pub fn send(&mut self, stream: usize, len: usize) {
-        self.streams[stream].send(self.now, len, &mut self.ends, self.history.as_mut());
+        self.offer(stream, len);
         self.drive_senders(stream);
     }
 
     /// Puts a datagram straight into its addressee's socket, as an attacker next to it can.
     pub fn inject(&mut self, datagram: &Datagram) -> Result<(), DropReason> {
         let (route, bytes) = (Route { from: datagram.from, to: datagram.to }, &datagram.bytes);
-        let node = self.network.addressee(route, bytes).ok_or(DropReason::UnknownStream)?;
+        let node = self.network.addressee(route, bytes).ok_or(DropReason::UnknownConnection)?;
         let outcome = self.receive(node, self.now.at, route, bytes);
         self.drive(node);
         outcome

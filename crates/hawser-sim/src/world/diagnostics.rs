@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hawser_proto::{Alarm, DropReason, ReceiverStats, RelayStats, SenderStats};
+use hawser_proto::{Alarm, ConnectionStats, DropReason, RelayStats};
 use serde::Serialize;
 
 use crate::histogram::slot;
@@ -64,23 +64,17 @@ impl Drops {
 }
 
 impl Diagnostics {
-    pub(super) fn add_sender(&mut self, stats: &SenderStats) {
-        self.shed += stats.shed;
-        for (index, theirs) in stats.paths.iter().enumerate() {
-            let path = slot(&mut self.paths, index);
-            path.sources += theirs.sources;
-            path.repairs += theirs.repairs;
-        }
-    }
-
-    pub(super) fn add_receiver(&mut self, stats: &ReceiverStats) {
-        self.repaired += stats.repaired;
+    pub(super) fn add_connection(&mut self, stats: &ConnectionStats) {
+        self.shed += stats.senders.iter().map(|sender| sender.shed).sum::<u64>();
+        self.repaired += stats.receivers.iter().map(|receiver| receiver.repaired).sum::<u64>();
         self.over_budget += stats.over_budget;
         for (index, theirs) in stats.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
-            path.arrived_repairs += theirs.repairs;
-            path.useful_repairs += theirs.useful_repairs;
-            path.late_repairs += theirs.late_repairs;
+            path.sources += theirs.send.sources;
+            path.repairs += theirs.send.repairs;
+            path.arrived_repairs += theirs.recv.repairs;
+            path.useful_repairs += theirs.recv.useful_repairs;
+            path.late_repairs += theirs.recv.late_repairs;
         }
     }
 
@@ -141,7 +135,8 @@ impl Diagnostics {
     }
 
     pub(crate) fn write(&self, f: &mut fmt::Formatter<'_>, report: &Report) -> fmt::Result {
-        let each = |count: u64| count as f64 / report.sent.max(1) as f64;
+        let sent = report.sent + report.also.values().map(|also| also.sent).sum::<u64>();
+        let each = |count: u64| count as f64 / sent.max(1) as f64;
         writeln!(f, "The protocol's own counters, for each message:")?;
         writeln!(
             f,

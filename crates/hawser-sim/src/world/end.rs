@@ -1,45 +1,52 @@
-//! The host of a sender or a receiver.
+//! The host at one end of a connection.
 
 use fastrand::Rng;
-use hawser_proto::{ConnectionEvent, DropReason, Epoch, Event, Outbox};
-use hawser_proto::{Receiver, Redundancy, Sender, StreamConfig};
+use hawser_proto::{Connection, ConnectionConfig, ConnectionEvent, DropReason, Epoch, Event};
+use hawser_proto::{Outbox, RecvConfig, Scope, SendConfig, StreamId};
 
 use super::diagnostics::{Diagnostics, Drops};
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
 use super::timers::NEVER;
 use crate::checker::Peer;
-use crate::scenario::{End, Scenario};
+use crate::scenario::{End, Scenario, StreamRef};
 use crate::time::Nanos;
+use crate::transport;
 
-/// A host at one end of a stream.
+/// A host at one end of a connection.
 pub struct EndHost {
     /// Its clock and its process.
-    pub host: Host<Process>,
-    /// Its stream's place in the world.
-    pub(super) stream: usize,
-    /// Which end it is.
+    pub host: Host<Connection>,
+    /// Its connection's place in the world.
+    pub(super) connection: usize,
+    /// Which end of the main stream it is.
     pub end: End,
     /// Its place among the hosts at that end: zero, unless it is a rival.
     pub(super) place: usize,
-    /// The epoch that its application was last told of.
-    pub(super) epoch: Option<Epoch>,
-    /// What the application sent while the sender was paused.
-    pub(super) ingress: Socket<Unsent>,
     /// What the process is given when it starts.
-    pub config: StreamConfig,
-    redundancy: Redundancy,
+    pub config: ConnectionConfig,
+    /// The main stream, and then the `also` streams. The process adds them all when it starts.
+    pub(super) streams: Vec<StreamEnd>,
     drops: Drops,
 }
 
-/// The protocol's state at an end.
-#[expect(missing_docs, reason = "the variants say what they are")]
-pub enum Process {
-    Sender(Box<Sender>),
-    Receiver(Box<Receiver>),
+/// What the application on one host holds of one stream.
+pub(super) struct StreamEnd {
+    config: StreamConfig,
+    /// The latest handle that the process has given out for it.
+    pub(super) id: Option<StreamId>,
+    /// The epoch that the application was last told of.
+    pub(super) epoch: Option<Epoch>,
+    /// What the application sent while the process was paused.
+    pub(super) ingress: Socket<Unsent>,
 }
 
-/// A message that the application has sent, and that the sender has not read yet.
+enum StreamConfig {
+    Send(SendConfig),
+    Recv(RecvConfig),
+}
+
+/// A message that the application has sent, and that the process has not read yet.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Unsent {
     /// Its place among all that the application sent.
@@ -49,67 +56,91 @@ pub(super) struct Unsent {
     pub(super) len: usize,
 }
 
+/// The stream that an event is about.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Subject {
+    /// Its place in [`EndHost::streams`].
+    pub(super) place: usize,
+    /// The epoch that its application was in before the event.
+    pub(super) epoch: Option<Epoch>,
+}
+
+impl StreamEnd {
+    fn new(scenario: &Scenario, stream: StreamRef, end: End) -> Self {
+        let config = match scenario.stream(stream).source() == end {
+            true => StreamConfig::Send(transport::send_config(scenario, stream)),
+            false => StreamConfig::Recv(transport::recv_config(scenario, stream)),
+        };
+        Self { config, id: None, epoch: None, ingress: Socket::default() }
+    }
+}
+
 impl EndHost {
     pub(super) fn new(
         scenario: &Scenario,
-        stream: usize,
+        connection: usize,
         end: End,
-        config: StreamConfig,
+        config: ConnectionConfig,
         rng: &mut Rng,
     ) -> Self {
+        let streams = scenario.streams_of(config.id.0 as usize);
         Self {
             host: Host::new(scenario.clock(end), rng),
-            stream,
+            connection,
             end,
             place: 0,
-            epoch: None,
-            ingress: Socket::default(),
             config,
-            redundancy: scenario.transport.redundancy(),
+            streams: streams.map(|stream| StreamEnd::new(scenario, stream, end)).collect(),
             drops: Drops::default(),
         }
     }
 
-    /// How the checker knows it.
+    /// How the checkers know it.
     pub(super) fn peer(&self) -> Peer {
         Peer { end: self.end, host: self.place, generation: self.config.generation }
     }
 
-    /// The sender, if this host is running one.
-    pub fn sender(&mut self) -> Option<&mut Sender> {
-        match self.host.running()? {
-            Process::Sender(sender) => Some(sender),
-            Process::Receiver(_) => None,
-        }
+    /// The handle of the main stream. Panics unless the process has started.
+    pub fn main_stream(&self) -> StreamId {
+        self.streams[0].id.expect("the process has started")
     }
 
-    /// The receiver, if this host is running one.
-    pub fn receiver(&mut self) -> Option<&mut Receiver> {
-        match self.host.running()? {
-            Process::Receiver(receiver) => Some(receiver),
-            Process::Sender(_) => None,
-        }
+    /// Whether every stream has an epoch.
+    pub(super) fn is_up(&self) -> bool {
+        self.streams.iter().all(|stream| stream.epoch.is_some())
     }
 
     pub(super) fn start(&mut self, now: Nanos) {
         let (config, entropy) = (self.config.clone(), self.host.entropy());
-        let now = self.host.clock.read(now);
-        self.host.start(match self.end {
-            End::Sender => {
-                Process::Sender(Sender::new(config, self.redundancy, entropy, now).into())
-            }
-            End::Receiver => Process::Receiver(Receiver::new(config, entropy, now).into()),
-        });
+        self.host.start(Connection::new(config, entropy, self.host.clock.read(now)));
         self.read_wall_clock();
+        (0..self.streams.len()).for_each(|place| self.add_stream(now, place));
+    }
+
+    /// Adds a stream to the running process. The events of an earlier handle are ignored from now on.
+    pub(super) fn add_stream(&mut self, now: Nanos, place: usize) {
+        let (now, stream) = (self.host.clock.read(now), &mut self.streams[place]);
+        let connection = self.host.running().expect("the process runs");
+        let added = match &stream.config {
+            StreamConfig::Send(config) => connection.add_sender(now, config.clone()),
+            StreamConfig::Recv(config) => connection.add_receiver(now, config.clone()),
+        };
+        (stream.id, stream.epoch) = (Some(added.expect("the name is free")), None);
+    }
+
+    pub(super) fn close_stream(&mut self, now: Nanos, place: usize) {
+        let (now, id) = (self.host.clock.read(now), self.streams[place].id);
+        let (connection, id) = self.host.running().zip(id).expect("the process runs");
+        connection.close_stream(now, id);
     }
 
     /// Ends the process, and adds its counters to `diagnostics`.
     pub(super) fn kill(&mut self, diagnostics: &mut Diagnostics) {
-        (self.epoch, self.ingress) = (None, Socket::default());
-        match self.host.kill() {
-            Some(Process::Sender(sender)) => diagnostics.add_sender(&sender.stats()),
-            Some(Process::Receiver(receiver)) => diagnostics.add_receiver(&receiver.stats()),
-            None => {}
+        for stream in &mut self.streams {
+            (stream.id, stream.epoch, stream.ingress) = (None, None, Socket::default());
+        }
+        if let Some(connection) = self.host.kill() {
+            diagnostics.add_connection(&connection.stats());
         }
         diagnostics.add_drops(self.end, std::mem::take(&mut self.drops));
     }
@@ -124,10 +155,8 @@ impl EndHost {
     pub(super) fn set_route(&mut self, now: Nanos, path: usize, route: hawser_proto::Route) {
         let now = self.host.clock.read(now);
         self.config.paths[path].route = route.clone();
-        match self.host.running() {
-            Some(Process::Sender(sender)) => sender.set_route(now, path, route),
-            Some(Process::Receiver(receiver)) => receiver.set_route(now, path, route),
-            None => {}
+        if let Some(connection) = self.host.running() {
+            connection.set_route(now, path, route);
         }
     }
 
@@ -139,10 +168,8 @@ impl EndHost {
 
     fn read_wall_clock(&mut self) {
         let offset = self.host.clock.wall_offset();
-        match self.host.running() {
-            Some(Process::Sender(sender)) => sender.set_wall_offset(offset),
-            Some(Process::Receiver(receiver)) => receiver.set_wall_offset(offset),
-            None => {}
+        if let Some(connection) = self.host.running() {
+            connection.set_wall_offset(offset);
         }
     }
 
@@ -154,48 +181,39 @@ impl EndHost {
         datagram: &[u8],
     ) -> Result<(), DropReason> {
         let now = self.host.clock.read(now);
-        self.drops.count(match self.host.takes(arrived, route, datagram) {
-            Some(Process::Sender(it)) => it.handle_datagram(now, route.from, datagram),
-            Some(Process::Receiver(it)) => it.handle_datagram(now, route.from, datagram),
-            None => Ok(()),
-        })
+        let Some(connection) = self.host.takes(arrived, route, datagram) else { return Ok(()) };
+        self.drops.count(connection.handle_datagram(now, route.from, datagram))
     }
 
-    /// Lets the process transmit, and returns when to wake it. Each event goes to `handle`, with the
-    /// epoch that the application was in before it.
+    /// Lets the process transmit, and returns when to wake it. Each event goes to `handle`, with its
+    /// stream unless it is about the whole connection.
     pub(super) fn poll(
         &mut self,
         now: Nanos,
         outbox: &mut Outbox,
-        mut handle: impl FnMut(Option<Epoch>, Event<'_>),
+        mut handle: impl FnMut(Option<Subject>, Event<'_>),
     ) -> Nanos {
         let now = self.host.clock.read(now);
-        let mut hand_over = |event: Event<'_>| {
-            let before = self.epoch;
+        let Some(connection) = self.host.running() else { return NEVER };
+        connection.poll_transmit(now, outbox);
+        while let Some((scope, event)) = connection.poll_event(now) {
+            let Scope::Stream(id) = scope else {
+                handle(None, event);
+                continue;
+            };
+            let Some(place) = self.streams.iter().position(|it| it.id == Some(id)) else {
+                continue;
+            };
+            let epoch = &mut self.streams[place].epoch;
+            let subject = Subject { place, epoch: *epoch };
             match event {
-                Event::Connection(ConnectionEvent::NewEpoch(epoch)) => self.epoch = Some(epoch),
-                Event::Connection(ConnectionEvent::EpochEnded { .. }) => self.epoch = None,
+                Event::Connection(ConnectionEvent::NewEpoch(new)) => *epoch = Some(new),
+                Event::Connection(ConnectionEvent::EpochEnded { .. }) => *epoch = None,
                 _ => {}
             }
-            handle(before, event);
-        };
-        let wakeup = match self.host.running() {
-            None => return NEVER,
-            Some(Process::Sender(sender)) => {
-                sender.poll_transmit(now, outbox);
-                while let Some(event) = sender.poll_event() {
-                    hand_over(Event::Connection(event));
-                }
-                sender.next_wakeup()
-            }
-            Some(Process::Receiver(receiver)) => {
-                receiver.poll_transmit(now, outbox);
-                while let Some(event) = receiver.poll_event(now) {
-                    hand_over(event);
-                }
-                receiver.next_wakeup()
-            }
-        };
+            handle(Some(subject), event);
+        }
+        let wakeup = connection.next_wakeup();
         self.host.clock.when(wakeup)
     }
 }

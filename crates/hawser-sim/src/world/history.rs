@@ -13,10 +13,23 @@ use crate::time::Nanos;
 pub struct History {
     /// Every message, in the order of sending.
     pub messages: Vec<SentMessage>,
-    /// Every connection event, with its time and the end that it came from.
-    pub events: Vec<(Nanos, usize, ConnectionEvent)>,
+    /// Every event but deliveries and losses, in order.
+    pub events: Vec<ToldEvent>,
     /// The places in `messages` of those that have a number and have not been delivered.
-    numbered: HashMap<(Epoch, Seq), usize>,
+    numbered: HashMap<(usize, Epoch, Seq), usize>,
+}
+
+/// An event that an application was told of.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ToldEvent {
+    /// When.
+    pub at: Nanos,
+    /// The place in the world of the end that told of it.
+    pub end: usize,
+    /// The place of its stream, unless it is about the whole connection.
+    pub stream: Option<usize>,
+    /// What happened.
+    pub event: ConnectionEvent,
 }
 
 /// A message that an application sent.
@@ -35,14 +48,23 @@ pub struct SentMessage {
 impl History {
     /// A sender has given the last message a number.
     pub(super) fn numbered(&mut self, epoch: Epoch, seq: Seq) {
-        self.numbered.insert((epoch, seq), self.messages.len() - 1);
+        let last = self.messages.len() - 1;
+        self.numbered.insert((self.messages[last].stream, epoch, seq), last);
     }
 
-    pub(super) fn event(&mut self, at: Nanos, end: usize, epoch: Option<Epoch>, event: &Event<'_>) {
+    pub(super) fn event(
+        &mut self,
+        at: Nanos,
+        end: usize,
+        stream: Option<usize>,
+        epoch: Option<Epoch>,
+        event: &Event<'_>,
+    ) {
         match *event {
-            Event::Connection(event) => self.events.push((at, end, event)),
+            Event::Connection(event) => self.events.push(ToldEvent { at, end, stream, event }),
             Event::Delivered { seq, .. } => {
-                if let Some(place) = epoch.and_then(|epoch| self.numbered.remove(&(epoch, seq))) {
+                let key = stream.zip(epoch).map(|(stream, epoch)| (stream, epoch, seq));
+                if let Some(place) = key.and_then(|key| self.numbered.remove(&key)) {
                     self.messages[place].delivered_in = epoch;
                 }
             }
@@ -78,7 +100,7 @@ pub struct Datagram {
 pub struct Forwarded {
     /// When.
     pub at: Nanos,
-    /// The stream's number in the scenario.
+    /// The number of its connection's main stream in the scenario.
     pub stream: usize,
     /// Its length with the IP and UDP headers.
     pub wire_len: usize,

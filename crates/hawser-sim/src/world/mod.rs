@@ -4,8 +4,8 @@
 //! Stream (traffic, checker) -> EndHost -> its hop -> RelayHost -> the other end's hop -> EndHost
 //! ```
 //!
-//! All streams of a world share its relays. A stream holds only what its applications do, and
-//! names the hosts at its ends. The hosts own the protocol's state, the clocks and the hops.
+//! All streams of a world share its relays. A stream holds only what its applications do. The
+//! streams of one connection share the hosts at its ends. The hosts own the protocol's state, the clocks and the hops.
 //!
 //! [`run`](crate::run) plays a scenario from start to end. A test that needs more than a scenario can
 //! say makes a [`World`] itself, changes its hosts, and moves it on step by step.
@@ -26,6 +26,7 @@ mod timers;
 use std::ops::Range;
 use std::time::Duration;
 
+use fastrand::Rng;
 use hawser_proto::{ConnectionEvent, DropReason, Event, Outbox};
 use tracing::span::EnteredSpan;
 
@@ -33,8 +34,8 @@ use self::agenda::{Step, agenda};
 pub use self::clock::{Clock, UNIX_START};
 use self::config::Provisioner;
 pub use self::diagnostics::{Diagnostics, PathDiagnostics};
-pub use self::end::{EndHost, Process};
-pub use self::history::{Datagram, Forwarded, History, SentMessage, Tap};
+pub use self::end::EndHost;
+pub use self::history::{Datagram, Forwarded, History, SentMessage, Tap, ToldEvent};
 pub use self::host::Host;
 use self::network::{Arrivals, Network, Node, Route};
 pub use self::relay::RelayHost;
@@ -50,12 +51,15 @@ const SWEEP: Nanos = 100 * MILLI;
 /// How soon an end is woken if it asks for a time that has already come.
 const SPIN: Nanos = 10_000;
 
-/// Some consecutive streams of a scenario, and everything that they touch.
+/// Some consecutive main streams of a scenario, their `also` streams, and everything that they touch.
 pub struct World {
     scenario: Scenario,
     now: Now,
+    /// One for each main stream.
+    connections: Vec<Ends>,
+    /// The main streams, and then the `also` streams of each in turn.
     streams: Vec<Stream>,
-    /// The sender and the receiver of each stream in turn, and then any rivals.
+    /// The sender and the receiver of each main stream in turn, and then any rivals.
     pub ends: Vec<EndHost>,
     /// Path by path.
     pub relays: Vec<RelayHost>,
@@ -73,6 +77,24 @@ pub struct World {
     history: Option<History>,
     outbox: Outbox,
     arrivals: Arrivals,
+}
+
+/// The hosts and the streams of one connection.
+struct Ends {
+    /// The number of its main stream in the scenario.
+    number: usize,
+    /// The world's hosts at each end, in the order of `end as usize`: its own, then any rivals.
+    hosts: [Vec<usize>; 2],
+    /// The places of its streams in the world, the main stream first.
+    streams: Vec<usize>,
+    /// Decides whether a restarted end gets new ports.
+    rng: Rng,
+}
+
+impl Ends {
+    fn hosts(&self, end: End) -> &[usize] {
+        &self.hosts[end as usize]
+    }
 }
 
 /// True time, which no host can read. It counts from the creation of the world.
@@ -96,6 +118,7 @@ impl World {
         let mut world = Self {
             scenario: scenario.clone(),
             now: Now { at: 0, origin: NEVER },
+            connections: Vec::new(),
             streams: Vec::new(),
             ends: Vec::new(),
             relays: Vec::new(),
@@ -118,15 +141,22 @@ impl World {
         }
         let mut bottlenecks = Bottlenecks::default();
         for number in streams.clone() {
-            let (stream, ends) = (world.streams.len(), world.ends.len());
+            let (connection, ends) = (world.connections.len(), world.ends.len());
             let configs = provisioner.ends(number, &world.network, [ends, ends + 1]);
             for (end, config) in End::BOTH.into_iter().zip(configs) {
-                world.ends.push(EndHost::new(scenario, stream, end, config, &mut rng));
+                world.ends.push(EndHost::new(scenario, connection, end, config, &mut rng));
                 world.network.attach(scenario, number, end, &mut bottlenecks);
             }
-            let ends = [vec![ends], vec![ends + 1]];
-            world.streams.push(Stream::new(scenario, number, ends, rng.clone()));
+            let hosts = [vec![ends], vec![ends + 1]];
+            world.connections.push(Ends { number, hosts, streams: Vec::new(), rng: rng.clone() });
             rng = rng.fork();
+        }
+        let mut all: Vec<_> = streams.clone().flat_map(|main| scenario.streams_of(main)).collect();
+        all.sort_by_key(|stream| stream.also.is_some());
+        for (index, stream) in all.into_iter().enumerate() {
+            let connection = stream.main - streams.start;
+            world.connections[connection].streams.push(index);
+            world.streams.push(Stream::new(scenario, stream, index, connection));
         }
         scenario.faults.iter().for_each(|fault| world.prepare(&fault.action, &streams));
         world
@@ -136,10 +166,10 @@ impl World {
     pub(crate) fn play(mut self) -> Played {
         (0..self.relays.len()).for_each(|relay| self.change_relay(relay, Change::Restart));
         // The rivals come after the streams' own ends.
-        (0..2 * self.streams.len()).for_each(|end| self.change_end(end, Change::Restart));
-        while !self.streams.iter().all(|stream| self.is_up(stream)) {
+        (0..2 * self.connections.len()).for_each(|end| self.change_end(end, Change::Restart));
+        while !self.connections.iter().all(|ends| self.is_up(ends)) {
             if !self.step(DRIVER_TIMEOUT) {
-                let never_up = self.streams.iter().filter(|stream| !self.is_up(stream)).count();
+                let never_up = self.connections.iter().filter(|ends| !self.is_up(ends)).count();
                 return Played { never_up, ..Played::default() };
             }
         }
@@ -153,8 +183,8 @@ impl World {
         self.finish()
     }
 
-    fn is_up(&self, stream: &Stream) -> bool {
-        stream.hosts.iter().all(|hosts| self.ends[hosts[0]].epoch.is_some())
+    fn is_up(&self, ends: &Ends) -> bool {
+        ends.hosts.iter().all(|hosts| self.ends[hosts[0]].is_up())
     }
 
     /// Starts the scenario's clock, and with it the faults, but not the traffic.
@@ -248,25 +278,32 @@ impl World {
 
     /// Gives the protocol's trace events the scenario's time and their host.
     fn enter_span(&self, end: usize) -> EnteredSpan {
-        let (ms, EndHost { stream, end, place, .. }) =
+        let (ms, EndHost { connection, end, place, .. }) =
             (self.now.elapsed() / MILLI, &self.ends[end]);
         let rival = (*place > 0).then_some(place);
-        tracing::debug_span!(target: "hawser::span", "sim", ms, stream, ?end, rival).entered()
+        tracing::debug_span!(target: "hawser::span", "sim", ms, connection, ?end, rival).entered()
     }
 
     fn drive_end(&mut self, end: usize) {
         let _span = self.enter_span(end);
         let (now, host) = (self.now, &mut self.ends[end]);
-        let (stream, peer, clock) = (&mut self.streams[host.stream], host.peer(), host.host.clock);
-        let mut wakeup = host.poll(now.at, &mut self.outbox, |epoch, event| {
-            self.history.iter_mut().for_each(|history| history.event(now.at, end, epoch, &event));
+        let (peer, clock) = (host.peer(), host.host.clock);
+        let streams = &self.connections[host.connection].streams;
+        let mut wakeup = host.poll(now.at, &mut self.outbox, |subject, event| {
+            let stream = subject.map(|subject| streams[subject.place]);
+            let epoch = subject.and_then(|subject| subject.epoch);
+            if let Some(history) = &mut self.history {
+                history.event(now.at, end, stream, epoch, &event);
+            }
             if let Event::Connection(event) = event {
-                tracing::debug!(?event, "told the application");
+                tracing::debug!(stream, ?event, "told the application");
             }
             if let Event::Connection(ConnectionEvent::Alarm(alarm)) = event {
                 self.diagnostics.add_alarm(&self.scenario, alarm);
             }
-            stream.handle_event(now, peer, &clock, epoch, event);
+            if let Some(stream) = stream {
+                self.streams[stream].handle_event(now, peer, &clock, epoch, event);
+            }
         });
         self.network.send_from_end(now.at, end, &mut self.outbox);
         if wakeup <= now.at {
@@ -279,15 +316,22 @@ impl World {
     /// A stream's application sends all that is due now, as one batch.
     fn send_due(&mut self, stream: usize) {
         while let Some(len) = self.streams[stream].take_due(self.now.elapsed()) {
-            self.streams[stream].send(self.now, len, &mut self.ends, self.history.as_mut());
+            self.offer(stream, len);
         }
         self.schedule_send(stream);
         self.drive_senders(stream);
     }
 
+    fn offer(&mut self, stream: usize, len: usize) {
+        let stream = &mut self.streams[stream];
+        let senders = self.connections[stream.connection].hosts(stream.source);
+        stream.send(self.now, len, senders, &mut self.ends, self.history.as_mut());
+    }
+
     fn drive_senders(&mut self, stream: usize) {
-        for place in 0..self.streams[stream].hosts(End::Sender).len() {
-            self.drive_end(self.streams[stream].hosts(End::Sender)[place]);
+        let Stream { connection, source, .. } = self.streams[stream];
+        for place in 0..self.connections[connection].hosts(source).len() {
+            self.drive_end(self.connections[connection].hosts(source)[place]);
         }
     }
 
@@ -303,7 +347,7 @@ pub(crate) struct Played {
     pub(crate) verdict: Verdict,
     pub(crate) wire: Wire,
     pub(crate) diagnostics: Diagnostics,
-    /// How many streams had no epoch when the time to come up ran out.
+    /// How many connections had a stream with no epoch when the time to come up ran out.
     pub(crate) never_up: usize,
     pub(crate) cpu_time: Duration,
 }

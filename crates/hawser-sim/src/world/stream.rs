@@ -2,7 +2,6 @@
 
 use std::iter::Peekable;
 
-use fastrand::Rng;
 use hawser_proto::{ConnectionEvent, Epoch, Event, SendError, Seq};
 
 use super::Now;
@@ -12,19 +11,21 @@ use super::history::{History, SentMessage};
 use super::host::Socket;
 use crate::checker::{Checker, Peer, Seen};
 use crate::payload::Payloads;
-use crate::scenario::{End, Scenario};
+use crate::scenario::{End, Scenario, StreamRef};
 use crate::time::Nanos;
 use crate::traffic::Traffic;
 
 /// One stream.
 pub(super) struct Stream {
-    /// Its number in the scenario.
-    pub(super) number: usize,
-    /// The world's hosts at each end, in the order of `end as usize`: its own, then any rivals.
-    pub(super) hosts: [Vec<usize>; 2],
+    /// Its place in the world.
+    index: usize,
+    /// Its connection's place in the world.
+    pub(super) connection: usize,
+    /// Its place among that connection's streams.
+    pub(super) place: usize,
+    /// The end that sends it.
+    pub(super) source: End,
     pub(super) checker: Checker,
-    /// Decides whether a restarted end gets new ports.
-    pub(super) rng: Rng,
     traffic: Peekable<Traffic>,
     payloads: Payloads,
     buffer: Vec<u8>,
@@ -33,23 +34,20 @@ pub(super) struct Stream {
 impl Stream {
     pub(super) fn new(
         scenario: &Scenario,
-        number: usize,
-        hosts: [Vec<usize>; 2],
-        rng: Rng,
+        stream: StreamRef,
+        index: usize,
+        connection: usize,
     ) -> Self {
         Self {
-            number,
-            hosts,
-            checker: Checker::new(scenario, number),
-            rng,
-            traffic: Traffic::new(scenario, number).peekable(),
-            payloads: Payloads::new(scenario, number),
+            index,
+            connection,
+            place: stream.also.map_or(0, |also| 1 + also),
+            source: scenario.stream(stream).source(),
+            checker: Checker::new(scenario, stream),
+            traffic: Traffic::new(scenario, stream).peekable(),
+            payloads: Payloads::new(scenario, stream),
             buffer: Vec::new(),
         }
-    }
-
-    pub(super) fn hosts(&self, end: End) -> &[usize] {
-        &self.hosts[end as usize]
     }
 
     /// The scenario time of the next message.
@@ -62,24 +60,25 @@ impl Stream {
         self.traffic.next_if(|message| message.at <= elapsed).map(|message| message.len)
     }
 
-    /// Sends one message of `len` bytes to every sender. It is refused only if none takes it.
+    /// Sends one message of `len` bytes to each of the `senders` among `ends`. It is refused only if none takes it.
     pub(super) fn send(
         &mut self,
         now: Now,
         len: usize,
+        senders: &[usize],
         ends: &mut [EndHost],
         mut history: Option<&mut History>,
     ) {
         let message = Unsent { index: self.checker.sent(now.elapsed(), len), at: now.at, len };
         if let Some(history) = &mut history {
-            let stream = ends[self.hosts(End::Sender)[0]].stream;
+            let stream = self.index;
             history.messages.push(SentMessage { stream, at: now.at, len, delivered_in: None });
         }
         let (mut taken, mut refused) = (false, false);
-        for place in 0..self.hosts(End::Sender).len() {
-            let host = &mut ends[self.hosts(End::Sender)[place]];
+        for &sender in senders {
+            let host = &mut ends[sender];
             if host.host.is_paused() {
-                host.ingress.push(host.host.socket_bytes, len, || message);
+                host.streams[self.place].ingress.push(host.host.socket_bytes, len, || message);
                 taken = true;
             }
             match self.offer(now, message, host) {
@@ -98,11 +97,14 @@ impl Stream {
 
     /// Gives a host that has woken the messages that wait in its ingress socket.
     pub(super) fn send_waiting(&mut self, now: Now, host: &mut EndHost) {
-        let Socket { waiting, overflow, .. } = std::mem::take(&mut host.ingress);
+        let Socket { waiting, overflow, .. } =
+            std::mem::take(&mut host.streams[self.place].ingress);
         let outcomes = waiting.into_iter().filter_map(|message| self.offer(now, message, host));
         let mut refused = outcomes.filter(Result::is_err).count() as u64;
-        match host.sender().filter(|_| overflow > 0).map(|sender| sender.skip(overflow)) {
-            Some(Ok(())) => self.checker.skipped(epoch_of(host).0, overflow),
+        let (local, id) = (host.host.clock.read(now.at), host.streams[self.place].id);
+        let sender = host.host.running().zip(id).filter(|_| overflow > 0);
+        match sender.map(|(connection, id)| connection.skip(local, id, overflow)) {
+            Some(Ok(())) => self.checker.skipped(self.epoch_at(host).0, overflow),
             Some(Err(_)) => refused += overflow,
             None => {}
         }
@@ -116,15 +118,21 @@ impl Stream {
         message: Unsent,
         host: &mut EndHost,
     ) -> Option<Result<(Epoch, Seq), SendError>> {
-        let clock = host.host.clock;
-        let sender = host.sender()?;
+        let (clock, id) = (host.host.clock, host.streams[self.place].id?);
+        let connection = host.host.running()?;
         self.buffer.resize(message.len, 0);
         self.payloads.fill(message.index, &mut self.buffer);
-        let outcome = sender.send(clock.read(now.at), clock.read(message.at), &self.buffer);
+        let outcome = connection.send(clock.read(now.at), id, clock.read(message.at), &self.buffer);
         Some(outcome.map(|seq| {
-            self.checker.numbered(now.elapsed(), message.index, epoch_of(host).0, seq.0);
-            (epoch_of(host), seq)
+            let epoch = self.epoch_at(host);
+            self.checker.numbered(now.elapsed(), message.index, epoch.0, seq.0);
+            (epoch, seq)
         }))
+    }
+
+    fn epoch_at(&self, sender: &EndHost) -> Epoch {
+        let epoch = sender.streams[self.place].epoch;
+        epoch.expect("a sender gives out numbers only in an epoch that it has announced")
     }
 
     /// Shows the checker an event of `peer`, whose application was in `epoch`.
@@ -159,8 +167,4 @@ impl Stream {
         };
         self.checker.got_at(now.elapsed(), peer, seen);
     }
-}
-
-fn epoch_of(sender: &EndHost) -> Epoch {
-    sender.epoch.expect("a sender gives out numbers only in an epoch that it has announced")
 }

@@ -5,6 +5,7 @@
 //! looking at. `-- --nocapture` prints the figures that the journal quotes.
 
 mod clocks;
+mod idle;
 mod liars;
 mod outsiders;
 mod pools;
@@ -12,3 +13,4 @@ mod relays;
 mod rig;
 mod rivals;
 mod shapes;
+mod streams;

@@ -28,7 +28,7 @@ fn rigs(seed: u64) -> impl Iterator<Item = Rig> {
 fn history(rig: &mut Rig) -> Vec<Datagram> {
     rig.start(CRANE);
     rig.run(SECOND);
-    rig.close(CONSOLE);
+    rig.close_stream(CONSOLE, MAIN);
     rig.run(SECOND / 2);
     rig.start(CONSOLE);
     let history = rig.overhear(SECOND);
@@ -269,10 +269,10 @@ fn doctored(token: &Token, like: &Token) -> Token {
 fn a_token_is_good_for_no_other_stream_role_rate_or_pool() {
     let mut rig = Setup::one_clean_path(10).open();
     let (secret, rate) = (rig.relays[0].config.secrets[0].clone(), Rate(45_000_000));
-    let right = claims(0, Role::Receiver, rate);
-    let wrong =
-        [claims(1, Role::Receiver, rate), claims(0, Role::Sender, rate)].map(|it| secret.issue(it));
-    let slow = secret.issue(claims(0, Role::Receiver, Rate(1_000)));
+    let right = claims(0, Role::Responder, rate);
+    let wrong = [claims(1, Role::Responder, rate), claims(0, Role::Initiator, rate)]
+        .map(|it| secret.issue(it));
+    let slow = secret.issue(claims(0, Role::Responder, Rate(1_000)));
     let mut tokens = wrong.to_vec();
     tokens.extend(wrong.iter().chain([&slow]).map(|token| doctored(token, &secret.issue(right))));
     tokens.push(PoolSecret::from_bytes(rig.entropy()).issue(right));
@@ -297,7 +297,7 @@ fn a_stream_far_over_its_rate_gets_its_rate_and_its_neighbour_loses_nothing() {
     const ALLOWED: Rate = Rate(5_000_000);
     let setup = Setup::one_clean_path(11).streams(2, 2_000);
     let mut rig = setup.each_path(|path| path.rate_mbit = 500.0).build();
-    let route = rig.route(FIBRE, claims(0, Role::Sender, ALLOWED));
+    let route = rig.route(FIBRE, claims(0, Role::Initiator, ALLOWED));
     rig.set_route(CONSOLE, FIBRE, route);
     rig.traffic[0].per_second = 20_000;
     let mut rig = rig.open();

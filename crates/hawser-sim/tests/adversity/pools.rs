@@ -116,7 +116,7 @@ fn full_relays_refuse_and_every_stream_finds_the_room_that_is_left() {
         // Once one relay has died, there is exactly room for all.
         let most = STREAMS / (relays - 1);
         let mut rig = pool_of(relays, seed).build();
-        rig.relays.iter_mut().for_each(|relay| relay.config.max_streams = most);
+        rig.relays.iter_mut().for_each(|relay| relay.config.max_connections = most);
         let mut rig = rig.open();
         let died = rig.now();
         let busiest = (0..relays).max_by_key(|&relay| loads(&rig)[relay]).unwrap();
@@ -135,11 +135,11 @@ fn full_relays_refuse_and_every_stream_finds_the_room_that_is_left() {
 #[test]
 fn streams_that_wait_for_a_full_relay_do_not_stampede_when_it_has_room_for_one() {
     let mut rig = pool_of(2, 10).build();
-    rig.relays[0].config.max_streams = 3;
+    rig.relays[0].config.max_connections = 3;
     let mut rig = rig.open();
     for _ in 0..5 {
         let relay = &mut rig.relays[0];
-        relay.config.max_streams += 1;
+        relay.config.max_connections += 1;
         let config = relay.config.clone();
         relay.host.running().unwrap().reconfigure(config);
         rig.run(2 * SECOND);

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use hawser_proto::Alarm;
+use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
 
 use crate::rig::*;
 
@@ -16,21 +16,29 @@ enum Approach {
 }
 
 fn with_rival(approach: Approach, generation: u32) -> (Rig, usize) {
-    let mut setup = Setup::kestrel(generation.into()).losing(0.0).streams(1, 500);
+    let (mut rig, rival) = before_rival(lossless(generation.into()), approach, CONSOLE, generation);
+    rig.start(rival);
+    (rig, rival)
+}
+
+fn lossless(seed: u64) -> Setup {
+    Setup::kestrel(seed).losing(0.0).streams(1, 500)
+}
+
+/// Opens a rig in which `end` has generation 5, and adds a rival for it that has not started.
+fn before_rival(mut setup: Setup, approach: Approach, end: usize, generation: u32) -> (Rig, usize) {
     if let Approach::Direct = approach {
-        setup =
-            (0..3).fold(setup, |it, path| it.via(path, Via::Direct { listener: End::Receiver }));
+        setup = setup.all_via(Via::Direct { listener: End::BOTH[end].other() });
     }
     let mut rig = setup.build();
-    rig.ends[CONSOLE].config.generation = 5;
-    rig.set_cut(CONSOLE, FIBRE, [matches!(approach, Approach::Apart), false]);
+    rig.ends[end].config.generation = 5;
+    rig.set_cut(end, FIBRE, [matches!(approach, Approach::Apart), false]);
     let mut rig = rig.open();
-    let rival = rig.add_twin(CONSOLE);
+    let rival = rig.add_twin(end);
     rig.ends[rival].config.generation = generation;
     if let Approach::Apart = approach {
         (0..3).for_each(|path| rig.set_cut(rival, path, [path != FIBRE, false]));
     }
-    rig.start(rival);
     (rig, rival)
 }
 
@@ -46,7 +54,7 @@ fn a_second_console_is_refused_and_told_so_and_the_first_loses_nothing() {
         rig.expect_no_miss(0);
         assert_eq!(rig.epochs(CRANE).len(), 1, "{approach:?}");
         assert_eq!(rig.epochs(rival), [], "{approach:?}");
-        assert_eq!(rig.alarms(rival), [Alarm::ReceiverTaken], "{approach:?}");
+        assert_eq!(rig.alarms(rival), [Alarm::PeerTaken], "{approach:?}");
     }
 }
 
@@ -70,7 +78,7 @@ fn a_higher_generation_takes_the_crane_and_the_old_console_cannot_take_it_back()
         rig.run(500 * MS);
         assert_eq!(rig.epochs(rival).len(), 1, "{approach:?}");
         rig.run(2 * SECOND);
-        assert_eq!(rig.alarms(CONSOLE), [Alarm::ReceiverTaken], "{approach:?}");
+        assert_eq!(rig.alarms(CONSOLE), [Alarm::PeerTaken], "{approach:?}");
 
         // Not by restarting, and not even when the new console has gone.
         let taken = rig.now() - 2 * SECOND;
@@ -88,6 +96,66 @@ fn a_higher_generation_takes_the_crane_and_the_old_console_cannot_take_it_back()
         rig.start(rival);
         rig.run(500 * MS);
         assert_eq!(rig.epochs(rival).len(), 2, "{approach:?}");
+    }
+}
+
+#[test]
+fn a_rival_of_the_same_generation_does_not_take_an_idle_connection_from_a_live_peer() {
+    for (approach, end) in APPROACHES.into_iter().flat_map(|it| [(it, CONSOLE), (it, CRANE)]) {
+        for keep_alive in [250, 5_000].map(TimeDelta::from_millis) {
+            println!("{approach:?}, end {end}, keep-alive {keep_alive:?}");
+            let (mut rig, rival) = before_rival(lossless(1), approach, end, 5);
+            for end in [CONSOLE, CRANE] {
+                rig.ends[end].config.keep_alive = keep_alive;
+                rig.start(end);
+            }
+            rig.fall_silent();
+            // The rival comes at several points between two keep-alives.
+            for _ in 0..8 {
+                rig.start(rival);
+                rig.run(SECOND);
+                rig.change_end(rival, Change::Kill);
+                rig.run(2 * SECOND + 37 * MS);
+            }
+            let since = rig.now();
+            rig.send(MAIN, 100);
+            rig.expect_no_miss(since);
+            assert_eq!(rig.epochs(rival), []);
+            assert_eq!(rig.epochs(end).len(), 2);
+        }
+    }
+}
+
+/// Promise 7. The rival lacks the last stream, and the displaced host must lose that one too.
+#[test]
+fn all_streams_of_a_connection_change_hands_together() {
+    for (approach, end) in APPROACHES.into_iter().flat_map(|it| [(it, CONSOLE), (it, CRANE)]) {
+        println!("{approach:?}, end {end}");
+        let setup = lossless(2)
+            .also(Direction::Back, Priority::High)
+            .also(Direction::Forward, Priority::Low)
+            .also(Direction::Back, Priority::Normal);
+        let (mut rig, rival) = before_rival(setup, approach, end, 6);
+        let (since, peer) = (rig.now(), 1 - end);
+        rig.start(rival);
+        rig.close_stream(rival, 3);
+        rig.run(2 * SECOND);
+
+        let told = rig.history().events.iter().filter(|it| it.end == peer && it.at >= since);
+        let ended =
+            told.clone().filter(|it| matches!(it.event, ConnectionEvent::EpochEnded { .. }));
+        let ended: Vec<_> = ended.map(|it| it.at).collect();
+        assert_eq!(ended, [ended[0]; 4]);
+        let begun = told.filter(|it| matches!(it.event, ConnectionEvent::NewEpoch(_)));
+        assert!(begun.map(|it| it.at).all(|at| (ended[0]..since + 500 * MS).contains(&at)));
+        for stream in 0..4 {
+            let new = rig.epochs_of(stream, rival);
+            assert_eq!((rig.epochs_of(stream, end).len(), new.len()), (1, usize::from(stream < 3)));
+            let sent = rig.history().messages.iter().filter(|it| it.stream == stream);
+            let later = sent.filter(|it| it.at >= ended[0]);
+            let epochs: HashSet<_> = later.filter_map(|it| it.delivered_in).collect();
+            assert_eq!(Vec::from_iter(epochs), new, "stream {stream}");
+        }
     }
 }
 

@@ -92,7 +92,8 @@ fn a_relay_that_recodes_everything_keeps_to_the_mtu_and_loses_nothing_of_a_slow_
 fn a_message_over_64_kib_is_refused() {
     let mut rig = Setup::one_clean_path(4).open();
     let now: Time = rig.ends[CONSOLE].host.clock.read(rig.now());
-    let outcome = rig.ends[CONSOLE].sender().unwrap().send(now, now, &vec![0; MAX_MESSAGE + 1]);
+    let stream = rig.ends[CONSOLE].main_stream();
+    let outcome = rig.connection(CONSOLE).send(now, stream, now, &vec![0; MAX_MESSAGE + 1]);
     assert_eq!(outcome, Err(SendError::TooLong));
     rig.run(SECOND);
     rig.expect_no_miss(0);
@@ -102,7 +103,8 @@ fn a_message_over_64_kib_is_refused() {
 fn twelve_hundred_bytes_travel_in_one_datagram_at_mtu_1400_over_ipv6() {
     let mut rig = Setup::one_clean_path(5).ipv6(true).open();
     let heard = rig.overhear(SECOND);
-    let mut sources = heard.iter().filter(|datagram| datagram.kind() == kind::SOURCE).peekable();
+    let mut sources =
+        heard.iter().filter(|datagram| kind::SOURCES.contains(&datagram.kind())).peekable();
     assert!(sources.peek().is_some() && sources.all(|source| source.bytes.len() > 1_200));
     rig.expect_no_miss(0);
 }
@@ -127,9 +129,10 @@ fn a_clean_close_delivers_the_last_message_and_tells_both_ends() {
     for seed in 0..20 {
         let mut rig = Setup::kestrel(seed).streams(1, 500).open();
         rig.send(0, 10_000);
-        rig.close(CONSOLE);
+        rig.close_stream(CONSOLE, MAIN);
         rig.expect_no_miss(0);
-        assert!(rig.ends[CONSOLE].sender().unwrap().is_closed());
+        let stream = rig.ends[CONSOLE].main_stream();
+        assert!(rig.connection(CONSOLE).is_closed(stream));
         let last_words = [CONSOLE, CRANE].map(|end| rig.events(end).last().unwrap());
         assert!(
             matches!(last_words[0], ConnectionEvent::EpochEnded { clean: true, .. }),
@@ -152,8 +155,7 @@ fn the_hops_keys_are_renewed_every_ten_minutes_with_no_miss() {
             rig.traffic[0].per_second = 20;
             assert!(heard.iter().any(|datagram| datagram.kind() == kind::INITIAL_WITH_COOKIE));
             // Repairs would hide a datagram that was refused in the change-over.
-            let receiver = rig.ends[CRANE].receiver().unwrap();
-            assert_eq!(receiver.stats().paths[FIBRE].missing, 0);
+            assert_eq!(rig.connection(CRANE).stats().paths[FIBRE].recv.missing, 0);
         }
         rig.expect_no_miss(0);
         rig.expect_one_epoch();

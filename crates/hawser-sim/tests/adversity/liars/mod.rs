@@ -67,12 +67,12 @@ fn a_false_equation_is_traced_to_its_relay_within_a_second_and_nobody_else_stays
             turn(&mut rig, FIBRE, lies::named(name).unwrap()());
             rig.run(SECOND);
             for _ in 0..100 {
-                let receiver = rig.ends[CRANE].receiver().unwrap();
-                let quarantined: Vec<_> = receiver
+                let quarantined: Vec<_> = rig
+                    .connection(CRANE)
                     .stats()
                     .paths
                     .iter()
-                    .map(|it| (it.quarantined, it.quarantines))
+                    .map(|it| (it.recv.quarantined, it.recv.quarantines))
                     .collect();
                 assert_eq!(quarantined, [(true, 1), (false, 0), (false, 0)], "{name}, seed {seed}");
                 rig.run(100 * MS);

@@ -9,10 +9,10 @@ mod setup;
 use std::ops::{Deref, DerefMut};
 
 use fastrand::Rng;
-use hawser_proto::{Rate, Role, Route, StreamId, TokenClaims};
+use hawser_proto::{Connection, ConnectionId, Rate, Role, Route, TokenClaims};
 pub use hawser_sim::adversary::kind;
 use hawser_sim::payload::Payloads;
-pub use hawser_sim::scenario::{Change, End};
+pub use hawser_sim::scenario::{Change, Direction, End, Priority};
 pub use hawser_sim::time::{MILLI as MS, Nanos, SECOND};
 use hawser_sim::world::{Clock, World};
 pub use hawser_sim::world::{Datagram, UNIX_START};
@@ -22,6 +22,8 @@ pub use self::setup::*;
 /// The first stream's ends. Stream `n` has ends `2n` and `2n + 1`.
 pub const CONSOLE: usize = 0;
 pub const CRANE: usize = 1;
+/// The first main stream. If it is the only one, its `also` streams are 1, 2 and so on.
+pub const MAIN: usize = 0;
 /// The time at which [`Rig::open`] returns.
 pub const OPENED: Nanos = 3 * SECOND;
 /// The datagrams that a relay's socket holds.
@@ -66,7 +68,7 @@ impl Rig {
         let (streams, mut rng) = (scenario.stream_count(), Rng::with_seed(scenario.seed));
         let mut world = World::new(&scenario, 0..streams);
         for relay in &mut world.relays {
-            (relay.config.max_streams, relay.config.recode) = (1_000, recode);
+            (relay.config.max_connections, relay.config.recode) = (1_000, recode);
             (relay.host.socket_datagrams, relay.host.batch) = (Some(RELAY_SOCKET), 1);
             relay.host.clock = random_clock(&mut rng);
         }
@@ -76,6 +78,7 @@ impl Rig {
                 path.mtu = mtus[host.end as usize];
             }
         }
+        let (ends, streams) = (world.ends.len(), world.checkers().count());
         world.record();
         world.start_clock();
         Self {
@@ -90,7 +93,7 @@ impl Rig {
             traffic: vec![traffic; streams],
             quiet: false,
             next_sends: vec![Nanos::MAX; streams],
-            wall_errors: vec![0; 2 * streams],
+            wall_errors: vec![0; ends],
             mtus,
             payloads: Payloads::new(&scenario, 0),
         }
@@ -174,10 +177,15 @@ impl Rig {
         self.world.ends[end].step_wall_clock(self.wall_errors[end] - error);
     }
 
-    /// The sender closes its stream.
-    pub fn close(&mut self, end: usize) {
-        let now = self.ends[end].host.clock.read(self.now());
-        self.ends[end].sender().unwrap().close(now);
+    /// The connection at an end that is running.
+    pub fn connection(&mut self, end: usize) -> &mut Connection {
+        self.ends[end].host.running().expect("the end is running")
+    }
+
+    /// Stops the traffic, and waits until the connections are idle.
+    pub fn fall_silent(&mut self) {
+        self.quiet = true;
+        self.run(2 * SECOND);
     }
 
     /// Through all of a path's relays, with a token under the newest of their secrets.
@@ -223,5 +231,10 @@ fn random_clock(rng: &mut Rng) -> Clock {
 
 /// For a token that is good for a year.
 pub fn claims(stream: usize, role: Role, rate: Rate) -> TokenClaims {
-    TokenClaims { stream: StreamId(stream as u32), role, rate, expires: UNIX_START + 365 * 86_400 }
+    TokenClaims {
+        connection: ConnectionId(stream as u32),
+        role,
+        rate,
+        expires: UNIX_START + 365 * 86_400,
+    }
 }

@@ -4,18 +4,34 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use hawser_proto::{Alarm, ConnectionEvent, Epoch};
+use hawser_sim::world::SentMessage;
 
 use super::{MS, Nanos, Rig};
+
+fn begun(event: ConnectionEvent) -> Option<Epoch> {
+    if let ConnectionEvent::NewEpoch(epoch) = event { Some(epoch) } else { None }
+}
+
+fn count_missed<'a>(sent: impl Iterator<Item = &'a SentMessage> + Clone) -> (usize, usize) {
+    assert!(sent.clone().next().is_some(), "nothing was sent");
+    (sent.clone().filter(|message| message.delivered_in.is_none()).count(), sent.count())
+}
 
 impl Rig {
     /// What an end has told its application, in all its lives.
     pub fn events(&self, end: usize) -> impl Iterator<Item = ConnectionEvent> {
-        self.history().events.iter().filter(move |event| event.1 == end).map(|event| event.2)
+        self.history().events.iter().filter(move |told| told.end == end).map(|told| told.event)
     }
 
     pub fn epochs(&self, end: usize) -> Vec<Epoch> {
-        let begun = |event| if let ConnectionEvent::NewEpoch(it) = event { Some(it) } else { None };
         self.events(end).filter_map(begun).collect()
+    }
+
+    /// The epochs of one stream at one end.
+    pub fn epochs_of(&self, stream: usize, end: usize) -> Vec<Epoch> {
+        let told = self.history().events.iter();
+        let events = told.filter(|it| (it.stream, it.end) == (Some(stream), end));
+        events.filter_map(|told| begun(told.event)).collect()
     }
 
     pub fn alarms(&self, end: usize) -> Vec<Alarm> {
@@ -41,9 +57,13 @@ impl Rig {
 
     /// Of all the messages offered then, how many were not delivered, and how many there were.
     pub fn missed(&self, during: Range<Nanos>) -> (usize, usize) {
-        let sent = || self.history().messages.iter().filter(|it| during.contains(&it.at));
-        assert!(sent().next().is_some(), "nothing was sent");
-        (sent().filter(|message| message.delivered_in.is_none()).count(), sent().count())
+        count_missed(self.history().messages.iter().filter(|it| during.contains(&it.at)))
+    }
+
+    /// The same for one stream.
+    pub fn missed_of(&self, stream: usize, during: Range<Nanos>) -> (usize, usize) {
+        let sent = self.history().messages.iter();
+        count_missed(sent.filter(|it| it.stream == stream && during.contains(&it.at)))
     }
 
     /// Demands the safety promises, and that no datagram was over its hop's MTU. The checker cannot

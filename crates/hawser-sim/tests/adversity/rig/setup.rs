@@ -3,7 +3,9 @@
 use std::ops::RangeInclusive;
 
 use hawser_proto::Recode;
-use hawser_sim::scenario::{Action, End, Fault, Hop, HopKeys, Path, Scenario};
+use hawser_sim::scenario::{
+    Action, Also, Direction, End, Fault, Hop, HopKeys, Path, Priority, Scenario,
+};
 use hawser_sim::time::as_seconds;
 
 use super::{Nanos, Rig};
@@ -105,6 +107,20 @@ impl Setup {
     pub fn streams(mut self, streams: usize, per_second: u64) -> Self {
         (self.scenario.streams[0].count, self.traffic.per_second) = (streams, per_second);
         self
+    }
+
+    /// Adds a stream to each connection.
+    pub fn also(mut self, direction: Direction, priority: Priority) -> Self {
+        let group = &mut self.scenario.streams[0];
+        let (name, traffic) = (format!("also-{}", group.also.len()), group.traffic);
+        let expect = Default::default();
+        group.also.push(Also { name, direction, priority, deadline_ms: None, traffic, expect });
+        self
+    }
+
+    /// Every path goes this way.
+    pub fn all_via(self, via: Via) -> Self {
+        (0..self.scenario.paths.len()).fold(self, |setup, path| setup.via(path, via))
     }
 
     pub fn via(mut self, path: usize, via: Via) -> Self {

@@ -1,0 +1,122 @@
+//! A connection with nothing to send is quiet, and is still ready for the next message.
+
+use hawser_proto::{ConnectionEvent, Policy, TimeDelta};
+
+use crate::rig::*;
+
+/// The stream that [`two_way`] adds.
+const BACK: usize = 1;
+/// The microwave path's, with its jitter.
+const LONGEST_ROUND_TRIP: Nanos = 82 * MS;
+
+fn two_way(seed: u64) -> Setup {
+    Setup::kestrel(seed).losing(0.0).streams(1, 100).also(Direction::Back, Priority::Normal)
+}
+
+fn idle(setup: Setup, keep_alive_ms: u64) -> Rig {
+    let mut rig = setup.build();
+    rig.ends.iter_mut().for_each(|it| it.config.keep_alive = TimeDelta::from_millis(keep_alive_ms));
+    let mut rig = rig.open();
+    rig.fall_silent();
+    rig
+}
+
+/// Sends one message each way, and demands that both are on time.
+#[track_caller]
+fn expect_a_message_each_way(rig: &mut Rig, len: usize) {
+    let since = rig.now();
+    rig.send(MAIN, len);
+    rig.send(BACK, len);
+    rig.expect_no_miss(since);
+}
+
+#[test]
+fn an_idle_connection_costs_each_end_at_most_40_datagrams_a_second() {
+    const SECONDS: u64 = 60;
+    for streams in [1, 20] {
+        let setup = Setup::kestrel(1).all_via(Via::Relays(3)).streams(1, 50);
+        let add = |setup: Setup, n: usize| setup.also(Direction::BOTH[n % 2], Priority::Normal);
+        let mut rig = (1..streams).fold(setup, add).open();
+        rig.fall_silent();
+        let heard = rig.overhear(SECONDS * SECOND);
+        for end in [CONSOLE, CRANE] {
+            let own = [FIBRE, FIVE_G, MICROWAVE].map(|path| rig.address(end, path));
+            let count = heard.iter().filter(|it| own.contains(&it.from) || own.contains(&it.to));
+            let per_second = count.count() as f64 / SECONDS as f64;
+            println!("{streams} streams, end {end}: {per_second:.1} datagrams a second");
+            assert!(per_second <= 40.0);
+            assert_eq!(rig.epochs(end).len(), streams);
+        }
+    }
+}
+
+#[test]
+fn a_dead_peer_is_noticed_within_a_keep_alive_a_round_trip_and_150_ms() {
+    for keep_alive_ms in [20, 100, 250, 1_000, 5_000] {
+        let limit = keep_alive_ms * MS + LONGEST_ROUND_TRIP + 150 * MS;
+        let mut longest = 0;
+        for (dead, phase) in (0..8).flat_map(|phase| [(CONSOLE, phase), (CRANE, phase)]) {
+            let mut rig = idle(two_way(phase), keep_alive_ms);
+            rig.run(keep_alive_ms * MS * (24 + phase) / 8);
+            let died = rig.now();
+            rig.change_end(dead, Change::Kill);
+            rig.run(2 * limit);
+            for stream in [MAIN, BACK] {
+                let mut told = rig.history().events.iter().filter(|it| it.stream == Some(stream));
+                let down = told.find(|it| it.event == ConnectionEvent::LinkDown).expect("noticed");
+                assert!(down.at >= died, "a live peer was taken for dead");
+                longest = longest.max(down.at - died);
+            }
+        }
+        println!("keep-alive {keep_alive_ms} ms: noticed within {} ms", longest / MS);
+        assert!(longest <= limit);
+    }
+}
+
+#[test]
+fn the_first_message_after_a_silence_is_on_time_though_any_one_path_was_just_cut() {
+    for policy in [None, Some(Policy::Lean)] {
+        for path in [FIBRE, FIVE_G, MICROWAVE] {
+            for (cut_ms_before, len) in [(0, 64), (0, 4_000), (30, 1_200), (200, 64), (900, 64)] {
+                println!("{policy:?}, path {path} cut {cut_ms_before} ms before {len} bytes");
+                let mut setup = two_way(2);
+                setup.scenario.transport.policy = policy;
+                let mut rig = idle(setup, 250);
+                rig.cut_at_cranes(path, true);
+                rig.run(cut_ms_before * MS);
+                expect_a_message_each_way(&mut rig, len);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_end_that_restarts_during_a_silence_resumes_within_500_ms() {
+    let [sender, receiver] = End::BOTH.map(|listener| Via::Direct { listener });
+    let cases = [(Via::Relays(1), 250), (Via::Relays(1), 5_000), (Via::Relays(3), 250)];
+    let mut slow = Vec::new();
+    for (via, keep_alive_ms) in cases.into_iter().chain([(sender, 250), (receiver, 250)]) {
+        for (end, dead_ms) in
+            [0, 100, 3_000].into_iter().flat_map(|ms| [(CONSOLE, ms), (CRANE, ms)])
+        {
+            for phase in 0..5 {
+                let mut rig = idle(two_way(phase).all_via(via), keep_alive_ms);
+                rig.run(keep_alive_ms * MS * phase / 5);
+                rig.change_end(end, Change::Kill);
+                rig.run(dead_ms * MS);
+                // As after a real restart, unless it listens.
+                (0..3).for_each(|path| rig.change_address(end, path));
+                rig.start(end);
+                // The fastest path needs 8 ms.
+                rig.run(490 * MS);
+                let since = rig.now();
+                [MAIN, BACK].into_iter().for_each(|stream| rig.send(stream, 100));
+                rig.settle();
+                if rig.missed(since..rig.now()).0 > 0 {
+                    slow.push(format!("{via:?}, keep-alive {keep_alive_ms}, end {end}, dead for {dead_ms}, phase {phase}"));
+                }
+            }
+        }
+    }
+    assert!(slow.is_empty(), "{slow:#?}");
+}
