@@ -1,22 +1,31 @@
-// Sends each line of standard input to the crane.
+// Prints what the crane sends, until its epoch ends.
 
 #include <hawser.h>
+#include <inttypes.h>
 #include <stdio.h>
-#include <string.h>
 
 int main(void) {
     hawser_endpoint *endpoint = NULL;
-    hawser_sender *crane = NULL;
-    hawser_status status = hawser_open("sender.toml", &endpoint);
-    if (status == HAWSER_OK) status = hawser_sender_take(endpoint, "crane", &crane);
-    if (status == HAWSER_OK) status = hawser_wait_for_epoch(crane, 30000);
+    hawser_receiver *video = NULL;
+    hawser_status status = hawser_open("receiver.toml", &endpoint);
+    if (status == HAWSER_OK) status = hawser_receiver_take(endpoint, "crane", "video", &video);
 
-    char line[1024];
-    while (status == HAWSER_OK && fgets(line, sizeof line, stdin))
-        status = hawser_send(crane, line, strcspn(line, "\n"), NULL);
+    hawser_event event;
+    while (status == HAWSER_OK && (status = hawser_recv(video, &event, -1)) == HAWSER_OK) {
+        if (event.kind == HAWSER_MESSAGE) {
+            printf("%" PRIu64 ": %.*s\n", event.seq, (int)event.len, (const char *)event.data);
+            hawser_release(video);
+        } else if (event.kind == HAWSER_LOST) {
+            printf("lost %" PRIu64 " from %" PRIu64 "\n", event.count, event.seq);
+        } else if (event.kind == HAWSER_LATE) {
+            printf("%" PRIu64 " may have been late\n", event.seq);
+        } else if (event.kind == HAWSER_EPOCH_ENDED) {
+            break;
+        }
+    }
 
     if (status != HAWSER_OK) fprintf(stderr, "%s\n", hawser_error());
-    hawser_sender_free(crane);
+    hawser_receiver_free(video);
     hawser_close(endpoint);
     return status != HAWSER_OK;
 }

@@ -1,31 +1,22 @@
-// Prints what the console sends, until its epoch ends.
+// Sends each line of standard input to the console.
 
 #include <hawser.h>
-#include <inttypes.h>
 #include <stdio.h>
+#include <string.h>
 
 int main(void) {
     hawser_endpoint *endpoint = NULL;
-    hawser_receiver *console = NULL;
-    hawser_status status = hawser_open("receiver.toml", &endpoint);
-    if (status == HAWSER_OK) status = hawser_receiver_take(endpoint, "crane", &console);
+    hawser_sender *video = NULL;
+    hawser_status status = hawser_open("sender.toml", &endpoint);
+    if (status == HAWSER_OK) status = hawser_sender_take(endpoint, "console", "video", &video);
+    if (status == HAWSER_OK) status = hawser_wait_for_epoch(video, 30000);
 
-    hawser_event event;
-    while (status == HAWSER_OK && (status = hawser_recv(console, &event, -1)) == HAWSER_OK) {
-        if (event.kind == HAWSER_MESSAGE) {
-            printf("%" PRIu64 ": %.*s\n", event.seq, (int)event.len, (const char *)event.data);
-            hawser_release(console);
-        } else if (event.kind == HAWSER_LOST) {
-            printf("lost %" PRIu64 " from %" PRIu64 "\n", event.count, event.seq);
-        } else if (event.kind == HAWSER_LATE) {
-            printf("%" PRIu64 " may have been late\n", event.seq);
-        } else if (event.kind == HAWSER_EPOCH_ENDED) {
-            break;
-        }
-    }
+    char line[1024];
+    while (status == HAWSER_OK && fgets(line, sizeof line, stdin))
+        status = hawser_send(video, line, strcspn(line, "\n"), NULL);
 
     if (status != HAWSER_OK) fprintf(stderr, "%s\n", hawser_error());
-    hawser_receiver_free(console);
+    hawser_sender_free(video);
     hawser_close(endpoint);
     return status != HAWSER_OK;
 }

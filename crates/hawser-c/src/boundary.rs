@@ -7,8 +7,8 @@ use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::ptr;
 use std::time::Duration;
+use std::{ptr, slice};
 
 use hawser::{RecvError, SendError};
 
@@ -30,7 +30,7 @@ pub enum hawser_status {
     HAWSER_TOO_FAST = 4,
     /// The stream has ended for good.
     HAWSER_CLOSED = 5,
-    /// The file is wrong, there is no such stream, or the system refused something.
+    /// A setting is wrong, there is no such peer or stream, or the system refused something.
     HAWSER_FAILED = 6,
     /// A pointer is null, or a string is not UTF-8.
     HAWSER_INVALID = 7,
@@ -100,6 +100,16 @@ pub(crate) unsafe fn text<'a>(pointer: *const c_char, name: &str) -> Result<&'a 
     // SAFETY: it is not null, so it is a string.
     let text = given((!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }), name)?;
     text.to_str().map_err(|_| Failure(HAWSER_INVALID, format!("`{name}` is not UTF-8").into()))
+}
+
+/// # Safety
+/// `pointer` is null, or has `len` elements that last for `'a`.
+pub(crate) unsafe fn array<'a, T>(pointer: *const T, len: usize, name: &str) -> Result<&'a [T]> {
+    if len == 0 {
+        return Ok(&[]);
+    }
+    // SAFETY: it is not null, so it has `len` elements.
+    given((!pointer.is_null()).then(|| unsafe { slice::from_raw_parts(pointer, len) }), name)
 }
 
 /// A timeout as `poll` takes it: a negative one never ends.

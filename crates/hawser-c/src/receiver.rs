@@ -29,17 +29,19 @@ impl Drop for hawser_receiver {
     }
 }
 
-/// Sets `*receiver` to the handle of the receiving stream of this name. Each can be taken once.
+/// Sets `*receiver` to the handle of a stream from `peer`. Each can be taken once.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_receiver_take(
     endpoint: Option<&mut hawser_endpoint>,
-    name: *const c_char,
+    peer: *const c_char,
+    stream: *const c_char,
     receiver: *mut *mut hawser_receiver,
 ) -> hawser_status {
-    // SAFETY: the caller gives a string and a place to write, or nulls.
-    let (name, place) = unsafe { (text(name, "name"), place(receiver, "receiver")) };
+    // SAFETY: the caller gives two strings and a place to write, or nulls.
+    let (peer, stream, place) =
+        unsafe { (text(peer, "peer"), text(stream, "stream"), place(receiver, "receiver")) };
     create(place, || {
-        let receiver = given(endpoint, "endpoint")?.0.receiver(name?).map_err(failed)?;
+        let receiver = given(endpoint, "endpoint")?.0.receiver(peer?, stream?).map_err(failed)?;
         let (fd, receiver) = (receiver.as_fd().as_raw_fd(), Box::into_raw(Box::new(receiver)));
         Ok(hawser_receiver { receiver, held: None, fd, text: CString::default() })
     })

@@ -2,7 +2,6 @@
 
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::os::fd::{AsFd, AsRawFd};
-use std::slice;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
@@ -27,17 +26,19 @@ pub struct hawser_sent {
     pub seq: u64,
 }
 
-/// Sets `*sender` to the handle of the sending stream of this name. Each can be taken once.
+/// Sets `*sender` to the handle of a stream to `peer`. Each can be taken once.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_sender_take(
     endpoint: Option<&mut hawser_endpoint>,
-    name: *const c_char,
+    peer: *const c_char,
+    stream: *const c_char,
     sender: *mut *mut hawser_sender,
 ) -> hawser_status {
-    // SAFETY: the caller gives a string and a place to write, or nulls.
-    let (name, place) = unsafe { (text(name, "name"), place(sender, "sender")) };
+    // SAFETY: the caller gives two strings and a place to write, or nulls.
+    let (peer, stream, place) =
+        unsafe { (text(peer, "peer"), text(stream, "stream"), place(sender, "sender")) };
     create(place, || {
-        let sender = given(endpoint, "endpoint")?.0.sender(name?).map_err(failed)?;
+        let sender = given(endpoint, "endpoint")?.0.sender(peer?, stream?).map_err(failed)?;
         Ok(hawser_sender { sender, text: Mutex::default() })
     })
 }
@@ -66,12 +67,9 @@ pub unsafe extern "C" fn hawser_send(
     sent: *mut hawser_sent,
 ) -> hawser_status {
     guard(|| {
-        let message = match len {
-            0 => Some(&[][..]),
-            // SAFETY: it is not null, so it has `len` bytes.
-            _ => (!data.is_null()).then(|| unsafe { slice::from_raw_parts(data.cast(), len) }),
-        };
-        let taken = given(sender, "sender")?.sender.send(given(message, "data")?)?;
+        // SAFETY: the caller gives `len` bytes, or null.
+        let message = unsafe { array(data.cast(), len, "data") }?;
+        let taken = given(sender, "sender")?.sender.send(message)?;
         if !sent.is_null() {
             // SAFETY: it is not null, so it may be written.
             unsafe { sent.write(hawser_sent { epoch: taken.epoch.0, seq: taken.seq.0 }) };
@@ -107,7 +105,7 @@ pub extern "C" fn hawser_sender_fd(sender: Option<&hawser_sender>) -> c_int {
     sender.map_or(-1, |handle| handle.sender.as_fd().as_raw_fd())
 }
 
-/// Frees the handle, which may be null. The stream lasts as long as its endpoint.
+/// Frees the handle, which may be null. The stream lasts until it is removed, or its endpoint closed.
 #[unsafe(no_mangle)]
 pub extern "C" fn hawser_sender_free(sender: Option<Box<hawser_sender>>) {
     free(sender);

@@ -25,33 +25,34 @@ static hawser_event next(hawser_receiver *receiver) {
 }
 
 int main() {
-    hawser_endpoint *console, *crane;
+    hawser_endpoint *crane, *console;
     hawser_sender *sender;
     hawser_receiver *receiver;
     hawser_event event;
     hawser_sent sent;
 
-    assert(hawser_open("absent.toml", &console) == HAWSER_FAILED && !console && says("absent.toml"));
-    assert(hawser_open(nullptr, &console) == HAWSER_INVALID && says("`path` is null"));
-    assert(hawser_open("\xff", &console) == HAWSER_INVALID && says("UTF-8"));
+    assert(hawser_open("absent.toml", &crane) == HAWSER_FAILED && !crane && says("absent.toml"));
+    assert(hawser_open(nullptr, &crane) == HAWSER_INVALID && says("`path` is null"));
+    assert(hawser_open("\xff", &crane) == HAWSER_INVALID && says("UTF-8"));
     assert(hawser_open("sender.toml", nullptr) == HAWSER_INVALID);
-    assert(hawser_sender_take(nullptr, "crane", &sender) == HAWSER_INVALID);
+    assert(hawser_sender_take(nullptr, "console", "video", &sender) == HAWSER_INVALID);
     assert(hawser_send(nullptr, "x", 1, nullptr) == HAWSER_INVALID);
     assert(hawser_recv(nullptr, &event, 0) == HAWSER_INVALID);
     assert(hawser_sender_fd(nullptr) == -1 && hawser_receiver_fd(nullptr) == -1);
     hawser_release(nullptr), hawser_receiver_free(nullptr), hawser_sender_free(nullptr);
     hawser_close(nullptr);
 
-    assert(hawser_open("sender.toml", &console) == HAWSER_OK);
-    assert(hawser_receiver_take(console, "crane", &receiver) == HAWSER_FAILED && says("no receiver"));
-    assert(hawser_sender_take(console, "crane", &sender) == HAWSER_OK);
+    assert(hawser_open("sender.toml", &crane) == HAWSER_OK);
+    assert(hawser_receiver_take(crane, "console", "video", &receiver) == HAWSER_FAILED);
+    assert(says("no receive stream `video`"));
+    assert(hawser_sender_take(crane, "console", "video", &sender) == HAWSER_OK);
     assert(hawser_send(sender, "x", 1, nullptr) == HAWSER_NO_EPOCH);
     assert(hawser_wait_for_epoch(sender, 1) == HAWSER_NO_EPOCH);
     assert(hawser_sender_event(sender, &event) == HAWSER_EMPTY);
     assert(!readable(hawser_sender_fd(sender), 0));
 
-    assert(hawser_open("receiver.toml", &crane) == HAWSER_OK);
-    assert(hawser_receiver_take(crane, "crane", &receiver) == HAWSER_OK);
+    assert(hawser_open("receiver.toml", &console) == HAWSER_OK);
+    assert(hawser_receiver_take(console, "crane", "video", &receiver) == HAWSER_OK);
     assert(hawser_wait_for_epoch(sender, -1) == HAWSER_OK && readable(hawser_sender_fd(sender), 0));
     assert(hawser_sender_event(sender, &event) == HAWSER_OK && event.kind == HAWSER_NEW_EPOCH);
     const uint64_t epoch = event.epoch;
@@ -82,7 +83,7 @@ int main() {
     event = next(receiver);
     assert(event.kind == HAWSER_LOST && event.seq == 2 && event.count == 2);
 
-    hawser_close(console);
+    hawser_close(crane);
     event = next(receiver);
     assert(event.kind == HAWSER_EPOCH_ENDED && event.seq == 4 && event.clean);
     assert(hawser_send(sender, "x", 1, nullptr) == HAWSER_CLOSED);
@@ -90,7 +91,7 @@ int main() {
     assert(hawser_sender_event(sender, &event) == HAWSER_CLOSED);
 
     // Closing wakes a thread that is waiting.
-    std::thread closer(hawser_close, crane);
+    std::thread closer(hawser_close, console);
     while (hawser_recv(receiver, &event, -1) == HAWSER_OK) {}
     assert(says("closed"));
     closer.join();

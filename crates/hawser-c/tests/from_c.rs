@@ -10,27 +10,31 @@ const HERE: &str = env!("CARGO_MANIFEST_DIR");
 /// Long, so that no message misses it on however busy a machine.
 const DEADLINE_MS: u32 = 1500;
 
+fn keys() -> [PrivateKey; 2] {
+    [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]))
+}
+
 /// Runs a script where the library is installed, beside the files of a stream's two ends.
 fn run(script: &str) -> String {
     let directory = TempDir::new().unwrap();
     let address = hawser_testkit::reserve_address();
-    let [sender, receiver] = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
-    for (role, key, peer, route) in [
-        ("sender", &sender, receiver.public(), "connect"),
-        ("receiver", &receiver, sender.public(), "listen"),
+    let [sender, receiver] = keys();
+    for (file, name, role, direction, key, peer, route) in [
+        ("sender.toml", "console", "initiator", "send", &sender, &receiver, "connect"),
+        ("receiver.toml", "crane", "responder", "receive", &receiver, &sender, "listen"),
     ] {
-        let key = key.reveal();
-        let file = format!(
-            r#"[[stream]]
-            name = "crane"
+        let (key, peer) = (key.reveal(), peer.public());
+        let text = format!(
+            r#"[[peer]]
+            name = "{name}"
             role = "{role}"
             id = 1
             key = "{key}"
-            peer = "{peer}"
-            deadline = "{DEADLINE_MS}ms"
+            public_key = "{peer}"
+            {direction} = [{{ name = "video", deadline = "{DEADLINE_MS}ms" }}]
             path = [{{ name = "direct", rate = "50Mbit/s", {route} = "{address}" }}]"#
         );
-        fs::write(directory.path().join(format!("{role}.toml")), file).unwrap();
+        fs::write(directory.path().join(file), text).unwrap();
     }
 
     let library = env::current_exe().unwrap().with_file_name("libhawser_c.so");
@@ -54,8 +58,8 @@ fn the_examples_carry_a_stream() {
         for program in console crane; do
             cc -std=c99 $STRICT "$HERE/examples/$program.c" -o $program $(pkg-config --cflags --libs hawser)
         done
-        timeout 60 ./crane &
-        printf 'hoist\n\nstop\n' | ./console
+        timeout 60 ./console &
+        printf 'hoist\n\nstop\n' | ./crane
         wait $!"#);
     assert_eq!(printed, concat!(env!("CARGO_PKG_VERSION"), "\n0: hoist\n1: \n2: stop\n"));
 }
@@ -66,6 +70,17 @@ fn misuse_lateness_and_closing_are_all_reported() {
         r#"c++ -std=c++11 -pthread $STRICT -DDEADLINE_MS={DEADLINE_MS} "$HERE/tests/edges.cpp" \
             $(pkg-config --cflags --libs hawser)
         timeout 60 ./a.out"#
+    ));
+}
+
+#[test]
+fn a_program_with_no_file_adds_and_removes_peers_and_streams() {
+    let [one, other] = keys().map(|key| format!("{} {}", key.reveal(), key.public()));
+    let address = hawser_testkit::reserve_address();
+    run(&format!(
+        r#"cc -std=c99 $STRICT -DDEADLINE_MS={DEADLINE_MS} "$HERE/tests/no_file.c" \
+            $(pkg-config --cflags --libs hawser)
+        timeout 60 ./a.out {address} {one} {other}"#
     ));
 }
 

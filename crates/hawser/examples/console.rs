@@ -1,15 +1,16 @@
-//! Sends each line of standard input to the crane.
+//! Prints what the crane sends.
 
-use std::time::Duration;
-
-use hawser::{Endpoint, config::EndpointSettings};
+use hawser::{Endpoint, Event, config::EndpointSettings};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut endpoint = Endpoint::open(EndpointSettings::load("sender.toml")?)?;
-    let crane = endpoint.sender("crane")?;
-    crane.wait_for_epoch(Duration::from_secs(10))?;
-    for line in std::io::stdin().lines() {
-        crane.send(line?.as_bytes())?;
+    let mut endpoint = Endpoint::open(EndpointSettings::load("receiver.toml")?)?;
+    let mut video = endpoint.receiver("crane", "video")?;
+    while let Some(event) = video.recv() {
+        match event {
+            Event::Message(message) => println!("{}", String::from_utf8_lossy(&message)),
+            Event::Lost(numbers) => println!("lost {numbers:?}"),
+            other => println!("{other:?}"),
+        }
     }
     Ok(())
 }

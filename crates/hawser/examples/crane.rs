@@ -1,16 +1,15 @@
-//! Prints what the console sends.
+//! Sends each line of standard input to the console.
 
-use hawser::{Endpoint, Event, config::EndpointSettings};
+use std::time::Duration;
+
+use hawser::{Endpoint, config::EndpointSettings};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut endpoint = Endpoint::open(EndpointSettings::load("receiver.toml")?)?;
-    let mut console = endpoint.receiver("crane")?;
-    while let Some(event) = console.recv() {
-        match event {
-            Event::Message(message) => println!("{}", String::from_utf8_lossy(&message)),
-            Event::Lost(numbers) => println!("lost {numbers:?}"),
-            other => println!("{other:?}"),
-        }
+    let mut endpoint = Endpoint::open(EndpointSettings::load("sender.toml")?)?;
+    let video = endpoint.sender("console", "video")?;
+    video.wait_for_epoch(Duration::from_secs(10))?;
+    for line in std::io::stdin().lines() {
+        video.send(line?.as_bytes())?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
-use crate::config::ConfigError;
+use crate::config::{ConfigError, Direction};
 
 /// Why a service could not start, or could not carry out a request.
 #[derive(Debug, thiserror::Error)]
@@ -26,24 +26,41 @@ pub enum Error {
     #[error("the system refused a resource: {0}{remedy}", remedy = remedy(.0))]
     System(io::Error),
     /// A stream of a gateway has no address for its application.
-    #[error("stream `{0}` has no `gateway`; give the application's UDP address")]
-    NoGateway(String),
-    /// The stream's name is taken, or its id is within its role.
-    #[error("stream `{0}` has the name or the id of another; give it its own")]
-    Duplicate(String),
-    /// No stream has this name.
-    #[error("there is no stream `{0}`")]
-    NoStream(String),
-    /// The stream has no path of this name.
-    #[error("the stream has no path `{0}`")]
-    NoPath(String),
-    /// No stream of this name and role has a handle left to give.
-    #[error("there is no {role} named `{name}`, or its handle has been taken")]
-    NoHandle {
+    #[error(
+        "peer `{peer}`, stream `{stream}` has no `gateway`; give the application's UDP address"
+    )]
+    NoGateway {
+        /// The peer's name.
+        peer: String,
+        /// The stream's name.
+        stream: String,
+    },
+    /// The peer's name is taken, or its id is within its role.
+    #[error("peer `{0}` has the name or the id of another; give it its own")]
+    DuplicatePeer(String),
+    /// No peer has this name.
+    #[error("there is no peer `{0}`")]
+    NoPeer(String),
+    /// The peer has no stream of this name.
+    #[error("peer `{peer}` has no stream `{stream}`")]
+    NoStream {
+        /// The peer's name.
+        peer: String,
         /// The name asked for.
-        name: String,
-        /// "sender" or "receiver".
-        role: &'static str,
+        stream: String,
+    },
+    /// The peer has no path of this name.
+    #[error("the peer has no path `{0}`")]
+    NoPath(String),
+    /// No such stream has a handle left to give.
+    #[error("peer `{peer}` has no {direction} stream `{stream}`, or its handle has been taken")]
+    NoHandle {
+        /// The peer asked for.
+        peer: String,
+        /// The stream asked for.
+        stream: String,
+        /// The direction asked for.
+        direction: Direction,
     },
     /// A reload asked for a change that only a restart can make.
     #[error("`{0}` cannot change while the service runs; put it back, or restart the service")]

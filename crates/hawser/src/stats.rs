@@ -2,35 +2,75 @@
 
 use std::ops::AddAssign;
 
+use hawser_proto::{ConnectionId, Priority, Role, Time, TimeDelta};
 pub use hawser_proto::{
-    Delays, DropReason, Obstacle, PathState, ReceiverPathStats, ReceiverStats, SenderPathStats,
-    SenderStats,
+    ConnectionStats, Delays, DropReason, Obstacle, PathState, PathStats, RecvPathStats, RecvStats,
+    SendPathStats, SendStats,
 };
-use hawser_proto::{Role, StreamConfig, StreamId, Time, TimeDelta};
+
+use crate::config::{Direction, PeerSettings, StreamSettings};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
 pub struct EndpointSnapshot {
     /// The datagrams of all its paths.
     pub datagrams: Datagrams,
-    /// Its streams, by name.
-    pub streams: Vec<StreamSnapshot>,
+    /// Its peers, sorted by name.
+    pub peers: Vec<PeerSnapshot>,
 }
 
-/// One end of one stream.
+impl EndpointSnapshot {
+    /// The peer of this name.
+    pub fn peer(&self, name: &str) -> Option<&PeerSnapshot> {
+        self.peers.iter().find(|peer| peer.name == name)
+    }
+
+    /// One stream of one peer.
+    pub fn stream(&self, peer: &str, name: &str) -> Option<&StreamSnapshot> {
+        self.peer(peer)?.stream(name)
+    }
+}
+
+/// This end of the connection to one peer.
 #[derive(Clone, Debug)]
-pub struct StreamSnapshot {
-    /// What this endpoint calls it.
+pub struct PeerSnapshot {
+    /// What this endpoint calls the peer.
     pub name: String,
-    /// What both ends call it.
-    pub id: StreamId,
+    /// What both ends call the connection.
+    pub id: ConnectionId,
+    /// This end's role.
+    pub role: Role,
+    /// The interval between this end's packets while the connection is idle.
+    pub keep_alive: TimeDelta,
     /// When it was started, and its counters with it.
     pub opened: Time,
     /// When the first of its tokens expires, in seconds since 1970.
     pub tokens_expire: Option<u64>,
-    /// The names of its paths, in the order of the protocol's figures.
+    /// The names of its paths, in the order of `connection.paths`.
     pub paths: Vec<String>,
-    /// Its deadline and its claims about clocks.
+    /// The protocol's figures.
+    pub connection: ConnectionStats,
+    /// Its streams, sorted by name.
+    pub streams: Vec<StreamSnapshot>,
+}
+
+impl PeerSnapshot {
+    /// The stream of this name.
+    pub fn stream(&self, name: &str) -> Option<&StreamSnapshot> {
+        self.streams.iter().find(|stream| stream.name == name)
+    }
+}
+
+/// This end of one stream.
+#[derive(Clone, Debug)]
+pub struct StreamSnapshot {
+    /// What both ends call it.
+    pub name: String,
+    /// When it was started, and its counters with it.
+    pub opened: Time,
+    /// A send stream's priority. A receive stream has the default.
+    pub priority: Priority,
+    /// Its deadline, and its connection's claims about clocks.
     pub clock: ClockSettings,
     /// The protocol's figures.
     pub protocol: ProtocolStats,
@@ -39,11 +79,11 @@ pub struct StreamSnapshot {
 }
 
 impl StreamSnapshot {
-    /// Which end it is.
-    pub fn role(&self) -> Role {
+    /// Whether this end sends or receives it.
+    pub fn direction(&self) -> Direction {
         match self.protocol {
-            ProtocolStats::Sender(_) => Role::Sender,
-            ProtocolStats::Receiver(_) => Role::Receiver,
+            ProtocolStats::Sender(_) => Direction::Send,
+            ProtocolStats::Receiver(_) => Direction::Receive,
         }
     }
 }
@@ -53,30 +93,31 @@ impl StreamSnapshot {
 pub struct ClockSettings {
     /// This end's deadline.
     pub deadline: TimeDelta,
-    /// Whether at least two paths have a `min_delay_back`, so that one remains after a cut.
+    /// Whether at least two paths claim a minimum delay against the stream's direction, so that one
+    /// remains after a cut.
     pub has_min_delays: bool,
     /// This end's `clock_error`, which is zero with `same_host`.
     pub clock_error: Option<TimeDelta>,
 }
 
 impl ClockSettings {
-    pub(crate) fn of(config: &StreamConfig) -> Self {
-        let stated = config.paths.iter().filter(|path| path.min_delay_back > TimeDelta::ZERO);
+    pub(crate) fn of(peer: &PeerSettings, stream: &StreamSettings) -> Self {
+        let back = peer.min_delays(stream.direction.reverse());
         Self {
-            deadline: config.deadline,
-            has_min_delays: stated.count() > 1,
-            clock_error: config.clock_error,
+            deadline: stream.deadline,
+            has_min_delays: back.filter(|&delay| delay > TimeDelta::ZERO).count() > 1,
+            clock_error: peer.config.clock_error,
         }
     }
 }
 
-/// The protocol's figures for one end.
+/// The protocol's figures for one end of a stream.
 #[derive(Clone, Debug)]
 pub enum ProtocolStats {
     /// It sends.
-    Sender(SenderStats),
+    Sender(SendStats),
     /// It receives.
-    Receiver(ReceiverStats),
+    Receiver(RecvStats),
 }
 
 /// Messages that failed between the protocol and the application.

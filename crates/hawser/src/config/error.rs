@@ -44,7 +44,7 @@ impl ConfigError {
         self.outage
     }
 
-    /// The key at fault, such as `stream[video].path[5g].rate`.
+    /// The key at fault, such as `peer[centre].path[5g].rate`.
     pub fn key(&self) -> &str {
         &self.key
     }
@@ -86,8 +86,8 @@ fn redact(message: &str) -> String {
 pub(super) struct Table(String);
 
 impl Table {
-    pub fn of_stream(name: &str) -> Self {
-        Self::default().entry("stream", name)
+    pub fn of_peer(name: &str) -> Self {
+        Self::default().entry("peer", name)
     }
 
     /// The entry called `name` in this table's list `key`.
@@ -102,5 +102,11 @@ impl Table {
     /// Names go into logs, metrics and file names, so they are kept plain.
     pub fn check_name(&self, name: &str) -> Result<(), ConfigError> {
         super::text::check_name(name).map_err(|message| self.error("name", message))
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0.trim_end_matches('.'))
     }
 }

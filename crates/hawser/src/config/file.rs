@@ -5,7 +5,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use hawser_proto::{Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token};
+use hawser_proto::{
+    Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
+};
 use serde::de::{self, Deserializer};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_untagged::UntaggedEnumVisitor;
@@ -16,17 +18,19 @@ use super::text::{self, Text};
 pub const DEFAULT_DEADLINE: TimeDelta = TimeDelta::from_millis(60);
 /// A path's MTU unless its file says otherwise. It leaves room for a mobile network's tunnels.
 pub const DEFAULT_MTU: u16 = 1400;
-/// The streams that a relay takes unless its file says otherwise.
-pub const DEFAULT_MAX_STREAMS: usize = 8192;
+/// The connections that a relay takes unless its file says otherwise.
+pub const DEFAULT_MAX_CONNECTIONS: usize = 8192;
 /// How often an endpoint looks its names up again unless its file says otherwise.
 pub const DEFAULT_LOOK_UP_EVERY: TimeDelta = TimeDelta::from_secs(30);
-/// How long a stopping relay waits for its streams to move unless its file says otherwise.
+/// How long a stopping relay waits for its connections to move unless its file says otherwise.
 pub const DEFAULT_DRAIN: TimeDelta = TimeDelta::from_secs(5);
 
 /// An endpoint's file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EndpointFile {
+    /// This end's private key, for every peer that has no `key` of its own.
+    pub key: Option<Secret<PrivateKey>>,
     /// Worker threads; by default derived from the cores and the streams.
     pub threads: Option<NonZeroUsize>,
     /// How often names are looked up again; by default [`DEFAULT_LOOK_UP_EVERY`].
@@ -39,12 +43,12 @@ pub struct EndpointFile {
     /// Pools that paths refer to by name.
     #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, PoolEntry>,
-    /// Any mix of sending and receiving ends.
-    #[serde(default, rename = "stream")]
-    pub streams: Vec<StreamEntry>,
+    /// The other ends, one for each connection.
+    #[serde(default, rename = "peer", skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<PeerEntry>,
 }
 
-/// A `[pool.NAME]` table: relays stated once for many streams.
+/// A `[pool.NAME]` table: relays stated once for many paths.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PoolEntry {
@@ -52,26 +56,27 @@ pub struct PoolEntry {
     pub relays: Vec<RelayEntry>,
 }
 
-/// A `[[stream]]` table: one end of one stream.
+/// A `[[peer]]` table: this end of one connection, and its streams.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct StreamEntry {
-    /// What this endpoint calls it.
+pub struct PeerEntry {
+    /// What this endpoint calls the other end.
     pub name: String,
-    /// Which end this is.
+    /// Whether this end starts the handshake. The two ends have different roles.
     #[serde(with = "text")]
     pub role: Role,
-    /// The same at both ends, and no other stream's on the same relays.
+    /// The connection id. It is the same at both ends, and no other connection's on the same relays.
     pub id: u32,
-    /// This end's private key.
-    pub key: Secret<PrivateKey>,
+    /// This end's private key; by default [`EndpointFile::key`].
+    pub key: Option<Secret<PrivateKey>>,
     /// The other end's public key.
     #[serde(with = "text")]
-    pub peer: PublicKey,
-    /// From send to hand-over; by default [`DEFAULT_DEADLINE`].
+    pub public_key: PublicKey,
+    /// The interval between packets on an idle connection; by default
+    /// [`DEFAULT_KEEP_ALIVE`](super::DEFAULT_KEEP_ALIVE).
     #[serde(default, with = "text::optional")]
-    pub deadline: Option<TimeDelta>,
-    /// A higher generation takes the stream over from a lower; by default zero.
+    pub keep_alive: Option<TimeDelta>,
+    /// A higher generation takes the connection over from a lower; by default zero.
     pub generation: Option<u32>,
     /// A claim that this host's wall clock is within this much of true time.
     #[serde(default, with = "text::optional")]
@@ -79,70 +84,116 @@ pub struct StreamEntry {
     /// Both ends run on one host, and so read one clock. The ends verify this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub same_host: bool,
-    /// A sender's choice of what goes on which path.
-    #[serde(default, with = "text::optional")]
-    pub policy: Option<Policy>,
-    /// The share of a sender's messages that may miss the deadline with one path cut.
-    pub target_miss: Option<f64>,
-    /// The most bytes that a sender puts on the wire for each byte of messages.
-    pub budget: Option<f64>,
-    /// Where a sender takes the application's datagrams in, or a receiver sends them.
-    #[serde(default, with = "text::optional")]
-    pub gateway: Option<SocketAddr>,
-    /// A receiver's gateway sends frames, not bare messages.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub framed: bool,
+    /// The streams to the peer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub send: Vec<SendEntry>,
+    /// The streams from the peer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub receive: Vec<ReceiveEntry>,
     /// In the same order at both ends.
-    #[serde(default, rename = "path")]
+    #[serde(default, rename = "path", skip_serializing_if = "Vec::is_empty")]
     pub paths: Vec<PathEntry>,
 }
 
-impl StreamEntry {
-    /// An end with no paths, and the default of every key that has one.
-    pub fn new(name: &str, role: Role, id: u32, key: Secret<PrivateKey>, peer: PublicKey) -> Self {
+impl PeerEntry {
+    /// A peer with no paths and no streams, and the default of every key that has one.
+    pub fn new(name: &str, role: Role, id: u32, public_key: PublicKey) -> Self {
         Self {
             name: name.to_owned(),
             role,
             id,
-            key,
-            peer,
-            deadline: None,
+            key: None,
+            public_key,
+            keep_alive: None,
             generation: None,
             clock_error: None,
             same_host: false,
-            policy: None,
-            target_miss: None,
-            budget: None,
-            gateway: None,
-            framed: false,
+            send: Vec::new(),
+            receive: Vec::new(),
             paths: Vec::new(),
         }
     }
 }
 
-/// A `[[stream.path]]` table. It has exactly one of `pool`, `relays`, `connect` and `listen`.
+/// One stream of a peer's `send` list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SendEntry {
+    /// The same as in the peer's `receive` list.
+    pub name: String,
+    /// Where the gateway takes the application's datagrams in.
+    #[serde(default, with = "text::optional")]
+    pub gateway: Option<SocketAddr>,
+    /// From send to delivery; by default [`DEFAULT_DEADLINE`].
+    #[serde(default, with = "text::optional")]
+    pub deadline: Option<TimeDelta>,
+    /// Which streams go first when the paths are full; by default normal.
+    #[serde(default, with = "text::optional")]
+    pub priority: Option<Priority>,
+    /// What goes on which path.
+    #[serde(default, with = "text::optional")]
+    pub policy: Option<Policy>,
+    /// The share of messages that may miss the deadline with one path cut.
+    pub target_miss: Option<f64>,
+    /// The most bytes on the wire for each byte of messages.
+    pub budget: Option<f64>,
+}
+
+impl SendEntry {
+    /// A stream with the default of every key that has one.
+    pub fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), ..Self::default() }
+    }
+}
+
+/// One stream of a peer's `receive` list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReceiveEntry {
+    /// The same as in the peer's `send` list.
+    pub name: String,
+    /// Where the gateway sends the messages.
+    #[serde(default, with = "text::optional")]
+    pub gateway: Option<SocketAddr>,
+    /// From send to delivery; by default [`DEFAULT_DEADLINE`].
+    #[serde(default, with = "text::optional")]
+    pub deadline: Option<TimeDelta>,
+    /// The gateway sends frames, not bare messages.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub framed: bool,
+    /// The number that names this stream in its frames; by default the peer's `id`.
+    pub frame_id: Option<u32>,
+}
+
+impl ReceiveEntry {
+    /// A stream with the default of every key that has one.
+    pub fn new(name: &str) -> Self {
+        Self { name: name.to_owned(), ..Self::default() }
+    }
+}
+
+/// A `[[peer.path]]` table. It has exactly one of `pool`, `relays`, `connect` and `listen`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PathEntry {
     /// What this endpoint calls it.
     pub name: String,
-    /// What the stream may send on this end's hop.
+    /// What the connection may send on this end's hop.
     #[serde(with = "text")]
     pub rate: Rate,
     /// Of this end's hop; by default [`DEFAULT_MTU`].
     pub mtu: Option<u16>,
-    /// A claim of the minimum one-way delay from sender to receiver.
+    /// A claim of the minimum one-way delay from initiator to responder.
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
-    /// The same from receiver to sender; by default `min_delay`.
+    /// The same from responder to initiator; by default `min_delay`.
     #[serde(default, with = "text::optional")]
     pub min_delay_back: Option<TimeDelta>,
     /// Go through a relay of this `[pool.NAME]`.
     pub pool: Option<String>,
     /// Go through one of these relays.
     pub relays: Option<Vec<RelayEntry>>,
-    /// Admits this end to the relays. Version 0.1 called it `pass`.
-    #[serde(alias = "pass")]
+    /// Admits this end to the relays.
     pub token: Option<Secret<Token>>,
     /// Go straight to the other end, which listens at this address or DNS name and port.
     pub connect: Option<String>,
@@ -193,6 +244,12 @@ impl RelayEntry {
     }
 }
 
+impl From<&str> for RelayEntry {
+    fn from(address: &str) -> Self {
+        Self { name: None, address: address.to_owned() }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct NamedRelay {
@@ -213,7 +270,7 @@ impl<'de> Deserialize<'de> for RelayEntry {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         UntaggedEnumVisitor::new()
             .expecting("\"host:port\" or { name = \"...\", address = \"host:port\" }")
-            .string(|address| Ok(Self { name: None, address: address.to_owned() }))
+            .string(|address| Ok(address.into()))
             .map(|map| map.deserialize().map(|NamedRelay { name, address }| Self { name, address }))
             .deserialize(deserializer)
     }
@@ -223,7 +280,7 @@ impl<'de> Deserialize<'de> for RelayEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayFile {
-    /// Where both ends of every stream reach it.
+    /// Where both ends of every connection reach it.
     #[serde(with = "text")]
     pub listen: SocketAddr,
     /// Worker threads; by default derived from the cores.
@@ -234,16 +291,16 @@ pub struct RelayFile {
     pub metrics: Option<SocketAddr>,
     /// The pool's secret, or two while it is being rotated.
     pub secrets: Vec<Secret<PoolSecret>>,
-    /// Beyond this many streams, new ones are refused; by default [`DEFAULT_MAX_STREAMS`].
-    pub max_streams: Option<NonZeroUsize>,
-    /// Beyond this sum of the senders' tokens' rates, new streams are refused.
+    /// Beyond this many connections, new ones are refused; by default [`DEFAULT_MAX_CONNECTIONS`].
+    pub max_connections: Option<NonZeroUsize>,
+    /// Beyond this sum of the rates in their tokens, new connections are refused.
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
     /// What the relay adds; by default `"fitted"`.
     pub recode: Option<RecodeEntry>,
     /// The DSCP to mark datagrams with, 0 to 63.
     pub dscp: Option<u8>,
-    /// The longest that it waits for its streams to move before it stops; by default
+    /// The longest that it waits for its connections to move before it stops; by default
     /// [`DEFAULT_DRAIN`].
     #[serde(default, with = "text::optional")]
     pub drain: Option<TimeDelta>,
@@ -257,7 +314,7 @@ impl RelayFile {
             threads: None,
             metrics: None,
             secrets,
-            max_streams: None,
+            max_connections: None,
             max_rate: None,
             recode: None,
             dscp: None,

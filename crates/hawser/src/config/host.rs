@@ -34,7 +34,7 @@ pub trait Host {
 #[derive(Debug)]
 pub struct System {
     directory: PathBuf,
-    /// Thousands of streams may name the same few relays.
+    /// Thousands of peers may name the same few relays.
     answers: RefCell<HashMap<String, Answer>>,
 }
 

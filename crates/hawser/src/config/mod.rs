@@ -4,7 +4,10 @@
 //! say what the text says and can be written out again with [`to_toml`]. Their `resolve` then reads
 //! secrets, looks up names, checks that the parts agree, and gives [`EndpointSettings`] or
 //! [`RelaySettings`]. Only the second step sees the machine, and only through a [`Host`].
+//!
+//! A program that has no file uses a [`PeerBuilder`], which makes the same checks.
 
+mod builder;
 mod clock_claims;
 mod endpoint;
 mod error;
@@ -19,6 +22,7 @@ mod source;
 mod tests;
 pub mod text;
 mod validate;
+mod write;
 
 use std::path::Path;
 
@@ -26,22 +30,26 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
+pub use builder::{PathBuilder, PeerBuilder, StreamBuilder};
 pub use error::ConfigError;
 pub use file::{
-    DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_STREAMS, DEFAULT_MTU,
-    EndpointFile, PathEntry, PoolEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry,
+    DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_CONNECTIONS, DEFAULT_MTU,
+    EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry, RecodeEntry, RelayEntry,
+    RelayFile, Secret, SendEntry,
 };
 pub use hawser_proto::{
-    MAX_PATHS, MTU_RANGE, PathConfig, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Recode,
-    Redundancy, RelayAddress, RelayConfig, Role, Route, StreamConfig, StreamId, Token, TokenClaims,
+    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS,
+    MTU_RANGE, PathConfig, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Recode,
+    Redundancy, RelayAddress, RelayConfig, Role, Route, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
 pub use settings::{
-    EndpointSettings, GatewaySettings, Interface, PathSocket, RelaySettings, StreamSettings,
+    Direction, EndpointSettings, GatewaySettings, Interface, PathSocket, PeerSettings,
+    RelaySettings, StreamSettings,
 };
 pub use source::EndpointSource;
-pub(crate) use validate::check_threads;
 pub use validate::validate_relay;
+pub(crate) use validate::{check_peers, check_threads};
 
 /// What a configuration file of either kind resolves to.
 #[derive(Clone, Debug)]
@@ -68,9 +76,9 @@ impl Settings {
     pub fn parse(text: &str, host: &impl Host) -> Result<Self, ConfigError> {
         let document = parse_document(text)?;
         if is_a_relays(&document) {
-            deserialize::<RelayFile>(document, text)?.resolve(host).map(Self::Relay)
+            relay_file(document, text)?.resolve(host).map(Self::Relay)
         } else {
-            deserialize::<EndpointFile>(document, text)?.resolve(host).map(Self::Endpoint)
+            endpoint_file(document, text)?.resolve(host).map(Self::Endpoint)
         }
     }
 }
@@ -118,7 +126,27 @@ type Document<'a> = toml::Spanned<toml::de::DeTable<'a>>;
 
 fn is_a_relays(document: &Document<'_>) -> bool {
     let has = |key| document.get_ref().contains_key(key);
-    !has("stream") && (has("listen") || has("secrets"))
+    !has("peer") && !has("stream") && (has("listen") || has("secrets"))
+}
+
+fn endpoint_file(document: Document<'_>, text: &str) -> Result<EndpointFile, ConfigError> {
+    if document.get_ref().contains_key("stream") {
+        let message = "this file is for version 0.1; write one [[peer]] table for each other end, \
+            with `name`, `id`, `key`, `public_key` (was `peer`) and `role` (\"initiator\" at one \
+            end, \"responder\" at the other), move the paths to [[peer.path]] with `token` for \
+            `pass`, and list the streams under `send` and `receive`. See \"Converting a 0.1 file\" \
+            in docs/configuration.md";
+        return Err(ConfigError::new("stream", message));
+    }
+    deserialize(document, text)
+}
+
+fn relay_file(document: Document<'_>, text: &str) -> Result<RelayFile, ConfigError> {
+    if document.get_ref().contains_key("max_streams") {
+        let message = "this key is from version 0.1; rename it to `max_connections`";
+        return Err(ConfigError::new("max_streams", message));
+    }
+    deserialize(document, text)
 }
 
 fn parse_document(text: &str) -> Result<Document<'_>, ConfigError> {

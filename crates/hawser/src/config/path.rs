@@ -1,4 +1,4 @@
-//! From a `[[stream.path]]` table to a route, and the socket that it needs.
+//! From a `[[peer.path]]` table to a route, and the socket that it needs.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, SystemTime};
@@ -9,7 +9,7 @@ use super::error::Table;
 use super::resolver::Resolver;
 use super::settings::{Interface, PathSocket};
 use super::text::Text;
-use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, RelayEntry, StreamEntry};
+use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, PeerEntry, RelayEntry};
 
 /// A token that expires within this many seconds draws a warning.
 const EXPIRY_WARNING: u64 = 30 * 24 * 3600;
@@ -22,7 +22,7 @@ impl<H: Host> Resolver<'_, H> {
     pub(super) fn path(
         &mut self,
         table: &Table,
-        stream: &StreamEntry,
+        peer: &PeerEntry,
         path: &PathEntry,
     ) -> Result<(PathConfig, PathSocket), ConfigError> {
         let mtu = path.mtu.unwrap_or(DEFAULT_MTU);
@@ -30,7 +30,7 @@ impl<H: Host> Resolver<'_, H> {
         if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
             return Err(table.error("interface", "no interface's name; use one from `ip link`"));
         }
-        let (mut route, mut bind) = self.route(table, stream, path)?;
+        let (mut route, mut bind) = self.route(table, peer, path)?;
         let mut interface = None;
         if let Some(name) = &path.interface {
             // A listening path cannot wait for its interface, because binding its port later would
@@ -56,7 +56,7 @@ impl<H: Host> Resolver<'_, H> {
     fn route(
         &mut self,
         table: &Table,
-        stream: &StreamEntry,
+        peer: &PeerEntry,
         path: &PathEntry,
     ) -> Result<(Route, SocketAddr), ConfigError> {
         let direct = path.pool.is_none() && path.relays.is_none();
@@ -72,9 +72,9 @@ impl<H: Host> Resolver<'_, H> {
                 self.relays(&Table::default().entry("pool", name), &pool.relays, path.bind)?
             }
             (None, Some(relays), None, None) => self.relays(table, relays, path.bind)?,
-            (None, None, Some(peer), None) => {
-                let peer = self.address(table, "connect", peer, path.bind)?;
-                return Ok((peer.map_or(IDLE, Route::Connect), local(path.bind, peer)));
+            (None, None, Some(remote), None) => {
+                let remote = self.address(table, "connect", remote, path.bind)?;
+                return Ok((remote.map_or(IDLE, Route::Connect), local(path.bind, remote)));
             }
             (None, None, None, Some(_)) if path.bind.is_some() => {
                 return Err(table.error("bind", "`listen` gives the local address; remove this"));
@@ -86,7 +86,7 @@ impl<H: Host> Resolver<'_, H> {
             }
         };
         let bind = local(path.bind, pool.first().map(|relay| relay.address));
-        Ok((Route::Relays { pool, token: self.token(table, stream, path)? }, bind))
+        Ok((Route::Relays { pool, token: self.token(table, peer, path)? }, bind))
     }
 
     /// Those of a pool's relays that can be found today, which may be none: a retired relay or a
@@ -161,24 +161,24 @@ impl<H: Host> Resolver<'_, H> {
     fn token(
         &mut self,
         table: &Table,
-        stream: &StreamEntry,
+        peer: &PeerEntry,
         path: &PathEntry,
     ) -> Result<Token, ConfigError> {
         let refuse = |problem: &str| {
-            let (id, role, rate) = (stream.id, stream.role.to_text(), path.rate.to_text());
+            let (id, role, rate) = (peer.id, peer.role.to_text(), path.rate.to_text());
             let command = format!("hawser token SECRET_FILE --id {id} --role {role} --rate {rate}");
             table.error("token", format!("{problem}; get one with `{command}`"))
         };
         let token = path.token.as_ref().ok_or_else(|| refuse("missing, and relays ask for it"))?;
         let token = token.get(self.host, table, "token")?;
         let (claims, now) = (token.claims(), self.host.unix_seconds());
-        if claims.stream.0 != stream.id {
+        if claims.connection.0 != peer.id {
             return Err(refuse(&format!(
-                "this is for stream {}, not {}",
-                claims.stream, stream.id
+                "this is for connection {}, not {}",
+                claims.connection, peer.id
             )));
         }
-        if claims.role != stream.role {
+        if claims.role != peer.role {
             return Err(refuse(&format!("this is the {}'s", claims.role.to_text())));
         }
         if claims.rate < path.rate {

@@ -6,7 +6,7 @@ use hawser_proto::{Recode, RelayConfig};
 
 use super::error::Table;
 use super::settings::RelaySettings;
-use super::{ConfigError, DEFAULT_DRAIN, DEFAULT_MAX_STREAMS, Host, RecodeEntry, RelayFile};
+use super::{ConfigError, DEFAULT_DRAIN, DEFAULT_MAX_CONNECTIONS, Host, RecodeEntry, RelayFile};
 
 impl RelayFile {
     /// Reads the secrets and checks the values.
@@ -25,7 +25,9 @@ impl RelayFile {
         };
         let config = RelayConfig {
             secrets: secrets.collect::<Result<_, _>>()?,
-            max_streams: self.max_streams.map_or(DEFAULT_MAX_STREAMS, NonZeroUsize::get),
+            max_connections: self
+                .max_connections
+                .map_or(DEFAULT_MAX_CONNECTIONS, NonZeroUsize::get),
             max_rate: self.max_rate,
             recode,
         };

@@ -2,18 +2,22 @@
 
 use std::collections::BTreeMap;
 
+use hawser_proto::PrivateKey;
+
 use super::error::ConfigError;
 use super::file::PoolEntry;
 
-/// What the streams of one file share while they are resolved.
+/// What the peers of one file share while they are resolved.
 pub(super) struct Resolver<'a, H> {
     pub host: &'a H,
+    /// The private key of every peer that has none of its own.
+    pub key: Option<PrivateKey>,
     pub pools: &'a BTreeMap<String, PoolEntry>,
     pub warnings: Vec<ConfigError>,
 }
 
 impl<H> Resolver<'_, H> {
-    /// What holds for one stream of thousands usually holds for all, so only the first few warnings
+    /// What holds for one peer of thousands usually holds for all, so only the first few warnings
     /// of each severity are kept.
     pub fn warn(&mut self, warning: ConfigError) {
         const MOST: usize = 20;

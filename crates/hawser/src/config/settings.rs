@@ -1,53 +1,136 @@
 //! What a file resolves to. A program can also fill these in itself.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{Redundancy, RelayConfig, Role, StreamConfig, TimeDelta};
+use hawser_proto::{ConnectionConfig, Priority, Redundancy, RelayConfig, Role, TimeDelta};
 
 use super::error::ConfigError;
+use super::file::DEFAULT_DEADLINE;
 
 /// An endpoint's file, checked and ready to run.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct EndpointSettings {
     /// Worker threads, if the operator says.
     pub threads: Option<NonZeroUsize>,
     /// Where metrics are served, if the operator says.
     pub metrics: Option<SocketAddr>,
-    /// At least one. Names differ, and so do ids within a role.
-    pub streams: Vec<StreamSettings>,
+    /// Their names differ, and so do their ids within a role.
+    pub peers: Vec<PeerSettings>,
     /// What will work, but probably not as meant, or not for long; and the
     /// [outages](ConfigError::is_outage).
     pub warnings: Vec<ConfigError>,
 }
 
-/// One end of one stream.
+/// This end of the connection to one peer, and its streams.
 #[derive(Clone, Debug, PartialEq)]
-pub struct StreamSettings {
-    /// What this endpoint calls it.
+pub struct PeerSettings {
+    /// What this endpoint calls the peer.
     pub name: String,
-    /// Which end.
-    pub role: Role,
     /// The protocol's configuration.
-    pub config: StreamConfig,
+    pub config: ConnectionConfig,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.
     pub same_host: bool,
-    /// A sender's redundancy settings; a receiver has the default.
-    pub redundancy: Redundancy,
     /// The name and socket of each of `config.paths`.
     pub sockets: Vec<PathSocket>,
+    /// The streams in both directions. Their names differ.
+    pub streams: Vec<StreamSettings>,
+}
+
+impl PeerSettings {
+    /// The stream of this name.
+    pub fn stream(&self, name: &str) -> Option<&StreamSettings> {
+        self.streams.iter().find(|stream| stream.name == name)
+    }
+
+    /// Each path's claimed minimum delay in `direction`, as seen from this end. Zero is no claim.
+    pub(crate) fn min_delays(&self, direction: Direction) -> impl Iterator<Item = TimeDelta> {
+        let forward = direction.is_from_initiator(self.config.role);
+        let paths = self.config.paths.iter();
+        paths.map(move |path| if forward { path.min_delay } else { path.min_delay_back })
+    }
+}
+
+/// This end of one stream.
+#[derive(Clone, Debug, PartialEq)]
+pub struct StreamSettings {
+    /// The same at both ends.
+    pub name: String,
+    /// Whether this end sends or receives it.
+    pub direction: Direction,
+    /// From send to delivery. If the ends differ, the shorter holds.
+    pub deadline: TimeDelta,
+    /// A send stream's priority. A receive stream has the default.
+    pub priority: Priority,
+    /// A send stream's redundancy. A receive stream has the default.
+    pub redundancy: Redundancy,
     /// Where the application is. A program that links the library needs none.
     pub gateway: Option<GatewaySettings>,
+}
+
+impl StreamSettings {
+    /// A stream with the default of every setting.
+    pub fn new(name: &str, direction: Direction) -> Self {
+        Self {
+            name: name.to_owned(),
+            direction,
+            deadline: DEFAULT_DEADLINE,
+            priority: Priority::default(),
+            redundancy: Redundancy::default(),
+            gateway: None,
+        }
+    }
+}
+
+/// Which way a stream goes, as seen from this end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Direction {
+    /// To the peer.
+    Send,
+    /// From the peer.
+    Receive,
+}
+
+impl Direction {
+    /// The key of its list in a `[[peer]]` table.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Send => "send",
+            Self::Receive => "receive",
+        }
+    }
+
+    /// The other direction.
+    pub fn reverse(self) -> Self {
+        match self {
+            Self::Send => Self::Receive,
+            Self::Receive => Self::Send,
+        }
+    }
+
+    /// Whether this direction, at an end with this role, is from the initiator to the responder.
+    pub(super) fn is_from_initiator(self, role: Role) -> bool {
+        (self == Self::Send) == (role == Role::Initiator)
+    }
+}
+
+impl fmt::Display for Direction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())
+    }
 }
 
 /// Where a stream meets an application that speaks UDP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GatewaySettings {
-    /// A sender listens here; a receiver sends here.
+    /// A send stream listens here; a receive stream sends here.
     pub address: SocketAddr,
-    /// A receiver sends frames, not bare messages.
+    /// A receive stream sends frames, not bare messages.
     pub framed: bool,
+    /// The number that names the stream in its frames.
+    pub frame_id: u32,
 }
 
 /// What a path needs of its socket.
@@ -83,7 +166,7 @@ pub struct RelaySettings {
     pub threads: Option<NonZeroUsize>,
     /// The DSCP to mark datagrams with, below 64.
     pub dscp: Option<u8>,
-    /// The longest to wait for its streams to move before it stops.
+    /// The longest to wait for its connections to move before it stops.
     pub drain: TimeDelta,
     /// Where metrics are served, if the operator says.
     pub metrics: Option<SocketAddr>,

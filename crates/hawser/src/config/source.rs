@@ -11,8 +11,8 @@ use hawser_proto::TimeDelta;
 use zeroize::Zeroizing;
 
 use super::{
-    ConfigError, DEFAULT_LOOK_UP_EVERY, EndpointFile, EndpointSettings, Host, System, deserialize,
-    is_a_relays, parse_document, read,
+    ConfigError, DEFAULT_LOOK_UP_EVERY, EndpointFile, EndpointSettings, Host, System,
+    endpoint_file, is_a_relays, parse_document, read,
 };
 
 /// An endpoint's file, and what has been learnt in resolving it.
@@ -51,7 +51,7 @@ impl EndpointSource {
             document if is_a_relays(&document) => {
                 Err(ConfigError::new("", "this is a relay's file; run it with `hawser relay`"))
             }
-            document => deserialize(document, &text),
+            document => endpoint_file(document, &text),
         };
         let file = parse().map_err(|error| error.in_file(&name))?;
         let (secrets, last_found, new_interfaces) = Default::default();
@@ -87,7 +87,7 @@ impl EndpointSource {
     }
 
     fn interfaces(&self) -> HashSet<String> {
-        let paths = self.file.streams.iter().flat_map(|stream| &stream.paths);
+        let paths = self.file.peers.iter().flat_map(|peer| &peer.paths);
         paths.filter_map(|path| path.interface.clone()).collect()
     }
 }

@@ -4,10 +4,10 @@
 
 use std::fmt;
 use std::marker::PhantomData;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use hawser_proto::{
-    Epoch, Policy, PoolSecret, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
+    Epoch, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
 };
 use serde::{Deserializer, Serializer, de};
 
@@ -81,16 +81,16 @@ impl Text for Rate {
 }
 
 impl Text for Role {
-    const EXPECTED: &str = "\"sender\" or \"receiver\"";
+    const EXPECTED: &str = "\"initiator\" or \"responder\"";
 
     fn from_text(text: &str) -> Option<Self> {
-        [Self::Sender, Self::Receiver].into_iter().find(|role| role.to_text() == text)
+        [Self::Initiator, Self::Responder].into_iter().find(|role| role.to_text() == text)
     }
 
     fn to_text(&self) -> String {
         match self {
-            Self::Sender => "sender".into(),
-            Self::Receiver => "receiver".into(),
+            Self::Initiator => "initiator".into(),
+            Self::Responder => "responder".into(),
         }
     }
 }
@@ -125,14 +125,16 @@ macro_rules! text_by_from_str {
 
 text_by_from_str! {
     SocketAddr, to_string, "an address and a port, such as \"127.0.0.1:7400\" or \"[::1]:7400\"";
+    IpAddr, to_string, "an IP address, such as \"10.0.0.1\" or \"fd00::1\"";
     Policy, to_string, "\"proportional\", \"copies\" or \"lean\"";
+    Priority, to_string, "\"high\", \"normal\" or \"low\"";
     PublicKey, to_string, "the other end's public key, as `hawser keygen` prints it";
     PrivateKey, reveal, "a private key, as `hawser keygen` writes it";
     PoolSecret, reveal, "a pool's secret, as `hawser keygen --pool` writes it";
     Token, reveal, "a token, as `hawser token` prints it";
 }
 
-/// Checks the name of a stream, path, pool or host. The error says what a name may be.
+/// Checks the name of a peer, stream, path, pool or host. The error says what a name may be.
 pub fn check_name(name: &str) -> Result<(), &'static str> {
     let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
     if plain && name.len() <= 64 && name.starts_with(|c: char| c.is_ascii_alphanumeric()) {

@@ -1,13 +1,17 @@
 //! The ranges that settings must be in. A file is checked when it is resolved. A program can also
 //! fill the settings in itself, so they are checked again before a worker sees them.
 
+use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 
-use hawser_proto::{MAX_PATHS, MTU_RANGE, Recode, Redundancy, RelayConfig, TimeDelta};
+use hawser_proto::{
+    KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, Priority, Recode, Redundancy, RelayConfig,
+    TimeDelta,
+};
 
 use super::error::{ConfigError, Table};
+use super::settings::{Direction, PeerSettings, RelaySettings, StreamSettings};
 use super::text::Text;
-use super::{RelaySettings, StreamSettings};
 
 /// A stream keeps its messages for its deadline, and may wait as long to stop. A longer delay or
 /// clock error would say nothing useful.
@@ -17,27 +21,31 @@ const MOST_THREADS: usize = 256;
 /// The widest window that `recode = { all = ... }` may ask for.
 const WIDEST_WINDOW: u16 = 256;
 
-impl StreamSettings {
-    /// Checks that every value is in its range.
+impl PeerSettings {
+    /// Checks that every value is in its range, and that the streams fit the paths.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        let (table, config) = (Table::of_stream(&self.name), &self.config);
-        let count = config.paths.len();
+        let (table, config) = (Table::of_peer(&self.name), &self.config);
+        table.check_name(&self.name)?;
+        if !KEEP_ALIVE_RANGE.contains(&config.keep_alive) {
+            let (least, most) = KEEP_ALIVE_RANGE.into_inner();
+            let message = format!("out of range; use {} to {}", least.to_text(), most.to_text());
+            return Err(table.error("keep_alive", message));
+        }
+        check_time(&table, "clock_error", config.clock_error.unwrap_or_default())?;
+        self.check_paths(&table)?;
+        self.check_streams(&table)
+    }
+
+    fn check_paths(&self, table: &Table) -> Result<(), ConfigError> {
+        let count = self.config.paths.len();
         if !(1..=MAX_PATHS).contains(&count) {
-            let message =
-                format!("there are {count}; give 1 to {MAX_PATHS} [[stream.path]] tables");
+            let message = format!("there are {count}; give 1 to {MAX_PATHS} paths");
             return Err(table.error("path", message));
         }
         if self.sockets.len() != count {
             return Err(table.error("sockets", format!("give one for each of the {count} paths")));
         }
-        check_time(&table, "deadline", config.deadline)?;
-        if config.paths.iter().all(|path| path.min_delay >= config.deadline) {
-            let problem = "is no longer than any path's min_delay, so nothing could be delivered";
-            let message = format!("{} {problem}; raise it", config.deadline.to_text());
-            return Err(table.error("deadline", message));
-        }
-        check_time(&table, "clock_error", config.clock_error.unwrap_or_default())?;
-        for (path, socket) in config.paths.iter().zip(&self.sockets) {
+        for (path, socket) in self.config.paths.iter().zip(&self.sockets) {
             let table = table.entry("path", &socket.name);
             if !MTU_RANGE.contains(&path.mtu) {
                 let (least, most) = MTU_RANGE.into_inner();
@@ -51,8 +59,78 @@ impl StreamSettings {
             check_time(&table, "min_delay_back", path.min_delay_back)?;
             check_dscp(&table, socket.dscp)?;
         }
+        Ok(())
+    }
+
+    fn check_streams(&self, table: &Table) -> Result<(), ConfigError> {
+        for direction in [Direction::Send, Direction::Receive] {
+            let count = self.streams.iter().filter(|stream| stream.direction == direction).count();
+            if count > MAX_STREAMS {
+                let message = format!("there are {count} streams; give at most {MAX_STREAMS}");
+                return Err(table.error(direction.name(), message));
+            }
+        }
+        for (index, stream) in self.streams.iter().enumerate() {
+            stream.check(table)?;
+            let table = stream.table(table);
+            if self.streams[..index].iter().any(|earlier| earlier.name == stream.name) {
+                let message = "two streams of this peer have this name; rename one";
+                return Err(table.error("name", message));
+            }
+            if self.min_delays(stream.direction).all(|delay| delay >= stream.deadline) {
+                let problem = "is no longer than any path's min_delay, so nothing could arrive";
+                let message = format!("{} {problem}; raise it", stream.deadline.to_text());
+                return Err(table.error("deadline", message));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl StreamSettings {
+    /// The stream's place in its peer's table.
+    pub(super) fn table(&self, peer: &Table) -> Table {
+        peer.entry(self.direction.name(), &self.name)
+    }
+
+    /// Checks what does not depend on the paths.
+    pub(super) fn check(&self, peer: &Table) -> Result<(), ConfigError> {
+        let table = self.table(peer);
+        table.check_name(&self.name)?;
+        if self.deadline == TimeDelta::ZERO {
+            return Err(table.error("deadline", "nothing could arrive in no time; raise it"));
+        }
+        check_time(&table, "deadline", self.deadline)?;
+        let Redundancy { policy, target_miss, budget } = self.redundancy;
+        let senders_keys = [
+            ("priority", self.priority != Priority::default()),
+            ("policy", policy != Redundancy::default().policy),
+            ("target_miss", target_miss.is_some()),
+            ("budget", budget.is_some()),
+        ];
+        if self.direction == Direction::Receive
+            && let Some((key, _)) = senders_keys.iter().find(|(_, given)| *given)
+        {
+            return Err(table.error(key, "the sender decides this; set it at the other end"));
+        }
         check_redundancy(&table, self.redundancy)
     }
+}
+
+/// Checks each peer, and that their names differ, and their ids within a role.
+pub(crate) fn check_peers(peers: &[PeerSettings]) -> Result<(), ConfigError> {
+    let (mut names, mut ids) = (HashSet::new(), HashMap::new());
+    for peer @ PeerSettings { name, config, .. } in peers {
+        peer.validate()?;
+        if !names.insert(name) {
+            return Err(Table::of_peer(name).error("name", "two peers have this name; rename one"));
+        }
+        if let Some(other) = ids.insert((config.id, config.role), name) {
+            let message = format!("{} is also the id of `{other}`; give each its own", config.id);
+            return Err(Table::of_peer(name).error("id", message));
+        }
+    }
+    Ok(())
 }
 
 impl RelaySettings {
@@ -69,7 +147,7 @@ impl RelaySettings {
 /// Checks the part of a relay's settings that can change while it runs.
 pub fn validate_relay(config: &RelayConfig) -> Result<(), ConfigError> {
     if config.secrets.is_empty() {
-        let message = "with none, no stream could join; make one with `hawser keygen --pool`";
+        let message = "with none, no connection could join; make one with `hawser keygen --pool`";
         return Err(ConfigError::new("secrets", message));
     }
     if let Recode::All { window } = config.recode

@@ -152,6 +152,11 @@ impl Receiver {
         }
     }
 
+    /// Whether the worker has let go of the stream.
+    pub(super) fn is_closed(&self) -> bool {
+        self.shared.state.lock().closed
+    }
+
     /// The next connection event, for a receiver that is given nothing else.
     pub(super) fn pop_connection_event(&self) -> Result<ConnectionEvent, RecvError> {
         loop {

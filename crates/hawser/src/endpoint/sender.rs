@@ -14,8 +14,8 @@ use parking_lot::{Condvar, Mutex};
 
 use super::receiver::{QueueSink, Receiver};
 use crate::now;
-use crate::runtime::MessageSource;
 use crate::runtime::packed::{BatchQueue, Packed};
+use crate::runtime::{MessageSource, SendStream};
 use crate::stats::Handover;
 
 /// The bytes that may wait for the worker: over 150 ms of a stream at 50 Mbit/s.
@@ -43,7 +43,7 @@ pub struct Sent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum SendError {
-    /// The handshake has not finished.
+    /// The handshake has not finished, or the peer has no receive stream of this name.
     #[error("there is no epoch: the receiver has not answered")]
     NoEpoch,
     /// The message is longer than [`MAX_MESSAGE`].
@@ -132,14 +132,14 @@ impl AsFd for Sender {
 }
 
 impl MessageSource for QueueSource {
-    fn feed(&mut self, sender: &mut hawser_proto::Sender, _: &mut Inbox) {
+    fn feed(&mut self, stream: &mut SendStream<'_>, _: &mut Inbox) {
         self.shared.queue.take(&mut self.batch);
         let now = now();
         // Messages that were numbered in an epoch that has ended are dropped. Their outcome is
         // unknown, like the rest of that epoch.
         let live = self.batch.iter().filter(|((sent, _), _)| Some(sent.epoch) == self.epoch);
         for ((sent, sent_at), message) in live {
-            assert_eq!(sender.send(now, sent_at, message), Ok(sent.seq), "the numbering slipped");
+            assert_eq!(stream.send(now, sent_at, message), Ok(sent.seq), "the numbering slipped");
         }
     }
 

@@ -4,12 +4,12 @@
 use std::os::fd::AsFd;
 
 use hawser_io::Inbox;
-use hawser_proto::{ConnectionEvent, Event, Sender, Seq, Time};
+use hawser_proto::{Connection, ConnectionEvent, Event, SendError, Seq, StreamId, Time};
 
 use super::packed::Packed;
 use crate::stats::Handover;
 
-/// The application's side of one stream.
+/// The application's side of one stream. It gets that stream's events, and the connection's alarms.
 pub enum Adapter {
     /// For a sending stream.
     Source(Box<dyn MessageSource>),
@@ -19,9 +19,9 @@ pub enum Adapter {
 
 /// Supplies a sender's messages. Its descriptor is readable while messages are waiting.
 pub trait MessageSource: AsFd + Send {
-    /// Gives the waiting messages to `sender`, or a bounded number of them. `inbox` is the worker's
+    /// Gives the waiting messages to `stream`, or a bounded number of them. `inbox` is the worker's
     /// receive buffer, for sources that read a socket.
-    fn feed(&mut self, sender: &mut Sender, inbox: &mut Inbox);
+    fn feed(&mut self, stream: &mut SendStream<'_>, inbox: &mut Inbox);
 
     /// Says that every waiting message arrived after `time`. It may be called before `feed`.
     fn was_empty_at(&mut self, _time: Time) {}
@@ -39,6 +39,25 @@ pub trait MessageSource: AsFd + Send {
 
     /// The messages that failed between the application and the sender.
     fn counts(&self) -> Handover;
+}
+
+/// One send stream of a connection, lent to its [`MessageSource`].
+pub struct SendStream<'a> {
+    pub(super) connection: &'a mut Connection,
+    pub(super) id: StreamId,
+}
+
+impl SendStream<'_> {
+    /// Takes a message whose deadline runs from `sent_at`, and returns its number.
+    pub fn send(&mut self, now: Time, sent_at: Time, message: &[u8]) -> Result<Seq, SendError> {
+        self.connection.send(now, self.id, sent_at, message)
+    }
+
+    /// Uses `count` numbers for messages that were dropped on their way here, so that the receiver
+    /// reports them lost.
+    pub fn skip(&mut self, now: Time, count: u64) -> Result<(), SendError> {
+        self.connection.skip(now, self.id, count)
+    }
 }
 
 /// Takes a receiver's messages, losses and connection events.

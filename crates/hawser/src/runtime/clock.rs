@@ -17,7 +17,7 @@ pub fn entropy() -> io::Result<[u8; 32]> {
     Ok(bytes)
 }
 
-/// What a stream with `same_host` gives the protocol in place of the wall clock's offset. Ends on one
+/// What a connection with `same_host` gives the protocol in place of the wall clock's offset. Ends on one
 /// kernel agree on it exactly. Ends on two disagree by years, so the receiver drops the claim at its
 /// first samples, before the claim can let a late message through.
 pub(super) fn boot_offset() -> Option<WallOffset> {

@@ -1,83 +1,141 @@
-//! Starts, stops and inspects the streams of an endpoint, on a pool of workers.
+//! Starts an endpoint's connections and streams, on a pool of workers.
 
 use std::collections::HashMap;
 use std::num::NonZeroUsize;
-use std::sync::{Arc, mpsc};
-
-use hawser_proto::{Role, TimeDelta};
-use parking_lot::Mutex;
+use std::sync::Arc;
 
 use super::adapter::Adapter;
-use super::clock::now;
-use super::pool::{OnPanic, WorkerHandle, WorkerPool, owner};
-use super::stream::{Key, key};
+use super::control::{EndpointControl, Removal};
+use super::peer::key;
+use super::pool::{OnPanic, WorkerPool, owner};
 use super::worker::Worker;
 use crate::Error;
-use crate::config::{StreamSettings, check_threads};
-use crate::stats::EndpointSnapshot;
+use crate::config::{PeerSettings, StreamSettings, check_peers, check_threads};
 
 /// By default there is one thread for this many streams. Fewer and busier threads
 /// would cost less for each packet, but take longer turns.
 const STREAMS_PER_THREAD: usize = 8;
-/// Packets wait while a worker copies counters, so it copies those of only so many streams at once.
-const SNAPSHOTS_AT_ONCE: usize = 64;
-/// A worker with long turns copies one stream for each such part of a turn, if that is more. An
-/// overloaded endpoint would otherwise answer too slowly. The copying takes a twentieth of this.
-const TURN_FOR_EACH_SNAPSHOT: TimeDelta = TimeDelta::from_micros(40);
 
-/// Running streams. Dropping it closes them.
+/// Running connections. Dropping it closes them.
+///
+/// Each method that starts streams takes a function `open`. That is called on the caller's thread,
+/// once for each stream, after the settings have been checked. It gives the stream's adapter.
 pub struct Engine {
-    /// Inspects and changes the streams.
+    /// Inspects, reroutes and removes what is running.
     pub control: EndpointControl,
     _pool: WorkerPool<Worker>,
 }
 
-/// Watches and changes a running [`Endpoint`](crate::Endpoint), from
-/// any thread. Each call waits for the workers, which answer between two batches of packets.
-#[derive(Clone)]
-pub struct EndpointControl {
-    workers: Arc<[WorkerHandle<Worker>]>,
-    /// What is running, by name.
-    pub(super) streams: Arc<Mutex<HashMap<String, StreamSettings>>>,
+/// What a reload did. A stream that has changed is both stopped and started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    /// Streams that were started.
+    pub started: usize,
+    /// Streams that were stopped.
+    pub stopped: usize,
+    /// Peers that got other routes, tokens or bindings, and kept their epochs.
+    pub rerouted: usize,
 }
 
 impl Engine {
-    /// Opens the sockets and starts the streams. Without `threads`, the number of streams decides it.
+    /// Opens the sockets and starts the connections. Without `threads`, the number of streams
+    /// decides it.
     pub fn start(
         threads: Option<NonZeroUsize>,
-        streams: Vec<(StreamSettings, Adapter)>,
+        peers: Vec<PeerSettings>,
         on_panic: OnPanic,
+        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
     ) -> Result<Self, Error> {
         check_threads(threads)?;
-        let cores = || std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let wanted = streams.len().div_ceil(STREAMS_PER_THREAD);
-        let threads = threads.map_or_else(|| wanted.clamp(1, cores()), NonZeroUsize::get);
+        check_peers(&peers)?;
+        let threads = threads.map_or_else(|| default_threads(&peers), NonZeroUsize::get);
         let mut workers = (0..threads).map(|_| Worker::new()).collect::<Result<Vec<_>, _>>()?;
-        let mut running = HashMap::new();
-        for (settings, adapter) in streams {
-            settings.validate()?;
-            if running.insert(settings.name.clone(), settings.clone()).is_some() {
-                return Err(Error::Duplicate(settings.name));
-            }
-            workers[owner(settings.config.id, threads)].add(settings, adapter)?;
+        for peer in &peers {
+            workers[owner(peer.config.id, threads)].add_peer(peer, adapters(peer, &mut open)?)?;
         }
+        let running: HashMap<_, _> = peers.into_iter().map(|it| (it.name.clone(), it)).collect();
         let pool = WorkerPool::start("hawser", workers, on_panic)?;
-        let control =
-            EndpointControl { workers: pool.handles(), streams: Arc::new(running.into()) };
+        let control = EndpointControl { workers: pool.handles(), peers: Arc::new(running.into()) };
         Ok(Self { control, _pool: pool })
     }
 
-    /// Starts one more stream, without disturbing the others.
-    pub fn add(&self, settings: StreamSettings, adapter: Adapter) -> Result<(), Error> {
-        settings.validate()?;
-        let mut running = self.control.streams.lock();
-        if running.contains_key(&settings.name) {
-            return Err(Error::Duplicate(settings.name));
+    /// Starts a connection to one more peer, without disturbing the others.
+    pub fn add_peer(
+        &self,
+        peer: PeerSettings,
+        open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
+    ) -> Result<(), Error> {
+        peer.validate()?;
+        let mut running = self.control.peers.lock();
+        if running.contains_key(&peer.name) {
+            return Err(Error::DuplicatePeer(peer.name));
         }
-        let copy = settings.clone();
-        self.control.worker(key(&settings)).call(move |worker| worker.add(copy, adapter))??;
-        running.insert(settings.name.clone(), settings);
+        let (adapters, worker) = (adapters(&peer, open)?, self.control.worker(key(&peer)));
+        let peer = worker.call(move |worker| worker.add_peer(&peer, adapters).map(|()| peer))??;
+        running.insert(peer.name.clone(), peer);
         Ok(())
+    }
+
+    /// Starts one more stream on a running connection, without disturbing the others.
+    pub fn add_stream(
+        &self,
+        peer: &str,
+        stream: StreamSettings,
+        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
+    ) -> Result<(), Error> {
+        let mut peers = self.control.peers.lock();
+        let running = peers.get_mut(peer).ok_or_else(|| Error::NoPeer(peer.to_owned()))?;
+        let mut new = running.clone();
+        new.streams.push(stream.clone());
+        new.validate()?;
+        let (adapter, worker) = (open(&new, &stream)?, self.control.worker(key(&new)));
+        *running = worker
+            .call(move |worker| worker.add_stream(&new, &stream, adapter).map(|()| new))??;
+        Ok(())
+    }
+
+    /// Reroutes, stops and starts peers and streams until they are those of `wanted`, and touches
+    /// only what differs. It waits for the streams that stop. After an error, the changes that were
+    /// already made stay.
+    pub fn reload(
+        &self,
+        wanted: &[PeerSettings],
+        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
+    ) -> Result<Changes, Error> {
+        check_peers(wanted)?;
+        let rerouted = self.control.reroute_all(wanted)?;
+        // Those that stop go first, as those that start may need their ports and ids.
+        let stopped = self.stop_unwanted(wanted);
+        let (running, mut started) = (self.control.running(), 0);
+        for peer in wanted {
+            let Some(old) = running.get(&peer.name) else {
+                self.add_peer(peer.clone(), &mut open)?;
+                started += peer.streams.len();
+                continue;
+            };
+            for stream in peer.streams.iter().filter(|stream| !old.streams.contains(stream)) {
+                self.add_stream(&peer.name, stream.clone(), &mut open)?;
+                started += 1;
+            }
+        }
+        Ok(Changes { started, stopped, rerouted })
+    }
+
+    /// Stops each peer and stream that is not in `wanted` as it is, and returns how many streams.
+    fn stop_unwanted(&self, wanted: &[PeerSettings]) -> usize {
+        let wanted: HashMap<_, _> = wanted.iter().map(|peer| (&peer.name, peer)).collect();
+        let mut removal = Removal::default();
+        self.control.peers.lock().retain(|name, running| {
+            let new = wanted.get(name).filter(|new| new.has_same_connection(running));
+            match new {
+                Some(new) => removal.take_streams(running, |it| !new.streams.contains(it)),
+                None => removal.take_peer(running),
+            }
+            new.is_some()
+        });
+        let count = removal.stream_count();
+        self.control.carry_out(removal);
+        count
     }
 }
 
@@ -87,78 +145,16 @@ impl Drop for Engine {
     }
 }
 
-impl EndpointControl {
-    /// What the endpoint has done.
-    pub fn snapshot(&self) -> Result<EndpointSnapshot, Error> {
-        let mut whole = EndpointSnapshot::default();
-        let (mut first, mut end, mut asked) = (0, 0, now());
-        for (datagrams, slots) in WorkerHandle::call_all(&self.workers, |worker| worker.overview())?
-        {
-            whole.datagrams += datagrams;
-            end = end.max(slots);
-        }
-        while first < end {
-            let turn = now() - std::mem::replace(&mut asked, now());
-            let affordable = (turn.as_nanos() / TURN_FOR_EACH_SNAPSHOT.as_nanos()) as usize;
-            let slots = first..end.min(first + affordable.max(SNAPSHOTS_AT_ONCE));
-            first = slots.end;
-            let parts = WorkerHandle::call_all(&self.workers, |worker| worker.snapshots(slots))?;
-            whole.streams.extend(parts.into_iter().flatten());
-        }
-        whole.streams.sort_unstable_by(|one, other| one.name.cmp(&other.name));
-        Ok(whole)
-    }
+fn adapters(
+    peer: &PeerSettings,
+    mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
+) -> Result<Vec<Adapter>, Error> {
+    peer.streams.iter().map(|stream| open(peer, stream)).collect()
+}
 
-    /// Closes a stream, and waits until it has gone. A sender first ends its epoch with its last
-    /// number, which takes at most its deadline and half a second.
-    pub fn remove(&self, stream: &str) -> Result<(), Error> {
-        let removed = self.streams.lock().remove(stream);
-        self.close(vec![key(&removed.ok_or_else(|| Error::NoStream(stream.to_owned()))?)]);
-        Ok(())
-    }
-
-    /// Does as [`remove`](Self::remove) does, for every stream at once.
-    pub fn drain(&self) {
-        self.retain(|_| false);
-    }
-
-    /// Returns once every worker has finished a turn, so never while one is stuck.
-    pub fn ping(&self) -> Result<(), Error> {
-        self.workers.iter().try_for_each(WorkerHandle::ping)
-    }
-
-    /// Closes every stream for which `keep` is false, all at once, and returns their number.
-    pub fn retain(&self, keep: impl Fn(&StreamSettings) -> bool) -> usize {
-        let mut streams = self.streams.lock();
-        let keys: Vec<_> = streams.extract_if(|_, it| !keep(it)).map(|(_, it)| key(&it)).collect();
-        drop(streams);
-        let count = keys.len();
-        self.close(keys);
-        count
-    }
-
-    /// The streams that are running, by name.
-    pub fn running(&self) -> HashMap<String, StreamSettings> {
-        self.streams.lock().clone()
-    }
-
-    fn close(&self, keys: Vec<Key>) {
-        // Receivers go last, so that one whose sender is here too hears how its epoch ended.
-        for role in [Role::Sender, Role::Receiver] {
-            let (guard, all_gone) = mpsc::channel();
-            for (index, worker) in self.workers.iter().enumerate() {
-                let here = |key: &Key| key.1 == role && owner(key.0, self.workers.len()) == index;
-                let keys: Vec<_> = keys.iter().copied().filter(here).collect();
-                let guard = guard.clone();
-                // A worker that has stopped has no streams left to close.
-                worker.call(move |worker| worker.close(&keys, &guard)).ok();
-            }
-            drop(guard);
-            let Err(mpsc::RecvError) = all_gone.recv();
-        }
-    }
-
-    pub(super) fn worker(&self, (id, _): Key) -> &WorkerHandle<Worker> {
-        &self.workers[owner(id, self.workers.len())]
-    }
+/// A connection never spans threads, so there are no more threads than peers.
+fn default_threads(peers: &[PeerSettings]) -> usize {
+    let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let streams: usize = peers.iter().map(|peer| peer.streams.len()).sum();
+    streams.div_ceil(STREAMS_PER_THREAD).min(peers.len()).clamp(1, cores)
 }

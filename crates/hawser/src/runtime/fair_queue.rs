@@ -1,11 +1,11 @@
-//! Fair queueing of a worker's time, so that a costly stream delays the others by one slice at most.
+//! Fair queueing of a worker's time, so that a costly connection delays the others by one slice at most.
 //!
-//! A stream is handled as its datagrams are read, until it has used one [`SLICE`] of the turn. It is
+//! A connection is handled as its datagrams are read, until it has used one [`SLICE`] of the turn. It is
 //! then *deferred*: its datagrams are queued here. Each turn ends by giving one slice to one deferred
-//! stream, in round-robin order, after everything else has been sent. This is the rule of FQ-CoDel
+//! connection, in round-robin order, after everything else has been sent. This is the rule of FQ-CoDel
 //! for new and old flows (RFC 8290, section 4.2), applied to CPU time.
 //!
-//! Deferral delays a stream but drops nothing until a queue is full. So it is safe to measure the
+//! Deferral delays a connection but drops nothing until a queue is full. So it is safe to measure the
 //! time with a clock, although the thread may be preempted.
 
 use std::collections::VecDeque;
@@ -14,21 +14,21 @@ use std::hash::Hash;
 use hawser_proto::TimeDelta;
 use rustc_hash::FxHashMap;
 
-/// The time that one stream may use in one turn. A video frame of 100 datagrams fits in it.
+/// The time that one connection may use in one turn. A video frame of 100 datagrams fits in it.
 pub const SLICE: TimeDelta = TimeDelta::from_micros(150);
-/// The most bytes that wait for one stream from one socket: as many as the socket holds.
+/// The most bytes that wait for one connection from one socket: as many as the socket holds.
 const QUEUE_BYTES: usize = 4 << 20;
 /// The memory that a queued datagram takes beside its bytes.
 const DATAGRAM_OVERHEAD: usize = 96;
 
-/// `K` identifies a stream, and `L` is what the worker keeps with each datagram.
+/// `K` identifies a connection, and `L` is what the worker keeps with each datagram.
 pub struct FairQueue<K, L> {
-    /// The time that each stream has used in this turn.
+    /// The time that each connection has used in this turn.
     used: FxHashMap<K, TimeDelta>,
-    /// Each deferred stream's queues. There is one for each socket, so that a flood on one path
+    /// Each deferred connection's queues. There is one for each socket, so that a flood on one path
     /// cannot push out the datagrams of another.
     deferred: FxHashMap<K, VecDeque<Queue<L>>>,
-    /// The deferred streams, in the order of their next slices.
+    /// The deferred connections, in the order of their next slices.
     order: VecDeque<K>,
 }
 
@@ -46,37 +46,37 @@ impl<K, L> Default for FairQueue<K, L> {
 }
 
 impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
-    /// Gives every stream that is not deferred a new slice.
+    /// Gives every connection that is not deferred a new slice.
     pub fn begin_turn(&mut self) {
         self.used.clear();
     }
 
-    /// Counts time that a stream has used, and defers the stream if that ends its slice.
-    pub fn charge(&mut self, stream: K, time: TimeDelta) {
-        let used = self.used.entry(stream).or_default();
+    /// Counts time that a connection has used, and defers the connection if that ends its slice.
+    pub fn charge(&mut self, connection: K, time: TimeDelta) {
+        let used = self.used.entry(connection).or_default();
         *used = *used + time;
         if *used >= SLICE {
-            self.defer(stream);
+            self.defer(connection);
         }
     }
 
-    /// Defers a stream, unless it is deferred already.
-    pub fn defer(&mut self, stream: K) {
-        self.deferred.entry(stream).or_insert_with(|| {
-            self.order.push_back(stream);
+    /// Defers a connection, unless it is deferred already.
+    pub fn defer(&mut self, connection: K) {
+        self.deferred.entry(connection).or_insert_with(|| {
+            self.order.push_back(connection);
             VecDeque::new()
         });
     }
 
-    /// Whether this stream's work must wait for [`next_stream`](Self::next_stream).
-    pub fn is_deferred(&self, stream: K) -> bool {
-        self.deferred.contains_key(&stream)
+    /// Whether this connection's work must wait for [`next_stream`](Self::next_stream).
+    pub fn is_deferred(&self, connection: K) -> bool {
+        self.deferred.contains_key(&connection)
     }
 
-    /// Queues a datagram, and defers its stream. Returns how many old ones were dropped for it.
-    pub fn push(&mut self, stream: K, socket: usize, label: L, datagram: &[u8]) -> u64 {
-        self.defer(stream);
-        let queues = self.deferred.entry(stream).or_default();
+    /// Queues a datagram, and defers its connection. Returns how many old ones were dropped for it.
+    pub fn push(&mut self, connection: K, socket: usize, label: L, datagram: &[u8]) -> u64 {
+        self.defer(connection);
+        let queues = self.deferred.entry(connection).or_default();
         let index = queues.iter().position(|queue| queue.socket == socket).unwrap_or_else(|| {
             queues.push_back(Queue { socket, datagrams: VecDeque::new(), bytes: 0 });
             queues.len() - 1
@@ -92,22 +92,23 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         dropped
     }
 
-    /// Whether any stream is deferred.
+    /// Whether any connection is deferred.
     pub fn is_busy(&self) -> bool {
         !self.order.is_empty()
     }
 
-    /// The deferred stream that gets this turn's slice. It is not one that has just had a slice.
+    /// The deferred connection that gets this turn's slice. It is not one that has just had a slice.
     pub fn next_stream(&mut self) -> Option<K> {
-        let has_had_one = |stream: &mut K| self.used.get(stream).is_some_and(|&used| used >= SLICE);
-        let stream = self.order.pop_front_if(|stream| !has_had_one(stream))?;
-        self.order.push_back(stream);
-        Some(stream)
+        let has_had_one =
+            |connection: &mut K| self.used.get(connection).is_some_and(|&used| used >= SLICE);
+        let connection = self.order.pop_front_if(|connection| !has_had_one(connection))?;
+        self.order.push_back(connection);
+        Some(connection)
     }
 
-    /// Takes a stream's next datagram, from each of its sockets in turn.
-    pub fn pop(&mut self, stream: K) -> Option<(L, Box<[u8]>)> {
-        let queues = self.deferred.get_mut(&stream)?;
+    /// Takes a connection's next datagram, from each of its sockets in turn.
+    pub fn pop(&mut self, connection: K) -> Option<(L, Box<[u8]>)> {
+        let queues = self.deferred.get_mut(&connection)?;
         let mut queue = queues.pop_front()?;
         let datagram = queue.pop();
         if !queue.datagrams.is_empty() {
@@ -116,17 +117,17 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         datagram
     }
 
-    /// Ends a stream's deferral, unless it has datagrams queued.
-    pub fn remove_if_empty(&mut self, stream: K) {
-        if self.deferred.get(&stream).is_some_and(VecDeque::is_empty) {
-            self.remove(stream);
+    /// Ends a connection's deferral, unless it has datagrams queued.
+    pub fn remove_if_empty(&mut self, connection: K) {
+        if self.deferred.get(&connection).is_some_and(VecDeque::is_empty) {
+            self.remove(connection);
         }
     }
 
-    /// Ends a stream's deferral, and drops any datagrams that it has queued.
-    pub fn remove(&mut self, stream: K) {
-        if self.deferred.remove(&stream).is_some() {
-            self.order.retain(|&other| other != stream);
+    /// Ends a connection's deferral, and drops any datagrams that it has queued.
+    pub fn remove(&mut self, connection: K) {
+        if self.deferred.remove(&connection).is_some() {
+            self.order.retain(|&other| other != connection);
         }
     }
 }
@@ -150,8 +151,8 @@ mod tests {
             fair.begin_turn();
             fair.charge('a', SLICE / 2);
         }
-        for stream in ['b', 'c', 'b', 'c', 'b'] {
-            fair.charge(stream, SLICE / 2);
+        for connection in ['b', 'c', 'b', 'c', 'b'] {
+            fair.charge(connection, SLICE / 2);
         }
         assert!(!fair.is_deferred('a') && fair.is_busy() && fair.next_stream().is_none());
         fair.begin_turn();

@@ -4,8 +4,8 @@
 //! their own [`Adapter`] or their own kind of worker, as `hawser-daemon` does. It may change with
 //! any minor version.
 //!
-//! A stream lives on one worker. Each worker has its own sockets, so the peer's datagrams arrive on
-//! the right thread.
+//! A connection lives on one worker, with all its streams. Each worker has its own sockets, so the
+//! peer's datagrams arrive on the right thread.
 
 pub mod backlog;
 pub mod clock;
@@ -14,7 +14,9 @@ pub mod packed;
 pub mod pool;
 
 mod adapter;
+mod control;
 mod engine;
+mod peer;
 mod poll_key;
 mod reroute;
 mod sockets;
@@ -22,6 +24,7 @@ mod stream;
 mod timers;
 mod worker;
 
-pub use adapter::{Adapter, Deliveries, EventSink, MessageSource};
-pub use engine::{EndpointControl, Engine};
+pub use adapter::{Adapter, Deliveries, EventSink, MessageSource, SendStream};
+pub use control::EndpointControl;
+pub use engine::{Changes, Engine};
 pub use sockets::open_socket;

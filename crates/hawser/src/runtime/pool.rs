@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use hawser_io::{Poller, Tempo, Waker};
-use hawser_proto::{StreamId, Time, TimeDelta};
+use hawser_proto::{ConnectionId, Time, TimeDelta};
 
 use super::clock::now;
 use crate::Error;
@@ -51,9 +51,9 @@ pub enum OnPanic {
     Unwind,
 }
 
-/// The index of the worker that owns `stream`. The kernel steers datagrams by the same rule.
-pub fn owner(stream: StreamId, workers: usize) -> usize {
-    stream.0 as usize % workers
+/// The index of the worker that owns a connection. The kernel steers datagrams by the same rule.
+pub fn owner(id: ConnectionId, workers: usize) -> usize {
+    id.0 as usize % workers
 }
 
 /// Running workers, which stop when this is dropped.
@@ -166,7 +166,7 @@ fn run<W: Work>(mut worker: W, waker: &Waker, commands: &mpsc::Receiver<Command<
         ready.extend(tokens.iter().filter(|&&token| token != CALLED));
         next_turn = worker.turn(&ready);
         let done = now();
-        // Otherwise one costly stream would stretch the turns of all the others.
+        // Otherwise one costly connection would stretch the turns of all the others.
         if next_turn != AT_ONCE {
             tempo.worked((done - woke).as_nanos());
         }

@@ -1,18 +1,18 @@
-//! What can change in a running stream without ending its epoch: where its paths go, and from where.
+//! What can change in a running connection without ending its epochs: where its paths go, and from where.
 
 use hawser_proto::Route;
 
-use super::engine::EndpointControl;
-use super::stream::key;
+use super::control::EndpointControl;
+use super::peer::key;
 use crate::Error;
-use crate::config::StreamSettings;
+use crate::config::PeerSettings;
 
 impl EndpointControl {
-    /// Gives a path other relays, another token or another peer, and keeps the epoch. The path keeps
+    /// Gives a path other relays, another token or another address, and keeps every epoch. The path keeps
     /// its socket, so the addresses must be of the same family as before.
-    pub fn reroute(&self, stream: &str, path: &str, route: Route) -> Result<(), Error> {
-        let mut streams = self.streams.lock();
-        let running = streams.get_mut(stream).ok_or_else(|| Error::NoStream(stream.to_owned()))?;
+    pub fn reroute(&self, peer: &str, path: &str, route: Route) -> Result<(), Error> {
+        let mut peers = self.peers.lock();
+        let running = peers.get_mut(peer).ok_or_else(|| Error::NoPeer(peer.to_owned()))?;
         let index = running.sockets.iter().position(|socket| socket.name == path);
         let index = index.ok_or_else(|| Error::NoPath(path.to_owned()))?;
         let mut new = running.clone();
@@ -20,16 +20,16 @@ impl EndpointControl {
         self.change_paths(running, &new)
     }
 
-    /// Gives each running stream the routes, tokens and bindings of the stream of its name in `wanted`, if
-    /// they differ in nothing else, and says how many changed. Every epoch is kept.
+    /// Gives each running peer the routes, tokens and bindings of the peer of its name in `wanted`, if
+    /// their connections differ in nothing else. Returns how many changed. Every epoch is kept.
     ///
     /// A program that links the library follows the DNS, or takes up new tokens, by calling this
     /// with what an [`EndpointSource`](crate::config::EndpointSource) gives.
-    pub fn reroute_all(&self, wanted: &[StreamSettings]) -> Result<usize, Error> {
+    pub fn reroute_all(&self, wanted: &[PeerSettings]) -> Result<usize, Error> {
         let mut changed = 0;
         for new in wanted {
-            if let Some(running) = self.streams.lock().get_mut(&new.name)
-                && running != new
+            if let Some(running) = self.peers.lock().get_mut(&new.name)
+                && !running.has_same_connection(new)
                 && running.can_become(new)
             {
                 self.change_paths(running, new)?;
@@ -40,11 +40,7 @@ impl EndpointControl {
     }
 
     /// One path at a time, so that a worker is never long away from its packets.
-    fn change_paths(
-        &self,
-        running: &mut StreamSettings,
-        new: &StreamSettings,
-    ) -> Result<(), Error> {
+    fn change_paths(&self, running: &mut PeerSettings, new: &PeerSettings) -> Result<(), Error> {
         new.validate()?;
         for (index, (socket, path)) in new.sockets.iter().zip(&new.config.paths).enumerate() {
             if (socket, path) != (&running.sockets[index], &running.config.paths[index]) {
@@ -58,8 +54,15 @@ impl EndpointControl {
     }
 }
 
-impl StreamSettings {
-    /// Whether a running stream can be changed into `new` within its epoch.
+impl PeerSettings {
+    /// Whether the two differ in their streams at most.
+    pub(super) fn has_same_connection(&self, other: &Self) -> bool {
+        let Self { name, config, same_host, sockets, streams: _ } = self;
+        (name, config, same_host, sockets)
+            == (&other.name, &other.config, &other.same_host, &other.sockets)
+    }
+
+    /// Whether a running connection can be changed into `new` with no new handshake.
     fn can_become(&self, new: &Self) -> bool {
         let mut rerouted = self.clone();
         for (path, new) in rerouted.config.paths.iter_mut().zip(&new.config.paths) {
@@ -71,6 +74,6 @@ impl StreamSettings {
                 *socket = new.clone();
             }
         }
-        rerouted == *new
+        rerouted.has_same_connection(new)
     }
 }

@@ -9,7 +9,7 @@ use slab::Slab;
 
 use super::poll_key::PollKey;
 use crate::Error;
-use crate::config::{Interface, PathSocket, StreamSettings};
+use crate::config::{Interface, PathSocket, PeerSettings};
 use crate::stats::Datagrams;
 
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
@@ -18,7 +18,7 @@ const FLUSH_BYTES: usize = 128 << 10;
 /// thread can handle them.
 const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
-/// Streams share a socket wherever their paths are bound alike, so that one call serves many.
+/// Connections share a socket wherever their paths are bound alike, so that one call serves many.
 #[derive(Default)]
 pub(super) struct Sockets {
     open: Slab<Shared>,
@@ -31,7 +31,7 @@ pub(super) struct Sockets {
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Binding {
-    /// The paths of one stream never share, so that a flood or a stalled link fills the buffers of
+    /// The paths of one connection never share, so that a flood or a stalled link fills the buffers of
     /// only one of them.
     path: usize,
     address: SocketAddr,
@@ -50,21 +50,21 @@ struct Shared {
 }
 
 impl Sockets {
-    /// Finds or opens the socket for the path with this index in a stream, and returns its slot.
+    /// Finds or opens the socket for the path with this index in a connection, and returns its slot.
     pub fn acquire(
         &mut self,
-        stream: &StreamSettings,
+        peer: &PeerSettings,
         path: usize,
         poller: &Poller,
     ) -> Result<usize, Error> {
-        let of = &stream.sockets[path];
+        let of = &peer.sockets[path];
         let binding =
             Binding { path, address: of.bind, interface: of.interface.clone(), dscp: of.dscp };
         if let Some(&slot) = self.by_binding.get(&binding) {
             self.open[slot].users += 1;
             return Ok(slot);
         }
-        let socket = open_socket(&stream.name, of)?;
+        let socket = open_socket(&peer.name, of)?;
         let slot = self.open.vacant_key();
         poller.add(&socket, PollKey::Socket(slot).into())?;
         self.by_binding.insert(binding.clone(), slot);
@@ -77,7 +77,7 @@ impl Sockets {
         }))
     }
 
-    /// Gives up a stream's sockets, and closes those that no other uses.
+    /// Gives up a connection's sockets, and closes those that no other uses.
     pub fn release(&mut self, slots: &[usize]) {
         self.flush();
         for &slot in slots {
@@ -99,7 +99,7 @@ impl Sockets {
         backlog_since.is_some_and(|since| now - since > OVERLOADED_AFTER)
     }
 
-    /// Lets a stream whose paths have the sockets `slots` add to what is waiting.
+    /// Lets a connection whose paths have the sockets `slots` add to what is waiting.
     pub fn load(&mut self, slots: &[usize], fill: impl FnOnce(&mut Outbox)) {
         let before = self.outbox.transmits().len();
         fill(&mut self.outbox);
@@ -127,12 +127,12 @@ impl Sockets {
     }
 }
 
-/// Opens the socket of one of a stream's paths.
-pub fn open_socket(stream: &str, path: &PathSocket) -> Result<Socket, Error> {
+/// Opens the socket of one of a connection's paths.
+pub fn open_socket(peer: &str, path: &PathSocket) -> Result<Socket, Error> {
     let interface = path.interface.as_ref().map(|interface| interface.name.clone());
     let options = Options { interface, dscp: path.dscp, many_peers: true, ..Options::default() };
     Socket::bind(path.bind, &options).map_err(|cause| {
-        let place = format!("stream `{stream}`, path `{}`", path.name);
+        let place = format!("peer `{peer}`, path `{}`", path.name);
         Error::Bind { place, address: path.bind, cause }
     })
 }

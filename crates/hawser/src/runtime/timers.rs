@@ -1,4 +1,4 @@
-//! One timer for each of thousands of streams, most of which are set again before they fire.
+//! One timer for each of thousands of connections, most of which are set again before they fire.
 
 use hawser_proto::Time;
 

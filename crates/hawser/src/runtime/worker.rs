@@ -1,11 +1,13 @@
-//! One thread's streams.
+//! One thread's connections.
 //!
-//! A turn reads the sockets, serves once each stream that got a datagram or whose timer is due, and
-//! sends the results together. It then gives one slice to a stream that the [`FairQueue`] deferred.
+//! A turn reads the sockets, serves once each connection that got a datagram or whose timer is due,
+//! and sends the results together. It then gives one slice to a connection that the [`FairQueue`]
+//! deferred.
 
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 
 use hawser_io::{Datagram, Inbox, Poller};
 use hawser_proto::{DropReason, Time, TimeDelta, addressee};
@@ -13,40 +15,46 @@ use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::adapter::{Adapter, Deliveries};
-use super::clock::now;
-use super::clock::{Interval, WallClock};
+use super::clock::{Interval, WallClock, now};
 use super::fair_queue::{FairQueue, SLICE};
-use super::poll_key::PollKey;
+use super::peer::{Key, Peer, key};
+use super::poll_key::{PollKey, SourceSlot};
 use super::pool::{AT_ONCE, Work};
 use super::sockets::Sockets;
-use super::stream::{CloseGuard, Key, Stream, key};
+use super::stream::CloseGuard;
 use super::timers::Timers;
 use crate::Error;
-use crate::config::StreamSettings;
-use crate::stats::{Datagrams, StreamSnapshot};
+use crate::config::{PeerSettings, StreamSettings};
+use crate::stats::{Datagrams, PeerSnapshot};
 
 /// The most batches that a turn reads from one socket, so that a flood cannot starve the others.
 const BATCHES: usize = 8;
 /// Half of the 100 ms within which a loss must be reported, since maintenance may find one.
 const MAINTAIN_EVERY: TimeDelta = TimeDelta::from_millis(50);
+/// The longest sleep. After a step of the wall clock, a gateway's message is dated to the start of
+/// the last wait that found its socket empty, so it looks up to twice this much older than it is.
+/// An idle connection's own timers are a keep-alive apart, which would make the message a loss.
+const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(10);
 /// A datagram that has waited this long in an overloaded socket is dropped unread. Otherwise the
 /// queue would grow until everything was late, including the reports of losses.
 const SHED_AFTER: TimeDelta = TimeDelta::from_millis(5);
 /// Shorter datagrams are never shed. They are mostly control packets, which reveal the losses.
 const SHORTEST_SHED: usize = 256;
 /// A turn leaves the remaining timers to the next turn after this long, or after as long as its
-/// other work took. Many streams' timers can be due together, as when their peers all fall silent.
+/// other work took. Many timers can be due together, as when the peers all fall silent.
 const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
-/// A stream that asks to be served again this soon has stopped at its limit of work for one poll.
+/// A connection that asks to be served again this soon has stopped at its limit of work for one poll.
 const UNFINISHED_WITHIN: TimeDelta = TimeDelta::from_micros(2);
 
 pub(super) struct Worker {
     poller: Poller,
     inbox: Inbox,
     sockets: Sockets,
-    streams: Streams,
+    peers: Peers,
+    /// Empty between turns. It is kept for its capacity.
+    ready_sources: Vec<SourceSlot>,
     timers: Timers,
-    /// Streams by their slots, and each datagram with its source address.
+    /// Peers by their slots, and each datagram with its source address.
     fair_queue: FairQueue<usize, SocketAddr>,
     deliveries: Deliveries,
     wall: WallClock,
@@ -54,8 +62,8 @@ pub(super) struct Worker {
 }
 
 #[derive(Default)]
-struct Streams {
-    slots: Slab<Stream>,
+struct Peers {
+    slots: Slab<Peer>,
     by_key: FxHashMap<Key, usize>,
     /// Those to be served in this turn.
     list: Vec<usize>,
@@ -72,7 +80,7 @@ impl Work for Worker {
         let began = now();
         self.fair_queue.begin_turn();
         if let Some(offset) = self.wall.poll_offset(began) {
-            self.streams.slots.iter_mut().for_each(|(_, stream)| stream.set_wall_offset(offset));
+            self.peers.slots.iter_mut().for_each(|(_, peer)| peer.set_wall_offset(offset));
         }
         // The paths first, so that after a pause a sender knows how they are before it uses them.
         let mut caught_up = true;
@@ -81,16 +89,7 @@ impl Work for Worker {
                 caught_up &= self.read(slot);
             }
         }
-        for &token in ready {
-            if let PollKey::Source(slot) = token.into() {
-                if let Some(time) = self.poller.empty_at(token) {
-                    self.streams.slots[slot].source_was_empty_at(Time::from_nanos(time));
-                }
-                self.streams.slots[slot].feed(&mut self.inbox);
-                // At once, while its window is in the cache.
-                self.serve(slot);
-            }
-        }
+        self.feed(ready);
         if self.maintenance.is_due(now()) {
             self.maintain();
         }
@@ -105,9 +104,8 @@ impl Work for Worker {
         if !caught_up {
             return AT_ONCE;
         }
-        self.timers
-            .earliest()
-            .map_or(self.maintenance.next(), |time| time.min(self.maintenance.next()))
+        let next = self.maintenance.next().min(began + LOOK_EVERY);
+        self.timers.earliest().map_or(next, |time| time.min(next))
     }
 }
 
@@ -117,7 +115,8 @@ impl Worker {
             poller: Poller::new()?,
             inbox: Inbox::new()?,
             sockets: Sockets::default(),
-            streams: Streams::default(),
+            peers: Peers::default(),
+            ready_sources: Vec::new(),
             timers: Timers::default(),
             fair_queue: FairQueue::default(),
             deliveries: Deliveries::default(),
@@ -126,61 +125,111 @@ impl Worker {
         })
     }
 
-    pub fn add(&mut self, settings: StreamSettings, adapter: Adapter) -> Result<(), Error> {
-        let mut stream = Stream::new(&settings, adapter)?;
-        if self.streams.by_key.contains_key(&stream.key) {
-            return Err(Error::Duplicate(settings.name));
+    /// Starts a connection, with one adapter for each of its streams.
+    pub fn add_peer(
+        &mut self,
+        settings: &PeerSettings,
+        adapters: Vec<Adapter>,
+    ) -> Result<(), Error> {
+        if self.peers.by_key.contains_key(&key(settings)) {
+            return Err(Error::DuplicatePeer(settings.name.clone()));
         }
-        let slot = self.streams.slots.vacant_key();
-        self.connect(&mut stream, slot, &settings)
-            .inspect_err(|_| self.sockets.release(&stream.sockets))?;
-        stream.set_wall_offset(self.wall.offset());
-        self.streams.by_key.insert(stream.key, slot);
-        self.streams.slots.insert(stream);
-        self.streams.list(slot);
-        Ok(())
+        let mut peer = Peer::new(settings)?;
+        peer.set_wall_offset(self.wall.offset());
+        let slot = self.peers.slots.insert(peer);
+        self.peers.by_key.insert(key(settings), slot);
+        self.connect(slot, settings, adapters).inspect_err(|_| self.remove_peer(key(settings)))
+    }
+
+    /// Starts one more stream on the running connection of `settings`.
+    pub fn add_stream(
+        &mut self,
+        settings: &PeerSettings,
+        stream: &StreamSettings,
+        adapter: Adapter,
+    ) -> Result<(), Error> {
+        let slot = *self.peers.by_key.get(&key(settings)).ok_or(Error::Stopped)?;
+        let register = |stream, source: BorrowedFd<'_>| {
+            self.poller.add(&source, PollKey::Source(SourceSlot { peer: slot, stream }).into())
+        };
+        self.peers.list(slot).add_stream(settings, stream, adapter, register)
     }
 
     /// Gives the path at index `index` the socket and the route that it has in `settings`.
-    pub fn reroute(&mut self, settings: &StreamSettings, index: usize) -> Result<(), Error> {
-        let stream = self.streams.find(key(settings)).ok_or(Error::Stopped)?;
+    pub fn reroute(&mut self, settings: &PeerSettings, index: usize) -> Result<(), Error> {
+        let peer = self.peers.find(key(settings)).ok_or(Error::Stopped)?;
         let socket = self.sockets.acquire(settings, index, &self.poller)?;
-        self.sockets.release(&[std::mem::replace(&mut stream.sockets[index], socket)]);
-        stream.reroute(index, settings.config.paths[index].route.clone());
+        self.sockets.release(&[std::mem::replace(&mut peer.sockets[index], socket)]);
+        peer.reroute(index, settings.config.paths[index].route.clone());
         Ok(())
     }
 
-    /// Starts to close these streams. Each keeps a `guard` until it has gone.
-    pub fn close(&mut self, keys: &[Key], guard: &CloseGuard) {
-        for &key in keys {
-            if let Some(stream) = self.streams.find(key) {
-                stream.close(guard.clone(), &mut self.inbox);
-            }
+    /// Starts to close a stream, which keeps `guard` until it has gone.
+    pub fn close_stream(&mut self, key: Key, name: &str, guard: CloseGuard) {
+        if let Some(peer) = self.peers.find(key) {
+            peer.close_stream(name, guard, &mut self.inbox, &mut self.deliveries);
         }
     }
 
-    /// The datagrams, and the number of slots that streams may be in.
+    /// Drops a connection at once, with any streams that it still has.
+    pub fn remove_peer(&mut self, key: Key) {
+        let Some(slot) = self.peers.by_key.remove(&key) else { return };
+        let mut peer = self.peers.slots.remove(slot);
+        peer.remove_all_streams(&self.poller);
+        self.peers.list.retain(|&listed| listed != slot);
+        self.timers.set(slot, None);
+        self.fair_queue.remove(slot);
+        self.sockets.release(&peer.sockets);
+    }
+
+    /// The datagrams, and the number of slots that peers may be in.
     pub fn overview(&self) -> (Datagrams, usize) {
-        (self.sockets.counts.clone(), self.streams.slots.capacity())
+        (self.sockets.counts.clone(), self.peers.slots.capacity())
     }
 
-    pub fn snapshots(&self, slots: Range<usize>) -> Vec<StreamSnapshot> {
-        slots.filter_map(|slot| self.streams.slots.get(slot)).map(Stream::snapshot).collect()
+    pub fn snapshots(&self, slots: Range<usize>) -> Vec<PeerSnapshot> {
+        slots.filter_map(|slot| self.peers.slots.get(slot)).map(Peer::snapshot).collect()
     }
 
+    /// Gives a new peer its sockets and its streams.
     fn connect(
         &mut self,
-        stream: &mut Stream,
         slot: usize,
-        settings: &StreamSettings,
+        settings: &PeerSettings,
+        adapters: Vec<Adapter>,
     ) -> Result<(), Error> {
+        let peer = self.peers.list(slot);
         for index in 0..settings.sockets.len() {
-            stream.sockets.push(self.sockets.acquire(settings, index, &self.poller)?);
+            peer.sockets.push(self.sockets.acquire(settings, index, &self.poller)?);
         }
-        if let Some(source) = stream.source() {
-            self.poller.add(&source, PollKey::Source(slot).into())?;
+        let mut streams = settings.streams.iter().zip(adapters);
+        streams.try_for_each(|(stream, adapter)| self.add_stream(settings, stream, adapter))
+    }
+
+    /// Takes the messages of the sources that are `ready`, and transmits them.
+    fn feed(&mut self, ready: &[u64]) {
+        let mut sources = std::mem::take(&mut self.ready_sources);
+        sources.extend(ready.iter().filter_map(|&token| match token.into() {
+            PollKey::Source(source) => Some(source),
+            PollKey::Socket(_) => None,
+        }));
+        // A connection gets the messages of all its streams before it transmits any. Otherwise a
+        // stream of low priority could take the paths by coming first in the list.
+        sources.sort_unstable();
+        for of_one_peer in sources.chunk_by(|one, other| one.peer == other.peer) {
+            let slot = of_one_peer[0].peer;
+            let peer = &mut self.peers.slots[slot];
+            for &source in of_one_peer {
+                let empty_at = self.poller.empty_at(PollKey::Source(source).into());
+                let empty_at = empty_at.map(Time::from_nanos);
+                peer.feed(source.stream, empty_at, &mut self.inbox, &mut self.deliveries);
+            }
+            // At once, while its windows are in the cache. Decoding and delivery, whose cost the
+            // peer decides, wait for the connection's slice.
+            self.timers.set(slot, Some(peer.transmit(&mut self.sockets, &mut self.deliveries)));
         }
-        Ok(())
+        sources.clear();
+        self.ready_sources = sources;
     }
 
     /// Returns whether it has emptied the socket.
@@ -197,13 +246,13 @@ impl Worker {
                 }
                 counts.received += 1;
                 let outcome = addressee(bytes).and_then(|key| {
-                    let slot = *self.streams.by_key.get(&key).ok_or(DropReason::UnknownStream)?;
+                    let slot = *self.peers.by_key.get(&key).ok_or(DropReason::UnknownStream)?;
                     if self.fair_queue.is_deferred(slot) {
                         counts.overflowed += self.fair_queue.push(slot, socket, from, bytes);
                         clock = now();
                         return Ok(());
                     }
-                    let outcome = self.streams.list(slot).handle(read_at, from, bytes);
+                    let outcome = self.peers.list(slot).handle(read_at, from, bytes);
                     let began = std::mem::replace(&mut clock, now());
                     self.fair_queue.charge(slot, clock - began);
                     outcome
@@ -218,28 +267,27 @@ impl Worker {
     }
 
     fn maintain(&mut self) {
-        for (slot, stream) in &mut self.streams.slots {
-            if stream.maintain(&mut self.deliveries) {
-                stream.feed(&mut self.inbox);
-                self.timers.set(slot, Some(Time::default()));
+        for (slot, peer) in &mut self.peers.slots {
+            if peer.maintain(&mut self.inbox, &mut self.deliveries) {
+                self.timers.set(slot, Some(AT_ONCE));
             }
         }
     }
 
-    /// Returns when the stream next wants to be served.
+    /// Returns when the connection next wants to be served.
     fn serve(&mut self, slot: usize) -> Time {
-        let stream = &mut self.streams.slots[slot];
-        let next = stream.serve(&mut self.sockets, &mut self.deliveries);
-        // A closed stream is removed when its timer fires, since the list may still name it.
-        self.timers.set(slot, Some(if stream.is_closed() { Time::default() } else { next }));
+        let peer = &mut self.peers.slots[slot];
+        let next = peer.serve(&mut self.sockets, &mut self.deliveries);
+        peer.remove_closed_streams(&self.poller, &mut self.deliveries);
+        self.timers.set(slot, Some(next));
         next
     }
 
-    /// Serves a stream and charges it the time since `began`, or only marks it if it is deferred.
+    /// Serves a connection and charges it the time since `began`, or only marks it if it is deferred.
     /// Returns the time when that ended.
     fn serve_fairly(&mut self, slot: usize, began: Time) -> Time {
         if self.fair_queue.is_deferred(slot) {
-            self.streams.slots[slot].needs_serving = true;
+            self.peers.slots[slot].needs_serving = true;
             return began;
         }
         let (next, ended) = (self.serve(slot), now());
@@ -252,26 +300,21 @@ impl Worker {
 
     /// Returns the time when it ended.
     fn serve_listed(&mut self, mut clock: Time) -> Time {
-        let mut list = std::mem::take(&mut self.streams.list);
+        let mut list = std::mem::take(&mut self.peers.list);
         for slot in list.drain(..) {
-            self.streams.slots[slot].listed = false;
+            self.peers.slots[slot].listed = false;
             clock = self.serve_fairly(slot, clock);
         }
-        self.streams.list = list;
+        self.peers.list = list;
         clock
     }
 
-    /// Serves the streams whose timers were due at `began`, earliest first. Returns false if `limit`
+    /// Serves the connections whose timers were due at `began`, earliest first. Returns false if `limit`
     /// has passed before all were served.
     fn serve_timers(&mut self, began: Time, limit: TimeDelta) -> bool {
         let mut clock = began;
         while let Some(slot) = self.timers.pop_due(began) {
-            if self.streams.slots[slot].is_closed() {
-                self.remove(slot);
-                clock = now();
-            } else {
-                clock = self.serve_fairly(slot, clock);
-            }
+            clock = self.serve_fairly(slot, clock);
             if clock - began > limit {
                 return false;
             }
@@ -279,51 +322,39 @@ impl Worker {
         true
     }
 
-    /// Gives a deferred stream one slice. If its datagrams use all of it, the next slice starts by
-    /// serving the stream, so that neither kind of work can starve the other.
+    /// Gives a deferred connection one slice. If its datagrams use all of it, the next slice starts by
+    /// serving the connection, so that neither kind of work can starve the other.
     fn serve_deferred(&mut self, slot: usize) {
-        let (stream, until) = (&mut self.streams.slots[slot], now() + SLICE);
-        if !stream.needs_serving {
+        let (peer, until) = (&mut self.peers.slots[slot], now() + SLICE);
+        if !peer.needs_serving {
             while let Some((from, datagram)) = self.fair_queue.pop(slot) {
-                self.sockets.counts.note_outcome(stream.handle(now(), from, &datagram));
+                self.sockets.counts.note_outcome(peer.handle(now(), from, &datagram));
                 if now() >= until {
-                    stream.needs_serving = true;
+                    peer.needs_serving = true;
                     return;
                 }
             }
         }
-        stream.needs_serving = false;
+        peer.needs_serving = false;
         let (next, ended) = (self.serve(slot), now());
         if next > ended + UNFINISHED_WITHIN && ended < until {
             self.fair_queue.remove_if_empty(slot);
         }
     }
-
-    fn remove(&mut self, slot: usize) {
-        let stream = self.streams.slots.remove(slot);
-        self.streams.by_key.remove(&stream.key);
-        self.timers.set(slot, None);
-        self.fair_queue.remove(slot);
-        self.sockets.release(&stream.sockets);
-        if let Some(source) = stream.source() {
-            // The application's handle may keep the descriptor open.
-            self.poller.remove(&source).expect("it was added with the stream");
-        }
-    }
 }
 
-impl Streams {
-    /// Finds a stream, and lists it to be served, as it must be after anything is done to it.
-    fn find(&mut self, key: Key) -> Option<&mut Stream> {
+impl Peers {
+    /// Finds a peer, and lists it to be served, as it must be after anything is done to it.
+    fn find(&mut self, key: Key) -> Option<&mut Peer> {
         let slot = *self.by_key.get(&key)?;
         Some(self.list(slot))
     }
 
-    fn list(&mut self, slot: usize) -> &mut Stream {
-        let stream = &mut self.slots[slot];
-        if !std::mem::replace(&mut stream.listed, true) {
+    fn list(&mut self, slot: usize) -> &mut Peer {
+        let peer = &mut self.slots[slot];
+        if !std::mem::replace(&mut peer.listed, true) {
             self.list.push(slot);
         }
-        stream
+        peer
     }
 }

@@ -1,0 +1,212 @@
+//! Settings that a program states in code, as plain structures. They go through the Rust builders,
+//! and so get the same checks as a file.
+
+use std::ffi::c_char;
+
+use hawser::TimeDelta;
+use hawser::config::text::Text;
+use hawser::config::{PathBuilder, PeerBuilder, Rate, StreamBuilder};
+
+use crate::boundary::{Result, array, failed, text};
+
+/// The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
+/// Here and in its paths and streams, a field that is zero or null has its default.
+#[repr(C)]
+pub struct hawser_peer_config {
+    /// What this endpoint calls the peer.
+    pub name: *const c_char,
+    /// "initiator" at one end, and "responder" at the other.
+    pub role: *const c_char,
+    /// The same at both ends.
+    pub id: u32,
+    /// This end's private key, as `hawser keygen` writes it.
+    pub key: *const c_char,
+    /// The peer's public key.
+    pub public_key: *const c_char,
+    /// The interval between packets on an idle connection, in microseconds.
+    pub keep_alive_us: u32,
+    /// A higher generation takes the connection over from a lower.
+    pub generation: u32,
+    /// A claim that this host's wall clock is within this many microseconds of true time.
+    pub clock_error_us: u32,
+    /// A claim that both ends run on one host.
+    pub same_host: bool,
+    /// In the same order at both ends.
+    pub paths: *const hawser_path_config,
+    /// How many.
+    pub path_count: usize,
+    /// The streams in both directions.
+    pub streams: *const hawser_stream_config,
+    /// How many.
+    pub stream_count: usize,
+}
+
+/// One path. It has exactly one of `relays`, `connect` and `listen`.
+#[repr(C)]
+pub struct hawser_path_config {
+    /// What this endpoint calls the path.
+    pub name: *const c_char,
+    /// What the connection may send on this end's hop, in bits a second.
+    pub rate_bps: u64,
+    /// Go through one of these relays, each "host:port".
+    pub relays: *const *const c_char,
+    /// How many.
+    pub relay_count: usize,
+    /// Admits this end to the relays, as `hawser token` prints it.
+    pub token: *const c_char,
+    /// Use no relay: the peer listens at this "host:port".
+    pub connect: *const c_char,
+    /// Use no relay: the peer connects to this "address:port".
+    pub listen: *const c_char,
+    /// The MTU of this end's hop.
+    pub mtu: u16,
+    /// A claim of the minimum one-way delay from initiator to responder, in microseconds.
+    pub min_delay_us: u32,
+    /// The same from responder to initiator; by default `min_delay_us`.
+    pub min_delay_back_us: u32,
+    /// The local IP address to send from.
+    pub bind: *const c_char,
+    /// The network interface to send through.
+    pub interface: *const c_char,
+    /// The DSCP to mark datagrams with, below 64.
+    pub dscp: u8,
+}
+
+/// This end of one stream. The fields after `deadline_us` are only for a send stream.
+#[repr(C)]
+pub struct hawser_stream_config {
+    /// The same at both ends.
+    pub name: *const c_char,
+    /// "send" or "receive".
+    pub direction: *const c_char,
+    /// From send to delivery, in microseconds.
+    pub deadline_us: u32,
+    /// "high", "normal" or "low".
+    pub priority: *const c_char,
+    /// "proportional", "copies" or "lean".
+    pub policy: *const c_char,
+    /// The share of messages that may miss the deadline with one path cut.
+    pub target_miss: f64,
+    /// The most bytes on the wire for each byte of messages.
+    pub budget: f64,
+}
+
+impl hawser_peer_config {
+    /// # Safety
+    /// Each pointer in it is null or valid.
+    pub(crate) unsafe fn builder(&self) -> Result<PeerBuilder> {
+        // SAFETY: each is a string or an array of the stated length, or null.
+        unsafe {
+            let (name, role) = (text(self.name, "name")?, value(self.role, "role")?);
+            let (key, public_key) =
+                (value(self.key, "key")?, value(self.public_key, "public_key")?);
+            let mut peer = PeerBuilder::new(name, role, self.id, key, public_key)
+                .generation(self.generation)
+                .with(micros(self.keep_alive_us), PeerBuilder::keep_alive)
+                .with(micros(self.clock_error_us), PeerBuilder::clock_error)
+                .with(self.same_host.then_some(()), |peer, ()| peer.same_host());
+            for path in array(self.paths, self.path_count, "paths")? {
+                peer = peer.path(path.builder()?);
+            }
+            for stream in array(self.streams, self.stream_count, "streams")? {
+                peer = peer.stream(stream.builder()?);
+            }
+            Ok(peer)
+        }
+    }
+}
+
+impl hawser_path_config {
+    /// # Safety
+    /// Each pointer in it is null or valid.
+    unsafe fn builder(&self) -> Result<PathBuilder> {
+        // SAFETY: each is a string or an array of the stated length, or null.
+        unsafe {
+            let (name, rate) = (text(self.name, "name")?, Rate(self.rate_bps));
+            let relays = array(self.relays, self.relay_count, "relays")?;
+            let path = match (!relays.is_empty(), !self.connect.is_null(), !self.listen.is_null()) {
+                (true, false, false) => {
+                    let relays = relays.iter().map(|&relay| text(relay, "relays"));
+                    let relays = relays.collect::<Result<Vec<_>>>()?;
+                    PathBuilder::relays(name, rate, relays, value(self.token, "token")?)
+                }
+                (false, true, false) => {
+                    PathBuilder::connect(name, rate, text(self.connect, "connect")?)
+                }
+                (false, false, true) => {
+                    PathBuilder::listen(name, rate, value(self.listen, "listen")?)
+                }
+                _ => {
+                    let remedy = "give exactly one of `relays`, `connect` and `listen`";
+                    return Err(failed(format!("path `{name}`: {remedy}")));
+                }
+            };
+            let interface = (!self.interface.is_null()).then(|| text(self.interface, "interface"));
+            Ok(path
+                .with(nonzero(self.mtu), PathBuilder::mtu)
+                .with(micros(self.min_delay_us), PathBuilder::min_delay)
+                .with(micros(self.min_delay_back_us), PathBuilder::min_delay_back)
+                .with(optional(self.bind, "bind")?, PathBuilder::bind)
+                .with(interface.transpose()?, PathBuilder::interface)
+                .with(nonzero(self.dscp), PathBuilder::dscp))
+        }
+    }
+}
+
+impl hawser_stream_config {
+    /// # Safety
+    /// Each pointer in it is null or valid.
+    pub(crate) unsafe fn builder(&self) -> Result<StreamBuilder> {
+        // SAFETY: each is a string, or null.
+        unsafe {
+            let name = text(self.name, "name")?;
+            let stream = match text(self.direction, "direction")? {
+                "send" => StreamBuilder::send(name),
+                "receive" => StreamBuilder::receive(name),
+                _ => return Err(failed("direction: expected \"send\" or \"receive\"")),
+            };
+            Ok(stream
+                .with(micros(self.deadline_us), StreamBuilder::deadline)
+                .with(optional(self.priority, "priority")?, StreamBuilder::priority)
+                .with(optional(self.policy, "policy")?, StreamBuilder::policy)
+                .with(nonzero(self.target_miss), StreamBuilder::target_miss)
+                .with(nonzero(self.budget), StreamBuilder::budget))
+        }
+    }
+}
+
+/// Calls a builder's method only for a field that is given.
+trait With: Sized {
+    fn with<T>(self, value: Option<T>, set: impl FnOnce(Self, T) -> Self) -> Self {
+        match value {
+            Some(value) => set(self, value),
+            None => self,
+        }
+    }
+}
+
+impl<Builder> With for Builder {}
+
+fn nonzero<T: Default + PartialEq>(number: T) -> Option<T> {
+    (number != T::default()).then_some(number)
+}
+
+fn micros(number: u32) -> Option<TimeDelta> {
+    nonzero(number.into()).map(TimeDelta::from_micros)
+}
+
+/// A value that is written as in a file. The error does not quote the text, which may be a secret.
+///
+/// # Safety
+/// `pointer` is null, or a C string.
+unsafe fn value<T: Text>(pointer: *const c_char, name: &str) -> Result<T> {
+    // SAFETY: as the caller says.
+    T::parse(unsafe { text(pointer, name) }?).map_err(|why| failed(format!("{name}: {why}")))
+}
+
+/// # Safety
+/// `pointer` is null, or a C string.
+unsafe fn optional<T: Text>(pointer: *const c_char, name: &str) -> Result<Option<T>> {
+    // SAFETY: it is not null, so it is a string.
+    (!pointer.is_null()).then(|| unsafe { value(pointer, name) }).transpose()
+}
