@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use hawser_proto::{
-    Policy, PoolSecret, PrivateKey, Rate, Recode, Role, Route, StreamId, TimeDelta, TokenClaims,
+    Policy, PoolSecret, PrivateKey, Rate, Recode, Role, Route, TimeDelta, TokenClaims,
 };
 
 use super::text::Text;
@@ -43,6 +43,10 @@ fn address(text: &str) -> SocketAddr {
     text.parse().unwrap()
 }
 
+fn millis(count: u64) -> TimeDelta {
+    TimeDelta::from_millis(count)
+}
+
 fn key(byte: u8) -> PrivateKey {
     PrivateKey::from_bytes([byte; 32])
 }
@@ -52,10 +56,10 @@ fn pool_secret() -> PoolSecret {
 }
 
 const CLAIMS: TokenClaims = TokenClaims {
-    stream: StreamId(7),
-    role: Role::Sender,
+    connection: ConnectionId(7),
+    role: Role::Initiator,
     rate: Rate(45_000_000),
-    expires: 2 * NOW,
+    expires: 100 * NOW,
 };
 
 fn token(claims: TokenClaims) -> String {
@@ -63,24 +67,30 @@ fn token(claims: TokenClaims) -> String {
 }
 
 fn endpoint_text() -> String {
-    let (key, peer, token) = (key(1).reveal(), key(2).public(), token(CLAIMS));
+    let (key, peer, token) = (key(4).reveal(), key(2).public(), token(CLAIMS));
     format!(
-        r#"threads = 2
+        r#"key = {{ file = "our.key" }}
+threads = 2
 [pool.fibre]
 relays = ["10.0.0.1:7400", {{ name = "second", address = "both.example:7400" }}]
 
-[[stream]]
-name = "video"
-role = "sender"
+[[peer]]
+name = "centre"
+role = "initiator"
 id = 7
 key = "{key}"
-peer = "{peer}"
+public_key = "{peer}"
+keep_alive = "100ms"
+
+[[peer.send]]
+name = "video"
 deadline = "80ms"
+priority = "low"
 policy = "lean"
 budget = 2.5
 gateway = "127.0.0.1:7000"
 
-[[stream.path]]
+[[peer.path]]
 name = "fibre"
 rate = "45Mbit/s"
 min_delay = "7.5ms"
@@ -88,7 +98,7 @@ pool = "fibre"
 token = "{token}"
 dscp = 46
 
-[[stream.path]]
+[[peer.path]]
 name = "5g"
 rate = "1.5Mbit/s"
 mtu = 1280
@@ -96,16 +106,18 @@ min_delay = "25ms"
 min_delay_back = "20ms"
 connect = "six.example:7400"
 
-[[stream]]
-name = "commands"
-role = "receiver"
+[[peer]]
+name = "cab"
+role = "responder"
 id = 8
-key = {{ file = "our.key" }}
-peer = "{peer}"
+public_key = "{peer}"
+
+[[peer.receive]]
+name = "commands"
 gateway = "127.0.0.1:7001"
 framed = true
 
-[[stream.path]]
+[[peer.path]]
 name = "direct"
 rate = "500kbit/s"
 listen = "0.0.0.0:7002"
@@ -140,36 +152,127 @@ fn assert_refused(text: fn() -> String, cases: &[(&str, &str, &str, &str)]) {
 fn an_endpoint_resolves_to_what_its_file_says() {
     let settings = endpoint(&endpoint_text());
     assert_eq!(settings.warnings, []);
-    let [video, commands] = &settings.streams[..] else { panic!("{settings:?}") };
+    let [centre, cab] = &settings.peers[..] else { panic!("{settings:?}") };
+    let ([video], [commands]) = (&centre.streams[..], &cab.streams[..]) else { panic!() };
 
-    assert_eq!((video.role, video.config.deadline), (Role::Sender, TimeDelta::from_millis(80)));
+    assert_eq!((centre.config.role, centre.config.keep_alive), (Role::Initiator, millis(100)));
+    assert_eq!((video.direction, video.deadline), (Direction::Send, millis(80)));
+    assert_eq!(video.priority, Priority::Low);
     assert_eq!((video.redundancy.policy, video.redundancy.budget), (Policy::Lean, Some(2.5)));
-    let [fibre, radio] = &video.config.paths[..] else { panic!("{video:?}") };
+    let [fibre, radio] = &centre.config.paths[..] else { panic!("{centre:?}") };
     assert_eq!((fibre.mtu, fibre.min_delay_back), (DEFAULT_MTU, TimeDelta::from_micros(7_500)));
-    assert_eq!((radio.rate, radio.min_delay_back), (Rate(1_500_000), TimeDelta::from_millis(20)));
+    assert_eq!((radio.rate, radio.min_delay_back), (Rate(1_500_000), millis(20)));
     let Route::Relays { pool, .. } = &fibre.route else { panic!("{fibre:?}") };
     let pool: Vec<_> = pool.iter().map(|relay| (&*relay.name, relay.address)).collect();
     let (first, second) = (address("10.0.0.1:7400"), address("10.0.0.2:7400"));
     assert_eq!(pool, [("10.0.0.1:7400", first), ("second", second)]);
-    let sockets: Vec<_> = video.sockets.iter().map(|socket| (socket.bind, socket.dscp)).collect();
+    let sockets: Vec<_> = centre.sockets.iter().map(|socket| (socket.bind, socket.dscp)).collect();
     assert_eq!(sockets, [(address("0.0.0.0:0"), Some(46)), (address("[::]:0"), None)]);
 
-    assert_eq!(commands.config.key.public(), key(1).public());
-    assert_eq!(commands.config.deadline, DEFAULT_DEADLINE);
-    assert_eq!(commands.sockets[0].bind, address("0.0.0.0:7002"));
-    assert_eq!(
-        commands.gateway,
-        Some(GatewaySettings { address: address("127.0.0.1:7001"), framed: true })
-    );
+    assert_eq!(centre.config.key.public(), key(4).public());
+    assert_eq!(cab.config.key.public(), key(1).public());
+    assert_eq!(cab.config.keep_alive, DEFAULT_KEEP_ALIVE);
+    assert_eq!(cab.sockets[0].bind, address("0.0.0.0:7002"));
+    assert_eq!((commands.direction, commands.deadline), (Direction::Receive, DEFAULT_DEADLINE));
+    let gateway = GatewaySettings { address: address("127.0.0.1:7001"), framed: true, frame_id: 8 };
+    assert_eq!(commands.gateway, Some(gateway));
 }
 
 #[test]
 fn files_are_written_back_with_every_key_and_value() {
     let table = |text: &str| text.parse::<toml::Table>().unwrap();
-    let text = endpoint_text();
-    assert_eq!(table(&to_toml(&from_toml::<EndpointFile>(&text).unwrap()).unwrap()), table(&text));
+    let text = edited(endpoint_text(), "[pool.fibre]", "[pool.\"a.b\"]\nrelays = []\n[pool.fibre]");
+    let file = from_toml::<EndpointFile>(&text).unwrap();
+    assert_eq!(table(&to_toml(&file).unwrap()), table(&text));
+    assert_eq!(table(&file.to_toml().unwrap()), table(&text));
     let text = relay_text();
     assert_eq!(table(&to_toml(&from_toml::<RelayFile>(&text).unwrap()).unwrap()), table(&text));
+}
+
+#[test]
+fn a_crane_with_six_streams_and_three_pools_takes_at_most_50_lines() {
+    let mut peer = PeerEntry::new("centre", Role::Initiator, 7, key(2).public());
+    let mut file = EndpointFile { key: Some(Secret::File("our.key".into())), ..Default::default() };
+    let gateway = |port: u16| Some(SocketAddr::from(([127, 0, 0, 1], port)));
+    for (port, name) in (7000..).zip(["hook", "boom", "cab", "status"]) {
+        let (gateway, priority) = (gateway(port), Some(Priority::Low));
+        peer.send.push(SendEntry { gateway, priority, ..SendEntry::new(name) });
+    }
+    for (port, name) in (7010..).zip(["commands", "audio"]) {
+        let (gateway, deadline) = (gateway(port), Some(millis(70)));
+        peer.receive.push(ReceiveEntry { gateway, deadline, ..ReceiveEntry::new(name) });
+    }
+    for name in ["fibre", "mobile", "microwave"] {
+        file.pools.insert(name.into(), PoolEntry { relays: vec!["10.0.0.1:7400".into()] });
+        peer.paths.push(PathEntry {
+            min_delay: Some(millis(8)),
+            pool: Some(name.into()),
+            token: Some(Secret::Inline(pool_secret().issue(CLAIMS))),
+            ..PathEntry::new(name, CLAIMS.rate)
+        });
+    }
+    file.peers.push(peer);
+
+    let text = file.to_toml().unwrap();
+    assert!(text.lines().count() <= 50, "{text}");
+    let settings = endpoint(&text);
+    assert_eq!((settings.peers[0].streams.len(), settings.peers[0].sockets.len()), (6, 3));
+    assert_eq!((settings.require_gateways(), settings.warnings), (Ok(()), Vec::new()));
+}
+
+#[test]
+fn a_file_of_version_0_1_is_told_how_to_convert() {
+    let old = "[[stream]]\nname = \"video\"\nrole = \"sender\"\n[[stream.path]]\npass = \"x\"\n";
+    let error = Settings::parse(old, &TestHost).unwrap_err();
+    assert_eq!(error.key(), "stream");
+    for words in ["version 0.1", "[[peer]]", "`public_key`", "`token`", "docs/configuration.md"] {
+        assert!(error.to_string().contains(words), "{error}");
+    }
+    let pass = ("token =", "pass =", "peer[0].path[0].pass", "`token`");
+    assert_refused(endpoint_text, &[pass]);
+    let limit = ("listen", "max_streams = 5\nlisten", "max_streams", "`max_connections`");
+    assert_refused(relay_text, &[limit]);
+}
+
+#[test]
+fn a_builder_gives_what_the_same_file_gives() {
+    let text = edited(endpoint_text(), "gateway = \"127.0.0.1:7000\"", "");
+    let text = text.replace("both.example", "10.0.0.2").replace("six.example", "[fd00::6]");
+    let second = RelayEntry { name: Some("second".into()), address: "10.0.0.2:7400".into() };
+    let (relays, token) = (["10.0.0.1:7400".into(), second], pool_secret().issue(CLAIMS));
+    let fibre = PathBuilder::relays("fibre", CLAIMS.rate, relays, token);
+    let radio = PathBuilder::connect("5g", Rate(1_500_000), "[fd00::6]:7400").mtu(1280);
+    let video = StreamBuilder::send("video").deadline(millis(80)).priority(Priority::Low);
+    let built = PeerBuilder::new("centre", Role::Initiator, 7, key(4), key(2).public())
+        .keep_alive(millis(100))
+        .path(fibre.min_delay(TimeDelta::from_micros(7_500)).dscp(46))
+        .path(radio.min_delay(millis(25)).min_delay_back(millis(20)))
+        .stream(video.policy(Policy::Lean).budget(2.5));
+    assert_eq!(built.build().as_ref(), Ok(&endpoint(&text).peers[0]));
+}
+
+#[test]
+fn a_streams_delays_and_claims_are_those_of_its_own_direction() {
+    let path = |name| PathBuilder::connect(name, Rate(1_000_000), "10.0.0.1:7400");
+    let build = |role, stream: StreamBuilder| {
+        PeerBuilder::new("other", role, 7, key(1), key(2).public())
+            .path(path("one").min_delay_back(millis(50)))
+            .path(path("two").min_delay_back(millis(50)))
+            .stream(stream)
+            .build_with_warnings()
+    };
+    for (role, forward, back) in [
+        (Role::Initiator, StreamBuilder::send("s"), StreamBuilder::receive("s")),
+        (Role::Responder, StreamBuilder::receive("s"), StreamBuilder::send("s")),
+    ] {
+        assert_eq!(build(role, forward.deadline(millis(40))).unwrap().1, []);
+        let (_, warnings) = build(role, back.clone()).unwrap();
+        assert_eq!(
+            Vec::from_iter(warnings.iter().map(ConfigError::key)),
+            ["peer[other].path.min_delay"]
+        );
+        assert!(build(role, back.deadline(millis(40))).unwrap_err().key().ends_with("deadline"));
+    }
 }
 
 #[test]
@@ -192,7 +295,7 @@ fn a_relay_resolves_with_no_disk_and_no_dns() {
         panic!("not taken for a relay's file");
     };
     assert_eq!(relay.config.recode, Recode::All { window: 64 });
-    assert_eq!(relay.config.max_streams, DEFAULT_MAX_STREAMS);
+    assert_eq!(relay.config.max_connections, DEFAULT_MAX_CONNECTIONS);
     assert_eq!(relay.config.secrets[0].reveal(), pool_secret().reveal());
 }
 
@@ -201,15 +304,23 @@ fn a_bad_value_is_named_with_its_line() {
     assert_refused(
         endpoint_text,
         &[
-            ("deadline", "dedline", "stream[0].dedline", "line 11: "),
-            ("deadline", "dedline", "stream[0].dedline", "`deadline`"),
-            ("\"80ms\"", "80", "stream[0].deadline", "such as \"60ms\""),
-            ("45Mbit/s", "45Mbps", "stream[0].path[0].rate", "such as \"45Mbit/s\""),
-            ("\"sender\"", "\"send\"", "stream[0].role", "\"sender\" or \"receiver\""),
-            ("id = 8\n", "", "stream[1]", "missing field `id`"),
-            ("127.0.0.1:7000", "7000", "stream[0].gateway", "an address and a port"),
+            ("deadline", "dedline", "peer[0].send[0].dedline", "line 16: "),
+            ("deadline", "dedline", "peer[0].send[0].dedline", "`deadline`"),
+            ("\"80ms\"", "80", "peer[0].send[0].deadline", "such as \"60ms\""),
+            (
+                "\"low\"",
+                "\"urgent\"",
+                "peer[0].send[0].priority",
+                "\"high\", \"normal\" or \"low\"",
+            ),
+            ("45Mbit/s", "45Mbps", "peer[0].path[0].rate", "such as \"45Mbit/s\""),
+            ("\"initiator\"", "\"sender\"", "peer[0].role", "\"initiator\" or \"responder\""),
+            ("id = 8\n", "", "peer[1]", "missing field `id`"),
+            ("127.0.0.1:7000", "7000", "peer[0].send[0].gateway", "an address and a port"),
+            ("framed = true", "budget = 2", "peer[1].receive[0].budget", "unknown field"),
+            ("budget = 2.5", "framed = true", "peer[0].send[0].framed", "unknown field"),
             ("threads = 2", "threads = 0", "threads", "nonzero"),
-            ("id = 7", "id = ", "", "line 8: "),
+            ("id = 7", "id = ", "", "line 9: "),
         ],
     );
     assert_refused(
@@ -223,26 +334,34 @@ fn a_bad_value_is_named_with_its_line() {
 }
 
 #[test]
-fn streams_that_cannot_work_are_refused() {
-    let (ours, theirs) = (key(1).public().to_string(), key(2).public().to_string());
+fn peers_and_streams_that_cannot_work_are_refused() {
+    let (ours, theirs) = (key(4).public().to_string(), key(2).public().to_string());
+    let also = |streams: &str| format!("{streams}[[peer.path]]");
+    let twin = also("[[peer.receive]]\nname = \"video\"\n");
+    let too_many = (0..MAX_STREAMS).map(|index| format!("[[peer.send]]\nname = \"s{index}\"\n"));
     assert_refused(
         endpoint_text,
         &[
             ("threads = 2", "threads = 5000", "threads", "at most 256"),
-            ("80ms", "60000s", "stream[video].deadline", "at most 60s"),
-            ("80ms", "7ms", "stream[video].deadline", "raise it"),
-            (&theirs, &ours, "stream[video].peer", "give the other end's"),
-            ("\"commands\"", "\"video\"", "stream[video].name", "rename one"),
-            ("\"commands\"", "\"a b\"", "stream[a b].name", "letters, digits"),
-            ("\"receiver\"\nid = 8", "\"sender\"\nid = 7", "stream[commands].id", "`video`"),
-            (":7002", ":7000", "stream[commands].path[direct].listen", "another port"),
-            ("framed = true", "budget = 2", "stream[commands].budget", "the sender's file"),
-            ("budget = 2.5", "framed = true", "stream[video].framed", "the receiver's file"),
-            ("budget = 2.5", "budget = nan", "stream[video].budget", "at least 1"),
-            ("budget = 2.5", "target_miss = 99.9", "stream[video].target_miss", "0.001"),
-            (":7001", ":0", "stream[commands].gateway", "port 0"),
-            ("our.key", "gone.key", "stream[commands].key", "cannot read gone.key"),
-            ("our.key", "empty", "stream[commands].key", "hawser keygen"),
+            ("100ms", "10ms", "peer[centre].keep_alive", "use 20ms to 5s"),
+            ("100ms", "6s", "peer[centre].keep_alive", "use 20ms to 5s"),
+            ("80ms", "60000s", "peer[centre].send[video].deadline", "at most 60s"),
+            ("80ms", "7ms", "peer[centre].send[video].deadline", "raise it"),
+            (&theirs, &ours, "peer[centre].public_key", "give the other end's"),
+            ("\"cab\"", "\"centre\"", "peer[centre].name", "rename one"),
+            ("\"cab\"", "\"a b\"", "peer[a b].name", "letters, digits"),
+            ("\"commands\"", "\"a b\"", "peer[cab].receive[a b].name", "letters, digits"),
+            (&also(""), &twin, "peer[centre].receive[video].name", "rename one"),
+            (&also(""), &also(&String::from_iter(too_many)), "peer[centre].send", "at most 32"),
+            ("\"responder\"\nid = 8", "\"initiator\"\nid = 7", "peer[cab].id", "`centre`"),
+            (":7002", ":7000", "peer[cab].path[direct].listen", "`peer[centre].send[video]`"),
+            (":7002", ":7000", "peer[cab].path[direct].listen", "another port"),
+            ("budget = 2.5", "budget = nan", "peer[centre].send[video].budget", "at least 1"),
+            ("budget = 2.5", "target_miss = 99.9", "peer[centre].send[video].target_miss", "0.001"),
+            (":7001", ":0", "peer[cab].receive[commands].gateway", "port 0"),
+            ("key = { file = \"our.key\" }", "", "peer[cab].key", "at the top"),
+            ("our.key", "gone.key", "key", "cannot read gone.key"),
+            ("our.key", "empty", "key", "hawser keygen"),
         ],
     );
 }
@@ -252,13 +371,13 @@ fn paths_that_cannot_work_are_refused() {
     assert_refused(
         endpoint_text,
         &[
-            ("1280", "100", "stream[video].path[5g].mtu", "use 576 to 9000"),
-            ("dscp = 46", "dscp = 184", "stream[video].path[fibre].dscp", "0 to 63"),
-            ("\"5g\"", "\"fibre\"", "stream[video].path[fibre].name", "rename one"),
-            ("pool = \"fibre\"", "pool = \"x\"", "stream[video].path[fibre].pool", "[pool.x]"),
-            ("pool = \"fibre\"", "", "stream[video].path[fibre].relays", "exactly one of"),
-            ("pool = \"fibre\"", "relays = []", "stream[video].path[fibre].relays", "empty"),
-            ("pool = \"fibre\"", "connect = \"a:1\"", "stream[video].path[fibre].token", "remove"),
+            ("1280", "100", "peer[centre].path[5g].mtu", "use 576 to 9000"),
+            ("dscp = 46", "dscp = 184", "peer[centre].path[fibre].dscp", "0 to 63"),
+            ("\"5g\"", "\"fibre\"", "peer[centre].path[fibre].name", "rename one"),
+            ("pool = \"fibre\"", "pool = \"x\"", "peer[centre].path[fibre].pool", "[pool.x]"),
+            ("pool = \"fibre\"", "", "peer[centre].path[fibre].relays", "exactly one of"),
+            ("pool = \"fibre\"", "relays = []", "peer[centre].path[fibre].relays", "empty"),
+            ("pool = \"fibre\"", "connect = \"a:1\"", "peer[centre].path[fibre].token", "remove"),
             ("dscp = 46", "bind = \"fd00::9\"", "pool[fibre].relays", "all IPv4"),
             ("both.example", "[fd00::1]", "pool[fibre].relays", "all IPv4 or all IPv6"),
             ("both.example", "10.0.0.1", "pool[fibre].relays", "list a relay once"),
@@ -271,12 +390,12 @@ fn paths_that_cannot_work_are_refused() {
 fn a_token_must_fit_its_end() {
     let good = token(CLAIMS);
     for (claims, words) in [
-        (TokenClaims { stream: StreamId(8), ..CLAIMS }, "for stream 8, not 7"),
-        (TokenClaims { role: Role::Receiver, ..CLAIMS }, "the receiver's"),
+        (TokenClaims { connection: ConnectionId(8), ..CLAIMS }, "for connection 8, not 7"),
+        (TokenClaims { role: Role::Responder, ..CLAIMS }, "the responder's"),
         (TokenClaims { rate: Rate(40_000_000), ..CLAIMS }, "allows 40Mbit/s"),
-        (TokenClaims { rate: Rate(1), ..CLAIMS }, "--id 7 --role sender --rate 45Mbit/s"),
+        (TokenClaims { rate: Rate(1), ..CLAIMS }, "--id 7 --role initiator --rate 45Mbit/s"),
     ] {
-        let key = "stream[video].path[fibre].token";
+        let key = "peer[centre].path[fibre].token";
         assert_refused(endpoint_text, &[(&good, &token(claims), key, words)]);
     }
 }
@@ -285,8 +404,8 @@ fn a_token_must_fit_its_end() {
 fn what_still_works_only_draws_a_warning() {
     let (good, ageing) = (token(CLAIMS), token(TokenClaims { expires: NOW + DAY, ..CLAIMS }));
     for (from, to, key) in [
-        (&*good, &*ageing, "stream[video].path[fibre].token"),
-        ("80ms", "20ms", "stream[video].path[5g].min_delay"),
+        (&*good, &*ageing, "peer[centre].path[fibre].token"),
+        ("80ms", "20ms", "peer[centre].path[5g].min_delay"),
     ] {
         let warnings = endpoint(&edited(endpoint_text(), from, to)).warnings;
         assert_eq!(warnings.iter().map(ConfigError::key).collect::<Vec<_>>(), [key]);
@@ -299,37 +418,43 @@ fn what_is_out_of_service_today_is_an_outage_and_spoils_nothing_else() {
     let (good, expired) = (token(CLAIMS), token(TokenClaims { expires: NOW, ..CLAIMS }));
     let whole = endpoint(&endpoint_text());
     for (from, to, key, words) in [
-        (&*good, &*expired, "stream[video].path[fibre].token", "expired at 2027-01-15"),
+        (&*good, &*expired, "peer[centre].path[fibre].token", "expired at 2027-01-15"),
         (
             &good,
             &expired,
-            "stream[video].path[fibre].token",
-            "--id 7 --role sender --rate 45Mbit/s",
+            "peer[centre].path[fibre].token",
+            "--id 7 --role initiator --rate 45Mbit/s",
         ),
         ("both.example", "retired.example", "pool[fibre].relays", "cannot look up"),
         ("10.0.0.1", "10.0.0.2", "pool[fibre].relays", "both at 10.0.0.2:7400"),
-        ("six.example", "gone.example", "stream[video].path[5g].connect", "cannot look up"),
-        ("mtu = 1280", "bind = \"10.0.0.9\"", "stream[video].path[5g].connect", "all IPv4"),
+        ("six.example", "gone.example", "peer[centre].path[5g].connect", "cannot look up"),
+        ("mtu = 1280", "bind = \"10.0.0.9\"", "peer[centre].path[5g].connect", "all IPv4"),
     ] {
         let settings = endpoint(&edited(endpoint_text(), from, to));
         let [outage] = &settings.warnings[..] else { panic!("{:?}", settings.warnings) };
         assert!(outage.is_outage() && outage.to_string().contains(words), "{outage}");
         assert_eq!(outage.key(), key);
-        let paths = settings.streams[0].config.paths.iter().zip(&whole.streams[0].config.paths);
+        let paths = settings.peers[0].config.paths.iter().zip(&whole.peers[0].config.paths);
         assert_eq!(paths.filter(|(path, whole)| path == whole).count(), 1, "{outage}");
-        assert_eq!(settings.streams[1], whole.streams[1]);
+        assert_eq!(settings.peers[1], whole.peers[1]);
     }
 }
 
 #[test]
-fn receivers_share_a_gateway_only_if_all_are_framed() {
+fn receive_streams_share_a_gateway_only_if_their_frames_tell_them_apart() {
     let mut file = from_toml::<EndpointFile>(&endpoint_text()).unwrap();
-    let mut third = StreamEntry { name: "third".into(), id: 9, ..file.streams[1].clone() };
+    let fault = |file: &EndpointFile| file.resolve(&TestHost).unwrap_err().key().to_owned();
+    let mut third = PeerEntry { name: "third".into(), id: 9, ..file.peers[1].clone() };
     third.paths[0].listen = Some(address("0.0.0.0:7003"));
-    file.streams.push(third);
+    let audio = ReceiveEntry { name: "audio".into(), ..third.receive[0].clone() };
+    file.peers.push(third);
     file.resolve(&TestHost).unwrap();
-    file.streams[1].framed = false;
-    assert_eq!(file.resolve(&TestHost).unwrap_err().key(), "stream[third].gateway");
+    file.peers[2].receive.push(audio);
+    assert_eq!(fault(&file), "peer[third].receive[audio].frame_id");
+    file.peers[2].receive[1].frame_id = Some(10);
+    file.resolve(&TestHost).unwrap();
+    file.peers[1].receive[0].framed = false;
+    assert_eq!(fault(&file), "peer[third].receive[commands].gateway");
 }
 
 #[test]
@@ -362,7 +487,7 @@ fn debug_output_does_not_depend_on_the_secrets() {
     let other = PoolSecret::from_bytes([10; 32]);
     let relay = edited(relay_text(), &pool_secret().reveal(), &other.reveal());
     assert_eq!(debug(&relay), debug(&relay_text()));
-    let endpoint = edited(endpoint_text(), &key(1).reveal(), &key(3).reveal());
+    let endpoint = edited(endpoint_text(), &key(4).reveal(), &key(3).reveal());
     let endpoint = edited(endpoint, &token(CLAIMS), &other.issue(CLAIMS).reveal());
     assert_eq!(debug(&endpoint), debug(&endpoint_text()));
 }
