@@ -246,7 +246,7 @@ impl Worker {
                 }
                 counts.received += 1;
                 let outcome = addressee(bytes).and_then(|key| {
-                    let slot = *self.peers.by_key.get(&key).ok_or(DropReason::UnknownStream)?;
+                    let slot = *self.peers.by_key.get(&key).ok_or(DropReason::UnknownConnection)?;
                     if self.fair_queue.is_deferred(slot) {
                         counts.overflowed += self.fair_queue.push(slot, socket, from, bytes);
                         clock = now();
