@@ -11,13 +11,13 @@ tests:
     input_series:
       - series: 'hawser_troubled_streams{instance="north", trouble="deadline_missed"}'
         values: 0 0 2 2 0
-      - series: 'hawser_stream_trouble{instance="north", stream="crane-2", trouble="deadline_missed"}'
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-2", stream="video", trouble="deadline_missed"}'
         values: _ _ 1 1 stale
-      - series: 'hawser_stream_trouble{instance="north", stream="crane-1", trouble="deadline_missed"}'
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-1", stream="video", trouble="deadline_missed"}'
         values: _ _ 1 1 stale
-      - series: 'hawser_stream_trouble{instance="north", stream="crane-3", trouble="down"}'
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-3", stream="video", trouble="down"}'
         values: 1x4
-      - series: 'hawser_stream_trouble{instance="south", stream="crane-4", trouble="deadline_missed"}'
+      - series: 'hawser_stream_trouble{instance="south", peer="crane-4", stream="video", trouble="deadline_missed"}'
         values: 1x4
     alert_rule_test:
       - { eval_time: 15s, alertname: HawserDeadlineMissed }
@@ -27,7 +27,7 @@ tests:
           - exp_labels: { instance: north, trouble: deadline_missed, severity: critical }
             exp_annotations:
               summary: Over 0.1% of messages missed the deadline, on 2 of the streams of north
-              streams: "Among them: crane-1 crane-2"
+              streams: "Among them: crane-1/video crane-2/video"
       - { eval_time: 1m, alertname: HawserDeadlineMissed }
 
   - name: A restart is not a stream down
@@ -35,7 +35,7 @@ tests:
     input_series:
       - series: 'hawser_troubled_streams{instance="north", trouble="down"}'
         values: 0 9 0 1 1 1
-      - series: 'hawser_stream_trouble{instance="north", stream="crane-3", trouble="down"}'
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-3", stream="video", trouble="down"}'
         values: 1x5
     alert_rule_test:
       - { eval_time: 15s, alertname: HawserStreamDown }
@@ -45,8 +45,8 @@ tests:
         exp_alerts:
           - exp_labels: { instance: north, trouble: down, severity: critical }
             exp_annotations:
-              summary: The other end is not heard, on 1 of the streams of north
-              streams: "Among them: crane-3"
+              summary: Nothing gets through, on 1 of the streams of north
+              streams: "Among them: crane-3/video"
 
   - name: A fade is not exposure, but a cut is
     interval: 15s
@@ -55,7 +55,7 @@ tests:
         values: 0 3 0 250 250 250 0
       - series: 'hawser_troubled_streams{instance="north", trouble="degraded"}'
         values: 250x6
-      - series: 'hawser_stream_trouble{instance="north", stream="crane-1", trouble="exposed"}'
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-1", stream="video", trouble="exposed"}'
         values: 1x6
     alert_rule_test:
       - { eval_time: 1m, alertname: HawserOneCutFromFailure }
@@ -65,7 +65,7 @@ tests:
           - exp_labels: { instance: north, trouble: exposed, severity: warning }
             exp_annotations:
               summary: One more cut would break the promise, for 250 of the streams of north
-              streams: "Among them: crane-1"
+              streams: "Among them: crane-1/video"
       - { eval_time: 90s, alertname: HawserOneCutFromFailure }
 
   - name: A false clock claim fires at once
@@ -73,7 +73,7 @@ tests:
     input_series:
       - series: 'hawser_troubled_streams{instance="north", trouble="clock_claim"}'
         values: 0 1
-      - series: 'hawser_stream_trouble{instance="north", stream="crane-1", trouble="clock_claim"}'
+      - series: 'hawser_stream_trouble{instance="north", peer="crane-1", stream="video", trouble="clock_claim"}'
         values: _ 1
     alert_rule_test:
       - { eval_time: 0s, alertname: HawserClockClaimContradicted }
@@ -83,36 +83,36 @@ tests:
           - exp_labels: { instance: north, trouble: clock_claim, severity: warning }
             exp_annotations:
               summary: A min_delay or a clock_error has proved false, for 1 of the streams of north
-              streams: "Among them: crane-1"
+              streams: "Among them: crane-1/video"
 
-  - name: A path is down for many streams, not for one
+  - name: A path is down for many peers, not for one
     interval: 15s
     input_series:
-      - series: 'hawser_path_streams{instance="north", role="receiver", path="fibre", state="working"}'
+      - series: 'hawser_path_peers{instance="north", direction="receive", path="fibre", state="active"}'
         values: 100 50x5
-      - series: 'hawser_path_streams{instance="north", role="receiver", path="fibre", state="silent"}'
+      - series: 'hawser_path_peers{instance="north", direction="receive", path="fibre", state="down"}'
         values: 0 50x5
-      - series: 'hawser_path_streams{instance="north", role="receiver", path="5g", state="working"}'
+      - series: 'hawser_path_peers{instance="north", direction="receive", path="5g", state="active"}'
         values: 99x6
-      - series: 'hawser_path_streams{instance="north", role="receiver", path="5g", state="silent"}'
+      - series: 'hawser_path_peers{instance="north", direction="receive", path="5g", state="down"}'
         values: 1x6
     alert_rule_test:
       - { eval_time: 1m, alertname: HawserPathDown }
       - eval_time: 75s
         alertname: HawserPathDown
         exp_alerts:
-          - exp_labels: { instance: north, role: receiver, path: fibre, severity: warning }
+          - exp_labels: { instance: north, direction: receive, path: fibre, severity: warning }
             exp_annotations:
-              summary: fibre is not working for 50% of the receivers of north
+              summary: fibre cannot receive for 50% of the peers of north
 
   - name: One lie is enough, and is remembered for ten minutes
     interval: 15s
     input_series:
       - series: 'hawser_path_quarantines_total{instance="north", path="5g"}'
         values: 0 0 1x60
-      - series: 'hawser_stream_path_quarantines_total{instance="north", stream="crane-7"}'
+      - series: 'hawser_peer_path_quarantines_total{instance="north", peer="crane-7"}'
         values: 0 0 1x60
-      - series: 'hawser_stream_path_quarantines_total{instance="north", stream="crane-8"}'
+      - series: 'hawser_peer_path_quarantines_total{instance="north", peer="crane-8"}'
         values: 0x60
     alert_rule_test:
       - { eval_time: 15s, alertname: HawserRelayQuarantined }
@@ -122,7 +122,7 @@ tests:
           - exp_labels: { instance: north, path: 5g, severity: critical }
             exp_annotations:
               summary: A relay of 5g has sent false equations to north
-              streams: "Among them: crane-7"
+              peers: "Among them: crane-7"
       - { eval_time: 11m, alertname: HawserRelayQuarantined }
 
   - name: Overload lasts, unlike a hiccup, and is not a flood of junk
@@ -162,7 +162,7 @@ tests:
         exp_alerts:
           - exp_labels: { instance: fibre-1, severity: warning }
             exp_annotations:
-              summary: fibre-1 has taken no streams for an hour
+              summary: fibre-1 has taken no connections for an hour
 
   - name: A token that expires 14 days and 40 seconds from the start
     interval: 15s

@@ -1,7 +1,7 @@
 # Prometheus alert rules for Hawser. docs/monitoring.md has a runbook for each, under its name.
 #
-# Each fires once for a process, not once for a stream, so a cut that touches 4,000 cranes is a few
-# alerts. The `streams` annotation names the worst.
+# Each fires once for a process, not once for a peer or a stream, so a cut that touches 4,000 cranes is a few
+# alerts. The `streams` annotation names the worst, as PEER/STREAM.
 
 groups:
   - name: hawser
@@ -12,15 +12,15 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Over 0.1% of messages missed the deadline, on {{ $value }} of the streams of {{ $labels.instance }}"
-          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="deadline_missed"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="deadline_missed"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
       - alert: HawserStreamDown
         expr: hawser_troubled_streams{trouble="down"} > 0
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "The other end is not heard, on {{ $value }} of the streams of {{ $labels.instance }}"
-          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="down"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+          summary: "Nothing gets through, on {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="down"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
       - alert: HawserOneCutFromFailure
         expr: hawser_troubled_streams{trouble="exposed"} > 0
@@ -28,31 +28,31 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "One more cut would break the promise, for {{ $value }} of the streams of {{ $labels.instance }}"
-          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="exposed"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="exposed"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
       - alert: HawserClockClaimContradicted
         expr: hawser_troubled_streams{trouble="clock_claim"} > 0
         labels: { severity: warning }
         annotations:
           summary: "A min_delay or a clock_error has proved false, for {{ $value }} of the streams of {{ $labels.instance }}"
-          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="clock_claim"}` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="clock_claim"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
       - alert: HawserPathDown
         expr: |
-          sum without (state) (hawser_path_streams{state=~"silent|given_up"})
-            / sum without (state) (hawser_path_streams) > 0.1
+          sum without (state) (hawser_path_peers{state=~"suspect|down|probing"})
+            / sum without (state) (hawser_path_peers) > 0.1
         for: 1m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.path }} is not working for {{ $value | humanizePercentage }} of the {{ $labels.role }}s of {{ $labels.instance }}"
+          summary: "{{ $labels.path }} cannot {{ $labels.direction }} for {{ $value | humanizePercentage }} of the peers of {{ $labels.instance }}"
 
-      # A count, since the first sentence may be over between two scrapes.
+      # A count, since the first quarantine may be over between two scrapes.
       - alert: HawserRelayQuarantined
         expr: increase(hawser_path_quarantines_total[10m]) > 0
         labels: { severity: critical }
         annotations:
           summary: "A relay of {{ $labels.path }} has sent false equations to {{ $labels.instance }}"
-          streams: 'Among them:{{ range printf `hawser_stream_path_quarantines_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "stream" }} {{ .Labels.stream }}{{ end }}'
+          peers: 'Among them:{{ range printf `hawser_peer_path_quarantines_total{instance="%s"} > 0` $labels.instance | query | sortByLabel "peer" }} {{ .Labels.peer }}{{ end }}'
 
       - alert: HawserOverloaded
         expr: |
@@ -68,7 +68,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has taken no streams for an hour"
+          summary: "{{ $labels.instance }} has taken no connections for an hour"
 
       - alert: HawserTokenExpiring
         expr: hawser_token_expiry_timestamp_seconds - time() < 14 * 86400

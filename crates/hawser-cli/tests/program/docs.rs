@@ -46,8 +46,8 @@ fn the_references_json_lines_are_as_the_program_writes_them() {
 #[test]
 fn the_readmes_programs_are_the_examples_that_are_compiled() {
     let examples = [
-        include_str!("../../../hawser/examples/console.rs"),
         include_str!("../../../hawser/examples/crane.rs"),
+        include_str!("../../../hawser/examples/console.rs"),
     ];
     let without_headings = examples.map(|example| example.split_once("\n\n").unwrap().1);
     assert_eq!(blocks(README, "rust"), without_headings);

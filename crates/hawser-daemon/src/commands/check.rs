@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use hawser::config::{ConfigError, Settings};
-use hawser_proto::Role;
+use hawser::Direction;
+use hawser::config::{ConfigError, EndpointSettings, Settings};
 
 use crate::commands::service::warn;
 
@@ -44,10 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 warn(&endpoint.warnings);
                 // A program that links the library needs no gateway, so this is no error yet.
                 warn(endpoint.require_gateways().map_err(|e| e.in_file(file)).err().as_slice());
-                let [sending, receiving] = [Role::Sender, Role::Receiver]
-                    .map(|role| endpoint.streams.iter().filter(|s| s.role == role).count());
-                let streams = format!("streams: {sending} sending, {receiving} receiving");
-                println!("{}: ok, an endpoint ({streams})", file.display());
+                println!("{}: ok, an endpoint ({})", file.display(), contents(&endpoint));
             }
             Err(error) => {
                 eprintln!("error: {error}");
@@ -56,4 +53,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(outcome)
+}
+
+fn contents(endpoint: &EndpointSettings) -> String {
+    let [sending, receiving] = [Direction::Send, Direction::Receive].map(|direction| {
+        let streams = endpoint.peers.iter().flat_map(|peer| &peer.streams);
+        streams.filter(|stream| stream.direction == direction).count()
+    });
+    format!("peers: {}; streams: {sending} sending, {receiving} receiving", endpoint.peers.len())
 }

@@ -6,12 +6,13 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Context;
+use hawser::Direction;
 use hawser::config::text::Text;
-use hawser_proto::{PoolSecret, PrivateKey, PublicKey, Rate, Role, StreamId, TokenClaims};
+use hawser_proto::{ConnectionId, PoolSecret, PrivateKey, PublicKey, Rate, Role, TokenClaims};
 
 use crate::secrets::{self, PRIVATE, PUBLIC};
 
-const STREAM: StreamId = StreamId(1);
+const CONNECTION: ConnectionId = ConnectionId(1);
 const TOKEN_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
 
 /// Each path's name and rate, and an example of its `min_delay`.
@@ -20,6 +21,22 @@ const PATHS: [(&str, Rate, &str); 3] = [
     ("5g", Rate(40_000_000), "25ms"),
     ("microwave", Rate(30_000_000), "40ms"),
 ];
+
+/// One of the two endpoints.
+struct End {
+    /// The name of its files.
+    name: &'static str,
+    /// What it calls the other end.
+    peer: &'static str,
+    role: Role,
+    /// The direction of its one stream.
+    direction: Direction,
+}
+
+const SENDER: End =
+    End { name: "sender", peer: "console", role: Role::Initiator, direction: Direction::Send };
+const RECEIVER: End =
+    End { name: "receiver", peer: "crane", role: Role::Responder, direction: Direction::Receive };
 
 /// Write keys and commented configuration for a sender, a receiver and three relays
 ///
@@ -76,16 +93,17 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
     let sender = PrivateKey::from_bytes(secrets::random()?);
     let receiver = PrivateKey::from_bytes(secrets::random()?);
     let expires = secrets::expiry(TOKEN_LIFETIME);
-    for (role, key, peer, gateway) in [
-        (Role::Sender, &sender, receiver.public(), port),
-        (Role::Receiver, &receiver, sender.public(), port + 1),
+    for (end, key, public_key, gateway) in [
+        (SENDER, &sender, receiver.public(), port),
+        (RECEIVER, &receiver, sender.public(), port + 1),
     ] {
-        let end = role.to_text();
-        let mut text = stream_text(role, peer, gateway);
+        let mut text = peer_text(&end, public_key, gateway);
+        let End { name: end, role, .. } = end;
         for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
-            let token = secret.issue(TokenClaims { stream: STREAM, role, rate: *rate, expires });
+            let token =
+                secret.issue(TokenClaims { connection: CONNECTION, role, rate: *rate, expires });
             files.push((format!("keys/{end}-{path}.pass"), secrets::line(&token), PRIVATE));
-            text += &path_text(index, &end, *port);
+            text += &path_text(index, end, *port);
         }
         files.push((format!("keys/{end}.key"), secrets::line(key), PRIVATE));
         files.push((format!("{end}.toml"), text, PUBLIC));
@@ -96,7 +114,7 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
 fn relay_text(path: &str, port: u16) -> String {
     format!(
         r#"# A relay of the path "{path}". Run it with `hawser relay`.
-# It knows nothing of any stream: whichever end shows a token is served.
+# It knows nothing of any connection: whichever end shows a token is served.
 
 # Both ends dial this. To serve other machines, give an address that they can reach.
 listen = "127.0.0.1:{port}"
@@ -107,8 +125,8 @@ metrics = "127.0.0.1:{port}"
 # Every relay of the pool has the same secret. List the old and the new while you change it.
 secrets = [{{ file = "keys/{path}.secret" }}]
 
-# A full relay turns new streams away, and they go to the next of the pool.
-#max_streams = 250
+# A full relay turns new connections away, and they go to the next of the pool.
+#max_connections = 250
 #max_rate = "10Gbit/s"
 
 #threads = 4
@@ -116,56 +134,48 @@ secrets = [{{ file = "keys/{path}.secret" }}]
     )
 }
 
-fn stream_text(role: Role, peer: PublicKey, port: u16) -> String {
-    let end = role.to_text();
-    let application = match role {
-        Role::Sender => format!(
-            r#"# The application sends its datagrams here.
-gateway = "127.0.0.1:{port}"
-
-# What goes on which path; docs/configuration.md has the choices.
-#policy = "proportional"
-
-# A sender with a higher generation takes the stream over from one with a lower.
-#generation = 1"#
-        ),
-        Role::Receiver => format!(
-            r#"# The application's datagrams come out here, in order.
-gateway = "127.0.0.1:{port}"
-
-# Put a header before each, with its number and deadline, and report losses in band.
-#framed = true"#
-        ),
-    };
+fn peer_text(end: &End, public_key: PublicKey, port: u16) -> String {
+    let (name, peer, role) = (end.name, end.peer, end.role.to_text());
+    let stream = stream_text(end.direction, port);
     format!(
-        r#"# The {end} of one stream. Run it with `hawser endpoint`.
-# Add a [[stream]] for each further one, in either direction. File names start from this directory.
+        r#"# An endpoint with one peer and one stream. Run it with `hawser endpoint`.
+# File names start from this directory.
 
 # For Prometheus and health checks, over TCP.
 metrics = "127.0.0.1:{port}"
 
-[[stream]]
-name = "crane"
-role = "{end}"
+# This end's private key.
+key = {{ file = "keys/{name}.key" }}
 
-# The same at both ends, and no other stream's on the same relays.
-id = {STREAM}
+# The connection to the other end. All its streams share its paths, in both directions.
+[[peer]]
+name = "{peer}"
 
-# This end's private key, and the other end's public key.
-key = {{ file = "keys/{end}.key" }}
-peer = "{peer}"
+# One end is the initiator, which starts the handshake, and the other is the responder.
+role = "{role}"
 
-# A message is delivered within this time of being sent, or reported lost.
-deadline = "60ms"
+# The same at both ends, and no other connection's on the same relays.
+id = {CONNECTION}
+
+# The other end's public key.
+public_key = "{public_key}"
 
 # Both ends run on this machine, so they read one clock. The ends verify that. When you move one to
 # another machine, remove this line at both ends and state each path's min_delay.
 same_host = true
 
-{application}
+# A process with a higher generation takes the connection over from one with a lower.
+#generation = 1
+
+# How often an idle connection sends a packet on each path.
+#keep_alive = "250ms"
+
+# For each further stream, add a send table at one end and a receive table at the other, with the
+# same name.
+{stream}
 
 # One to eight paths follow, in the same order at both ends.
-#   rate       what this stream may send on this end's hop
+#   rate       what this end may send on its hop, for all the streams together
 #   relays     the path's pool, by address or DNS name; both ends list the same relays
 #   token      admits this end to the pool; it lasts a year, and `hawser token` issues the next
 #   min_delay  the least one-way delay from end to end. Between machines, state it, or a long
@@ -175,12 +185,43 @@ same_host = true
     )
 }
 
+fn stream_text(direction: Direction, port: u16) -> String {
+    let application = match direction {
+        Direction::Send => format!(
+            r#"# The application sends its datagrams here.
+gateway = "127.0.0.1:{port}"
+
+# When the paths are full, a "high" stream goes before a "normal" one, and that before a "low" one.
+#priority = "normal"
+
+# What goes on which path; docs/configuration.md has the choices.
+#policy = "proportional""#
+        ),
+        Direction::Receive => format!(
+            r#"# The application's datagrams come out here, in order.
+gateway = "127.0.0.1:{port}"
+
+# Put a header before each, with its number and deadline, and report losses in band.
+#framed = true"#
+        ),
+    };
+    format!(
+        r#"[[peer.{direction}]]
+name = "video"
+
+# A message is delivered within this time of being sent, or reported lost.
+deadline = "60ms"
+
+{application}"#
+    )
+}
+
 fn path_text(index: usize, end: &str, port: u16) -> String {
     let (path, rate, min_delay) = PATHS[index];
     let rate = rate.to_text();
     format!(
         r#"
-[[stream.path]]
+[[peer.path]]
 name = "{path}"
 rate = "{rate}"
 relays = ["127.0.0.1:{port}"]

@@ -5,21 +5,21 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use hawser::config::text::Text;
-use hawser_proto::{PoolSecret, Rate, Role, StreamId, TokenClaims};
+use hawser_proto::{ConnectionId, PoolSecret, Rate, Role, TokenClaims};
 
 use crate::secrets::{self, PRIVATE};
 
-/// Issue the token that admits one end of one stream to a pool of relays
+/// Issue the token that admits one end of one connection to a pool of relays
 ///
 /// A token is a secret of the end that it is for. The relays need not be told of it.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file with the pool's secret, from `hawser keygen --pool`
     secret_file: PathBuf,
-    /// The stream's id
+    /// The connection's id
     #[arg(long)]
     id: u32,
-    /// Which end: sender or receiver
+    /// Which end: initiator or responder
     #[arg(long, value_parser = Role::parse)]
     role: Role,
     /// The most that a relay takes from that end or sends to it, such as 45Mbit/s
@@ -34,8 +34,12 @@ pub struct Args {
 }
 
 pub fn run(Args { secret_file, id, role, rate, valid_for, out }: Args) -> anyhow::Result<ExitCode> {
-    let claims =
-        TokenClaims { stream: StreamId(id), role, rate, expires: secrets::expiry(valid_for) };
+    let claims = TokenClaims {
+        connection: ConnectionId(id),
+        role,
+        rate,
+        expires: secrets::expiry(valid_for),
+    };
     let token = secrets::line(&secrets::read::<PoolSecret>(&secret_file)?.issue(claims));
     match out {
         Some(file) => secrets::create(&file, &token, PRIVATE)?,

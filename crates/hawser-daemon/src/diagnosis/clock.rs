@@ -4,7 +4,7 @@
 //! and nothing is delivered on the strength of it.
 
 use hawser::stats::ClockSettings;
-use hawser_proto::{ReceiverStats, TimeDelta};
+use hawser_proto::{ConnectionStats, TimeDelta};
 
 /// A path needs this much of the deadline to be left, to carry a repair in time.
 const MARGIN: TimeDelta = TimeDelta::from_millis(2);
@@ -15,10 +15,10 @@ const NEGLIGIBLE: TimeDelta = TimeDelta::from_millis(5);
 /// once the fastest path has been cut for long.
 pub(super) fn is_too_uncertain(
     settings: ClockSettings,
-    stats: &ReceiverStats,
+    stats: &ConnectionStats,
     index: usize,
 ) -> bool {
-    let path = &stats.paths[index];
+    let path = &stats.paths[index].recv;
     let Some(uncertainty) = stats.clock_uncertainty.filter(|_| path.heard) else { return false };
     // The uncertainty is a round trip, and the bound is too high by the return half of it.
     let error = uncertainty / 2;
@@ -30,7 +30,7 @@ pub(super) fn is_too_uncertain(
 /// How much the clock bound would rise if the second fastest path became the fastest return path.
 fn growth_after_a_cut(
     settings: ClockSettings,
-    stats: &ReceiverStats,
+    stats: &ConnectionStats,
     uncertainty: TimeDelta,
 ) -> TimeDelta {
     // While both ends' claims are in use, the uncertainty is at most twice their sum.
@@ -38,25 +38,26 @@ fn growth_after_a_cut(
     if settings.has_min_delays || settings.clock_error.is_some_and(is_in_use) {
         return TimeDelta::ZERO;
     }
-    let mut delays = Vec::from_iter(stats.paths.iter().filter(|it| it.heard).map(|it| it.delay));
+    let heard = stats.paths.iter().filter(|path| path.recv.heard);
+    let mut delays = Vec::from_iter(heard.map(|path| path.recv.delay));
     delays.sort_unstable();
     delays.first_chunk().map_or(TimeDelta::ZERO, |&[fastest, second]| second - fastest)
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_proto::ReceiverPathStats;
+    use hawser_proto::{PathStats, RecvPathStats};
 
     use super::*;
 
     /// The paths that are named, given their delays by the clock bound. Zero is a silent path.
     fn named(settings: ClockSettings, uncertainty_ms: u64, delays_ms: [u64; 3]) -> Vec<usize> {
-        let path = |ms| ReceiverPathStats {
-            heard: ms > 0,
-            delay: TimeDelta::from_millis(ms),
-            ..Default::default()
+        let path = |ms| {
+            let delay = TimeDelta::from_millis(ms);
+            let recv = RecvPathStats { heard: ms > 0, delay, ..Default::default() };
+            PathStats { recv, ..Default::default() }
         };
-        let stats = ReceiverStats {
+        let stats = ConnectionStats {
             clock_uncertainty: Some(TimeDelta::from_millis(uncertainty_ms)),
             paths: delays_ms.map(path).into(),
             ..Default::default()

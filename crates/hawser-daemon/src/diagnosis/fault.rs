@@ -29,6 +29,8 @@ macro_rules! faults {
 
 faults! {
     // The states of a whole stream, worst first.
+    /// The peer has no receive stream with the name of this send stream.
+    Unmatched = "unmatched",
     /// There is no epoch, or no path delivers anything from the other end.
     Down = "down",
     /// Nothing listens at a receiver's gateway.
@@ -83,13 +85,14 @@ faults! {
     DriftExceeded = "drift_exceeded",
     /// See [`Alarm::RelayQuarantined`].
     RelayQuarantined = "relay_quarantined",
-    /// See [`Alarm::ReceiverTaken`].
-    ReceiverTaken = "receiver_taken",
+    /// See [`Alarm::PeerTaken`].
+    PeerTaken = "peer_taken",
 }
 
 impl Fault {
     /// The faults that are states of a whole stream, worst first.
-    pub const OF_STREAMS: [Self; 6] = [
+    pub const OF_STREAMS: [Self; 7] = [
+        Self::Unmatched,
         Self::Down,
         Self::NoListener,
         Self::DeadlineMissed,
@@ -105,7 +108,7 @@ impl Fault {
             Alarm::ClockClaimContradicted => (Self::ClockClaimContradicted, None),
             Alarm::DriftExceeded => (Self::DriftExceeded, None),
             Alarm::RelayQuarantined { path } => (Self::RelayQuarantined, Some(path)),
-            Alarm::ReceiverTaken => (Self::ReceiverTaken, None),
+            Alarm::PeerTaken => (Self::PeerTaken, None),
         }
     }
 }

@@ -7,14 +7,14 @@ mod fault;
 
 use std::collections::BTreeMap;
 
-use hawser::config::text::Text;
-use hawser::stats::{ProtocolStats, StreamSnapshot};
-use hawser_proto::{DropReason, MAX_PATHS, Obstacle, Role};
+use hawser::Direction;
+use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot};
+use hawser_proto::{DropReason, MAX_PATHS, Obstacle};
 use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
 
-/// One fault, for all of a process's streams that have it.
+/// One fault, for all of a process's peers or streams that have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Diagnosis {
     /// What is wrong.
@@ -26,39 +26,43 @@ pub struct Diagnosis {
     pub message: String,
 }
 
-/// A fault and its remedy. In the text, `{peer}` stands for the other end's role, `{keys}` for
+/// A fault and its remedy. In the text, `{keys}` stands for
 /// [`KEYS`], `{order}` for [`ORDER`], and `{mtu}` for the lowest MTU that was discovered.
 type Cause = (Fault, &'static str);
 
 const KEYS: &str =
-    "each end's `peer` is what `hawser keygen --public` prints for the other's `key`";
-const ORDER: &str = "both ends have the same `id`, and list their paths in the same order";
+    "each end's `public_key` is what `hawser keygen --public` prints for the other's `key`";
+const ORDER: &str =
+    "both ends have the same `id` and different roles, and list their paths in the same order";
 
-/// The streams of one role that have one fault.
+/// The peers, or the streams, that have one fault.
 struct Affected<'a> {
-    first: &'a StreamSnapshot,
-    streams: usize,
+    /// The first of them, which the message names.
+    peer: &'a PeerSnapshot,
+    stream: Option<&'a StreamSnapshot>,
+    count: usize,
     paths: Vec<String>,
 }
 
 impl Diagnosis {
-    /// One diagnosis for each fault and role, so that a thousand streams give only a few.
-    pub fn of_streams(streams: &[StreamSnapshot]) -> Vec<Self> {
+    /// One diagnosis for each fault, so that a thousand peers give only a few.
+    pub fn of_peers(peers: &[PeerSnapshot]) -> Vec<Self> {
         let mut found = BTreeMap::new();
-        for stream in streams {
-            for (cause, paths) in causes(stream) {
-                let affected = found
-                    .entry((cause, stream.role() == Role::Receiver))
-                    .or_insert(Affected { first: stream, streams: 0, paths: Vec::new() });
-                affected.streams += 1;
-                for path in paths {
-                    if affected.paths.len() < MAX_PATHS && !affected.paths.contains(path) {
-                        affected.paths.push(path.clone());
-                    }
+        for peer in peers {
+            let mut note = |cause, stream, paths: &[&String]| {
+                let first = || Affected { peer, stream, count: 0, paths: Vec::new() };
+                found.entry(cause).or_insert_with(first).add(paths);
+            };
+            for (cause, paths) in path_causes(peer) {
+                note(cause, None, &paths);
+            }
+            for stream in &peer.streams {
+                if let Some(cause) = stream_cause(stream) {
+                    note(cause, Some(stream), &[]);
                 }
             }
         }
-        found.into_iter().map(|((cause, _), affected)| affected.diagnose(cause)).collect()
+        found.into_iter().map(|(cause, affected)| affected.diagnose(cause)).collect()
     }
 
     /// The diagnosis for a relay that keeps dropping datagrams for this reason, if there is one. A
@@ -78,48 +82,62 @@ impl Diagnosis {
 }
 
 impl Affected<'_> {
+    fn add(&mut self, paths: &[&String]) {
+        self.count += 1;
+        for &path in paths {
+            if self.paths.len() < MAX_PATHS && !self.paths.contains(path) {
+                self.paths.push(path.clone());
+            }
+        }
+    }
+
     fn diagnose(self, (fault, remedy): Cause) -> Diagnosis {
-        let Self { first, streams, paths } = self;
-        let mut message = format!("the {} of {}", first.role().to_text(), first.name);
-        if streams > 1 {
-            message += &format!(" and {} more", streams - 1);
+        let Self { peer, stream, count, paths } = self;
+        let mut message = match stream {
+            Some(stream) => format!("stream {} of peer {}", stream.name, peer.name),
+            None => format!("peer {}", peer.name),
+        };
+        if count > 1 {
+            message += &format!(" and {} more", count - 1);
         }
         if !paths.is_empty() {
             message += &format!(", on {}", paths.join(", "));
         }
-        let mut remedy = remedy.replace("{peer}", &first.role().peer().to_text());
-        if let ProtocolStats::Sender(stats) = &first.protocol
-            && let Some(mtu) = stats.paths.iter().filter_map(|path| path.mtu).min()
-        {
+        let mut remedy = remedy.replace("{keys}", KEYS).replace("{order}", ORDER);
+        if let Some(mtu) = peer.connection.paths.iter().filter_map(|path| path.send.mtu).min() {
             remedy = remedy.replace("{mtu}", &mtu.to_string());
         }
-        message += &format!(": {}", remedy.replace("{keys}", KEYS).replace("{order}", ORDER));
-        Diagnosis { fault, paths, message }
+        Diagnosis { fault, paths, message: format!("{message}: {remedy}") }
     }
 }
 
-/// Each fault of one stream, with the names of the paths that have it.
-fn causes(stream: &StreamSnapshot) -> BTreeMap<Cause, Vec<&String>> {
+/// Each fault of one peer's paths, with the names of the paths that have it.
+fn path_causes(peer: &PeerSnapshot) -> BTreeMap<Cause, Vec<&String>> {
+    // The shortest deadline is the first that the clock bound can make a path miss.
+    let receivers = peer.streams.iter().filter(|it| it.direction() == Direction::Receive);
+    let settings = receivers.map(|stream| stream.clock).min_by_key(|clock| clock.deadline);
     let mut causes = BTreeMap::<_, Vec<_>>::new();
-    for (index, name) in stream.paths.iter().enumerate() {
-        let cause = match &stream.protocol {
-            ProtocolStats::Sender(stats) => stats.paths[index].obstacle.map(explain),
-            ProtocolStats::Receiver(stats)
-                if clock::is_too_uncertain(stream.clock, stats, index) =>
-            {
-                Some(CLOCK_UNCERTAIN)
-            }
-            ProtocolStats::Receiver(stats) => stats.paths[index].obstacle.map(explain),
-        };
-        if let Some(cause) = cause {
+    for (index, (name, path)) in peer.paths.iter().zip(&peer.connection.paths).enumerate() {
+        let uncertain = settings.filter(|&it| clock::is_too_uncertain(it, &peer.connection, index));
+        if let Some(cause) = uncertain.map(|_| CLOCK_UNCERTAIN).or(path.obstacle.map(explain)) {
             causes.entry(cause).or_default().push(name);
         }
     }
-    if stream.handover.no_listener {
-        causes.insert(NO_LISTENER, Vec::new());
-    }
     causes
 }
+
+fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
+    match &stream.protocol {
+        ProtocolStats::Sender(stats) => stats.refused.then_some(UNMATCHED),
+        ProtocolStats::Receiver(_) => stream.handover.no_listener.then_some(NO_LISTENER),
+    }
+}
+
+const UNMATCHED: Cause = (
+    Fault::Unmatched,
+    "the peer has no receive stream of this name, so nothing can be sent. Add one to the peer's \
+     file, or correct the name",
+);
 
 const NO_LISTENER: Cause = (
     Fault::NoListener,
@@ -149,35 +167,35 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::NoContact => (
             Fault::NoContact,
-            "the {peer} is not heard. Check that it runs, that UDP gets there and back, that \
+            "the peer is not heard. Check that it runs, that UDP gets there and back, that \
              {order}, and that {keys}",
         ),
         Obstacle::NoRoom => (
             Fault::NoRoom,
-            "every relay that answers is full or draining. Add one, raise its `max_streams` or \
+            "every relay that answers is full or draining. Add one, raise its `max_connections` or \
              `max_rate`, or run `hawser drain --undo`",
         ),
         Obstacle::NoPeer => (
             Fault::NoPeer,
-            "a relay answers, but the {peer} is not there. Check that it runs and reaches the \
+            "a relay answers, but the peer is not there. Check that it runs and reaches the \
              same relay, and that {order}",
         ),
         Obstacle::Taken => (
             Fault::Taken,
-            "another process is already this end of the stream. Stop that one, or raise this \
+            "another process is already this end of the connection. Stop that one, or raise this \
              one's `generation`",
         ),
         Obstacle::NoHandshake => (
             Fault::NoHandshake,
-            "the {peer} is there, but does not answer the handshake. Check that {keys}",
+            "the peer is there, but does not answer the handshake. Check that {keys}",
         ),
         Obstacle::BadHandshake => (
             Fault::BadHandshake,
-            "the {peer} is there, but its handshakes fail to verify. Check that {keys}",
+            "the peer is there, but its handshakes fail to verify. Check that {keys}",
         ),
         Obstacle::OldGeneration => (
             Fault::OldGeneration,
-            "the only {peer} that answers has a lower `generation` than one that had the stream. \
+            "the only peer that answers has a lower `generation` than one that had the connection. \
              Start that one again, or raise this one's `generation`",
         ),
         Obstacle::MtuTooHigh => (
@@ -187,7 +205,7 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::TooSlow => (
             Fault::TooSlow,
-            "nothing arrives provably within the deadline; `hawser status` at the receiver shows \
+            "nothing arrives provably within the deadline; `hawser status` shows \
              the delay. Raise `deadline` at both ends, state the path's `min_delay`, or lower a \
              `rate` that is more than the link has",
         ),

@@ -1,16 +1,20 @@
 //! What an inventory says, and that its parts agree.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::time::SystemTime;
 
 use hawser::config::text::{self, Text};
 use hawser::config::{self, ConfigError};
-use hawser_proto::{Policy, Rate, TimeDelta};
+use hawser_proto::{Policy, Priority, Rate, TimeDelta};
 use serde::Deserialize;
 
 use super::numbers::Numbers;
+
+const FROM_VERSION_0_1: &str = "this inventory is for version 0.1. A crane's streams now share one \
+    connection: remove each stream's `id_base` and `rates`, give each pool one `rate` for all the \
+    streams, and rename `max_streams` to `max_connections`";
 
 /// The whole fleet.
 #[derive(Deserialize)]
@@ -22,6 +26,8 @@ pub struct Inventory {
     pub tokens_expire: Date,
     #[serde(default, with = "text::optional")]
     pub clock_error: Option<TimeDelta>,
+    #[serde(default, with = "text::optional")]
+    pub keep_alive: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
     #[serde(rename = "pool")]
@@ -40,6 +46,9 @@ pub struct Inventory {
 pub struct Pool {
     pub name: String,
     pub relays: Vec<Relays>,
+    /// What each end of a crane's connection may send, for all its streams together.
+    #[serde(with = "text")]
+    pub rate: Rate,
     pub mtu: Option<u16>,
     /// In either direction.
     #[serde(default, with = "text::optional")]
@@ -49,7 +58,7 @@ pub struct Pool {
     pub crane_interface: Option<String>,
     /// These three are for each relay.
     pub threads: Option<NonZeroUsize>,
-    pub max_streams: Option<NonZeroUsize>,
+    pub max_connections: Option<NonZeroUsize>,
     #[serde(default, with = "text::optional")]
     pub max_rate: Option<Rate>,
     /// Tokens are issued under this version of the pool's secret.
@@ -76,10 +85,8 @@ pub struct Relays {
 pub struct Stream {
     pub name: String,
     pub from: Side,
-    /// A crane's stream has this id plus the crane's number.
-    pub id_base: u32,
-    /// The pools that it uses, by name.
-    pub rates: BTreeMap<String, PathRate>,
+    #[serde(default, with = "text::optional")]
+    pub priority: Option<Priority>,
     /// A crane's gateway at its centre has this port plus the crane's number.
     #[serde(with = "text")]
     pub centre_gateway_base: SocketAddr,
@@ -87,6 +94,7 @@ pub struct Stream {
     pub crane_gateway: SocketAddr,
     #[serde(default)]
     pub framed: bool,
+    pub frame_id: Option<u32>,
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
@@ -95,11 +103,7 @@ pub struct Stream {
     pub budget: Option<f64>,
 }
 
-#[derive(Deserialize)]
-#[serde(transparent)]
-pub struct PathRate(#[serde(with = "text")] pub Rate);
-
-/// Where an end of a stream is.
+/// Where an end of a connection is.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Side {
@@ -161,12 +165,15 @@ impl Text for Date {
 impl Inventory {
     /// Reads an inventory, and checks all that no single host's file could show to be wrong.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let inventory = config::from_toml::<Self>(text)?;
+        let inventory = config::from_toml::<Self>(text).map_err(|error| {
+            let is_old = text.lines().any(|line| line.trim_start().starts_with("id_base"));
+            if is_old { ConfigError::new("stream.id_base", FROM_VERSION_0_1) } else { error }
+        })?;
         check_names("pool", inventory.pools.iter().map(|pool| &pool.name))?;
         check_names("stream", inventory.streams.iter().map(|stream| &stream.name))?;
         check_names("centre", inventory.centres.keys())?;
         let cranes = inventory.check_cranes()?;
-        inventory.check_streams(&cranes)?;
+        inventory.check_ports(&cranes)?;
         Ok(inventory)
     }
 
@@ -199,27 +206,15 @@ impl Inventory {
         Ok(hosts.into_keys().collect())
     }
 
-    fn check_streams(&self, cranes: &[u16]) -> Result<(), ConfigError> {
-        let mut ids = HashMap::new();
-        for Stream { name, rates, id_base, centre_gateway_base, .. } in &self.streams {
-            let refuse =
-                |key, message| Err(ConfigError::new(format!("stream[{name}].{key}"), message));
-            let known = |pool: &&String| self.pools.iter().any(|known| known.name == **pool);
-            if let Some(pool) = rates.keys().find(|pool| !known(pool)) {
-                return refuse("rates", format!("there is no pool `{pool}`; correct the name"));
-            }
-            for &crane in cranes {
-                if centre_gateway_base.port().checked_add(crane).is_none() {
-                    let message = format!("crane {crane}'s port would be over 65535; lower this");
-                    return refuse("centre_gateway_base", message);
-                }
-                let Some(id) = id_base.checked_add(crane.into()) else {
-                    return refuse("id_base", format!("crane {crane}'s id overflows; lower this"));
-                };
-                if let Some(other) = ids.insert(id, name) {
-                    let remedy = "set the bases further apart, such as by 100000";
-                    return refuse("id_base", format!("id {id} is also `{other}`'s; {remedy}"));
-                }
+    fn check_ports(&self, cranes: &[u16]) -> Result<(), ConfigError> {
+        let last = cranes.iter().copied().max().unwrap_or_default();
+        for Stream { name, centre_gateway_base, .. } in &self.streams {
+            if centre_gateway_base.port().checked_add(last).is_none() {
+                let message = format!("crane {last}'s port would be over 65535; lower this");
+                return Err(ConfigError::new(
+                    format!("stream[{name}].centre_gateway_base"),
+                    message,
+                ));
             }
         }
         Ok(())

@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hawser::config::{
-    self, ConfigError, EndpointFile, Host, PathEntry, PoolEntry, RelayEntry, RelayFile, Secret,
-    StreamEntry,
+    self, ConfigError, EndpointFile, Host, PathEntry, PeerEntry, PoolEntry, ReceiveEntry,
+    RelayEntry, RelayFile, Secret, SendEntry,
 };
-use hawser_proto::{Role, StreamId, TokenClaims};
+use hawser_proto::{ConnectionId, Role, TokenClaims};
 use zeroize::Zeroizing;
 
 use super::inventory::{Inventory, Pool, Relays, Side, Stream};
@@ -65,8 +65,8 @@ pub fn plan(inventory: &Inventory, key: &FleetKey) -> Result<Plan, ConfigError> 
 impl Plan {
     fn add(&mut self, name: String, file: &EndpointFile) -> Result<(), ConfigError> {
         let about = |error| ConfigError::new("", format!("in the {name} that it gives, {error}"));
-        if file.streams.iter().any(StreamEntry::lacks_clock_claim) {
-            let message = "a stream has fewer than two pools with one, so a long cut of its fastest \
+        if file.peers.iter().any(PeerEntry::lacks_clock_claim) {
+            let message = "fewer than two pools have one, so a long cut of the fastest \
                 path could make over 0.1% of messages miss the deadline; add each pool's \
                 `min_delay` (its least one-way delay), or `clock_error` if the clocks are \
                 synchronised; see docs/clocks.md";
@@ -77,7 +77,7 @@ impl Plan {
         if self.warnings.is_empty() {
             self.warnings.extend(settings.warnings.into_iter().map(about));
         }
-        self.files.insert(name.into(), config::to_toml(file)?);
+        self.files.insert(name.into(), file.to_toml()?);
         Ok(())
     }
 }
@@ -113,7 +113,7 @@ impl<'a> Fleet<'a> {
         Ok(RelayFile {
             threads: pool.threads,
             metrics: self.inventory.metrics,
-            max_streams: pool.max_streams,
+            max_connections: pool.max_connections,
             max_rate: pool.max_rate,
             dscp: pool.dscp,
             ..RelayFile::new(listen, versions.into_iter().map(secret).collect())
@@ -121,68 +121,75 @@ impl<'a> Fleet<'a> {
     }
 
     fn endpoint(&self, side: Side, cranes: impl Iterator<Item = u16>) -> EndpointFile {
-        let streams = cranes.flat_map(|crane| self.ends(side, crane)).collect();
+        let peers = cranes.map(|crane| self.peer(side, crane)).collect();
         let (metrics, pools) = (self.inventory.metrics, self.pools[&side].clone());
-        EndpointFile { metrics, pools, streams, ..EndpointFile::default() }
+        EndpointFile { metrics, pools, peers, ..EndpointFile::default() }
     }
 
-    /// One side's end of each of a crane's streams. Nothing here depends on the other cranes.
-    fn ends(&self, side: Side, crane: u16) -> impl Iterator<Item = StreamEntry> {
-        let inventory = self.inventory;
-        let version = inventory.exception(crane, |e| e.key_version).unwrap_or_default();
-        let key = self.key.end(crane, side, version);
-        let peer = self.key.end(crane, side.other(), version).public();
-        inventory.streams.iter().map(move |stream| {
-            let role = if stream.from == side { Role::Sender } else { Role::Receiver };
-            let name = format!("{}-{}", crane_name(crane), stream.name);
-            let id = stream.id_base + u32::from(crane);
-            let mut end = StreamEntry::new(&name, role, id, Secret::Inline(key.clone()), peer);
-            end.deadline = stream.deadline;
-            end.clock_error = inventory.clock_error;
-            end.paths = self.paths(stream, side, StreamId(id), role);
-            match side {
-                Side::Crane => end.gateway = Some(stream.crane_gateway),
-                Side::Centre => {
-                    let base = stream.centre_gateway_base;
-                    end.gateway = Some(SocketAddr::new(base.ip(), base.port() + crane));
-                    end.generation = inventory.exception(crane, |e| e.generation);
-                }
+    /// One side's end of a crane's connection. Nothing here depends on the other cranes.
+    fn peer(&self, side: Side, crane: u16) -> PeerEntry {
+        let (inventory, id) = (self.inventory, ConnectionId(crane.into()));
+        let (name, role, generation) = match side {
+            Side::Centre => {
+                (crane_name(crane), Role::Initiator, inventory.exception(crane, |e| e.generation))
             }
-            match role {
-                Role::Receiver => end.framed = stream.framed,
-                Role::Sender => {
-                    (end.policy, end.target_miss, end.budget) =
-                        (stream.policy, stream.target_miss, stream.budget);
-                }
-            }
-            end
-        })
-    }
-
-    fn paths(&self, stream: &Stream, side: Side, id: StreamId, role: Role) -> Vec<PathEntry> {
-        let expires = self.inventory.tokens_expire.unix_seconds();
-        let path = |pool: &Pool| {
-            let rate = stream.rates.get(&pool.name)?.0;
-            let secret = self.key.pool(&pool.name, pool.secret_version);
-            Some(PathEntry {
-                mtu: pool.mtu,
-                min_delay: pool.min_delay,
-                pool: Some(pool.name.clone()),
-                token: Some(Secret::Inline(secret.issue(TokenClaims {
-                    stream: id,
-                    role,
-                    rate,
-                    expires,
-                }))),
-                interface: match side {
-                    Side::Centre => pool.centre_interface.clone(),
-                    Side::Crane => pool.crane_interface.clone(),
-                },
-                dscp: pool.dscp,
-                ..PathEntry::new(&pool.name, rate)
-            })
+            // It does not name the centre, so that a hand-over changes nothing on the crane.
+            Side::Crane => ("centre".to_owned(), Role::Responder, None),
         };
-        self.inventory.pools.iter().filter_map(path).collect()
+        let version = inventory.exception(crane, |e| e.key_version).unwrap_or_default();
+        let public_key = self.key.end(crane, side.other(), version).public();
+        let (sent, received): (Vec<_>, Vec<_>) =
+            inventory.streams.iter().partition(|stream| stream.from == side);
+        PeerEntry {
+            key: Some(Secret::Inline(self.key.end(crane, side, version))),
+            generation,
+            keep_alive: inventory.keep_alive,
+            clock_error: inventory.clock_error,
+            send: sent.iter().map(|stream| stream.send_entry(side, crane)).collect(),
+            receive: received.iter().map(|stream| stream.receive_entry(side, crane)).collect(),
+            paths: inventory.pools.iter().map(|pool| self.path(pool, side, id, role)).collect(),
+            ..PeerEntry::new(&name, role, id.0, public_key)
+        }
+    }
+
+    fn path(&self, pool: &Pool, side: Side, connection: ConnectionId, role: Role) -> PathEntry {
+        let (rate, expires) = (pool.rate, self.inventory.tokens_expire.unix_seconds());
+        let secret = self.key.pool(&pool.name, pool.secret_version);
+        let token = secret.issue(TokenClaims { connection, role, rate, expires });
+        PathEntry {
+            mtu: pool.mtu,
+            min_delay: pool.min_delay,
+            pool: Some(pool.name.clone()),
+            token: Some(Secret::Inline(token)),
+            interface: match side {
+                Side::Centre => pool.centre_interface.clone(),
+                Side::Crane => pool.crane_interface.clone(),
+            },
+            dscp: pool.dscp,
+            ..PathEntry::new(&pool.name, rate)
+        }
+    }
+}
+
+impl Stream {
+    fn send_entry(&self, side: Side, crane: u16) -> SendEntry {
+        let &Self { deadline, priority, policy, target_miss, budget, .. } = self;
+        let (name, gateway) = (self.name.clone(), Some(self.gateway(side, crane)));
+        SendEntry { name, gateway, deadline, priority, policy, target_miss, budget }
+    }
+
+    fn receive_entry(&self, side: Side, crane: u16) -> ReceiveEntry {
+        let &Self { deadline, framed, frame_id, .. } = self;
+        let (name, gateway) = (self.name.clone(), Some(self.gateway(side, crane)));
+        ReceiveEntry { name, gateway, deadline, framed, frame_id }
+    }
+
+    fn gateway(&self, side: Side, crane: u16) -> SocketAddr {
+        let base = self.centre_gateway_base;
+        match side {
+            Side::Crane => self.crane_gateway,
+            Side::Centre => SocketAddr::new(base.ip(), base.port() + crane),
+        }
     }
 }
 
@@ -209,7 +216,7 @@ impl Relay<'_> {
         pattern.replace("{n}", &self.number.to_string())
     }
 
-    /// It goes by its name, so its streams stay with it when its address changes.
+    /// It goes by its name, so its connections stay with it when its address changes.
     fn entry(&self, side: Side) -> RelayEntry {
         let other = self.like.crane_address.as_ref().filter(|_| side == Side::Crane);
         let address = self.fill(other.unwrap_or(&self.like.address));

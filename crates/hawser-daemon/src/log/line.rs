@@ -24,12 +24,24 @@ pub struct Line {
     /// How much it matters.
     #[serde(default)]
     pub level: Level,
-    /// The stream's name; a line about the whole process has none.
+    /// The name of the stream's peer. A line about the whole process has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
+    /// The stream's name. A line about the whole process has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
     /// What happened.
     #[serde(flatten)]
     pub event: Event,
+}
+
+/// Names one stream of an endpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamName {
+    /// What this endpoint calls the other end.
+    pub peer: String,
+    /// What both ends call the stream.
+    pub stream: String,
 }
 
 /// How much a line matters.
@@ -53,7 +65,8 @@ pub enum Level {
 #[serde(tag = "event", rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum Event {
-    /// Every socket of the process is open. An endpoint says so once for each stream.
+    /// The socket at this address is open. An endpoint says so once for each stream, and at its
+    /// start not before every socket is open.
     Ready {
         /// The stream's gateway, or where the relay listens, with the port that it really got.
         address: SocketAddr,
@@ -127,18 +140,18 @@ pub enum Event {
     },
     /// A name has a new address, or an interface has come or gone.
     Rerouted {
-        /// How many streams have followed.
-        streams: usize,
+        /// How many peers' connections have followed.
+        peers: usize,
     },
-    /// A relay is about to stop, and has asked its streams to move.
+    /// A relay is about to stop, and has asked its connections to move.
     Draining {
         /// How many it carries.
-        streams: usize,
+        connections: usize,
     },
     /// It has stopped waiting for them.
     Drained {
         /// How many it still carries, which now lose this path.
-        streams: usize,
+        connections: usize,
     },
     /// A [`tracing`] event that [`HAWSER_LOG`](super::trace) selects.
     Trace {
@@ -152,14 +165,14 @@ pub enum Event {
     },
 }
 
-/// What a reload did, in streams. One that had to begin a new epoch was both stopped and started.
+/// What a reload did. A stream that had to begin a new epoch was both stopped and started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {
-    /// Opened.
+    /// Streams opened.
     pub started: usize,
-    /// Closed, each sender with its last number.
+    /// Streams closed, each sender with its last number.
     pub stopped: usize,
-    /// Given other relays, tokens, peers or bindings within their epochs.
+    /// Peers whose paths got other relays, tokens, addresses or bindings. Their epochs go on.
     pub rerouted: usize,
 }
 
@@ -175,9 +188,16 @@ pub struct Numbers {
     pub count: u64,
 }
 
+impl StreamName {
+    /// The stream of this peer and name.
+    pub fn new(peer: &str, stream: &str) -> Self {
+        Self { peer: peer.to_owned(), stream: stream.to_owned() }
+    }
+}
+
 impl Line {
     /// A line about the stream of this name, or about the process.
-    pub fn new(time: Time, stream: Option<&str>, event: Event) -> Self {
+    pub fn new(time: Time, about: Option<&StreamName>, event: Event) -> Self {
         let since_1970 = time.as_nanos().saturating_add_signed(hawser_io::wall_offset());
         let wall = SystemTime::UNIX_EPOCH + Duration::from_nanos(since_1970);
         let (wall, level) = (humantime::format_rfc3339_micros(wall).to_string(), event.level());
@@ -185,7 +205,8 @@ impl Line {
             time_ns: time.as_nanos(),
             time: wall,
             level,
-            stream: stream.map(str::to_owned),
+            peer: about.map(|name| name.peer.clone()),
+            stream: about.map(|name| name.stream.clone()),
             event,
         }
     }
@@ -229,7 +250,7 @@ impl Event {
             | Self::Reloaded(_)
             | Self::Rerouted { .. }
             | Self::Draining { .. }
-            | Self::Drained { streams: 0 } => Level::Info,
+            | Self::Drained { connections: 0 } => Level::Info,
             Self::Trace { .. } => Level::Debug,
             _ => Level::Warn,
         }
@@ -294,8 +315,9 @@ mod tests {
     #[test]
     fn a_loss_is_written_as_documented() {
         let lost = Event::Lost(Numbers::new(Epoch(0xabc), Seq(10)..Seq(13)));
-        let line = Line { time: "T".into(), ..Line::new(Time::from_nanos(5), Some("video"), lost) };
-        let json = r#"{"time_ns":5,"time":"T","level":"warn","stream":"video","event":"lost","epoch":"0000000000000abc","first":10,"count":3}"#;
+        let name = StreamName::new("crane", "video");
+        let line = Line { time: "T".into(), ..Line::new(Time::from_nanos(5), Some(&name), lost) };
+        let json = r#"{"time_ns":5,"time":"T","level":"warn","peer":"crane","stream":"video","event":"lost","epoch":"0000000000000abc","first":10,"count":3}"#;
         assert_eq!(line.to_string(), json);
         assert_eq!(json.parse::<Line>().unwrap(), line);
     }

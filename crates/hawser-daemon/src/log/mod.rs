@@ -9,7 +9,7 @@ mod stream;
 pub mod trace;
 mod writer;
 
-pub use line::{Changes, Event, Level, Line, Numbers};
+pub use line::{Changes, Event, Level, Line, Numbers, StreamName};
 pub(crate) use stream::{Losses, StreamLog};
 pub(crate) use writer::Log;
 pub use writer::{Logger, Output};

@@ -9,6 +9,7 @@ use hawser::now;
 use hawser::runtime::backlog::{Record, StreamEvent};
 use hawser_proto::{ConnectionEvent, Epoch, TimeDelta};
 
+use super::line::StreamName;
 use super::rate_limit::RateLimit;
 use super::writer::{Logger, StreamQueue};
 
@@ -38,8 +39,8 @@ pub(crate) enum Losses {
 }
 
 impl StreamLog {
-    pub fn new(logger: &Logger, name: &str, paths: Vec<String>, losses: Losses) -> Self {
-        let queue = StreamQueue { name: name.to_owned(), paths, backlog: Default::default() };
+    pub fn new(logger: &Logger, name: StreamName, paths: Vec<String>, losses: Losses) -> Self {
+        let queue = StreamQueue { name, paths, backlog: Default::default() };
         Self {
             logger: logger.clone(),
             queue: queue.into(),
@@ -110,7 +111,8 @@ mod tests {
         let (lines, out) = io::pipe().unwrap();
         let (log, writer) = Log::new();
         writer.start(out.into()).unwrap();
-        let mut stream = StreamLog::new(&log.logger, "crane", Vec::new(), losses);
+        let name = StreamName::new("crane", "video");
+        let mut stream = StreamLog::new(&log.logger, name, Vec::new(), losses);
         for number in 0..count {
             stream.write(StreamEvent::lost(only(Seq(2 * number))));
         }

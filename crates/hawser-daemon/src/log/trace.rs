@@ -54,7 +54,7 @@ impl Filter {
     }
 }
 
-/// The drivers' spans say which stream an event belongs to, so they are enabled whatever the targets.
+/// The drivers' spans say which peer an event belongs to, so they are enabled whatever the targets.
 fn with_spans(targets: Targets) -> Targets {
     targets.with_target("hawser::span", tracing::Level::DEBUG)
 }

@@ -10,7 +10,7 @@ use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record};
 use parking_lot::Mutex;
 
-use super::line::{Event, Line};
+use super::line::{Event, Line, StreamName};
 
 /// How long a shutdown waits for a blocked output.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,7 +45,7 @@ pub struct Output {
 
 /// One stream's unwritten records, and the names that their lines need.
 pub(super) struct StreamQueue {
-    pub name: String,
+    pub name: StreamName,
     pub paths: Vec<String>,
     pub backlog: Mutex<Backlog>,
 }
@@ -84,7 +84,7 @@ impl Drop for Log {
 impl Logger {
     /// Logs an event of the named stream, or of the whole process. If the queue is full, the line is
     /// dropped, and counted in a `lines_dropped` line before the next one.
-    pub fn write(&self, stream: Option<&str>, event: Event) {
+    pub fn write(&self, stream: Option<&StreamName>, event: Event) {
         if self.counts.queued.load(Relaxed) >= MOST_LINES {
             return self.count_dropped_line();
         }

@@ -73,9 +73,9 @@ impl Target {
         }))
     }
 
-    /// How it is doing, with at most so many of its worst streams.
-    pub fn status(&self, streams: usize) -> io::Result<Status> {
-        Ok(serde_json::from_str(&self.get(&format!("/status?streams={streams}"))?)?)
+    /// How it is doing, with at most so many of its worst peers.
+    pub fn status(&self, peers: usize) -> io::Result<Status> {
+        Ok(serde_json::from_str(&self.get(&format!("/status?peers={peers}"))?)?)
     }
 
     /// One of its pages, such as `/metrics`. Any answer but 200 is an error.

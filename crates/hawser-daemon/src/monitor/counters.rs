@@ -1,10 +1,11 @@
 //! Every counter that a service shows, declared once.
 //!
-//! A declaration gives the counter's name in JSON, its metric, its help text, and where each kind of
-//! process reads it. The struct, its sums and its Prometheus samples follow from that.
+//! A declaration gives the counter's name in JSON, its metric, its help text, and where each
+//! [`Kind`] reads it. The struct, its sums and its Prometheus samples follow from that.
 
-use hawser::stats::{Handover, ProtocolStats, StreamSnapshot};
-use hawser_proto::{Delays, ReceiverPathStats, ReceiverStats, Role, SenderPathStats, SenderStats};
+use hawser::Direction;
+use hawser::stats::Handover;
+use hawser_proto::{ConnectionStats, RecvPathStats, RecvStats, SendPathStats, SendStats};
 use serde::{Deserialize, Serialize};
 
 use crate::relay::RelaySnapshot;
@@ -16,10 +17,11 @@ pub(super) struct Sample {
     pub label: Option<(&'static str, &'static str)>,
     pub help: &'static str,
     pub value: u64,
-    /// The kinds of process that have this counter.
+    /// The kinds that have this counter.
     pub kinds: &'static [Kind],
 }
 
+/// What has a counter: the sending or the receiving side of an endpoint, or a relay.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Kind {
     Sender,
@@ -86,7 +88,7 @@ counters! {
     /// What became of a stream's messages. Once the last one's deadline has passed, a sender's `sent`
     /// equals its receiver's `received + repaired + lost`.
     pub struct Messages from (stats, handover) =>
-        Source<(&SenderStats, Handover), (&ReceiverStats, Handover)>;
+        Source<(&SendStats, Handover), (&RecvStats, Handover)>;
 
     /// Messages that the sender accepted and numbered.
     sent as "sent_messages_total" { Sender: stats.sent }
@@ -111,14 +113,19 @@ counters! {
     /// Messages that were sent to a gateway address at which nothing listens.
     unreachable as "handover_failures_total" ["reason" = "unreachable"]
         { Receiver: handover.unreachable }
+}
+
+counters! {
+    /// What belongs to a whole connection, and to none of its streams or paths.
+    pub struct ConnectionCounts from stats => Source<(), &ConnectionStats>;
 
     /// Packets and equations that were dropped because they would take too much of the thread.
     over_budget as "over_budget_total" { Receiver: stats.over_budget }
 }
 
 counters! {
-    /// What went over a path.
-    pub struct PathCounts from path => Source<&SenderPathStats, &ReceiverPathStats>;
+    /// What went over a path in one direction, for all of a connection's streams.
+    pub struct PathCounts from path => Source<&SendPathStats, &RecvPathStats>;
 
     /// Bytes sent or received, with IP and UDP headers.
     bytes as "path_bytes_total" { Sender: path.bytes, Receiver: path.bytes }
@@ -130,9 +137,9 @@ counters! {
     useful_repairs as "path_useful_repairs_total" { Receiver: path.useful_repairs }
     /// Received repair symbols that included a symbol past its deadline.
     late_repairs as "path_late_repairs_total" { Receiver: path.late_repairs }
-    /// The sender's packets that arrived.
+    /// The peer's packets that arrived.
     arrived as "path_arrived_total" { Receiver: path.arrived }
-    /// The sender's packets that were lost.
+    /// The peer's packets that were lost.
     missing as "path_missing_total" { Receiver: path.missing }
     /// Bursts of packet loss.
     bursts as "path_bursts_total" { Receiver: path.bursts }
@@ -152,15 +159,15 @@ counters! {
     bytes as "relay_bytes_total" { Relay: relay.protocol.bytes }
     /// Batches that were forwarded without recoding, because the relay was behind.
     shed_batches as "relay_shed_batches_total" { Relay: relay.shed_batches }
-    /// Packets that were forwarded without recoding, because their stream was over its work budget.
+    /// Packets that were forwarded without recoding, because their connection was over its work budget.
     over_budget as "relay_over_budget_total" { Relay: relay.protocol.over_budget }
 }
 
-impl From<Role> for Kind {
-    fn from(role: Role) -> Self {
-        match role {
-            Role::Sender => Self::Sender,
-            Role::Receiver => Self::Receiver,
+impl From<Direction> for Kind {
+    fn from(direction: Direction) -> Self {
+        match direction {
+            Direction::Send => Self::Sender,
+            Direction::Receive => Self::Receiver,
         }
     }
 }
@@ -174,49 +181,5 @@ impl Messages {
     /// The messages that this end knows to have missed their deadline.
     pub(super) fn missed(&self) -> u64 {
         self.shed + self.lost + self.undelivered + self.late + self.unreachable
-    }
-}
-
-/// Every counter of one stream.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Counts {
-    pub messages: Messages,
-    pub delays: Delays,
-    pub paths: Vec<PathCounts>,
-}
-
-impl Counts {
-    pub fn zero(paths: usize) -> Self {
-        Self { paths: vec![PathCounts::default(); paths], ..Self::default() }
-    }
-
-    pub fn of(stream: &StreamSnapshot) -> Self {
-        match &stream.protocol {
-            ProtocolStats::Sender(stats) => Self {
-                messages: Messages::read(Source::Sender((stats, stream.handover))),
-                delays: Delays::default(),
-                paths: stats.paths.iter().map(Source::Sender).map(PathCounts::read).collect(),
-            },
-            ProtocolStats::Receiver(stats) => Self {
-                messages: Messages::read(Source::Receiver((stats, stream.handover))),
-                delays: stats.delays,
-                paths: stats.paths.iter().map(Source::Receiver).map(PathCounts::read).collect(),
-            },
-        }
-    }
-
-    pub fn since(&self, earlier: &Self) -> Self {
-        let paths = self.paths.iter().zip(&earlier.paths);
-        Self {
-            messages: self.messages.since(&earlier.messages),
-            delays: self.delays.since(&earlier.delays),
-            paths: paths.map(|(now, earlier)| now.since(earlier)).collect(),
-        }
-    }
-
-    pub fn add(&mut self, more: &Self) {
-        self.messages.add(&more.messages);
-        self.delays.add(&more.delays);
-        self.paths.iter_mut().zip(&more.paths).for_each(|(path, more)| path.add(more));
     }
 }

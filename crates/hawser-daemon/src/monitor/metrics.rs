@@ -1,17 +1,18 @@
 //! A status in Prometheus's text format. `docs/monitoring.md` lists the names, and a test compares.
 //!
-//! Most figures come twice: as `hawser_X` for the whole endpoint, and as `hawser_stream_X` for each
-//! of the few streams that the status lists.
+//! Most figures come twice: as `hawser_X` for the whole endpoint, and as `hawser_peer_X` or
+//! `hawser_stream_X` for each of the few peers that the status lists, or for each of their streams.
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 
-use hawser::config::text::Text;
-use hawser_proto::{Delays, Role};
+use hawser::Direction;
+use hawser_proto::Delays;
 
 use super::counters::{Kind, Sample};
 use super::status::{
-    EndpointStatus, PathFigures, PathState, RelayStatus, Service, Status, StreamStatus,
+    DIRECTIONS, EndpointStatus, PathFigures, PathState, PeerStatus, RelayStatus, Service, Status,
+    StreamStatus,
 };
 use crate::diagnosis::Fault;
 
@@ -44,17 +45,18 @@ struct Page<'a> {
 
 impl Page<'_> {
     fn relay(&mut self, relay: &RelayStatus) -> &'static str {
-        for (state, count) in [("active", relay.active_streams), ("standby", relay.standby_streams)]
+        for (state, count) in
+            [("active", relay.active_connections), ("standby", relay.standby_connections)]
         {
             self.with("state", state).put(
-                "relay_streams",
-                "Streams with a session at this relay.",
+                "relay_connections",
+                "Connections with a session at this relay.",
                 count,
             );
         }
         self.put(
             "relay_draining",
-            "1 while it asks its streams to move.",
+            "1 while it asks its connections to move.",
             u8::from(relay.draining),
         );
         self.counters(Kind::Relay, &relay.counts.samples());
@@ -62,12 +64,13 @@ impl Page<'_> {
     }
 
     fn endpoint(&mut self, endpoint: &EndpointStatus) -> &'static str {
-        for (role, count) in
-            [(Role::Sender, endpoint.senders), (Role::Receiver, endpoint.receivers)]
+        self.put("peers", "Peers held.", endpoint.connections);
+        for (direction, count) in DIRECTIONS.into_iter().zip([endpoint.senders, endpoint.receivers])
         {
-            self.with("role", &role.to_text()).put("streams", "Streams held.", count);
-            self.counters(role.into(), &endpoint.messages.samples());
+            self.with("direction", direction.name()).put("streams", "Streams held.", count);
+            self.counters(direction.into(), &endpoint.messages.samples());
         }
+        self.counters(Kind::Receiver, &endpoint.counts.samples());
         for trouble in Fault::OF_STREAMS {
             let (help, count) = ("Streams that have the trouble.", endpoint.troubled(trouble));
             self.with("trouble", trouble.name()).put("troubled_streams", help, count);
@@ -80,24 +83,41 @@ impl Page<'_> {
             endpoint.tokens_expire,
         );
         for path in &endpoint.paths {
-            let mut page = self.with("role", &path.role.to_text());
+            let mut page = self.with("direction", path.direction.name());
             let mut page = page.with("path", &path.name);
-            page.path(path.role, &path.figures);
+            page.path(path.direction, &path.figures);
             for state in PathState::ALL {
                 let count = path.states.get(&state).unwrap_or(&0);
-                let help = "Streams, of those that are up, whose path is in the state.";
-                page.with("state", state.name()).put("path_streams", help, count);
+                let help = "Peers, of those that are heard, whose path is in the state.";
+                page.with("state", state.name()).put("path_peers", help, count);
             }
         }
-        for stream in &endpoint.streams {
-            Page { prefix: "hawser_stream_", ..self.with("stream", &stream.name) }.stream(stream);
+        for peer in &endpoint.peers {
+            Page { prefix: "hawser_peer_", ..self.with("peer", &peer.name) }.peer(peer);
         }
         "endpoint"
     }
 
+    fn peer(&mut self, peer: &PeerStatus) {
+        self.put("up", "1 while the peer is heard on any path.", u8::from(peer.link_up));
+        self.counters(Kind::Receiver, &peer.counts.samples());
+        self.clock(peer.clock_uncertainty_ms);
+        for direction in DIRECTIONS {
+            let mut page = self.with("direction", direction.name());
+            for path in &peer.paths {
+                let (mut page, path) = (page.with("path", &path.name), path.one_way(direction));
+                page.path(direction, &path.figures);
+                let help = "1 for the state it is in.";
+                page.with("state", path.state.name()).put("path_state", help, 1);
+            }
+        }
+        for stream in &peer.streams {
+            Page { prefix: "hawser_stream_", ..self.with("stream", &stream.name) }.stream(stream);
+        }
+    }
+
     fn stream(&mut self, stream: &StreamStatus) {
-        self.counters(stream.role.into(), &stream.messages.samples());
-        self.clock(stream.clock_uncertainty_ms);
+        self.counters(stream.direction.into(), &stream.messages.samples());
         let help = "The share of the last minute's messages that missed the deadline.";
         self.put("miss_ratio", help, stream.miss_ratio);
         for trouble in &stream.troubles {
@@ -106,12 +126,6 @@ impl Page<'_> {
                 "1 for each trouble that it has.",
                 1,
             );
-        }
-        let mut page = self.with("role", &stream.role.to_text());
-        for path in &stream.paths {
-            let mut page = page.with("path", &path.name);
-            page.path(stream.role, &path.figures);
-            page.with("state", path.state.name()).put("path_state", "1 for the state it is in.", 1);
         }
     }
 
@@ -134,8 +148,8 @@ impl Page<'_> {
         self.maybe("clock_uncertainty_seconds", help, uncertainty_ms.map(|ms| ms / 1e3));
     }
 
-    fn path(&mut self, role: Role, figures: &PathFigures) {
-        self.counters(role.into(), &figures.counts.samples());
+    fn path(&mut self, direction: Direction, figures: &PathFigures) {
+        self.counters(direction.into(), &figures.counts.samples());
         self.maybe("path_loss_ratio", "The recent share lost, before repair.", figures.loss);
         self.maybe("path_burst_length", "The recent mean number lost in a row.", figures.burst);
         self.maybe("path_delay_seconds", "One-way delay.", figures.delay_ms.map(|ms| ms / 1e3));

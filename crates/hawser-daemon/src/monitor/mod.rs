@@ -14,8 +14,6 @@ mod metrics;
 mod sampler;
 mod server;
 mod status;
-#[cfg(test)]
-mod tests;
 mod timed_socket;
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
@@ -26,10 +24,10 @@ use self::sampler::{Sampler, Subject};
 use self::server::Server;
 use crate::relay::Relay;
 pub use client::Target;
-pub use counters::{Messages, PathCounts, RelayCounts};
+pub use counters::{ConnectionCounts, Messages, PathCounts, RelayCounts};
 pub use status::{
-    EndpointStatus, PathFigures, PathState, PathStatus, PathSummary, RelayStatus, Service, Status,
-    StreamStatus,
+    EndpointStatus, OneWay, PathFigures, PathState, PathStatus, PathSummary, PeerStatus,
+    RelayStatus, Service, Status, StreamStatus,
 };
 
 /// Where metrics are served if the file does not say, and no other process has it.
@@ -41,7 +39,7 @@ pub struct Monitor {
     _sampler: Sampler,
 }
 
-/// A monitor's TCP socket. An endpoint binds it before it starts its streams, so that a second copy
+/// A monitor's TCP socket. An endpoint binds it before it starts its connections, so that a second copy
 /// of the process fails without disturbing the first one's peers.
 pub(crate) struct Listener(TcpListener);
 

@@ -116,7 +116,7 @@ impl SamplerThread {
         let (datagrams, service) = match &self.subject {
             Subject::Endpoint(control) => {
                 let snapshot = control.snapshot()?;
-                let endpoint = self.history.update(now(), &snapshot.streams);
+                let endpoint = self.history.update(now(), &snapshot.peers);
                 (snapshot.datagrams, Service::Endpoint(Box::new(endpoint)))
             }
             &Subject::Relay(ref control, listen) => {
@@ -148,8 +148,8 @@ impl SamplerThread {
         RelayStatus {
             listen,
             draining: stats.draining,
-            active_streams: stats.active_streams,
-            standby_streams: stats.streams.saturating_sub(stats.active_streams),
+            active_connections: stats.active_connections,
+            standby_connections: stats.connections.saturating_sub(stats.active_connections),
             counts,
             forwarded_per_s: recent.forwarded as f64 / seconds,
             recoded_per_s: recent.recoded as f64 / seconds,

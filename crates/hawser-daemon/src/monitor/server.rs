@@ -24,8 +24,8 @@ pub(super) const SOCKET_PREFIX: &str = "hawser/";
 /// The time for a request to come, and again for its answer to be taken.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const LONGEST_REQUEST: usize = 8 << 10;
-/// The streams that have series of their own, unless a scrape asks for another number.
-const NAMED_STREAMS: usize = 32;
+/// The peers that have series of their own, unless a scrape asks for another number.
+const NAMED_PEERS: usize = 20;
 
 const TCP: u64 = 0;
 const UNIX: u64 = 1;
@@ -151,9 +151,9 @@ impl Handler {
     }
 
     fn page(&self, path: &str, query: &str) -> Answer {
-        let streams = query.split('&').find_map(|pair| pair.strip_prefix("streams="));
-        let Ok(streams) = streams.map(str::parse).transpose() else {
-            return plain("400 Bad Request", "`streams` must be a number");
+        let peers = query.split('&').find_map(|pair| pair.strip_prefix("peers="));
+        let Ok(peers) = peers.map(str::parse).transpose() else {
+            return plain("400 Bad Request", "`peers` must be a number");
         };
         let Some(status) = self.sampler.status() else {
             return plain("503 Service Unavailable", "a worker is not answering");
@@ -162,10 +162,10 @@ impl Handler {
             "/metrics" => Answer {
                 status: "200 OK",
                 kind: "text/plain; version=0.0.4; charset=utf-8",
-                body: metrics::render(&status.with_worst(streams.unwrap_or(NAMED_STREAMS))),
+                body: metrics::render(&status.with_worst(peers.unwrap_or(NAMED_PEERS))),
             },
             "/status" => {
-                let status = status.with_worst(streams.unwrap_or(usize::MAX));
+                let status = status.with_worst(peers.unwrap_or(usize::MAX));
                 let body = serde_json::to_string(&status).expect("its maps' keys are strings");
                 Answer { status: "200 OK", kind: "application/json", body }
             }

@@ -6,12 +6,16 @@ use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use hawser::Direction;
 use hawser::config::text;
 use hawser_proto::{Delays, Role};
 use serde::{Deserialize, Serialize};
 
-use super::counters::{Messages, PathCounts, RelayCounts};
+use super::counters::{ConnectionCounts, Messages, PathCounts, RelayCounts};
 use crate::diagnosis::{Diagnosis, Fault};
+
+/// Both directions, in the order of `direction as usize`.
+pub(super) const DIRECTIONS: [Direction; 2] = [Direction::Send, Direction::Receive];
 
 /// One process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,12 +54,12 @@ pub enum Service {
 pub struct RelayStatus {
     /// Where the ends reach it.
     pub listen: SocketAddr,
-    /// Whether it is asking its streams to move.
+    /// Whether it is asking its connections to move.
     pub draining: bool,
-    /// The streams that it carries.
-    pub active_streams: usize,
+    /// The connections that it carries.
+    pub active_connections: usize,
     /// Those that only keep it as a standby.
-    pub standby_streams: usize,
+    pub standby_connections: usize,
     /// What it has sent.
     #[serde(flatten)]
     pub counts: RelayCounts,
@@ -67,9 +71,11 @@ pub struct RelayStatus {
     pub bits_per_s: f64,
 }
 
-/// An endpoint. All but `streams` covers every stream, and the counters also those since removed.
+/// An endpoint. All but `peers` covers every peer, and the counters also those since removed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EndpointStatus {
+    /// How many peers it has.
+    pub connections: usize,
     /// How many streams send.
     pub senders: usize,
     /// How many streams receive.
@@ -81,29 +87,55 @@ pub struct EndpointStatus {
     pub diagnoses: Vec<Diagnosis>,
     /// What became of their messages.
     pub messages: Messages,
+    /// The counters of whole connections.
+    #[serde(flatten)]
+    pub counts: ConnectionCounts,
     /// How old the delivered ones were. Only the metrics show it whole.
     #[serde(skip)]
     pub delays: Delays,
-    /// The greatest of the receivers' clock uncertainties.
+    /// The greatest of the connections' clock uncertainties.
     pub clock_uncertainty_ms: Option<f64>,
     /// When the first token expires, in seconds since 1970.
     pub tokens_expire: Option<u64>,
-    /// The paths of the same role and name, taken together.
+    /// The paths of the same name and direction, taken together.
     pub paths: Vec<PathSummary>,
-    /// As many streams as were asked for, worst first.
+    /// As many peers as were asked for, worst first.
+    pub peers: Vec<PeerStatus>,
+}
+
+/// The connection to one peer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    /// What this endpoint calls the peer.
+    pub name: String,
+    /// The connection's id, the same at both ends.
+    pub id: u32,
+    /// This end's role in the handshake.
+    #[serde(with = "text")]
+    pub role: Role,
+    /// Whether the peer is heard on any path.
+    pub link_up: bool,
+    /// Whether neither end has messages to send, so that only keep-alives flow. This is no fault.
+    pub idle: bool,
+    /// How far the bound on a received message's age may be above its true age.
+    pub clock_uncertainty_ms: Option<f64>,
+    /// The counters of the whole connection.
+    #[serde(flatten)]
+    pub counts: ConnectionCounts,
+    /// In the order of the configuration.
+    pub paths: Vec<PathStatus>,
+    /// Worst first.
     pub streams: Vec<StreamStatus>,
 }
 
 /// One end of one stream.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StreamStatus {
-    /// What this endpoint calls it.
-    pub name: String,
     /// What both ends call it.
-    pub id: u32,
-    /// Which end this is.
-    #[serde(with = "text")]
-    pub role: Role,
+    pub name: String,
+    /// Whether this end sends or receives it.
+    #[serde(with = "DirectionName")]
+    pub direction: Direction,
     /// The live epoch.
     pub epoch: Option<String>,
     /// Its faults from [`Fault::OF_STREAMS`], worst first.
@@ -116,58 +148,66 @@ pub struct StreamStatus {
     pub miss_ratio: f64,
     /// Receiver: an age that 99% of recent messages were within, to the histogram's resolution.
     pub delay_p99_ms: Option<f64>,
-    /// Receiver: how far the bound on a message's age may be above its true age.
-    pub clock_uncertainty_ms: Option<f64>,
-    /// In the order of the configuration.
-    pub paths: Vec<PathStatus>,
 }
 
-/// One path of one stream.
+/// One path of one connection.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PathStatus {
     /// What this endpoint calls it.
     pub name: String,
+    /// The relay or peer in use.
+    pub next_hop: Option<SocketAddr>,
+    /// Towards the peer.
+    pub send: OneWay,
+    /// From the peer.
+    pub receive: OneWay,
+}
+
+/// One direction of one path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OneWay {
     /// How it is doing.
     pub state: PathState,
-    /// Sender: the relay or peer in use.
-    pub next_hop: Option<SocketAddr>,
     /// What went over it.
     #[serde(flatten)]
     pub figures: PathFigures,
 }
 
-/// The paths of one role and name. Counts and rates are sums, and the other figures are means.
+/// The paths of one name, in one direction. Counts and rates are sums, and the other figures are
+/// means.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PathSummary {
     /// What this endpoint calls them.
     pub name: String,
-    /// Which end of their streams this is.
-    #[serde(with = "text")]
-    pub role: Role,
-    /// How many are in each state. Streams that are down say nothing of a path, and are left out.
+    /// Towards the peers, or from them.
+    #[serde(with = "DirectionName")]
+    pub direction: Direction,
+    /// How many are in each state. The paths of peers that are not heard at all are left out.
     pub states: BTreeMap<PathState, usize>,
     /// What went over them.
     #[serde(flatten)]
     pub figures: PathFigures,
 }
 
-/// How a path is doing.
+/// How one direction of a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[non_exhaustive]
 pub enum PathState {
     /// It delivers.
-    Working,
-    /// Nothing arrives from the other end on it. A sender still uses it, but the other paths also
-    /// protect its traffic.
-    Silent,
-    /// Sender: it has been silent or too slow for long, and carries only probes.
-    GivenUp,
-    /// Receiver: its relay sent false equations, and its recoded datagrams are ignored.
+    Active,
+    /// Sending: it was down and carries data again, but nothing depends on it yet.
+    Probing,
+    /// Sending: it has just started to fail. It is still used, but the other paths cover for it.
+    Suspect,
+    /// Sending: it has been silent or too slow for long, and carries only control packets.
+    /// Receiving: nothing arrives from the peer on it.
+    Down,
+    /// Receiving: its relay sent false equations, and its recoded datagrams are ignored.
     Quarantined,
 }
 
-/// What went over a path. A figure is absent when there is nothing to base it on.
+/// What went over a path in one direction. A figure is absent when there is nothing to base it on.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PathFigures {
     /// Since the start.
@@ -186,17 +226,47 @@ pub struct PathFigures {
     pub late_share: Option<f64>,
 }
 
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Direction", rename_all = "snake_case")]
+enum DirectionName {
+    Send,
+    Receive,
+}
+
 impl PathState {
     /// Every one.
-    pub const ALL: [Self; 4] = [Self::Working, Self::Silent, Self::GivenUp, Self::Quarantined];
+    pub const ALL: [Self; 5] =
+        [Self::Active, Self::Probing, Self::Suspect, Self::Down, Self::Quarantined];
 
     /// Its name in the metrics and in JSON.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Working => "working",
-            Self::Silent => "silent",
-            Self::GivenUp => "given_up",
+            Self::Active => "active",
+            Self::Probing => "probing",
+            Self::Suspect => "suspect",
+            Self::Down => "down",
             Self::Quarantined => "quarantined",
+        }
+    }
+}
+
+impl From<hawser_proto::PathState> for PathState {
+    fn from(state: hawser_proto::PathState) -> Self {
+        match state {
+            hawser_proto::PathState::Active => Self::Active,
+            hawser_proto::PathState::Probing => Self::Probing,
+            hawser_proto::PathState::Suspect => Self::Suspect,
+            hawser_proto::PathState::Down => Self::Down,
+        }
+    }
+}
+
+impl PathStatus {
+    /// One of its directions.
+    pub fn one_way(&self, direction: Direction) -> &OneWay {
+        match direction {
+            Direction::Send => &self.send,
+            Direction::Receive => &self.receive,
         }
     }
 }
@@ -213,7 +283,7 @@ impl Status {
         }
     }
 
-    /// A copy that lists at most so many streams.
+    /// A copy that lists at most so many peers.
     pub(super) fn with_worst(&self, most: usize) -> Self {
         let mut status = self.clone();
         if let Service::Endpoint(endpoint) = &mut status.service {
@@ -231,22 +301,41 @@ impl StreamStatus {
     }
 }
 
+impl PeerStatus {
+    /// Orders peers by their worst streams. Those that have none come last.
+    pub fn worst_first(&self, other: &Self) -> Ordering {
+        match (self.streams.first(), other.streams.first()) {
+            (Some(ours), Some(theirs)) => ours.worst_first(theirs),
+            (ours, theirs) => ours.is_none().cmp(&theirs.is_none()),
+        }
+    }
+
+    fn worst_trouble(&self) -> Option<Fault> {
+        self.streams.first()?.troubles.first().copied()
+    }
+}
+
 impl EndpointStatus {
+    /// The streams of the listed peers.
+    pub fn streams(&self) -> impl Iterator<Item = &StreamStatus> {
+        self.peers.iter().flat_map(|peer| &peer.streams)
+    }
+
     /// How many streams have this trouble.
     pub fn troubled(&self, trouble: Fault) -> usize {
         self.troubles.get(&trouble).copied().unwrap_or(0)
     }
 
-    /// Keeps `most` streams, selected round-robin by fault, so that a common fault cannot hide a
-    /// rare one. Streams with no fault come last.
+    /// Keeps `most` peers, selected round-robin by fault, so that a common fault cannot hide a
+    /// rare one. Peers with no fault come last.
     pub(super) fn keep_worst(&mut self, most: usize) {
-        let kinds = self.streams.chunk_by(|a, b| a.troubles.first() == b.troubles.first());
+        let kinds = self.peers.chunk_by(|a, b| a.worst_trouble() == b.worst_trouble());
         let ranks = kinds.flat_map(|kind| kind.iter().enumerate());
-        let ranks = ranks.map(|(rank, stream)| (stream.troubles.is_empty(), rank));
+        let ranks = ranks.map(|(rank, peer)| (peer.worst_trouble().is_none(), rank));
         let mut order: Vec<_> = ranks.zip(0_usize..).collect();
         order.sort_unstable();
         let mut kept: Vec<_> = order.into_iter().take(most).map(|(_, index)| index).collect();
         kept.sort_unstable();
-        self.streams = kept.into_iter().map(|index| self.streams[index].clone()).collect();
+        self.peers = kept.into_iter().map(|index| self.peers[index].clone()).collect();
     }
 }

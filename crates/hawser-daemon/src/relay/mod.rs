@@ -1,4 +1,4 @@
-//! The relay service: threads that share one address, each with its share of the streams.
+//! The relay service: threads that share one address, each with its share of the connections.
 
 mod snapshot;
 mod worker;
@@ -8,7 +8,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use hawser_io::{Options, Socket};
-use hawser_proto::{Rate, RelayConfig, STREAM_ID_OFFSET};
+use hawser_proto::{CONNECTION_ID_OFFSET, Rate, RelayConfig};
 
 use hawser::Error;
 use hawser::config::{RelaySettings, validate_relay};
@@ -47,7 +47,7 @@ impl Relay {
         let destinations = address.ip().is_unspecified();
         let options =
             Options { dscp: settings.dscp, destinations, many_peers: true, ..Options::default() };
-        let sockets = Socket::bind_group(address, &options, threads, STREAM_ID_OFFSET)
+        let sockets = Socket::bind_group(address, &options, threads, CONNECTION_ID_OFFSET)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
         let address = sockets[0].local_addr();
         let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
@@ -65,7 +65,7 @@ impl Relay {
         &self.settings
     }
 
-    /// Takes new settings while the streams go on. After an error nothing has changed.
+    /// Takes new settings while the connections go on. After an error nothing has changed.
     pub fn reload(&mut self, new: RelaySettings) -> Result<(), Error> {
         new.validate()?;
         let old = &self.settings;
@@ -88,7 +88,7 @@ impl Relay {
         RelayControl { workers: self.pool.handles() }
     }
 
-    /// Stops at once, which its streams see as a cut. To spare them that, first
+    /// Stops at once, which its connections see as a cut. To spare them that, first
     /// [drain](RelayControl::set_draining) it.
     pub fn shutdown(self) {}
 }
@@ -108,7 +108,7 @@ impl RelayControl {
         self.workers.iter().try_for_each(WorkerHandle::ping)
     }
 
-    /// Changes the secrets, the limits or the recoding, while the streams go on.
+    /// Changes the secrets, the limits or the recoding, while the connections go on.
     pub fn reconfigure(&self, config: &RelayConfig) -> Result<(), Error> {
         validate_relay(config)?;
         self.workers.iter().try_for_each(|worker| {
@@ -117,7 +117,7 @@ impl RelayControl {
         })
     }
 
-    /// A draining relay goes on forwarding, takes no new streams, and asks those that it has to move.
+    /// A draining relay goes on forwarding, takes no new connections, and asks those that it has to move.
     /// They have all gone when a [snapshot](Self::snapshot) shows none active.
     pub fn set_draining(&self, draining: bool) -> Result<(), Error> {
         let set = move |worker: &mut Worker| worker.relay.set_draining(draining);
@@ -129,7 +129,7 @@ impl RelayControl {
 /// cannot use another's free capacity.
 fn share(config: &RelayConfig, threads: usize) -> RelayConfig {
     RelayConfig {
-        max_streams: config.max_streams.div_ceil(threads),
+        max_connections: config.max_connections.div_ceil(threads),
         max_rate: config.max_rate.map(|rate| Rate(rate.0.div_ceil(threads as u64))),
         ..config.clone()
     }

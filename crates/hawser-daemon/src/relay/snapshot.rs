@@ -12,7 +12,7 @@ pub struct RelaySnapshot {
     pub protocol: RelayStats,
     /// Its datagrams.
     pub datagrams: Datagrams,
-    /// Datagrams that came to one thread and were passed to the one that has their stream.
+    /// Datagrams that came to one thread and were passed to the one that has their connection.
     pub redirected: u64,
     /// Batches that were forwarded without recoding, because the relay was behind.
     pub shed_batches: u64,
@@ -20,8 +20,8 @@ pub struct RelaySnapshot {
 
 impl AddAssign for RelaySnapshot {
     fn add_assign(&mut self, other: Self) {
-        self.protocol.streams += other.protocol.streams;
-        self.protocol.active_streams += other.protocol.active_streams;
+        self.protocol.connections += other.protocol.connections;
+        self.protocol.active_connections += other.protocol.active_connections;
         self.protocol.draining |= other.protocol.draining;
         self.protocol.forwarded += other.protocol.forwarded;
         self.protocol.recoded += other.protocol.recoded;

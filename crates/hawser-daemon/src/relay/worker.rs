@@ -1,11 +1,11 @@
-//! One thread of a relay. It forwards each stream's packets, and recodes them if it has the time.
+//! One thread of a relay. It forwards each connection's packets, and recodes them if it has the time.
 
 use std::io;
 use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
 use hawser_proto::{
-    DropReason, Envelope, Outbox, Relay, RelayConfig, StreamId, Time, TimeDelta, addressee,
+    DropReason, Envelope, Outbox, Relay, RelayConfig, ConnectionId, Time, TimeDelta, addressee,
 };
 
 use super::snapshot::RelaySnapshot;
@@ -27,8 +27,8 @@ const QUEUE_BYTES: usize = 4 << 20;
 /// than usual scheduling jitter, and a small part of a deadline.
 const BEHIND: TimeDelta = TimeDelta::from_millis(4);
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
-/// The time that a stream is charged for each of its datagrams, and for each GSO run that is sent for
-/// it. Sending happens later and for all streams together, so it cannot be measured.
+/// The time that a connection is charged for each of its datagrams, and for each GSO run that is sent for
+/// it. Sending happens later and for all connections together, so it cannot be measured.
 const DATAGRAM_TIME: TimeDelta = TimeDelta::from_nanos(400);
 const RUN_TIME: TimeDelta = TimeDelta::from_micros(3);
 
@@ -43,10 +43,10 @@ pub(super) struct Worker {
     inbox: Inbox,
     outbox: Outbox,
     /// Every worker's queue. The kernel steers a GRO run by its first datagram, so the rest of a
-    /// run with several streams may reach the wrong worker.
+    /// run with several connections may reach the wrong worker.
     queues: Arc<[BatchQueue<Origin>]>,
     redirected: Packed<Origin>,
-    fair_queue: FairQueue<StreamId, Origin>,
+    fair_queue: FairQueue<ConnectionId, Origin>,
     wall: WallClock,
     sweeping: Interval,
     counts: RelaySnapshot,
@@ -75,8 +75,8 @@ impl Work for Worker {
         }
         let drained = !ready.contains(&SOCKET) || (0..BATCHES).any(|_| self.read_socket());
         let caught_up = drained && !self.fair_queue.is_busy();
-        if let Some(stream) = self.fair_queue.next_stream() {
-            self.serve_deferred(stream);
+        if let Some(connection) = self.fair_queue.next_stream() {
+            self.serve_deferred(connection);
         }
         if caught_up { self.sweeping.next() } else { AT_ONCE }
     }
@@ -128,10 +128,10 @@ impl Worker {
             let envelope = Envelope { from: datagram.from, to: datagram.to };
             let (origin, bytes) = ((envelope, Time::from_nanos(datagram.arrived)), datagram.bytes);
             datagrams.received += 1;
-            let outcome = addressee(bytes).and_then(|(stream, _)| {
-                let owner = owner(stream, self.queues.len());
+            let outcome = addressee(bytes).and_then(|(connection, _)| {
+                let owner = owner(connection, self.queues.len());
                 if owner == self.place {
-                    return batch.take(stream, origin, bytes, datagrams);
+                    return batch.take(connection, origin, bytes, datagrams);
                 }
                 if self.queues[owner].push(origin, bytes) {
                     self.counts.redirected += 1;
@@ -157,27 +157,27 @@ impl Worker {
         for (origin, bytes) in self.redirected.iter() {
             let datagrams = &mut self.counts.datagrams;
             let outcome = addressee(bytes)
-                .and_then(|(stream, _)| batch.take(stream, origin, bytes, datagrams));
+                .and_then(|(connection, _)| batch.take(connection, origin, bytes, datagrams));
             datagrams.note_outcome(outcome);
         }
         batch.recode();
         self.flush(behind);
     }
 
-    /// Gives a deferred stream one slice.
-    fn serve_deferred(&mut self, stream: StreamId) {
+    /// Gives a deferred connection one slice.
+    fn serve_deferred(&mut self, connection: ConnectionId) {
         let mut batch =
             Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now(), false);
         let mut used = TimeDelta::ZERO;
         while used < SLICE
-            && let Some((origin, bytes)) = batch.fair_queue.pop(stream)
+            && let Some((origin, bytes)) = batch.fair_queue.pop(connection)
         {
-            let (outcome, time) = batch.handle(stream, origin, &bytes);
+            let (outcome, time) = batch.handle(connection, origin, &bytes);
             self.counts.datagrams.note_outcome(outcome);
             used = used + time;
         }
         if used + batch.recode() < SLICE {
-            self.fair_queue.remove_if_empty(stream);
+            self.fair_queue.remove_if_empty(connection);
         }
         self.flush(false);
     }
@@ -194,68 +194,68 @@ impl Worker {
 
 /// Datagrams that were read together.
 ///
-/// A stream's recoded packets are made as soon as another stream's datagram comes up. Its buffer is
+/// A connection's recoded packets are made as soon as another connection's datagram comes up. Its buffer is
 /// then still in the cache, and they leave in the same GSO run as its forwarded packets.
 struct Batch<'a> {
     relay: &'a mut Relay,
     outbox: &'a mut Outbox,
-    fair_queue: &'a mut FairQueue<StreamId, Origin>,
+    fair_queue: &'a mut FairQueue<ConnectionId, Origin>,
     now: Time,
     behind: bool,
-    /// The stream of the last datagram that was handled.
-    stream: Option<StreamId>,
+    /// The connection of the last datagram that was handled.
+    connection: Option<ConnectionId>,
 }
 
 impl<'a> Batch<'a> {
     fn new(
         relay: &'a mut Relay,
         outbox: &'a mut Outbox,
-        fair_queue: &'a mut FairQueue<StreamId, Origin>,
+        fair_queue: &'a mut FairQueue<ConnectionId, Origin>,
         now: Time,
         behind: bool,
     ) -> Self {
-        Self { relay, outbox, fair_queue, now, behind, stream: None }
+        Self { relay, outbox, fair_queue, now, behind, connection: None }
     }
 
-    /// Handles a datagram, or queues it if its stream is deferred.
+    /// Handles a datagram, or queues it if its connection is deferred.
     fn take(
         &mut self,
-        stream: StreamId,
+        connection: ConnectionId,
         origin: Origin,
         bytes: &[u8],
         datagrams: &mut Datagrams,
     ) -> Result<(), DropReason> {
-        if self.fair_queue.is_deferred(stream) {
-            datagrams.overflowed += self.fair_queue.push(stream, 0, origin, bytes);
+        if self.fair_queue.is_deferred(connection) {
+            datagrams.overflowed += self.fair_queue.push(connection, 0, origin, bytes);
             return Ok(());
         }
-        self.handle(stream, origin, bytes).0
+        self.handle(connection, origin, bytes).0
     }
 
-    /// Returns the outcome, and the time that the stream was charged.
+    /// Returns the outcome, and the time that the connection was charged.
     fn handle(
         &mut self,
-        stream: StreamId,
+        connection: ConnectionId,
         (envelope, arrived): Origin,
         bytes: &[u8],
     ) -> (Result<(), DropReason>, TimeDelta) {
-        if self.stream != Some(stream) {
+        if self.connection != Some(connection) {
             self.recode();
         }
         let before = self.progress();
         let outcome = self.relay.handle_datagram(self.now, arrived, envelope, bytes, self.outbox);
         let time = DATAGRAM_TIME + self.time_since(before);
-        // Anyone can invent stream ids, and they must not take up memory.
-        if outcome != Err(DropReason::UnknownStream) {
-            self.fair_queue.charge(stream, time);
-            self.stream = Some(stream);
+        // Anyone can invent connection ids, and they must not take up memory.
+        if outcome != Err(DropReason::UnknownConnection) {
+            self.fair_queue.charge(connection, time);
+            self.connection = Some(connection);
         }
         (outcome, time)
     }
 
-    /// Makes the recoded packets that are due, and returns the time that their stream was charged.
+    /// Makes the recoded packets that are due, and returns the time that their connection was charged.
     fn recode(&mut self) -> TimeDelta {
-        let Some(stream) = self.stream.take() else { return TimeDelta::ZERO };
+        let Some(connection) = self.connection.take() else { return TimeDelta::ZERO };
         let before = self.progress();
         if self.behind {
             self.relay.shed_recoding();
@@ -263,7 +263,7 @@ impl<'a> Batch<'a> {
             self.relay.poll_recoded(self.now, self.outbox);
         }
         let time = self.time_since(before);
-        self.fair_queue.charge(stream, time);
+        self.fair_queue.charge(connection, time);
         time
     }
 
@@ -294,7 +294,7 @@ mod tests {
         let socket = Socket::bind(hawser_testkit::reserve_address(), &options).unwrap();
         let config = RelayConfig {
             secrets: Vec::new(),
-            max_streams: 1,
+            max_connections: 1,
             max_rate: None,
             recode: Recode::Fitted,
         };

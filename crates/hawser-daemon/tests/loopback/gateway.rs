@@ -4,46 +4,57 @@ use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::mpsc;
 
-use hawser::Seq;
-use hawser::config::{self, StreamSettings};
+use hawser::config::{EndpointSettings, GatewaySettings, StreamSettings};
 use hawser::stats::Handover;
+use hawser::{Direction, Seq};
 use hawser_daemon::adapters::udp::Gateway;
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
-use hawser_daemon::log::{Event, Line};
+use hawser_daemon::log::{Changes, Event, Line};
 use hawser_io::{Inbox, Options, Socket};
-use hawser_proto::Role::{self, Receiver, Sender};
+use hawser_proto::Role::{self, Initiator, Responder};
 
 use crate::test_network::{Checker, Path, TIMEOUT, V4, V6};
-use crate::test_network::{eventually, message, reserve_address_on, settings, start_relay, stream};
+use crate::test_network::{
+    eventually, message, peer, reserve_address_on, settings, start_relay, stream,
+};
 
-/// One end of stream 1, and its lines.
+/// One end of connection 1, and its lines.
 struct End {
     gateway: Gateway,
+    settings: EndpointSettings,
     lines: mpsc::Receiver<Event>,
     address: SocketAddr,
 }
 
 impl End {
     fn start(role: Role, paths: &[Path], address: SocketAddr, framed: bool) -> Self {
-        let gateway = Some(config::GatewaySettings { address, framed });
         let ((output, out), (events, lines)) = (std::io::pipe().unwrap(), mpsc::channel());
         std::thread::spawn(move || {
             let parse =
                 |line: std::io::Result<String>| line.unwrap().parse::<Line>().unwrap().event;
             BufReader::new(output).lines().map(parse).try_for_each(|event| events.send(event))
         });
-        let stream = StreamSettings { gateway, ..stream(1, role, paths) };
-        let gateway = Gateway::start(settings(1, [stream]), out).unwrap();
+        let mut settings = settings(1, [peer(1, role, paths)]);
+        settings.peers[0].streams[0].gateway =
+            Some(GatewaySettings { address, framed, frame_id: 1 });
+        let gateway = Gateway::start(settings.clone(), out).unwrap();
         let Ok(Event::Ready { address }) = lines.recv_timeout(TIMEOUT) else { panic!("not ready") };
-        Self { gateway, lines, address }
+        Self { gateway, settings, lines, address }
     }
 
     fn wait_for(&self, wanted: impl Fn(&Event) -> bool) {
         while !wanted(&self.lines.recv_timeout(TIMEOUT).unwrap()) {}
     }
 
+    /// Reloads it with `extra` beside its first stream.
+    fn reload_with(&mut self, extra: Option<StreamSettings>) -> Changes {
+        let mut settings = self.settings.clone();
+        settings.peers[0].streams.extend(extra);
+        self.gateway.reload(&settings).unwrap()
+    }
+
     fn handover(&self) -> Handover {
-        self.gateway.control().snapshot().unwrap().streams[0].handover
+        self.gateway.control().snapshot().unwrap().peers[0].streams[0].handover
     }
 }
 
@@ -59,8 +70,8 @@ struct Pair {
 impl Pair {
     fn start(ip: IpAddr, paths: &[Path], framed: bool) -> Self {
         let socket = Socket::bind(reserve_address_on(ip), &Options::default()).unwrap();
-        let crane = End::start(Receiver, paths, socket.local_addr(), framed);
-        let console = End::start(Sender, paths, reserve_address_on(ip), false);
+        let crane = End::start(Responder, paths, socket.local_addr(), framed);
+        let console = End::start(Initiator, paths, reserve_address_on(ip), false);
         console.wait_for(|event| matches!(event, Event::NewEpoch { .. }));
         Self { console, crane, socket, inbox: Inbox::new().unwrap(), sent: 0 }
     }
@@ -150,9 +161,58 @@ fn what_overflows_the_ingress_is_lost_by_number_and_in_its_place() {
 
 #[test]
 fn datagrams_that_come_with_no_epoch_are_reported_refused() {
-    let console =
-        End::start(Sender, &[Path::Direct(reserve_address_on(V4))], reserve_address_on(V4), false);
+    let console = End::start(
+        Initiator,
+        &[Path::Direct(reserve_address_on(V4))],
+        reserve_address_on(V4),
+        false,
+    );
     UdpSocket::bind(reserve_address_on(V4)).unwrap().send_to(b"anyone?", console.address).unwrap();
     console.wait_for(|event| matches!(event, Event::Refused { count: 1, .. }));
     assert_eq!(console.handover().refused, 1);
+}
+
+#[test]
+fn a_reload_adds_and_removes_a_stream_without_disturbing_its_peers_other_streams() {
+    let relay = start_relay(V4, 1);
+    let mut pair = Pair::start(V4, &[Path::through(&relay)], true);
+    let (mut checker, mut epochs) = (Checker::default(), 0);
+    let mut first_stream_flows = |pair: &mut Pair| {
+        let goal = checker.delivered + 50;
+        eventually("messages get through", || {
+            pair.send(3);
+            pair.read(|bytes| match Frame::parse(bytes).unwrap().body {
+                Body::Message { seq, payload, .. } => checker.message(1, seq, payload),
+                Body::Lost(range) => checker.lost(range),
+                Body::NewEpoch => epochs += 1,
+                Body::EpochEnded { .. } => panic!("the first stream's epoch has ended"),
+                _ => {}
+            });
+            checker.delivered >= goal
+        });
+    };
+    first_stream_flows(&mut pair);
+
+    let (entry, application) =
+        (reserve_address_on(V4), UdpSocket::bind(reserve_address_on(V4)).unwrap());
+    let back = |direction, address| {
+        let gateway = Some(GatewaySettings { address, framed: false, frame_id: 1 });
+        Some(StreamSettings { gateway, ..stream("status", direction) })
+    };
+    let added = [
+        pair.crane.reload_with(back(Direction::Send, entry)),
+        pair.console.reload_with(back(Direction::Receive, application.local_addr().unwrap())),
+    ];
+    assert_eq!(added, [Changes { started: 1, ..Changes::default() }; 2]);
+    application.set_nonblocking(true).unwrap();
+    eventually("the new stream delivers", || {
+        application.send_to(b"up", entry).unwrap();
+        application.recv(&mut [0; 9]).is_ok_and(|len| len == 2)
+    });
+    first_stream_flows(&mut pair);
+
+    let removed = [&mut pair.crane, &mut pair.console].map(|end| end.reload_with(None));
+    assert_eq!(removed, [Changes { stopped: 1, ..Changes::default() }; 2]);
+    first_stream_flows(&mut pair);
+    assert_eq!(epochs, 1);
 }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use hawser::config::StreamSettings;
-use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq, TimeDelta};
-use hawser_proto::Role::{Receiver, Sender};
+use hawser::config::PeerSettings;
+use hawser::{
+    ConnectionEvent, Direction, Endpoint, Error, Event, RecvError, SendError, Seq, TimeDelta,
+};
+use hawser_proto::Role::{Initiator, Responder};
 
 use crate::test_network::*;
 
@@ -15,34 +17,45 @@ fn a_stream_flows_relayed_and_direct_over_ipv4_and_ipv6() {
     let [direct_4, direct_6] = [V4, V6].map(|ip| Path::Direct(reserve_address_on(ip)));
     let all = [relayed_4, relayed_6, direct_4, direct_6];
     for paths in all.chunks(1).chain([&all[..]]) {
-        let (mut crane, mut console) = (open(Receiver, paths), open(Sender, paths));
+        let (mut crane, mut console) = (open(Responder, paths), open(Initiator, paths));
         exercise(&mut [Line::new(1, &mut console, &mut crane)]);
     }
 }
 
 #[test]
-fn endpoints_hold_many_streams_in_both_directions() {
+fn endpoints_hold_many_peers_with_streams_in_both_directions() {
     // No two of these thread counts share a factor, so runs come to the wrong thread of a relay.
     let relays = [3, 5].map(|threads| start_relay(V4, threads));
     let paths = relays.each_ref().map(Path::through);
-    let role =
-        |id: u32, is_crane: bool| if id.is_multiple_of(3) == is_crane { Receiver } else { Sender };
+    let role = |id: u32, is_crane: bool| {
+        if id.is_multiple_of(3) == is_crane { Responder } else { Initiator }
+    };
     let open = |is_crane| {
-        Endpoint::open(settings(2, (0..24).map(|id| stream(id, role(id, is_crane), &paths))))
+        Endpoint::open(settings(
+            2,
+            (0..24).map(|id| {
+                let mut peer = peer(id, role(id, is_crane), &paths);
+                peer.streams.push(stream("back", peer.streams[0].direction.reverse()));
+                peer
+            }),
+        ))
     };
     let (mut centre, mut cranes) = (open(false).unwrap(), open(true).unwrap());
-    let line = |id| match role(id, true) {
-        Sender => Line::new(id, &mut cranes, &mut centre),
-        Receiver => Line::new(id, &mut centre, &mut cranes),
+    let lines = |id| {
+        let (from, to) = match role(id, true) {
+            Initiator => (&mut cranes, &mut centre),
+            Responder => (&mut centre, &mut cranes),
+        };
+        [Line::new(id, from, to), Line::named(id, "back", to, from)]
     };
-    exercise(&mut Vec::from_iter((0..24).map(line)));
-    assert_eq!(cranes.control().snapshot().unwrap().streams.len(), 24);
+    exercise(&mut Vec::from_iter((0..24).flat_map(lines)));
+    assert_eq!(cranes.control().snapshot().unwrap().peers.len(), 24);
 }
 
 #[test]
 fn a_send_with_no_epoch_fails_visibly() {
-    let mut console = open(Sender, &[Path::Direct(reserve_address_on(V4))]);
-    let sender = console.sender(&name(1)).unwrap();
+    let mut console = open(Initiator, &[Path::Direct(reserve_address_on(V4))]);
+    let sender = console.sender(&name(1), STREAM).unwrap();
     assert_eq!(sender.wait_for_epoch(Duration::from_millis(50)), Err(SendError::NoEpoch));
     assert_eq!(sender.send(b"anyone?"), Err(SendError::NoEpoch));
     console.shutdown();
@@ -52,7 +65,7 @@ fn a_send_with_no_epoch_fails_visibly() {
 #[test]
 fn a_reader_that_stops_gets_numbered_losses_and_then_messages_again() {
     let paths = [Path::Direct(reserve_address_on(V4))];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
     line.send(50);
     std::thread::sleep(DEADLINE.into());
@@ -65,7 +78,7 @@ fn a_reader_that_stops_gets_numbered_losses_and_then_messages_again() {
 fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another() {
     let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
     let epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
     assert_eq!(line.sender.try_event(), Some(ConnectionEvent::NewEpoch(epoch)));
@@ -75,8 +88,8 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
     eventually("the epoch ends", || line.read() && line.events.contains(&ended));
     assert_eq!(line.events[0], ConnectionEvent::NewEpoch(epoch));
 
-    let mut console = open(Sender, &paths);
-    line.sender = console.sender(&name(1)).unwrap();
+    let mut console = open(Initiator, &paths);
+    line.sender = console.sender(&name(1), STREAM).unwrap();
     let next_epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
     assert_ne!(next_epoch, epoch);
     (line.sent, line.checker) = Default::default();
@@ -91,18 +104,18 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
 }
 
 #[test]
-fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
+fn peers_are_added_rerouted_and_removed_while_the_others_go_on() {
     let (old, new) = (start_relay(V4, 1), start_relay(V4, 1));
     let paths = [Path::through(&old)];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
-    console.add(stream(2, Sender, &paths)).unwrap();
-    crane.add(stream(2, Receiver, &paths)).unwrap();
-    assert!(matches!(crane.add(stream(2, Receiver, &paths)), Err(Error::Duplicate(_))));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
+    console.add_peer(peer(2, Initiator, &paths)).unwrap();
+    crane.add_peer(peer(2, Responder, &paths)).unwrap();
+    assert!(matches!(crane.add_peer(peer(2, Responder, &paths)), Err(Error::DuplicatePeer(_))));
     let mut lines = [1, 2].map(|id| Line::new(id, &mut console, &mut crane));
     exercise(&mut lines);
 
-    for (endpoint, role) in [(&console, Sender), (&crane, Receiver)] {
-        endpoint.control().remove(&name(2)).unwrap();
+    for (endpoint, role) in [(&console, Initiator), (&crane, Responder)] {
+        endpoint.control().remove_peer(&name(2)).unwrap();
         endpoint.control().reroute(&name(1), "0", Path::through(&new).route(1, role)).unwrap();
     }
     old.shutdown();
@@ -116,10 +129,10 @@ fn streams_are_added_rerouted_and_removed_while_the_others_go_on() {
 #[test]
 fn a_port_that_is_taken_is_named() {
     let taken = start_relay(V4, 2);
-    let streams = [stream(1, Receiver, &[Path::Direct(taken.local_addr())])];
-    let error = Endpoint::open(settings(1, streams)).err().unwrap().to_string();
+    let peers = [peer(1, Responder, &[Path::Direct(taken.local_addr())])];
+    let error = Endpoint::open(settings(1, peers)).err().unwrap().to_string();
     assert!(
-        error.contains("stream `crane-1`, path `0`") && error.contains("another port"),
+        error.contains("peer `crane-1`, path `0`") && error.contains("another port"),
         "{error}"
     );
 }
@@ -127,8 +140,8 @@ fn a_port_that_is_taken_is_named() {
 #[test]
 fn invalid_settings_are_an_error_and_leave_the_other_streams_running() {
     const FOR_EVER: TimeDelta = TimeDelta::from_nanos(u64::MAX);
-    type Mistake = fn(&mut StreamSettings);
-    let mistakes: [(&str, Mistake); 13] = [
+    type Mistake = fn(&mut PeerSettings);
+    let mistakes: [(&str, Mistake); 14] = [
         ("mtu", |it| it.config.paths[0].mtu = 100),
         ("mtu", |it| it.config.paths[0].mtu = u16::MAX),
         ("rate", |it| it.config.paths[0].rate.0 = 0),
@@ -137,21 +150,23 @@ fn invalid_settings_are_an_error_and_leave_the_other_streams_running() {
         ("path", |it| it.config.paths = vec![it.config.paths[0].clone(); 9]),
         ("sockets", |it| it.sockets.clear()),
         ("dscp", |it| it.sockets[0].dscp = Some(64)),
-        ("deadline", |it| it.config.deadline = TimeDelta::ZERO),
-        ("deadline", |it| it.config.deadline = FOR_EVER),
+        ("deadline", |it| it.streams[0].deadline = TimeDelta::ZERO),
+        ("deadline", |it| it.streams[0].deadline = FOR_EVER),
+        ("keep_alive", |it| it.config.keep_alive = FOR_EVER),
         ("clock_error", |it| it.config.clock_error = Some(FOR_EVER)),
-        ("target_miss", |it| it.redundancy.target_miss = Some(f64::NAN)),
-        ("budget", |it| it.redundancy.budget = Some(-1.0)),
+        ("target_miss", |it| it.streams[0].redundancy.target_miss = Some(f64::NAN)),
+        ("budget", |it| it.streams[0].redundancy.budget = Some(-1.0)),
     ];
     let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut lines = [Line::new(1, &mut console, &mut crane)];
     for (key, mistake) in mistakes {
-        for role in [Sender, Receiver] {
-            let mut bad = stream(2, role, &paths);
+        for role in [Initiator, Responder] {
+            let mut bad = peer(2, role, &paths);
             mistake(&mut bad);
-            for error in [console.add(bad.clone()).err(), Endpoint::open(settings(1, [bad])).err()]
+            for error in
+                [console.add_peer(bad.clone()).err(), Endpoint::open(settings(1, [bad])).err()]
             {
                 let names_key =
                     matches!(&error, Some(Error::Invalid(it)) if it.key().ends_with(key));
@@ -159,7 +174,7 @@ fn invalid_settings_are_an_error_and_leave_the_other_streams_running() {
             }
         }
     }
-    let error = Endpoint::open(settings(1_000_000, [stream(2, Sender, &paths)])).err();
+    let error = Endpoint::open(settings(1_000_000, [peer(2, Initiator, &paths)])).err();
     assert!(matches!(error, Some(Error::Invalid(_))));
     exercise(&mut lines);
 }
@@ -174,14 +189,14 @@ fn settings_at_the_ends_of_their_ranges_stop_no_worker() {
         (576, u64::MAX, TimeDelta::from_nanos(1), longest),
     ] {
         let paths = [Path::Direct(reserve_address_on(V4)), Path::through(&relay)];
-        let [crane, mut console] = [Receiver, Sender].map(|role| {
-            let mut end = stream(1, role, &paths);
+        let [crane, mut console] = [Responder, Initiator].map(|role| {
+            let mut end = peer(1, role, &paths);
             (end.config.paths[0].mtu, end.config.paths[0].rate.0) = (mtu, rate);
-            (end.config.deadline, end.config.clock_error) = (deadline, Some(clock_error));
+            (end.streams[0].deadline, end.config.clock_error) = (deadline, Some(clock_error));
             end.config.paths[0].min_delay_back = longest;
             Endpoint::open(settings(1, [end])).unwrap()
         });
-        let sender = console.sender(&name(1)).unwrap();
+        let sender = console.sender(&name(1), STREAM).unwrap();
         sender.wait_for_epoch(hawser_testkit::TIMEOUT).unwrap();
         for len in [0, 1_000, hawser::MAX_MESSAGE] {
             sender.send(&vec![7; len]).unwrap();

@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use hawser_proto::Role::{Receiver, Sender};
+use hawser_proto::Role::{Initiator, Responder};
 use hawser_proto::{Recode, RelayConfig};
 
 use crate::test_network::*;
@@ -12,7 +12,7 @@ use crate::test_network::*;
 fn a_stream_outlives_a_restart_of_its_only_relay() {
     let relay = start_relay(V4, 2);
     let (address, paths) = (relay.local_addr(), [Path::through(&relay)]);
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut lines = [Line::new(1, &mut console, &mut crane)];
     exercise(&mut lines);
     relay.shutdown();
@@ -25,14 +25,14 @@ fn a_stream_outlives_a_restart_of_its_only_relay() {
 fn a_draining_relay_is_left_for_its_spare() {
     let relays = [(); 2].map(|()| start_relay(V4, 2));
     let paths = [Path::Pool(relays.iter().map(hawser_daemon::relay::Relay::local_addr).collect())];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut lines = [Line::new(1, &mut console, &mut crane)];
     exercise(&mut lines);
 
     let stats = |relay: &hawser_daemon::relay::Relay| relay.control().snapshot().unwrap().protocol;
     let busy = relays.iter().max_by_key(|relay| stats(relay).bytes).unwrap();
     busy.control().set_draining(true).unwrap();
-    eventually("the stream has moved", || stats(busy).active_streams == 0);
+    eventually("the stream has moved", || stats(busy).active_connections == 0);
     exercise(&mut lines);
 }
 
@@ -44,7 +44,7 @@ fn a_relay_takes_a_new_configuration_as_it_runs() {
     assert!(matches!(configure(Recode::All { window: 0 }), Err(hawser::Error::Invalid(_))));
     configure(Recode::Off).unwrap();
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut lines = [Line::new(1, &mut console, &mut crane)];
     exercise(&mut lines);
     assert_eq!(recoded(), 0);
@@ -60,7 +60,7 @@ fn a_relay_that_recodes_everything_delivers_a_slow_stream() {
     let config = RelayConfig { recode: Recode::All { window: 64 }, ..relay_config() };
     relay.control().reconfigure(&config).unwrap();
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Receiver, &paths), open(Sender, &paths));
+    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
     let mut line = Line::new(1, &mut console, &mut crane);
     // At 20 messages a second, a window of 64 is far longer than the receiver remembers.
     hawser_testkit::poll_every(Duration::from_millis(50), "messages get through", || {
@@ -72,16 +72,16 @@ fn a_relay_that_recodes_everything_delivers_a_slow_stream() {
 }
 
 #[test]
-fn a_run_of_mixed_streams_reaches_their_threads_and_junk_is_counted() {
+fn a_run_of_mixed_connections_reaches_their_threads_and_junk_is_counted() {
     let relay = start_relay(V4, 3);
-    // Catch a real datagram, and make it claim to be of six streams in turn.
+    // Catch a real datagram, and make it claim to be of six connections in turn.
     let bait = UdpSocket::bind(reserve_address_on(V4)).unwrap();
-    let _console = open(Sender, &[Path::Pool(vec![bait.local_addr().unwrap()])]);
+    let _console = open(Initiator, &[Path::Pool(vec![bait.local_addr().unwrap()])]);
     let mut real = [0; 2000];
     let len = bait.recv(&mut real).unwrap();
     let forged = [3u32, 4, 5, 6, 7, 8].map(|id| {
         let mut bytes = real[..len].to_vec();
-        bytes[hawser_proto::STREAM_ID_OFFSET..][..4].copy_from_slice(&id.to_be_bytes());
+        bytes[hawser_proto::CONNECTION_ID_OFFSET..][..4].copy_from_slice(&id.to_be_bytes());
         bytes
     });
 
@@ -110,8 +110,8 @@ fn a_relay_on_a_wildcard_answers_each_end_from_the_address_that_it_called() {
             std::thread::spawn(move || translate(&inside, &outside));
             [path]
         };
-        let mut crane = open(Receiver, &through_nat(2));
-        let mut console = open(Sender, &through_nat(3));
+        let mut crane = open(Responder, &through_nat(2));
+        let mut console = open(Initiator, &through_nat(3));
         exercise(&mut [Line::new(1, &mut console, &mut crane)]);
     }
 }

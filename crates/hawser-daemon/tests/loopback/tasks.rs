@@ -13,9 +13,9 @@ use crate::test_network::*;
 async fn a_task_that_keeps_cancelling_its_wait_misses_no_number() {
     let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Role::Receiver, &paths), open(Role::Sender, &paths));
-    let mut sender = Sender::new(console.sender(&name(1)).unwrap()).unwrap();
-    let mut receiver = Receiver::new(crane.receiver(&name(1)).unwrap()).unwrap();
+    let (mut crane, mut console) = (open(Role::Responder, &paths), open(Role::Initiator, &paths));
+    let mut sender = Sender::new(console.sender(&name(1), STREAM).unwrap()).unwrap();
+    let mut receiver = Receiver::new(crane.receiver(&name(1), STREAM).unwrap()).unwrap();
 
     let task = tokio::spawn(async move {
         sender.wait_for_epoch().await.unwrap();

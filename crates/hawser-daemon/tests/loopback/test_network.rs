@@ -1,22 +1,24 @@
-//! What the tests share: relays, the settings of streams through them, and a checker.
+//! What the tests share: relays, the settings of connections through them, and a checker.
 
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
-use hawser::config::{EndpointSettings, PathSocket, RelaySettings, StreamSettings};
-use hawser::{Endpoint, Event, Receiver, Sender, Seq};
+use hawser::config::{EndpointSettings, PathSocket, PeerSettings, RelaySettings, StreamSettings};
+use hawser::{Direction, Endpoint, Event, Receiver, Sender, Seq};
 use hawser_daemon::relay::Relay;
 use hawser_proto::{
-    PathConfig, PoolSecret, PrivateKey, Rate, Recode, RelayAddress, RelayConfig, Role, Route,
-    StreamConfig, StreamId, TimeDelta, TokenClaims,
+    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, PathConfig, PoolSecret, PrivateKey, Rate,
+    Recode, RelayAddress, RelayConfig, Role, Route, TimeDelta, TokenClaims,
 };
 use hawser_testkit::Author;
 pub use hawser_testkit::{TIMEOUT, reserve_address_on};
 
 /// Long, so that most messages make it on any machine.
 pub const DEADLINE: TimeDelta = TimeDelta::from_millis(300);
+/// The stream that every connection has, from its initiator to its responder.
+pub const STREAM: &str = "video";
 const RATE: Rate = Rate(100_000_000);
 
 pub const V4: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
@@ -32,7 +34,7 @@ fn pool_secret() -> PoolSecret {
 
 pub fn relay_config() -> RelayConfig {
     let secrets = vec![pool_secret()];
-    RelayConfig { secrets, max_streams: 1_000, max_rate: None, recode: Recode::Fitted }
+    RelayConfig { secrets, max_connections: 1_000, max_rate: None, recode: Recode::Fitted }
 }
 
 pub fn start_relay(ip: IpAddr, threads: usize) -> Relay {
@@ -58,7 +60,7 @@ pub fn start_relay_at(listen: SocketAddr, threads: usize) -> Relay {
 #[derive(Clone)]
 pub enum Path {
     Pool(Vec<SocketAddr>),
-    /// The receiver listens here.
+    /// The responder listens here.
     Direct(SocketAddr),
 }
 
@@ -72,23 +74,27 @@ impl Path {
             (Self::Pool(relays), _) => {
                 let named =
                     |&address: &SocketAddr| RelayAddress { name: address.to_string(), address };
-                let claims =
-                    TokenClaims { stream: StreamId(id), role, rate: RATE, expires: 1 << 33 };
+                let claims = TokenClaims {
+                    connection: ConnectionId(id),
+                    role,
+                    rate: RATE,
+                    expires: 1 << 33,
+                };
                 Route::Relays {
                     pool: relays.iter().map(named).collect(),
                     token: pool_secret().issue(claims),
                 }
             }
-            (&Self::Direct(address), Role::Sender) => Route::Connect(address),
-            (Self::Direct(_), Role::Receiver) => Route::Listen,
+            (&Self::Direct(address), Role::Initiator) => Route::Connect(address),
+            (Self::Direct(_), Role::Responder) => Route::Listen,
         }
     }
 
     fn bind(&self, role: Role) -> SocketAddr {
         match (self, role) {
             (Self::Pool(relays), _) => (relays[0].ip(), 0).into(),
-            (Self::Direct(address), Role::Sender) => (address.ip(), 0).into(),
-            (&Self::Direct(address), Role::Receiver) => address,
+            (Self::Direct(address), Role::Initiator) => (address.ip(), 0).into(),
+            (&Self::Direct(address), Role::Responder) => address,
         }
     }
 }
@@ -97,8 +103,12 @@ pub fn name(id: u32) -> String {
     format!("crane-{id}")
 }
 
-/// One end of stream `id`. Its paths are named by their places.
-pub fn stream(id: u32, role: Role, paths: &[Path]) -> StreamSettings {
+pub fn stream(name: &str, direction: Direction) -> StreamSettings {
+    StreamSettings { deadline: DEADLINE, ..StreamSettings::new(name, direction) }
+}
+
+/// One end of connection `id`, with [`STREAM`]. Its paths are named by their places.
+pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
     let key = |role| PrivateKey::from_bytes([1 + role as u8; 32]);
     let config = |path: &Path| PathConfig {
         rate: RATE,
@@ -113,41 +123,33 @@ pub fn stream(id: u32, role: Role, paths: &[Path]) -> StreamSettings {
         interface: None,
         dscp: None,
     };
-    StreamSettings {
+    let direction = if role == Role::Initiator { Direction::Send } else { Direction::Receive };
+    PeerSettings {
         name: name(id),
-        role,
-        config: StreamConfig {
-            id: StreamId(id),
+        config: ConnectionConfig {
+            id: ConnectionId(id),
+            role,
             key: key(role),
             peer: key(role.peer()).public(),
-            deadline: DEADLINE,
+            keep_alive: DEFAULT_KEEP_ALIVE,
             generation: 0,
             clock_error: None,
             paths: paths.iter().map(config).collect(),
         },
         same_host: false,
-        redundancy: Default::default(),
         sockets: paths.iter().enumerate().map(socket).collect(),
-        gateway: None,
+        streams: vec![stream(STREAM, direction)],
     }
 }
 
-pub fn settings(
-    threads: usize,
-    streams: impl IntoIterator<Item = StreamSettings>,
-) -> EndpointSettings {
-    let streams = streams.into_iter().collect();
-    EndpointSettings {
-        threads: NonZeroUsize::new(threads),
-        metrics: None,
-        streams,
-        warnings: vec![],
-    }
+pub fn settings(threads: usize, peers: impl IntoIterator<Item = PeerSettings>) -> EndpointSettings {
+    let peers = peers.into_iter().collect();
+    EndpointSettings { threads: NonZeroUsize::new(threads), metrics: None, peers, warnings: vec![] }
 }
 
-/// An endpoint with one end of stream 1.
+/// An endpoint with one end of connection 1.
 pub fn open(role: Role, paths: &[Path]) -> Endpoint {
-    Endpoint::open(settings(1, [stream(1, role, paths)])).unwrap()
+    Endpoint::open(settings(1, [peer(1, role, paths)])).unwrap()
 }
 
 /// The message of this stream and number. Most are small; a few are empty or span datagrams.
@@ -200,8 +202,12 @@ pub struct Line {
 
 impl Line {
     pub fn new(id: u32, console: &mut Endpoint, crane: &mut Endpoint) -> Self {
-        let (sender, receiver) =
-            (console.sender(&name(id)).unwrap(), crane.receiver(&name(id)).unwrap());
+        Self::named(id, STREAM, console, crane)
+    }
+
+    pub fn named(id: u32, stream: &str, from: &mut Endpoint, to: &mut Endpoint) -> Self {
+        let sender = from.sender(&name(id), stream).unwrap();
+        let receiver = to.receiver(&name(id), stream).unwrap();
         sender.wait_for_epoch(TIMEOUT).unwrap();
         Self { id, sender, receiver, sent: 0, checker: Checker::default(), events: Vec::new() }
     }

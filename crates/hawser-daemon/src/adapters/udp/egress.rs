@@ -14,7 +14,7 @@ use hawser::runtime::backlog::{Backlog, StreamEvent, only};
 use hawser::runtime::{Deliveries, EventSink};
 use hawser::stats::Handover;
 use hawser_io::{Options, Socket};
-use hawser_proto::{ConnectionEvent, Epoch, Event, StreamId, Time, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Time, TimeDelta};
 
 use super::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
 use crate::log::StreamLog;
@@ -27,7 +27,6 @@ const FLUSH_BYTES: usize = 32 << 10;
 const ICMP_INTERVAL: TimeDelta = TimeDelta::from_secs(2);
 
 pub(super) struct Egress {
-    stream: StreamId,
     gateway: GatewaySettings,
     socket: Socket,
     log: StreamLog,
@@ -39,7 +38,7 @@ pub(super) struct Egress {
 }
 
 impl Egress {
-    pub fn open(stream: StreamId, gateway: GatewaySettings, log: StreamLog) -> io::Result<Self> {
+    pub fn open(gateway: GatewaySettings, log: StreamLog) -> io::Result<Self> {
         let from: IpAddr = match gateway.address.ip() {
             IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
             IpAddr::V6(ip) if ip.is_loopback() => Ipv6Addr::LOCALHOST.into(),
@@ -50,7 +49,7 @@ impl Egress {
         let socket = Socket::bind((from, 0).into(), &options)?;
         socket.watch_for_closed_ports()?;
         let (pending, counts, unreachable_at) = Default::default();
-        Ok(Self { stream, gateway, socket, log, pending, counts, unreachable_at })
+        Ok(Self { gateway, socket, log, pending, counts, unreachable_at })
     }
 
     fn report(&mut self, event: StreamEvent) {
@@ -90,7 +89,7 @@ impl Egress {
     }
 
     fn write_frame(&self, epoch: Epoch, body: Body<'_>, out: &mut Vec<u8>) {
-        Frame { stream: self.stream, epoch, body }.write(out);
+        Frame { id: self.gateway.frame_id, epoch, body }.write(out);
     }
 
     fn longest_message(&self) -> usize {
@@ -183,7 +182,7 @@ mod tests {
     use hawser_proto::Seq;
 
     use super::*;
-    use crate::log::{Log, Losses};
+    use crate::log::{Log, Losses, StreamName};
 
     struct Fixture {
         application: UdpSocket,
@@ -195,10 +194,18 @@ mod tests {
         fn new() -> Self {
             let application = UdpSocket::bind(hawser_testkit::reserve_address()).unwrap();
             application.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
-            let gateway =
-                GatewaySettings { address: application.local_addr().unwrap(), framed: true };
-            let log = StreamLog::new(&Log::new().0.logger, "crane", Vec::new(), Losses::Exact);
-            let egress = Egress::open(StreamId(1), gateway, log).unwrap();
+            let gateway = GatewaySettings {
+                address: application.local_addr().unwrap(),
+                framed: true,
+                frame_id: 1,
+            };
+            let log = StreamLog::new(
+                &Log::new().0.logger,
+                StreamName::new("crane", "video"),
+                Vec::new(),
+                Losses::Exact,
+            );
+            let egress = Egress::open(gateway, log).unwrap();
             let mut fixture = Self { application, egress, batch: Deliveries::default() };
             fixture.begin(Epoch(5));
             fixture.expect(Epoch(5), [Body::NewEpoch]);
@@ -220,10 +227,7 @@ mod tests {
             let mut bytes = [0; 100];
             for body in bodies {
                 let len = self.application.recv(&mut bytes).unwrap();
-                assert_eq!(
-                    Frame::parse(&bytes[..len]),
-                    Ok(Frame { stream: StreamId(1), epoch, body })
-                );
+                assert_eq!(Frame::parse(&bytes[..len]), Ok(Frame { id: 1, epoch, body }));
             }
         }
     }

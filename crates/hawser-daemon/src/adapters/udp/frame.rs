@@ -8,7 +8,7 @@
 //! | 0 | version, 1 |
 //! | 1 | kind |
 //! | 2..4 | zero |
-//! | 4..8 | stream id |
+//! | 4..8 | the stream's `frame_id` |
 //! | 8..16 | epoch |
 //! | 16..24 | number |
 //! | 24..32 | value |
@@ -25,7 +25,7 @@
 
 use std::ops::Range;
 
-use hawser_proto::{Epoch, Seq, StreamId, Time};
+use hawser_proto::{Epoch, Seq, Time};
 
 /// The length of every frame's header.
 pub const HEADER_LEN: usize = 32;
@@ -46,8 +46,8 @@ const LINK_UP: u8 = 7;
 /// One datagram from a framed gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame<'a> {
-    /// The stream, so that many can share one socket.
-    pub stream: StreamId,
+    /// The stream's `frame_id`, so that many streams can share one socket.
+    pub id: u32,
     /// The epoch that it belongs to; zero for a link's change before the first.
     pub epoch: Epoch,
     /// What it says.
@@ -118,7 +118,7 @@ impl<'a> Frame<'a> {
             Body::LinkUp => (LINK_UP, 0, 0),
         };
         out.extend([VERSION, kind, 0, 0]);
-        out.extend(self.stream.0.to_be_bytes());
+        out.extend(self.id.to_be_bytes());
         for word in [self.epoch.0, number, value] {
             out.extend(word.to_be_bytes());
         }
@@ -130,7 +130,7 @@ impl<'a> Frame<'a> {
     /// Reads one datagram.
     pub fn parse(datagram: &'a [u8]) -> Result<Self, BadFrame> {
         let (header, payload) = datagram.split_at_checked(HEADER_LEN).ok_or(BadFrame::Truncated)?;
-        let &[[version, kind, _, _, stream @ ..], epoch, number, value] = header.as_chunks::<8>().0
+        let &[[version, kind, _, _, id @ ..], epoch, number, value] = header.as_chunks::<8>().0
         else {
             return Err(BadFrame::Truncated);
         };
@@ -150,7 +150,7 @@ impl<'a> Frame<'a> {
             LINK_UP => Body::LinkUp,
             _ => return Err(BadFrame::Kind(kind)),
         };
-        Ok(Self { stream: StreamId(u32::from_be_bytes(stream)), epoch: Epoch(epoch), body })
+        Ok(Self { id: u32::from_be_bytes(id), epoch: Epoch(epoch), body })
     }
 }
 
@@ -160,7 +160,7 @@ mod tests {
 
     fn bytes_of(body: Body<'_>) -> Vec<u8> {
         let mut bytes = Vec::new();
-        Frame { stream: StreamId(0x0a0b_0c0d), epoch: Epoch(0xee), body }.write(&mut bytes);
+        Frame { id: 0x0a0b_0c0d, epoch: Epoch(0xee), body }.write(&mut bytes);
         bytes
     }
 

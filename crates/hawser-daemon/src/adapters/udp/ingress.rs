@@ -1,4 +1,4 @@
-//! From the application's datagrams to a sender.
+//! From the application's datagrams to a send stream.
 //!
 //! A message's deadline runs from when the kernel got it, so time spent in the socket counts.
 //! Datagrams that overflow the socket are numbered in their order too, and so are reported lost.
@@ -7,11 +7,11 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use hawser::runtime::MessageSource;
 use hawser::runtime::backlog::StreamEvent;
+use hawser::runtime::{MessageSource, SendStream};
 use hawser::stats::Handover;
 use hawser_io::{Inbox, Options, Socket};
-use hawser_proto::{ConnectionEvent, SendError, Sender, Time};
+use hawser_proto::{ConnectionEvent, SendError, Time};
 
 use crate::log::StreamLog;
 
@@ -39,9 +39,9 @@ impl Ingress {
         self.socket.local_addr()
     }
 
-    fn skip(&mut self, sender: &mut Sender, dropped: u32) {
+    fn skip(&mut self, stream: &mut SendStream<'_>, now: Time, dropped: u32) {
         if dropped > 0 {
-            match sender.skip(dropped.into()) {
+            match stream.skip(now, dropped.into()) {
                 Ok(()) => self.counts.lost += u64::from(dropped),
                 Err(why) => self.refuse(dropped.into(), why),
             }
@@ -62,21 +62,21 @@ impl Ingress {
 }
 
 impl MessageSource for Ingress {
-    fn feed(&mut self, sender: &mut Sender, inbox: &mut Inbox) {
+    fn feed(&mut self, stream: &mut SendStream<'_>, inbox: &mut Inbox) {
         self.unaudited = true;
         for _ in 0..BATCHES {
             // After an error the inbox is empty, and the datagrams wait for the next turn.
             self.socket.recv(inbox).ok();
             let now = Time::from_nanos(inbox.read_at());
             for datagram in inbox.iter() {
-                self.skip(sender, datagram.dropped_before);
+                self.skip(stream, now, datagram.dropped_before);
                 if let Err(why) =
-                    sender.send(now, Time::from_nanos(datagram.arrived), datagram.bytes)
+                    stream.send(now, Time::from_nanos(datagram.arrived), datagram.bytes)
                 {
                     self.refuse(1, why);
                 }
             }
-            self.skip(sender, inbox.dropped_after());
+            self.skip(stream, now, inbox.dropped_after());
             if inbox.is_drained() {
                 break;
             }

@@ -10,18 +10,17 @@ mod reload;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser::config::{EndpointSettings, StreamSettings};
+use hawser::config::{EndpointSettings, GatewaySettings, PeerSettings, StreamSettings};
 use hawser::runtime::pool::OnPanic;
 use hawser::runtime::{Adapter, Engine};
-use hawser::{EndpointControl, Error};
-use hawser_proto::Role;
+use hawser::{Direction, EndpointControl, Error};
 
-use crate::log::{Event, Log, Logger, Losses, Output, StreamLog};
+use crate::log::{Event, Log, Logger, Losses, Output, StreamLog, StreamName};
 use crate::monitor::{Listener, Monitor};
 use egress::Egress;
 use ingress::Ingress;
 
-/// Any mix of sending and receiving streams, each joined to a UDP address.
+/// Connections to any number of peers, with each of their streams joined to a UDP address.
 ///
 /// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
 /// process, so that a supervisor starts it again.
@@ -42,29 +41,13 @@ impl Gateway {
         hawser_io::raise_file_limit().ok();
         let listener = Listener::bind(settings.metrics)?;
         let (log, writer) = Log::new();
-        let (mut streams, mut ready) = (Vec::new(), Vec::new());
-        for stream in settings.streams {
-            let (adapter, address) = open(&stream, &log)?;
-            ready.push((stream.name.clone(), address));
-            streams.push((stream, adapter));
-        }
-        // These lines come first, but are not written unless everything below succeeds.
-        for (name, address) in ready {
-            log.logger.write(Some(&name), Event::Ready { address });
-        }
-        let engine = Engine::start(settings.threads, streams, OnPanic::Abort)?;
+        // The `ready` lines come first, but are not written unless everything below succeeds.
+        let open = |peer: &_, stream: &_| open(peer, stream, &log.logger);
+        let engine = Engine::start(settings.threads, settings.peers, OnPanic::Abort, open)?;
         let monitor = listener.serve_endpoint(engine.control.clone())?;
         writer.start(out.into())?;
         let (threads, metrics) = (settings.threads, settings.metrics);
         Ok(Self { engine, log, threads, metrics, _monitor: monitor })
-    }
-
-    /// Starts one more stream, without disturbing the others.
-    pub fn add(&self, stream: StreamSettings) -> Result<(), Error> {
-        let (name, (adapter, address)) = (stream.name.clone(), open(&stream, &self.log)?);
-        self.engine.add(stream, adapter)?;
-        self.log.logger.write(Some(&name), Event::Ready { address });
-        Ok(())
     }
 
     /// A handle for adding lines to its log.
@@ -82,23 +65,38 @@ impl Gateway {
     pub fn shutdown(self) {}
 }
 
-/// Opens the application's side of a stream, and returns it with its address.
-fn open(stream: &StreamSettings, log: &Log) -> Result<(Adapter, SocketAddr), Error> {
-    let gateway = stream.gateway.ok_or_else(|| Error::NoGateway(stream.name.clone()))?;
-    let paths = stream.sockets.iter().map(|path| path.name.clone()).collect();
+/// Opens the application's side of a stream, and logs its address.
+fn open(peer: &PeerSettings, stream: &StreamSettings, logger: &Logger) -> Result<Adapter, Error> {
+    let gateway = gateway_of(peer, stream)?;
+    let name = StreamName::new(&peer.name, &stream.name);
+    let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
     let losses = if gateway.framed { Losses::Summarised } else { Losses::Exact };
-    let log = StreamLog::new(&log.logger, &stream.name, paths, losses);
-    let opened = match stream.role {
-        Role::Sender => Ingress::bind(gateway.address, log).map(|ingress| {
+    let log = StreamLog::new(logger, name.clone(), paths, losses);
+    let opened = match stream.direction {
+        Direction::Send => Ingress::bind(gateway.address, log).map(|ingress| {
             let address = ingress.address();
             (Adapter::Source(Box::new(ingress)), address)
         }),
-        Role::Receiver => Egress::open(stream.config.id, gateway, log)
+        Direction::Receive => Egress::open(gateway, log)
             .map(|egress| (Adapter::Sink(Box::new(egress)), gateway.address)),
     };
-    opened.map_err(|cause| cannot_open(stream, gateway.address, cause))
+    let (adapter, address) =
+        opened.map_err(|cause| cannot_open(peer, stream, gateway.address, cause))?;
+    logger.write(Some(&name), Event::Ready { address });
+    Ok(adapter)
 }
 
-fn cannot_open(stream: &StreamSettings, address: SocketAddr, cause: std::io::Error) -> Error {
-    Error::Bind { place: format!("stream `{}`, gateway", stream.name), address, cause }
+fn gateway_of(peer: &PeerSettings, stream: &StreamSettings) -> Result<GatewaySettings, Error> {
+    let missing = || Error::NoGateway { peer: peer.name.clone(), stream: stream.name.clone() };
+    stream.gateway.ok_or_else(missing)
+}
+
+fn cannot_open(
+    peer: &PeerSettings,
+    stream: &StreamSettings,
+    address: SocketAddr,
+    cause: std::io::Error,
+) -> Error {
+    let place = format!("peer `{}`, stream `{}`, gateway", peer.name, stream.name);
+    Error::Bind { place, address, cause }
 }

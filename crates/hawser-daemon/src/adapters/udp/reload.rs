@@ -1,19 +1,18 @@
-//! Bringing a running gateway into line with new settings, touching only the streams that differ.
+//! Bringing a running gateway into line with new settings, touching only what differs.
 
 use std::collections::{HashMap, HashSet};
 use std::net::{SocketAddr, UdpSocket};
 
-use hawser::Error;
-use hawser::config::{EndpointSettings, PathSocket, StreamSettings};
+use hawser::config::{EndpointSettings, PathSocket, PeerSettings, StreamSettings};
 use hawser::runtime::open_socket;
-use hawser_proto::Role;
+use hawser::{Direction, Error};
 
-use super::{Gateway, cannot_open};
+use super::{Gateway, cannot_open, gateway_of, open};
 use crate::log::Changes;
 
 impl Gateway {
-    /// Starts, stops and reroutes streams until they are those of `settings`. It waits for the
-    /// streams that stop, as [`shutdown`](Self::shutdown) does. After an error the old streams run.
+    /// Starts, stops and reroutes peers and streams until they are those of `settings`. It waits for
+    /// the streams that stop, as [`shutdown`](Self::shutdown) does. After an error the old ones run.
     pub fn reload(&mut self, settings: &EndpointSettings) -> Result<Changes, Error> {
         if settings.threads != self.threads {
             return Err(Error::NeedsRestart("threads"));
@@ -22,59 +21,51 @@ impl Gateway {
             return Err(Error::NeedsRestart("metrics"));
         }
         let old = self.engine.control.running();
-        try_sockets(&old, &settings.streams)?;
-        self.change_to(&settings.streams).inspect_err(|_| {
+        try_sockets(&old, &settings.peers)?;
+        self.change_to(&settings.peers).inspect_err(|_| {
             // A failure that the trial could not detect, such as running out of descriptors. If the
             // rollback also fails, the first error is still the one to report.
             self.change_to(&Vec::from_iter(old.into_values())).ok();
         })
     }
 
-    fn change_to(&self, wanted: &[StreamSettings]) -> Result<Changes, Error> {
-        let control = &self.engine.control;
-        let rerouted = control.reroute_all(wanted)?;
-        // Those that stop go first, as those that start may need their ports and ids.
-        let by_name: HashMap<_, _> = wanted.iter().map(|stream| (&stream.name, stream)).collect();
-        let stopped = control.retain(|stream| by_name.get(&stream.name) == Some(&stream));
-        let running = control.running();
-        let mut started = 0;
-        for stream in wanted.iter().filter(|stream| !running.contains_key(&stream.name)) {
-            self.add(stream.clone())?;
-            started += 1;
-        }
+    fn change_to(&self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
+        let open = |peer: &_, stream: &_| open(peer, stream, &self.log.logger);
+        let hawser::Changes { started, stopped, rerouted } = self.engine.reload(wanted, open)?;
         Ok(Changes { started, stopped, rerouted })
     }
 }
 
 /// Opens and closes each socket that is new, so that a port that is taken or an interface that is
 /// misspelt is found before any stream has been touched.
-fn try_sockets(
-    old: &HashMap<String, StreamSettings>,
-    wanted: &[StreamSettings],
-) -> Result<(), Error> {
-    let listening = old.values().flat_map(|stream| &stream.sockets).map(|socket| socket.bind);
-    let ours = listening.chain(old.values().filter_map(ingress));
+fn try_sockets(old: &HashMap<String, PeerSettings>, wanted: &[PeerSettings]) -> Result<(), Error> {
+    let old_paths = || old.values().flat_map(|peer| &peer.sockets);
+    let gateways = old.values().flat_map(|peer| &peer.streams).filter_map(ingress);
+    let ours = old_paths().map(|path| path.bind).chain(gateways);
     let ours: HashSet<_> = ours.map(|address| address.port()).collect();
     // A port that is ours will have been given up by then, so only its address can be tried.
     let trial = |address: SocketAddr| match address.port() {
         port if ours.contains(&port) => SocketAddr::new(address.ip(), 0),
         _ => address,
     };
-    let mut tried: HashSet<_> = old.values().flat_map(|stream| &stream.sockets).collect();
-    for stream in wanted.iter().filter(|&stream| old.get(&stream.name) != Some(stream)) {
-        stream.validate()?;
-        stream.gateway.ok_or_else(|| Error::NoGateway(stream.name.clone()))?;
-        if let Some(address) = ingress(stream) {
-            UdpSocket::bind(trial(address)).map_err(|cause| cannot_open(stream, address, cause))?;
+    let mut tried: HashSet<_> = old_paths().collect();
+    for peer in wanted.iter().filter(|&peer| old.get(&peer.name) != Some(peer)) {
+        peer.validate()?;
+        for stream in &peer.streams {
+            gateway_of(peer, stream)?;
+            if let Some(address) = ingress(stream) {
+                UdpSocket::bind(trial(address))
+                    .map_err(|cause| cannot_open(peer, stream, address, cause))?;
+            }
         }
-        for path in stream.sockets.iter().filter(|&path| tried.insert(path)) {
-            open_socket(&stream.name, &PathSocket { bind: trial(path.bind), ..path.clone() })?;
+        for path in peer.sockets.iter().filter(|&path| tried.insert(path)) {
+            open_socket(&peer.name, &PathSocket { bind: trial(path.bind), ..path.clone() })?;
         }
     }
     Ok(())
 }
 
-/// Where a sender takes its application's datagrams in.
+/// Where a send stream takes its application's datagrams in.
 fn ingress(stream: &StreamSettings) -> Option<SocketAddr> {
-    stream.gateway.filter(|_| stream.role == Role::Sender).map(|gateway| gateway.address)
+    stream.gateway.filter(|_| stream.direction == Direction::Send).map(|gateway| gateway.address)
 }

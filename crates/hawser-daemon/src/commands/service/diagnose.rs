@@ -14,14 +14,14 @@ use crate::relay::RelayControl;
 /// The interval between checks. A fault is logged when two checks in a row find it, so a restart or a
 /// failover causes no line.
 const INTERVAL: Duration = Duration::from_millis(1_500);
-/// Added to the interval for each stream, since a check costs the workers time for each.
-const INTERVAL_PER_STREAM: Duration = Duration::from_millis(5);
+/// Added to the interval for each peer, since a check costs the workers time for each.
+const INTERVAL_PER_PEER: Duration = Duration::from_millis(5);
 
-/// Checks an endpoint's streams until it stops.
+/// Checks an endpoint's peers until it stops.
 pub fn endpoint(control: EndpointControl, logger: Logger) -> anyhow::Result<()> {
     start(logger, move || {
-        let streams = control.snapshot()?.streams;
-        Ok((Diagnosis::of_streams(&streams), streams.len()))
+        let peers = control.snapshot()?.peers;
+        Ok((Diagnosis::of_peers(&peers), peers.len()))
     })
 }
 
@@ -37,7 +37,7 @@ pub fn relay(control: RelayControl, logger: Logger) -> anyhow::Result<()> {
     })
 }
 
-/// `check` returns what is wrong now, and the number of streams that it examined.
+/// `check` returns what is wrong now, and the number of peers that it examined.
 fn start(
     logger: Logger,
     mut check: impl FnMut() -> Result<(Vec<Diagnosis>, usize), Error> + Send + 'static,
@@ -45,9 +45,9 @@ fn start(
     spawn("diagnose", move || {
         let mut known = KnownFaults::default();
         thread::sleep(INTERVAL);
-        while let Ok((found, streams)) = check() {
+        while let Ok((found, peers)) = check() {
             known.update(found).into_iter().for_each(|event| logger.write(None, event));
-            thread::sleep(INTERVAL + INTERVAL_PER_STREAM * streams as u32);
+            thread::sleep(INTERVAL + INTERVAL_PER_PEER * peers as u32);
         }
     })
 }
@@ -61,7 +61,7 @@ impl KnownFaults {
     fn update(&mut self, found: Vec<Diagnosis>) -> Vec<Event> {
         let (mut before, mut begun) = (std::mem::take(&mut self.0), Vec::new());
         for diagnosis in found {
-            // The message is not compared, because its count of streams keeps changing.
+            // The message is not compared, because its count of peers keeps changing.
             let same = |it: &Diagnosis| it.fault == diagnosis.fault && it.paths == diagnosis.paths;
             let logged = before.iter().position(|it| same(&it.0)).map(|at| before.remove(at).1);
             if logged == Some(false) {

@@ -19,10 +19,10 @@ use crate::log::{Event, Logger, Output, trace};
 /// The file is resolved at least this often during an outage, as just after a boot.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
-/// Carry the datagrams of programs that speak UDP, as one end of one stream or of thousands
+/// Carry the datagrams of programs that speak UDP, to and from one peer or thousands
 ///
 /// Losses, epochs, alarms and obstacles come out as JSON lines. SIGHUP reads the file again, and starts, stops
-/// and reroutes streams without disturbing the others; a bad file changes nothing. SIGTERM or SIGINT
+/// and reroutes peers and streams without disturbing the others; a bad file changes nothing. SIGTERM or SIGINT
 /// ends each epoch cleanly, with its last number.
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,11 +93,11 @@ impl Reloader {
     /// This also repeats the warning for a token that is about to expire.
     fn look_up_again(&mut self) -> anyhow::Result<()> {
         let settings = self.source.resolve()?;
-        let rerouted = self.with_gateway(|it| it.control().reroute_all(&settings.streams))?;
+        let rerouted = self.with_gateway(|it| it.control().reroute_all(&settings.peers))?;
         warn(settings.warnings.iter().filter(|warning| !self.warnings.contains(warning)));
         self.warnings = settings.warnings;
         if rerouted > 0 {
-            self.logger.write(None, Event::Rerouted { streams: rerouted });
+            self.logger.write(None, Event::Rerouted { peers: rerouted });
         }
         Ok(())
     }

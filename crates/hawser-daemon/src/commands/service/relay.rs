@@ -16,12 +16,12 @@ use crate::log::{Event, Log, Logger, Output, trace};
 use crate::monitor::Monitor;
 use crate::relay::Relay;
 
-/// How often a draining relay counts its streams.
+/// How often a draining relay counts its connections.
 const COUNT_EVERY: Duration = Duration::from_millis(50);
 
-/// Forward and recode the streams of one path, for whichever ends show a token
+/// Forward and recode the connections of one path, for whichever ends show a token
 ///
-/// SIGHUP reads the secrets and limits again; a bad file changes nothing. SIGTERM asks the streams
+/// SIGHUP reads the secrets and limits again; a bad file changes nothing. SIGTERM asks the connections
 /// to move to other relays, and stops once they have or the file's `drain` is over. SIGINT, or a
 /// second SIGTERM, stops at once.
 #[derive(clap::Args)]
@@ -65,20 +65,23 @@ fn reload(relay: &Mutex<Relay>, config: &Path) -> anyhow::Result<Changes> {
     Ok(Changes::default())
 }
 
-/// Goes on forwarding until the streams have moved, the time is up, or another stop comes.
+/// Goes on forwarding until the connections have moved, the time is up, or another stop comes.
 fn drain(
     relay: &Relay,
     stops: &mpsc::Receiver<Stop>,
     logger: &Logger,
 ) -> Result<(), hawser::Error> {
     let (control, give_up) = (relay.control(), Instant::now() + relay.settings().drain.into());
-    let count = || control.snapshot().map(|snapshot| snapshot.protocol.active_streams);
+    let count = || control.snapshot().map(|snapshot| snapshot.protocol.active_connections);
     control.set_draining(true)?;
-    let mut streams = count()?;
-    logger.write(None, Event::Draining { streams });
-    while streams > 0 && Instant::now() < give_up && !process::arrives_within(stops, COUNT_EVERY) {
-        streams = count()?;
+    let mut connections = count()?;
+    logger.write(None, Event::Draining { connections });
+    while connections > 0
+        && Instant::now() < give_up
+        && !process::arrives_within(stops, COUNT_EVERY)
+    {
+        connections = count()?;
     }
-    logger.write(None, Event::Drained { streams });
+    logger.write(None, Event::Drained { connections });
     Ok(())
 }

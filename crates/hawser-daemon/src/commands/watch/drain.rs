@@ -13,18 +13,18 @@ use crate::monitor::{RelayStatus, Service, Status, Target};
 /// A process may serve the same status for a quarter of a second.
 const ASK_EVERY: Duration = Duration::from_millis(300);
 
-/// Move a relay's streams to the rest of its pool, so that it can be stopped unnoticed
+/// Move a relay's connections to the rest of its pool, so that it can be stopped unnoticed
 ///
 /// Run it on the relay's machine, as root or as the relay's user. The relay goes on forwarding until
-/// each stream has moved, and takes no new ones until --undo or a restart.
+/// each connection has moved, and takes no new ones until --undo or a restart.
 #[derive(clap::Args)]
 pub struct Args {
     /// Where the relay listens; needed only if this machine runs several
     relay: Option<SocketAddr>,
-    /// Have it take streams again
+    /// Have it take connections again
     #[arg(long)]
     undo: bool,
-    /// How long to wait for the last stream to leave
+    /// How long to wait for the last connection to leave
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, conflicts_with = "undo")]
     wait: Duration,
 }
@@ -34,7 +34,7 @@ pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
     let about = || format!("the relay on {listen}");
     target.set_draining(!undo).with_context(about)?;
     if undo {
-        println!("{} takes streams again", about());
+        println!("{} takes connections again", about());
         return Ok(ExitCode::SUCCESS);
     }
     let started = Instant::now();
@@ -42,16 +42,16 @@ pub fn run(Args { relay, undo, wait }: Args) -> anyhow::Result<ExitCode> {
         thread::sleep(ASK_EVERY);
         match as_relay(target.status(0).with_context(about)?).with_context(about)? {
             RelayStatus { draining: false, .. } => bail!("somebody has undone the draining"),
-            RelayStatus { active_streams: 0, .. } => break,
-            RelayStatus { active_streams, .. } if started.elapsed() >= wait => bail!(
-                "{} is draining, but still carries streams ({active_streams}); see that the rest \
+            RelayStatus { active_connections: 0, .. } => break,
+            RelayStatus { active_connections, .. } if started.elapsed() >= wait => bail!(
+                "{} is draining, but still carries connections ({active_connections}); see that the rest \
                  of its pool is up and has room, or run this again with --undo",
                 about()
             ),
             _ => {}
         }
     }
-    println!("{} carries no stream, and can be stopped", about());
+    println!("{} carries no connection, and can be stopped", about());
     Ok(ExitCode::SUCCESS)
 }
 

@@ -35,13 +35,13 @@ fn local() -> anyhow::Result<Vec<Target>> {
 }
 
 /// Asks all at once, so that those that do not answer are waited for together.
-fn ask(targets: Vec<Target>, streams: usize) -> Vec<Answer> {
-    let asking = targets.into_iter().map(|target| thread::spawn(move || ask_one(target, streams)));
+fn ask(targets: Vec<Target>, peers: usize) -> Vec<Answer> {
+    let asking = targets.into_iter().map(|target| thread::spawn(move || ask_one(target, peers)));
     let asking: Vec<_> = asking.collect();
     asking.into_iter().map(|thread| thread.join().expect("asking does not panic")).collect()
 }
 
-fn ask_one(target: Target, streams: usize) -> Answer {
-    let status = target.status(streams);
+fn ask_one(target: Target, peers: usize) -> Answer {
+    let status = target.status(peers);
     (target, status)
 }

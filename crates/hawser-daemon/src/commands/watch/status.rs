@@ -7,10 +7,10 @@ use anyhow::bail;
 
 use super::{Answer, Targets, ask, table, view};
 
-/// The streams in a table, unless the operator says.
-const USUAL_STREAMS: usize = 20;
+/// The peers in a table, unless the operator says.
+const USUAL_PEERS: usize = 20;
 
-/// Show how running endpoints and relays are doing, worst streams first
+/// Show how running endpoints and relays are doing, worst peers first
 ///
 /// It fails if a process does not answer. docs/monitoring.md explains the figures.
 #[derive(clap::Args)]
@@ -20,17 +20,17 @@ pub struct Args {
     /// Print one JSON object a line, for each process
     #[arg(long)]
     json: bool,
-    /// The most streams to show of each process [default: 20, or all with --json]
+    /// The most peers to show of each process [default: 20, or all with --json]
     #[arg(long, value_name = "N")]
-    streams: Option<usize>,
+    peers: Option<usize>,
 }
 
-pub fn run(Args { targets, json, streams }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { targets, json, peers }: Args) -> anyhow::Result<ExitCode> {
     let targets = targets.find()?;
     if targets.is_empty() {
         bail!("no endpoint or relay is running on this machine; start one, or give an address");
     }
-    let answers = ask(targets, streams.unwrap_or(if json { usize::MAX } else { USUAL_STREAMS }));
+    let answers = ask(targets, peers.unwrap_or(if json { usize::MAX } else { USUAL_PEERS }));
     let (answered, silent): (Vec<_>, Vec<_>) = answers.into_iter().partition(|it| it.1.is_ok());
     match print(&answered, json) {
         // Whoever reads it, such as `head`, has had enough.

@@ -17,7 +17,7 @@ use crate::monitor::Target;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const DRAW_EVERY: Duration = Duration::from_millis(200);
 
-/// Watch running endpoints and relays in the terminal, worst streams first
+/// Watch running endpoints and relays in the terminal, worst peers first
 ///
 /// Press q to leave. docs/monitoring.md explains the figures.
 #[derive(clap::Args)]
@@ -66,11 +66,11 @@ fn is_farewell(event: &Event) -> bool {
 }
 
 impl Poll {
-    fn ask(&mut self, targets: Vec<Target>, streams: usize) {
+    fn ask(&mut self, targets: Vec<Target>, peers: usize) {
         for target in &targets {
             if !self.asking.iter().any(|(asked, _)| asked == target) {
                 let asked = target.clone();
-                self.asking.push((target.clone(), thread::spawn(move || ask_one(asked, streams))));
+                self.asking.push((target.clone(), thread::spawn(move || ask_one(asked, peers))));
             }
         }
         self.targets = targets;
@@ -98,7 +98,7 @@ fn draw(frame: &mut Frame, answers: &[Answer]) {
     lines.push(match view::diagnoses(answers).next() {
         Some(_) => "q leaves. A path is blocked: `hawser status` says why.".yellow().into(),
         None => {
-            "q leaves. MISSED is of the last minute. Each path: its loss and delay.".dim().into()
+            "q leaves. MISSED is of the last minute. Each path: its worse direction.".dim().into()
         }
     });
     frame.render_widget(Text::from(lines), area);

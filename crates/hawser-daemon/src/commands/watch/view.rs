@@ -1,19 +1,21 @@
-//! What is shown of some processes: themselves, their paths, and their streams, each worst first.
+//! What is shown of some processes: themselves, their paths, and their peers with the streams beneath,
+//! each worst first.
 
 use std::fmt::Display;
 
-use hawser_proto::{MAX_PATHS, Role};
+use hawser_proto::MAX_PATHS;
 
 use super::Answer;
 use super::table::{Cell, Table, Tone};
 use crate::diagnosis::Fault;
 use crate::monitor::{
-    EndpointStatus, PathState, PathStatus, PathSummary, RelayStatus, Service, Status, StreamStatus,
+    EndpointStatus, PathState, PathStatus, PathSummary, PeerStatus, RelayStatus, Service, Status,
+    StreamStatus,
 };
 
 pub fn tables(answers: &[Answer]) -> [Table; 3] {
     let endpoints: Vec<_> = endpoints(answers).collect();
-    [processes(answers), paths(&endpoints), streams(&endpoints)]
+    [processes(answers), paths(&endpoints), peers(&endpoints)]
 }
 
 /// What to do about each fault. These are sentences, and too long for a table.
@@ -64,10 +66,9 @@ fn process(status: &Status, metrics: String) -> Vec<Cell> {
 }
 
 fn endpoint_state(endpoint: &EndpointStatus) -> Cell {
-    let mut text = match endpoint.senders + endpoint.receivers {
-        1 => "1 stream".to_owned(),
-        count => format!("{count} streams"),
-    };
+    let streams = endpoint.senders + endpoint.receivers;
+    let mut text =
+        format!("{}, {}", counted(endpoint.connections, "peer"), counted(streams, "stream"));
     for (&trouble, count) in &endpoint.troubles {
         text += &format!(", {count} {}", words(trouble.name()));
     }
@@ -79,24 +80,24 @@ fn relay_state(relay: &RelayStatus) -> Cell {
         true => ("draining", Tone::Doubtful),
         false => ("carrying", Tone::Good),
     };
-    let (streams, listen, rate) = (relay.active_streams, relay.listen, amount(relay.bits_per_s));
-    Cell::new(format!("{verb} {streams} on {listen}, {rate}bit/s"), tone)
+    let (count, listen, rate) = (relay.active_connections, relay.listen, amount(relay.bits_per_s));
+    Cell::new(format!("{verb} {count} on {listen}, {rate}bit/s"), tone)
 }
 
 fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
-    let row = |pid, PathSummary { name, role, states, figures }: &PathSummary| {
-        let working = states.get(&PathState::Working).copied().unwrap_or(0);
+    let row = |pid, PathSummary { name, direction, states, figures }: &PathSummary| {
+        let active = states.get(&PathState::Active).copied().unwrap_or(0);
         let all: usize = states.values().sum();
-        let tone = match working {
+        let tone = match active {
             0 => Tone::Bad,
-            _ if working < all => Tone::Doubtful,
+            _ if active < all => Tone::Doubtful,
             _ => Tone::Good,
         };
         vec![
             plain(pid),
             plain(name),
-            end(*role),
-            Cell::new(format!("{working}/{all}"), tone),
+            plain(direction),
+            Cell::new(format!("{active}/{all}"), tone),
             maybe(figures.loss.map(|loss| percent(loss, 1))),
             maybe(figures.burst.map(|burst| format!("{burst:.1}"))),
             maybe(figures.delay_ms.map(millis)),
@@ -107,25 +108,42 @@ fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
     };
     let rows =
         endpoints.iter().flat_map(|&(pid, it)| it.paths.iter().map(move |path| row(pid, path)));
-    let headings = ">PID PATH END >WORKING >LOSS >BURST >DELAY >BIT/S >USEFUL >LATE";
+    let headings = ">PID PATH DIRECTION >ACTIVE >LOSS >BURST >DELAY >BIT/S >USEFUL >LATE";
     Table::new(headings.split(' '), worst_first(rows))
 }
 
-fn streams(endpoints: &[(u32, &EndpointStatus)]) -> Table {
-    let mut streams: Vec<_> = endpoints.iter().flat_map(|(_, it)| &it.streams).collect();
-    streams.sort_by(|a, b| a.worst_first(b));
+fn peers(endpoints: &[(u32, &EndpointStatus)]) -> Table {
+    let mut peers: Vec<_> = endpoints.iter().flat_map(|(_, it)| &it.peers).collect();
+    peers.sort_by(|a, b| a.worst_first(b));
     // A column for each name of a path.
     let mut columns = Vec::new();
-    for path in streams.iter().flat_map(|stream| &stream.paths) {
+    for path in peers.iter().flat_map(|peer| &peer.paths) {
         if columns.len() < MAX_PATHS && !columns.contains(&&*path.name) {
             columns.push(&*path.name);
         }
     }
-    let headings = "STREAM END STATE >MSG/S >MISSED >P99 >CLOCK".split(' ').chain(columns.clone());
-    let rows = streams.iter().map(|stream| stream_row(stream, &columns)).collect();
-    let mut table = Table::new(headings, rows);
-    table.whole = endpoints.iter().map(|(_, it)| it.senders + it.receivers).sum();
+    let mut rows = Vec::new();
+    for peer in peers {
+        rows.push(peer_row(peer, &columns));
+        rows.extend(peer.streams.iter().map(|stream| stream_row(stream, &columns)));
+    }
+    let headings = "PEER/STREAM DIRECTION STATE >MSG/S >MISSED >P99 >CLOCK".split(' ');
+    let mut table = Table::new(headings.chain(columns), rows);
+    table.whole = endpoints.iter().map(|(_, it)| it.connections + it.senders + it.receivers).sum();
     table
+}
+
+fn peer_row(peer: &PeerStatus, columns: &[&str]) -> Vec<Cell> {
+    let state = match (peer.link_up, peer.idle) {
+        (false, _) => Cell::new("down", Tone::Bad),
+        (true, true) => Cell::new("idle", Tone::Good),
+        (true, false) => Cell::new("up", Tone::Good),
+    };
+    let clock = maybe(peer.clock_uncertainty_ms.map(millis));
+    let mut row = vec![plain(&peer.name), plain(""), state, plain(""), plain(""), plain(""), clock];
+    let named = |name| peer.paths.iter().find(|path| path.name == name);
+    row.extend(columns.iter().map(|&name| named(name).map_or(plain(""), path_health)));
+    row
 }
 
 fn stream_row(stream: &StreamStatus, columns: &[&str]) -> Vec<Cell> {
@@ -134,27 +152,29 @@ fn stream_row(stream: &StreamStatus, columns: &[&str]) -> Vec<Cell> {
         None => Cell::new("ok", Tone::Good),
     };
     let mut row = vec![
-        plain(&stream.name),
-        end(stream.role),
+        plain(format_args!("  {}", stream.name)),
+        plain(stream.direction),
         state,
         plain(amount(stream.messages_per_s)),
         plain(percent(stream.miss_ratio, 2)),
         maybe(stream.delay_p99_ms.map(millis)),
-        maybe(stream.clock_uncertainty_ms.map(millis)),
+        plain(""),
     ];
-    let named = |name| stream.paths.iter().find(|path| path.name == name);
-    row.extend(columns.iter().map(|&name| named(name).map_or(plain(""), path_health)));
+    row.extend(columns.iter().map(|_| plain("")));
     row
 }
 
-fn path_health(PathStatus { state, figures, .. }: &PathStatus) -> Cell {
+/// The worse of the two directions' states, or else the higher loss and the longer delay.
+fn path_health(PathStatus { send, receive, .. }: &PathStatus) -> Cell {
     /// The promise covers paths with at most this loss rate.
     const PROMISED_LOSS: f64 = 0.05;
-    if *state != PathState::Working {
-        return Cell::new(words(state.name()), Tone::Bad);
+    let state = send.state.max(receive.state);
+    if state != PathState::Active {
+        return Cell::new(state.name(), Tone::Bad);
     }
-    let loss = figures.loss.unwrap_or(0.0);
-    let delay = figures.delay_ms.map(millis).unwrap_or_default();
+    let both = [&send.figures, &receive.figures].into_iter();
+    let loss = both.clone().filter_map(|it| it.loss).fold(0.0, f64::max);
+    let delay = both.filter_map(|it| it.delay_ms).reduce(f64::max).map(millis).unwrap_or_default();
     let tone = if loss > PROMISED_LOSS { Tone::Doubtful } else { Tone::Good };
     Cell::new(format!("{} {delay}", percent(loss, 1)), tone)
 }
@@ -177,8 +197,8 @@ fn maybe(text: Option<impl Display>) -> Cell {
     text.map_or(plain("-"), plain)
 }
 
-fn end(role: Role) -> Cell {
-    plain(if role == Role::Sender { "send" } else { "recv" })
+fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 fn words(name: &str) -> String {

@@ -1,0 +1,90 @@
+//! Turns an endpoint's snapshots into its status. It keeps totals that never decrease when a peer or
+//! a stream is removed, and checkpoints from which recent rates are measured.
+//!
+//! Each counter has one owner: a path's belong to its peer, and a message's to its stream. So no
+//! total counts anything twice.
+
+mod path;
+mod peer;
+mod recent;
+mod stream;
+mod summaries;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+
+use hawser::Direction;
+use hawser::stats::PeerSnapshot;
+use hawser_proto::{Delays, Time, TimeDelta};
+
+use super::counters::{ConnectionCounts, Messages};
+use super::status::{EndpointStatus, PeerStatus};
+use crate::diagnosis::Diagnosis;
+use peer::PeerHistory;
+pub(super) use recent::{CHECKPOINT_EVERY, Recent};
+use summaries::PathSummaries;
+
+#[derive(Default)]
+pub(super) struct History {
+    peers: HashMap<String, PeerHistory>,
+    totals: Totals,
+}
+
+/// The sums over all peers and streams, including those that have been removed.
+#[derive(Default)]
+struct Totals {
+    messages: Messages,
+    delays: Delays,
+    connections: ConnectionCounts,
+    paths: PathSummaries,
+}
+
+impl History {
+    /// Takes a snapshot of every peer, and returns the status.
+    pub fn update(&mut self, now: Time, snapshots: &[PeerSnapshot]) -> EndpointStatus {
+        let mut before = std::mem::take(&mut self.peers);
+        let mut peers = Vec::with_capacity(snapshots.len());
+        for snapshot in snapshots {
+            let known = before.remove(&snapshot.name).filter(|it| it.opened == snapshot.opened);
+            let mut history = known.unwrap_or_else(|| PeerHistory::new(snapshot));
+            peers.push(history.update(now, snapshot, &mut self.totals));
+            self.peers.insert(snapshot.name.clone(), history);
+        }
+        // Stable, so that peers that are alike stay in the order of their names.
+        peers.sort_by(PeerStatus::worst_first);
+        let streams = || peers.iter().flat_map(|peer| &peer.streams);
+        let count = |direction| streams().filter(|stream| stream.direction == direction).count();
+        EndpointStatus {
+            connections: peers.len(),
+            senders: count(Direction::Send),
+            receivers: count(Direction::Receive),
+            troubles: count_each(streams().flat_map(|stream| stream.troubles.iter().copied())),
+            diagnoses: Diagnosis::of_peers(snapshots),
+            messages: self.totals.messages,
+            counts: self.totals.connections,
+            delays: self.totals.delays,
+            clock_uncertainty_ms: peers
+                .iter()
+                .filter_map(|peer| peer.clock_uncertainty_ms)
+                .reduce(f64::max),
+            tokens_expire: snapshots.iter().filter_map(|peer| peer.tokens_expire).min(),
+            paths: self.totals.paths.summarise(&peers),
+            peers,
+        }
+    }
+}
+
+fn count_each<T: Ord>(things: impl Iterator<Item = T>) -> BTreeMap<T, usize> {
+    let mut counts = BTreeMap::new();
+    things.for_each(|thing| *counts.entry(thing).or_default() += 1);
+    counts
+}
+
+fn share(part: u64, whole: u64) -> Option<f64> {
+    (whole > 0).then(|| part as f64 / whole as f64)
+}
+
+fn millis(span: TimeDelta) -> f64 {
+    span.as_micros() as f64 / 1e3
+}

@@ -1,0 +1,65 @@
+//! One peer: its connection's counters, its paths and its streams.
+
+use std::collections::HashMap;
+
+use hawser::stats::PeerSnapshot;
+use hawser_proto::Time;
+
+use super::path::PathHistory;
+use super::stream::StreamHistory;
+use super::{Totals, millis};
+use crate::monitor::counters::{ConnectionCounts, Source};
+use crate::monitor::status::{PeerStatus, StreamStatus};
+
+pub struct PeerHistory {
+    /// Distinguishes this peer from an earlier one of the same name.
+    pub opened: Time,
+    counts: ConnectionCounts,
+    paths: Vec<PathHistory>,
+    streams: HashMap<String, StreamHistory>,
+}
+
+impl PeerHistory {
+    pub fn new(peer: &PeerSnapshot) -> Self {
+        Self {
+            opened: peer.opened,
+            counts: ConnectionCounts::default(),
+            paths: peer.paths.iter().map(|name| PathHistory::new(name, peer.opened)).collect(),
+            streams: HashMap::new(),
+        }
+    }
+
+    /// Adds what is new in the snapshot to `totals`, and returns the peer's status.
+    pub fn update(&mut self, now: Time, peer: &PeerSnapshot, totals: &mut Totals) -> PeerStatus {
+        let connection = &peer.connection;
+        let increase = ConnectionCounts::read(Source::Receiver(connection)).since(&self.counts);
+        self.counts.add(&increase);
+        totals.connections.add(&increase);
+
+        let paths = self.paths.iter_mut().zip(&connection.paths);
+        let paths = Vec::from_iter(paths.map(|(path, it)| path.update(now, it, &mut totals.paths)));
+
+        let mut before = std::mem::take(&mut self.streams);
+        let mut streams = Vec::with_capacity(peer.streams.len());
+        for stream in &peer.streams {
+            let known = before.remove(&stream.name).filter(|it| it.opened == stream.opened);
+            let mut history = known.unwrap_or_else(|| StreamHistory::new(stream.opened));
+            history.update(now, stream, totals);
+            streams.push(history.status(now, stream, connection, &paths));
+            self.streams.insert(stream.name.clone(), history);
+        }
+        streams.sort_by(StreamStatus::worst_first);
+
+        PeerStatus {
+            name: peer.name.clone(),
+            id: peer.id.0,
+            role: peer.role,
+            link_up: connection.link_up,
+            idle: connection.idle,
+            clock_uncertainty_ms: connection.clock_uncertainty.map(millis),
+            counts: self.counts,
+            paths,
+            streams,
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! One stream: what became of its messages, and its troubles.
+
+use std::collections::VecDeque;
+
+use hawser::stats::{ProtocolStats, StreamSnapshot};
+use hawser_proto::{ConnectionStats, Delays, Epoch, Time};
+
+use super::recent::Recent;
+use super::{Totals, millis, share};
+use crate::diagnosis::Fault;
+use crate::monitor::counters::{Messages, Source};
+use crate::monitor::status::{PathState, PathStatus, StreamStatus};
+
+/// A miss is remembered for this many checkpoints. That is a minute, which is longer than any usual
+/// scrape interval.
+const MISS_CHECKPOINTS: usize = 12;
+/// The share of messages that the promise allows to miss.
+const ALLOWED_MISS: f64 = 0.001;
+
+pub struct StreamHistory {
+    /// Distinguishes this stream from an earlier one of the same name.
+    pub opened: Time,
+    messages: Messages,
+    delays: Delays,
+    recent: Recent<(Messages, Delays)>,
+    /// The messages numbered and missed, at each of the last checkpoints.
+    misses: VecDeque<(u64, u64)>,
+}
+
+impl StreamHistory {
+    pub fn new(opened: Time) -> Self {
+        let (messages, delays) = Default::default();
+        let recent = Recent::new(opened, (messages, delays));
+        Self { opened, messages, delays, recent, misses: [(0, 0)].into() }
+    }
+
+    /// Adds what is new in the snapshot to `totals`.
+    pub fn update(&mut self, now: Time, stream: &StreamSnapshot, totals: &mut Totals) {
+        let (source, delays) = match &stream.protocol {
+            ProtocolStats::Sender(it) => (Source::Sender((it, stream.handover)), Delays::default()),
+            ProtocolStats::Receiver(it) => (Source::Receiver((it, stream.handover)), it.delays),
+        };
+        let messages = Messages::read(source).since(&self.messages);
+        self.messages.add(&messages);
+        totals.messages.add(&messages);
+        let delays = delays.since(&self.delays);
+        self.delays.add(&delays);
+        totals.delays.add(&delays);
+
+        if self.recent.record(now, &(self.messages, self.delays)) {
+            self.misses.push_back((self.messages.numbered(), self.messages.missed()));
+            if self.misses.len() > MISS_CHECKPOINTS + 1 {
+                self.misses.pop_front();
+            }
+        }
+    }
+
+    pub fn status(
+        &self,
+        now: Time,
+        stream: &StreamSnapshot,
+        connection: &ConnectionStats,
+        paths: &[PathStatus],
+    ) -> StreamStatus {
+        let ((messages, delays), seconds) = self.recent.baseline(now);
+        let (numbered, missed) = self.misses[0];
+        let miss_ratio =
+            share(self.messages.missed() - missed, self.messages.numbered() - numbered);
+        let miss_ratio = miss_ratio.unwrap_or(0.0).min(1.0);
+        StreamStatus {
+            name: stream.name.clone(),
+            direction: stream.direction(),
+            epoch: epoch(stream).map(|epoch| epoch.to_string()),
+            troubles: troubles(stream, connection, paths, miss_ratio),
+            messages: self.messages,
+            messages_per_s: self.messages.since(messages).numbered() as f64 / seconds,
+            miss_ratio,
+            delay_p99_ms: self.delays.since(delays).quantile(0.99).map(millis),
+        }
+    }
+}
+
+fn epoch(stream: &StreamSnapshot) -> Option<Epoch> {
+    match &stream.protocol {
+        ProtocolStats::Sender(stats) => stats.epoch,
+        ProtocolStats::Receiver(stats) => stats.epoch,
+    }
+}
+
+/// A stream is judged by the paths in its own direction. To be idle is no trouble.
+fn troubles(
+    stream: &StreamSnapshot,
+    connection: &ConnectionStats,
+    paths: &[PathStatus],
+    miss_ratio: f64,
+) -> Vec<Fault> {
+    let states = paths.iter().map(|path| path.one_way(stream.direction()).state);
+    let active = states.filter(|&state| state == PathState::Active).count();
+    let (has_a_path, survives_a_cut, unmatched, clock_claim_dropped) = match &stream.protocol {
+        ProtocolStats::Sender(stats) => {
+            (active > 0, connection.survives_a_cut, stats.refused, false)
+        }
+        // Only the sender can tell whether two paths are enough. One path never is.
+        ProtocolStats::Receiver(_) => {
+            (connection.link_up, active > 1, false, connection.clock_claim_dropped)
+        }
+    };
+    let up = has_a_path && epoch(stream).is_some();
+    let faults = [
+        (Fault::Unmatched, unmatched),
+        (Fault::Down, !up),
+        (Fault::NoListener, stream.handover.no_listener),
+        (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
+        (Fault::Exposed, up && !survives_a_cut),
+        (Fault::ClockClaim, clock_claim_dropped),
+        (Fault::Degraded, up && active < paths.len()),
+    ];
+    faults.into_iter().filter_map(|(fault, present)| present.then_some(fault)).collect()
+}

@@ -1,0 +1,206 @@
+//! The history, on made-up snapshots in made-up time.
+
+use hawser::Direction;
+use hawser::stats::{ClockSettings, Handover, PeerSnapshot, ProtocolStats, StreamSnapshot};
+use hawser_proto::{
+    ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, RecvStats, Role,
+    SendStats, Time, TimeDelta,
+};
+
+use super::History;
+use crate::diagnosis::Fault;
+use crate::monitor::{EndpointStatus, PathState, PathSummary};
+
+fn at(seconds: u64) -> Time {
+    Time::default() + TimeDelta::from_secs(seconds)
+}
+
+/// A healthy peer with three paths and one receive stream, and then whatever `change` does to it.
+fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -> PeerSnapshot {
+    let mut path = PathStats::default();
+    (path.send.state, path.recv.heard) = (hawser_proto::PathState::Active, true);
+    let (link_up, survives_a_cut, paths) = (true, true, vec![path; 3]);
+    let mut connection = ConnectionStats { link_up, survives_a_cut, paths, ..Default::default() };
+    let mut video = RecvStats { epoch: Some(Epoch(1)), ..Default::default() };
+    change(&mut connection, &mut video);
+    PeerSnapshot {
+        name: name.to_owned(),
+        id: ConnectionId(1),
+        role: Role::Initiator,
+        keep_alive: hawser_proto::DEFAULT_KEEP_ALIVE,
+        opened: at(0),
+        tokens_expire: None,
+        paths: ["fibre", "5g", "microwave"].map(String::from).into(),
+        connection,
+        streams: vec![stream("video", ProtocolStats::Receiver(video))],
+    }
+}
+
+fn stream(name: &str, protocol: ProtocolStats) -> StreamSnapshot {
+    let deadline = TimeDelta::from_millis(60);
+    StreamSnapshot {
+        name: name.to_owned(),
+        opened: at(0),
+        priority: Priority::Normal,
+        clock: ClockSettings { deadline, has_min_delays: true, clock_error: None },
+        protocol,
+        handover: Handover::default(),
+    }
+}
+
+fn sender(name: &str, change: impl FnOnce(&mut SendStats)) -> StreamSnapshot {
+    let mut stats = SendStats { epoch: Some(Epoch(2)), ..Default::default() };
+    change(&mut stats);
+    stream(name, ProtocolStats::Sender(stats))
+}
+
+fn names(endpoint: &EndpointStatus) -> Vec<&str> {
+    endpoint.peers.iter().map(|peer| &*peer.name).collect()
+}
+
+fn received_on(endpoint: &EndpointStatus, name: &str) -> PathSummary {
+    let is_it = |path: &&PathSummary| path.name == name && path.direction == Direction::Receive;
+    endpoint.paths.iter().find(is_it).unwrap().clone()
+}
+
+#[test]
+fn totals_never_fall_though_peers_and_streams_come_and_go() {
+    let mut history = History::default();
+    let having = |name, received| peer(name, |_, video| video.received = received);
+    let mut total = |now, peers: &[_]| history.update(at(now), peers).messages.received;
+    assert_eq!(total(1, &[having("a", 100), having("b", 10)]), 110);
+    assert_eq!(total(2, &[having("b", 20)]), 120);
+    let mut new_stream = having("b", 5);
+    new_stream.streams[0].opened = at(2);
+    assert_eq!(total(3, &[new_stream]), 125);
+    let new_peer = PeerSnapshot { opened: at(3), ..having("b", 2) };
+    assert_eq!(total(4, &[new_peer]), 127);
+}
+
+#[test]
+fn a_path_is_counted_once_in_each_direction_however_many_streams_share_it() {
+    let mut crane = peer("crane", |it, _| {
+        (it.paths[0].send.bytes, it.paths[0].recv.bytes, it.over_budget) = (300, 7_000, 4);
+    });
+    crane.streams.extend(["commands", "voice"].map(|name| sender(name, |it| it.sent = 10)));
+    let endpoint = History::default().update(at(1), &[crane]);
+    let fibre = endpoint.paths.iter().filter(|path| path.name == "fibre");
+    let fibre =
+        fibre.map(|it| (it.direction, it.figures.counts.bytes, it.states[&PathState::Active]));
+    assert!(fibre.eq([(Direction::Send, 300, 1), (Direction::Receive, 7_000, 1)]));
+    assert_eq!((endpoint.counts.over_budget, endpoint.messages.sent), (4, 20));
+}
+
+#[test]
+fn a_stream_is_judged_by_the_paths_in_its_own_direction_and_idle_is_no_trouble() {
+    let mut crane = peer("crane", |it, _| {
+        (it.idle, it.paths[0].send.state) = (true, hawser_proto::PathState::Down);
+    });
+    crane.streams.push(sender("commands", |_| {}));
+    let endpoint = History::default().update(at(1), &[crane]);
+    let troubles = Vec::from_iter(endpoint.streams().map(|it| (&*it.name, &*it.troubles)));
+    assert_eq!(troubles, [("commands", &[Fault::Degraded][..]), ("video", &[])]);
+    assert_eq!(endpoint.diagnoses, []);
+}
+
+#[test]
+fn a_straggler_takes_back_a_loss_without_a_counter_falling() {
+    let mut history = History::default();
+    let shown = [5, 3, 6].map(|missing| {
+        let crane = peer("a", |it, _| it.paths[0].recv.missing = missing);
+        received_on(&history.update(at(1), &[crane]), "fibre").figures.counts.missing
+    });
+    assert_eq!(shown, [5, 5, 6]);
+}
+
+#[test]
+fn a_miss_is_remembered_for_a_minute_however_often_one_looks() {
+    for step in [1, 5] {
+        let mut history = History::default();
+        let mut troubled = |now: u64| {
+            let crane = peer("a", |_, video| {
+                (video.received, video.lost) = (2_000 * now, if now >= 100 { 500 } else { 0 });
+            });
+            history.update(at(now), &[crane]).peers[0].streams[0].troubles
+                == [Fault::DeadlineMissed]
+        };
+        let times: Vec<_> = (0..300).step_by(step).filter(|&now| troubled(now)).collect();
+        assert_eq!(times, Vec::from_iter((100..160).step_by(step)));
+    }
+}
+
+#[test]
+fn a_message_that_the_application_got_late_is_a_miss_too() {
+    let mut crane = peer("a", |_, video| video.received = 1_000);
+    crane.streams[0].handover = Handover { lost: 3, late: 2, ..Handover::default() };
+    assert_eq!(History::default().update(at(1), &[crane]).peers[0].streams[0].miss_ratio, 0.005);
+}
+
+#[test]
+fn recent_figures_forget_the_past() {
+    let mut history = History::default();
+    let mut look = |now, (arrived, missing, bursts)| {
+        let crane = peer("a", |it, _| {
+            let path = &mut it.paths[1].recv;
+            (path.arrived, path.missing, path.bursts) = (arrived, missing, bursts);
+            path.bytes = arrived * 1_000;
+        });
+        let figures = received_on(&history.update(at(now), &[crane]), "5g").figures;
+        (figures.loss, figures.burst, figures.bits_per_s)
+    };
+    assert_eq!(look(5, (500, 500, 1)), (Some(0.5), Some(500.0), 800_000.0));
+    assert_eq!(look(10, (1_460, 540, 3)), (Some(0.04), Some(20.0), 1_536_000.0));
+}
+
+#[test]
+fn peers_are_told_worst_first_and_one_trouble_does_not_hide_another() {
+    let mut peers = vec![
+        peer("well", |_, _| {}),
+        peer("cut", |it, _| it.paths[0].recv.heard = false),
+        peer("lied-to", |it, _| it.paths[0].recv.quarantined = true),
+        peer("boastful", |it, _| it.clock_claim_dropped = true),
+        peer("last-path", |it, _| {
+            (it.paths[0].recv.heard, it.paths[1].recv.heard) = (false, false)
+        }),
+        peer("lossy", |_, video| (video.received, video.lost) = (990, 10)),
+        peer("lossier", |_, video| (video.received, video.lost) = (900, 100)),
+    ];
+    peers.extend(["off-1", "off-2", "off-3"].map(|name| peer(name, |it, _| it.link_up = false)));
+    let mut endpoint = History::default().update(at(1), &peers);
+    let order = "off-1 off-2 off-3 lossier lossy last-path boastful cut lied-to well";
+    assert_eq!(names(&endpoint).join(" "), order);
+    assert_eq!(Fault::OF_STREAMS.map(|trouble| endpoint.troubled(trouble)), [0, 3, 0, 2, 1, 1, 3]);
+    assert_eq!(
+        PathState::ALL.map(|it| received_on(&endpoint, "fibre").states.get(&it).copied()),
+        [Some(4), None, None, Some(2), Some(1)]
+    );
+
+    endpoint.keep_worst(6);
+    assert_eq!(names(&endpoint).join(" "), "off-1 off-2 lossier last-path boastful cut");
+}
+
+#[test]
+fn paths_with_names_of_their_own_are_not_summarised_without_end() {
+    let crane = |number| {
+        let crane = peer(&format!("crane-{number}"), |it, _| it.paths[0].recv.bytes = 1);
+        let paths = crane.paths.iter().map(|path| format!("{path}-{number}")).collect();
+        PeerSnapshot { paths, ..crane }
+    };
+    let endpoint = History::default().update(at(1), &Vec::from_iter((0..4_000).map(crane)));
+    assert_eq!(endpoint.paths.len(), 2 * 33);
+    assert_eq!(endpoint.paths.iter().map(|path| path.figures.counts.bytes).sum::<u64>(), 4_000);
+}
+
+#[test]
+fn an_obstacle_gives_one_diagnosis_however_many_peers_have_it() {
+    let crane = |number| {
+        peer(&format!("crane-{number}"), |it, _| {
+            it.paths[0].obstacle = (number > 0).then_some(Obstacle::NoRelay);
+            it.paths[2].obstacle = (number > 9).then_some(Obstacle::NoRelay);
+        })
+    };
+    let endpoint = History::default().update(at(1), &Vec::from_iter((0..4_000).map(crane)));
+    let [diagnosis] = &endpoint.diagnoses[..] else { panic!("{:?}", endpoint.diagnoses) };
+    let start = "peer crane-1 and 3998 more, on fibre, microwave: no relay answers";
+    assert!(diagnosis.message.starts_with(start), "{}", diagnosis.message);
+}
