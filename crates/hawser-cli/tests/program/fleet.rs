@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::fs;
 
 use hawser::config::{self, EndpointFile, Secret};
+use hawser_proto::Priority;
 
 use crate::fixture::Fixture;
 
@@ -48,7 +49,7 @@ fn hosts(fixture: &Fixture) -> BTreeMap<String, String> {
 }
 
 #[test]
-fn the_whole_port_has_two_matching_ends_for_every_stream() {
+fn the_whole_port_has_two_matching_ends_for_every_connection() {
     let fixture = fleet_with(&KESTREL[KESTREL.find("[centre.").unwrap()..]);
     let hosts = hosts(&fixture);
     assert_eq!(hosts.len(), 4_000 + 16 + 3 * 32);
@@ -59,17 +60,41 @@ fn the_whole_port_has_two_matching_ends_for_every_stream() {
         if name.starts_with("relays") {
             continue;
         }
-        for stream in config::from_toml::<EndpointFile>(text).unwrap().streams {
-            let Secret::Inline(key) = stream.key else { panic!("{name}") };
+        for peer in config::from_toml::<EndpointFile>(text).unwrap().peers {
+            let Some(Secret::Inline(key)) = peer.key else { panic!("{name}") };
             keys.insert(key.reveal());
-            ends.entry(stream.id).or_default().push((stream.role, key.public(), stream.peer));
+            let sent = Vec::from_iter(peer.send.into_iter().map(|it| it.name));
+            let received = Vec::from_iter(peer.receive.into_iter().map(|it| it.name));
+            assert_eq!(sent.len() + received.len(), 3, "{name}");
+            let end = (peer.role, key.public(), peer.public_key, sent, received);
+            ends.entry(peer.id).or_default().push(end);
         }
     }
-    assert_eq!((ends.len(), keys.len()), (2 * 4_000, 2 * 4_000));
+    assert_eq!((ends.len(), keys.len()), (4_000, 2 * 4_000));
     for (id, ends) in ends {
-        let [(role, key, peer), other] = ends[..] else { panic!("stream {id}") };
-        assert_eq!((role.peer(), peer, key), other, "stream {id}");
+        let [(role, key, peer, sent, received), other] = <[_; 2]>::try_from(ends).unwrap();
+        assert_eq!((role.peer(), peer, key, received, sent), other, "connection {id}");
     }
+}
+
+#[test]
+fn a_crane_with_six_streams_and_three_paths_takes_at_most_fifty_lines() {
+    let stream = |number: u16| {
+        let (crane, centre) = (7_410 + number, 30_000 + 5_000 * number);
+        format!(
+            "[[stream]]\nname = 'extra-{number}'\nfrom = 'centre'\npriority = 'low'\n\
+             crane_gateway = '127.0.0.1:{crane}'\ncentre_gateway_base = '127.0.0.1:{centre}'\n"
+        )
+    };
+    let fixture = fleet_with(&([0, 1, 2].map(stream).concat() + "[centre.north.hosts]\na = '1'"));
+    let text = fixture.read("out/cranes/crane-0001.toml");
+    let peer = config::from_toml::<EndpointFile>(&text).unwrap().peers.remove(0);
+    let priorities = Vec::from_iter(peer.send.iter().map(|it| (&*it.name, it.priority)));
+    assert_eq!(priorities, [("video", None), ("status", Some(Priority::High))]);
+    assert_eq!((peer.receive.len(), peer.paths.len()), (4, 3));
+    // The pools' tables are the lists of relays.
+    let counted = text.split_inclusive("\n\n").filter(|table| !table.starts_with("[pool."));
+    assert!(counted.flat_map(str::lines).count() <= 50, "{text}");
 }
 
 #[test]
@@ -81,8 +106,8 @@ fn adding_a_crane_touches_no_relay_and_no_other_crane() {
 
     // At the centre too, the others keep their keys, ids, tokens and ports.
     let after = fixture.read("out/centres/north/a.toml");
-    let others = after.split("[[stream]]").filter(|stream| !stream.contains("crane-0002"));
-    assert!(others.eq(before.split("[[stream]]")));
+    let others = after.split("[[peer]]").filter(|peer| !peer.contains("crane-0002"));
+    assert!(others.eq(before.split("[[peer]]")));
 
     let changes = change(&fixture, "\"1-3\"", "\"1, 3\"");
     assert_eq!(changes, ["changed centres/north/a.toml", "removed cranes/crane-0002.toml"]);
@@ -94,7 +119,7 @@ fn a_hand_over_touches_only_the_two_hosts() {
     let moved = "a = \"1\"\nb = \"3-5\"\n[[exception]]\ncranes = \"3\"\ngeneration = 1";
     let changes = change(&fixture, "a = \"1, 3\"\nb = \"4-5\"", moved);
     assert_eq!(changes, ["changed centres/north/a.toml", "changed centres/north/b.toml"]);
-    assert_eq!(fixture.read("out/centres/north/b.toml").matches("generation = 1").count(), 2);
+    assert_eq!(fixture.read("out/centres/north/b.toml").matches("generation = 1").count(), 1);
 }
 
 #[test]
@@ -160,11 +185,12 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         ("\"4-5\"", "\"3-5\"", ["centre.north.hosts.b", "crane 3 is also in"]),
         ("\"4-5\"", "\"5-4\"", ["centre.north.hosts.b", "ascending"]),
         ("b = ", "\"../b\" = ", ["centre.north.hosts[../b]", "not a name"]),
-        ("200000", "100002", ["stream[commands].id_base", "further apart"]),
-        ("5g = \"2", "4g = \"2", ["stream[commands].rates", "no pool `4g`"]),
+        ("framed =", "id_base = 1\nframed =", ["stream.id_base", "version 0.1"]),
+        ("\"high\"", "\"urgent\"", ["stream[1].priority", "low"]),
+        ("0.1:7402", "0.1:7400", ["peer[centre].send[status].gateway", "another port"]),
         (":20000", ":65533", ["stream[commands].centre_gateway_base", "lower"]),
         ("2100-01-01", "2020-01-01", ["tokens_expire", "later"]),
-        ("\"60ms\"", "\"6ms\"", ["stream[crane-0001-video].deadline", "raise it"]),
+        ("\"60ms\"", "\"6ms\"", ["peer[centre].send[video].deadline", "raise it"]),
         ("10.1.0.{n}", "10.1.0.1", ["pool[fibre].relays", "list a relay once"]),
         ("10.1.0.{n}:7400", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
         ("mtu =", "mut =", ["pool[0].mut", "`mtu`"]),

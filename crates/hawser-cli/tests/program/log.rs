@@ -44,10 +44,10 @@ fn the_journal_is_given_each_lines_priority() {
 }
 
 #[test]
-fn a_service_logs_the_selected_trace_events_with_their_stream() {
+fn a_service_logs_the_selected_trace_events_with_their_peer() {
     let is_closing = |line: &Line| {
         matches!(&line.event, Event::Trace { message } if line.level == Level::Debug
-            && message.contains("stream{name=\"crane\"}")
+            && message.contains("peer{name=\"console\"}")
             && message.contains("closing"))
     };
     assert!(parse(&log_with("HAWSER_LOG", "debug")).iter().any(is_closing));

@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_testkit::{TIMEOUT, eventually};
 
@@ -34,19 +35,19 @@ fn a_sender_that_is_started_first_says_what_it_waits_for_at_each_step() {
         &sender,
         "no_relay",
         &PATHS,
-        "the sender of crane, on fibre, 5g, microwave: no relay",
+        "peer console, on fibre, 5g, microwave: no relay",
     );
     assert!(quickstart.status(SENDER).contains("no relay answers"));
 
     let _relays = ["5g", "microwave"].map(|path| quickstart.start_relay(path));
-    expect_obstacle(&sender, "no_peer", &PATHS[1..], "the receiver is not there");
+    expect_obstacle(&sender, "no_peer", &PATHS[1..], "the peer is not there");
 
     let receiver = quickstart.start_end("receiver");
-    expect_obstacle(&receiver, "no_relay", &["fibre"], "the receiver of crane, on fibre: ");
+    expect_obstacle(&receiver, "no_relay", &["fibre"], "peer crane, on fibre: ");
 
     let _fibre = quickstart.start_relay("fibre");
     receiver.wait_for(|it| matches!(it, Event::ObstacleGone { paths, .. } if *paths == ["fibre"]));
-    eventually("nothing is in the way", || !quickstart.status(SENDER).contains("the sender of"));
+    eventually("nothing is in the way", || !quickstart.status(SENDER).contains("peer console"));
 }
 
 #[test]
@@ -54,7 +55,7 @@ fn a_wrong_key_is_named_at_both_ends() {
     let quickstart = Quickstart::new();
     swap_for_a_strangers(&quickstart.fixture, "keys/sender.key");
     let (_relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
-    expect_obstacle(&sender, "no_handshake", &PATHS, "`peer`");
+    expect_obstacle(&sender, "no_handshake", &PATHS, "`public_key`");
     expect_obstacle(&receiver, "bad_handshake", &PATHS, "fail to verify");
 }
 
@@ -74,7 +75,7 @@ fn a_wrong_key_on_a_path_with_no_relay_is_among_what_both_ends_suggest() {
     quickstart
         .start_ends()
         .iter()
-        .for_each(|end| expect_obstacle(end, "no_contact", &["fibre"], "`peer`"));
+        .for_each(|end| expect_obstacle(end, "no_contact", &["fibre"], "`public_key`"));
 }
 
 #[test]
@@ -84,19 +85,33 @@ fn a_wrong_token_is_named_by_the_relay_that_refuses_it() {
     let (relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
     expect_obstacle(&relays[1], "wrong_token", &[], "`hawser token`");
     expect_obstacle(&sender, "no_relay", &["5g"], "`token`");
-    expect_obstacle(&receiver, "no_peer", &["5g"], "the sender is not there");
+    expect_obstacle(&receiver, "no_peer", &["5g"], "the peer is not there");
 }
 
 #[test]
 fn paths_in_a_different_order_are_named_at_both_ends() {
     let quickstart = Quickstart::new();
     let file = quickstart.fixture.read("receiver.toml");
-    let mut tables: Vec<_> = file.split("[[stream.path]]").collect();
+    let mut tables: Vec<_> = file.split("[[peer.path]]").collect();
     tables.swap(1, 2);
-    quickstart.fixture.write("receiver.toml", &tables.join("[[stream.path]]"));
+    quickstart.fixture.write("receiver.toml", &tables.join("[[peer.path]]"));
     let (_relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
     expect_obstacle(&sender, "no_peer", &["fibre", "5g"], "in the same order");
     expect_obstacle(&receiver, "no_peer", &["5g", "fibre"], "in the same order");
+}
+
+#[test]
+fn a_stream_that_the_peer_does_not_receive_is_named_until_the_peer_is_given_it() {
+    let quickstart = Quickstart::new();
+    quickstart.fixture.edit("receiver.toml", "\"video\"", "\"vidoe\"");
+    let (_relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
+    expect_obstacle(&sender, "unmatched", &[], "stream video of peer console: the peer has no receive");
+    assert!(quickstart.status(SENDER).contains("1 unmatched, 1 down"));
+
+    quickstart.fixture.edit("receiver.toml", "\"vidoe\"", "\"video\"");
+    receiver.reload().unwrap();
+    sender.wait_for(|it| matches!(it, Event::ObstacleGone { fault: Fault::Unmatched, .. }));
+    assert!(quickstart.target(SENDER).get("/ready").is_ok());
 }
 
 #[test]
@@ -148,7 +163,7 @@ fn a_gateway_at_which_nothing_listens_is_counted_and_named_until_the_application
     let send = || console.send_to(b"stop", quickstart.address(SENDER)).unwrap();
     eventually("the status says so", || {
         send();
-        quickstart.status(RECEIVER).contains("recv  no listener")
+        quickstart.status(RECEIVER).contains("no listener")
     });
     expect_obstacle(&receiver, "no_listener", &[], "nothing listens at its `gateway`");
     eventually("all count as missed", || quickstart.status(RECEIVER).contains(" 100.00%"));

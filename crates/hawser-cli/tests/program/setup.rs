@@ -56,34 +56,30 @@ fn nothing_is_ever_overwritten() {
 }
 
 #[test]
-fn the_names_that_tokens_had_in_version_0_1_still_work() {
+fn the_name_that_the_token_command_had_in_version_0_1_still_works() {
     let fixture = Fixture::new();
     fixture.run("init");
-    fixture.run("pass keys/5g.secret --id 1 --role sender --rate 40Mbit/s --out new.pass");
-    fixture.edit(
-        "sender.toml",
-        r#"token = { file = "keys/sender-5g.pass" }"#,
-        r#"pass = { file = "new.pass" }"#,
-    );
+    fixture.run("pass keys/5g.secret --id 1 --role initiator --rate 40Mbit/s --out new.pass");
+fixture.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
     fixture.run("check sender.toml");
 }
 
 #[test]
-fn a_stream_can_be_given_keys_and_tokens_by_hand() {
+fn a_connection_can_be_given_keys_and_tokens_by_hand() {
     let fixture = Fixture::new();
     fixture.run("init");
     assert_eq!(fixture.run("keygen new.key"), fixture.run("keygen --public new.key"));
     assert_eq!(fixture.run("keygen --pool new.secret"), "");
-    fixture.run("token new.secret --id 1 --role sender --rate 40Mbit/s --out new.token");
+    fixture.run("token new.secret --id 1 --role initiator --rate 40Mbit/s --out new.token");
     assert_eq!(["new.key", "new.secret", "new.token"].map(|file| fixture.mode(file)), [0o600; 3]);
     fixture.edit("sender.toml", "keys/sender.key", "new.key");
     fixture.edit("sender.toml", "keys/sender-5g.pass", "new.token");
     fixture.run("check sender.toml");
 
     let expired =
-        fixture.run("token new.secret --id 1 --role sender --rate 40Mbit/s --valid-for 0s");
+        fixture.run("token new.secret --id 1 --role initiator --rate 40Mbit/s --valid-for 0s");
     fixture.write("new.token", &expired);
-    fixture.refuses("check sender.toml", &["sender.toml: stream[crane].path[5g].token", "expired"]);
+    fixture.refuses("check sender.toml", &["sender.toml: peer[console].path[5g].token", "expired"]);
 }
 
 #[test]
@@ -92,8 +88,8 @@ fn a_mistake_in_a_file_is_named_with_its_key_and_its_remedy() {
         ("deadline =", "dead_line =", ["dead_line", "`deadline`"]),
         ("\"60ms\"", "60", ["deadline", "\"60ms\""]),
         ("id = 1", "id = 2", ["path[fibre].token", "hawser token"]),
-        ("sender-5g.pass", "receiver-5g.pass", ["path[5g].token", "--role sender"]),
-        ("sender.key", "sender-5g.pass", ["].key", "hawser keygen"]),
+        ("sender-5g.pass", "receiver-5g.pass", ["path[5g].token", "--role initiator"]),
+        ("sender.key", "sender-5g.pass", ["sender.toml: key", "hawser keygen"]),
     ] {
         let fixture = Fixture::new();
         fixture.run("init");
@@ -112,10 +108,10 @@ fn a_mistake_on_the_command_line_is_named() {
     fixture.refuses("check absent.toml", &["absent.toml", "cannot be read"]);
     fixture.refuses("relay sender.toml", &["sender.toml", "hawser endpoint"]);
     fixture.refuses("endpoint relay-5g.toml", &["relay-5g.toml", "hawser relay"]);
-    fixture.refuses("token keys/5g.secret --id 1 --role sender --rate 40", &["--rate", "Mbit/s"]);
-    fixture.refuses("token sender.toml --id 1 --role sender --rate 4Mbit/s", &["keygen --pool"]);
+    fixture.refuses("token keys/5g.secret --id 1 --role initiator --rate 40", &["--rate", "Mbit/s"]);
+    fixture.refuses("token sender.toml --id 1 --role initiator --rate 4Mbit/s", &["keygen --pool"]);
     fixture.edit("sender.toml", "gateway =", "#");
-    fixture.refuses("endpoint sender.toml", &["sender.toml: stream[crane].gateway", "missing"]);
+    fixture.refuses("endpoint sender.toml", &["sender.toml: peer[console].send[video].gateway", "missing"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
 use hawser_proto::{
-    DropReason, Envelope, Outbox, Relay, RelayConfig, ConnectionId, Time, TimeDelta, addressee,
+    ConnectionId, DropReason, Envelope, Outbox, Relay, RelayConfig, Time, TimeDelta, addressee,
 };
 
 use super::snapshot::RelaySnapshot;

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use hawser::config::PeerSettings;
-use hawser::{
-    ConnectionEvent, Direction, Endpoint, Error, Event, RecvError, SendError, Seq, TimeDelta,
-};
+use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq, TimeDelta};
 use hawser_proto::Role::{Initiator, Responder};
 
 use crate::test_network::*;

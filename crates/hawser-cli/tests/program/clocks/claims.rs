@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
-use hawser_daemon::monitor::{self, StreamStatus};
+use hawser_daemon::monitor::{self, PeerStatus};
 use hawser_testkit::{TIMEOUT, eventually};
 
 use crate::fixture::{Fixture, Service};
@@ -26,9 +26,9 @@ fn remove_same_host(fixture: &Fixture, file: &str) {
     fixture.write(file, &fixture.read(file).replace("same_host = true", ""));
 }
 
-fn receiver_status(quickstart: &Quickstart) -> StreamStatus {
+fn receiver_status(quickstart: &Quickstart) -> PeerStatus {
     match quickstart.target(RECEIVER).status(1).unwrap().service {
-        monitor::Service::Endpoint(mut endpoint) => endpoint.streams.remove(0),
+        monitor::Service::Endpoint(mut endpoint) => endpoint.peers.remove(0),
         relay => panic!("{relay:?}"),
     }
 }
@@ -119,9 +119,10 @@ fn inits_files_have_an_exact_clock_bound_across_slow_paths() {
     let _proxies = add_the_ports_delays(&quickstart);
     let _services = quickstart.start();
     eventually("the bound is exact", || {
-        let stream = receiver_status(&quickstart);
+        let peer = receiver_status(&quickstart);
+        let stream = &peer.streams[0];
         assert!(!stream.troubles.contains(&Fault::ClockClaim));
-        stream.clock_uncertainty_ms == Some(0.0) && stream.troubles.is_empty()
+        peer.clock_uncertainty_ms == Some(0.0) && stream.troubles.is_empty()
     });
 }
 

@@ -1,6 +1,6 @@
 //! A ten-minute fibre cut in virtual time, with the settings of the files that the program writes.
 
-use hawser::config::{EndpointFile, Isolated, StreamSettings, System, from_toml};
+use hawser::config::{EndpointFile, Isolated, PeerSettings, System, from_toml};
 use hawser_proto::TimeDelta;
 use hawser_sim::scenario::{ClockKeys, Direction, Scenario};
 
@@ -10,14 +10,15 @@ const FIBRE_CUT: &str = include_str!("../../../../../scenarios/promises/fibre-cu
 const KESTREL: &str = include_str!("../../../../../examples/kestrel.toml");
 
 /// Plays `promises/fibre-cut` for ten minutes after its cut, and returns the share on time.
-fn on_time(sender: &StreamSettings, receiver: &StreamSettings) -> f64 {
+fn on_time(sender: &PeerSettings, receiver: &PeerSettings) -> f64 {
     let mut scenario: Scenario = FIBRE_CUT.parse().unwrap();
     (scenario.seconds, scenario.streams[0].count) = (602.0, 1);
-    assert_eq!(sender.config.deadline, receiver.config.deadline);
-    scenario.deadline_ms = millis(receiver.config.deadline);
-    scenario.transport.policy = Some(sender.redundancy.policy);
-    scenario.transport.target_miss = sender.redundancy.target_miss;
-    scenario.transport.budget = sender.redundancy.budget;
+    let [video, received] = [sender, receiver].map(|end| end.stream("video").unwrap());
+    assert_eq!(video.deadline, received.deadline);
+    scenario.deadline_ms = millis(video.deadline);
+    scenario.transport.policy = Some(video.redundancy.policy);
+    scenario.transport.target_miss = video.redundancy.target_miss;
+    scenario.transport.budget = video.redundancy.budget;
 
     for (index, path) in receiver.config.paths.iter().enumerate() {
         let other = &sender.config.paths[index];
@@ -34,7 +35,7 @@ fn on_time(sender: &StreamSettings, receiver: &StreamSettings) -> f64 {
         (keys.unknown_delay, keys.mtu) = (claims != truth, path.mtu);
         keys.rate_mbit = path.rate.0 as f64 / 1e6;
     }
-    let clock = |end: &StreamSettings| {
+    let clock = |end: &PeerSettings| {
         let claimed_error_ms = end.config.clock_error.map(millis);
         let shared = |value| end.same_host.then_some(value);
         let (start_s, drift_ppm, wall_ahead_ms) = (shared(1e3), shared(0.0), shared(0.0));
@@ -65,7 +66,7 @@ fn with_inits_files(without: Option<&str>) -> f64 {
     fixture.run("init");
     let [sender, receiver] = ["sender.toml", "receiver.toml"].map(|file| {
         let host = System::beside(&fixture.path(file));
-        read_without(&fixture, file, without).resolve(&host).unwrap().streams.remove(0)
+        read_without(&fixture, file, without).resolve(&host).unwrap().peers.remove(0)
     });
     on_time(&sender, &receiver)
 }
@@ -77,7 +78,7 @@ fn with_a_fleets_files(without: Option<&str>) -> f64 {
     fixture.run("fleet inventory.toml --out .");
     let [sender, receiver] = ["cranes/crane-0001.toml", "centres/north/a.toml"].map(|file| {
         let settings = read_without(&fixture, file, without).resolve(&Isolated { unix_seconds: 0 });
-        settings.unwrap().streams.into_iter().find(|it| it.name.ends_with("video")).unwrap()
+        settings.unwrap().peers.remove(0)
     });
     on_time(&sender, &receiver)
 }

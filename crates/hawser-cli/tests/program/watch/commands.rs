@@ -31,9 +31,10 @@ fn status_finds_this_machines_processes_and_shows_a_cut() {
     let ask = format!("status {} {}", quickstart.address(RECEIVER), quickstart.address(FIBRE + 1));
     let table = eventually("the cut shows", || {
         let table = quickstart.fixture.run(&ask);
-        has_line(&table, &["crane", "recv", "degraded", "silent"]).map(|()| table)
+        let stream = has_line(&table, &["video", "receive", "degraded"]);
+        stream.and(has_line(&table, &["crane", "down", "ms"])).map(|()| table)
     });
-    has_line(&table, &["fibre", "0/1"]).expect(&table);
+    has_line(&table, &["fibre", "receive", "0/1"]).expect(&table);
     has_line(&table, &["relay", &quickstart.address(FIBRE + 1).to_string()]).expect(&table);
     let gone = quickstart.address(FIBRE).to_string();
     quickstart.fixture.refuses(&format!("{ask} {gone}"), &[&gone, "refused"]);
@@ -70,9 +71,11 @@ fn top_follows_a_cut_in_a_real_terminal_and_gives_it_back() {
     let script = format!("echo before; '{program}' top {address}; echo left with $?; sleep 60");
     let terminal = Terminal(&quickstart.fixture);
     output(terminal.tmux().args(["new-session", "-d", "-x100", "-y24", "sh", "-c", &script]));
-    terminal.shows(&["crane", "recv", "ok"]);
+    terminal.shows(&["video", "receive", "ok"]);
+    terminal.shows(&["crane", "idle"]);
     services.relays.truncate(1);
-    terminal.shows(&["crane", "exposed", "silent"]);
+    terminal.shows(&["video", "exposed"]);
+    terminal.shows(&["crane", "idle", "down"]);
     output(terminal.tmux().args(["send-keys", "q"]));
     terminal.shows(&["left with 0"]);
     terminal.shows(&["before"]);
@@ -81,13 +84,13 @@ fn top_follows_a_cut_in_a_real_terminal_and_gives_it_back() {
 
 fn carried(relay: &Target) -> usize {
     match relay.status(0).unwrap().service {
-        Service::Relay(relay) => relay.active_streams,
+        Service::Relay(relay) => relay.active_connections,
         endpoint => panic!("{endpoint:?}"),
     }
 }
 
 #[test]
-fn drain_moves_a_stream_to_the_rest_of_its_pool_within_its_epoch() {
+fn drain_moves_a_connection_to_the_rest_of_its_pool_within_its_epoch() {
     const SPARE: u16 = 5;
     let quickstart = Quickstart::new();
     let [fibre, spare] =
@@ -102,7 +105,7 @@ fn drain_moves_a_stream_to_the_rest_of_its_pool_within_its_epoch() {
     let _traffic = traffic(&quickstart);
     let [fibre, spare] = [FIBRE, SPARE].map(|offset| quickstart.target(offset));
     eventually("the only relay carries it", || (carried(&fibre) == 1).then_some(()));
-    let epoch = || endpoint_status(&quickstart.target(SENDER)).streams.remove(0).epoch.unwrap();
+    let epoch = || endpoint_status(&quickstart.target(SENDER)).streams().next().unwrap().epoch.clone().unwrap();
     let (first_epoch, drain) = (epoch(), format!("drain {}", quickstart.address(FIBRE)));
     quickstart
         .fixture
@@ -117,7 +120,7 @@ fn drain_moves_a_stream_to_the_rest_of_its_pool_within_its_epoch() {
 
     // Now there is nowhere to go, so it stays.
     let stuck = format!("drain {} --wait 1s", quickstart.address(SPARE));
-    quickstart.fixture.refuses(&stuck, &["still carries streams (1)", "--undo"]);
+    quickstart.fixture.refuses(&stuck, &["still carries connections (1)", "--undo"]);
     quickstart.fixture.run(&format!("{drain} --undo"));
     eventually("it comes back", || {
         (carried(&fibre) == 1 && fibre.get("/ready").is_ok()).then_some(())

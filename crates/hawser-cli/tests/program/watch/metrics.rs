@@ -74,13 +74,13 @@ fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
     }
     let listed: BTreeSet<_> = metric_names(GUIDE).collect();
     for name in &served {
-        let whole = name.replacen("hawser_stream_", "hawser_", 1);
+        let whole = name.replacen("hawser_stream_", "hawser_", 1).replacen("hawser_peer_", "hawser_", 1);
         assert!(listed.contains(&**name) || listed.contains(&*whole), "{name} is not in the guide");
     }
 }
 
 #[test]
-fn four_thousand_streams_have_no_more_series_than_forty() {
+fn four_thousand_peers_have_no_more_series_than_forty() {
     let (fixture, port) = (Fixture::new(), reserve_ports());
     fixture.run("keygen own.key");
     let (key, peer) = (fixture.read("own.key"), fixture.run("keygen other.key"));
@@ -90,19 +90,20 @@ fn four_thousand_streams_have_no_more_series_than_forty() {
     let path =
         |name| format!(r#"{{ name = "{name}", rate = "1Mbit/s", connect = "127.0.0.1:{port}" }}"#);
     let paths = ["fibre", "5g", "microwave"].map(path).join(", ");
-    let stream = |id| {
+    let crane = |id| {
         format!(
-            "[[stream]]\nname = 'crane-{id}'\nrole = 'receiver'\nid = {id}\nkey = '{key}'\n\
-             peer = '{peer}'\ngateway = '127.0.0.1:{port}'\nframed = true\npath = [{paths}]\n"
+            "[[peer]]\nname = 'crane-{id}'\nrole = 'responder'\nid = {id}\nkey = '{key}'\n\
+             public_key = '{peer}'\npath = [{paths}]\n\
+             receive = [{{ name = 'video', gateway = '127.0.0.1:{port}', framed = true }}]\n"
         )
     };
     let [few, many] = [40, 4_000].map(|count| {
-        let streams: String = (0..count).map(stream).collect();
+        let peers: String = (0..count).map(crane).collect();
         fixture
-            .write("centre.toml", &format!("threads = 2\nmetrics = '127.0.0.1:{port}'\n{streams}"));
+            .write("centre.toml", &format!("threads = 2\nmetrics = '127.0.0.1:{port}'\n{peers}"));
         let _centre = fixture.start("endpoint centre.toml");
         let target: Target = format!("127.0.0.1:{port}").parse().unwrap();
-        let every = eventually("it answers", || target.get("/metrics?streams=9999").ok());
+        let every = eventually("it answers", || target.get("/metrics?peers=9999").ok());
         assert_eq!(every.matches("\nhawser_stream_miss_ratio").count(), count);
         let page = eventually("it answers", || target.get("/metrics").ok());
         assert!(page.contains(&format!("hawser_troubled_streams{{trouble=\"down\"}} {count}\n")));
@@ -131,7 +132,7 @@ fn the_network_can_neither_drain_a_relay_nor_hold_its_door() {
     assert!(target.set_draining(true).unwrap_err().to_string().starts_with("only root"));
 
     for junk in
-        [&b"\xff\x00\r\n\r\n"[..], &[b'a'; 20_000], b"GET /metrics?streams=-1 HTTP/1.1\r\n\r\n"]
+        [&b"\xff\x00\r\n\r\n"[..], &[b'a'; 20_000], b"GET /metrics?peers=-1 HTTP/1.1\r\n\r\n"]
     {
         // It may hang up before it has all of it.
         call().write_all(junk).ok();

@@ -74,7 +74,7 @@ fn dashboard_queries() -> Vec<String> {
     let panels = list(&dashboard["panels"]).into_iter().flat_map(|panel| list(&panel["targets"]));
     let panels = panels.map(|target| {
         let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1m");
-        query.replace("$instance", ".+").replace("$stream", ".+")
+        query.replace("$instance", ".+").replace("$peer", ".+")
     });
     let menus = list(&dashboard["templating"]["list"]).into_iter().filter_map(|menu| {
         let inner = menu["query"].as_str()?.strip_prefix("label_values(")?.strip_suffix(')')?;
