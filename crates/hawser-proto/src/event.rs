@@ -9,8 +9,8 @@ use crate::{MAX_MESSAGE, MAX_STREAMS, StreamId, Time};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Seq(pub u64);
 
-/// Identifies the period from one handshake to the next. Both ends see the same value. Values are
-/// random, so they have no order.
+/// Identifies one run of a stream's numbers. A stream gets a new epoch when either end restarts, or
+/// removes and adds the stream. Both ends see the same value. Values are random, so they have no order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Epoch(pub u64);
 
@@ -29,7 +29,7 @@ pub enum Scope {
     Stream(StreamId),
 }
 
-/// An event from a receiver. Within an epoch, deliveries and losses cover every message number
+/// An event from a connection. Within a stream's epoch, deliveries and losses cover every message number
 /// exactly once, in ascending order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
@@ -44,11 +44,11 @@ pub enum Event<'a> {
     },
     /// These messages missed their deadline and will never be delivered.
     Lost(Range<Seq>),
-    /// The state of the connection changed.
+    /// The state of the stream or of its connection changed.
     Connection(ConnectionEvent),
 }
 
-/// A change in the state of the connection, at either end.
+/// A change in the state of a stream or of its connection, at either end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConnectionEvent {
     /// A new epoch began. Message numbers restart from zero, and no message of an earlier epoch
@@ -96,9 +96,9 @@ pub enum Alarm {
         /// The path's index.
         path: usize,
     },
-    /// The receiver is taken by another sender of the same or a higher generation.
+    /// The peer is taken by another initiator of the same or a higher generation.
     #[error(
-        "the receiver is taken by another sender; stop that one, or raise this one's generation"
+        "the peer is taken by another initiator; stop that one, or raise this one's generation"
     )]
     PeerTaken,
 }
@@ -117,8 +117,8 @@ pub enum StreamError {
 /// Why a message was not accepted. It got no number, so the receiver will not report it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
-    /// The handshake has not finished, or the sender is closed.
-    #[error("there is no epoch: the receiver has not answered")]
+    /// The peer has not accepted the stream yet, or the stream is closed.
+    #[error("there is no epoch: the peer has not accepted the stream")]
     NoEpoch,
     /// The message is longer than [`MAX_MESSAGE`].
     #[error("the message is longer than {MAX_MESSAGE} bytes")]
@@ -131,7 +131,7 @@ pub enum DropReason {
     /// It is not in the wire format.
     #[error("malformed")]
     Malformed,
-    /// Its stream, path or hop session is unknown here.
+    /// Its connection, path or hop session is unknown here.
     #[error("unknown_connection")]
     UnknownConnection,
     /// Its hop tag is wrong.
@@ -152,7 +152,7 @@ pub enum DropReason {
     /// Its token has expired.
     #[error("expired_token")]
     ExpiredToken,
-    /// Its stream is over its rate.
+    /// Its connection is over its rate.
     #[error("over_rate")]
     OverRate,
     /// It does not fit the next hop's MTU.
@@ -161,10 +161,10 @@ pub enum DropReason {
     /// The other end has no session at this relay.
     #[error("no_peer")]
     NoPeer,
-    /// The relay is full or draining, or another end holds the stream.
+    /// The relay is full or draining, or another end holds the connection.
     #[error("no_room")]
     NoRoom,
-    /// Its stream has used up its share of the thread's time, or it alone would take too long.
+    /// Its connection has used up its share of the thread's time, or it alone would take too long.
     #[error("over_budget")]
     OverBudget,
 }

@@ -79,7 +79,7 @@ impl ReplayWindow {
     }
 
     /// Counts packets that were already missing at the previous call as finally lost. Otherwise a
-    /// relay could delay the data, forward the heartbeats, and make its path look free of loss.
+    /// relay could delay the data, forward the control packets, and make its path look free of loss.
     pub fn settle(&mut self) {
         let settled = std::mem::replace(&mut self.settling, self.counters.next);
         // Measure bursts only now, so that reordering is not counted as loss.

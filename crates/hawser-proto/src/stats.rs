@@ -110,7 +110,7 @@ pub enum PathState {
     Active,
     /// It has just started to fail. It is still used, but the other paths cover for it.
     Suspect,
-    /// It has failed for long, and carries only heartbeats.
+    /// It has failed for long, and carries only control packets.
     #[default]
     Down,
     /// It was down and carries data again, but nothing depends on it yet.

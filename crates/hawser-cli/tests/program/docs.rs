@@ -68,7 +68,7 @@ fn the_files_that_the_architecture_names_are_there() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let quoted = include_str!("../../../../docs/architecture.md").split('`').skip(1).step_by(2);
     for file in quoted.filter(|text| text.ends_with(".rs")) {
-        let folder = if file.starts_with("hawser") { "" } else { "hawser-proto/src/sender" };
+        let folder = if file.starts_with("hawser") { "" } else { "hawser-proto/src/connection" };
         assert!(crates.join(folder).join(file).is_file(), "{file}");
     }
 }

@@ -26,6 +26,7 @@ pub use self::stream::HANDOVER_MARGIN;
 use self::activity::Activity;
 use self::budgets::Budgets;
 use self::initiator::InitiatorState;
+use self::path::Hop;
 use self::responder::Responder;
 use self::session::Session;
 use self::stream::{Receivers, Senders};
@@ -34,12 +35,10 @@ use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
 use crate::hop::FirstHop;
-use crate::pacer::ControlBudget;
 use crate::wire::control::StreamFrame;
 use crate::{
-    ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, PathStats, RecvConfig,
-    Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta,
-    WallOffset,
+    ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, RecvConfig, Role,
+    Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta, WallOffset,
 };
 
 /// How long an end goes on looking for its peer at every tick, after it starts or loses the peer.
@@ -74,14 +73,6 @@ pub struct Connection {
     stream_frames: Vec<StreamFrame>,
 }
 
-/// What a path keeps from one session to the next.
-struct Hop {
-    link: FirstHop,
-    /// Limits the handshake and the hop's own packets.
-    control_budget: ControlBudget,
-    stats: PathStats,
-}
-
 enum Handshake {
     Initiator(InitiatorState),
     Responder(Responder),
@@ -96,12 +87,7 @@ impl Connection {
     pub fn new(config: ConnectionConfig, entropy: [u8; 32], now: Time) -> Self {
         let mut entropy = Entropy::new(entropy);
         let pair = config.key.pair_secret(&config.peer, config.id);
-        let links = FirstHop::all(&config, &pair, &mut entropy);
-        let hop = |(link, path): (FirstHop, &crate::PathConfig)| Hop {
-            link,
-            control_budget: ControlBudget::new(path.rate),
-            stats: PathStats::default(),
-        };
+        let hops = FirstHop::all(&config, &pair, &mut entropy).into_iter().zip(&config.paths);
         let handshake = match config.role {
             Role::Initiator => Handshake::Initiator(InitiatorState::new(pair, entropy.fork())),
             Role::Responder => {
@@ -109,7 +95,7 @@ impl Connection {
             }
         };
         Self {
-            hops: links.into_iter().zip(&config.paths).map(hop).collect(),
+            hops: hops.map(|(link, path)| Hop::new(link, path.rate)).collect(),
             handshake,
             session: None,
             searching_since: now,

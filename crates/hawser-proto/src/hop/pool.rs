@@ -21,7 +21,7 @@ const WANTED_RELAYS: usize = 2;
 /// A initiator that finds the responder at no relay tries at most this many live relays.
 const MAX_SEARCHED_RELAYS: usize = 4;
 /// Silence from the active relay after which the client sends Initials. That relay forwards a
-/// heartbeat or a report every tick, so this is two missed packets.
+/// control packet every tick, so this is two missed packets.
 const ACTIVE_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(45);
 /// The same for a standby relay, which only answers a hop report every five ticks.
 const STANDBY_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(110);

@@ -48,7 +48,7 @@ const REPAIR_HEADROOM: f64 = 0.9;
 /// No limit falls below this share of the ceiling.
 const MIN_RATE: f64 = 1.0 / 64.0;
 /// Sources are never held below this rate, which is QUIC's minimum window of two full packets
-/// (RFC 9002, section 7.2) in an RTT of 40 ms. At much less, heartbeats would take the whole rate,
+/// (RFC 9002, section 7.2) in an RTT of 40 ms. At much less, control packets would take the whole rate,
 /// and no data would go out to show that the path has recovered.
 const MIN_CAPACITY: Rate = Rate(600_000);
 

@@ -17,6 +17,7 @@ mod congestion;
 mod control;
 mod delay;
 mod estimator;
+mod hop;
 mod incoming;
 mod loss;
 mod mtu;
@@ -28,6 +29,7 @@ mod state;
 
 pub use self::control::RIDE_EARLY;
 pub use self::estimator::FAST_REPORT_INTERVAL;
+pub use self::hop::Hop;
 pub use self::pollution::Audit;
 pub use self::state::Context;
 
@@ -42,7 +44,7 @@ use self::state::StateMachine;
 use super::schedule::{EncodingWindow, PathEstimate};
 use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
-use crate::hop::{self, FirstHop};
+use crate::hop::{FirstHop, OVERHEAD as HOP_OVERHEAD};
 use crate::protection::PacketProtection;
 use crate::wire::control::Control;
 use crate::wire::packet::{DATA_OVERHEAD, FRAMES_OVERHEAD};
@@ -299,7 +301,7 @@ impl Path {
     /// How many bytes of control frames may ride with a source or repair of `len` bytes. None ride on
     /// a path that is failing or may be dropping large packets: they must get through if anything does.
     pub fn room_for_frames(&self, len: usize) -> usize {
-        let overhead = MAX_IP_OVERHEAD + hop::OVERHEAD + DATA_OVERHEAD + FRAMES_OVERHEAD;
+        let overhead = MAX_IP_OVERHEAD + HOP_OVERHEAD + DATA_OVERHEAD + FRAMES_OVERHEAD;
         let sound = self.state() == PathState::Active && !self.mtu.is_searching();
         if sound { self.max_size.saturating_sub(overhead + len) } else { 0 }
     }

@@ -4,8 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::send::SendStream;
 use super::sharing::{self, FairQueue};
-use crate::connection::Hop;
-use crate::connection::path::Path;
+use crate::connection::path::{Hop, Path};
 use crate::connection::session::Session;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
