@@ -16,7 +16,7 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use hawser::config::{EndpointSettings, RelaySettings};
-use hawser_proto::{Outbox, Redundancy, Role, Sender, Time};
+use hawser_proto::{Connection, Outbox, Role, Time};
 
 /// Long enough for the lab to start, and for the victim's memory to have settled.
 const WARM_UP: Duration = Duration::from_secs(5);
@@ -91,10 +91,10 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
         let loaded = services("\0endpoint\0")
             .filter_map(|(pid, file)| Some((pid, EndpointSettings::load(&file).ok()?)));
         { loaded }
-            .find(|(_, it)| it.streams[0].role == role)
+            .find(|(_, it)| it.peers[0].config.role == role)
             .context("the lab has no such endpoint")
     };
-    let (_, console) = endpoint(Role::Sender)?;
+    let (_, console) = endpoint(Role::Initiator)?;
     let (pid, targets) = match args.victim {
         Victim::Relay => {
             let initial = &initials(&console, args.path)[0];
@@ -113,7 +113,7 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
                 .context("no relay")?
         }
         Victim::Sender | Victim::Receiver => {
-            let role = if let Victim::Sender = args.victim { Role::Sender } else { Role::Receiver };
+            let role = if let Victim::Sender = args.victim { Role::Initiator } else { Role::Responder };
             let (pid, settings) = endpoint(role)?;
             (pid, path_sockets(pid, &settings)?)
         }
@@ -144,14 +144,14 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
 /// What each console says first on a path.
 fn initials(console: &EndpointSettings, path: usize) -> Vec<Vec<u8>> {
     let mut outbox = Outbox::default();
-    for stream in &console.streams {
-        let (config, now) = (stream.config.clone(), Time::from_nanos(1));
-        Sender::new(config, Redundancy::default(), [1; 32], now).poll_transmit(now, &mut outbox);
+    for peer in &console.peers {
+        let (config, now) = (peer.config.clone(), Time::from_nanos(1));
+        Connection::new(config, [1; 32], now).poll_transmit(now, &mut outbox);
     }
     outbox.iter().filter(|(it, _)| it.path == path).map(|(_, initial)| initial.to_vec()).collect()
 }
 
-/// The headers come from real Initials, so that every forgery is for a live stream and path.
+/// The headers come from real Initials, so that every forgery is for a live connection and path.
 fn forgeries(args: &Args, initials: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
     const INITIAL: (u8, usize) = (0, 59);
     const COOKIE_REPLY: (u8, usize) = (1, 45);
@@ -190,9 +190,10 @@ fn path_sockets(pid: u32, settings: &EndpointSettings) -> Result<Vec<SocketAddr>
         let own = links.contains(&format!("socket:[{}]", fields[9]).into());
         own.then_some(SocketAddr::from((ip, u16::from_str_radix(port, 16).ok()?)))
     };
+    let gateways = || settings.peers.iter().flat_map(|it| &it.streams).flat_map(|it| &it.gateway);
     let is_a_path = |address: &SocketAddr| {
-        address.ip() == settings.streams[0].sockets[0].bind.ip()
-            && !settings.streams.iter().flat_map(|it| &it.gateway).any(|it| it.address == *address)
+        address.ip() == settings.peers[0].sockets[0].bind.ip()
+            && !gateways().any(|it| it.address == *address)
     };
     let local = |address: SocketAddr| match address.ip().is_unspecified() {
         true => (Ipv4Addr::LOCALHOST, address.port()).into(),

@@ -103,10 +103,10 @@ struct Host {
 struct Options {
     #[command(flatten)]
     play: play::Args,
-    /// Give every stream full messages of this size
+    /// Give every main stream full messages of this size
     #[arg(long, value_name = "N")]
     bytes: Option<usize>,
-    /// Give every stream this many messages a second
+    /// Give every main stream this many messages a second
     #[arg(long, value_name = "N")]
     pps: Option<f64>,
     /// Give every path a pool of this many relays

@@ -16,9 +16,10 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 
 /// Play only a scenario's paths and faults, and carry your own UDP traffic over them
 ///
-/// It starts two endpoints, the relays and the emulated paths. A datagram sent to a stream's port IN
-/// of 127.0.0.1 comes out at its port OUT. The endpoints' JSON lines, losses among them, go to
-/// standard output. Nothing is checked. It runs for the scenario's time, or until it is interrupted.
+/// It starts two endpoints with one connection, the relays and the emulated paths. A datagram sent to
+/// a stream's port IN of 127.0.0.1 comes out at its port OUT. The endpoints' JSON lines, losses among
+/// them, go to standard output. Nothing is checked. It runs for the scenario's time, or until it is
+/// interrupted.
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file
@@ -27,7 +28,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME=IN:OUT", default_value = "stream=7400:7401")]
     #[arg(value_parser = |text: &str| user_stream(text, Direction::Forward))]
     forward: Vec<UserStream>,
-    /// A stream the other way, on the same two endpoints
+    /// A stream the other way, on the same connection
     #[arg(long, value_name = "NAME=IN:OUT")]
     #[arg(value_parser = |text: &str| user_stream(text, Direction::Back))]
     back: Vec<UserStream>,

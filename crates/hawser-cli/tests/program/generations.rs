@@ -32,7 +32,7 @@ impl Handover {
         let [old, new] = [RECEIVER, NEW_RECEIVER].map(|it| quickstart.address(it).to_string());
         let fixture = &quickstart.fixture;
         fixture.write("new.toml", &fixture.read("receiver.toml").replace(&old, &new));
-        fixture.edit("new.toml", "\ngateway =", "\ngeneration = 1\ngateway =");
+        fixture.edit("new.toml", "#generation = 1", "generation = 1");
 
         let source = quickstart.source(500, |_| 1_200);
         let old = quickstart.sink("receiver", RECEIVER, &source);

@@ -32,6 +32,15 @@ near = { delay_ms = 5 }
 far = { delay_ms = 20, jitter_ms = 2, loss = 0.05, burst_packets = 5 }
 "#;
 
+/// The end of the scenario's group of streams, and the same with two more streams on each connection.
+const ALSO: [&str; 2] = [
+    "bytes = 1200 }",
+    r#"bytes = 1200, also = [
+        { name = "status", priority = "low", traffic = "steady", pps = 50, bytes = 96, deadline_ms = 1, expect = { on_time = 0.5 } },
+        { name = "commands", direction = "back", priority = "high", traffic = "steady", pps = 100, bytes = 64 },
+    ] }"#,
+];
+
 /// A fixture that holds `lab.toml`: the scenario, with these faults.
 fn fixture(faults: &[&str]) -> Fixture {
     let (fixture, faults) = (Fixture::new(), faults.iter().map(|keys| format!("{{ {keys} }},\n")));
@@ -77,6 +86,30 @@ fn every_kind_of_fault_leaves_the_streams_safe_and_going() {
         assert!(number(&report["cpu_us_per_packet"][job]) > 0.0, "{report:#}");
         assert_eq!(report["usage"][job]["processes"], 3);
     }
+}
+
+#[test]
+fn also_streams_go_both_ways_with_their_own_deadlines_through_faults_on_either_end() {
+    let fixture = fixture(&[
+        r#"do = "kill_sender", stream = 0, at_s = 0.5, for_s = 0.2"#,
+        r#"do = "kill_receiver", stream = 1, at_s = 0.5, for_s = 0.2"#,
+        r#"do = "pause_sender", stream = 1, at_s = 2.5, for_s = 0.2"#,
+        r#"do = "pause_receiver", stream = 0, at_s = 2.5, for_s = 0.2"#,
+        r#"do = "cut", path = "fibre", at_s = 3"#,
+    ]);
+    fixture.edit("lab.toml", ALSO[0], ALSO[1]);
+    assert_also_streams_were_played(&safe_report(&fixture, "lab lab.toml --json"));
+}
+
+#[track_caller]
+fn assert_also_streams_were_played(report: &Value) {
+    let (status, commands) = (&report["also"]["status"], &report["also"]["commands"]);
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert!(number(&commands["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert!(number(&commands["p50_ms"]) >= 8.0, "{report:#}");
+    // No path is quick enough for its deadline.
+    assert_eq!(number(&status["on_time"]), 0.0, "{report:#}");
+    assert!(report["failures"].to_string().contains("status"), "{report:#}");
 }
 
 #[test]
@@ -135,6 +168,7 @@ fn no_process_or_file_outlives_an_interrupted_lab() {
 #[test]
 fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     let fixture = fixture(&[]);
+    fixture.edit("lab.toml", ALSO[0], ALSO[1]);
     let roles = [("centre", 0..2), ("relay", 2..5), ("crane", 5..7)];
     let lists = roles.clone().map(|(role, hosts)| {
         let hosts = Vec::from_iter(hosts.map(|_| reserve_address().to_string()));
@@ -161,7 +195,7 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     assert!(number(&report["network"]["clock_error_ms"]) > 0.0, "{report:#}");
     // The second centre has two of the three streams.
     assert_eq!(report["epochs"], 5, "{report:#}");
-    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert_also_streams_were_played(&report);
 
     fs::remove_file(fixture.path("out/crane-0.record.json.gz")).unwrap();
     let failures = safe_report(&fixture, "lab merge out --json")["failures"].to_string();

@@ -13,7 +13,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 use crate::fixture::Fixture;
 use crate::load::Load;
 use crate::namespace::{rerun_in_namespaces, run, within};
-use crate::test_network::{TestNetwork, changes, key};
+use crate::test_network::{CONSOLE, CRANE, TestNetwork, changes, key};
 
 const LINKS: [&str; 3] = ["fibre", "radio", "microwave"];
 
@@ -46,14 +46,14 @@ fn wire(script: &str) {
     run(&format!("{link}\n{script}"));
 }
 
-fn end(fixture: &Fixture, role: Role, gateway: &str, ways: [&str; 3]) -> String {
+fn end(fixture: &Fixture, role: Role, stream: &str, ways: [&str; 3]) -> String {
     let (own, peer, role) = (key(role).reveal(), key(role.peer()).public(), role.to_text());
     fixture.run(&format!("token secret --id 1 --role {role} --rate 9Mbit/s --out {role}.token"));
-    let path = |(name, way)| format!("[[stream.path]]\nname = '{name}'\nrate = '9Mbit/s'\n{way}\n");
+    let path = |(name, way)| format!("[[peer.path]]\nname = '{name}'\nrate = '9Mbit/s'\n{way}\n");
     let paths: String = LINKS.into_iter().zip(ways).map(path).collect();
     format!(
-        "[[stream]]\nname = 'a'\nid = 1\nrole = '{role}'\nkey = '{own}'\npeer = '{peer}'\n\
-         {gateway}\n{paths}token.file = '{role}.token'\n"
+        "key = '{own}'\n[[peer]]\nname = 'a'\nid = 1\nrole = '{role}'\npublic_key = '{peer}'\n\
+         {stream}\n{paths}token.file = '{role}.token'\n"
     )
 }
 
@@ -100,10 +100,11 @@ fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
         "listen = '10.9.0.1:7002'\ninterface = 'radio'",
         "relays = ['10.3.0.2:7400']",
     ];
-    let gateway = "gateway = '127.0.0.1:7000'";
-    fixture.write("console.toml", &end(&fixture, Role::Sender, gateway, from_console));
-    let framed = format!("{gateway}\nframed = true");
-    fixture.write("crane.toml", &end(&fixture, Role::Receiver, &framed, from_crane));
+    let stream = "name = 'a', gateway = '127.0.0.1:7000'";
+    let send = format!("send = [{{ {stream} }}]");
+    fixture.write("console.toml", &end(&fixture, CONSOLE, &send, from_console));
+    let receive = format!("receive = [{{ {stream}, framed = true }}]");
+    fixture.write("crane.toml", &end(&fixture, CRANE, &receive, from_crane));
 
     let source = within("console", || UdpSocket::bind("127.0.0.1:0").unwrap());
     let sink = within("crane", || UdpSocket::bind("127.0.0.1:7000").unwrap());
@@ -144,7 +145,7 @@ fn a_path_waits_for_its_interface_and_follows_it_when_it_is_made_again() {
         TestNetwork { preamble: "look_up_every = '100ms'".into(), ..TestNetwork::new() };
     network.pool.insert("a", "10.2.0.2:7400".into());
     network.write_relay("a", "10.2.0.2:7400", &[0]);
-    network.add_stream(1).more = "interface = 'modem'".into();
+    network.add_connection(1).more = "interface = 'modem'".into();
     let ends = network.start_ends();
     ends.crane.wait_for_stderr(&["warning", "path[fibre].interface", "there is no `modem`"]);
     network.deploy(&ends, changes(0, 0, 0));

@@ -2,6 +2,7 @@
 
 mod bench;
 mod clocks;
+mod connections;
 mod docs;
 mod fleet;
 mod generations;
@@ -25,4 +26,4 @@ mod video;
 mod watch;
 mod wireshark;
 
-use support::{background, fixture, lab_network, load, namespace, proxy, quickstart, test_network};
+use support::{applications, background, fixture, lab_network, load, namespace, proxy, quickstart, test_network};

@@ -6,17 +6,17 @@ use std::time::Duration;
 use hawser_daemon::log::Event;
 
 use crate::namespace::{rerun_in_namespaces, run};
-use crate::test_network::{TestNetwork, changes, drain};
+use crate::test_network::{COMMANDS, TestNetwork, changes, drain};
 
-const STREAMS: usize = 8;
+const CONNECTIONS: usize = 8;
 
 fn loaded(network: &mut TestNetwork) {
-    (0..STREAMS as u32).for_each(|id| _ = network.add_stream(id));
+    (0..CONNECTIONS as u32).for_each(|id| _ = network.add_connection(id));
 }
 
 /// Adds a relay, upgrades one, retires one and rotates the secret, calling `between` after each step.
 fn operate(network: &mut TestNetwork, between: impl Fn(&TestNetwork, &str)) {
-    let all_rerouted = changes(0, 0, STREAMS);
+    let all_rerouted = changes(0, 0, CONNECTIONS);
     let (a, b) = (network.add_relay("a"), network.add_relay("b"));
     loaded(network);
     let ends = network.start_ends();
@@ -43,13 +43,13 @@ fn operate(network: &mut TestNetwork, between: impl Fn(&TestNetwork, &str)) {
         }
     };
     give_secrets(network, &[0, 1]);
-    network.streams.values_mut().for_each(|stream| stream.secret = 1);
+    network.connections.values_mut().for_each(|connection| connection.secret = 1);
     network.deploy(&ends, all_rerouted);
     between(network, "given new tokens");
     give_secrets(network, &[1]);
     between(network, "rotated");
 
-    // A relay that has never known the old secret takes every stream.
+    // A relay that has never known the old secret takes every connection.
     drain(a);
     let _a = network.start_relay("a");
     assert!(drain(c) > 0);
@@ -66,7 +66,7 @@ fn relays_are_added_drained_and_replaced_and_their_secret_rotated_within_one_epo
 fn operating_a_pool_costs_no_deadline() {
     let mut network = TestNetwork { per_second: 2_000, ..TestNetwork::new() };
     let totals = |network: &TestNetwork| {
-        let received = network.streams.values().map(|stream| stream.load.received());
+        let received = network.loads().map(|load| load.received());
         received.fold((0, 0), |sums, it| (sums.0 + it.delivered, sums.1 + it.missed))
     };
     operate(&mut network, |network, step| {
@@ -79,33 +79,33 @@ fn operating_a_pool_costs_no_deadline() {
 }
 
 #[test]
-fn a_withdrawn_secret_admits_no_new_stream() {
+fn a_withdrawn_secret_admits_no_new_connection() {
     let mut network = TestNetwork::new();
     let relay = network.add_relay("a");
     network.write_relay("a", &network.pool["a"], &[1]);
     relay.reload().unwrap();
-    network.add_stream(1);
-    network.add_stream(2).secret = 1;
+    network.add_connection(1);
+    network.add_connection(2).secret = 1;
     let ends = network.start_ends();
-    network.streams[&2].load.flows_in(1);
-    assert_eq!(network.streams[&1].load.received().epochs, []);
+    network.stream(2, COMMANDS).load.flows_in(1);
+    assert_eq!(network.stream(1, COMMANDS).load.received().epochs, []);
 
-    network.stream(1).secret = 1;
+    network.connection(1).secret = 1;
     network.deploy(&ends, changes(0, 0, 1));
     network.all_flow();
 }
 
 #[test]
-fn an_expired_token_stops_only_its_own_stream_and_fails_the_check() {
+fn an_expired_token_stops_only_its_own_connection_and_fails_the_check() {
     let mut network = TestNetwork::new();
     let _relay = network.add_relay("a");
-    network.add_stream(1).expires = 1;
-    network.add_stream(2);
+    network.add_connection(1).expires = 1;
+    network.add_connection(2);
     let ends = network.start_ends();
-    ends.console.wait_for_stderr(&["warning", "stream[stream-1].path[fibre].token", "expired"]);
+    ends.console.wait_for_stderr(&["warning", "peer[peer-1].path[fibre].token", "expired"]);
     network
         .fixture
-        .refuses("check console.toml", &["error: console.toml: stream[stream-1]", "expired"]);
+        .refuses("check console.toml", &["error: console.toml: peer[peer-1]", "expired"]);
     assert!(
         network
             .fixture
@@ -115,9 +115,9 @@ fn an_expired_token_stops_only_its_own_stream_and_fails_the_check() {
             .status
             .success()
     );
-    network.streams[&2].load.flows_in(1);
+    network.stream(2, COMMANDS).load.flows_in(1);
 
-    network.stream(1).expires = u64::MAX;
+    network.connection(1).expires = u64::MAX;
     network.deploy(&ends, changes(0, 0, 1));
     network.all_flow();
 }
@@ -133,13 +133,13 @@ fn names_are_followed_as_they_appear_move_and_vanish() {
         run(&format!("mount --bind {} /etc/{file}", network.fixture.path(file).display()));
     }
     let publish = |text: &str| std::fs::write(&hosts, text).unwrap();
-    let rerouted = |event: &Event| *event == Event::Rerouted { streams: 2 };
+    let rerouted = |event: &Event| *event == Event::Rerouted { peers: 2 };
 
-    // No name is known yet. One stream has a second path, and does not wait for the first.
+    // No name is known yet. One connection has a second path, and does not wait for the first.
     network.preamble = "look_up_every = '100ms'".into();
     network.pool.insert("a", "a.example:7400".into());
-    network.add_stream(1);
-    network.add_stream(2).more = "[[stream.path]]\nname = 'direct'\nrate = '9Mbit/s'\nWAY".into();
+    network.add_connection(1);
+    network.add_connection(2).more = "[[peer.path]]\nname = 'direct'\nrate = '9Mbit/s'\nWAY".into();
     let write_ends = |network: &TestNetwork| {
         network.write_ends();
         network.fixture.edit("console.toml", "WAY", "connect = '127.0.0.1:7500'");
@@ -152,7 +152,7 @@ fn names_are_followed_as_they_appear_move_and_vanish() {
     let ends =
         ["crane", "console"].map(|end| network.fixture.start(&format!("endpoint {end}.toml")));
     ends[0].wait_for_stderr(&["warning", "cannot look up `a.example:7400`"]);
-    network.streams[&2].load.flows_in(1);
+    network.stream(2, COMMANDS).load.flows_in(1);
 
     // It turns out to be of the other family, which needs another socket. And a file that has not
     // been reloaded has no effect.
@@ -163,7 +163,7 @@ fn names_are_followed_as_they_appear_move_and_vanish() {
     ends.iter().for_each(|end| _ = end.wait_for(rerouted));
     network.all_flow();
 
-    // The name moves to another machine, and the streams follow it while the old one drains.
+    // The name moves to another machine, and the connections follow it while the old one drains.
     run("ip address add fd00::2 dev lo");
     network.write_relay("new", "[fd00::2]:7400", &[0]);
     let _new = network.start_relay("new");

@@ -6,63 +6,96 @@ use hawser_daemon::log::Event;
 use hawser_testkit::{eventually, reserve_address};
 use rustix::process::Signal;
 
-use crate::test_network::{TestNetwork, changes};
+use crate::test_network::{COMMANDS, CONSOLE, CRANE, TestNetwork, changes};
 
 #[test]
-fn streams_are_added_changed_and_removed_and_the_others_keep_their_epoch() {
+fn connections_are_added_changed_and_removed_and_the_others_keep_their_epoch() {
     let mut network = TestNetwork::new();
     let _relay = network.add_relay("a");
-    (1..=3).for_each(|id| _ = network.add_stream(id));
+    (1..=3).for_each(|id| _ = network.add_connection(id));
     let ends = network.start_ends();
     network.all_flow();
     network.deploy(&ends, changes(0, 0, 0));
 
-    network.add_stream(4);
+    network.add_connection(4);
     network.deploy(&ends, changes(1, 0, 0));
     network.all_flow();
 
     // A new token, and then a new socket, each within the epoch.
-    network.stream(1).expires -= 1;
-    network.stream(2).more = "dscp = 46\nbind = '127.0.0.2'".into();
+    network.connection(1).expires -= 1;
+    network.connection(2).more = "dscp = 46\nbind = '127.0.0.2'".into();
     network.deploy(&ends, changes(0, 0, 2));
     network.all_flow();
 
-    // A deadline is agreed in the handshake, so this one has to start again, on the same port.
-    network.stream(3).keys = "deadline = '200ms'".into();
-    let removed = network.streams.remove(&4).unwrap().load;
+    // The ends agree on a deadline when a stream opens, so this one has to start again, on the same port.
+    network.stream(3, COMMANDS).keys = "deadline = '200ms'".into();
+    let removed = network.remove_stream(4, COMMANDS).load;
+    network.connections.remove(&4);
     network.write_ends();
     assert_eq!(ends.console.reload(), Ok(changes(1, 2, 0)));
     eventually("the removed stream ends cleanly", || removed.received().clean_ends.len() == 1);
-    let restarted = network.streams.remove(&3).unwrap().load;
+    let restarted = network.remove_stream(3, COMMANDS).load;
     restarted.flows_in(2);
     assert_eq!(restarted.received().clean_ends.len(), 1);
     network.all_flow();
 }
 
 #[test]
+fn a_stream_is_added_and_removed_and_the_others_of_its_connection_miss_nothing() {
+    let mut network = TestNetwork::new();
+    let _relay = network.add_relay("a");
+    network.add_connection(1);
+    network.add_stream(1, "video", CRANE);
+    for stream in network.connection(1).streams.values_mut() {
+        // Longer than any stall of a busy machine, so that only a reload can cost a message.
+        stream.keys = "deadline = '2s'".into();
+    }
+    let ends = network.start_ends();
+    network.all_flow();
+
+    for sender in [CONSOLE, CRANE] {
+        network.add_stream(1, "status", sender);
+        network.deploy(&ends, changes(1, 0, 0));
+        network.all_flow();
+
+        let removed = network.remove_stream(1, "status").load;
+        network.write_ends();
+        let [sending, receiving] = [sender, sender.peer()].map(|role| ends.of(role));
+        assert_eq!(sending.reload(), Ok(changes(0, 1, 0)));
+        eventually("the removed stream ends cleanly", || removed.received().clean_ends.len() == 1);
+        assert_eq!(receiving.reload(), Ok(changes(0, 1, 0)));
+        network.all_flow();
+    }
+    for received in network.loads().map(|load| load.received()) {
+        let sent = received.last_index.unwrap() - received.first_index.unwrap() + 1;
+        assert_eq!((received.delivered, received.missed), (sent, 0), "{received:?}");
+    }
+}
+
+#[test]
 fn a_bad_file_is_named_and_changes_nothing() {
     let mut network = TestNetwork::new();
     let relay = network.add_relay("a");
-    (1..=2).for_each(|id| _ = network.add_stream(id));
+    (1..=2).for_each(|id| _ = network.add_connection(id));
     let ends = network.start_ends();
     network.all_flow();
 
     let taken = UdpSocket::bind(reserve_address()).unwrap();
     let listening = format!(
-        "[[stream.path]]\nname = 'x'\nrate = '1Mbit/s'\nlisten = '{}'",
+        "[[peer.path]]\nname = 'x'\nrate = '1Mbit/s'\nlisten = '{}'",
         taken.local_addr().unwrap()
     );
     for (preamble, more, words) in [
         ("threads = ", "", "console.toml:1"),
         ("threads = 3", "", "`threads` cannot change"),
-        ("", "dscp = 99", "stream[stream-2].path[fibre].dscp"),
+        ("", "dscp = 99", "peer[peer-2].path[fibre].dscp"),
         ("", "interface = 'absent0'", "ip link"),
         ("", "bind = '192.0.2.1'", "ip address"),
         ("", &listening, "choose another port"),
     ] {
         // Were any of the file to take effect, the first stream would get a new epoch.
-        network.stream(1).keys = "deadline = '200ms'".into();
-        (network.preamble, network.stream(2).more) = (preamble.into(), more.into());
+        network.stream(1, COMMANDS).keys = "deadline = '200ms'".into();
+        (network.preamble, network.connection(2).more) = (preamble.into(), more.into());
         network.write_ends();
         let why = ends.console.reload().unwrap_err();
         assert!(why.contains("console.toml") && why.contains(words), "{why}");
@@ -77,9 +110,9 @@ fn a_bad_file_is_named_and_changes_nothing() {
     assert!(relay.reload().unwrap_err().contains("`listen` cannot change"));
     network.all_flow();
 
-    // The relay still has its old secret, or it would not admit a new stream.
-    (network.stream(1).keys, network.stream(2).more) = Default::default();
-    network.add_stream(3);
+    // The relay still has its old secret, or it would not admit a new connection.
+    (network.stream(1, COMMANDS).keys, network.connection(2).more) = Default::default();
+    network.add_connection(3);
     network.deploy(&ends, changes(1, 0, 0));
     network.all_flow();
 }
@@ -89,7 +122,7 @@ fn a_stop_under_load_ends_every_epoch_with_its_last_number() {
     let mut network = TestNetwork::new();
     let _relay = network.add_relay("a");
     network.preamble = "threads = 2".into();
-    (1..=4).for_each(|id| _ = network.add_stream(id));
+    (1..=4).for_each(|id| _ = network.add_connection(id));
     let mut ends = network.start_ends();
     network.all_flow();
 
@@ -97,20 +130,19 @@ fn a_stop_under_load_ends_every_epoch_with_its_last_number() {
     for _ in 1..=4 {
         let ended = ends.console.wait_for(|event| matches!(event, Event::EpochEnded { .. }));
         let Event::EpochEnded { epoch, next, clean: true } = ended else { panic!("{ended:?}") };
-        let mut loads = network.streams.values().map(|stream| &stream.load);
-        let load = loads.find(|load| load.received().epochs == [epoch]).unwrap();
+        let load = network.loads().find(|load| load.received().epochs == [epoch]).unwrap();
         eventually("the crane hears the same number", || load.received().clean_ends == [next]);
     }
 }
 
 #[test]
-fn a_relay_that_has_nowhere_to_send_its_streams_waits_only_so_long() {
+fn a_relay_that_has_nowhere_to_send_its_connections_waits_only_so_long() {
     for (drain, again) in [("'200ms'", None), ("'60s'", Some(Signal::TERM))] {
         let mut network = TestNetwork::new();
         let mut relay = network.add_relay("a");
         network.fixture.edit("a.toml", "'25s'", drain);
         relay.reload().unwrap();
-        network.add_stream(1);
+        network.add_connection(1);
         let _ends = network.start_ends();
         network.all_flow();
 

@@ -18,9 +18,9 @@ const INTERVAL: Duration = Duration::from_millis(80);
 /// How many datagrams the hop holds back. They last 12 s, which is 24 times the promised resumption.
 const HELD: usize = 150;
 
-/// Whether it is a control frame, a source symbol or a repair symbol. The kind is not encrypted.
+/// Whether it holds control frames, a source symbol or a repair symbol. The kind is not encrypted.
 fn is_end_to_end(datagram: &[u8]) -> bool {
-    (6..=8).contains(&(datagram[0] >> 4))
+    matches!(datagram[0] >> 4, 6..=8 | 10 | 11)
 }
 
 /// The survivor's microwave hop holds datagrams back, and releases them slowly after the other end

@@ -1,62 +1,16 @@
 //! Datagrams through real processes, set up as `init` and `fleet` leave them.
 
 use std::fs;
-use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log::Event;
-use hawser_testkit::{Author, TIMEOUT, reserve_ports};
+use hawser_testkit::{TIMEOUT, reserve_ports};
 use rustix::process::Signal;
 
+use crate::applications::Applications;
 use crate::fixture::{Fixture, Service};
 use crate::quickstart::Quickstart;
-
-/// The programs at both ends of a stream.
-struct Applications {
-    input: UdpSocket,
-    output: UdpSocket,
-    author: Author,
-    sent: u64,
-}
-
-impl Applications {
-    fn new(input_port: u16, output_port: u16) -> Self {
-        let input = UdpSocket::bind("127.0.0.1:0").unwrap();
-        input.connect(("127.0.0.1", input_port)).unwrap();
-        let output = UdpSocket::bind(("127.0.0.1", output_port)).unwrap();
-        output.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
-        Self { input, output, author: Author::new(), sent: 0 }
-    }
-
-    fn message_len(index: u64) -> usize {
-        Author::HEADER + fastrand::Rng::with_seed(index).usize(..3_000)
-    }
-
-    fn message(&self, index: u64) -> Vec<u8> {
-        self.author.message(index, Self::message_len(index))
-    }
-
-    /// Sends messages until `count` datagrams have come out. A busy machine may lose some.
-    fn exchange(&mut self, count: usize) -> Vec<Vec<u8>> {
-        let (mut received, mut buffer) = (Vec::new(), [0; 4_096]);
-        let give_up = Instant::now() + TIMEOUT;
-        while received.len() < count {
-            assert!(Instant::now() < give_up, "only {} came out", received.len());
-            self.input.send(&self.message(self.sent)).unwrap();
-            self.sent += 1;
-            received.extend(self.output.recv(&mut buffer).map(|len| buffer[..len].to_vec()));
-        }
-        received
-    }
-
-    fn assert_messages_come_through(&mut self) {
-        let received = self.exchange(100);
-        let index = |message: &Vec<u8>| self.author.verify(message, Self::message_len).unwrap();
-        let indices = Vec::from_iter(received.iter().map(index));
-        assert!(indices.is_sorted_by(|a, b| a < b), "{indices:?}");
-    }
-}
 
 fn new_epoch(service: &Service) -> Event {
     service.wait_for(|event| matches!(event, Event::NewEpoch { .. }))
@@ -82,7 +36,7 @@ fn what_init_writes_carries_datagrams_and_stops_cleanly() {
     receiver.stop(Signal::INT);
     relays[1].stop(Signal::INT);
     relays[2].stop(Signal::TERM);
-    relays[2].wait_for(|event| *event == Event::Drained { streams: 0 });
+    relays[2].wait_for(|event| *event == Event::Drained { connections: 0 });
 }
 
 #[test]
@@ -171,7 +125,7 @@ fn a_framed_gateway_accounts_for_every_number() {
             Body::Lost(range) => range.start.0..range.end.0,
             _ => continue,
         };
-        assert_eq!((frame.stream.0, frame.epoch), (1, epoch));
+        assert_eq!((frame.connection.0, frame.epoch), (1, epoch));
         assert_eq!(next.replace(numbers.end), Some(numbers.start));
     }
     assert!(messages > 0);

@@ -14,7 +14,7 @@ use rustix::process::Signal;
 
 use crate::fixture::Service;
 use crate::namespace::{is_permitted, run, shell};
-use crate::test_network::TestNetwork;
+use crate::test_network::{COMMANDS, TestNetwork};
 
 const UNIT: &str = include_str!("../../../../packaging/hawser.service.in");
 const WATCHDOG: Duration = Duration::from_millis(100);
@@ -33,7 +33,7 @@ impl Supervisor {
     fn start(kind: &str, file: &str) -> (TestNetwork, Self) {
         let mut network = TestNetwork { preamble: "threads = 2".into(), ..TestNetwork::new() };
         network.pool.insert("a", "127.0.0.1:9".into());
-        network.add_stream(1);
+        network.add_connection(1);
         network.write_ends();
         network.write_relay("a", "127.0.0.1:0", &[0]);
         let socket = UnixDatagram::bind(network.fixture.path("notify")).unwrap();
@@ -144,9 +144,9 @@ fn a_services_whole_life_needs_nothing_that_its_unit_forbids() {
     network.write_relay("a", &address.to_string(), &[0]);
     network.fixture.edit("a.toml", "'25s'", "'100ms'");
     network.pool.insert("a", format!("localhost:{}", address.port()));
-    let stream = network.add_stream(1);
+    network.add_connection(1).more = "interface = 'lo'".into();
     // Being traced is slow.
-    (stream.keys, stream.more) = ("deadline = '1s'".into(), "interface = 'lo'".into());
+    network.stream(1, COMMANDS).keys = "deadline = '1s'".into();
     network.write_ends();
     let kinds = [("relay", "a"), ("endpoint", "crane"), ("endpoint", "console")];
     let mut services = kinds.map(|(kind, name)| {

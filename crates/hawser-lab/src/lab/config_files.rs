@@ -2,22 +2,31 @@
 //!
 //! Keys come from the scenario's seed, so that all hosts agree on them. They protect nothing.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use hawser::config::{
-    EndpointFile, PathEntry, RecodeEntry, RelayEntry, RelayFile, Secret, StreamEntry, text, to_toml,
+    EndpointFile, PathEntry, PeerEntry, ReceiveEntry, RecodeEntry, RelayEntry, RelayFile, Secret, SendEntry, text, to_toml,
 };
-use hawser_proto::{PoolSecret, PrivateKey, Recode, Route, StreamId, TimeDelta, TokenClaims};
+use hawser_daemon::log::Line;
+use hawser_proto::{ConnectionId, PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims};
 
 use super::emulator::UserStream;
 use super::proxy::Proxy;
-use hawser_sim::scenario::{Direction, End, Scenario};
+use hawser_sim::scenario::{Direction, End, Scenario, StreamRef};
 use hawser_sim::transport::{self, role};
 
 /// Any free port, so that a run leaves the usual one to a real service on the same machine.
 const METRICS: Option<SocketAddr> = Some(SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0)));
+
+/// The stream that a line of an endpoint's log is about. A peer is named by the number of its main
+/// stream, and an `also` stream by its place in its group.
+pub fn stream_of(line: &Line) -> Option<StreamRef> {
+    let (main, also) = (line.peer.as_ref()?.parse().ok()?, line.stream.as_ref()?.parse().ok());
+    Some(StreamRef { main, also })
+}
 
 /// Writes the files for a scenario.
 pub struct ConfigWriter<'a>(pub &'a Scenario);
@@ -32,94 +41,93 @@ impl ConfigWriter<'_> {
         Ok(to_toml(&file)?)
     }
 
-    /// The file of an endpoint that holds this end of some streams, each with its gateway's address.
+    /// The file of an endpoint that holds this end of some connections. `gateways` has the address
+    /// for each of their streams.
     pub fn endpoint(
         &self,
         end: End,
-        streams: &[(usize, SocketAddr)],
+        gateways: &BTreeMap<StreamRef, SocketAddr>,
         home: Ipv4Addr,
         proxy: &Proxy,
         threads: NonZeroUsize,
     ) -> Result<String> {
-        let streams = streams.iter().map(|&(stream, gateway)| {
-            let paths =
-                (0..self.0.paths.len()).map(|path| self.path(stream, path, [end; 2], home, proxy));
-            StreamEntry {
-                gateway: Some(gateway),
-                paths: paths.collect(),
-                ..self.stream(stream, end)
+        let mut peers = BTreeMap::new();
+        for (&stream, &gateway) in gateways {
+            let peer =
+                peers.entry(stream.main).or_insert_with(|| self.peer(stream.main, end, home, proxy));
+            let name = stream.also.map_or("main".into(), |also| also.to_string());
+            if self.0.stream(stream).source() == end {
+                peer.send.push(self.sender(stream, &name, gateway));
+            } else {
+                let entry = self.receiver(stream, &name, gateway);
+                peer.receive.push(ReceiveEntry { framed: true, ..entry });
             }
-        });
-        let (threads, streams) = (Some(threads), streams.collect());
-        Ok(to_toml(&EndpointFile {
-            threads,
-            metrics: METRICS,
-            streams,
-            ..EndpointFile::default()
-        })?)
+        }
+        let (threads, peers) = (Some(threads), peers.into_values().collect());
+        Ok(EndpointFile { threads, metrics: METRICS, peers, ..EndpointFile::default() }.to_toml()?)
     }
 
-    /// The file of the endpoint that has all the user's streams at one `side`. A side is named
-    /// after the end that a forward stream has there.
+    /// The file of the endpoint at one `end` of the connection that carries the user's streams.
+    /// Each of them has the settings of the scenario's first stream.
     pub fn emulator_endpoint(
         &self,
-        side: End,
+        end: End,
         user_streams: &[UserStream],
         home: Ipv4Addr,
         proxy: &Proxy,
     ) -> Result<String> {
-        let streams = user_streams.iter().enumerate().map(|(stream, user_stream)| {
-            let sends = (side == End::Sender) == (user_stream.direction == Direction::Forward);
-            let (end, gateway) = if sends {
-                (End::Sender, user_stream.entry)
+        let mut peer = self.peer(0, end, home, proxy);
+        peer.name = if end == End::Sender { "far" } else { "near" }.into();
+        for UserStream { name, direction, entry, exit } in user_streams {
+            if (end == End::Sender) == (*direction == Direction::Forward) {
+                peer.send.push(self.sender(0.into(), name, *entry));
             } else {
-                (End::Receiver, user_stream.exit)
-            };
-            let path = |path| self.path(stream, path, [side, end], home, proxy);
-            StreamEntry {
-                name: user_stream.name.clone(),
-                gateway: Some(gateway),
-                framed: false,
-                paths: (0..self.0.paths.len()).map(path).collect(),
-                ..self.stream(stream, end)
+                peer.receive.push(self.receiver(0.into(), name, *exit));
             }
-        });
-        Ok(to_toml(&EndpointFile { streams: streams.collect(), ..EndpointFile::default() })?)
+        }
+        Ok(EndpointFile { peers: vec![peer], ..EndpointFile::default() }.to_toml()?)
     }
 
-    /// A stream is named by its number.
-    fn stream(&self, stream: usize, end: End) -> StreamEntry {
-        let key = |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key"), stream));
-        let (name, role) = (stream.to_string(), role(end));
-        let (own, peer) = (Secret::Inline(key(role)), key(role.peer()).public());
-        let mut entry = StreamEntry::new(&name, role, stream as u32, own, peer);
-        entry.deadline = Some(TimeDelta::from_nanos(self.0.deadline()));
-        let transport::Options { policy, budget, target_miss, .. } = self.0.transport;
-        match end {
-            End::Sender => StreamEntry { policy, budget, target_miss, ..entry },
-            End::Receiver => StreamEntry { framed: true, ..entry },
+    /// One end of the connection of main stream `main`, with no streams yet.
+    fn peer(&self, main: usize, end: End, home: Ipv4Addr, proxy: &Proxy) -> PeerEntry {
+        let key = |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key"), main));
+        let role = role(end);
+        let paths = (0..self.0.paths.len()).map(|path| self.path(main, path, end, home, proxy));
+        PeerEntry {
+            key: Some(Secret::Inline(key(role))),
+            paths: paths.collect(),
+            ..PeerEntry::new(&main.to_string(), role, main as u32, key(role.peer()).public())
         }
     }
 
-    /// `side` and `end` differ if the stream runs in the backward direction.
-    fn path(
-        &self,
-        stream: usize,
-        path: usize,
-        [side, end]: [End; 2],
-        home: Ipv4Addr,
-        proxy: &Proxy,
-    ) -> PathEntry {
+    fn sender(&self, stream: StreamRef, name: &str, gateway: SocketAddr) -> SendEntry {
+        let SendConfig { deadline, priority, redundancy, .. } =
+            transport::send_config(self.0, stream);
+        let Redundancy { policy, target_miss, budget } = redundancy;
+        SendEntry {
+            gateway: Some(gateway),
+            deadline: Some(deadline),
+            priority: Some(priority),
+            policy: Some(policy),
+            target_miss,
+            budget,
+            ..SendEntry::new(name)
+        }
+    }
+
+    fn receiver(&self, stream: StreamRef, name: &str, gateway: SocketAddr) -> ReceiveEntry {
+        let deadline = Some(transport::recv_config(self.0, stream).deadline);
+        ReceiveEntry { gateway: Some(gateway), deadline, ..ReceiveEntry::new(name) }
+    }
+
+    fn path(&self, main: usize, path: usize, end: End, home: Ipv4Addr, proxy: &Proxy) -> PathEntry {
         // The route is set below, in the file's own form.
-        let mut told = transport::path_config(self.0, stream, path, side, Route::Listen);
-        if side != end {
-            std::mem::swap(&mut told.min_delay, &mut told.min_delay_back);
-        }
-        let (id, rate) = (StreamId(stream as u32), told.rate);
-        let claims = TokenClaims { stream: id, role: role(end), rate, expires: u32::MAX.into() };
+        let told = transport::path_config(self.0, main, path, end, Route::Listen);
+        let (connection, rate) = (ConnectionId(main as u32), told.rate);
+        let claims = TokenClaims { connection, role: role(end), rate, expires: u32::MAX.into() };
         let relays = (0..self.0.paths[path].relays).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
-            address: proxy.address(stream, path, relay).to_string(),
+            address: proxy.address(main, path, relay).to_string(),
         });
         PathEntry {
             mtu: Some(told.mtu),

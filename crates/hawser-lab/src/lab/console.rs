@@ -15,7 +15,7 @@ use super::run_state::RunState;
 use super::shared_checker::SharedChecker;
 use hawser_sim::histogram::Histogram;
 use hawser_sim::payload::Payloads;
-use hawser_sim::scenario::Scenario;
+use hawser_sim::scenario::{Scenario, StreamRef};
 use hawser_sim::time::{MILLI, Nanos};
 use hawser_sim::traffic::Traffic;
 
@@ -94,7 +94,7 @@ impl<'a, 'peers> Console<'a, 'peers> {
     /// The console of `stream`.
     pub fn new(
         scenario: &Scenario,
-        stream: usize,
+        stream: StreamRef,
         gateway: SocketAddr,
         checker: Option<&'a SharedChecker<'peers>>,
     ) -> Self {

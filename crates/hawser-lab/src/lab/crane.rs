@@ -11,6 +11,7 @@ use hawser_io::{Inbox, Options, Poller, Socket, now};
 use super::run_state::RunState;
 use super::shared_checker::{LockedChecker, SharedChecker};
 use hawser_sim::checker::Seen;
+use hawser_sim::scenario::StreamRef;
 use hawser_sim::time::{MILLI, Nanos};
 
 /// Interval between reads of the sockets. Delivery times come from kernel timestamps, so this adds
@@ -31,7 +32,7 @@ pub struct ProgressCounters {
 
 /// One stream's receiving application.
 pub struct Crane<'a, 'peers> {
-    stream: usize,
+    stream: StreamRef,
     socket: Socket,
     checker: &'a SharedChecker<'peers>,
     /// How far the receiver's clock is ahead of the host's.
@@ -65,9 +66,9 @@ pub fn listen(
 
 impl<'a, 'peers> Crane<'a, 'peers> {
     /// Opens the socket of the crane of `stream`.
-    pub fn new(stream: usize, home: Ipv4Addr, checker: &'a SharedChecker<'peers>) -> Result<Self> {
+    pub fn new(stream: StreamRef, home: Ipv4Addr, checker: &'a SharedChecker<'peers>) -> Result<Self> {
         let socket = Socket::bind((home, 0).into(), &Options::default())
-            .with_context(|| format!("cannot open a socket for the crane of stream {stream}"))?;
+            .with_context(|| format!("cannot open a socket for the crane of stream {}", stream.main))?;
         Ok(Self { stream, socket, checker, clock_ahead: 0, next: None, overflowed: false })
     }
 
@@ -85,7 +86,7 @@ impl<'a, 'peers> Crane<'a, 'peers> {
             for datagram in inbox.iter() {
                 self.overflowed |= datagram.dropped_before > 0;
                 let frame = Frame::parse(datagram.bytes)
-                    .with_context(|| format!("the crane of stream {} got no frame", self.stream))?;
+                    .with_context(|| format!("the crane of stream {} got no frame", self.stream.main))?;
                 delivered += u64::from(matches!(frame.body, Body::Message { .. }));
                 self.show(&mut locked, datagram.arrived, frame, counters);
             }

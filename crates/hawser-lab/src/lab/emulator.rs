@@ -71,8 +71,8 @@ struct Lab<'a> {
 /// Carries `user_streams` in place of the scenario's own streams, until the scenario ends or `stop`
 /// returns true. Returns each path's statistics for the forward direction.
 ///
-/// There is one endpoint at the near side and one at the far side. A fault on any sender applies to
-/// the first, and a fault on any receiver to the second.
+/// They share one connection, between an endpoint at the near side and one at the far side. A fault
+/// on any sender applies to the first, and a fault on any receiver to the second.
 pub fn carry(
     scenario: Scenario,
     user_streams: &[UserStream],
@@ -80,8 +80,7 @@ pub fn carry(
     tell: &mut dyn FnMut(EmulatorEvent<'_>),
     stop: &dyn Fn() -> bool,
 ) -> Result<Vec<PathReport>> {
-    let streams = Some(user_streams.len());
-    let plan = Plan::new(scenario.with(Overrides { streams, ..Overrides::default() })?);
+    let plan = Plan::new(scenario.with(Overrides { streams: Some(1), ..Overrides::default() })?);
     plan.check()?;
     let (scenario, layout) = (&plan.scenario, Layout::new(&plan, None)?);
     let (services, proxies) = prepare(&plan, &layout, user_streams, settings)?;
@@ -144,8 +143,7 @@ fn prepare(
         )?;
         let name = format!("the {hop} endpoint");
         let process = Process::service(&settings.program, name, "endpoint", &config, None)?;
-        let targets =
-            layout.streams(end).map(|stream| scenario::Process::End { stream, end }).collect();
+        let targets = vec![scenario::Process::End { stream: 0, end }];
         services.push(Service { process, job, targets });
         proxies.push(proxy);
     }

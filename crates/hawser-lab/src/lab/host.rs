@@ -14,6 +14,7 @@ use nix::unistd::Pid;
 
 use super::cluster::inferred_sends::InferredSendLog;
 use super::cluster::network::Network;
+use super::config_files::stream_of;
 use super::console::{self, Console};
 use super::crane::{self, Crane, ProgressCounters};
 use super::layout::Layout;
@@ -27,7 +28,7 @@ use super::usage::{Job, Reading, Ticks, Usage};
 use super::{Progress, Settings};
 use crate::process::log_lines;
 use hawser_sim::checker::Checker;
-use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Hop, Incident, Process};
+use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Hop, Incident, Process, StreamRef};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// Interval between checks that the processes are alive.
@@ -47,8 +48,8 @@ struct Host<'a> {
     layout: &'a Layout,
     settings: &'a Settings,
     network: Option<&'a Network>,
-    /// One for each stream whose crane is on this host.
-    checkers: Vec<SharedChecker<'a>>,
+    /// One for each stream that is received on this host.
+    checkers: BTreeMap<StreamRef, SharedChecker<'a>>,
     run_state: &'a RunState,
     counters: ProgressCounters,
     log: Mutex<EndpointLog>,
@@ -57,7 +58,7 @@ struct Host<'a> {
 /// What the endpoints have logged.
 #[derive(Default)]
 struct EndpointLog {
-    senders_up: BTreeSet<usize>,
+    senders_up: BTreeSet<StreamRef>,
     alarms: BTreeMap<String, u64>,
 }
 
@@ -79,7 +80,7 @@ pub fn play(
     placement.map_or(Ok(()), |placement| placement.check(plan))?;
     hawser_io::raise_file_limit()?;
     let layout = &Layout::new(plan, placement)?;
-    let network = placement.map(|placement| Network::new(plan, placement)).transpose()?;
+    let network = placement.map(|placement| Network::new(plan, placement, &layout.sinks)).transpose()?;
     let network = network.as_ref();
     let run_state = &RunState::default();
     let checkers = checkers(plan, layout, run_state, network);
@@ -88,9 +89,11 @@ pub fn play(
 
     let mut record = Record::new(plan.clone(), placement.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
-    for (stream, checker) in layout.streams(End::Receiver).zip(host.checkers) {
+    for (stream, checker) in host.checkers {
         let verdict = checker.finish(now());
-        record.stream_missed.insert(stream, verdict.missed_share());
+        if stream.also.is_none() {
+ record.stream_missed.insert(stream.main, verdict.missed_share());
+}
         record.verdict.merge(&verdict);
     }
     record.alarms = host.log.into_inner()?.alarms;
@@ -102,18 +105,18 @@ fn checkers<'a>(
     layout: &Layout,
     run_state: &'a RunState,
     network: Option<&'a Network>,
-) -> Vec<SharedChecker<'a>> {
+) -> BTreeMap<StreamRef, SharedChecker<'a>> {
     let (scenario, incidents) = (&plan.scenario, plan.incidents());
-    let checker = |stream| {
+    let checker = |stream: StreamRef| {
         let remote = network.map(|network| {
-            let sender = Process::End { stream, end: End::Sender };
+            let sender = Process::End { stream: stream.main, end: scenario.stream(stream).source() };
             let own = incidents.iter().filter(|incident| incident.process == sender);
             let own = own.map(|incident| (incident.at, incident.change)).collect();
-            (InferredSendLog::new(scenario, stream, own), network.centre_of(stream))
+            (InferredSendLog::new(scenario, stream, own), network.sender_of(stream))
         });
         SharedChecker::new(Checker::new(scenario, stream), run_state, remote)
     };
-    layout.streams(End::Receiver).map(checker).collect()
+    layout.sinks.iter().map(|&stream| (stream, checker(stream))).collect()
 }
 
 impl<'a> Host<'a> {
@@ -129,28 +132,27 @@ impl<'a> Host<'a> {
         let prober = self.network.map(|network| network.prober(plan)).transpose()?;
         let prober = prober.map(|prober| scope.spawn(|| prober.run(run_state)));
 
-        let cranes = layout.streams(End::Receiver).zip(&self.checkers);
-        let cranes = cranes.map(|(stream, checker)| Crane::new(stream, layout.home, checker));
-        let mut cranes = cranes.collect::<Result<Vec<_>>>()?;
+        let crane = |(&stream, checker)| Ok((stream, Crane::new(stream, layout.home, checker)?));
+        let mut cranes = self.checkers.iter().map(crane).collect::<Result<_>>()?;
         let mut processes = self.prepare(&mut cranes)?;
         // An application does a third of the work of a transport's end, or less.
-        let threads = |end| settings.threads(plan.work(layout.streams(end))).get().div_ceil(3);
+        let [near, far] = [End::Sender, End::Receiver].map(|end| plan.work(layout.streams(end)));
+        let threads = settings.threads(near.max(far)).get().div_ceil(3);
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
-        let listeners = Vec::from_iter(
-            run_state::round_robin(cranes, threads(End::Receiver)).into_iter().map(listen),
-        );
+        let listeners = run_state::round_robin(cranes.into_values().collect(), threads);
+        let listeners = Vec::from_iter(listeners.into_iter().map(listen));
         for service in &mut processes.services {
             self.follow(scope, service.job, service.process.start()?);
         }
 
         let origin = self.await_start(&mut processes)?;
-        let consoles = layout.streams(End::Sender).map(|stream| {
-            Console::new(&plan.scenario, stream, layout.gateway(stream), self.checker(stream))
+        let consoles = layout.sources.iter().map(|(&stream, &gateway)| {
+            Console::new(&plan.scenario, stream, gateway, self.checkers.get(&stream))
         });
         let play =
             |consoles| scope.spawn(move || console::play(consoles, layout.home, origin, run_state));
         let players =
-            run_state::round_robin(consoles.collect(), threads(End::Sender)).into_iter().map(play);
+            run_state::round_robin(consoles.collect(), threads).into_iter().map(play);
         let players = Vec::from_iter(players);
 
         self.wait_until(&mut processes, origin)?;
@@ -173,7 +175,7 @@ impl<'a> Host<'a> {
     }
 
     /// Starts the proxies, and prepares the endpoints and relays.
-    fn prepare(&self, cranes: &mut [Crane<'_, 'a>]) -> Result<Processes> {
+    fn prepare(&self, cranes: &mut BTreeMap<StreamRef, Crane<'_, 'a>>) -> Result<Processes> {
         let Self { plan, layout, settings, .. } = self;
         let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
         for (end, hop) in [(End::Receiver, Hop::Far), (End::Sender, Hop::Near)] {
@@ -247,9 +249,9 @@ impl<'a> Host<'a> {
             return Ok(());
         };
         for &held in &service.targets {
-            if let Process::End { stream, end } = held
-                && let Some(checker) = self.checker(stream)
-            {
+            let Process::End { stream: main, end } = held else { continue };
+            let streams = self.plan.scenario.streams_of(main);
+            for checker in streams.filter_map(|stream| self.checkers.get(&stream)) {
                 checker.lock().incident(now(), end, incident.change);
             }
         }
@@ -264,9 +266,12 @@ impl<'a> Host<'a> {
         let end = origin + self.plan.scenario.end();
         let give_up = end + if self.network.is_some() { LINGER } else { DRIVER_TIMEOUT };
         let settled = |checker: &SharedChecker<'_>| checker.lock().is_settled(now());
+        // Only the host that checks a stream knows when its sender and relays may stop.
+        let serves_others = self.checkers.is_empty()
+            || self.layout.sources.keys().any(|stream| !self.checkers.contains_key(stream));
         // A message that was handed over late has this long to be reported as such.
         self.wait_until(processes, end + LEAD)?;
-        while now() < give_up && (self.checkers.is_empty() || !self.checkers.iter().all(settled)) {
+        while now() < give_up && (serves_others || !self.checkers.values().all(settled)) {
             self.wait_until(processes, now() + TICK)?;
         }
         Ok(())
@@ -297,16 +302,19 @@ impl<'a> Host<'a> {
     }
 
     fn hear(&self, job: Job, line: Line) {
-        let Some(stream) = line.stream.and_then(|name| name.parse().ok()) else { return };
-        match (line.event, self.checker(stream)) {
-            (Event::NewEpoch { .. }, _) if job == Job::Sender => {
+        let end = if job == Job::Sender { End::Sender } else { End::Receiver };
+        let sent_here = stream_of(&line).filter(|&it| self.plan.scenario.stream(it).source() == end);
+        match (line.event, sent_here) {
+            (Event::NewEpoch { .. }, Some(stream)) => {
                 self.log().senders_up.insert(stream);
             }
             (Event::Alarm { alarm, .. }, _) => {
                 *self.log().alarms.entry(alarm.to_string()).or_default() += 1
             }
-            (Event::Refused { count, .. }, Some(checker)) => {
+            (Event::Refused { count, .. }, Some(stream)) => {
+                if let Some(checker) = self.checkers.get(&stream) {
                 checker.lock().refused(now(), count);
+                }
             }
             _ => {}
         }
@@ -314,16 +322,12 @@ impl<'a> Host<'a> {
 
     /// How many of the ends here have yet to have an epoch.
     fn ends_down(&self) -> usize {
-        let ends = self.layout.streams(End::Sender).len() + self.checkers.len();
+        let ends = self.layout.sources.len() + self.checkers.len();
         ends - self.log().senders_up.len() - self.counters.up.load(Relaxed) as usize
     }
 
     fn log(&self) -> MutexGuard<'_, EndpointLog> {
         self.log.lock().expect("no thread panics while it holds the log")
-    }
-
-    fn checker(&self, stream: usize) -> Option<&SharedChecker<'a>> {
-        self.checkers.get(stream.checked_sub(self.layout.streams(End::Receiver).start)?)
     }
 }
 

@@ -1,13 +1,14 @@
 //! Which streams and relays one host runs, and at which addresses. In a lab on one machine, one
 //! host runs everything.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 
 use super::plan::{Placement, Plan, Role};
-use hawser_sim::scenario::End;
+use hawser_sim::scenario::{End, StreamRef};
 
 /// The ports that the lab assigns, because a restarted process must get the same port again. Some
 /// hosts use all higher ports as ephemeral ports. Loopback ports are taken from the top of the
@@ -20,10 +21,13 @@ pub struct Layout {
     /// A random loopback address for this run, so that two labs never use the same address and
     /// port.
     pub home: Ipv4Addr,
-    /// The streams whose ends are here, by `End`.
+    /// The main streams whose ends are here, by `End`. Each has a connection of its own.
     streams: [Range<usize>; 2],
-    /// Where each sender here takes its application's messages.
-    gateways: Vec<SocketAddr>,
+    /// The streams that are sent from here, with the address where each takes its application's
+    /// messages.
+    pub sources: BTreeMap<StreamRef, SocketAddr>,
+    /// The streams that are received here.
+    pub sinks: Vec<StreamRef>,
     /// The relays that are here: path, place in the pool, and where to listen.
     pub relays: Vec<(usize, usize, SocketAddr)>,
     /// Where the proxies reach every relay, by path.
@@ -68,18 +72,24 @@ impl Layout {
         let proxy_port = placement.map(|placement| {
             port_after(placement.address(), hops).and_then(|_| port_after(placement.address(), 0))
         });
-        let (gateways, proxy_port) = (take(streams[0].len())?, proxy_port.transpose()?);
-        Ok(Self { home, streams, gateways, relays: relays.collect(), pools, proxy_port })
+        let (mut sources, mut sinks) = (BTreeMap::new(), Vec::new());
+        for end in [End::Sender, End::Receiver] {
+            let mains = streams[end as usize].clone();
+            for stream in mains.flat_map(|main| plan.scenario.streams_of(main)) {
+                if plan.scenario.stream(stream).source() == end {
+                    sources.insert(stream, take(1)?[0]);
+                } else {
+                    sinks.push(stream);
+                }
+            }
+        }
+        let (relays, proxy_port) = (relays.collect(), proxy_port.transpose()?);
+        Ok(Self { home, streams, sources, sinks, relays, pools, proxy_port })
     }
 
-    /// The streams that have this end here.
+    /// The main streams that have this end here.
     pub fn streams(&self, end: End) -> Range<usize> {
         self.streams[end as usize].clone()
-    }
-
-    /// Where the sender of `stream`, which is here, takes its application's messages.
-    pub fn gateway(&self, stream: usize) -> SocketAddr {
-        self.gateways[stream - self.streams(End::Sender).start]
     }
 }
 

@@ -5,6 +5,9 @@
 //!  \______ a centre's host _______/  a relay's host  \__________ a crane's host __________/
 //! ```
 //!
+//! Each main stream has a connection of its own, which its `also` streams share. Those that go back
+//! have their sending application at the crane's host, and their checker at the centre's.
+//!
 //! Each host plays its share and writes a [`Record`], and the records add up to a [`Summary`]. A
 //! lab on one machine is one host with every role. `docs/lab.md` says how to run both kinds.
 

@@ -15,7 +15,7 @@ use hawser_sim::time;
 /// The longest message that fits, with a frame's header, in one UDP datagram.
 const LONGEST_MESSAGE: usize = frame::MAX_DATAGRAM - frame::HEADER_LEN;
 
-/// However little a stream sends, its reports and heartbeats cost about this many messages a second.
+/// However little a busy connection sends, its reports and heartbeats cost about this many messages a second.
 const LEAST_WORK: f64 = 600.0;
 
 /// All that decides what a lab plays.
@@ -43,9 +43,9 @@ pub struct CentreRestart {
 /// What to change in a scenario, so that it fits the machines at hand.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Resize {
-    /// The size of every stream's full messages.
+    /// The size of every main stream's full messages.
     pub bytes: Option<usize>,
-    /// Every stream's messages a second.
+    /// Every main stream's messages a second.
     pub pps: Option<f64>,
     /// The size of every pool. A fault that names a relay beyond it wraps round.
     pub relays: Option<usize>,
@@ -85,11 +85,12 @@ impl Plan {
         if let Some(key) = scenario.sim_only_key().or(direct) {
             bail!("only `hawser sim` can play a scenario with `{key}`");
         }
+        let streams = scenario.stream_count();
+        let mut all = (0..streams).flat_map(|main| scenario.streams_of(main));
         ensure!(
-            scenario.streams.iter().all(|group| group.traffic.bytes <= LONGEST_MESSAGE),
+            all.all(|stream| scenario.stream(stream).traffic.bytes <= LONGEST_MESSAGE),
             "a gateway carries messages of at most {LONGEST_MESSAGE} bytes; lower `bytes`"
         );
-        let streams = scenario.stream_count();
         ensure!((1..=streams).contains(&self.centres), "--centres must be from 1 to {streams}");
         if let Some(CentreRestart { centre, at_s, for_s }) = self.centre_restart {
             ensure!(centre < self.centres, "there is no centre {centre}; they count from 0");
@@ -134,12 +135,11 @@ impl Plan {
         pools.flat_map(|(path, pool)| (0..pool.relays).map(move |relay| (path, relay))).collect()
     }
 
-    /// The work of carrying these streams, in messages a second.
-    pub(super) fn work(&self, streams: impl IntoIterator<Item = usize>) -> f64 {
-        streams
-            .into_iter()
-            .map(|stream| self.scenario.group(stream).traffic.pps.max(LEAST_WORK))
-            .sum()
+    /// The work of carrying the connections of these main streams, in messages a second.
+    pub(super) fn work(&self, mains: impl IntoIterator<Item = usize>) -> f64 {
+        let pps = |stream| self.scenario.stream(stream).traffic.pps;
+        let connection = |main| self.scenario.streams_of(main).map(pps).sum::<f64>();
+        mains.into_iter().map(|main| connection(main).max(LEAST_WORK)).sum()
     }
 }
 
@@ -158,6 +158,14 @@ pub enum Role {
 impl Role {
     /// All of them, in the order of `role as usize`.
     pub const ALL: [Self; 3] = [Self::Centre, Self::Relay, Self::Crane];
+
+    /// The role of the hosts that hold this end of a connection.
+    pub(super) fn of(end: End) -> Self {
+        match end {
+            End::Sender => Self::Centre,
+            End::Receiver => Self::Crane,
+        }
+    }
 }
 
 impl fmt::Display for Role {

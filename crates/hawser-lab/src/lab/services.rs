@@ -16,7 +16,7 @@ use super::plan::Plan;
 use super::proxy::Proxy;
 use super::usage::Job;
 use crate::process::Process;
-use hawser_sim::scenario::{self, Change, End, Incident};
+use hawser_sim::scenario::{self, Change, End, Incident, StreamRef};
 use hawser_sim::time::SECOND;
 
 /// One endpoint or relay.
@@ -78,28 +78,26 @@ pub fn endpoints(
     settings: &Settings,
     end: End,
     proxy: &Proxy,
-    cranes: &mut [Crane<'_, '_>],
+    cranes: &mut BTreeMap<StreamRef, Crane<'_, '_>>,
 ) -> Result<Vec<Service>> {
-    let first = layout.streams(end).start;
     let mut services = Vec::new();
     for streams in process_groups(plan, layout, end) {
         let clock_ahead_s = settings.own_clocks.then(|| 1_000 * (2 * streams[0] as u64 + 1));
         let clock_ahead_s = clock_ahead_s.map(|seconds| seconds + 1_000 * end as u64);
-        let mut ends = Vec::new();
-        for &stream in &streams {
-            let gateway = match end {
-                End::Sender => layout.gateway(stream),
-                End::Receiver => {
-                    let crane = &mut cranes[stream - first];
-                    crane.clock_ahead = clock_ahead_s.unwrap_or(0) * SECOND;
-                    crane.address()
-                }
+        let mut gateways = BTreeMap::new();
+        for stream in streams.iter().flat_map(|&main| plan.scenario.streams_of(main)) {
+            let gateway = if plan.scenario.stream(stream).source() == end {
+                layout.sources[&stream]
+            } else {
+                let crane = cranes.get_mut(&stream).expect("each stream that ends here has one");
+                crane.clock_ahead = clock_ahead_s.unwrap_or(0) * SECOND;
+                crane.address()
             };
-            ends.push((stream, gateway));
+            gateways.insert(stream, gateway);
         }
         let threads = settings.threads(plan.work(streams.iter().copied()));
         let config =
-            ConfigWriter(&plan.scenario).endpoint(end, &ends, layout.home, proxy, threads)?;
+            ConfigWriter(&plan.scenario).endpoint(end, &gateways, layout.home, proxy, threads)?;
         let (job, name) = match end {
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),
             End::Receiver => (Job::Receiver, format!("the receiver of stream {}", streams[0])),
@@ -113,7 +111,7 @@ pub fn endpoints(
     Ok(services)
 }
 
-/// Groups the streams by process. A stream that a fault names has its own process at both ends, and
+/// Groups the main streams by process. A stream that a fault names has its own process at both ends, and
 /// senders of different centres never share one.
 fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Vec<usize>> {
     let named = plan.scenario.incidents().into_iter().filter_map(|i| match i.process {

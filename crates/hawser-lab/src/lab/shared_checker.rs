@@ -69,7 +69,7 @@ impl LockedChecker<'_> {
         }
         match &mut self.remote {
             None => self.checker.got(at, seen),
-            Some((sends, centre)) => sends.got(&mut self.checker, at, centre.clock_error(), seen),
+            Some((sends, peer)) => sends.got(&mut self.checker, at, peer.clock_error(), seen),
         }
     }
 
@@ -101,7 +101,7 @@ impl LockedChecker<'_> {
     /// Converts the host's `time` to the checker's; zero before the start. The console may start
     /// before this host does, so add the clock offset before subtracting the origin.
     fn elapsed(&self, time: Nanos) -> Nanos {
-        let ahead = self.remote.as_ref().map_or(0, |(_, centre)| centre.ahead());
+        let ahead = self.remote.as_ref().map_or(0, |(_, peer)| peer.ahead());
         let origin = self.run_state.origin.get();
         origin.map_or(0, |&origin| time.saturating_add_signed(ahead).saturating_sub(origin))
     }
@@ -124,7 +124,7 @@ mod tests {
         for ahead in [-70 * MILLI as i64, 70 * MILLI as i64] {
             let (run_state, centre) = (RunState::default(), Peer::ahead_by(ahead));
             run_state.origin.set(origin).unwrap();
-            let remote = (InferredSendLog::new(&scenario, 0, [].into()), &centre);
+            let remote = (InferredSendLog::new(&scenario, 0.into(), [].into()), &centre);
             let checker = SharedChecker::new(Checker::new(&scenario, 0), &run_state, Some(remote));
             checker.lock().got(0, Seen::NewEpoch { epoch: 1 });
             for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {

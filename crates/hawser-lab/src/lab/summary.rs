@@ -215,9 +215,9 @@ impl NetworkSummary {
         let probes = records.iter().flat_map(|record| &record.probes);
         let probes: Vec<_> =
             probes.filter(|&&(role, host, _)| placements.contains(&(role, host))).collect();
-        let clocks = probes.iter().filter(|(role, ..)| *role == Role::Centre);
-        if let Some((_, host, _)) = clocks.clone().find(|(.., probes)| probes.answered == 0) {
-            report.fail(format!("centre host {host} answered no probe, so its clock is unknown"));
+        let clocks = probes.iter().filter(|(role, ..)| *role != Role::Relay);
+        if let Some((role, host, _)) = clocks.clone().find(|(.., probes)| probes.answered == 0) {
+            report.fail(format!("{role} host {host} answered no probe, so its clock is unknown"));
         }
         let all = |field: fn(&Probes) -> u64| probes.iter().map(move |(.., probes)| field(probes));
         let skew = all(|p| p.skew).max();

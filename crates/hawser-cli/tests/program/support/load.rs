@@ -20,7 +20,8 @@ pub struct Load {
 
 /// The sending application. It sends until it is dropped.
 pub struct Source {
-    socket: Arc<Mutex<UdpSocket>>,
+    /// Its socket, and the gateway that it sends to.
+    route: Arc<Mutex<(UdpSocket, SocketAddr)>>,
     author: Author,
     len: MessageLen,
     _thread: Background,
@@ -66,7 +67,17 @@ impl Load {
 
     /// Moves the sending application, as to another network.
     pub fn send_from(&self, input: UdpSocket) {
-        *self.source.socket.lock() = input;
+        self.source.route.lock().0 = input;
+    }
+
+    /// Makes the sending application use another gateway.
+    pub fn send_to(&self, gateway: SocketAddr) {
+        self.source.route.lock().1 = gateway;
+    }
+
+    /// Starts a second receiving application, as on another host.
+    pub fn second_sink(&self, output: UdpSocket) -> Sink {
+        Sink::start(output, &self.source)
     }
 
     #[track_caller]
@@ -82,16 +93,18 @@ impl Load {
 
 impl Source {
     pub fn start(socket: UdpSocket, gateway: SocketAddr, per_second: u32, len: MessageLen) -> Self {
-        let (socket, author) = (Arc::new(Mutex::new(socket)), Author::new());
-        let (sending, mut index, mut due) = (socket.clone(), 0, Instant::now());
+        let (route, author) = (Arc::new(Mutex::new((socket, gateway))), Author::new());
+        let (sending, mut index, mut due) = (route.clone(), 0, Instant::now());
         let send = move || {
-            sending.lock().send_to(&author.message(index, len(index)), gateway).ok();
+            let route = sending.lock();
+route.0.send_to(&author.message(index, len(index)), route.1).ok();
+drop(route);
             index += 1;
             // A thread that was held up does not make up for it, or the reader would overflow.
             due = Instant::now().max(due + Duration::from_secs(1) / per_second);
             thread::sleep(due.saturating_duration_since(Instant::now()));
         };
-        Self { socket, author, len, _thread: Background::repeat(send) }
+        Self { route, author, len, _thread: Background::repeat(send) }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the tests share. None of these files has tests of its own.
 
+pub mod applications;
 pub mod background;
 pub mod fixture;
 pub mod lab_network;

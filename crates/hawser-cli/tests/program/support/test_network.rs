@@ -4,43 +4,61 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 
 use hawser::config::text::Text;
-use hawser_daemon::log::Changes;
-use hawser_daemon::log::Event;
-use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamId, TokenClaims};
+use hawser_daemon::log::{Changes, Event};
+use hawser_proto::{ConnectionId, PoolSecret, PrivateKey, Rate, Role, TokenClaims};
 use hawser_testkit::reserve_address;
 
 use crate::fixture::{Fixture, Service};
 use crate::load::Load;
 
-/// What the files will say when they are next written. Every stream has one path, through the pool,
-/// so that no other path can hide what happens to it.
+pub const CONSOLE: Role = Role::Initiator;
+pub const CRANE: Role = Role::Responder;
+/// The name of the stream that each connection starts with. The console sends it.
+pub const COMMANDS: &str = "commands";
+
+/// What the files will say when they are next written. Every connection has one path, through the
+/// pool, so that no other path can hide what happens to it.
 pub struct TestNetwork {
     pub fixture: Fixture,
     /// Goes at the top of both ends' files.
     pub preamble: String,
     /// The address of each relay that the ends list, by its name.
     pub pool: BTreeMap<&'static str, String>,
-    pub streams: BTreeMap<u32, Stream>,
-    /// Of each new stream.
+    /// By id. Both ends call the peer `peer-ID`.
+    pub connections: BTreeMap<u32, Connection>,
+    /// The messages a second of each new stream.
     pub per_second: u32,
+}
+
+pub struct Connection {
+    /// Which secret its tokens are under, and when they expire.
+    pub secret: u8,
+    pub expires: u64,
+    /// More text after its path's keys.
+    pub more: String,
+    pub streams: BTreeMap<&'static str, Stream>,
 }
 
 pub struct Stream {
     pub load: Load,
-    /// Which secret its tokens are under, and when they expire.
-    pub secret: u8,
-    pub expires: u64,
-    /// More keys of its `[[stream]]`, and more text after its path's keys.
+    /// More keys of its table, at both ends.
     pub keys: String,
-    pub more: String,
-    input: SocketAddr,
-    output: SocketAddr,
+    /// The gateways of its sender and its receiver.
+    pub input: SocketAddr,
+    pub output: SocketAddr,
+    sender: Role,
 }
 
 /// Both ends, running.
 pub struct Ends {
     pub console: Service,
     pub crane: Service,
+}
+
+impl Ends {
+    pub fn of(&self, role: Role) -> &Service {
+        if role == CONSOLE { &self.console } else { &self.crane }
+    }
 }
 
 pub fn key(role: Role) -> PrivateKey {
@@ -53,22 +71,43 @@ pub fn changes(started: usize, stopped: usize, rerouted: usize) -> Changes {
 
 impl TestNetwork {
     pub fn new() -> Self {
-        let (preamble, pool, streams) = Default::default();
-        Self { fixture: Fixture::new(), preamble, pool, streams, per_second: 200 }
+        let (preamble, pool, connections) = Default::default();
+        Self { fixture: Fixture::new(), preamble, pool, connections, per_second: 200 }
     }
 
-    /// Adds a stream, whose application starts to send at once.
-    pub fn add_stream(&mut self, id: u32) -> &mut Stream {
+    /// Adds a connection that has the one stream [`COMMANDS`].
+    pub fn add_connection(&mut self, id: u32) -> &mut Connection {
+        let (more, streams) = Default::default();
+        self.connections.insert(id, Connection { secret: 0, expires: u64::MAX, more, streams });
+        self.add_stream(id, COMMANDS, CONSOLE);
+        self.connection(id)
+    }
+
+    /// Adds a stream to a connection. Its application starts to send at once.
+    pub fn add_stream(&mut self, id: u32, name: &'static str, sender: Role) -> &mut Stream {
         let [source, sink] = [(); 2].map(|()| UdpSocket::bind(reserve_address()).unwrap());
         let (input, output) = (reserve_address(), sink.local_addr().unwrap());
         let load = Load::start(source, input, sink, self.per_second);
-        let (keys, more) = Default::default();
-        let stream = Stream { load, secret: 0, expires: u64::MAX, keys, more, input, output };
-        self.streams.entry(id).or_insert(stream)
+        let stream = Stream { load, keys: String::new(), input, output, sender };
+        self.connection(id).streams.entry(name).or_insert(stream)
     }
 
-    pub fn stream(&mut self, id: u32) -> &mut Stream {
-        self.streams.get_mut(&id).unwrap()
+    pub fn connection(&mut self, id: u32) -> &mut Connection {
+        self.connections.get_mut(&id).unwrap()
+    }
+
+    pub fn stream(&mut self, id: u32, name: &str) -> &mut Stream {
+        self.connection(id).streams.get_mut(name).unwrap()
+    }
+
+    /// Takes a stream out of the files. Its applications go on.
+    pub fn remove_stream(&mut self, id: u32, name: &str) -> Stream {
+        self.connection(id).streams.remove(name).unwrap()
+    }
+
+    /// The applications of every stream.
+    pub fn loads(&self) -> impl Iterator<Item = &Load> {
+        self.connections.values().flat_map(|it| it.streams.values()).map(|stream| &stream.load)
     }
 
     pub fn write_relay(&self, name: &str, listen: &str, secrets: &[u8]) {
@@ -93,10 +132,11 @@ impl TestNetwork {
     pub fn write_ends(&self) {
         let relay = |(name, address)| format!("{{ name = '{name}', address = '{address}' }}");
         let relays = self.pool.iter().map(relay).collect::<Vec<_>>().join(", ");
-        for (file, role) in [("console.toml", Role::Sender), ("crane.toml", Role::Receiver)] {
-            let head = format!("{}\npool.fibre.relays = [{relays}]\n", self.preamble);
-            let streams = self.streams.iter().map(|(&id, stream)| stream.text(id, role));
-            self.fixture.write(file, &(head + &streams.collect::<String>()));
+        for (file, role) in [("console.toml", CONSOLE), ("crane.toml", CRANE)] {
+            let (preamble, key) = (&self.preamble, key(role).reveal());
+            let head = format!("{preamble}\nkey = '{key}'\npool.fibre.relays = [{relays}]\n");
+            let peers = self.connections.iter().map(|(&id, connection)| connection.text(id, role));
+            self.fixture.write(file, &(head + &peers.collect::<String>()));
         }
     }
 
@@ -118,41 +158,50 @@ impl TestNetwork {
     /// Waits for more messages of every stream, none of which may have had a second epoch.
     #[track_caller]
     pub fn all_flow(&self) {
-        for stream in self.streams.values() {
-            stream.load.flows_in(1);
+        for load in self.loads() {
+            load.flows_in(1);
         }
     }
 }
 
-impl Stream {
+impl Connection {
     fn text(&self, id: u32, role: Role) -> String {
-        let Self { expires, keys, more, .. } = self;
-        let claims =
-            TokenClaims { stream: StreamId(id), role, rate: Rate(100_000_000), expires: *expires };
+        let Self { expires, more, .. } = self;
+        let (connection, rate) = (ConnectionId(id), Rate(100_000_000));
+        let claims = TokenClaims { connection, role, rate, expires: *expires };
         let token = secret(self.secret).issue(claims).reveal();
-        let (own, peer) = (key(role).reveal(), key(role.peer()).public());
-        let (gateway, framed) =
-            if role == Role::Sender { (self.input, false) } else { (self.output, true) };
-        let role = role.to_text();
+        let streams = String::from_iter(self.streams.iter().map(|(name, it)| it.text(name, role)));
+        let (public_key, role) = (key(role.peer()).public(), role.to_text());
         format!(
-            "[[stream]]\nname = 'stream-{id}'\nid = {id}\nrole = '{role}'\nkey = '{own}'\n\
-             peer = '{peer}'\ngateway = '{gateway}'\nframed = {framed}\n{keys}\n\
-             [[stream.path]]\nname = 'fibre'\nrate = '100Mbit/s'\npool = 'fibre'\n\
-             pass = '{token}'\n{more}\n"
+            "[[peer]]\nname = 'peer-{id}'\nid = {id}\nrole = '{role}'\npublic_key = '{public_key}'\n\
+             {streams}[[peer.path]]\nname = 'fibre'\nrate = '100Mbit/s'\npool = 'fibre'\n\
+             token = '{token}'\n{more}\n"
         )
     }
 }
 
-/// Stops a relay as its supervisor would. All its streams must move away. Returns how many it had.
+impl Stream {
+    fn text(&self, name: &str, role: Role) -> String {
+        let Self { keys, input, output, .. } = self;
+        if role == self.sender {
+            format!("[[peer.send]]\nname = '{name}'\ngateway = '{input}'\n{keys}\n")
+        } else {
+            format!("[[peer.receive]]\nname = '{name}'\ngateway = '{output}'\nframed = true\n{keys}\n")
+        }
+    }
+}
+
+/// Stops a relay as its supervisor would. All its connections must move away. Returns how many it
+/// had.
 #[track_caller]
 pub fn drain(mut relay: Service) -> usize {
     relay.stop(rustix::process::Signal::TERM);
-    let Event::Draining { streams } = relay.wait_for(|it| matches!(it, Event::Draining { .. }))
+    let Event::Draining { connections } = relay.wait_for(|it| matches!(it, Event::Draining { .. }))
     else {
         unreachable!()
     };
-    assert_eq!(relay.wait_for(|_| true), Event::Drained { streams: 0 });
-    streams
+    assert_eq!(relay.wait_for(|_| true), Event::Drained { connections: 0 });
+    connections
 }
 
 fn secret(version: u8) -> PoolSecret {

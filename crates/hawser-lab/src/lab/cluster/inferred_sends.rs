@@ -12,7 +12,7 @@ use std::ops::Range;
 use super::stamp::Stamp;
 use hawser_sim::checker::{Checker, Seen};
 use hawser_sim::payload::Payloads;
-use hawser_sim::scenario::{Change, End, Scenario};
+use hawser_sim::scenario::{Change, End, Scenario, StreamRef};
 use hawser_sim::time::{Nanos, SECOND};
 use hawser_sim::traffic::Traffic;
 
@@ -24,6 +24,9 @@ const UNKNOWN: Nanos = SECOND;
 /// Sits between a crane and its checker, and inserts the sends. Times are on the console's clock.
 #[derive(Debug)]
 pub struct InferredSendLog {
+    /// The ends that send and receive the stream, as the scenario's faults name them.
+    source: End,
+    sink: End,
     payloads: Payloads,
     traffic: Peekable<Traffic>,
     /// How many sends the checker has been told of, and the time of the last.
@@ -54,8 +57,11 @@ struct Batch {
 
 impl InferredSendLog {
     /// For `stream`, whose sender will go through `incidents`.
-    pub fn new(scenario: &Scenario, stream: usize, incidents: VecDeque<(Nanos, Change)>) -> Self {
+    pub fn new(scenario: &Scenario, stream: StreamRef, incidents: VecDeque<(Nanos, Change)>) -> Self {
+        let spec = scenario.stream(stream);
         Self {
+            source: spec.source(),
+            sink: spec.sink(),
             payloads: Payloads::new(scenario, stream),
             traffic: Traffic::new(scenario, stream).peekable(),
             told: (0, 0),
@@ -167,14 +173,14 @@ impl InferredSendLog {
                     checker.got(at, Seen::Delivered { epoch, seq, payload, valid_until });
                 }
                 Event::Other(seen) => checker.got(at, seen),
-                Event::Receiver(change) => checker.incident(at, End::Receiver, change),
+                Event::Receiver(change) => checker.incident(at, self.sink, change),
             }
         }
     }
 
     fn tell_incidents(&mut self, checker: &mut Checker, until: Nanos) {
         while let Some((at, change)) = self.incidents.pop_front_if(|next| next.0 <= until) {
-            checker.incident(at, End::Sender, change);
+            checker.incident(at, self.source, change);
         }
     }
 }
@@ -201,7 +207,7 @@ mod tests {
         let short = Overrides { seconds: Some(1.0), ..Overrides::default() };
         let scenario = crate::lab::demo::plan().scenario.with(short).unwrap();
         let (mut checker, payloads) = (Checker::new(&scenario, 0), Payloads::new(&scenario, 0));
-        let mut sends = InferredSendLog::new(&scenario, 0, VecDeque::new());
+        let mut sends = InferredSendLog::new(&scenario, 0.into(), VecDeque::new());
         sends.got(&mut checker, 0, 0, Seen::NewEpoch { epoch: 1 });
         let mut stamp = Stamp::default();
         for (seq, message) in (0..).zip(Traffic::new(&scenario, 0)) {

@@ -1,11 +1,14 @@
 //! One host's view of the other hosts: which ones it probes, and the delays that it derives.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anyhow::{Context, Result};
 use hawser_io::{Options, Socket, now, wall_offset};
 
 use super::probe::{Peer, Prober, Probes};
 use crate::lab::layout::anywhere;
 use crate::lab::plan::{Placement, Plan, Role};
+use hawser_sim::scenario::StreamRef;
 use hawser_sim::time::{Nanos, SECOND};
 
 /// One host's view of the real network.
@@ -14,40 +17,41 @@ pub struct Network {
     /// The cluster's start time, on this host's monotonic clock.
     pub origin: Nanos,
     placement: Placement,
-    /// An end's host probes every relay's host, and a crane's also those of its streams' consoles.
+    /// An end's host probes every relay's host, and the hosts that send it a stream.
     peers: Vec<Peer>,
     /// The role and index of each.
     names: Vec<(Role, usize)>,
     /// The host of each relay, by path.
     relay_hosts: Vec<Vec<usize>>,
-    /// The host of each stream's console.
-    centre_hosts: Vec<usize>,
+    /// The role and index of the sending host of each stream that is received here.
+    senders: BTreeMap<StreamRef, (Role, usize)>,
 }
 
 impl Network {
-    /// The view from `placement`.
-    pub fn new(plan: &Plan, placement: &Placement) -> Result<Self> {
+    /// The view from `placement`, which receives the streams `sinks`.
+    pub fn new(plan: &Plan, placement: &Placement, sinks: &[StreamRef]) -> Result<Self> {
         let cluster = &placement.cluster;
         let origin = cluster.start.saturating_mul(SECOND).checked_sub_signed(wall_offset());
         let origin = origin.filter(|&origin| origin > now());
         let origin = origin.context("the start time has passed; give a later --start")?;
 
         let hosts = |role| cluster.holders(plan, role).into_iter().map(|(host, _)| host);
-        let centre_hosts = Vec::from_iter(hosts(Role::Centre));
         let mut relay_hosts = vec![Vec::new(); plan.scenario.paths.len()];
-        let mut names = Vec::new();
+        let mut names = BTreeSet::new();
         for ((path, _), host) in plan.relays().into_iter().zip(hosts(Role::Relay)) {
             relay_hosts[path].push(host);
             names.extend((placement.role != Role::Relay).then_some((Role::Relay, host)));
         }
-        if placement.role == Role::Crane {
-            let streams = cluster.share(plan, Role::Crane, placement.index);
-            names.extend(streams.map(|stream| (Role::Centre, centre_hosts[stream])));
-        }
-        names.dedup();
+        let holders = Role::ALL.map(|role| Vec::from_iter(hosts(role)));
+        let senders = BTreeMap::from_iter(sinks.iter().map(|&stream| {
+            let role = Role::of(plan.scenario.stream(stream).source());
+            (stream, (role, holders[role as usize][stream.main]))
+        }));
+        names.extend(senders.values());
+        let names = Vec::from_iter(names);
         let peers =
             names.iter().map(|&(role, host)| Peer::new(cluster.hosts(role)[host])).collect();
-        Ok(Self { origin, placement: placement.clone(), peers, names, relay_hosts, centre_hosts })
+        Ok(Self { origin, placement: placement.clone(), peers, names, relay_hosts, senders })
     }
 
     /// Opens this host's first port, for probes.
@@ -59,9 +63,10 @@ impl Network {
         Ok(Prober::new(socket, &self.peers, run, self.origin, length))
     }
 
-    /// The host of the console of `stream`, whose crane is here.
-    pub fn centre_of(&self, stream: usize) -> &Peer {
-        self.peer(Role::Centre, self.centre_hosts[stream]).expect("a crane probes its centres")
+    /// The host that sends `stream`, which is received here.
+    pub fn sender_of(&self, stream: StreamRef) -> &Peer {
+        let (role, host) = self.senders[&stream];
+        self.peer(role, host).expect("a host probes those that send to it")
     }
 
     /// What to take out of the emulated delay to each relay, by path.

@@ -1,0 +1,109 @@
+//! What the streams between two ends share: one connection, with its paths and its owner.
+
+use std::net::UdpSocket;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use hawser_daemon::log::Event;
+use hawser_testkit::{eventually, reserve_address};
+use rustix::process::Signal;
+
+use crate::applications::Applications;
+use crate::fixture::Service;
+use crate::proxy::Proxy;
+use crate::quickstart::{PATHS, Quickstart, RECEIVER, SENDER};
+use crate::test_network::{COMMANDS, CRANE, TestNetwork};
+
+/// One connection, on which the console sends commands and the crane sends video and status.
+fn three_streams() -> (TestNetwork, Service) {
+    let mut network = TestNetwork::new();
+    let relay = network.add_relay("a");
+    network.add_connection(1);
+    network.add_stream(1, "video", CRANE);
+    network.add_stream(1, "status", CRANE);
+    (network, relay)
+}
+
+#[test]
+fn streams_go_both_ways_on_one_connection_and_restart_together() {
+    let (network, relay) = three_streams();
+    let mut ends = network.start_ends();
+    network.all_flow();
+
+    drop(ends.crane);
+    ends.crane = network.fixture.start("endpoint crane.toml");
+    network.loads().for_each(|load| load.flows_in(2));
+    drop(ends.console);
+    ends.console = network.fixture.start("endpoint console.toml");
+    network.loads().for_each(|load| load.flows_in(3));
+
+    relay.signal(Signal::TERM);
+    let draining = relay.wait_for(|event| matches!(event, Event::Draining { .. }));
+    assert_eq!(draining, Event::Draining { connections: 1 });
+}
+
+/// The new console has no `status` stream, and the old console must lose that one too.
+#[test]
+fn all_of_a_cranes_streams_change_hands_together() {
+    let (mut network, _relay) = three_streams();
+    let _ends = network.start_ends();
+    network.all_flow();
+
+    let status = network.remove_stream(1, "status").load;
+    let (new_input, new_output) = (reserve_address(), reserve_address());
+    network.stream(1, COMMANDS).input = new_input;
+    network.stream(1, "video").output = new_output;
+    network.write_ends();
+    network.fixture.edit("console.toml", "\nrole =", "\ngeneration = 1\nrole =");
+    let [commands, video] = [COMMANDS, "video"].map(|name| network.remove_stream(1, name).load);
+    let new_video = video.second_sink(UdpSocket::bind(new_output).unwrap());
+    let _successor = network.fixture.start("endpoint console.toml");
+    new_video.flows_in(1);
+    eventually("the commands have a new epoch", || commands.received().epochs.len() == 2);
+
+    // The old console still runs, and is still given commands.
+    let with_old_console = || [&commands, &video, &status].map(|it| it.received().delivered);
+    let before = with_old_console();
+    sleep(Duration::from_secs(3));
+    assert_eq!(with_old_console(), before);
+    assert!(video.received().last_index < new_video.received().first_index);
+
+    commands.send_to(new_input);
+    commands.flows_in(2);
+    new_video.flows_in(1);
+}
+
+#[test]
+fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
+    let quickstart = Quickstart::new();
+    let mut applications = Applications::new(quickstart.port, quickstart.port + RECEIVER);
+    let proxies = ["sender", "receiver"]
+        .map(|end| PATHS.map(|path| Proxy::insert(&quickstart, end, path)));
+    let _services = quickstart.start();
+    applications.assert_messages_come_through();
+    for end in [SENDER, RECEIVER] {
+        eventually("the end is idle", || quickstart.endpoint_status(end).peers[0].idle);
+    }
+
+    // For each end, what it sends and what it is sent, on all three paths.
+    let start = Instant::now();
+    let counts = proxies.each_ref().map(|proxies| {
+        let count = Arc::new(AtomicU32::new(0));
+        for (proxy, count) in proxies.iter().zip(std::iter::repeat(count.clone())) {
+            proxy.filter(move |_, _| {
+                count.fetch_add(1, Relaxed);
+                true
+            });
+        }
+        count
+    });
+    sleep(Duration::from_secs(5));
+    for count in counts {
+        let per_second = f64::from(count.load(Relaxed)) / start.elapsed().as_secs_f64();
+        println!("{per_second:.1} datagrams a second");
+        assert!(per_second > 0.0 && per_second <= 40.0, "{per_second} datagrams a second");
+    }
+    applications.assert_messages_come_through();
+}
