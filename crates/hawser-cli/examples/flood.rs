@@ -113,7 +113,8 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
                 .context("no relay")?
         }
         Victim::Sender | Victim::Receiver => {
-            let role = if let Victim::Sender = args.victim { Role::Initiator } else { Role::Responder };
+            let role =
+                if let Victim::Sender = args.victim { Role::Initiator } else { Role::Responder };
             let (pid, settings) = endpoint(role)?;
             (pid, path_sockets(pid, &settings)?)
         }

@@ -4,12 +4,14 @@
 
 use std::sync::LazyLock;
 
-use hawser_independent::record::{Crane, DEADLINE, Got, Kind, MS, Node, What};
+use hawser_independent::record::{DEADLINE, Got, Kind, MS, Node, StreamRecord, What};
 use hawser_independent::{Options, Promise, Record, check, play};
 
-/// The crane with a plain gateway, and one with frames.
+/// The video with a plain gateway, one with frames, and the streams that share the latter's connection.
 const PLAIN: usize = 0;
 const FRAMED: usize = 1;
+const COMMANDS: usize = 5;
+const STATUS: usize = 9;
 
 static RECORD: LazyLock<Record> = LazyLock::new(|| {
     hawser_testkit::isolate();
@@ -28,7 +30,7 @@ fn every_promise_is_kept_through_every_kind_of_fault() {
 fn expect_violation(promise: Promise, falsify: impl FnOnce(&mut Record)) {
     let mut record = RECORD.clone();
     // Otherwise, on a machine so slow that a crane's own socket overflowed, omissions are excused.
-    record.cranes.iter_mut().for_each(|crane| crane.overflowed = false);
+    record.streams.iter_mut().for_each(|stream| stream.overflowed = false);
     falsify(&mut record);
     let verdict = check(&record);
     assert!(verdict.broken().contains(&promise), "{verdict}");
@@ -39,22 +41,22 @@ fn is_message(got: &Got) -> bool {
 }
 
 /// Where a crane's last two messages are.
-fn last_messages(crane: &Crane) -> [usize; 2] {
-    let mut places = (0..crane.got.len()).rev().filter(|&place| is_message(&crane.got[place]));
+fn last_messages(stream: &StreamRecord) -> [usize; 2] {
+    let mut places = (0..stream.got.len()).rev().filter(|&place| is_message(&stream.got[place]));
     [places.next().unwrap(), places.next().unwrap()]
 }
 
-/// Falsifies the plain crane's record, and then the framed one's.
+/// Falsifies the record of each kind of stream in turn.
 #[track_caller]
-fn expect_violation_at_both(promise: Promise, falsify: impl Fn(&mut Vec<Got>, [usize; 2])) {
-    for id in [PLAIN, FRAMED] {
-        let places = last_messages(&RECORD.cranes[id]);
-        expect_violation(promise, |record| falsify(&mut record.cranes[id].got, places));
+fn expect_violation_in_each(promise: Promise, falsify: impl Fn(&mut Vec<Got>, [usize; 2])) {
+    for id in [PLAIN, FRAMED, COMMANDS, STATUS] {
+        let places = last_messages(&RECORD.streams[id]);
+        expect_violation(promise, |record| falsify(&mut record.streams[id].got, places));
     }
 }
 
 fn drop_frames(record: &mut Record, is_dropped: impl Fn(What) -> bool) {
-    record.cranes[FRAMED].got.retain(|got| !is_dropped(got.what));
+    record.streams[FRAMED].got.retain(|got| !is_dropped(got.what));
 }
 
 fn drop_lines(record: &mut Record, event: &str) {
@@ -66,8 +68,8 @@ fn drop_lines(record: &mut Record, event: &str) {
 
 #[test]
 fn a_wrong_or_shortened_message_is_caught() {
-    expect_violation_at_both(Promise::Bytes, |got, [last, _]| got[last].what = What::Garbled);
-    expect_violation_at_both(Promise::Bytes, |got, [last, _]| {
+    expect_violation_in_each(Promise::Bytes, |got, [last, _]| got[last].what = What::Garbled);
+    expect_violation_in_each(Promise::Bytes, |got, [last, _]| {
         if let What::Message { label, .. } = &mut got[last].what {
             label.len -= 1;
         }
@@ -76,9 +78,9 @@ fn a_wrong_or_shortened_message_is_caught() {
 
 #[test]
 fn a_repeated_reordered_or_missing_message_is_caught() {
-    expect_violation_at_both(Promise::Numbers, |got, [_, other]| got.insert(other, got[other]));
-    expect_violation_at_both(Promise::Numbers, |got, [last, other]| got.swap(last, other));
-    expect_violation_at_both(Promise::Numbers, |got, [_, other]| _ = got.remove(other));
+    expect_violation_in_each(Promise::Numbers, |got, [_, other]| got.insert(other, got[other]));
+    expect_violation_in_each(Promise::Numbers, |got, [last, other]| got.swap(last, other));
+    expect_violation_in_each(Promise::Numbers, |got, [_, other]| _ = got.remove(other));
 }
 
 #[test]
@@ -88,7 +90,7 @@ fn an_unreported_loss_is_caught_even_at_the_very_end() {
         drop_frames(record, |what| matches!(what, What::Lost { .. }))
     });
     expect_violation(Promise::Numbers, |record| {
-        let sent = record.cranes[FRAMED].sent.iter_mut();
+        let sent = record.streams[FRAMED].sent.iter_mut();
         sent.for_each(|sent| sent.extend(sent.last().copied()));
     });
 }
@@ -97,13 +99,13 @@ fn an_unreported_loss_is_caught_even_at_the_very_end() {
 fn a_gap_is_excused_only_where_a_crane_stopped_reading() {
     let is_unread = |got: &Got| matches!(got.what, What::Unread);
     let not_reading =
-        RECORD.cranes.iter().position(|crane| crane.got.iter().any(is_unread)).unwrap();
+        RECORD.streams.iter().position(|stream| stream.got.iter().any(is_unread)).unwrap();
     expect_violation(Promise::Numbers, |record| {
-        record.cranes[not_reading].got.retain(|got| !is_unread(got))
+        record.streams[not_reading].got.retain(|got| !is_unread(got))
     });
-    let [_, afterwards] = last_messages(&RECORD.cranes[not_reading]);
+    let [_, afterwards] = last_messages(&RECORD.streams[not_reading]);
     expect_violation(Promise::Numbers, |record| {
-        _ = record.cranes[not_reading].got.remove(afterwards)
+        _ = record.streams[not_reading].got.remove(afterwards)
     });
 }
 
@@ -111,12 +113,12 @@ fn a_gap_is_excused_only_where_a_crane_stopped_reading() {
 fn a_silently_late_message_or_a_false_validity_is_caught() {
     expect_violation(Promise::Deadline, |record| {
         drop_lines(record, "late");
-        record.cranes[PLAIN].got.iter_mut().for_each(|got| got.at += DEADLINE);
+        record.streams[PLAIN].got.iter_mut().for_each(|got| got.at += DEADLINE);
     });
     let revalidate = |change: fn(u64, u64) -> u64| {
         move |record: &mut Record| {
             drop_frames(record, |what| matches!(what, What::Late { .. }));
-            for got in &mut record.cranes[FRAMED].got {
+            for got in &mut record.streams[FRAMED].got {
                 if let What::Message { valid_until: Some(until), .. } = &mut got.what {
                     *until = change(*until, got.at);
                 }
@@ -130,7 +132,7 @@ fn a_silently_late_message_or_a_false_validity_is_caught() {
 #[test]
 fn mixed_unannounced_or_needless_epochs_are_caught() {
     expect_violation(Promise::Epochs, |record| {
-        let got = &mut record.cranes[FRAMED].got;
+        let got = &mut record.streams[FRAMED].got;
         got.insert(got.len() - 1, *got.iter().find(|got| is_message(got)).unwrap());
     });
     expect_violation(Promise::Epochs, |record| {
@@ -143,7 +145,7 @@ fn mixed_unannounced_or_needless_epochs_are_caught() {
         let senders = record
             .instances
             .iter_mut()
-            .filter(|instance| matches!(instance.node, Node::Sender(..)));
+            .filter(|instance| matches!(instance.node, Node::Console(..)));
         senders.for_each(|instance| instance.lines.clear());
     });
     expect_violation(Promise::Epochs, |record| {
@@ -164,19 +166,23 @@ fn a_silent_blackout_or_refusal_is_caught() {
 
 #[test]
 fn a_takeover_by_a_lower_generation_is_caught() {
-    expect_violation(Promise::Generations, |record| {
-        record
-            .instances
-            .iter_mut()
-            .for_each(|instance| instance.generation = u32::MAX - instance.generation);
-    });
+    for id in [FRAMED, STATUS] {
+        expect_violation(Promise::Generations, |record| {
+            let content = record.streams[id].content;
+            record.streams.retain(|stream| stream.content == content);
+            record
+                .instances
+                .iter_mut()
+                .for_each(|instance| instance.generation = u32::MAX - instance.generation);
+        });
+    }
 }
 
 #[test]
 fn a_stuck_stream_a_crash_or_a_bad_datagram_is_caught() {
     expect_violation(Promise::Progress, |record| {
         let from = record.phases[record.phases.len() - 2].from;
-        record.cranes[FRAMED].got.retain(|got| got.at < from);
+        record.streams[FRAMED].got.retain(|got| got.at < from);
     });
     expect_violation(Promise::Progress, |record| {
         record.instances[0].crash = Some("aborted".into())
@@ -189,9 +195,9 @@ fn a_stuck_stream_a_crash_or_a_bad_datagram_is_caught() {
 fn a_missed_rate_is_caught_when_limits_count() {
     let mut record = RECORD.clone();
     record
-        .cranes
+        .streams
         .iter_mut()
-        .flat_map(|crane| &mut crane.got)
+        .flat_map(|stream| &mut stream.got)
         .step_by(400)
         .for_each(|got| got.at += DEADLINE);
     record.wire.fullest_second = 1100;

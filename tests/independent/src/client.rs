@@ -1,4 +1,4 @@
-//! The applications: consoles that send, and cranes that write down what they get.
+//! The applications: those that send, and those that write down what they get.
 
 use std::net::{SocketAddrV4, UdpSocket};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -7,11 +7,14 @@ use fastrand::Rng;
 
 use crate::net::{self, Reader, now};
 use crate::payload;
-use crate::record::{Got, Label, MS, Sent, What};
+use crate::record::{Content, Got, Label, MS, Sent, What};
 
-/// What the script tells the consoles of one group.
+const SHORTEST: u32 = payload::SHORTEST as u32;
+
+/// What the script tells the sending applications of one group.
 #[derive(Default)]
 pub struct Controls {
+    /// Whether each console is given messages. The cranes always are.
     pub sending: [AtomicBool; 2],
     pub silenced: AtomicBool,
     /// So many full messages are to go to the first crane at once; zero again when they have.
@@ -21,20 +24,30 @@ pub struct Controls {
 /// One stream's clients, and as much of their progress as the script needs to know when to go on.
 pub struct Client {
     pub id: u16,
+    pub crane: u16,
+    pub content: Content,
     pub framed: bool,
     pub busy: bool,
-    pub gateways: [SocketAddrV4; 2],
+    /// Of each sending host.
+    pub gateways: Vec<SocketAddrV4>,
     pub socket: UdpSocket,
-    /// While set, the crane does not read, and its socket holds next to nothing.
+    /// While set, the application does not read, and its socket holds next to nothing.
     pub not_reading: AtomicBool,
     pub last_message_at: AtomicU64,
-    /// How many each console has sent, and up to which of them the frames have accounted for.
+    /// How many each sending host was given, and up to which of them the frames have accounted for.
     pub sent: [AtomicU64; 2],
     pub accounted: [AtomicU64; 2],
 }
 
-/// Sends commands, video frames and now and then an odd size, until `over`.
-pub fn consoles(
+impl Client {
+    /// The id in the frames of one receiving host.
+    pub fn frame_id(&self, host: usize) -> u32 {
+        (host as u32) << 16 | u32::from(self.id)
+    }
+}
+
+/// Sends commands, status, video frames and now and then an odd size, until `over`.
+pub fn send(
     clients: &[Client],
     controls: &Controls,
     over: &AtomicBool,
@@ -45,17 +58,19 @@ pub fn consoles(
     let mut bytes = Vec::new();
     let mut send = |place: usize, len: u32| {
         let client = &clients[place];
-        for console in (0..2).filter(|&console| controls.sending[console].load(Relaxed)) {
-            let sent: &mut Vec<Sent> = &mut record[place][console];
+        let is_sending =
+            |&host: &usize| client.content.goes_back() || controls.sending[host].load(Relaxed);
+        for host in (0..client.gateways.len()).filter(is_sending) {
+            let sent: &mut Vec<Sent> = &mut record[place][host];
             payload::write(
                 client.id,
-                Label { console: console as u8, index: sent.len() as u32, len },
+                Label { host: host as u8, index: sent.len() as u32, len },
                 &mut bytes,
             );
             let before = now();
-            socket.send_to(&bytes, client.gateways[console]).expect("loopback takes any datagram");
+            socket.send_to(&bytes, client.gateways[host]).expect("loopback takes any datagram");
             sent.push(Sent { before, after: now(), len });
-            client.sent[console].store(sent.len() as u64, Relaxed);
+            client.sent[host].store(sent.len() as u64, Relaxed);
         }
     };
     let mut due: Vec<u64> = clients.iter().map(|_| now() + rng.u64(..5 * MS)).collect();
@@ -68,20 +83,27 @@ pub fn consoles(
         let (place, &time) =
             due.iter().enumerate().min_by_key(|(_, time)| **time).expect("a group has cranes");
         net::sleep_until(time);
-        // A console that was held up does not make up for it, which would be over its rate.
+        // An application that was held up does not make up for it, which would be over its rate.
         due[place] = time.max(now() - 5 * MS) + if clients[place].busy { 5 * MS } else { 50 * MS };
         if !controls.silenced.load(Relaxed) {
-            send(place, 96);
-            (0..rng.u32(4..=12)).for_each(|_| send(place, 1200));
-            let longest = if rng.u8(..100) == 0 { 9000 } else { 1200 };
-            send(place, rng.u32(payload::SHORTEST as u32..=longest));
+            match clients[place].content {
+                Content::Commands => send(place, 96),
+                Content::Video => {
+                    (0..rng.u32(4..=12)).for_each(|_| send(place, 1200));
+                    let longest = if rng.u8(..100) == 0 { 9000 } else { 1200 };
+                    send(place, rng.u32(SHORTEST..=longest));
+                }
+                Content::Status => {
+                    (0..rng.u32(1..=3)).for_each(|_| send(place, rng.u32(SHORTEST..=1200)))
+                }
+            }
         }
     }
     record
 }
 
-/// Reads until `over`. Gives what each crane got, and whether its socket overflowed other than on purpose.
-pub fn cranes(clients: &[Client], over: &AtomicBool) -> Vec<(Vec<Got>, bool)> {
+/// Reads until `over`. Gives what each application got, and whether its socket overflowed other than on purpose.
+pub fn receive(clients: &[Client], over: &AtomicBool) -> Vec<(Vec<Got>, bool)> {
     let mut reader = Reader::new();
     clients.iter().enumerate().for_each(|(place, client)| reader.watch(&client.socket, place));
     let mut record = vec![(Vec::<Got>::new(), false); clients.len()];
@@ -104,24 +126,24 @@ pub fn cranes(clients: &[Client], over: &AtomicBool) -> Vec<(Vec<Got>, bool)> {
                 if datagram.dropped > std::mem::replace(dropped, datagram.dropped) {
                     let at = got.last().map_or(0, |last| last.at);
                     if at < stop_reading.end && datagram.at > stop_reading.start {
-                        got.push(Got { at, epoch: 0, what: What::Unread });
+                        got.push(Got { at, host: 0, epoch: 0, what: What::Unread });
                     } else {
                         *overflowed = true;
                     }
                 }
-                let (epoch, what) =
-                    parse(client, datagram.bytes, &mut scratch).unwrap_or((0, What::Garbled));
-                got.push(Got { at: datagram.at, epoch, what });
-                let (console, accounted) = &mut latest[place];
+                let (host, epoch, what) =
+                    parse(client, datagram.bytes, &mut scratch).unwrap_or((0, 0, What::Garbled));
+                got.push(Got { at: datagram.at, host, epoch, what });
+                let (sender, accounted) = &mut latest[place];
                 match what {
                     What::Message { label, .. } => {
-                        (*console, *accounted) = (label.console.into(), u64::from(label.index) + 1);
+                        (*sender, *accounted) = (label.host.into(), u64::from(label.index) + 1);
                         client.last_message_at.store(datagram.at, Relaxed);
                     }
                     What::Lost { count, .. } => *accounted += count,
                     _ => {}
                 }
-                client.accounted[*console].store(*accounted, Relaxed);
+                client.accounted[*sender].store(*accounted, Relaxed);
             }
         }
         if was_over {
@@ -131,17 +153,18 @@ pub fn cranes(clients: &[Client], over: &AtomicBool) -> Vec<(Vec<Got>, bool)> {
     }
 }
 
-fn parse(client: &Client, bytes: &[u8], scratch: &mut Vec<u8>) -> Option<(u64, What)> {
+/// Gives the receiving host, the epoch and what the datagram says.
+fn parse(client: &Client, bytes: &[u8], scratch: &mut Vec<u8>) -> Option<(usize, u64, What)> {
     let mut label = |bytes| payload::read(client.id, bytes, scratch);
     if !client.framed {
-        return Some((0, What::Message { number: 0, valid_until: None, label: label(bytes)? }));
+        return Some((0, 0, What::Message { number: 0, valid_until: None, label: label(bytes)? }));
     }
     let (header, body) = bytes.split_first_chunk::<32>()?;
     let [start, epoch, number, value] =
         [0, 1, 2, 3].map(|word| u64::from_be_bytes(header.as_chunks().0[word]));
-    if start & !(0xff << 48) != 1 << 56 | u64::from(client.id) {
-        return None;
-    }
+    let hosts = if client.content.goes_back() { 2 } else { 1 };
+    let host = (0..hosts)
+        .find(|&host| start & !(0xff << 48) == 1 << 56 | u64::from(client.frame_id(host)))?;
     let what = match (header[1], body) {
         (1, _) => What::Message { number, valid_until: Some(value), label: label(body)? },
         (2, []) => What::Lost { first: number, count: value },
@@ -152,5 +175,5 @@ fn parse(client: &Client, bytes: &[u8], scratch: &mut Vec<u8>) -> Option<(u64, W
         (7, []) => What::LinkUp,
         _ => return None,
     };
-    Some((epoch, what))
+    Some((host, epoch, what))
 }

@@ -26,10 +26,10 @@ pub struct Options {
     /// The program to check
     #[arg(long, default_value = "target/release/hawser")]
     pub hawser: PathBuf,
-    /// How many streams to run
+    /// How many cranes to run; each has one connection with three streams
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(4..=1000))]
     pub cranes: u16,
-    /// How many of them send 2,000 messages a second; the rest send a tenth of that [default: all]
+    /// How many of them are sent 2,000 messages a second; the rest have a tenth of that [default: all]
     #[arg(long)]
     pub busy: Option<u16>,
     /// About how long to play. Every kind of fault is played, however short this is

@@ -6,8 +6,8 @@ use crate::record::Label;
 pub const MARK: &[u8; 8] = b"IN CLEAR";
 pub const SHORTEST: usize = 16;
 
-pub fn write(crane: u16, Label { console, index, len }: Label, out: &mut Vec<u8>) {
-    let name = u64::from(crane) << 48 | u64::from(console) << 32 | u64::from(index);
+pub fn write(stream: u16, Label { host, index, len }: Label, out: &mut Vec<u8>) {
+    let name = u64::from(stream) << 48 | u64::from(host) << 32 | u64::from(index);
     out.clear();
     out.extend(MARK);
     out.extend(name.to_be_bytes());
@@ -16,18 +16,17 @@ pub fn write(crane: u16, Label { console, index, len }: Label, out: &mut Vec<u8>
 }
 
 /// The label of `bytes`, if they are what [`write`] gives for it.
-pub fn read(crane: u16, bytes: &[u8], scratch: &mut Vec<u8>) -> Option<Label> {
+pub fn read(stream: u16, bytes: &[u8], scratch: &mut Vec<u8>) -> Option<Label> {
     let name = u64::from_be_bytes(*bytes.get(MARK.len()..)?.first_chunk()?);
-    let label =
-        Label { console: (name >> 32) as u8 & 1, index: name as u32, len: bytes.len() as u32 };
-    write(crane, label, scratch);
+    let label = Label { host: (name >> 32) as u8 & 1, index: name as u32, len: bytes.len() as u32 };
+    write(stream, label, scratch);
     (scratch == bytes).then_some(label)
 }
 
 #[test]
-fn any_wrong_byte_and_any_other_crane_is_noticed() {
+fn any_wrong_byte_and_any_other_stream_is_noticed() {
     let (mut bytes, mut scratch) = (Vec::new(), Vec::new());
-    write(3, Label { console: 1, index: 77, len: 99 }, &mut bytes);
+    write(3, Label { host: 1, index: 77, len: 99 }, &mut bytes);
     assert_eq!(read(3, &bytes, &mut scratch).map(|label| label.index), Some(77));
     assert!(read(4, &bytes, &mut scratch).is_none());
     for place in 0..bytes.len() {

@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, AtomicU64};
+use std::sync::atomic::AtomicU16;
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::signal::{Signal, kill};
@@ -15,10 +15,10 @@ use nix::unistd::Pid;
 use crate::Options;
 use crate::client::{Client, Controls};
 use crate::net::{self, now};
-use crate::proxy::{FAR, Hop, NEAR, PATHS};
-use crate::record::{Instance, MS, Node};
+use crate::proxy::{self, FAR, Hop, NEAR, PATHS};
+use crate::record::{Content, Instance, MS, Node};
 
-/// Up to eight cranes, which share a sending process, a receiving process and the threads that drive them.
+/// Up to eight cranes, which share their endpoint, their consoles' endpoints and the threads that drive them.
 #[derive(Default)]
 pub struct Group {
     pub clients: Vec<Client>,
@@ -30,14 +30,14 @@ pub struct Group {
 pub struct Processes {
     hawser: PathBuf,
     directory: PathBuf,
-    /// A sender's lacks its generation, which is filled in at each start.
+    /// A console's lacks its generation, which is filled in at each start.
     files: HashMap<Node, String>,
     running: HashMap<Node, (usize, Child)>,
     instances: Vec<Instance>,
 }
 
 impl Processes {
-    /// Makes every key, file and socket. The first crane of each even group takes bare messages.
+    /// Makes every key, file and socket. The first crane of each even group takes its video bare.
     pub fn lay_out(options: &Options, directory: &Path) -> Result<(Self, Vec<Group>)> {
         let hawser = options.hawser.canonicalize().context("no hawser program; see --hawser")?;
         let (files, running) = Default::default();
@@ -61,69 +61,74 @@ impl Processes {
             );
             processes.files.insert(Node::Relay(path), file);
         }
-        let public = [processes.ask("keygen sender.key")?, processes.ask("keygen receiver.key")?];
+        let public = [processes.ask("keygen console.key")?, processes.ask("keygen crane.key")?];
         let mut groups: Vec<Group> =
             (0..options.cranes.div_ceil(8).max(2)).map(|_| Group::default()).collect();
-        for id in 0..options.cranes {
-            let place = usize::from(id) % groups.len();
+        for crane in 0..options.cranes {
+            let place = usize::from(crane) % groups.len();
             let group = &mut groups[place];
-            let framed = place % 2 == 1 || !group.clients.is_empty();
-            let (gateways, egress) = ([address(), address()], address());
-            let mut ends = [String::new(), String::new()];
-            for (side, role) in [(NEAR, "sender"), (FAR, "receiver")] {
-                let (end, peer) = (&mut ends[side], &public[1 - side]);
-                writeln!(end, "role = '{role}'\nkey = {{ file = '{role}.key' }}\npeer = '{peer}'")?;
+            let first_client = group.clients.len();
+            for content in Content::ALL {
+                let senders = if content.goes_back() { 1 } else { 2 };
+                group.clients.push(Client {
+                    id: content as u16 * options.cranes + crane,
+                    crane,
+                    content,
+                    framed: place % 2 == 1 || !group.clients.is_empty(),
+                    busy: options.busy.is_none_or(|busy| crane < busy),
+                    gateways: (0..senders).map(|_| address()).collect(),
+                    socket: net::bind(address())?,
+                    not_reading: false.into(),
+                    last_message_at: 0.into(),
+                    sent: Default::default(),
+                    accounted: Default::default(),
+                });
+            }
+            let consoles = [Node::Console(place, 0), Node::Console(place, 1)];
+            for (side, nodes) in [(NEAR, &consoles[..]), (FAR, &[Node::Crane(place)])] {
+                let (key, role, generation) = match side {
+                    NEAR => ("console", "initiator", "generation = ?"),
+                    _ => ("crane", "responder", ""),
+                };
+                let head = format!(
+                    "[[peer]]\nname = '{crane}'\nid = {crane}\nrole = '{role}'\n{generation}\n\
+                     key = {{ file = '{key}.key' }}\npublic_key = '{}'\n",
+                    public[1 - side]
+                );
+                let mut paths = String::new();
                 for (path, relay) in relays.into_iter().enumerate() {
-                    let (name, rate, front) = (PATHS[path].name, PATHS[path].mbit, address());
-                    let delay: u64 = PATHS[path].delay_ms.iter().sum();
-                    let pass = processes.ask(&format!(
-                        "pass {name}.secret --id {id} --role {role} --rate {rate}Mbit/s"
-                    ))?;
-                    writeln!(
-                        end,
-                        "[[stream.path]]\nname = '{name}'\nrate = '{rate}Mbit/s'\nmin_delay = '{delay}ms'"
-                    )?;
-                    writeln!(
-                        end,
-                        "pass = '{pass}'\nrelays = [{{ name = '{name}', address = '{front}' }}]"
-                    )?;
+                    let front = address();
+                    paths += &processes.path_table(&PATHS[path], crane, role, front)?;
                     group.hops.push(Hop { path, side, front: net::bind(front)?, relay });
                 }
+                for (host, &node) in nodes.iter().enumerate() {
+                    let file = processes.files.entry(node).or_default();
+                    *file += &head;
+                    for client in &group.clients[first_client..] {
+                        *file += &stream_table(client, side, host)?;
+                    }
+                    *file += &paths;
+                }
             }
-            let mut add = |node, keys: String, end: &str| {
-                write!(
-                    processes.files.entry(node).or_default(),
-                    "[[stream]]\nname = '{id}'\nid = {id}\n{keys}\n{end}"
-                )
-            };
-            for (console, gateway) in gateways.iter().enumerate() {
-                add(
-                    Node::Sender(place, console),
-                    format!("gateway = '{gateway}'\ngeneration = ?"),
-                    &ends[NEAR],
-                )?;
-            }
-            add(
-                Node::Receiver(place),
-                format!("gateway = '{egress}'\nframed = {framed}"),
-                &ends[FAR],
-            )?;
-            let (busy, socket) = (options.busy.is_none_or(|busy| id < busy), net::bind(egress)?);
-            let (sent, accounted, last_message_at) =
-                (Default::default(), Default::default(), AtomicU64::new(0));
-            group.clients.push(Client {
-                id,
-                framed,
-                busy,
-                gateways,
-                socket,
-                not_reading: false.into(),
-                last_message_at,
-                sent,
-                accounted,
-            });
         }
         Ok((processes, groups))
+    }
+
+    /// A path whose relay is reached at `front`.
+    fn path_table(
+        &self,
+        path: &proxy::Path,
+        crane: u16,
+        role: &str,
+        front: SocketAddrV4,
+    ) -> Result<String> {
+        let (name, rate, delay) = (path.name, path.mbit, path.delay_ms.iter().sum::<u64>());
+        let token = self
+            .ask(&format!("token {name}.secret --id {crane} --role {role} --rate {rate}Mbit/s"))?;
+        Ok(format!(
+            "[[peer.path]]\nname = '{name}'\nrate = '{rate}Mbit/s'\nmin_delay = '{delay}ms'\n\
+             token = '{token}'\nrelays = [{{ name = '{name}', address = '{front}' }}]\n"
+        ))
     }
 
     fn command(&self) -> Command {
@@ -222,6 +227,24 @@ impl Processes {
         }
         Ok(instances)
     }
+}
+
+/// A stream, as one of the hosts at `side` has it.
+fn stream_table(client: &Client, side: usize, host: usize) -> Result<String> {
+    let name = client.content.name();
+    if client.content.goes_back() == (side == FAR) {
+        let gateway = client.gateways[host];
+        let priority = if client.content == Content::Commands { "high" } else { "normal" };
+        return Ok(format!(
+            "[[peer.send]]\nname = '{name}'\ngateway = '{gateway}'\npriority = '{priority}'\n"
+        ));
+    }
+    let mut table =
+        format!("[[peer.receive]]\nname = '{name}'\ngateway = '{}'\n", client.socket.local_addr()?);
+    if client.framed {
+        writeln!(table, "framed = true\nframe_id = {}", client.frame_id(host))?;
+    }
+    Ok(table)
 }
 
 impl Drop for Processes {

@@ -14,7 +14,7 @@ use crate::record::{MS, Wire};
 pub struct Path {
     pub name: &'static str,
     pub mbit: u32,
-    /// Of the sender's hop and the receiver's. Only the second has jitter and loss.
+    /// Of the console's hop and the crane's. Only the second has jitter and loss.
     pub delay_ms: [u64; 2],
     jitter_ms: u64,
     loss: f64,
@@ -38,7 +38,7 @@ pub fn cut(path: usize, side: usize, forward: bool) -> u16 {
     1 << (path * 4 + side * 2 + usize::from(forward))
 }
 
-/// One hop of one stream. The end dials `front`, taking it for the relay.
+/// One hop of one connection. The end dials `front`, taking it for the relay.
 pub struct Hop {
     pub path: usize,
     pub side: usize,

@@ -8,8 +8,8 @@ pub const DEADLINE: u64 = 60 * MS;
 /// All that a verdict is drawn from.
 #[derive(Clone, Default)]
 pub struct Record {
-    /// Each stream, by its id.
-    pub cranes: Vec<Crane>,
+    /// Each stream, by the id in its frames: every crane's video, then the commands, then the status.
+    pub streams: Vec<StreamRecord>,
     /// Each process that was started, in that order.
     pub instances: Vec<Instance>,
     /// The faults, in order.
@@ -18,21 +18,72 @@ pub struct Record {
     pub wire: Wire,
 }
 
+/// The streams of a crane's one connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Content {
+    /// From a console to the crane.
+    #[default]
+    Video,
+    /// The same way, at a high priority.
+    Commands,
+    /// From the crane to a console.
+    Status,
+}
+
+impl Content {
+    /// All of them, in the order of their ids.
+    pub const ALL: [Self; 3] = [Self::Video, Self::Commands, Self::Status];
+
+    /// The stream's name in files and lines.
+    pub fn name(self) -> &'static str {
+        ["video", "commands", "status"][self as usize]
+    }
+
+    /// Whether the crane sends it. It then has one sending host and two receiving hosts.
+    pub fn goes_back(self) -> bool {
+        self == Self::Status
+    }
+}
+
 /// One stream, as its clients saw it.
 #[derive(Clone, Default)]
-pub struct Crane {
-    /// The group of streams with which it shares its processes.
+pub struct StreamRecord {
+    /// The crane, whose number is also its connection's id and its peer's name.
+    pub crane: u16,
+    /// Which of the crane's streams it is.
+    pub content: Content,
+    /// The group of cranes with which it shares its processes.
     pub group: usize,
     /// Whether its gateway sends frames, or bare messages.
     pub framed: bool,
     /// Whether it sends at the full rate.
     pub busy: bool,
-    /// What each of its two consoles sent, by index.
+    /// What each sending host was given, by index.
     pub sent: [Vec<Sent>; 2],
-    /// What came to the crane's socket.
+    /// What came to the receiving application's socket.
     pub got: Vec<Got>,
-    /// Whether the crane's own socket overflowed, so that `got` has holes that are not Hawser's.
+    /// Whether that socket overflowed, so that `got` has holes that are not Hawser's.
     pub overflowed: bool,
+}
+
+impl StreamRecord {
+    /// The process of a sending host.
+    pub fn sender(&self, host: usize) -> Node {
+        if self.content.goes_back() {
+            Node::Crane(self.group)
+        } else {
+            Node::Console(self.group, host)
+        }
+    }
+
+    /// The process of a receiving host.
+    pub fn receiver(&self, host: usize) -> Node {
+        if self.content.goes_back() {
+            Node::Console(self.group, host)
+        } else {
+            Node::Crane(self.group)
+        }
+    }
 }
 
 /// One send, which took place at some moment from `before` to `after`.
@@ -51,6 +102,8 @@ pub struct Sent {
 pub struct Got {
     /// The kernel's timestamp.
     pub at: u64,
+    /// Which receiving host sent it.
+    pub host: usize,
     /// The frame's epoch; zero if bare.
     pub epoch: u64,
     /// What it said.
@@ -81,7 +134,7 @@ pub enum What {
     },
     LinkDown,
     LinkUp,
-    /// No frame of this stream, or bytes that none of its consoles would send.
+    /// No frame of this stream, or bytes that its application would not send.
     Garbled,
     /// Not a frame: the crane had stopped reading, and its socket dropped what came next.
     Unread,
@@ -90,9 +143,9 @@ pub enum What {
 /// Which send a message's bytes are those of.
 #[derive(Clone, Copy, Debug)]
 pub struct Label {
-    /// Which of the crane's two consoles.
-    pub console: u8,
-    /// Its place among that console's sends.
+    /// Which sending host it was given to.
+    pub host: u8,
+    /// Its place among that host's sends.
     pub index: u32,
     /// The length that arrived.
     pub len: u32,
@@ -103,10 +156,10 @@ pub struct Label {
 pub enum Node {
     /// The relay of a path.
     Relay(usize),
-    /// The sending endpoint of a group, and which of its two consoles.
-    Sender(usize, usize),
-    /// The receiving endpoint of a group.
-    Receiver(usize),
+    /// The endpoint of one of a group's two consoles.
+    Console(usize, usize),
+    /// The endpoint of a group's cranes.
+    Crane(usize),
 }
 
 /// One process, from its start to its end.
@@ -114,7 +167,7 @@ pub enum Node {
 pub struct Instance {
     /// Its place.
     pub node: Node,
-    /// A sender's generation.
+    /// A console's generation.
     pub generation: u32,
     /// Just before it was started.
     pub started: u64,
@@ -132,6 +185,7 @@ pub struct Instance {
 #[expect(missing_docs, reason = "the names are those of the document")]
 pub struct Line {
     pub time_ns: u64,
+    pub peer: String,
     pub stream: String,
     pub event: String,
     pub epoch: String,
@@ -183,11 +237,11 @@ pub enum Kind {
     Stall,
     /// An end restarts.
     Restart,
-    /// Every sender restarts.
+    /// Every console restarts.
     Centre,
-    /// A second sender of the same generation calls.
+    /// A second console of the same generation calls.
     Rival,
-    /// A sender of a higher generation calls.
+    /// A console of a higher generation calls.
     Handover,
     /// Anything, all at once.
     Storm,

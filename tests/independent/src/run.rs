@@ -13,7 +13,7 @@ use crate::client::{self, Client};
 use crate::net::{self, now, sleep_until};
 use crate::processes::{Group, Processes};
 use crate::proxy::{self, PATHS};
-use crate::record::{Crane, DEADLINE, Kind, MS, Node, Phase, Record};
+use crate::record::{Content, DEADLINE, Kind, MS, Node, Phase, Record, StreamRecord};
 use crate::script::{self, Fault, Step, Who};
 
 /// How long to wait for what should take a moment, so that only a stuck stream outlasts it.
@@ -29,17 +29,15 @@ pub fn play(options: &Options) -> Result<Record> {
     let (mut processes, groups) = Processes::lay_out(options, &directory)?;
     let mut rng = Rng::with_seed(options.seed);
     let over = &AtomicBool::new(false);
-    let mut record =
-        Record { cranes: vec![Crane::default(); options.cranes.into()], ..Record::default() };
+    let streams = vec![StreamRecord::default(); Content::ALL.len() * usize::from(options.cranes)];
+    let mut record = Record { streams, ..Record::default() };
     thread::scope(|scope| {
         let mut threads = Vec::new();
         for group in &groups {
             let (traffic, losses) = (rng.fork(), rng.fork());
             threads.push((
-                scope.spawn(move || {
-                    client::consoles(&group.clients, &group.controls, over, traffic)
-                }),
-                scope.spawn(move || client::cranes(&group.clients, over)),
+                scope.spawn(move || client::send(&group.clients, &group.controls, over, traffic)),
+                scope.spawn(move || client::receive(&group.clients, over)),
                 scope.spawn(move || proxy::run(&group.hops, &group.cuts, over, losses)),
             ));
         }
@@ -50,17 +48,17 @@ pub fn play(options: &Options) -> Result<Record> {
         };
         let phases = runner.play_faults(options.seconds, &mut rng);
         over.store(true, Relaxed);
-        for (group, (consoles, cranes, proxy)) in threads.into_iter().enumerate() {
-            let seen = consoles
+        for (group, (senders, receivers, proxy)) in threads.into_iter().enumerate() {
+            let seen = senders
                 .join()
                 .expect("no panic")
                 .into_iter()
-                .zip(cranes.join().expect("no panic"));
-            for (&Client { id, framed, busy, .. }, (sent, (got, overflowed))) in
+                .zip(receivers.join().expect("no panic"));
+            for (&Client { id, crane, content, framed, busy, .. }, (sent, (got, overflowed))) in
                 groups[group].clients.iter().zip(seen)
             {
-                record.cranes[usize::from(id)] =
-                    Crane { group, framed, busy, sent, got, overflowed };
+                record.streams[usize::from(id)] =
+                    StreamRecord { crane, content, group, framed, busy, sent, got, overflowed };
             }
             let wire = proxy.join().expect("no panic");
             record.wire.datagrams += wire.datagrams;
@@ -93,7 +91,7 @@ impl Runner<'_> {
         // Relays are given a second to carry their streams again, and only then is the next fault a single one.
         let rest = hold.min(1200) * MS;
         let groups = 0..self.groups.len();
-        let ends = groups.clone().flat_map(|group| [Who::Receiver(group), Who::Sender(group)]);
+        let ends = groups.clone().flat_map(|group| [Who::Crane(group), Who::Console(group)]);
         let steps =
             (0..PATHS.len()).map(Who::Relay).chain(ends).map(|who| (0, Step::Start(who))).collect();
         let mut phases =
@@ -126,11 +124,12 @@ impl Runner<'_> {
         groups.clone().try_for_each(|group| self.take(Step::Silence(group)))?;
         sleep_until(now() + 1000 * MS);
         self.wait(|client, console| {
+            let host = if client.content.goes_back() { 0 } else { console };
             !client.framed
-                || client.accounted[console].load(Relaxed) == client.sent[console].load(Relaxed)
+                || client.accounted[host].load(Relaxed) == client.sent[host].load(Relaxed)
         });
         phases.push(Phase { name, kind, group, from, healed, until: now() });
-        for end in [Who::Sender, Who::Receiver] {
+        for end in [Who::Console, Who::Crane] {
             let nodes: Vec<Node> = groups.clone().map(|group| self.node(end(group))).collect();
             self.processes.stop(&nodes, now() + TIMEOUT)?;
             sleep_until(now() + 1000 * MS);
@@ -161,7 +160,7 @@ impl Runner<'_> {
         Ok(Phase { name, kind, group, from, healed, until })
     }
 
-    /// Waits until `is_done` holds for each crane and the console that holds it.
+    /// Waits until `is_done` holds for each stream and the console that holds its crane.
     fn wait(&self, is_done: impl Fn(&Client, usize) -> bool) {
         let limit = now() + TIMEOUT;
         for (group, &(console, _)) in self.groups.iter().zip(&self.holders) {
@@ -174,9 +173,9 @@ impl Runner<'_> {
     fn node(&self, who: Who) -> Node {
         match who {
             Who::Relay(path) => Node::Relay(path),
-            Who::Sender(group) => Node::Sender(group, self.holders[group].0),
-            Who::Rival(group) => Node::Sender(group, 1 - self.holders[group].0),
-            Who::Receiver(group) => Node::Receiver(group),
+            Who::Console(group) => Node::Console(group, self.holders[group].0),
+            Who::Rival(group) => Node::Console(group, 1 - self.holders[group].0),
+            Who::Crane(group) => Node::Crane(group),
         }
     }
 
@@ -186,7 +185,7 @@ impl Runner<'_> {
             |group: Option<usize>| group.map_or(groups, |group| &groups[group..=group]).iter();
         match step {
             Step::Start(who) => match self.node(who) {
-                node @ Node::Sender(group, console) => {
+                node @ Node::Console(group, console) => {
                     groups[group].controls.sending[console].store(true, Relaxed);
                     self.processes.start(node, self.holders[group].1)?;
                 }
@@ -211,8 +210,8 @@ impl Runner<'_> {
             }
             Step::Silence(group) => groups[group].controls.silenced.store(true, Relaxed),
             Step::NotReading(group, stops) => {
-                let crane = groups[group].clients.last().expect("a group has cranes");
-                crane.not_reading.store(stops, Relaxed);
+                let video = groups[group].clients.iter().rfind(|it| it.content == Content::Video);
+                video.expect("a group has cranes").not_reading.store(stops, Relaxed);
             }
             Step::Burst(group, count) => {
                 groups[group].controls.burst.store(count, Relaxed);

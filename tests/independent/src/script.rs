@@ -12,10 +12,10 @@ const FLOOD: u32 = 10_000;
 #[derive(Clone, Copy, Debug)]
 pub enum Who {
     Relay(usize),
-    Sender(usize),
+    Console(usize),
     /// The group's other console.
     Rival(usize),
-    Receiver(usize),
+    Crane(usize),
 }
 
 #[derive(Clone, Copy)]
@@ -27,12 +27,12 @@ pub enum Step {
     /// Cuts these hops of one group, or of all.
     Cut(Option<usize>, u16),
     Mend(Option<usize>, u16),
-    /// The group's other console gets a higher generation, and becomes its sender.
+    /// The group's other console gets a higher generation, and takes the group over.
     Promote(usize),
     Burst(usize, u32),
-    /// The group's consoles fall silent, and stay so until a while after the last step.
+    /// The group's applications fall silent, and stay so until a while after the last step.
     Silence(usize),
-    /// The group's last crane stops reading, or starts again.
+    /// The group's last crane stops reading its video, or starts again.
     NotReading(usize, bool),
 }
 
@@ -75,11 +75,15 @@ fn stutter(who: Who, ms: u64, rng: &mut Rng) -> Steps {
     (0..ms / 90).flat_map(|turn| after(turn * 90, pause(who, rng.u64(20..80)))).collect()
 }
 
-/// Sends a stopped sender more than its ingress socket holds, and then nothing.
+/// Sends a stopped console more than its ingress socket holds, and then nothing.
 pub fn overflow(group: usize) -> Fault {
-    let sender = Who::Sender(group);
-    let steps =
-        [Step::Pause(sender), Step::Silence(group), Step::Burst(group, FLOOD), Step::Wake(sender)];
+    let console = Who::Console(group);
+    let steps = [
+        Step::Pause(console),
+        Step::Silence(group),
+        Step::Burst(group, FLOOD),
+        Step::Wake(console),
+    ];
     let steps = steps.map(|step| (0, step)).into();
     Fault {
         name: "ingress overflows, then silence".into(),
@@ -100,7 +104,7 @@ pub fn stop_reading(group: usize, ms: u64) -> Fault {
     }
 }
 
-/// Faults last about `hold` milliseconds. Only odd groups have their receivers killed, since bare messages can
+/// Faults last about `hold` milliseconds. Only odd groups have their cranes killed, since bare messages can
 /// be numbered only from their gateway's lines, of which a kill may lose the last.
 pub fn schedule(groups: usize, hold: u64, rng: &mut Rng) -> Vec<Fault> {
     let mut schedule = vec![overflow(rng.usize(..groups))];
@@ -133,52 +137,52 @@ pub fn schedule(groups: usize, hold: u64, rng: &mut Rng) -> Vec<Fault> {
     add("blackout", Kind::Blackout, None, sever(None, every_path(FAR), 2000 + 2 * hold));
 
     let any = rng.usize(..groups);
-    let (sender, receiver) = (Who::Sender(any), Who::Receiver(any));
+    let (console, crane) = (Who::Console(any), Who::Crane(any));
     let mut stall = |name, steps| add(name, Kind::Stall, Some(any), steps);
-    stall("sender cut off", sever(Some(any), every_path(NEAR), hold));
+    stall("console cut off", sever(Some(any), every_path(NEAR), hold));
     stall(
         "tail lost, then silence",
         [sever(Some(any), every_path(NEAR), 90), vec![(30, Step::Silence(any))]].concat(),
     );
     stall(
-        "sender paused in mid-burst",
-        [vec![(0, Step::Burst(any, 100))], pause(sender, hold)].concat(),
+        "console paused in mid-burst",
+        [vec![(0, Step::Burst(any, 100))], pause(console, hold)].concat(),
     );
     stall(
-        "receiver paused in mid-burst",
-        [vec![(0, Step::Burst(any, 100))], after(12, pause(receiver, hold))].concat(),
+        "crane paused in mid-burst",
+        [vec![(0, Step::Burst(any, 100))], after(12, pause(crane, hold))].concat(),
     );
-    stall("sender stutters", stutter(sender, hold, rng));
-    stall("receiver stutters", stutter(receiver, 2 * hold, rng));
+    stall("console stutters", stutter(console, hold, rng));
+    stall("crane stutters", stutter(crane, 2 * hold, rng));
 
     let (any, odd) = (rng.usize(..groups), rng.usize(..groups / 2) * 2 + 1);
     let down = [0, hold][rng.usize(..2)];
-    add("sender restarts", Kind::Restart, Some(any), restart(Who::Sender(any), down));
-    add("receiver restarts", Kind::Restart, Some(odd), restart(Who::Receiver(odd), hold - down));
+    add("console restarts", Kind::Restart, Some(any), restart(Who::Console(any), down));
+    add("crane restarts", Kind::Restart, Some(odd), restart(Who::Crane(odd), hold - down));
     let both =
-        [restart(Who::Sender(odd), rng.u64(..hold)), restart(Who::Receiver(odd), rng.u64(..hold))];
+        [restart(Who::Console(odd), rng.u64(..hold)), restart(Who::Crane(odd), rng.u64(..hold))];
     add("both ends restart", Kind::Restart, Some(odd), both.concat());
     add(
         "centre restarts",
         Kind::Centre,
         None,
-        (0..groups).flat_map(|all| restart(Who::Sender(all), 100)).collect(),
+        (0..groups).flat_map(|all| restart(Who::Console(all), 100)).collect(),
     );
     let leaves = (1000 + hold, Step::Kill(Who::Rival(any)));
-    add("second sender", Kind::Rival, Some(any), vec![(0, Step::Start(Who::Rival(any))), leaves]);
+    add("second console", Kind::Rival, Some(any), vec![(0, Step::Start(Who::Rival(any))), leaves]);
     let rival = Who::Rival(any);
     let flood = [Step::Pause(rival), Step::Burst(any, FLOOD), Step::Wake(rival)];
     let flood = after(1000, flood.map(|step| (0, step)).into());
     let visit = vec![(0, Step::Start(rival)), (4000, Step::Kill(rival))];
-    add("second sender overflows", Kind::Rival, Some(any), [visit, flood].concat());
-    let takes_over = vec![(0, Step::Promote(any)), (0, Step::Start(Who::Sender(any))), leaves];
+    add("second console overflows", Kind::Rival, Some(any), [visit, flood].concat());
+    let takes_over = vec![(0, Step::Promote(any)), (0, Step::Start(Who::Console(any))), leaves];
     add("higher generation", Kind::Handover, Some(any), takes_over);
 
     for _ in 0..2 {
         let mut storm = Steps::new();
         for _ in 0..12 {
             let (path, ms) = (rng.usize(..3), rng.u64(..hold));
-            let who = [Who::Relay(path), Who::Sender(any), Who::Sender(odd), Who::Receiver(odd)]
+            let who = [Who::Relay(path), Who::Console(any), Who::Console(odd), Who::Crane(odd)]
                 [rng.usize(..4)];
             let fault = match rng.u8(..4) {
                 0 => sever(None, rng.u16(..1 << 12), ms),

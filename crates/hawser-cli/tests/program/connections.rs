@@ -7,6 +7,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use hawser_daemon::log::Event;
+use hawser_daemon::monitor;
 use hawser_testkit::{eventually, reserve_address};
 use rustix::process::Signal;
 
@@ -79,12 +80,15 @@ fn all_of_a_cranes_streams_change_hands_together() {
 fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
     let quickstart = Quickstart::new();
     let mut applications = Applications::new(quickstart.port, quickstart.port + RECEIVER);
-    let proxies = ["sender", "receiver"]
-        .map(|end| PATHS.map(|path| Proxy::insert(&quickstart, end, path)));
+    let proxies =
+        ["sender", "receiver"].map(|end| PATHS.map(|path| Proxy::insert(&quickstart, end, path)));
     let _services = quickstart.start();
     applications.assert_messages_come_through();
     for end in [SENDER, RECEIVER] {
-        eventually("the end is idle", || quickstart.endpoint_status(end).peers[0].idle);
+        eventually("the end is idle", || {
+            let status = quickstart.target(end).status(1).unwrap().service;
+            matches!(status, monitor::Service::Endpoint(endpoint) if endpoint.peers[0].idle)
+        });
     }
 
     // For each end, what it sends and what it is sent, on all three paths.

@@ -26,4 +26,7 @@ mod video;
 mod watch;
 mod wireshark;
 
-use support::{applications, background, fixture, lab_network, load, namespace, proxy, quickstart, test_network};
+use support::{
+    applications, background, fixture, lab_network, load, namespace, proxy, quickstart,
+    test_network,
+};

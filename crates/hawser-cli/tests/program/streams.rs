@@ -125,7 +125,7 @@ fn a_framed_gateway_accounts_for_every_number() {
             Body::Lost(range) => range.start.0..range.end.0,
             _ => continue,
         };
-        assert_eq!((frame.connection.0, frame.epoch), (1, epoch));
+        assert_eq!((frame.id, frame.epoch), (1, epoch));
         assert_eq!(next.replace(numbers.end), Some(numbers.start));
     }
     assert!(messages > 0);

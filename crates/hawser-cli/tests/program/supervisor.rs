@@ -97,7 +97,7 @@ fn the_watchdog_goes_hungry_while_any_one_worker_is_stuck() {
         return;
     }
     for (kind, file, worker) in KINDS {
-        let (_quay, systemd) = Supervisor::start(kind, file);
+        let (_network, systemd) = Supervisor::start(kind, file);
         systemd.notification();
         systemd.is_fed();
 

@@ -8,10 +8,13 @@ use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use hawser::config::{
-    EndpointFile, PathEntry, PeerEntry, ReceiveEntry, RecodeEntry, RelayEntry, RelayFile, Secret, SendEntry, text, to_toml,
+    EndpointFile, PathEntry, PeerEntry, ReceiveEntry, RecodeEntry, RelayEntry, RelayFile, Secret,
+    SendEntry, text, to_toml,
 };
 use hawser_daemon::log::Line;
-use hawser_proto::{ConnectionId, PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims};
+use hawser_proto::{
+    ConnectionId, PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims,
+};
 
 use super::emulator::UserStream;
 use super::proxy::Proxy;
@@ -53,8 +56,9 @@ impl ConfigWriter<'_> {
     ) -> Result<String> {
         let mut peers = BTreeMap::new();
         for (&stream, &gateway) in gateways {
-            let peer =
-                peers.entry(stream.main).or_insert_with(|| self.peer(stream.main, end, home, proxy));
+            let peer = peers
+                .entry(stream.main)
+                .or_insert_with(|| self.peer(stream.main, end, home, proxy));
             let name = stream.also.map_or("main".into(), |also| also.to_string());
             if self.0.stream(stream).source() == end {
                 peer.send.push(self.sender(stream, &name, gateway));
@@ -64,7 +68,8 @@ impl ConfigWriter<'_> {
             }
         }
         let (threads, peers) = (Some(threads), peers.into_values().collect());
-        Ok(EndpointFile { threads, metrics: METRICS, peers, ..EndpointFile::default() }.to_toml()?)
+        Ok(EndpointFile { threads, metrics: METRICS, peers, ..EndpointFile::default() }
+            .to_toml()?)
     }
 
     /// The file of the endpoint at one `end` of the connection that carries the user's streams.

@@ -66,9 +66,14 @@ pub fn listen(
 
 impl<'a, 'peers> Crane<'a, 'peers> {
     /// Opens the socket of the crane of `stream`.
-    pub fn new(stream: StreamRef, home: Ipv4Addr, checker: &'a SharedChecker<'peers>) -> Result<Self> {
-        let socket = Socket::bind((home, 0).into(), &Options::default())
-            .with_context(|| format!("cannot open a socket for the crane of stream {}", stream.main))?;
+    pub fn new(
+        stream: StreamRef,
+        home: Ipv4Addr,
+        checker: &'a SharedChecker<'peers>,
+    ) -> Result<Self> {
+        let socket = Socket::bind((home, 0).into(), &Options::default()).with_context(|| {
+            format!("cannot open a socket for the crane of stream {}", stream.main)
+        })?;
         Ok(Self { stream, socket, checker, clock_ahead: 0, next: None, overflowed: false })
     }
 
@@ -85,8 +90,9 @@ impl<'a, 'peers> Crane<'a, 'peers> {
             let (mut locked, mut delivered) = (self.checker.lock(), 0);
             for datagram in inbox.iter() {
                 self.overflowed |= datagram.dropped_before > 0;
-                let frame = Frame::parse(datagram.bytes)
-                    .with_context(|| format!("the crane of stream {} got no frame", self.stream.main))?;
+                let frame = Frame::parse(datagram.bytes).with_context(|| {
+                    format!("the crane of stream {} got no frame", self.stream.main)
+                })?;
                 delivered += u64::from(matches!(frame.body, Body::Message { .. }));
                 self.show(&mut locked, datagram.arrived, frame, counters);
             }

@@ -80,7 +80,8 @@ pub fn play(
     placement.map_or(Ok(()), |placement| placement.check(plan))?;
     hawser_io::raise_file_limit()?;
     let layout = &Layout::new(plan, placement)?;
-    let network = placement.map(|placement| Network::new(plan, placement, &layout.sinks)).transpose()?;
+    let network =
+        placement.map(|placement| Network::new(plan, placement, &layout.sinks)).transpose()?;
     let network = network.as_ref();
     let run_state = &RunState::default();
     let checkers = checkers(plan, layout, run_state, network);
@@ -92,8 +93,8 @@ pub fn play(
     for (stream, checker) in host.checkers {
         let verdict = checker.finish(now());
         if stream.also.is_none() {
- record.stream_missed.insert(stream.main, verdict.missed_share());
-}
+            record.stream_missed.insert(stream.main, verdict.missed_share());
+        }
         record.verdict.merge(&verdict);
     }
     record.alarms = host.log.into_inner()?.alarms;
@@ -109,7 +110,8 @@ fn checkers<'a>(
     let (scenario, incidents) = (&plan.scenario, plan.incidents());
     let checker = |stream: StreamRef| {
         let remote = network.map(|network| {
-            let sender = Process::End { stream: stream.main, end: scenario.stream(stream).source() };
+            let sender =
+                Process::End { stream: stream.main, end: scenario.stream(stream).source() };
             let own = incidents.iter().filter(|incident| incident.process == sender);
             let own = own.map(|incident| (incident.at, incident.change)).collect();
             (InferredSendLog::new(scenario, stream, own), network.sender_of(stream))
@@ -151,8 +153,7 @@ impl<'a> Host<'a> {
         });
         let play =
             |consoles| scope.spawn(move || console::play(consoles, layout.home, origin, run_state));
-        let players =
-            run_state::round_robin(consoles.collect(), threads).into_iter().map(play);
+        let players = run_state::round_robin(consoles.collect(), threads).into_iter().map(play);
         let players = Vec::from_iter(players);
 
         self.wait_until(&mut processes, origin)?;
@@ -303,7 +304,8 @@ impl<'a> Host<'a> {
 
     fn hear(&self, job: Job, line: Line) {
         let end = if job == Job::Sender { End::Sender } else { End::Receiver };
-        let sent_here = stream_of(&line).filter(|&it| self.plan.scenario.stream(it).source() == end);
+        let sent_here =
+            stream_of(&line).filter(|&it| self.plan.scenario.stream(it).source() == end);
         match (line.event, sent_here) {
             (Event::NewEpoch { .. }, Some(stream)) => {
                 self.log().senders_up.insert(stream);
@@ -313,7 +315,7 @@ impl<'a> Host<'a> {
             }
             (Event::Refused { count, .. }, Some(stream)) => {
                 if let Some(checker) = self.checkers.get(&stream) {
-                checker.lock().refused(now(), count);
+                    checker.lock().refused(now(), count);
                 }
             }
             _ => {}

@@ -124,7 +124,7 @@ impl Summary {
             report.fail(format!("{down} ends were not up at the start; give a later --start"));
         }
         let network = cluster(first).map(|c| NetworkSummary::new(c, records, &mut report));
-        let per_packet = scenario.seconds * 1e6 / verdict.sent.max(1) as f64;
+        let per_packet = scenario.seconds * 1e6 / all_sent(&report).max(1) as f64;
         let under_test = usage.iter().filter(|(job, _)| job.is_under_test());
         let streams = records.iter().flat_map(|record| &record.stream_missed);
         let below = streams.filter(|&(_, &missed)| missed > PROMISED_MISSES);
@@ -157,6 +157,11 @@ impl Summary {
         let (late, drops) = (self.emulator_late_p99_ms, self.emulator_drops);
         format!("Real processes; the emulator ran {late:.1} ms late (p99) and dropped {drops}.")
     }
+}
+
+/// The messages of main and `also` streams together.
+fn all_sent(report: &Report) -> u64 {
+    report.sent + report.also.values().map(|also| also.sent).sum::<u64>()
 }
 
 fn missed_by_second(report: &Report) -> BTreeMap<u64, u64> {
@@ -247,7 +252,7 @@ impl fmt::Display for Summary {
         writeln!(f, "\n  job       processes   cores  busiest  µs/message  peak MiB  last MiB")?;
         for (job, used) in &self.usage {
             let JobUsage { processes, cores, most_cores, peak_rss_mib, rss_mib } = used;
-            let cost = cores * self.report.seconds * 1e6 / self.report.sent.max(1) as f64;
+            let cost = cores * self.report.seconds * 1e6 / all_sent(&self.report).max(1) as f64;
             write!(f, "  {job:<9} {processes:>9} {cores:>7.2} {most_cores:>8.2} {cost:>11.2}")?;
             writeln!(f, " {peak_rss_mib:>9.1} {:>9.1}", rss_mib.last().unwrap_or(&0.0))?;
         }

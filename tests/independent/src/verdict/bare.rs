@@ -26,7 +26,7 @@ pub fn frames<'a>(messages: &[Got], lines: impl Iterator<Item = &'a Line>) -> Ve
             }
             frames.push(Got { epoch, ..message });
         }
-        frames.push(Got { at: line.time_ns, epoch, what });
+        frames.push(Got { at: line.time_ns, host: 0, epoch, what });
         next = then;
     }
     frames.extend(messages);

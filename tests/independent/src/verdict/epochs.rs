@@ -2,7 +2,7 @@
 
 use super::stream::{Epoch, Stream};
 use super::{Promise, Verdict, act_at};
-use crate::record::{DEADLINE, Instance, Kind, MS, Node, What};
+use crate::record::{DEADLINE, Instance, Kind, MS, What};
 
 /// A process that is killed may not have written the lines of its last moments.
 const UNWRITTEN: u64 = 2000 * MS;
@@ -12,9 +12,9 @@ pub fn check(stream: &Stream, verdict: &mut Verdict) {
     senders(stream, verdict);
     if stream.is_whole {
         endings(stream, verdict);
-        for console in 0..2 {
-            for instance in stream.instances(Node::Sender(stream.crane.group, console)) {
-                refusals(stream, console, instance, verdict);
+        for host in 0..if stream.seen.content.goes_back() { 1 } else { 2 } {
+            for instance in stream.instances(stream.seen.sender(host)) {
+                refusals(stream, host, instance, verdict);
             }
         }
     }
@@ -48,25 +48,23 @@ fn progress(stream: &Stream, verdict: &mut Verdict) {
     }
 }
 
-/// Each epoch carries the sends of one process, which knows of it, and which had the right to the crane.
+/// Each epoch carries the sends of one process, which knows of it. Its console had the right to the crane.
 fn senders(stream: &Stream, verdict: &mut Verdict) {
-    let group = stream.crane.group;
     let mut taken = [0, 0];
     let mut before: Option<(&Epoch, &Instance)> = None;
     for epoch in &stream.epochs {
-        let Some((console, zero)) = epoch.origin else { continue };
+        let Some((host, zero)) = epoch.origin else { continue };
         let evidence = |what| move || stream.evidence(epoch.began, what);
         verdict.demand(
             Promise::Epochs,
-            zero >= taken[console],
+            zero >= taken[host],
             evidence("it numbers sends of an earlier epoch"),
         );
-        taken[console] = zero + epoch.next;
-        let instance = |index| {
-            stream.life_at(Node::Sender(group, console), stream.sent(console, index)?.after)
-        };
+        taken[host] = zero + epoch.next;
+        let instance =
+            |index| stream.life_at(stream.seen.sender(host), stream.sent(host, index)?.after);
         let sender = instance(zero).filter(|first| {
-            instance(taken[console] - 1).is_some_and(|last| last.started == first.started)
+            instance(taken[host] - 1).is_some_and(|last| last.started == first.started)
         });
         verdict.demand(
             Promise::Epochs,
@@ -83,23 +81,27 @@ fn senders(stream: &Stream, verdict: &mut Verdict) {
             evidence("its sender never announced it"),
         );
 
-        if let Some((old, holder)) = before.filter(|(_, holder)| holder.node != sender.node) {
+        let receiver = stream.life_at(stream.seen.receiver(epoch.host), epoch.began);
+        let console = receiver.filter(|_| stream.seen.content.goes_back()).unwrap_or(sender);
+        if let Some((old, holder)) = before.filter(|(_, holder)| holder.node != console.node) {
             let was_heard = old.messages.is_some_and(|(_, last)| last + 100 * MS > epoch.began);
-            let may = sender.generation > holder.generation
-                || sender.generation == holder.generation && !was_heard;
-            verdict.demand(Promise::Generations, may, evidence("a second sender took the crane"));
+            let may = console.generation > holder.generation
+                || console.generation == holder.generation && !was_heard;
+            verdict.demand(Promise::Generations, may, evidence("a second console took the crane"));
         }
-        before = Some((epoch, sender));
+        before = Some((epoch, console));
     }
 }
 
 fn endings(stream: &Stream, verdict: &mut Verdict) {
-    let receiver = |time| {
-        stream.life_at(Node::Receiver(stream.crane.group), time).map(|instance| instance.started)
+    let receiver = |epoch: &Epoch| {
+        stream
+            .life_at(stream.seen.receiver(epoch.host), epoch.began)
+            .map(|instance| instance.started)
     };
     for (old, new) in stream.epochs.iter().zip(stream.epochs.iter().skip(1)) {
         let evidence = |what| move || stream.evidence(new.began, what);
-        let is_told = old.ended.is_some() || receiver(old.began) != receiver(new.began);
+        let is_told = old.ended.is_some() || receiver(old) != receiver(new);
         verdict.demand(Promise::Epochs, is_told, evidence("the last epoch's end went untold"));
         verdict.demand(
             Promise::Epochs,
@@ -110,8 +112,7 @@ fn endings(stream: &Stream, verdict: &mut Verdict) {
         let phase = act_at(stream.record, new.began);
         let keeps_epochs =
             phase.kind.spares_a_path() || matches!(phase.kind, Kind::Blackout | Kind::Stall);
-        let has_cause =
-            !keeps_epochs && phase.group.is_none_or(|group| group == stream.crane.group);
+        let has_cause = !keeps_epochs && phase.group.is_none_or(|group| group == stream.seen.group);
         verdict.demand(
             Promise::Epochs,
             has_cause,
@@ -121,22 +122,23 @@ fn endings(stream: &Stream, verdict: &mut Verdict) {
     let Some(last) = stream.epochs.last() else { return };
     let unaccounted = last
         .origin
-        .map(|(console, zero)| stream.crane.sent[console].len() as i64 - (zero + last.next) as i64);
+        .map(|(host, zero)| stream.seen.sent[host].len() as i64 - (zero + last.next) as i64);
     verdict.demand(Promise::Numbers, unaccounted == Some(0), || {
         stream.evidence(
             last.began,
             format!("the last epoch leaves {unaccounted:?} sends unaccounted for"),
         )
     });
-    let is_clean = matches!(last.ended, Some((_, true)));
+    // The consoles are stopped first, so they do not hear the cranes stop.
+    let is_clean = matches!(last.ended, Some((_, true))) || stream.seen.content.goes_back();
     verdict.demand(Promise::Epochs, is_clean, || {
         stream.evidence(last.began, "no clean end on SIGTERM")
     });
 }
 
 /// A sender's lines tell when it had no epoch. All that it was sent meanwhile and did not number must be refused.
-fn refusals(stream: &Stream, console: usize, instance: &Instance, verdict: &mut Verdict) {
-    let sent = &stream.crane.sent[console];
+fn refusals(stream: &Stream, host: usize, instance: &Instance, verdict: &mut Verdict) {
+    let sent = &stream.seen.sent[host];
     let sent_by = |time| sent.partition_point(|sent| sent.before <= time) as u64;
     let written = instance.killed.map_or(u64::MAX, |killed| killed.saturating_sub(UNWRITTEN));
     let (mut since, mut owed, mut refused, mut is_open) = (None, 0, 0, false);

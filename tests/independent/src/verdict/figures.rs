@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use super::act_at;
 use super::stream::Stream;
-use super::{act_at, when};
 use crate::record::{DEADLINE, Kind, MS, Phase, What, Wire};
 
 #[derive(Clone, Copy, Default)]
@@ -66,7 +66,7 @@ pub struct Figures {
     cut: Share,
     relay: Share,
     bystanders: Share,
-    beside_deaf: Share,
+    beside_not_reading: Share,
     worst: Option<Share>,
     loss_report: Longest,
     loss_report_after: Longest,
@@ -81,8 +81,8 @@ pub struct Figures {
 impl Figures {
     pub fn add(&mut self, stream: &Stream) {
         self.partial_records += usize::from(!stream.is_whole);
-        let strikes = |phase: &Phase| phase.group.is_none_or(|group| group == stream.crane.group);
-        let was_deaf = stream.frames.iter().any(|got| matches!(got.what, What::Unread));
+        let strikes = |phase: &Phase| phase.group.is_none_or(|group| group == stream.seen.group);
+        let stopped_reading = stream.frames.iter().any(|got| matches!(got.what, What::Unread));
         let mut one_path_out = Share::default();
         for (place, phase) in stream.record.phases.iter().enumerate() {
             // The first phase starts every process at once, which is not a restart.
@@ -90,11 +90,11 @@ impl Figures {
                 self.add_resume(stream, phase);
             }
             let total = match phase.kind {
-                _ if !stream.crane.busy => continue,
+                _ if !stream.seen.busy => continue,
                 Kind::Cut => &mut self.cut,
                 Kind::Relay => &mut self.relay,
                 _ if !strikes(phase) => &mut self.bystanders,
-                Kind::NotReading if !was_deaf => &mut self.beside_deaf,
+                Kind::NotReading if !stopped_reading => &mut self.beside_not_reading,
                 _ => continue,
             };
             let share = share(stream, phase);
@@ -107,15 +107,15 @@ impl Figures {
                 self.by_act.entry(name).or_default().add(share);
             }
         }
-        if stream.crane.busy
+        if stream.seen.busy
             && self.worst.is_none_or(|worst| one_path_out.percent() < worst.percent())
         {
             self.worst = Some(one_path_out);
         }
         for epoch in &stream.epochs {
-            let Some((console, zero)) = epoch.origin else { continue };
+            let Some((host, zero)) = epoch.origin else { continue };
             for &(number, at) in &epoch.losses {
-                let Some(sent) = stream.sent(console, zero + number) else { continue };
+                let Some(sent) = stream.sent(host, zero + number) else { continue };
                 let (due, phase) = (sent.after + DEADLINE, act_at(stream.record, at));
                 let place = || stream.evidence(at, number);
                 if strikes(phase) && sent.before < phase.until && !phase.kind.spares_a_path() {
@@ -140,7 +140,7 @@ impl Figures {
             .filter(|epoch| epoch.began > phase.from)
             .find_map(|epoch| epoch.messages);
         let time = fresh.map_or(u64::MAX, |(first, _)| first.saturating_sub(start));
-        longest.add(time, || format!("crane {} {}", stream.id, when(stream.record, start)));
+        longest.add(time, || stream.place(start));
     }
 
     pub fn write_acts(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -159,7 +159,7 @@ impl Figures {
             self.relay.line("with a relay killed or paused"),
             self.worst.unwrap_or_default().line("for the worst stream in those two"),
             self.bystanders.line("while another stream's end fails"),
-            self.beside_deaf.line("beside a crane that stops reading"),
+            self.beside_not_reading.line("beside a crane that stops reading"),
             (
                 // A second's worth, and the burst that pacing allows.
                 fullest_second <= 1020,
@@ -189,7 +189,7 @@ impl Figures {
 /// Of the messages that were sent, or still on their way, during `phase`.
 fn share(stream: &Stream, phase: &Phase) -> Share {
     let mut share = Share::default();
-    for (sent, on_time) in stream.crane.sent.iter().zip(&stream.on_time) {
+    for (sent, on_time) in stream.seen.sent.iter().zip(&stream.on_time) {
         let [first, onset, end] = [phase.from - DEADLINE, phase.from + DEADLINE, phase.until]
             .map(|time| sent.partition_point(|sent| sent.before < time));
         let missed_before =

@@ -29,7 +29,7 @@ pub enum Promise {
     Epochs,
     /// A send without an epoch fails visibly.
     Refusals,
-    /// A second sender is refused unless its generation is higher.
+    /// A second console is refused unless its generation is higher.
     Generations,
     /// Every stream resumes after every fault, and no process fails.
     Progress,
@@ -50,18 +50,16 @@ pub struct Verdict {
 /// Checks every promise.
 pub fn check(record: &Record) -> Verdict {
     let mut verdict = Verdict::default();
-    for id in 0..record.cranes.len() {
-        stream::check(record, id, &mut verdict);
+    for seen in &record.streams {
+        stream::check(record, seen, &mut verdict);
     }
     for instance in &record.instances {
         verdict.demand(Promise::Progress, instance.crash.is_none(), || {
             format!("{:?}: {:?}", instance.node, instance.crash)
         });
         // The claims of least delay are true, the clock is shared and the relays are honest.
-        let alarm = instance
-            .lines
-            .iter()
-            .find(|line| line.event == "alarm" && line.alarm != "receiver_taken");
+        let alarm =
+            instance.lines.iter().find(|line| line.event == "alarm" && line.alarm != "peer_taken");
         verdict.demand(Promise::Wire, alarm.is_none(), || {
             alarm.map_or(String::new(), |line| {
                 format!("{:?}: {} {}", instance.node, line.alarm, when(record, line.time_ns))

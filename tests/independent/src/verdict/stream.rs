@@ -1,20 +1,24 @@
-//! One stream's frames, read in order against what its consoles sent.
+//! One stream's frames, read in order against what its application sent.
 
 use std::collections::HashSet;
 
 use super::{Promise, Verdict, bare, epochs, when};
-use crate::record::{Crane, DEADLINE, Got, Instance, Label, Line, MS, Node, Record, Sent, What};
+use crate::record::{
+    DEADLINE, Got, Instance, Label, Line, MS, Node, Record, Sent, StreamRecord, What,
+};
 
 /// For the error of turning wall time into monotonic time, here and in Hawser.
 const CLOCK_ERROR: u64 = 20_000;
 
-/// One epoch, as the crane saw it.
+/// One epoch, as the receiving application saw it.
 pub struct Epoch {
     pub id: u64,
+    /// The receiving host.
+    pub host: usize,
     pub began: u64,
     /// The first number not accounted for.
     pub next: u64,
-    /// The console, and the index of its send that has number zero. The first message tells.
+    /// The sending host, and the index of its send that has number zero. The first message tells.
     pub origin: Option<(usize, u64)>,
     /// When the first and the last message came.
     pub messages: Option<(u64, u64)>,
@@ -25,36 +29,31 @@ pub struct Epoch {
 
 pub struct Stream<'a> {
     pub record: &'a Record,
-    pub id: usize,
-    pub crane: &'a Crane,
+    pub seen: &'a StreamRecord,
     pub frames: &'a [Got],
-    /// Whether the crane kept all that it was sent. If not, nothing can be made of what is missing.
+    /// Whether the application kept all that it was sent. If not, nothing can be made of what is missing.
     pub is_whole: bool,
     pub epochs: Vec<Epoch>,
-    /// Whether each send of each console came in time.
+    /// Whether each send of each sending host came in time.
     pub on_time: [Vec<bool>; 2],
 }
 
-pub fn check(record: &Record, id: usize, verdict: &mut Verdict) {
-    let crane = &record.cranes[id];
-    let on_time = crane.sent.each_ref().map(|sent| vec![false; sent.len()]);
-    let is_whole = !crane.overflowed;
+pub fn check(record: &Record, seen: &StreamRecord, verdict: &mut Verdict) {
+    let on_time = seen.sent.each_ref().map(|sent| vec![false; sent.len()]);
+    let is_whole = !seen.overflowed;
     let mut stream =
-        Stream { record, id, crane, frames: &crane.got, is_whole, epochs: Vec::new(), on_time };
+        Stream { record, seen, frames: &seen.got, is_whole, epochs: Vec::new(), on_time };
     let numbered;
-    if !crane.framed {
-        let lines = || {
-            stream
-                .instances(Node::Receiver(crane.group))
-                .flat_map(|instance| stream.lines(instance))
-        };
+    if !seen.framed {
+        let lines =
+            || stream.instances(seen.receiver(0)).flat_map(|instance| stream.lines(instance));
         if !is_whole
             || lines().any(|line| ["lost_among", "lines_dropped"].contains(&line.event.as_str()))
         {
             verdict.figures.partial_records += 1;
             return;
         }
-        numbered = bare::frames(&crane.got, lines());
+        numbered = bare::frames(&seen.got, lines());
         stream.frames = &numbered;
     }
     stream.read(verdict);
@@ -72,16 +71,33 @@ impl<'a> Stream<'a> {
     }
 
     pub fn lines(&self, instance: &'a Instance) -> impl Iterator<Item = &'a Line> + use<'a> {
-        let name = self.id.to_string();
-        instance.lines.iter().filter(move |line| line.stream == name || line.stream.is_empty())
+        let (peer, name) = (self.seen.crane.to_string(), self.seen.content.name());
+        let is_about = move |line: &&Line| {
+            ["", &peer].contains(&&*line.peer) && ["", name].contains(&&*line.stream)
+        };
+        instance.lines.iter().filter(is_about)
     }
 
-    pub fn sent(&self, console: usize, index: u64) -> Option<&'a Sent> {
-        self.crane.sent[console].get(index as usize)
+    pub fn sent(&self, host: usize, index: u64) -> Option<&'a Sent> {
+        self.seen.sent[host].get(index as usize)
     }
 
     pub fn evidence(&self, time: u64, what: impl std::fmt::Display) -> String {
-        format!("crane {} {}: {what}", self.id, when(self.record, time))
+        format!("{}: {what}", self.place(time))
+    }
+
+    pub fn place(&self, time: u64) -> String {
+        format!(
+            "crane {} {} {}",
+            self.seen.crane,
+            self.seen.content.name(),
+            when(self.record, time)
+        )
+    }
+
+    /// The latest epoch of a receiving host, by its place in `epochs`.
+    fn latest(&self, host: usize) -> Option<usize> {
+        self.epochs.iter().rposition(|epoch| epoch.host == host)
     }
 
     fn read(&mut self, verdict: &mut Verdict) {
@@ -114,15 +130,19 @@ impl<'a> Stream<'a> {
                 }
                 What::Late { .. } | What::LinkDown | What::LinkUp => continue,
             };
-            if !self.is_whole && self.epochs.last().is_none_or(|epoch| epoch.id != got.epoch) {
+            if !self.is_whole
+                && self.latest(got.host).is_none_or(|it| self.epochs[it].id != got.epoch)
+            {
                 self.begin(got, verdict);
             }
-            let open =
-                self.epochs.last().filter(|epoch| epoch.id == got.epoch && epoch.ended.is_none());
+            let open = self
+                .latest(got.host)
+                .filter(|&it| self.epochs[it].id == got.epoch && self.epochs[it].ended.is_none());
             verdict.demand(Promise::Epochs, open.is_some(), || {
                 self.evidence(got.at, format!("stray {got:?}"))
             });
-            let Some(&Epoch { next, origin, .. }) = open else { continue };
+            let Some(open) = open else { continue };
+            let Epoch { next, origin, .. } = self.epochs[open];
             let may_skip = std::mem::take(&mut follows_unread) || !self.is_whole;
             let follows = first == next || may_skip && first > next;
             verdict.demand(Promise::Numbers, follows, || {
@@ -133,7 +153,7 @@ impl<'a> Stream<'a> {
                 self.message(got, label, valid_until, is_excused, verdict);
                 let place = u64::from(label.index)
                     .checked_sub(number)
-                    .map(|zero| (label.console.into(), zero));
+                    .map(|zero| (label.host.into(), zero));
                 verdict.demand(
                     Promise::Numbers,
                     place.is_some() && origin.is_none_or(|_| origin == place),
@@ -144,11 +164,11 @@ impl<'a> Stream<'a> {
                         )
                     },
                 );
-                let epoch = self.epochs.last_mut().expect("one is open");
+                let epoch = &mut self.epochs[open];
                 epoch.origin = place;
                 epoch.messages = Some((epoch.messages.map_or(got.at, |(first, _)| first), got.at));
             }
-            let epoch = self.epochs.last_mut().expect("one is open");
+            let epoch = &mut self.epochs[open];
             epoch.next = first + count;
             match got.what {
                 What::Lost { .. } => {
@@ -166,6 +186,7 @@ impl<'a> Stream<'a> {
         verdict.demand(Promise::Epochs, is_new, || self.evidence(began, "an epoch came back"));
         self.epochs.push(Epoch {
             id,
+            host: got.host,
             began,
             next: 0,
             origin: None,
@@ -183,9 +204,9 @@ impl<'a> Stream<'a> {
         is_excused: bool,
         verdict: &mut Verdict,
     ) {
-        let console = usize::from(label.console);
+        let host = usize::from(label.host);
         let sent = self
-            .sent(console, label.index.into())
+            .sent(host, label.index.into())
             .filter(|sent| sent.len == label.len && sent.before <= got.at);
         verdict.demand(Promise::Bytes, sent.is_some(), || {
             self.evidence(got.at, format!("{label:?} was not sent"))
@@ -201,7 +222,7 @@ impl<'a> Stream<'a> {
         let is_late = got.at > valid_until.map_or(latest, |until| latest.min(until + CLOCK_ERROR));
         verdict.demand(
             Promise::Deadline,
-            !is_late || is_excused || self.were_last_words(got.at) || self.was_last_heard(got.at),
+            !is_late || is_excused || self.were_last_words(got) || self.was_last_heard(got.at),
             || {
                 self.evidence(
                     got.at,
@@ -209,10 +230,10 @@ impl<'a> Stream<'a> {
                 )
             },
         );
-        self.on_time[console][label.index as usize] = got.at <= sent.before + DEADLINE;
+        self.on_time[host][label.index as usize] = got.at <= sent.before + DEADLINE;
     }
 
-    /// Whether the crane did not read what followed the hand-over at `time`, and so to its being taken back.
+    /// Whether the application did not read what followed the hand-over at `time`, and so to its being taken back.
     fn was_last_heard(&self, time: u64) -> bool {
         let since = &self.frames[self.frames.partition_point(|got| got.at < time)..];
         since
@@ -221,11 +242,12 @@ impl<'a> Stream<'a> {
             .any(|got| matches!(got.what, What::Unread))
     }
 
-    /// Whether the receiver was killed with nothing said after the hand-over at `time`, and so could not take it back.
-    fn were_last_words(&self, time: u64) -> bool {
-        let receiver = self.life_at(Node::Receiver(self.crane.group), time);
-        let spoke_until =
-            |killed| self.frames.iter().any(|got| (time + MS..killed).contains(&got.at));
+    /// Whether the receiver was killed with nothing said after this hand-over, and so could not take it back.
+    fn were_last_words(&self, &Got { at: time, host, .. }: &Got) -> bool {
+        let receiver = self.life_at(self.seen.receiver(host), time);
+        let spoke_until = |killed| {
+            self.frames.iter().any(|got| got.host == host && (time + MS..killed).contains(&got.at))
+        };
         receiver.and_then(|instance| instance.killed).is_some_and(|killed| !spoke_until(killed))
     }
 }

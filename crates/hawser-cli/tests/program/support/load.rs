@@ -97,8 +97,8 @@ impl Source {
         let (sending, mut index, mut due) = (route.clone(), 0, Instant::now());
         let send = move || {
             let route = sending.lock();
-route.0.send_to(&author.message(index, len(index)), route.1).ok();
-drop(route);
+            route.0.send_to(&author.message(index, len(index)), route.1).ok();
+            drop(route);
             index += 1;
             // A thread that was held up does not make up for it, or the reader would overflow.
             due = Instant::now().max(due + Duration::from_secs(1) / per_second);

@@ -186,7 +186,9 @@ impl Stream {
         if role == self.sender {
             format!("[[peer.send]]\nname = '{name}'\ngateway = '{input}'\n{keys}\n")
         } else {
-            format!("[[peer.receive]]\nname = '{name}'\ngateway = '{output}'\nframed = true\n{keys}\n")
+            format!(
+                "[[peer.receive]]\nname = '{name}'\ngateway = '{output}'\nframed = true\n{keys}\n"
+            )
         }
     }
 }

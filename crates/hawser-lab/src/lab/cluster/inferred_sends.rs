@@ -57,7 +57,11 @@ struct Batch {
 
 impl InferredSendLog {
     /// For `stream`, whose sender will go through `incidents`.
-    pub fn new(scenario: &Scenario, stream: StreamRef, incidents: VecDeque<(Nanos, Change)>) -> Self {
+    pub fn new(
+        scenario: &Scenario,
+        stream: StreamRef,
+        incidents: VecDeque<(Nanos, Change)>,
+    ) -> Self {
         let spec = scenario.stream(stream);
         Self {
             source: spec.source(),
