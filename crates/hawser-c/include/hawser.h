@@ -1,4 +1,4 @@
-// Hawser: one ordered, low-delay stream over several lossy paths. See docs/library.md.
+// Hawser: ordered, low-delay streams over several lossy paths. See docs/library.md.
 //
 // Generated from crates/hawser-c; `UPDATE_HEADER=1 cargo test -p hawser-c` writes it anew.
 //
@@ -30,7 +30,7 @@ typedef enum hawser_status {
   HAWSER_TOO_FAST = 4,
   // The stream has ended for good.
   HAWSER_CLOSED = 5,
-  // The file is wrong, there is no such stream, or the system refused something.
+  // A setting is wrong, there is no such peer or stream, or the system refused something.
   HAWSER_FAILED = 6,
   // A pointer is null, or a string is not UTF-8.
   HAWSER_INVALID = 7,
@@ -63,7 +63,7 @@ typedef enum hawser_event_kind {
   HAWSER_SKIPPED = 9,
 } hawser_event_kind;
 
-// Any mix of sending and receiving streams, carried by threads of its own. It is for one thread at
+// Connections to any number of peers, carried by threads of its own. It is for one thread at
 // a time, and does not survive a `fork`.
 typedef struct hawser_endpoint hawser_endpoint;
 
@@ -72,6 +72,85 @@ typedef struct hawser_receiver hawser_receiver;
 
 // Sends a stream's messages. Threads may share it.
 typedef struct hawser_sender hawser_sender;
+
+// One path. It has exactly one of `relays`, `connect` and `listen`.
+typedef struct hawser_path_config {
+  // What this endpoint calls the path.
+  const char *name;
+  // What the connection may send on this end's hop, in bits a second.
+  uint64_t rate_bps;
+  // Go through one of these relays, each "host:port".
+  const char *const *relays;
+  // How many.
+  size_t relay_count;
+  // Admits this end to the relays, as `hawser token` prints it.
+  const char *token;
+  // Use no relay: the peer listens at this "host:port".
+  const char *connect;
+  // Use no relay: the peer connects to this "address:port".
+  const char *listen;
+  // The MTU of this end's hop.
+  uint16_t mtu;
+  // A claim of the minimum one-way delay from initiator to responder, in microseconds.
+  uint32_t min_delay_us;
+  // The same from responder to initiator; by default `min_delay_us`.
+  uint32_t min_delay_back_us;
+  // The local IP address to send from.
+  const char *bind;
+  // The network interface to send through.
+  const char *interface;
+  // The DSCP to mark datagrams with, below 64.
+  uint8_t dscp;
+} hawser_path_config;
+
+// This end of one stream. The fields after `deadline_us` are only for a send stream.
+typedef struct hawser_stream_config {
+  // The same at both ends.
+  const char *name;
+  // "send" or "receive".
+  const char *direction;
+  // From send to delivery, in microseconds.
+  uint32_t deadline_us;
+  // "high", "normal" or "low".
+  const char *priority;
+  // "proportional", "copies" or "lean".
+  const char *policy;
+  // The share of messages that may miss the deadline with one path cut.
+  double target_miss;
+  // The most bytes on the wire for each byte of messages.
+  double budget;
+} hawser_stream_config;
+
+// The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
+// Here and in its paths and streams, a field that is zero or null has its default.
+typedef struct hawser_peer_config {
+  // What this endpoint calls the peer.
+  const char *name;
+  // "initiator" at one end, and "responder" at the other.
+  const char *role;
+  // The same at both ends.
+  uint32_t id;
+  // This end's private key, as `hawser keygen` writes it.
+  const char *key;
+  // The peer's public key.
+  const char *public_key;
+  // The interval between packets on an idle connection, in microseconds.
+  uint32_t keep_alive_us;
+  // A higher generation takes the connection over from a lower.
+  uint32_t generation;
+  // A claim that this host's wall clock is within this many microseconds of true time.
+  uint32_t clock_error_us;
+  // A claim that both ends run on one host.
+  bool same_host;
+  // In the same order at both ends.
+  const struct hawser_path_config *paths;
+  // How many.
+  size_t path_count;
+  // The streams in both directions.
+  const struct hawser_stream_config *streams;
+  // How many.
+  size_t stream_count;
+} hawser_peer_config;
 
 // What a stream tells its application. The fields that its kind does not name are zero.
 typedef struct hawser_event {
@@ -107,9 +186,32 @@ typedef struct hawser_sent {
 extern "C" {
 #endif // __cplusplus
 
-// Starts the streams of the endpoint's file at `path`, and sets `*endpoint`. It does not wait for
-// the other ends.
+// Starts the connections of the endpoint's file at `path`, and sets `*endpoint`. It does not wait
+// for the peers.
 enum hawser_status hawser_open(const char *path, struct hawser_endpoint **endpoint);
+
+// Starts an endpoint with no file and no peers, and sets `*endpoint`. It has `threads` worker
+// threads, or one if that is zero.
+enum hawser_status hawser_new(size_t threads, struct hawser_endpoint **endpoint);
+
+// Starts a connection to one more peer, without disturbing the others. It blocks while DNS names
+// are looked up. A wrong setting gives HAWSER_FAILED, and `hawser_error` names it.
+enum hawser_status hawser_add_peer(struct hawser_endpoint *endpoint,
+                                   const struct hawser_peer_config *config);
+
+// Starts one more stream on the connection to `peer`, without disturbing the others.
+enum hawser_status hawser_add_stream(struct hawser_endpoint *endpoint,
+                                     const char *peer,
+                                     const struct hawser_stream_config *config);
+
+// Closes one stream, and waits until it has gone. A send stream first ends its epoch with its last
+// number, which takes at most its deadline and half a second. Its handle must still be freed.
+enum hawser_status hawser_remove_stream(struct hawser_endpoint *endpoint,
+                                        const char *peer,
+                                        const char *stream);
+
+// Closes each stream of `peer` as `hawser_remove_stream` does, and then the connection.
+enum hawser_status hawser_remove_peer(struct hawser_endpoint *endpoint, const char *peer);
 
 // Sends what has been taken, ends each sender's epoch with its last number, and frees the endpoint,
 // which may be null. That takes at most the longest deadline and half a second. The streams' handles
@@ -122,9 +224,10 @@ uint64_t hawser_now_ns(void);
 // Why this thread's last failed call failed. The string lasts until another of its calls fails.
 const char *hawser_error(void);
 
-// Sets `*receiver` to the handle of the receiving stream of this name. Each can be taken once.
+// Sets `*receiver` to the handle of a stream from `peer`. Each can be taken once.
 enum hawser_status hawser_receiver_take(struct hawser_endpoint *endpoint,
-                                        const char *name,
+                                        const char *peer,
+                                        const char *stream,
                                         struct hawser_receiver **receiver);
 
 // Releases the last message, and sets `*event` to the next event, or gives HAWSER_EMPTY after
@@ -146,9 +249,10 @@ int hawser_receiver_fd(const struct hawser_receiver *receiver);
 // Frees the handle, which may be null.
 void hawser_receiver_free(struct hawser_receiver *receiver);
 
-// Sets `*sender` to the handle of the sending stream of this name. Each can be taken once.
+// Sets `*sender` to the handle of a stream to `peer`. Each can be taken once.
 enum hawser_status hawser_sender_take(struct hawser_endpoint *endpoint,
-                                      const char *name,
+                                      const char *peer,
+                                      const char *stream,
                                       struct hawser_sender **sender);
 
 // Waits until messages can be sent, or gives HAWSER_NO_EPOCH after `timeout_ms`. A negative
@@ -171,7 +275,7 @@ enum hawser_status hawser_sender_event(const struct hawser_sender *sender,
 // Poll it, but do not read or close it.
 int hawser_sender_fd(const struct hawser_sender *sender);
 
-// Frees the handle, which may be null. The stream lasts as long as its endpoint.
+// Frees the handle, which may be null. The stream lasts until it is removed, or its endpoint closed.
 void hawser_sender_free(struct hawser_sender *sender);
 
 #ifdef __cplusplus
