@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn the_screen_shows_the_worst_first_and_fits_the_terminal() {
-        let screens = [screen(110, 20), screen(80, 14), screen(20, 2)].join("----\n");
+        let screens = [screen(120, 27), screen(80, 14), screen(20, 2)].join("----\n");
         assert!(screens == include_str!("snapshot/screens.txt"), "it is now:\n{screens}====");
         let (tables, _) = screens.split_once("\n\n\n").unwrap();
         assert!(include_str!("../../../../../docs/monitoring.md").contains(tables));
