@@ -227,10 +227,10 @@ impl Random for Ephemeral {
 
 #[cfg(test)]
 impl Agreement {
-    /// An agreement for one path and a deadline of 60 ms.
+    /// An agreement for one path.
     pub fn example() -> Self {
         let paths = vec![PathOffer { rate: crate::Rate(45_000_000), mtu: 1400 }];
-        let offer = Offer { deadline: crate::TimeDelta::from_millis(60), clock_error: None, paths };
+        let offer = Offer { clock_error: None, paths };
         Self { session: SessionId(1), secret: Secret::new([7; 32]), offer }
     }
 }

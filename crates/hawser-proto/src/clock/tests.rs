@@ -1,10 +1,9 @@
 //! The receiver's clock is five seconds ahead of the sender's here, and the deadline is 60 ms.
 
 use super::*;
-use crate::wire::FIRST_NUMBER;
-use crate::wire::control::HighWaterMark;
-use crate::{Seq, TICK};
+use crate::TICK;
 
+const DEADLINE: TimeDelta = ms(60);
 const AHEAD: TimeDelta = TimeDelta::from_secs(5);
 
 const fn ms(millis: u64) -> TimeDelta {
@@ -24,38 +23,40 @@ impl Fixture {
     fn claiming(min_delay_back: TimeDelta) -> Self {
         let min_delays = vec![MinDelay { forward: TimeDelta::ZERO, back: min_delay_back }];
         let claims = ClockClaims { min_delays, synchronised: true, any_dropped: false };
-        let (bound, now) = (ClockBound::new(claims, ms(60), None), Time::default() + AHEAD * 2);
+        let (bound, now) = (ClockBound::new(claims, None), Time::default() + AHEAD * 2);
         Self { bound, now, ahead: AHEAD, alarms: Vec::new() }
     }
 
-    /// Sends a report that is queued for `queued`, and returns its echo in a heartbeat.
+    /// Sends a control packet that is queued for `queued`, and returns its echo.
     fn round_trip(&mut self, queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
-        let heartbeat = Heartbeat {
-            earlier: None,
-            mark: HighWaterMark { at: arrived, symbol: FIRST_NUMBER, seq: Seq(0) },
-            closing: false,
+        let control = Control {
+            at: arrived,
+            busy: true,
+            interval: TICK,
+            report: None,
             report_every: TICK,
             echo: Some(Echo { path: 0, left, arrived }),
             wall: None,
         };
         self.now += ms(20) + queued;
-        self.bound.sample(self.now, 0, &heartbeat, None, |alarm| self.alarms.push(alarm));
+        self.bound.sample(self.now, 0, &control, None, |alarm| self.alarms.push(alarm));
     }
 
     /// How much the bound overestimates the age of a message sent now, in whole milliseconds.
     fn overestimate_ms(&self) -> u64 {
         // Ask a little later, because a send time is never placed in the future.
-        let until = self.bound.valid_until(self.now + ms(30), self.now - self.ahead).unwrap();
-        assert!(until <= self.now + ms(60), "it could be delivered late");
-        (self.now + ms(60) - until).as_micros() / 1_000
+        let until =
+            self.bound.valid_until(self.now + ms(30), self.now - self.ahead, DEADLINE).unwrap();
+        assert!(until <= self.now + DEADLINE, "it could be delivered late");
+        (self.now + DEADLINE - until).as_micros() / 1_000
     }
 }
 
 #[test]
 fn nothing_is_promised_before_the_first_echo() {
     let fixture = Fixture::claiming(TimeDelta::ZERO);
-    assert_eq!(fixture.bound.valid_until(fixture.now, fixture.now - AHEAD), None);
+    assert_eq!(fixture.bound.valid_until(fixture.now, fixture.now - AHEAD, DEADLINE), None);
 }
 
 #[test]

@@ -7,21 +7,23 @@ use std::net::SocketAddr;
 
 use crate::crypto::{Entropy, SHORT_TAG_LEN};
 use crate::hop::{ClientContext, HopClient};
-use crate::wire::hop::{HopPacket, HopReport};
-use crate::wire::packet::{DataPacket, EpochTag, split_source};
+use crate::wire::hop::{HopPacket, HopReport, RecodingRequest};
+use crate::wire::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
 use crate::wire::symbol::{self, Piece};
 use crate::wire::{FIRST_NUMBER, Header, Kind};
-use crate::{DropReason, Outbox, Time, TimeDelta, Token, TokenClaims};
+use crate::{DropReason, Outbox, TICK, Time, TimeDelta, Token, TokenClaims};
 
 /// Bytes that a symbol adds to a single message.
 pub const SYMBOL_OVERHEAD: usize = symbol::OVERHEAD + Piece::OVERHEAD;
 
-const EPOCH: EpochTag = EpochTag([0; 2]);
+const SESSION: SessionTag = SessionTag([0; 2]);
+/// The stream byte of the one stream that it sends.
+const STREAM: u8 = 0;
 /// Silence after which an Initial is sent. With no receiver's reports, a sender only hears the
 /// answers to its hop reports.
 const SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(300);
 
-/// A sender or a receiver, depending on the role in its token.
+/// Either end of a connection, depending on the role in its token.
 pub struct LoadGenerator {
     context: ClientContext,
     client: HopClient,
@@ -63,10 +65,11 @@ impl LoadGenerator {
         recoding_ratio: u8,
         entropy: [u8; 32],
     ) -> Self {
-        let (TokenClaims { stream, role, rate, .. }, mut entropy) =
+        let (TokenClaims { connection, role, rate, .. }, mut entropy) =
             (token.claims(), Entropy::new(entropy));
-        let header = Header { kind: Kind::Status, towards: role.peer(), path: 0, stream };
+        let header = Header { kind: Kind::Status, towards: role.peer(), path: 0, connection };
         let mut context = ClientContext { header, token, instance: entropy.u64(), entropy };
+        let request = RecodingRequest { stream: STREAM, ratio: recoding_ratio, horizon };
         let report = HopReport {
             generation: 0,
             hears_peer: true,
@@ -75,7 +78,8 @@ impl LoadGenerator {
             mtu: 1400,
             horizon,
             loss: 0.0,
-            recoding_ratio,
+            tick: TICK,
+            recoding: [Some(request), None, None, None],
         };
         Self { client: HopClient::new(relay, &mut context), context, report }
     }
@@ -128,7 +132,8 @@ impl LoadGenerator {
         write: impl FnOnce(&mut Vec<u8>),
     ) {
         self.client.send(self.context.header.with(kind), outbox, |out| {
-            out.extend(EPOCH.0);
+            out.extend(SESSION.0);
+            out.push(STREAM);
             out.extend(packet_number.to_be_bytes());
             write(out);
             out.extend([0; SHORT_TAG_LEN]);
@@ -141,16 +146,18 @@ impl<'a> RelayedPacket<'a> {
     pub fn peek(datagram: &'a [u8]) -> Result<Option<Self>, DropReason> {
         let body = HopPacket::parse(datagram).map(|packet| packet.body);
         Ok(match Header::parse(datagram)?.kind {
-            Kind::Source => {
-                let DataPacket { packet_number, content, .. } = DataPacket::parse(body?)?;
+            kind if kind.is_source() => {
+                let DataPacket { packet_number, content, .. } = DataPacket::parse(kind, body?)?;
                 let (number, symbol) = split_source(content, FIRST_NUMBER)?;
                 Some(Self::Source { packet_number, number: number as u32, symbol })
             }
-            Kind::Repair => {
-                let DataPacket { packet_number, content, .. } = DataPacket::parse(body?)?;
+            kind if kind.is_data() => {
+                let DataPacket { packet_number, content, .. } = DataPacket::parse(kind, body?)?;
                 Some(Self::Repair { packet_number, equation: content })
             }
-            Kind::Recoded => Some(Self::Recoded { equation: EpochTag::split(body?)?.1 }),
+            Kind::Recoded => {
+                Some(Self::Recoded { equation: RecodedPacket::parse(body?)?.equation })
+            }
             _ => None,
         })
     }

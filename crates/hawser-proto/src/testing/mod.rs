@@ -5,9 +5,11 @@
 //! - [`LoadGenerator`] loads a relay without the cost of end-to-end encryption.
 
 mod load_generator;
+mod parsers;
 mod peer;
 
 pub use load_generator::*;
+pub use parsers::*;
 pub use peer::*;
 
 pub use crate::wire::FIRST_NUMBER;

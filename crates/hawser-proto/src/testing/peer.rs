@@ -8,19 +8,17 @@ use std::net::SocketAddr;
 use snow::HandshakeState;
 
 use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
-use crate::handshake::{agree, noise};
+use crate::handshake::{Agreement, agree, noise};
 use crate::hop::FirstHop;
-use crate::protection::{PacketProtection, symbol_keys};
+use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
-use crate::wire::control::{Echo, Heartbeat, HighWaterMark, PathReport, Report};
-use crate::wire::handshake::{Initiation, Offer, Response};
-use crate::wire::hop::{
-    CookieReply, HopPacket, HopReport, Initial, InitialWithCookie, RelayStatus,
-};
-use crate::wire::packet::{ControlPacket, DataPacket, EpochTag};
-use crate::wire::symbol::{Piece, Sealed};
-use crate::wire::{FIRST_NUMBER, Header, Kind, Reader};
-use crate::{ConnectionConfig, Epoch, Outbox, PoolSecret, Role, Seq, Time, TimeDelta, Token};
+use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
+use crate::wire::handshake::Offer;
+use crate::wire::hop::{HopReport, RecodingRequest};
+use crate::wire::packet::{DataPacket, SessionTag, StreamNumber};
+use crate::wire::report::{PathReport, Report};
+use crate::wire::{FIRST_NUMBER, Header, Kind};
+use crate::{ConnectionConfig, Outbox, PoolSecret, Seq, TICK, Time, TimeDelta, Token};
 
 /// The numbers of the packet types, for [`HopPayload::kind`].
 #[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
@@ -34,6 +32,8 @@ pub mod kind {
     pub const SOURCE: u8 = Kind::Source as u8;
     pub const REPAIR: u8 = Kind::Repair as u8;
     pub const RECODED: u8 = Kind::Recoded as u8;
+    pub const SOURCE_WITH_FRAMES: u8 = Kind::SourceWithFrames as u8;
+    pub const REPAIR_WITH_FRAMES: u8 = Kind::RepairWithFrames as u8;
 }
 
 /// The content of one hop packet.
@@ -47,29 +47,52 @@ pub struct HopPayload {
     pub body: Vec<u8>,
 }
 
+impl HopPayload {
+    /// The parts of a source or repair packet that a relay can see. `None` for any other packet.
+    pub fn data(&self) -> Option<Data<'_>> {
+        let kind = Some(kind(self.kind)).filter(|kind| kind.is_data())?;
+        let DataPacket { session, stream, content, .. } =
+            DataPacket::parse(kind, &self.body).ok()?;
+        let [a, b] = session.0;
+        Some(Data { is_source: kind.is_source(), recoded_head: [a, b, stream], content })
+    }
+}
+
+/// A source or repair packet, as a relay sees it.
+pub struct Data<'a> {
+    /// Whether it is a source.
+    pub is_source: bool,
+    /// The session tag and the stream byte. A recoded packet of the same stream starts with them.
+    pub recoded_head: [u8; 3],
+    /// The symbol number and the symbol, or the equation.
+    pub content: &'a [u8],
+}
+
 /// One end's first hops. They open and keep their sessions normally, and then carry any payload.
 pub struct TestHops {
     config: ConnectionConfig,
     hops: Vec<FirstHop>,
     /// The horizon and the recoding ratio for the hop reports.
-    recoding: (TimeDelta, u8),
+    recoding: Option<(TimeDelta, u8)>,
 }
 
 impl TestHops {
     /// Creates the hops of an end with this configuration.
-    pub fn new(config: &ConnectionConfig, role: Role, entropy: [u8; 32]) -> Self {
-        let hops = FirstHop::all(config, role, &pair(config), &mut Entropy::new(entropy));
-        Self { config: config.clone(), hops, recoding: (config.deadline, 0) }
+    pub fn new(config: &ConnectionConfig, entropy: [u8; 32]) -> Self {
+        let hops = FirstHop::all(config, &pair(config), &mut Entropy::new(entropy));
+        Self { config: config.clone(), hops, recoding: None }
     }
 
-    /// Asks the relays to buffer packets for `horizon`, and to recode at this ratio.
+    /// Asks the relays to buffer packets for `horizon`, and to recode the streams with the
+    /// lowest numbers at this ratio.
     pub fn ask_for_recoding(&mut self, horizon: TimeDelta, ratio: u8) {
-        self.recoding = (horizon, ratio);
+        self.recoding = Some((horizon, ratio));
     }
 
     /// Returns the payload of an authentic datagram, unless the hop layer consumes it.
     pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<HopPayload> {
-        let (header, body) = FirstHop::receive(&mut self.hops, now, from, datagram).ok()??;
+        let header = Header::parse(datagram).ok()?;
+        let body = self.hops.get_mut(header.path)?.receive(now, from, header, datagram).ok()??;
         Some(HopPayload { kind: header.kind as u8, path: header.path, body: body.to_vec() })
     }
 
@@ -77,7 +100,11 @@ impl TestHops {
     pub fn poll(&mut self, now: Time, outbox: &mut Outbox) {
         for (hop, path) in self.hops.iter_mut().zip(&self.config.paths) {
             let mut report = HopReport::new(&self.config, path, true);
-            (report.horizon, report.recoding_ratio) = self.recoding;
+            if let Some((horizon, ratio)) = self.recoding {
+                let request =
+                    |stream| Some(RecodingRequest { stream: stream as u8, ratio, horizon });
+                (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
+            }
             hop.poll(now, true, report, outbox);
         }
     }
@@ -95,42 +122,52 @@ impl TestHops {
     }
 }
 
-/// One end's handshake and epoch keys. Methods that need an epoch return no bytes until there is
-/// one.
+/// One end's handshake, and the keys of its session and of one stream that it sends. Methods that
+/// need a session return no bytes until there is one.
 pub struct TestPeer {
     config: ConnectionConfig,
-    role: Role,
     pair: Secret,
     entropy: Entropy,
     initiated: Option<HandshakeState>,
-    epoch: u64,
+    agreement: Option<Agreement>,
     paths: Vec<PacketProtection>,
+    stream: StreamNumber,
     symbols: Option<Keyring>,
 }
 
 impl TestPeer {
     /// Creates the keys of an end with this configuration.
-    pub fn new(config: &ConnectionConfig, role: Role) -> Self {
+    pub fn new(config: &ConnectionConfig) -> Self {
         Self {
             config: config.clone(),
-            role,
             pair: pair(config),
             entropy: Entropy::new([0; 32]),
             initiated: None,
-            epoch: 0,
+            agreement: None,
             paths: Vec::new(),
+            stream: StreamNumber(0),
             symbols: None,
         }
     }
 
-    /// The last epoch agreed, or zero.
-    pub fn epoch(&self) -> u64 {
-        self.epoch
+    /// The id of the last session agreed, or zero.
+    pub fn session(&self) -> u64 {
+        self.agreement.as_ref().map_or(0, |agreement| agreement.session.0)
     }
 
-    /// The tag that the packets of that epoch start with.
-    pub fn epoch_tag(&self) -> [u8; 2] {
-        EpochTag::of(Epoch(self.epoch)).0
+    /// Selects the stream number for the symbols, packets and frames that follow. It is zero at first.
+    pub fn select_stream(&mut self, number: u64) {
+        self.stream = StreamNumber(number);
+        self.symbols = self.agreement.as_ref().map(|agreement| {
+            StreamParameters::new(agreement, self.config.role, self.stream, TimeDelta::ZERO)
+                .symbol_keys()
+        });
+    }
+
+    /// The body of a recoded packet of the selected stream.
+    pub fn recoded(&self, equation: &[u8]) -> Vec<u8> {
+        let session = self.agreement.as_ref().map(|agreement| SessionTag::of(agreement.session));
+        [&session.unwrap_or_default().0[..], &[self.stream.tag()], equation].concat()
     }
 
     /// The offer that an honest end with this configuration makes.
@@ -138,23 +175,13 @@ impl TestPeer {
         Offer::of(&self.config).bytes()
     }
 
-    /// The content of a heartbeat that asks for a report every millisecond. With `clock_sample`, it
-    /// says that both ends have the same clock.
-    pub fn heartbeat(&self, now: Time, symbol: u64, seq: Seq, clock_sample: bool) -> Vec<u8> {
-        let heartbeat = Heartbeat {
-            mark: HighWaterMark { at: now, symbol, seq },
-            closing: false,
-            report_every: TimeDelta::from_millis(1),
-            echo: clock_sample.then_some(Echo { path: 0, left: now, arrived: now }),
-            wall: None,
-            earlier: None,
-        };
-        let mut content = Vec::new();
-        heartbeat.write(&mut content);
-        content
+    /// The start of a control packet's content, to which stream frames may be appended. It asks for a
+    /// report every millisecond. With `clock_sample`, it says that both ends have the same clock.
+    pub fn control(&self, now: Time, clock_sample: bool) -> Vec<u8> {
+        control(now, clock_sample.then_some(Echo { path: 0, left: now, arrived: now }), None)
     }
 
-    /// The content of a report that every path has lost `bursts` bursts of 100 packets, a fifth of
+    /// The same with a report that every path has lost `bursts` bursts of 100 packets, a fifth of
     /// all.
     pub fn lossy_report(&self, now: Time, bursts: u64) -> Vec<u8> {
         let (arrived, missing, squares) = (400 * bursts, 100 * bursts, 10_000 * bursts);
@@ -162,9 +189,37 @@ impl TestPeer {
         let counters = LossCounters { next, arrived, missing, bursts, squares };
         let path = |_| PathReport { counters, ..PathReport::default() };
         let paths = self.config.paths.iter().map(path).collect();
-        let mut content = Vec::new();
-        Report { at: now, clock_offset: None, paths }.write(&mut content);
-        content
+        control(now, None, Some(Report { clock_offset: None, paths }))
+    }
+
+    /// An Open frame for the selected stream.
+    pub fn open_frame(&self, name: &str, deadline: TimeDelta) -> Vec<u8> {
+        frame(StreamFrame::Open { number: self.stream, name: NameHash::of(name), deadline })
+    }
+
+    /// An Accept frame for the other end's stream that has the selected number.
+    pub fn accept_frame(&self, deadline: TimeDelta) -> Vec<u8> {
+        frame(StreamFrame::Accept { number: self.stream, deadline })
+    }
+
+    /// A Mark frame for the selected stream. `symbol` is at least [`FIRST_NUMBER`].
+    pub fn mark_frame(&self, symbol: u64, seq: Seq) -> Vec<u8> {
+        let (mark, earlier) =
+            (HighWaterMark { at: Time::default(), symbol, seq }, Default::default());
+        frame(StreamFrame::Mark { number: self.stream, mark, closing: false, earlier })
+    }
+
+    /// The stream numbers in the Open frames of a control packet from the other end.
+    pub fn read_opens(&mut self, payload: &HopPayload) -> Vec<u64> {
+        let (mut text, mut frames) = (Vec::new(), Vec::new());
+        if let Some(path) = self.paths.get_mut(payload.path)
+            && payload.kind == kind::CONTROL
+            && path.open_control(&payload.body, &mut text).is_ok()
+        {
+            Control::parse(&text, &mut frames).expect("an honest end's frames");
+        }
+        frames.retain(|frame| matches!(frame, StreamFrame::Open { .. }));
+        frames.iter().map(|frame| frame.number().0).collect()
     }
 
     /// A response that passes the outer MAC, and fails only after the key exchange.
@@ -185,14 +240,14 @@ impl TestPeer {
         self.sign("initiation", &initiation)
     }
 
-    /// Starts the epoch that a response to the last initiation offers.
+    /// Starts the session that a response to the last initiation offers.
     pub fn accept(&mut self, response: &[u8]) -> Option<()> {
         let message = response.get(12..response.len().checked_sub(TAG_LEN)?)?;
         self.initiated.as_mut()?.read_message(message, &mut vec![0; message.len()]).ok()?;
-        self.initiated.take().map(|noise| self.start_epoch(noise))
+        self.initiated.take().map(|noise| self.start_session(noise))
     }
 
-    /// A handshake response with any bytes as its offer. The epoch starts at once.
+    /// A handshake response with any bytes as its offer. The session starts at once.
     pub fn response(&mut self, initiation: &[u8], offer: &[u8]) -> Option<Vec<u8>> {
         let (head, message) =
             initiation.get(..initiation.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
@@ -200,15 +255,16 @@ impl TestPeer {
         noise.read_message(message, &mut vec![0; message.len()]).ok()?;
         let generation = self.config.generation.to_be_bytes();
         let response = [&message[..8], &generation, &write_message(&mut noise, offer)].concat();
-        self.start_epoch(noise);
+        self.start_session(noise);
         Some(self.sign("response", &response))
     }
 
-    fn start_epoch(&mut self, mut noise: HandshakeState) {
+    fn start_session(&mut self, mut noise: HandshakeState) {
         let agreement = agree(&mut noise, Offer::of(&self.config));
-        let protection = |path| PacketProtection::new(&agreement, self.role, path);
+        let protection = |path| PacketProtection::new(&agreement, self.config.role, path);
         self.paths = (0..self.config.paths.len()).map(protection).collect();
-        (self.epoch, self.symbols) = (agreement.epoch.0, Some(symbol_keys(&agreement)));
+        self.agreement = Some(agreement);
+        self.select_stream(self.stream.0);
     }
 
     /// Appends the outer MAC of a handshake message to any bytes. `label` is the key-derivation
@@ -219,14 +275,24 @@ impl TestPeer {
 
     /// The body of a control, source or repair packet with any content.
     pub fn body(&mut self, number: u8, path: usize, content: &[u8]) -> Vec<u8> {
+        self.body_with_frames(number, path, &[], content)
+    }
+
+    /// The same with any control `frames`, if the packet type is a source or a repair that has them.
+    pub fn body_with_frames(
+        &mut self,
+        number: u8,
+        path: usize,
+        frames: &[u8],
+        content: &[u8],
+    ) -> Vec<u8> {
         let mut body = Vec::new();
         match (self.paths.get_mut(path), kind(number)) {
             (None, _) => {}
-            (Some(protection), Kind::Control) => {
-                protection.seal_control(&mut body, |out| out.extend(content))
-            }
+            (Some(protection), Kind::Control) => protection.seal_control(&mut body, content),
             (Some(protection), kind) => {
-                protection.tag_data(kind, &mut body, |out| out.extend(content))
+                protection
+                    .tag_data(kind, self.stream.tag(), frames, &mut body, |out| out.extend(content))
             }
         }
         body
@@ -237,7 +303,7 @@ impl TestPeer {
         Some(&mut self.paths.get_mut(path)?.packet_number)
     }
 
-    /// A symbol that decrypts to any text.
+    /// A symbol of the selected stream that decrypts to any text.
     pub fn symbol(&mut self, number: u64, stamp: u64, text: &[u8]) -> Vec<u8> {
         let Some(keys) = &mut self.symbols else { return Vec::new() };
         let mut sealed = text.to_vec();
@@ -262,45 +328,17 @@ pub fn sign_cookie_reply(token: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
     [bytes, &token.key.mac("cookie reply", &[nonce, bytes])].concat()
 }
 
-/// Gives `bytes` to every parser in this crate.
-///
-/// # Panics
-///
-/// If a value that was parsed and written again does not parse to the same value.
-pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) {
-    rewrite(bytes, |it| Header::parse(it).ok(), |it, out| out.extend(it.bytes()));
-    rewrite(bytes, |it| Initial::read(&mut Reader::new(it)).ok(), Initial::write);
-    rewrite(bytes, |it| CookieReply::read(&mut Reader::new(it)).ok(), CookieReply::write);
-    rewrite(
-        bytes,
-        |it| InitialWithCookie::read(&mut Reader::new(it)).ok(),
-        InitialWithCookie::write,
-    );
-    rewrite(bytes, |it| RelayStatus::read(&mut Reader::new(it)).ok(), RelayStatus::write);
-    rewrite(bytes, |it| Heartbeat::parse(it).ok(), Heartbeat::write);
-    rewrite(bytes, |it| Report::parse(it).ok(), Report::write);
-    if let Ok(piece) = Piece::parse(bytes) {
-        assert!(bytes.starts_with(&[&piece.head(), piece.bytes].concat()));
-    }
-    if let Ok(sealed) = Sealed::parse(bytes, near) {
-        assert!(sealed.unpadded_len() <= bytes.len());
-    }
-    if let Ok(offer) = Offer::parse(bytes).map(|theirs| Offer::of(config).negotiate(&theirs)) {
-        assert!(offer.deadline <= config.deadline && offer.max_symbol() >= 428);
-    }
-    _ = (HopPacket::parse(bytes), ControlPacket::parse(bytes), DataPacket::parse(bytes));
-    _ = (Initiation::parse(bytes), Response::parse(bytes));
+fn control(at: Time, echo: Option<Echo>, report: Option<Report>) -> Vec<u8> {
+    let (report_every, mut content) = (TimeDelta::from_millis(1), Vec::new());
+    Control { at, busy: true, interval: TICK, report_every, echo, wall: None, report }
+        .write(&mut content);
+    content
 }
 
-fn rewrite<T: std::fmt::Debug>(
-    bytes: &[u8],
-    read: impl Fn(&[u8]) -> Option<T>,
-    write: impl Fn(&T, &mut Vec<u8>),
-) {
-    let Some(first) = read(bytes) else { return };
-    let mut again = Vec::new();
-    write(&first, &mut again);
-    assert_eq!(format!("{:?}", read(&again)), format!("{:?}", Some(first)));
+fn frame(frame: StreamFrame) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame.write(Time::default(), &mut bytes);
+    bytes
 }
 
 fn pair(config: &ConnectionConfig) -> Secret {
