@@ -4,9 +4,11 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use hawser::config::System;
-use hawser_lab::bench::neighbours::{Attack, Attacker, Site, Target, ends, resolve};
-use hawser_proto::{DropReason, Outbox, Receiver, Relay, Time, TimeDelta, WallOffset, Work};
+use hawser::config::{DEFAULT_DEADLINE, System};
+use hawser_lab::bench::neighbours::{Attack, Attacker, STREAM_NAME, Site, Target, ends, resolve};
+use hawser_proto::{
+    Connection, DropReason, Outbox, RecvConfig, Relay, Time, TimeDelta, WallOffset, Work,
+};
 
 const DURATION: TimeDelta = TimeDelta::from_secs(2);
 const HOME: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 1);
@@ -29,7 +31,7 @@ trait Victim {
     fn counters(&self) -> (Work, u64);
 }
 
-impl Victim for Receiver {
+impl Victim for Connection {
     fn handle(
         &mut self,
         now: Time,
@@ -92,7 +94,10 @@ fn play(attack: Attack) -> Cost {
         let config = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
         Box::new(Relay::new(config, [3; 32], WallOffset(0)))
     } else {
-        Box::new(Receiver::new(other, [3; 32], start))
+        let mut centre = Connection::new(other, [3; 32], start);
+        let stream = RecvConfig { name: STREAM_NAME.into(), deadline: DEFAULT_DEADLINE };
+        centre.add_receiver(start, stream).unwrap();
+        Box::new(centre)
     };
 
     let (mut now, mut longest_call) = (start, Work(0));

@@ -40,7 +40,7 @@ pub enum Attack {
     Pollution,
     /// Makes every row wide by elimination, then moves the window past them.
     Widening,
-    /// The same in a new epoch each time, so that all the memory is allocated again.
+    /// The same in a new session each time, so that all the memory is allocated again.
     EpochChurn,
     /// Floods with handshake initiations.
     Handshakes,
@@ -50,7 +50,7 @@ pub enum Attack {
     TinyMessages,
     /// Holds millions of such messages behind one missing symbol, then releases them.
     HeldMessages,
-    /// Floods with heartbeats whose high-water marks each move the window by its whole length.
+    /// Floods with control packets whose high-water marks each move the window by its whole length.
     HighWaterMarks,
     /// Floods a sender with reports of heavy loss in long bursts.
     Reports,
@@ -126,7 +126,7 @@ impl Attack {
         }
     }
 
-    /// Whether its heartbeats carry clock samples. Without one the receiver delivers nothing, and
+    /// Whether its control packets carry clock samples. Without one the receiver delivers nothing, and
     /// so never gives up a missing symbol.
     pub(super) fn gives_clock_samples(self) -> bool {
         use Attack::*;
@@ -175,7 +175,7 @@ impl Script {
                 self.dense_window(MISSING - 8);
                 for _ in 0..8 {
                     let equation = self.equation(&[window()], self.max_symbol());
-                    self.push(kind::RECODED, [&peer.epoch_tag()[..], &equation].concat());
+                    self.push(kind::RECODED, peer.recoded(&equation));
                 }
             }
             Attack::Widening | Attack::EpochChurn => self.widening(),
@@ -194,8 +194,8 @@ impl Script {
             Attack::HighWaterMarks => {
                 self.next_symbol += WIDE;
                 self.messages(now, 1, peer);
-                let heartbeat = peer.heartbeat(now, self.next_symbol, Seq(self.next_seq), true);
-                self.push(kind::CONTROL, heartbeat);
+                let mark = peer.mark_frame(self.next_symbol, Seq(self.next_seq));
+                self.push(kind::CONTROL, [peer.control(now, true), mark].concat());
             }
             Attack::Reports => {
                 let now = now + TimeDelta::from_nanos(self.cycles % 1_000);

@@ -2,21 +2,23 @@
 
 use std::net::SocketAddr;
 
+use hawser::config::DEFAULT_DEADLINE;
 use hawser_proto::testing::{FIRST_NUMBER, HopPayload, TestHops, TestPeer, kind};
-use hawser_proto::{Outbox, Role, Seq, StreamConfig, Time, TimeDelta, addressee};
+use hawser_proto::{ConnectionConfig, Outbox, Role, Seq, Time, TimeDelta, addressee};
 
 use super::attack::{Attack, Packet, Script, Target};
+use super::site::STREAM_NAME;
 
-/// How often it sends heartbeats and the hop layer's packets, as an honest end does.
+/// How often it sends control packets and the hop layer's packets, as an honest end does.
 const TICK: TimeDelta = TimeDelta::from_millis(20);
 /// The receiving end behind a relay ignores one datagram in this many, so that the relay recodes.
 const LOSE_ONE_IN: u64 = 100;
 pub(super) const IP_AND_UDP_HEADERS: usize = 28;
 
-/// Holds one stream's keys, and keeps to that stream's rates.
+/// Holds one connection's keys, and keeps to that connection's rates.
 pub struct Attacker {
     attack: Attack,
-    config: StreamConfig,
+    config: ConnectionConfig,
     hops: TestHops,
     /// Against a relay: the stream's receiving end.
     far_hops: Option<TestHops>,
@@ -39,19 +41,22 @@ enum Handshake {
 impl Attacker {
     /// `config` is the attacker's own end. Against a relay that is the sending end, and `far_end`
     /// is the receiving one.
-    pub fn new(attack: Attack, config: &StreamConfig, far_end: Option<&StreamConfig>) -> Self {
-        let role = if attack.target() == Target::Sender { Role::Receiver } else { Role::Sender };
-        let mut hops = TestHops::new(config, role, [1; 32]);
+    pub fn new(
+        attack: Attack,
+        config: &ConnectionConfig,
+        far_end: Option<&ConnectionConfig>,
+    ) -> Self {
+        let mut hops = TestHops::new(config, [1; 32]);
         hops.ask_for_recoding(TimeDelta::from_secs(60), u8::MAX);
-        let needs_epoch = attack.target() != Target::Relay && attack != Attack::Handshakes;
+        let needs_session = attack.target() != Target::Relay && attack != Attack::Handshakes;
         Self {
             attack,
             config: config.clone(),
             hops,
-            far_hops: far_end.map(|config| TestHops::new(config, Role::Receiver, [2; 32])),
-            peer: TestPeer::new(config, role),
+            far_hops: far_end.map(|config| TestHops::new(config, [2; 32])),
+            peer: TestPeer::new(config),
             script: Script::new(attack),
-            handshake: if needs_epoch { Handshake::Due } else { Handshake::Done },
+            handshake: if needs_session { Handshake::Due } else { Handshake::Done },
             generation: 0,
             tick_at: Time::default(),
             burst_at: Time::default(),
@@ -62,7 +67,8 @@ impl Attacker {
 
     /// Takes a datagram from the target.
     pub fn handle(&mut self, now: Time, from: SocketAddr, datagram: &[u8], outbox: &mut Outbox) {
-        if let (Some(far_hops), Ok((_, Role::Receiver))) = (&mut self.far_hops, addressee(datagram))
+        if let (Some(far_hops), Ok((_, Role::Responder))) =
+            (&mut self.far_hops, addressee(datagram))
         {
             self.received += 1;
             if !self.received.is_multiple_of(LOSE_ONE_IN) {
@@ -75,7 +81,7 @@ impl Attacker {
         };
         if kind == kind::RESPONSE && self.peer.accept(&body).is_some() {
             self.handshake = Handshake::Done;
-            self.send_heartbeats(now, outbox);
+            self.send_opens(now, outbox);
         } else if kind == kind::INITIATION && body != self.script.captured {
             if self.attack != Attack::FalseResponses {
                 let response = self.peer.response(&body, &self.peer.offer()).unwrap_or_default();
@@ -108,9 +114,19 @@ impl Attacker {
             self.script.captured = outbox.iter().nth(first).map_or(Vec::new(), |it| it.1.to_vec());
         }
         self.far_hops.iter_mut().for_each(|hops| hops.poll(now, outbox));
-        if self.attack.target() != Target::Receiver {
-            return;
+        match self.attack.target() {
+            Target::Receiver => self.open_stream(now, outbox),
+            Target::Sender if self.peer.session() != 0 && self.attack != Attack::FalseResponses => {
+                let frames =
+                    [self.peer.control(now, false), self.peer.accept_frame(DEFAULT_DEADLINE)];
+                self.send(0, Packet { kind: kind::CONTROL, content: frames.concat() }, outbox);
+            }
+            Target::Sender | Target::Relay => {}
         }
+    }
+
+    /// Repeats the handshake until it is answered, and then the stream's Open frame.
+    fn open_stream(&mut self, now: Time, outbox: &mut Outbox) {
         if let Handshake::Due = self.handshake {
             self.generation += 1;
             let initiation = self.peer.initiation(self.generation, 0, &self.peer.offer());
@@ -121,14 +137,19 @@ impl Attacker {
                 let initiation = HopPayload { kind: kind::INITIATION, path: 0, body: body.clone() };
                 self.hops.send(&initiation, outbox);
             }
-            _ => self.send_heartbeats(now, outbox),
+            _ => self.send_opens(now, outbox),
         }
     }
 
-    fn send_heartbeats(&mut self, now: Time, outbox: &mut Outbox) {
+    fn send_opens(&mut self, now: Time, outbox: &mut Outbox) {
         let sample = self.attack.gives_clock_samples();
         for path in 0..self.config.paths.len() {
-            let content = self.peer.heartbeat(now, FIRST_NUMBER, Seq(0), sample);
+            let content = [
+                self.peer.control(now, sample),
+                self.peer.open_frame(STREAM_NAME, DEFAULT_DEADLINE),
+                self.peer.mark_frame(FIRST_NUMBER, Seq(0)),
+            ]
+            .concat();
             self.send(path, Packet { kind: kind::CONTROL, content }, outbox);
         }
     }
@@ -160,9 +181,9 @@ impl Attacker {
     fn send(&mut self, path: usize, Packet { kind, content }: Packet, outbox: &mut Outbox) {
         let body = match kind {
             kind::INITIAL => return self.hops.send_raw(path, &content, outbox),
-            // A relay cannot check the epoch, the packet number or the tag.
+            // A relay cannot check the session, the packet number or the tag.
             kind::SOURCE | kind::REPAIR if self.attack.target() == Target::Relay => {
-                [&[0; 4][..], &content, &[0; 8]].concat()
+                [&[0; 5][..], &content, &[0; 8]].concat()
             }
             kind::CONTROL | kind::SOURCE | kind::REPAIR => self.peer.body(kind, path, &content),
             _ => content,

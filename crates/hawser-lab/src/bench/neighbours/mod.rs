@@ -18,7 +18,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use hawser::config::StreamEntry;
+use hawser::config::PeerEntry;
 use hawser_io::{Inbox, Poller, Socket, now};
 use hawser_proto::{Outbox, Role, Time};
 use hawser_sim::time::{self, MILLI, Nanos, SECOND};
@@ -30,7 +30,7 @@ pub use self::probe::Delivery;
 use self::probe::Probe;
 pub use self::report::{Outcome, Report};
 use self::site::start_endpoint;
-pub use self::site::{Site, Via, resolve};
+pub use self::site::{STREAM_NAME, Site, Via, resolve};
 use crate::process::Process;
 
 /// The stream ids. The dead cranes' start at `OTHER`.
@@ -135,8 +135,8 @@ fn beside_dead_cranes(
             Target::Relay => (Via::Relay(link::crane(stream)), Via::Relay(site.home)),
             _ => (Via::Listen(link::crane(stream)), Via::Connect(link::crane(stream))),
         };
-        cranes.push(site.end(stream, Role::Receiver, crane, 1, MTU));
-        consoles.push(site.end(stream, Role::Sender, console, 1, MTU));
+        cranes.push(site.end(stream, Role::Responder, crane, 1, MTU));
+        consoles.push(site.end(stream, Role::Initiator, console, 1, MTU));
     }
     let mut cranes = start_endpoint(&options.program, 4, cranes)?;
     let separate = (target == Target::Relay).then(|| std::mem::take(&mut consoles));
@@ -165,11 +165,11 @@ pub fn ends(
     crane: Ipv4Addr,
     paths: usize,
     mtu: u16,
-) -> [StreamEntry; 2] {
+) -> [PeerEntry; 2] {
     let (role, own, other) = match target {
-        Target::Receiver => (Role::Sender, Via::Listen(crane), Via::Connect(crane)),
-        Target::Sender => (Role::Receiver, Via::Listen(crane), Via::Connect(crane)),
-        Target::Relay => (Role::Sender, Via::Relay(crane), Via::Relay(site.home)),
+        Target::Receiver => (Role::Initiator, Via::Listen(crane), Via::Connect(crane)),
+        Target::Sender => (Role::Responder, Via::Listen(crane), Via::Connect(crane)),
+        Target::Relay => (Role::Initiator, Via::Relay(crane), Via::Relay(site.home)),
     };
     [(role, own), (role.peer(), other)].map(|(role, via)| site.end(stream, role, via, paths, mtu))
 }
@@ -187,7 +187,7 @@ impl Run {
         site: &Site,
         target: Target,
         paths: usize,
-        mut at_centre: Vec<StreamEntry>,
+        mut at_centre: Vec<PeerEntry>,
         cores: &Cores,
         Options { program, .. }: &Options,
     ) -> Result<Self> {

@@ -7,14 +7,19 @@ use std::{io, thread};
 
 use anyhow::{Context, Result};
 use hawser::config::{
-    EndpointFile, PathEntry, RelayEntry, RelayFile, Secret, StreamEntry, System, to_toml,
+    EndpointFile, PathEntry, PeerEntry, ReceiveEntry, RelayEntry, RelayFile, Secret, SendEntry,
+    System, to_toml,
 };
-use hawser_proto::{PoolSecret, PrivateKey, Rate, Role, StreamConfig, StreamId, TokenClaims};
+use hawser_proto::{
+    ConnectionConfig, ConnectionId, PoolSecret, PrivateKey, Rate, Role, TokenClaims,
+};
 
 use crate::process::Process;
 
 /// The rate of every path. Three of them are about a crane's fibre, 5G and microwave together.
 const RATE: Rate = Rate(45_000_000);
+/// The name of every connection's one stream.
+pub const STREAM_NAME: &str = "video";
 const RELAY_PORT: u16 = 7400;
 /// The ports of stream `n` are these plus `n`.
 const INGRESS_PORTS: u16 = 10_000;
@@ -56,20 +61,27 @@ impl Site {
         (self.home, EGRESS_PORTS + stream).into()
     }
 
-    /// One end of a stream.
-    pub fn end(&self, stream: u16, role: Role, via: Via, paths: usize, mtu: u16) -> StreamEntry {
-        let key = |role| PrivateKey::from_bytes([1 + u8::from(role == Role::Sender); 32]);
-        let (own, peer) = (Secret::Inline(key(role)), key(role.peer()).public());
-        let mut end = StreamEntry::new(&format!("s{stream}"), role, stream.into(), own, peer);
-        end.gateway =
-            Some(if role == Role::Sender { self.ingress(stream) } else { self.egress(stream) });
+    /// One end of a connection with one stream, which the initiator sends.
+    pub fn end(&self, stream: u16, role: Role, via: Via, paths: usize, mtu: u16) -> PeerEntry {
+        let key = |role| PrivateKey::from_bytes([1 + u8::from(role == Role::Initiator); 32]);
+        let name = format!("s{stream}");
+        let mut end = PeerEntry::new(&name, role, stream.into(), key(role.peer()).public());
+        end.key = Some(Secret::Inline(key(role)));
+        if role == Role::Initiator {
+            let gateway = Some(self.ingress(stream));
+            end.send.push(SendEntry { gateway, ..SendEntry::new(STREAM_NAME) });
+        } else {
+            let gateway = Some(self.egress(stream));
+            end.receive.push(ReceiveEntry { gateway, ..ReceiveEntry::new(STREAM_NAME) });
+        }
         for index in 0..paths as u16 {
             let mut path = PathEntry::new(&format!("p{index}"), RATE);
             path.mtu = Some(mtu);
             match via {
                 Via::Relay(local) => {
-                    let stream = StreamId(stream.into());
-                    let claims = TokenClaims { stream, role, rate: RATE, expires: u32::MAX.into() };
+                    let connection = ConnectionId(stream.into());
+                    let claims =
+                        TokenClaims { connection, role, rate: RATE, expires: u32::MAX.into() };
                     let address = format!("{}:{RELAY_PORT}", self.home);
                     path.relays = Some(vec![RelayEntry { name: None, address }]);
                     path.token = Some(Secret::Inline(self.secret.issue(claims)));
@@ -99,19 +111,19 @@ impl Site {
 }
 
 /// What the protocol is given for one end, and the local address of each of its paths.
-pub fn resolve(end: StreamEntry) -> Result<(StreamConfig, Vec<SocketAddr>)> {
-    let file = EndpointFile { streams: vec![end], ..EndpointFile::default() };
-    let stream = file.resolve(&System::beside("".as_ref()))?.streams.pop().context("no stream")?;
-    Ok((stream.config, stream.sockets.iter().map(|socket| socket.bind).collect()))
+pub fn resolve(end: PeerEntry) -> Result<(ConnectionConfig, Vec<SocketAddr>)> {
+    let file = EndpointFile { peers: vec![end], ..EndpointFile::default() };
+    let peer = file.resolve(&System::beside("".as_ref()))?.peers.pop().context("no peer")?;
+    Ok((peer.config, peer.sockets.iter().map(|socket| socket.bind).collect()))
 }
 
 pub(super) fn start_endpoint(
     program: &Path,
     threads: usize,
-    streams: Vec<StreamEntry>,
+    peers: Vec<PeerEntry>,
 ) -> Result<Process> {
     let file =
-        EndpointFile { threads: NonZeroUsize::new(threads), streams, ..EndpointFile::default() };
+        EndpointFile { threads: NonZeroUsize::new(threads), peers, ..EndpointFile::default() };
     start(program, "endpoint", &to_toml(&file)?)
 }
 

@@ -208,7 +208,7 @@ impl Ledger {
         lost: bool,
         recode_all: bool,
     ) -> Option<()> {
-        let end = if role == Role::Sender { &mut stream.sender } else { &mut stream.receiver };
+        let end = if role == Role::Initiator { &mut stream.sender } else { &mut stream.receiver };
         let Some(packet) = RelayedPacket::peek(datagram.bytes).ok()? else {
             // The answer to a repeated Initial is rejected, as it should be.
             end.receive(now, datagram.bytes).ok();

@@ -74,7 +74,7 @@ pub fn run(program: &Path, options: &Options) -> Result<Report> {
 fn prepare_relay(program: &Path, options: &Options, secret: PoolSecret) -> Result<Process> {
     let mut file = RelayFile::new(([127, 0, 0, 1], 0).into(), vec![Secret::Inline(secret)]);
     file.threads = options.threads;
-    file.max_streams = NonZeroUsize::new(options.streams);
+    file.max_connections = NonZeroUsize::new(options.streams);
     file.recode = options.recode_all.then_some(RecodeEntry::All(options.window()));
     let mut relay = Process::service(program, "the relay".into(), "relay", &to_toml(&file)?, None)?;
     if options.recode_all {

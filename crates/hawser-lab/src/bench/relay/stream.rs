@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use fastrand::Rng;
 use hawser_codec::Encoder;
 use hawser_proto::testing::{FIRST_NUMBER, LoadGenerator};
-use hawser_proto::{Outbox, PoolSecret, Rate, Role, StreamId, TimeDelta, TokenClaims};
+use hawser_proto::{ConnectionId, Outbox, PoolSecret, Rate, Role, TimeDelta, TokenClaims};
 
 use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
 use super::sample::Sample;
@@ -38,7 +38,8 @@ impl Stream {
     pub fn new(share: &Share, id: u32, sampled: bool) -> Self {
         let options = &share.options;
         let generator = |role| {
-            let claims = TokenClaims { stream: StreamId(id), role, rate: RATE, expires: u64::MAX };
+            let claims =
+                TokenClaims { connection: ConnectionId(id), role, rate: RATE, expires: u64::MAX };
             let token = PoolSecret::from_bytes(share.secret).issue(claims);
             let entropy = std::array::from_fn(|_| fastrand::u8(..));
             LoadGenerator::new(
@@ -53,8 +54,8 @@ impl Stream {
         let remembered = ((pps * REMEMBERED_S) as usize).clamp(16, 1 << 16).next_power_of_two();
         Self {
             id,
-            sender: generator(Role::Sender),
-            receiver: generator(Role::Receiver),
+            sender: generator(Role::Initiator),
+            receiver: generator(Role::Responder),
             sample: sampled.then(|| Box::new(Sample::new(id))),
             encoder: Encoder::new(FIRST_NUMBER, SYMBOL_LEN),
             sends_repairs: !options.recode_all,
