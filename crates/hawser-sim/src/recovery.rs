@@ -19,8 +19,12 @@ pub(crate) fn excess_misses(
     verdict: &Verdict,
     play: impl Fn(&Scenario) -> Verdict,
 ) -> Option<[f64; 2]> {
-    let (healed, from) = (scenario.healed_at(), scenario.recovered_at());
-    let missed = |verdict: &Verdict| verdict.parts().map(|it| it.since(scenario, from).1).sum();
+    let healed = scenario.healed_at();
+    let missed = |verdict: &Verdict| {
+        let also = scenario.also_tables().map(|also| scenario.also_recovered_at(also));
+        let parts = verdict.parts().zip([scenario.recovered_at()].into_iter().chain(also));
+        parts.map(|(part, from)| part.since(scenario, from).1).sum()
+    };
     let (mut faulty, mut control) = (scenario.clone(), without_faults(scenario));
     let mut sums = [0; 2];
     for pair in 0..PAIRS {

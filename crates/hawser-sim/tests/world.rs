@@ -284,7 +284,8 @@ fn the_swarm_draws_everything_and_its_files_replay() {
     }
     let drawn = "cut degrade replay garbage kill_relay pause_relay kill_sender pause_sender \
         kill_receiver pause_receiver step_clock change_address claimed_error_ms fade_group ipv6 \
-        back_delay_ms reorder min_bytes 65536 copies lean hold real_mtu rival relay_sharers radio lie sender_listens";
+        back_delay_ms reorder min_bytes 65536 copies lean streams.also \"back\" \"high\" \"low\" \
+        hold real_mtu rival relay_sharers radio lie sender_listens";
     for word in drawn.split(' ').chain(["relays = 0", "start_s = 429"]) {
         assert!(all.contains(word), "{word}");
     }

@@ -57,7 +57,7 @@ impl Report {
     pub(super) fn check_also(&mut self, scenario: &Scenario, verdict: &Verdict) {
         for (also, verdict) in scenario.also_tables().zip(&verdict.also) {
             let (figures, expect) = (AlsoReport::new(verdict), also.expect);
-            let healed_on_time = verdict.on_time_since(scenario, scenario.recovered_at());
+            let healed_on_time = verdict.on_time_since(scenario, scenario.also_recovered_at(also));
             let prefix = format!("also.{}: ", also.name);
             self.check_offences(&prefix, verdict);
             let shares = [

@@ -1,6 +1,8 @@
 //! What a scenario's paths can physically do, whatever the transport is.
 
-use super::{Action, Direction, End, Fault, Hop, HopKeys, Path, Scenario, StreamRef, TrafficKeys};
+use super::{
+    Action, Direction, End, Fault, Group, Hop, HopKeys, Path, Scenario, StreamRef, TrafficKeys,
+};
 use crate::time::{self, Nanos};
 
 impl TrafficKeys {
@@ -18,6 +20,16 @@ impl TrafficKeys {
         let bunch = frames.map_or(1.0, |frames| (1.5 * self.pps / frames).max(1.0));
         let steady = 3.0 * self.pps * on_the_wire(self.mean_bytes());
         0.5 + steady.max(bunch * on_the_wire(self.bytes as f64) / (deadline_ms / 1e4))
+    }
+}
+
+impl Group {
+    /// The rate that is [ample](TrafficKeys::ample_mbit) for all streams of one connection that go
+    /// in `direction`. Any of them may wait behind another, so the shortest deadline counts for all.
+    pub(crate) fn ample_mbit(&self, direction: Direction, deadline_ms: f64) -> f64 {
+        let specs = self.specs(deadline_ms).filter(|spec| spec.direction == direction);
+        let shortest_ms = specs.clone().map(|spec| spec.deadline_ms).fold(f64::MAX, f64::min);
+        specs.map(|spec| spec.traffic.ample_mbit(shortest_ms)).sum()
     }
 }
 
@@ -51,19 +63,10 @@ impl Path {
 }
 
 impl Scenario {
-    /// The rate that is [ample](TrafficKeys::ample_mbit) for all streams of one connection that go
-    /// in `direction`. Any of them may wait behind another, so the shortest deadline counts for all.
-    pub(crate) fn ample_mbit(&self, main: usize, direction: Direction) -> f64 {
-        let specs = self.streams_of(main).map(|stream| self.stream(stream));
-        let specs: Vec<_> = specs.filter(|spec| spec.direction == direction).collect();
-        let deadline_ms = specs.iter().map(|spec| spec.deadline_ms).fold(f64::MAX, f64::min);
-        specs.iter().map(|spec| spec.traffic.ample_mbit(deadline_ms)).sum()
-    }
-
     /// Whether `path` is fast enough to carry `stream` by itself while it has no fault. Its losses
     /// are not considered.
     ///
-    /// It must have an [ample](Self::ample_mbit) rate and the MTU that the transport is told. The
+    /// It must have an [ample](Group::ample_mbit) rate and the MTU that the transport is told. The
     /// age that a receiver can prove is the round trip less the claimed return delay
     /// (`docs/clocks.md`). That must leave 3 ms for timers, and 30% of the deadline for sending.
     pub(crate) fn is_fast_enough(&self, stream: StreamRef, path: usize) -> bool {
@@ -71,7 +74,7 @@ impl Scenario {
         let back = spec.direction.reversed();
         let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, back) };
         let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
-        let ample_mbit = self.ample_mbit(stream.main, spec.direction);
+        let ample_mbit = self.group(stream.main).ample_mbit(spec.direction, self.deadline_ms);
         let ample = |hop| self.rate(stream.main, path, hop) >= ample_mbit * 1e6;
         age_ms + 3.0 <= 0.7 * spec.deadline_ms
             && keys.radio.is_none()

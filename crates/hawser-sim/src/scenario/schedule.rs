@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::{Action, Change, End, Fault, Hop, Incident, Process, Scenario};
+use super::{Action, Also, Change, End, Fault, Hop, Incident, Process, Scenario};
 use crate::time::{self, Nanos};
 
 /// The intervals for which one fault is in force.
@@ -111,6 +111,11 @@ impl Scenario {
     /// When the stream must have recovered from the last fault: `heal_ms` after it.
     pub fn recovered_at(&self) -> Nanos {
         self.healed_at() + time::millis(self.expect.heal_ms.unwrap_or(0.0))
+    }
+
+    /// The same for an `also` stream, which may have a `heal_ms` of its own.
+    pub(crate) fn also_recovered_at(&self, also: &Also) -> Nanos {
+        also.expect.heal_ms.map_or(self.recovered_at(), |ms| self.healed_at() + time::millis(ms))
     }
 
     /// When `fault` is in force. A change that is never undone counts as one instant.

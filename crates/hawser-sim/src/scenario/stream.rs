@@ -154,6 +154,24 @@ impl StreamSpec<'_> {
     }
 }
 
+impl Group {
+    /// Describes the main stream, and then each `also` stream. `deadline_ms` is the scenario's.
+    pub(crate) fn specs(&self, deadline_ms: f64) -> impl Iterator<Item = StreamSpec<'_>> + Clone {
+        let also = [None].into_iter().chain(self.also.iter().map(Some));
+        also.map(move |also| self.spec(also, deadline_ms))
+    }
+
+    fn spec<'a>(&'a self, also: Option<&'a Also>, deadline_ms: f64) -> StreamSpec<'a> {
+        StreamSpec {
+            name: also.map_or(MAIN_NAME, |also| &also.name),
+            direction: also.map(|also| also.direction).unwrap_or_default(),
+            priority: also.map(|also| also.priority).unwrap_or_default(),
+            deadline_ms: also.and_then(|also| also.deadline_ms).unwrap_or(deadline_ms),
+            traffic: also.map_or(&self.traffic, |also| &also.traffic),
+        }
+    }
+}
+
 impl Scenario {
     /// How many main streams there are in all.
     pub fn stream_count(&self) -> usize {
@@ -184,14 +202,7 @@ impl Scenario {
     pub fn stream(&self, stream: impl Into<StreamRef>) -> StreamSpec<'_> {
         let StreamRef { main, also } = stream.into();
         let group = self.group(main);
-        let also = also.map(|place| &group.also[place]);
-        StreamSpec {
-            name: also.map_or(MAIN_NAME, |also| &also.name),
-            direction: also.map(|also| also.direction).unwrap_or_default(),
-            priority: also.map(|also| also.priority).unwrap_or_default(),
-            deadline_ms: also.and_then(|also| also.deadline_ms).unwrap_or(self.deadline_ms),
-            traffic: also.map_or(&group.traffic, |also| &also.traffic),
-        }
+        group.spec(also.map(|place| &group.also[place]), self.deadline_ms)
     }
 
     /// Every `[[streams.also]]` table, in the order of the file.

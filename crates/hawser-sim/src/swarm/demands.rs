@@ -3,7 +3,7 @@
 use hawser_proto::Policy;
 
 use super::dice::round;
-use crate::scenario::{Action, Expect, Hop, HopKeys, Scenario};
+use crate::scenario::{Action, AlsoExpect, Expect, Hop, HopKeys, Scenario, TrafficKeys};
 use crate::time;
 
 /// Promise 6. It applies to every outage, whatever caused it.
@@ -16,26 +16,42 @@ pub(super) const HEALED_S: f64 = 0.7;
 
 /// Sets what `scenario` must achieve, and makes it last at least long enough to show it.
 pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
-    let group = &scenario.streams[0];
-    let silence_ms = group.traffic.off_s.unwrap_or(0.0) * 1e3;
-    // A busy stream sends enough for a share to mean something.
-    let busy = group.traffic.pps >= 100.0 && group.traffic.off_s.is_none();
     let drained = scenario.faults.iter().filter_map(|fault| {
         Some(scenario.active_times(fault).iter().next_back()?.end + scenario.drain_time(fault))
     });
     let drain_ms = time::as_millis(drained.max().unwrap_or(0).saturating_sub(scenario.healed_at()));
-    let heal_ms = drain_ms + HEAL_MS + 2.0 * scenario.deadline_ms + silence_ms;
+    let demands = |traffic: &TrafficKeys, deadline_ms: f64| {
+        let silence_ms = traffic.off_s.unwrap_or(0.0) * 1e3;
+        AlsoExpect {
+            stall_ms: Some(RESUME_MS),
+            heal_ms: Some((drain_ms + HEAL_MS + 2.0 * deadline_ms + silence_ms).ceil()),
+            healed_on_time: is_busy(traffic).then_some(0.5),
+            ..AlsoExpect::default()
+        }
+    };
+    for also in &mut scenario.streams[0].also {
+        also.expect = demands(&also.traffic, also.deadline_ms.unwrap_or(scenario.deadline_ms));
+    }
+    let traffic = &scenario.streams[0].traffic;
+    let AlsoExpect { stall_ms, heal_ms, healed_on_time, .. } =
+        demands(traffic, scenario.deadline_ms);
     scenario.expect = Expect {
-        stall_ms: Some(RESUME_MS),
-        resume_ms: (busy && only_ends_fail(scenario)).then_some(RESUME_MS),
-        heal_ms: Some(heal_ms.ceil()),
-        healed_on_time: busy.then_some(0.5),
+        stall_ms,
+        resume_ms: (is_busy(traffic) && only_ends_fail(scenario)).then_some(RESUME_MS),
+        heal_ms,
+        healed_on_time,
         recovers_fully: !scenario.faults.is_empty(),
         blaming_alarms: Some(0),
         ..Expect::default()
     };
-    let seconds = time::as_seconds(scenario.recovered_at()) + HEALED_S;
+    let recovered = scenario.also_tables().map(|also| scenario.also_recovered_at(also));
+    let seconds = time::as_seconds(recovered.fold(scenario.recovered_at(), u64::max)) + HEALED_S;
     scenario.seconds = round(seconds.max(least_seconds));
+}
+
+/// A busy stream sends enough for a share to mean something.
+fn is_busy(traffic: &TrafficKeys) -> bool {
+    traffic.pps >= 100.0 && traffic.off_s.is_none()
 }
 
 /// With paths as short as the port's and none of them broken, no loss excuses a slow resumption.
@@ -50,12 +66,14 @@ fn only_ends_fail(scenario: &Scenario) -> bool {
         && scenario.deadline_ms <= 60.0
 }
 
-/// Whether some path is fit to carry the stream while nothing is broken, even by the cautious bound
+/// Whether some path is fit to carry all streams at once while nothing is broken, even by the cautious bound
 /// on a message's age that its return trip gives.
 pub(super) fn is_viable(scenario: &Scenario) -> bool {
     // Without repairs, a long message needs every one of its pieces to come.
     let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
-    let pieces = 1 + scenario.streams[0].traffic.bytes / (mtu - 200);
+    let longest =
+        scenario.streams[0].specs(scenario.deadline_ms).map(|spec| spec.traffic.bytes).max();
+    let pieces = 1 + longest.unwrap_or_default() / (mtu - 200);
     let unrepaired = scenario.transport.policy == Some(Policy::Copies);
     let most_loss = if unrepaired { (0.25 / pieces as f64).min(0.05) } else { 0.05 };
     scenario.paths.iter().enumerate().any(|(index, path)| {
@@ -66,9 +84,9 @@ pub(super) fn is_viable(scenario: &Scenario) -> bool {
         };
         time::as_millis(path.longest_round_trip()) <= 160.0
             && Hop::BOTH.into_iter().all(|hop| mild(path.hop(hop)))
-            && (0..scenario.stream_count()).all(|stream| {
-                scenario.is_fast_enough(stream.into(), index)
-                    && scenario.rivals_reach(stream, index)
+            && (0..scenario.stream_count()).all(|main| {
+                scenario.streams_of(main).all(|stream| scenario.is_fast_enough(stream, index))
+                    && scenario.rivals_reach(main, index)
             })
     })
 }

@@ -1,33 +1,34 @@
-//! Draws a random scenario: its traffic, paths and clocks.
+//! Draws a random scenario: its paths and clocks, around its streams and faults.
 //!
 //! Most of it may be as bad as it likes. But the promises are owed only where physics and the
-//! operator's claims allow, so one path must be fit to carry the stream once the faults are over,
+//! operator's claims allow, so one path must be fit to carry all streams once the faults are over,
 //! and what the transport is told is true.
 
-use hawser_proto::{MAX_MESSAGE, Policy};
+use hawser_proto::Policy;
 
 use super::demands::{HEALED_S, is_viable, set_demands};
 use super::dice::{Dice, round};
 use super::faults::draw_faults;
-use crate::scenario::{BurstShape, ClockKeys, Expect, Group, HopKeys};
-use crate::scenario::{Hop, Path, Radio, Scenario, Shape, Stalls, Swing, TrafficKeys};
+use super::streams;
+use crate::scenario::{BurstShape, ClockKeys, Direction, Expect, Group, HopKeys};
+use crate::scenario::{Hop, Path, Radio, Scenario, Stalls, Swing};
 use crate::seed::Seed;
 use crate::transport::Options;
 
-/// What a run may send, to keep it short: in kilobytes, with a message counting as one at least.
-const MOST_WORK: f64 = 2_500.0;
 /// The most that each end's clock is off true time, so 200 ppm between them.
 const MOST_DRIFT_PPM: f64 = 100.0;
 
 /// The scenario that `seed` stands for.
 pub fn draw(seed: u64) -> Scenario {
     let mut dice = Dice(Seed(seed).named("swarm").rng());
-    let mut candidates = std::iter::repeat_with(|| candidate(seed, &mut dice));
+    // Fewer candidates with many streams are viable, so their number is drawn first.
+    let also = streams::also_count(&mut dice);
+    let mut candidates = std::iter::repeat_with(|| candidate(seed, also, &mut dice));
     candidates.find(is_viable).expect("the candidates never run out")
 }
 
-fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
-    let deadline_ms = dice.maybe(0.5, |dice| dice.scale(10.0, 1_000.0)).unwrap_or(60.0);
+fn candidate(seed: u64, also: usize, dice: &mut Dice) -> Scenario {
+    let deadline_ms = streams::deadline_ms(dice).unwrap_or(60.0);
     let faults_s = match dice.0.u32(..10_000) {
         // Hop keys are renewed after ten minutes.
         0 => dice.uniform(610.0, 650.0),
@@ -35,11 +36,10 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
         15..300 => dice.uniform(5.0, 20.0),
         _ => dice.uniform(0.3, 2.0),
     };
-    // Only a silence shows whether the last losses before it are reported.
-    let off_s = dice.maybe(0.25, |dice| dice.pick(&[0.02, 0.1, 0.5, 1.5, 1.5, 2.0]));
+    let off_s = streams::silence_s(dice);
     // An estimate. The faults decide the true length.
     let seconds = faults_s + 1.0 + deadline_ms / 500.0 + off_s.unwrap_or(0.0) + HEALED_S;
-    let group = group(dice, seconds, off_s);
+    let group = streams::group(dice, also, seconds, off_s);
     let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
     let good = dice.0.usize(..count);
     let mut paths: Vec<_> =
@@ -78,43 +78,11 @@ fn candidate(seed: u64, dice: &mut Dice) -> Scenario {
     scenario
 }
 
-fn group(dice: &mut Dice, seconds: f64, off_s: Option<f64>) -> Group {
-    let console = dice.chance(0.3);
-    let large = dice.scale(1_500.0, MAX_MESSAGE as f64) as usize;
-    let (small, near_mtu) = (dice.0.usize(..32), dice.0.usize(400..1_500));
-    let bytes =
-        dice.pick(&[small, 100, 1_200, 1_200, 1_316, near_mtu, near_mtu, large, MAX_MESSAGE]);
-    let bytes = if console { bytes.clamp(32, 4_000) } else { bytes };
-    let min_bytes = (!console && (bytes < 32 || dice.chance(0.6))).then_some(0);
-    let mut group = Group {
-        count: dice.maybe(0.1, |dice| dice.0.usize(2..=4)).unwrap_or(1),
-        traffic: TrafficKeys {
-            shape: if console { Shape::Console } else { Shape::Steady },
-            pps: 0.0,
-            bytes,
-            min_bytes,
-            cameras: console.then(|| dice.0.usize(1..=4)),
-            fps: console.then(|| dice.pick(&[15.0, 30.0, 60.0])),
-            keyframe_every_s: dice.maybe(0.3, |dice| dice.scale(0.2, 2.0)).filter(|_| console),
-            keyframe_times: None,
-            on_s: off_s.map(|_| dice.scale(0.2, 1.0)),
-            off_s,
-        },
-        rate_times: None,
-        also: Vec::new(),
-    };
-    // A few runs are dear, so that windows fill and overflow.
-    let work = MOST_WORK * if dice.chance(0.03) { 8.0 } else { 1.0 } / group.count as f64;
-    let most_pps = (work / seconds / (group.traffic.mean_bytes() / 1e3).max(1.0)).max(20.0);
-    group.traffic.pps = dice.scale((most_pps / 10.0).max(20.0), most_pps);
-    group
-}
-
 fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: bool) -> Path {
     let good = good || dice.chance(0.4);
-    let rate_mbit = round(
-        group.traffic.ample_mbit(deadline_ms) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0),
-    );
+    let [forward, back] = Direction::BOTH.map(|direction| group.ample_mbit(direction, deadline_ms));
+    let rate_mbit = round(forward.max(back) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
+    let deadline_ms = group.specs(deadline_ms).map(|it| it.deadline_ms).fold(f64::MAX, f64::min);
     let mut hop = || {
         let most_ms = if good { deadline_ms.min(200.0) * 0.2 } else { deadline_ms * 0.6 };
         let mut hop = HopKeys {

@@ -7,6 +7,7 @@ mod draw;
 mod faults;
 mod networks;
 mod shrink;
+mod streams;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;

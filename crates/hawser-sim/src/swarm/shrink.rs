@@ -1,9 +1,9 @@
 //! Takes out of a failing scenario whatever it does not need in order to fail.
 
 use super::demands::{is_viable, set_demands};
-use crate::scenario::{Action, ClockKeys, HopKeys, Scenario};
+use crate::scenario::{Action, ClockKeys, Direction, HopKeys, Priority, Scenario, TrafficKeys};
 
-/// A way to make a scenario simpler at one of its faults or paths.
+/// A way to make a scenario simpler at one of its faults, paths or `also` streams.
 type Simplification = fn(&mut Scenario, usize);
 
 const OF_FAULTS: [Simplification; 2] = [
@@ -24,12 +24,20 @@ const OF_PATHS: [Simplification; 8] = [
     |s, path| (s.paths[path].ipv6, s.paths[path].mtu) = (false, 1500),
     |s, path| s.paths[path].unknown_delay = false,
 ];
+const OF_ALSO: [Simplification; 6] = [
+    |s, also| drop(s.streams[0].also.remove(also)),
+    |s, also| s.streams[0].also[also].direction = Direction::Forward,
+    |s, also| s.streams[0].also[also].priority = Priority::Normal,
+    |s, also| s.streams[0].also[also].deadline_ms = None,
+    |s, also| never_silent(&mut s.streams[0].also[also].traffic),
+    |s, also| small(&mut s.streams[0].also[also].traffic),
+];
 const OF_THE_WHOLE: [Simplification; 5] = [
     |s, _| (s.streams[0].count, s.relay_sharers) = (1, None),
     |s, _| s.transport = Default::default(),
     |s, _| (s.sender_clock, s.receiver_clock) = (ClockKeys::default(), ClockKeys::default()),
-    |s, _| (s.streams[0].traffic.on_s, s.streams[0].traffic.off_s) = (None, None),
-    |s, _| (s.streams[0].traffic.min_bytes, s.streams[0].traffic.bytes) = (None, 100),
+    |s, _| never_silent(&mut s.streams[0].traffic),
+    |s, _| small(&mut s.streams[0].traffic),
 ];
 
 /// The simplest scenario that could be made of `scenario`, step by step, that still `fails`.
@@ -45,6 +53,7 @@ pub(super) fn shrink(mut scenario: Scenario, fails: impl Fn(&Scenario) -> bool) 
 /// The scenarios that are one step simpler, and still fair.
 fn simplifications(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
     let places = [
+        (&OF_ALSO[..], scenario.streams[0].also.len()),
         (&OF_FAULTS[..], scenario.faults.len()),
         (&OF_PATHS[..], scenario.paths.len()),
         (&OF_THE_WHOLE[..], 1),
@@ -71,6 +80,14 @@ fn remove_path(scenario: &mut Scenario, path: usize) {
             cut.retain(|other| *other != name);
         }
     }
+}
+
+fn never_silent(traffic: &mut TrafficKeys) {
+    (traffic.on_s, traffic.off_s) = (None, None);
+}
+
+fn small(traffic: &mut TrafficKeys) {
+    (traffic.min_bytes, traffic.bytes) = (None, 100);
 }
 
 fn bare(hop: HopKeys) -> HopKeys {
