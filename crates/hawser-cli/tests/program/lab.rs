@@ -36,7 +36,7 @@ far = { delay_ms = 20, jitter_ms = 2, loss = 0.05, burst_packets = 5 }
 const ALSO: [&str; 2] = [
     "bytes = 1200 }",
     r#"bytes = 1200, also = [
-        { name = "status", priority = "low", traffic = "steady", pps = 50, bytes = 96, deadline_ms = 1, expect = { on_time = 0.5 } },
+        { name = "status", priority = "low", traffic = "steady", pps = 50, bytes = 96, deadline_ms = 8.01, expect = { on_time = 0.5 } },
         { name = "commands", direction = "back", priority = "high", traffic = "steady", pps = 100, bytes = 64 },
     ] }"#,
 ];
@@ -107,7 +107,7 @@ fn assert_also_streams_were_played(report: &Value) {
     assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
     assert!(number(&commands["worst_stream_on_time"]) > 0.0, "{report:#}");
     assert!(number(&commands["p50_ms"]) >= 8.0, "{report:#}");
-    // No path is quick enough for its deadline.
+    // The fibre takes 8 ms and the time to send a datagram, which is more than its deadline.
     assert_eq!(number(&status["on_time"]), 0.0, "{report:#}");
     assert!(report["failures"].to_string().contains("status"), "{report:#}");
 }

@@ -149,21 +149,18 @@ impl LocalFleet {
 
         [[pool]]
         name = "fibre"
+        rate = "45Mbit/s"
         relays = [{{ numbers = "1", address = "127.0.0.1:{relay}" }}]
 
         [[stream]]
         name = "video"
         from = "crane"
-        id_base = 100
-        rates = {{ fibre = "45Mbit/s" }}
         crane_gateway = "127.0.0.1:{camera}"
         centre_gateway_base = "127.0.0.1:{screens}"
 
         [[stream]]
         name = "commands"
         from = "centre"
-        id_base = 200
-        rates = {{ fibre = "45Mbit/s" }}
         crane_gateway = "127.0.0.1:{winch}"
         centre_gateway_base = "127.0.0.1:{levers}"
         "#
