@@ -2,23 +2,29 @@
 //! them while the others run.
 
 use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 
 use hawser::config::{
-    EndpointSettings, MAX_STREAMS, PathBuilder, PeerBuilder, PeerSettings, Priority, PrivateKey,
-    Rate, Role, StreamBuilder, StreamSettings,
+    DEFAULT_DEADLINE, EndpointSettings, MAX_STREAMS, PathBuilder, PeerBuilder, PeerSettings,
+    Priority, PrivateKey, Rate, Role, StreamBuilder, StreamSettings,
 };
-use hawser::stats::ProtocolStats;
+use hawser::runtime::pool::OnPanic;
+use hawser::runtime::{Adapter, Engine, MessageSource, SendStream};
+use hawser::stats::{Handover, ProtocolStats};
 use hawser::{
     Changes, ConnectionEvent, Direction, Endpoint, Epoch, Error, Event, Receiver, SendError,
-    Sender, Sent, Seq, TimeDelta,
+    Sender, Sent, Seq, Time, TimeDelta, now,
 };
-use hawser_testkit::{Author, TIMEOUT, eventually, reserve_address};
+use hawser_io::{Inbox, Waker};
+use hawser_testkit::{Author, TIMEOUT, eventually, poll_every, reserve_address};
 
 /// Long, so that no message misses it on however busy a machine.
 const DEADLINE: TimeDelta = TimeDelta::from_secs(10);
+const LONG_KEEP_ALIVE: TimeDelta = TimeDelta::from_secs(5);
 const RATE: Rate = Rate(50_000_000);
 
 fn send(name: &str) -> StreamBuilder {
@@ -222,6 +228,24 @@ fn a_stream_is_added_and_removed_without_disturbing_the_others() {
 }
 
 #[test]
+fn a_sender_gets_a_new_epoch_when_its_receive_stream_is_replaced() {
+    Pair::new().undisturbed_by(|pair| {
+        pair.crane.add_stream("centre", send("status").build().unwrap()).unwrap();
+        pair.centre.add_stream("crane", receive("status").build().unwrap()).unwrap();
+        let mut old = pair.up("status");
+        old.carry(10);
+
+        pair.centre.control().remove_stream("crane", "status").unwrap();
+        let has_no_epoch = || old.sender.wait_for_epoch(Duration::ZERO) == Err(SendError::NoEpoch);
+        eventually("the sender's epoch ends", has_no_epoch);
+        pair.centre.add_stream("crane", receive("status").build().unwrap()).unwrap();
+        let mut new = Stream::new(Ok(old.sender), pair.centre.receiver("crane", "status"));
+        assert_ne!(new.epoch, old.epoch);
+        new.carry(10);
+    });
+}
+
+#[test]
 fn a_reload_touches_only_the_streams_that_differ() {
     let with = |endpoint: &Endpoint, stream: Option<StreamBuilder>| -> Vec<PeerSettings> {
         let mut peers = Vec::from_iter(endpoint.control().running().into_values());
@@ -287,9 +311,9 @@ fn a_stream_that_the_peer_lacks_is_refused_until_the_peer_adds_it() {
 
 #[test]
 fn an_idle_connection_carries_the_next_message() {
-    let keep_alive = TimeDelta::from_secs(5);
     let (at_crane, at_centre) = ends(7, "crane");
-    let mut pair = Pair::with((at_crane.keep_alive(keep_alive), at_centre.keep_alive(keep_alive)));
+    let mut pair =
+        Pair::with((at_crane.keep_alive(LONG_KEEP_ALIVE), at_centre.keep_alive(LONG_KEEP_ALIVE)));
     for mut stream in [pair.up("video"), pair.down("commands")] {
         eventually("both ends are idle", || {
             let is_idle =
@@ -298,6 +322,61 @@ fn an_idle_connection_carries_the_next_message() {
         });
         stream.carry(3);
     }
+}
+
+/// A source with no messages. When woken, it reports how old a message would seem after a step of
+/// the wall clock.
+struct Probe {
+    waker: Arc<Waker>,
+    ages: mpsc::Sender<TimeDelta>,
+    empty_at: Time,
+}
+
+impl MessageSource for Probe {
+    fn was_empty_at(&mut self, time: Time) {
+        self.empty_at = time;
+    }
+
+    fn feed(&mut self, _: &mut SendStream<'_>, _: &mut Inbox) {
+        self.waker.clear();
+        self.ages.send(now() - self.empty_at).ok();
+    }
+
+    fn notify(&mut self, _: ConnectionEvent) {}
+
+    fn counts(&self) -> Handover {
+        Handover::default()
+    }
+}
+
+impl AsFd for Probe {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.waker.as_fd()
+    }
+}
+
+#[test]
+fn an_idle_worker_can_date_a_message_well_within_the_default_deadline() {
+    let (at_crane, at_centre) = ends(7, "crane");
+    let _centre =
+        open(at_centre.keep_alive(LONG_KEEP_ALIVE).stream(StreamBuilder::receive("video")));
+    let peer = at_crane.keep_alive(LONG_KEEP_ALIVE).stream(StreamBuilder::send("video")).build();
+    let (waker, (ages, reported)) = (Arc::new(Waker::new().unwrap()), mpsc::channel());
+    let crane = Engine::start(None, vec![peer.unwrap()], OnPanic::Unwind, |_, _| {
+        let probe = Probe { waker: waker.clone(), ages: ages.clone(), empty_at: Time::default() };
+        Ok(Adapter::Source(Box::new(probe)))
+    });
+    let crane = crane.unwrap();
+    eventually("it is idle", || crane.control.snapshot().unwrap().peers[0].connection.idle);
+
+    // A busy machine may spoil any attempt. A lone one could succeed just after a keep-alive.
+    let mut in_a_row = 0;
+    poll_every(Duration::from_millis(200), "three young messages in a row", || {
+        waker.wake();
+        let age = reported.recv_timeout(TIMEOUT).unwrap();
+        in_a_row = if age < DEFAULT_DEADLINE / 2 { in_a_row + 1 } else { 0 };
+        in_a_row == 3
+    });
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl Work for Worker {
         }
         let drained = !ready.contains(&SOCKET) || (0..BATCHES).any(|_| self.read_socket());
         let caught_up = drained && !self.fair_queue.is_busy();
-        if let Some(connection) = self.fair_queue.next_stream() {
+        if let Some(connection) = self.fair_queue.next_connection() {
             self.serve_deferred(connection);
         }
         if caught_up { self.sweeping.next() } else { AT_ONCE }

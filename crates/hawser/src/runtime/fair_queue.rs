@@ -68,7 +68,7 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         });
     }
 
-    /// Whether this connection's work must wait for [`next_stream`](Self::next_stream).
+    /// Whether this connection's work must wait for [`next_connection`](Self::next_connection).
     pub fn is_deferred(&self, connection: K) -> bool {
         self.deferred.contains_key(&connection)
     }
@@ -98,7 +98,7 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     }
 
     /// The deferred connection that gets this turn's slice. It is not one that has just had a slice.
-    pub fn next_stream(&mut self) -> Option<K> {
+    pub fn next_connection(&mut self) -> Option<K> {
         let has_had_one =
             |connection: &mut K| self.used.get(connection).is_some_and(|&used| used >= SLICE);
         let connection = self.order.pop_front_if(|connection| !has_had_one(connection))?;
@@ -145,7 +145,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_stream_that_uses_a_whole_slice_in_one_turn_is_deferred() {
+    fn only_a_connection_that_uses_a_whole_slice_in_one_turn_is_deferred() {
         let mut fair = FairQueue::<char, ()>::default();
         for _ in 0..10 {
             fair.begin_turn();
@@ -154,11 +154,11 @@ mod tests {
         for connection in ['b', 'c', 'b', 'c', 'b'] {
             fair.charge(connection, SLICE / 2);
         }
-        assert!(!fair.is_deferred('a') && fair.is_busy() && fair.next_stream().is_none());
+        assert!(!fair.is_deferred('a') && fair.is_busy() && fair.next_connection().is_none());
         fair.begin_turn();
-        assert_eq!([(); 4].map(|()| fair.next_stream().unwrap()), ['b', 'c', 'b', 'c']);
+        assert_eq!([(); 4].map(|()| fair.next_connection().unwrap()), ['b', 'c', 'b', 'c']);
         fair.remove('b');
-        assert_eq!([(); 2].map(|()| fair.next_stream().unwrap()), ['c', 'c']);
+        assert_eq!([(); 2].map(|()| fair.next_connection().unwrap()), ['c', 'c']);
     }
 
     #[test]

@@ -103,3 +103,80 @@ impl Drop for Dispatcher<'_> {
         self.flush();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hawser_proto::{Alarm, Connection, ConnectionEvent, RecvConfig, Seq, TimeDelta};
+
+    use super::*;
+    use crate::config::{PathBuilder, PeerBuilder, PrivateKey, Rate, Role};
+    use crate::runtime::EventSink;
+    use crate::stats::Handover;
+
+    /// Keeps messages in the shared batch until it is flushed, as a gateway does.
+    struct Sink(mpsc::Sender<String>);
+
+    impl EventSink for Sink {
+        fn put(&mut self, event: Event<'_>, batch: &mut Deliveries) {
+            match event {
+                Event::Delivered { seq, payload, valid_until } => {
+                    batch.push((seq, valid_until), |bytes| bytes.extend(payload))
+                }
+                _ => batch.push((Seq(0), Time::default()), |bytes| bytes.extend(b"alarm")),
+            }
+        }
+
+        fn flush(&mut self, batch: &mut Deliveries) {
+            let texts =
+                Vec::from_iter(batch.iter().map(|(_, bytes)| String::from_utf8_lossy(bytes)));
+            self.0.send(texts.join(" ")).unwrap();
+            batch.clear();
+        }
+
+        fn counts(&self) -> Handover {
+            Handover::default()
+        }
+    }
+
+    #[test]
+    fn sinks_that_share_a_batch_get_their_own_messages_and_every_alarm() {
+        let [key, other] = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
+        let peer = PeerBuilder::new("peer", Role::Initiator, 1, key, other.public());
+        let peer = peer.path(PathBuilder::connect("path", Rate(1_000_000), "127.0.0.1:1")).build();
+        let mut connection = Connection::new(peer.unwrap().config, [0; 32], Time::default());
+        let config = |name: &str| RecvConfig { name: name.into(), deadline: TimeDelta::ZERO };
+        let (mut streams, mut batch) = (Slab::new(), Deliveries::default());
+        let [(a, at_a), (b, at_b)] = ["a", "b"].map(|name| {
+            let (sink, flushed) = mpsc::channel();
+            let id = connection.add_receiver(Time::default(), config(name)).unwrap();
+            let clock = ClockSettings {
+                deadline: TimeDelta::ZERO,
+                has_min_delays: false,
+                clock_error: None,
+            };
+            streams.insert(Stream {
+                id,
+                name: name.into(),
+                adapter: Adapter::Sink(Box::new(Sink(sink))),
+                priority: Priority::default(),
+                clock,
+                opened: Time::default(),
+                closing: None,
+            });
+            (id, flushed)
+        });
+
+        let mut dispatcher = Dispatcher::new(&mut streams, &mut batch);
+        for (id, payload) in [(a, b"a0"), (a, b"a1"), (b, b"b0"), (a, b"a2")] {
+            let event = Event::Delivered { seq: Seq(0), payload, valid_until: Time::default() };
+            dispatcher.dispatch(Scope::Stream(id), event);
+        }
+        dispatcher.dispatch(
+            Scope::Connection,
+            Event::Connection(ConnectionEvent::Alarm(Alarm::PeerTaken)),
+        );
+        drop(dispatcher);
+        assert_eq!(Vec::from_iter(at_a.try_iter()), ["a0 a1", "a2 alarm"]);
+        assert_eq!(Vec::from_iter(at_b.try_iter()), ["b0", "alarm"]);
+    }
+}

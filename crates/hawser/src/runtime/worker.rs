@@ -97,7 +97,7 @@ impl Work for Worker {
         caught_up &= self.serve_timers(served, (served - began).max(MIN_TIMER_TIME));
         self.sockets.flush();
         caught_up &= !self.fair_queue.is_busy();
-        if let Some(slot) = self.fair_queue.next_stream() {
+        if let Some(slot) = self.fair_queue.next_connection() {
             self.serve_deferred(slot);
             self.sockets.flush();
         }
