@@ -57,7 +57,7 @@ fn the_readmes_programs_are_the_examples_that_are_compiled() {
 fn the_library_pages_programs_are_the_examples_that_are_compiled() {
     for (language, example) in [
         ("rust", include_str!("../../../hawser/examples/echo.rs")),
-        ("c", include_str!("../../../hawser-c/examples/crane.c")),
+        ("c", include_str!("../../../hawser-c/examples/console.c")),
     ] {
         assert_eq!(blocks(LIBRARY, language), [example.split_once("\n\n").unwrap().1]);
     }
