@@ -10,19 +10,22 @@ use hawser_codec::Encoder;
 use crate::crypto::{Entropy, Secret};
 use crate::handshake::{Agreement, Initiator};
 use crate::hop::{Answer, FirstHop, HopServer, HopSession};
-use crate::protection::{PacketProtection, symbol_keys};
+use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
-use crate::wire::control::{Arrival, Echo, Heartbeat, HighWaterMark, PathReport, Report};
+use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
 use crate::wire::handshake::Initiation;
-use crate::wire::hop::{HopReport, RelayStatus};
+use crate::wire::hop::{HopReport, RecodingRequest, RelayStatus};
+use crate::wire::packet::StreamNumber;
+use crate::wire::report::{Arrival, PathReport, Report};
 use crate::wire::symbol::{self, Label, Piece};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::*;
 
-const STREAM: ConnectionId = ConnectionId(4007);
+const CONNECTION: ConnectionId = ConnectionId(4007);
+const STREAM: StreamNumber = StreamNumber(258);
 const PATH: usize = 1;
 const CLAIMS: TokenClaims = TokenClaims {
-    stream: STREAM,
+    connection: CONNECTION,
     role: Role::Initiator,
     rate: Rate(40_000_000),
     expires: 2_000_000_000,
@@ -47,6 +50,10 @@ fn secs(secs: u64) -> Time {
     Time::default() + TimeDelta::from_secs(secs)
 }
 
+fn ms(millis: u64) -> TimeDelta {
+    TimeDelta::from_millis(millis)
+}
+
 fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut out = Vec::new();
     write(&mut out);
@@ -54,10 +61,10 @@ fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 }
 
 fn config(role: Role) -> ConnectionConfig {
-    let keys = ["sender-key", "receiver-key"].map(|name| PrivateKey::from_bytes(key(name)));
-    let (deadline, clock_error, paths) = match role {
-        Role::Initiator => (60, Some(TimeDelta::from_micros(100)), [(45, 1500), (40, 1400)]),
-        Role::Responder => (50, None, [(42, 1500); 2]),
+    let keys = ["initiator-key", "responder-key"].map(|name| PrivateKey::from_bytes(key(name)));
+    let (clock_error, paths) = match role {
+        Role::Initiator => (Some(TimeDelta::from_micros(100)), [(45, 1500), (40, 1400)]),
+        Role::Responder => (None, [(42, 1500); 2]),
     };
     let path = |(mbit, mtu): (u64, u16)| PathConfig {
         rate: Rate(mbit * 1_000_000),
@@ -67,10 +74,11 @@ fn config(role: Role) -> ConnectionConfig {
         route: Route::Listen,
     };
     ConnectionConfig {
-        id: STREAM,
+        id: CONNECTION,
         key: keys[role as usize].clone(),
         peer: keys[role.peer() as usize].public(),
-        deadline: TimeDelta::from_millis(deadline),
+        role,
+        keep_alive: DEFAULT_KEEP_ALIVE,
         generation: 3,
         clock_error,
         paths: paths.map(path).into(),
@@ -111,14 +119,16 @@ fn a_hop() {
     let mut outbox = Outbox::default();
     session.send_status(
         secs(5),
-        RelayStatus { peer_present: true, refusing: false, carrying: true },
+        RelayStatus { peer_present: true, refusing: false, carrying: true, wake: true },
         &mut outbox,
     );
     assert_eq!(outbox.bytes(), vector("relay-status"));
 
     let config = config(Role::Initiator);
     let report = HopReport::new(&config, &config.paths[PATH], true);
-    let report = HopReport { horizon: TimeDelta::from_millis(33), recoding_ratio: 2, ..report };
+    let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30) };
+    let report =
+        HopReport { horizon: ms(33), recoding: [Some(request), None, None, None], ..report };
     let report = written(|out| report.write(out));
     assert_eq!(written(|out| session.report.write(out)), report);
     assert_eq!(session.open(secs(5), &vector("hop-report")), Ok(&report[..]));
@@ -127,7 +137,7 @@ fn a_hop() {
 #[test]
 fn a_taken_session() {
     // The session is held by the same client with another instance id, from a moment earlier.
-    let earlier = secs(5) - TimeDelta::from_millis(1);
+    let earlier = secs(5) - ms(1);
     let (mut with_cookie, cookie) =
         (vector("initial-cookie"), send_initial(earlier, &vector("initial"), None).1);
     with_cookie.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
@@ -152,7 +162,7 @@ fn a_pool() {
         let pool = names.iter().map(relay).collect();
         config.paths[0].route = Route::Relays { pool, token: token.clone() };
         let pair = Secret::new(key("pair"));
-        let mut hops = FirstHop::all(&config, Role::Initiator, &pair, &mut Entropy::new([0; 32]));
+        let mut hops = FirstHop::all(&config, &pair, &mut Entropy::new([0; 32]));
         let report = HopReport::new(&config, &config.paths[0], false);
         hops[0].poll(secs(1), true, report, &mut Outbox::default());
         assert_eq!(hops[0].next_hop(), Some(address(first)));
@@ -161,27 +171,27 @@ fn a_pool() {
 }
 
 #[test]
-fn an_epoch() {
-    let (sender, receiver) = (config(Role::Initiator), config(Role::Responder));
-    let pair = receiver.key.pair_secret(&receiver.peer, STREAM);
+fn a_session() {
+    let (caller, responder) = (config(Role::Initiator), config(Role::Responder));
+    let pair = responder.key.pair_secret(&responder.peer, CONNECTION);
     assert_eq!(pair.bytes(), &key("pair"));
-    let mut initiator = Initiator::new(&sender, &pair, None, Secret::new(key("sender-ephemeral")));
+    let mut initiator = Initiator::new(&caller, &pair, None, Secret::new(key("initiator-e")));
     let initiation = vector("initiation");
     assert_eq!(initiator.initiation(), initiation);
 
     let initiation = Initiation::verify(&pair, &initiation).unwrap();
-    assert_eq!(initiation.busy(&receiver, &pair), vector("busy"));
-    let seed = Secret::new(key("receiver-seed"));
-    let (theirs, response) = initiation.respond(&receiver, &pair, &seed).unwrap();
+    assert_eq!(initiation.busy(&responder, &pair), vector("busy"));
+    let seed = Secret::new(key("responder-seed"));
+    let (theirs, response) = initiation.respond(&responder, &pair, &seed).unwrap();
     assert_eq!(response, vector("response"));
 
     let reply = initiator.verify(&pair, &response).unwrap();
-    let ours = initiator.finish(&sender, &reply).unwrap().expect("a response, and not Busy");
-    for Agreement { epoch, secret, offer } in [ours, theirs] {
-        assert_eq!(secret.bytes(), &key("epoch-secret"));
-        assert_eq!(epoch.0.to_be_bytes()[..], vector("epoch"));
+    let ours = initiator.finish(&caller, &reply).unwrap().expect("a response, and not Busy");
+    for Agreement { session, secret, offer } in [ours, theirs] {
+        assert_eq!(secret.bytes(), &key("session-secret"));
+        assert_eq!(session.0.to_be_bytes()[..], vector("session"));
         assert_eq!((offer.max_symbol() as u16).to_be_bytes()[..], vector("longest-symbol"));
-        assert_eq!((offer.deadline, offer.clock_error), (TimeDelta::from_millis(50), None));
+        assert_eq!(offer.clock_error, None);
     }
 }
 
@@ -190,9 +200,8 @@ fn a_path_with_no_relay() {
     let mut config = config(Role::Initiator);
     let address = SocketAddr::from(([192, 0, 2, 7], 5000));
     config.paths[0].route = Route::Connect(address);
-    let (mut sender, mut outbox) =
-        (Sender::new(config, Redundancy::default(), [0; 32], secs(1)), Outbox::default());
-    sender.poll_transmit(secs(1), &mut outbox);
+    let (mut end, mut outbox) = (Connection::new(config, [0; 32], secs(1)), Outbox::default());
+    end.poll_transmit(secs(1), &mut outbox);
 
     let server =
         HopServer::new(vec![PoolSecret::from_bytes(key("direct-secret"))], Secret::new([0; 32]));
@@ -202,7 +211,7 @@ fn a_path_with_no_relay() {
 }
 
 fn agreement() -> Agreement {
-    let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("receiver-seed")));
+    let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("responder-seed")));
     let initiation = vector("initiation");
     Initiation::verify(&pair, &initiation)
         .unwrap()
@@ -212,60 +221,114 @@ fn agreement() -> Agreement {
 }
 
 #[test]
-fn symbols() {
+fn a_stream() {
+    let stream = StreamParameters::new(&agreement(), Role::Initiator, STREAM, ms(60));
+    assert_eq!(stream.epoch.0.to_be_bytes()[..], vector("epoch"));
+    assert_eq!(NameHash::of("video").0[..], vector("name-hash"));
+
     let piece = |ends, bytes| [&Piece { begins: true, ends, bytes }.head(), bytes].concat();
     let symbols =
         [(0, [piece(true, b"up"), piece(true, b"stop")]), (2, [piece(false, b"sle"), vec![]])];
     for (index, (seq, [first, second])) in (0..).zip(symbols) {
         let label = Label { seq: Seq(seq), sent_at: secs(5_000) };
         let mut sealed = vec![0; symbol::OVERHEAD + first.len() + second.len()];
-        let keys = &mut symbol_keys(&agreement());
+        let keys = &mut stream.symbol_keys();
         symbol::seal(keys, FIRST_NUMBER + index, label, [&first, &second], &mut sealed);
         assert_eq!(sealed, vector(&format!("symbol-{index}")));
     }
 }
 
-#[test]
-fn the_senders_side_of_a_path() {
-    let mut protection = PacketProtection::new(&agreement(), Role::Initiator, PATH);
-    let heartbeat = Heartbeat {
-        earlier: None,
-        mark: HighWaterMark { at: secs(5_001), symbol: FIRST_NUMBER + 2, seq: Seq(3) },
-        closing: true,
-        report_every: TimeDelta::from_millis(20),
-        echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
-        wall: Some(WallOffset(-1_000_000_000)),
-    };
-    let packet = written(|out| protection.seal_control(out, |out| heartbeat.write(out)));
-    assert_eq!(packet, vector("heartbeat"));
+/// Checks that the frames are written as the vector is, and that the vector is read as the frames.
+fn assert_frames(name: &str, control: &Control, frames: &[StreamFrame]) {
+    let mut text = written(|out| control.write(out));
+    frames.iter().for_each(|frame| frame.write(control.at, &mut text));
+    assert_eq!(text, vector(name));
 
-    let mut encoder = Encoder::new(FIRST_NUMBER, 100);
-    for symbol in ["symbol-0", "symbol-1"].map(vector) {
-        encoder.push(symbol.len(), |room| room.copy_from_slice(&symbol));
-    }
-    let source = [&(FIRST_NUMBER as u32).to_be_bytes(), encoder.symbol(FIRST_NUMBER)].concat();
-    let repair = written(|out| encoder.write_repair(0xbeef, &[encoder.window()], out));
-    protection.packet_number = u32::MAX.into();
-    for (name, kind, content) in
-        [("source", Kind::Source, source), ("repair", Kind::Repair, repair)]
-    {
-        let body = written(|out| protection.tag_data(kind, out, |out| out.extend(content)));
-        assert_eq!(body, vector(name));
-    }
+    let mut read_frames = Vec::new();
+    let read = Control::parse(&vector(name), &mut read_frames).unwrap();
+    assert_eq!((format!("{read:?}"), &read_frames[..]), (format!("{control:?}"), frames));
 }
 
 #[test]
-fn the_receivers_side_of_a_path() {
+fn the_initiators_frames() {
+    let control = Control {
+        at: secs(5_001),
+        busy: true,
+        interval: ms(20),
+        report_every: ms(5),
+        echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
+        wall: Some(WallOffset(-1_000_000_000)),
+        report: None,
+    };
+    let (number, name) = (StreamNumber(259), NameHash::of("video"));
+    let open = StreamFrame::Open { number, name, deadline: ms(60) };
+    let mark = HighWaterMark { at: control.at, symbol: FIRST_NUMBER + 2, seq: Seq(3) };
+    let earlier = HighWaterMark { at: control.at - ms(900), symbol: FIRST_NUMBER + 1, seq: Seq(2) };
+    let mark = StreamFrame::Mark {
+        number: STREAM,
+        mark,
+        closing: true,
+        earlier: [earlier].into_iter().collect(),
+    };
+    assert_frames("initiator-frames", &control, &[open, mark]);
+}
+
+#[test]
+fn the_responders_frames() {
     let counters = LossCounters { next: FIRST_NUMBER, ..LossCounters::default() };
     let silent = PathReport { counters, ..PathReport::default() };
     let counters =
         LossCounters { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2, squares: 5 };
-    let arrival = Arrival { number: FIRST_NUMBER + 8, at: secs(7) - TimeDelta::from_millis(4) };
-    let arrivals = [arrival].into_iter().collect();
+    let arrivals =
+        [Arrival { number: FIRST_NUMBER + 8, at: secs(7) - ms(4) }].into_iter().collect();
     let heard = PathReport { counters, recoded: 1, bytes: 20_000, quarantined: true, arrivals };
     let (clock_offset, paths) = (Some(-4_993_000_000_000), [silent, heard].into_iter().collect());
-    let report = Report { at: secs(7), clock_offset, paths };
-    let mut protection = PacketProtection::new(&agreement(), Role::Responder, PATH);
-    let packet = written(|out| protection.seal_control(out, |out| report.write(out)));
-    assert_eq!(packet, vector("report"));
+    let control = Control {
+        at: secs(7),
+        busy: false,
+        interval: ms(250),
+        report_every: ms(20),
+        echo: None,
+        wall: None,
+        report: Some(Report { clock_offset, paths }),
+    };
+    let frames = [
+        StreamFrame::Accept { number: STREAM, deadline: ms(50) },
+        StreamFrame::Refuse { number: StreamNumber(259) },
+        StreamFrame::Stop { number: StreamNumber(1) },
+    ];
+    assert_frames("responder-frames", &control, &frames);
+}
+
+#[test]
+fn control_packets() {
+    for (role, name) in [(Role::Initiator, "initiator"), (Role::Responder, "responder")] {
+        let mut protection = PacketProtection::new(&agreement(), role, PATH);
+        let packet =
+            written(|out| protection.seal_control(out, &vector(&format!("{name}-frames"))));
+        assert_eq!(packet, vector(&format!("{name}-control")));
+    }
+}
+
+#[test]
+fn data_packets() {
+    let mut encoder = Encoder::new(FIRST_NUMBER, 100);
+    for symbol in ["symbol-0", "symbol-1"].map(vector) {
+        encoder.push(symbol.len(), |room| room.copy_from_slice(&symbol));
+    }
+    let source = |number: u64| [&(number as u32).to_be_bytes(), encoder.symbol(number)].concat();
+    let (first, second) = (source(FIRST_NUMBER), source(FIRST_NUMBER + 1));
+    let repair = written(|out| encoder.write_repair(0xbeef, &[encoder.window()], out));
+    let mut protection = PacketProtection::new(&agreement(), Role::Initiator, PATH);
+    protection.packet_number = u32::MAX.into();
+    let frames = vector("initiator-frames");
+    for (name, kind, content) in [
+        ("source", Kind::Source, first),
+        ("repair", Kind::Repair, repair),
+        ("source-frames", Kind::SourceWithFrames, second),
+    ] {
+        let mut body = Vec::new();
+        protection.tag_data(kind, STREAM.tag(), &frames, &mut body, |out| out.extend(content));
+        assert_eq!(body, vector(name));
+    }
 }

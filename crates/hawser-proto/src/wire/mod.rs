@@ -7,6 +7,8 @@ pub mod hop;
 pub mod packet;
 pub mod report;
 pub mod symbol;
+#[cfg(test)]
+mod tests;
 pub mod token;
 
 use std::net::SocketAddr;
