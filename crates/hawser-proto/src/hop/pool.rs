@@ -44,6 +44,10 @@ const BLAME_AFTER: TimeDelta = TimeDelta::from_millis(280);
 /// If no path works, the responder may be away or cut off. An honest relay says so within 600 ms, so
 /// only one that goes on saying that the responder is present is blamed.
 const BLAME_LAST_PATH_AFTER: TimeDelta = TimeDelta::from_millis(700);
+/// A relay is on probation for this long after the sender has left a working one for it. If the path
+/// fails meanwhile, the move is the likely cause, so the relay is blamed sooner.
+const PROBATION: TimeDelta = TimeDelta::from_millis(500);
+const BLAME_ON_PROBATION_AFTER: TimeDelta = TimeDelta::from_millis(60);
 
 /// What the responder's reports say of the path through the active relay.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +68,7 @@ pub struct Pool {
     /// Index of the active relay.
     active: usize,
     migrated_at: Time,
+    probation_until: Time,
     /// The relay that has been asked to reserve capacity.
     migrating_to: Option<usize>,
     /// When the active relay will be blamed, if the path goes on failing.
@@ -108,6 +113,7 @@ impl Pool {
             members: Vec::new(),
             active: 0,
             migrated_at: Time::default(),
+            probation_until: Time::default(),
             migrating_to: None,
             blame_at: None,
             nothing_works: false,
@@ -249,6 +255,8 @@ impl Pool {
         let Some(next) = &mut self.members[best].client else { return };
         if !serving || (asked == Some(best) && next.status.carrying) {
             (self.active, self.migrated_at) = (best, now);
+            self.probation_until =
+                if serving && !self.nothing_works { now + PROBATION } else { now };
         } else {
             self.migrating_to = Some(best);
             if asked != Some(best) {
@@ -297,6 +305,9 @@ impl Pool {
         let health = PathHealth { failing: health.failing || withholds, ..health };
         let patience = match faults.filter(|_| now - self.migrated_at >= MIGRATION_SETTLES_AFTER) {
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
+            Some(_) if health.failing && now < self.probation_until => {
+                Some(BLAME_ON_PROBATION_AFTER)
+            }
             Some(_) if health.failing && health.another_works => Some(BLAME_AFTER),
             Some(faults) if health.failing && !faults.peer_absent => Some(BLAME_LAST_PATH_AFTER),
             _ => None,

@@ -128,6 +128,9 @@ impl Controller {
         } else {
             self.clear_at = now;
             self.capacity.grow(CAPACITY_GROWTH, elapsed, self.ceiling);
+            // Sources are not held to the repair limit, so they can show that it is out of date.
+            let sustained = at_least_min(self.delivery_rates.min()) * REPAIR_HEADROOM;
+            self.repair_limit.rate = self.repair_limit.rate.max(sustained);
             self.repair_limit.grow(REPAIR_GROWTH, elapsed, self.ceiling);
         }
         // What the path has just delivered, it can carry.

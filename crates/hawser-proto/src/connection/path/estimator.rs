@@ -137,6 +137,7 @@ impl Estimator {
             }
         }
         let counters = path.counters;
+        let oldest = self.sent.oldest_in_flight();
         self.sent.cover(counters.next, |packet| {
             feedback.newest_departure = Some(packet.departure);
             feedback.largest_covered = feedback.largest_covered.max(packet.size);
@@ -164,6 +165,10 @@ impl Estimator {
             let loss = 1.0 - counters.arrived.saturating_sub(before.arrived) as f64 / count;
             let weight = count / (count + FAILING_LOSS_MEMORY);
             self.short_term_loss += (loss - self.short_term_loss) * weight;
+            let span = feedback.newest_departure.zip(oldest).map(|(new, old)| new - old.departure);
+            if loss >= FAILING_LOSS && span > Some(self.max_delay) {
+                self.loss.exclude_outage(now);
+            }
             self.loss.update(now, path);
         }
         feedback

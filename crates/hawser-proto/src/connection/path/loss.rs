@@ -27,6 +27,8 @@ pub struct LossEstimator {
     pub recoded: f64,
     /// The time and the totals of the last update.
     updated: (Time, LossCounters, u64),
+    /// Reports until this time are about an outage.
+    outage_until: Time,
 }
 
 impl LossEstimator {
@@ -36,11 +38,15 @@ impl LossEstimator {
             long_term: LossEstimate::assuming(MIN_EVIDENCE, INITIAL_LOSS, INITIAL_BURST),
             recoded: 0.0,
             updated: (now, LossCounters::default(), 0),
+            outage_until: Time::default(),
         }
     }
 
     pub fn update(&mut self, now: Time, report: &PathReport) {
         let ((then, before, recoded_before), after) = (self.updated, report.counters);
+        if now < self.outage_until {
+            return self.skip(now, report);
+        }
         if now - then < UPDATE_INTERVAL || after == before {
             return;
         }
@@ -50,6 +56,13 @@ impl LossEstimator {
         let arrived = after.arrived.saturating_sub(before.arrived).max(1);
         let recoded = report.recoded.saturating_sub(recoded_before) as f64 / arrived as f64;
         self.recoded += (recoded.min(1.0) - self.recoded) * RECODED_GAIN;
+    }
+
+    /// Leaves out a gap that was longer than the deadline. No repairs on this path could have filled
+    /// it, and the path's state deals with it. The receiver counts a burst's length a little later
+    /// than its packets, so the next few reports are left out too.
+    pub fn exclude_outage(&mut self, now: Time) {
+        self.outage_until = now + UPDATE_INTERVAL;
     }
 
     /// Leaves everything up to `report` out of the estimates.

@@ -215,7 +215,7 @@ pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     // The margin that protects a congested path from repairs does not apply to its first copy.
     let limit = |path: &PathEstimate| {
         let useful = if path.stalls() {
-            1.0 + path.proven_loss.unwrap_or(0.0) * STALLING_REPAIRS_PER_LOSS
+            1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
         } else {
             MAX_RATIO
         };
