@@ -31,12 +31,7 @@ fn expect_obstacle(service: &Service, obstacle: &str, paths: &[&str], words: &st
 fn a_sender_that_is_started_first_says_what_it_waits_for_at_each_step() {
     let quickstart = Quickstart::new();
     let sender = quickstart.start_end("sender");
-    expect_obstacle(
-        &sender,
-        "no_relay",
-        &PATHS,
-        "peer console, on fibre, 5g, microwave: no relay",
-    );
+    expect_obstacle(&sender, "no_relay", &PATHS, "peer console, on fibre, 5g, microwave: no relay");
     assert!(quickstart.status(SENDER).contains("no relay answers"));
 
     let _relays = ["5g", "microwave"].map(|path| quickstart.start_relay(path));
@@ -105,7 +100,12 @@ fn a_stream_that_the_peer_does_not_receive_is_named_until_the_peer_is_given_it()
     let quickstart = Quickstart::new();
     quickstart.fixture.edit("receiver.toml", "\"video\"", "\"vidoe\"");
     let (_relays, [sender, receiver]) = (quickstart.start_relays(), quickstart.start_ends());
-    expect_obstacle(&sender, "unmatched", &[], "stream video of peer console: the peer has no receive");
+    expect_obstacle(
+        &sender,
+        "unmatched",
+        &[],
+        "stream video of peer console: the peer has no receive",
+    );
     assert!(quickstart.status(SENDER).contains("1 unmatched, 1 down"));
 
     quickstart.fixture.edit("receiver.toml", "\"vidoe\"", "\"video\"");

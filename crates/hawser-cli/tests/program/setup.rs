@@ -60,7 +60,7 @@ fn the_name_that_the_token_command_had_in_version_0_1_still_works() {
     let fixture = Fixture::new();
     fixture.run("init");
     fixture.run("pass keys/5g.secret --id 1 --role initiator --rate 40Mbit/s --out new.pass");
-fixture.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
+    fixture.edit("sender.toml", "keys/sender-5g.pass", "new.pass");
     fixture.run("check sender.toml");
 }
 
@@ -108,10 +108,14 @@ fn a_mistake_on_the_command_line_is_named() {
     fixture.refuses("check absent.toml", &["absent.toml", "cannot be read"]);
     fixture.refuses("relay sender.toml", &["sender.toml", "hawser endpoint"]);
     fixture.refuses("endpoint relay-5g.toml", &["relay-5g.toml", "hawser relay"]);
-    fixture.refuses("token keys/5g.secret --id 1 --role initiator --rate 40", &["--rate", "Mbit/s"]);
+    fixture
+        .refuses("token keys/5g.secret --id 1 --role initiator --rate 40", &["--rate", "Mbit/s"]);
     fixture.refuses("token sender.toml --id 1 --role initiator --rate 4Mbit/s", &["keygen --pool"]);
     fixture.edit("sender.toml", "gateway =", "#");
-    fixture.refuses("endpoint sender.toml", &["sender.toml: peer[console].send[video].gateway", "missing"]);
+    fixture.refuses(
+        "endpoint sender.toml",
+        &["sender.toml: peer[console].send[video].gateway", "missing"],
+    );
 }
 
 #[test]

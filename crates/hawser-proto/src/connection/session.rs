@@ -14,8 +14,9 @@ use crate::{
     ConnectionConfig, ConnectionStats, PathState, Role, TICK, Time, TimeDelta, WallOffset,
 };
 
-/// Paths that are this close in delay keep their order, or their allocations would swap often.
-const SAME_DELAY: TimeDelta = TimeDelta::from_millis(3);
+/// A path goes before one that is configured before it once it is quicker by the end of this range,
+/// and goes back below its start. Without the range, their allocations would swap often.
+const QUICKER_BY: Range<TimeDelta> = TimeDelta::from_millis(2)..TimeDelta::from_millis(3);
 /// After this long with no report, several have been lost in a row.
 const REPORT_SILENCE: TimeDelta = TimeDelta::from_millis(70);
 /// The longest RTT that an idle peer is given to answer, so that a restart is noticed in time.
@@ -139,8 +140,13 @@ impl Session {
     pub fn tick(&mut self) {
         self.paths.iter_mut().for_each(Path::tick);
         for rank in 1..self.order.len() {
-            let delay = |rank: usize| self.paths[self.order[rank]].delay();
-            if delay(rank) + SAME_DELAY < delay(rank - 1) {
+            let [ahead, behind] = [rank - 1, rank].map(|rank| &self.paths[self.order[rank]]);
+            let overtakes = if behind.index > ahead.index {
+                behind.delay() + QUICKER_BY.end < ahead.delay()
+            } else {
+                behind.delay() < ahead.delay() + QUICKER_BY.start
+            };
+            if overtakes {
                 self.order.swap(rank, rank - 1);
             }
         }

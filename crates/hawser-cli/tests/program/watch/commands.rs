@@ -105,7 +105,9 @@ fn drain_moves_a_connection_to_the_rest_of_its_pool_within_its_epoch() {
     let _traffic = traffic(&quickstart);
     let [fibre, spare] = [FIBRE, SPARE].map(|offset| quickstart.target(offset));
     eventually("the only relay carries it", || (carried(&fibre) == 1).then_some(()));
-    let epoch = || endpoint_status(&quickstart.target(SENDER)).streams().next().unwrap().epoch.clone().unwrap();
+    let epoch = || {
+        endpoint_status(&quickstart.target(SENDER)).streams().next().unwrap().epoch.clone().unwrap()
+    };
     let (first_epoch, drain) = (epoch(), format!("drain {}", quickstart.address(FIBRE)));
     quickstart
         .fixture

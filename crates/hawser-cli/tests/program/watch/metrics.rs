@@ -74,7 +74,8 @@ fn promtool_finds_no_fault_and_the_guide_lists_every_metric() {
     }
     let listed: BTreeSet<_> = metric_names(GUIDE).collect();
     for name in &served {
-        let whole = name.replacen("hawser_stream_", "hawser_", 1).replacen("hawser_peer_", "hawser_", 1);
+        let whole =
+            name.replacen("hawser_stream_", "hawser_", 1).replacen("hawser_peer_", "hawser_", 1);
         assert!(listed.contains(&**name) || listed.contains(&*whole), "{name} is not in the guide");
     }
 }
