@@ -39,6 +39,10 @@ which most were down. Three things follow.
 The alert for a lying relay first watched the path's state. A first sentence lasts four seconds and a scrape comes every
 fifteen, so it now watches a count.
 
+Paths later moved from the stream to the connection, and gained a second direction. A healthy peer with three paths and one stream then has
+61 series, and the totals have 139. So the places now go to the worst 20 peers, which keeps a page under 1,500 series. Troubles are still
+counted for each stream, from the paths in its own direction, so the alerts keep their meaning.
+
 ## Finding processes, and who may drain
 
 A fixed default port collides as soon as a machine runs two processes, and an order over TCP needs a password. Each process
