@@ -26,8 +26,10 @@ pub struct Liveness {
     /// When a packet last arrived that was new enough to be of use. This decides whether the link
     /// is reported as up, also when only a slow path is left.
     heard_at: Time,
-    /// The newest control packet's timestamp, and the interval that it announced.
+    /// The newest control packet's timestamp, when its first copy came, and the interval that it
+    /// announced.
     newest: Time,
+    newest_arrived_at: Time,
     interval: TimeDelta,
     /// When an idle peer's answer to this end's call is due.
     answer_due: Option<Time>,
@@ -41,6 +43,7 @@ impl Liveness {
             alive_at: now,
             heard_at: now,
             newest: Time::default(),
+            newest_arrived_at: now,
             interval: TICK,
             answer_due: None,
         }
@@ -58,7 +61,7 @@ impl Liveness {
         self.quickest = Some((known.max(proven).min(now.nanos_after(control.at)), now));
         self.handle_packet(now, control.at);
         if self.is_newest(control) {
-            self.newest = control.at;
+            (self.newest, self.newest_arrived_at) = (control.at, now);
             self.interval = control.interval.clamp(TICK, *KEEP_ALIVE_RANGE.end());
             self.answer_due.take_if(|due| self.interval == TICK || *due <= self.alive_at);
         }
@@ -92,7 +95,7 @@ impl Liveness {
 
     /// When the peer's next control packet is overdue.
     pub fn overdue_at(&self) -> Time {
-        self.heard_at + self.interval + OVERDUE_AFTER
+        self.heard_at.min(self.newest_arrived_at) + self.interval + OVERDUE_AFTER
     }
 
     /// For how long the peer has shown no sign of life, although it should have.

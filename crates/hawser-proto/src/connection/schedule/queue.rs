@@ -151,9 +151,14 @@ impl PathQueue {
         let first = window.numbers().start;
         self.interleavers.iter_mut().for_each(|interleaver| interleaver.expire(since, first));
         // A source is usually sent for as long as it lives, since the delay may be less than the
-        // estimate. But on a congested path, a late source makes the next one late too.
-        let congested = self.allocation.congested;
-        let expired = |it: &Symbol| it.number < first || (congested && it.sent_at + GUARD < since);
+        // estimate. But it must not make another source late too, here or in the network's queue.
+        let others_wait = self.sources.back().is_some_and(|(newest, _)| newest.sent_at >= since);
+        let oldest = match (others_wait, self.allocation.congested) {
+            (true, _) => since - GUARD / 2,
+            (false, true) => since - GUARD,
+            (false, false) => Time::default(),
+        };
+        let expired = |it: &Symbol| it.number < first || it.sent_at < oldest;
         while let Some((_, bytes)) = self.sources.pop_front_if(|(symbol, _)| expired(symbol)) {
             self.source_bytes -= bytes;
         }

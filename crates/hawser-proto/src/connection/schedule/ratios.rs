@@ -14,10 +14,12 @@ use crate::{GUARD, MAX_PATHS, Policy, Redundancy, TimeDelta};
 /// With no `target_miss`, the sender aims for this miss rate while that is cheaper than three
 /// copies, which allows so many repairs for each symbol beside two copies...
 const DEFAULT_TARGET: f64 = 2e-5;
-const CHEAP_REPAIRS: f64 = 0.5;
+const CHEAP_REPAIRS: f64 = 0.485;
 /// ...and for this one at any cost. It leaves some margin under the promised 0.1%.
 const PROMISE_TARGET: f64 = 6e-4;
 
+/// The repairs to add when only dense ones can be used and fades are long. From `journal/connection.md`.
+const FORCED_DENSE_REPAIRS: f64 = 0.3;
 /// A few repairs beside the sources repair a single loss sooner than a slower path can.
 const MIN_REPAIRS: f64 = 0.02;
 /// What three or more paths carry together while the quickest is clean: the sources, one copy
@@ -153,9 +155,10 @@ impl Planner<'_> {
                 .max(repairs_for(paths, PROMISE_TARGET)),
         };
         // Bursts that overflow get only dense repairs, and in long fades it takes more of those.
-        let forced_dense = paths.iter().any(|path| path.bursts_overflow)
+        let forced_dense = paths.len() <= 2
+            && paths.iter().any(|path| path.bursts_overflow)
             && RepairProfile::of(paths[0]).dense_share == 0.0;
-        repairs + if forced_dense { cheap } else { 0.0 }
+        repairs + if forced_dense { FORCED_DENSE_REPAIRS } else { 0.0 }
     }
 
     /// Raises the `needs` towards shares in proportion to the paths' capacities.
