@@ -150,3 +150,10 @@ when compilers filled the cores. The run itself took 3.5 cores, so 100 busy cran
 
 An application that stops reading is covered for the library, by `a_reader_that_stops_gets_numbered_losses_and_then_messages_again`.
 Behind a gateway it is the application's own socket that overflows, which the documents leave to it; the checker now plays that (27).
+
+## Since connections
+
+The figures above are from one stream for each crane. Now each crane has one connection with three streams: video and
+commands from its console, and status back. Every check applies to each stream by itself. The status has two receiving
+hosts, so its epochs are followed for each host, and the generation that counts is the receiver's. Its clean end on SIGTERM
+is not checked, because the consoles stop first.
