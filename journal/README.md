@@ -30,5 +30,6 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [scale](scale.md) | Why nothing coordinates, and what broke on the way to 4,000 cranes. |
 | [fleet-keys](fleet-keys.md) | A fleet's keys are derived, not stored. |
 | [clock-claims](clock-claims.md) | `init` writes the one claim that the ends can verify. |
+| [settings-by-peer](settings-by-peer.md) | A stream is named by its peer, builders share the file's checks, and an idle worker still polls. |
 | [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |
