@@ -1,9 +1,10 @@
 //! Fuzzes the configuration parser, and starts the protocol from each file that it accepts.
 
 use hawser::config::{
-    EndpointFile, Isolated, RelayFile, Settings, StreamSettings, from_toml, to_toml,
+    Direction, EndpointFile, Isolated, PeerSettings, RelayFile, Settings, StreamSettings,
+    from_toml, to_toml,
 };
-use hawser_proto::{Outbox, Receiver, Relay, Role, Sender, WallOffset};
+use hawser_proto::{Connection, Outbox, RecvConfig, Relay, SendConfig, WallOffset};
 
 use crate::fixture::START;
 
@@ -21,7 +22,7 @@ pub fn config(input: &[u8]) {
         }
         Ok(Settings::Endpoint(endpoint)) => {
             _ = endpoint.require_gateways();
-            endpoint.streams.into_iter().for_each(start);
+            endpoint.peers.into_iter().for_each(start);
             (endpoint.warnings, from_toml::<EndpointFile>(&text).and_then(|file| to_toml(&file)))
         }
     };
@@ -29,12 +30,16 @@ pub fn config(input: &[u8]) {
     Settings::parse(&again.expect("it was read"), &HOST).expect("it was good");
 }
 
-fn start(StreamSettings { role, config, redundancy, .. }: StreamSettings) {
-    let outbox = &mut Outbox::default();
-    match role {
-        Role::Sender => {
-            Sender::new(config, redundancy, [0; 32], START).poll_transmit(START, outbox)
-        }
-        Role::Receiver => Receiver::new(config, [0; 32], START).poll_transmit(START, outbox),
+fn start(PeerSettings { config, streams, .. }: PeerSettings) {
+    let mut connection = Connection::new(config, [0; 32], START);
+    for StreamSettings { name, direction, deadline, priority, redundancy, .. } in streams {
+        let added = match direction {
+            Direction::Send => {
+                connection.add_sender(START, SendConfig { name, deadline, priority, redundancy })
+            }
+            Direction::Receive => connection.add_receiver(START, RecvConfig { name, deadline }),
+        };
+        added.expect("the file's streams were checked");
     }
+    connection.poll_transmit(START, &mut Outbox::default());
 }

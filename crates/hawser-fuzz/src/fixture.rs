@@ -8,7 +8,7 @@ use hawser_proto::*;
 use crate::forge::{self, COOKIE_REPLY, INITIAL, INITIAL_WITH_COOKIE, KINDS, STATUS};
 use crate::tape::Tape;
 
-pub const STREAM: StreamId = StreamId(7);
+pub const CONNECTION: ConnectionId = ConnectionId(7);
 /// The start time of a run. The truncated timestamps wrap 100 ms later.
 pub const START: Time = Time::from_nanos(((1 << 32) - 100_000) * 1_000);
 /// Number of relays in a pool.
@@ -18,8 +18,8 @@ pub fn address(host: usize) -> SocketAddr {
     SocketAddr::from(([192, 0, 2, host as u8], 7400))
 }
 
-/// A sender's configuration, with every path listening. [`mirror`] gives its receiver's.
-pub fn stream(tape: &mut Tape<'_>) -> StreamConfig {
+/// An initiator's configuration, with every path listening. [`mirror`] gives its responder's.
+pub fn connection(tape: &mut Tape<'_>) -> ConnectionConfig {
     let paths = tape.pick(&[3, 1, 2, 3, 2, 8]);
     let path = |_| {
         let min_delay = TimeDelta::from_millis(tape.pick(&[0, 0, 1, 25]));
@@ -27,73 +27,41 @@ pub fn stream(tape: &mut Tape<'_>) -> StreamConfig {
         let mtu = tape.pick(&[1_400, 576, 9_000]);
         PathConfig { rate, mtu, min_delay, min_delay_back: min_delay, route: Route::Listen }
     };
-    StreamConfig {
+    ConnectionConfig {
         paths: (0..paths).map(path).collect(),
-        id: STREAM,
-        key: key(Role::Sender),
-        peer: key(Role::Receiver).public(),
-        deadline: TimeDelta::from_millis(tape.pick(&[60, 5, 1_000, 60_000])),
+        id: CONNECTION,
+        key: key(Role::Initiator),
+        peer: key(Role::Responder).public(),
+        role: Role::Initiator,
+        keep_alive: TimeDelta::from_millis(tape.pick(&[250, 20, 21, 5_000])),
         generation: 0,
         clock_error: tape.flag().then_some(TimeDelta::from_micros(200)),
     }
 }
 
-pub fn mirror(sender: &StreamConfig) -> StreamConfig {
-    StreamConfig { key: key(Role::Receiver), peer: key(Role::Sender).public(), ..sender.clone() }
+/// The configuration of the other end.
+pub fn mirror(config: &ConnectionConfig) -> ConnectionConfig {
+    let role = config.role.peer();
+    ConnectionConfig { role, key: key(role), peer: key(config.role).public(), ..config.clone() }
 }
 
 fn key(role: Role) -> PrivateKey {
     PrivateKey::from_bytes([1 + role as u8; 32])
 }
 
-pub fn routed(config: &StreamConfig, route: &Route) -> StreamConfig {
+pub fn routed(config: &ConnectionConfig, route: &Route) -> ConnectionConfig {
     let mut config = config.clone();
     config.paths.iter_mut().for_each(|path| path.route = route.clone());
     config
 }
 
-pub fn redundancy(tape: &mut Tape<'_>) -> Redundancy {
-    Redundancy {
-        policy: tape.pick(&Policy::ALL),
-        target_miss: tape.pick(&[None, Some(1e-2), Some(1e-6)]),
-        budget: tape.pick(&[None, Some(1.2), Some(10.0)]),
-    }
-}
-
-/// What senders and receivers have in common.
-pub trait End {
-    const ROLE: Role;
-    fn hear(&mut self, now: Time, from: SocketAddr, datagram: &[u8]);
-    fn speak(&mut self, now: Time, outbox: &mut Outbox);
-    fn reroute(&mut self, now: Time, path: usize, route: Route);
-}
-
-macro_rules! end {
-    ($($end:ident),*) => {$(
-        impl End for $end {
-            const ROLE: Role = Role::$end;
-            fn hear(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) {
-                _ = self.handle_datagram(now, from, datagram);
-            }
-            fn speak(&mut self, now: Time, outbox: &mut Outbox) {
-                self.poll_transmit(now, outbox);
-            }
-            fn reroute(&mut self, now: Time, path: usize, route: Route) {
-                self.set_route(now, path, route);
-            }
-        }
-    )*};
-}
-
-end!(Sender, Receiver);
-
-pub struct Fixture<E> {
-    pub end: E,
+pub struct Fixture {
+    pub end: Connection,
     pub now: Time,
     /// The packets that the end has sent on its hops, for the target to take.
     pub heard: Vec<HopPayload>,
     /// The end's configuration.
-    pub config: StreamConfig,
+    pub config: ConnectionConfig,
     /// The attacker's hops, one set for each address that the end may use.
     relays: Vec<TestHops>,
     /// The relay that the attacker sends through.
@@ -105,25 +73,27 @@ pub struct Fixture<E> {
     last_initial: Vec<u8>,
 }
 
-impl<E: End> Fixture<E> {
-    /// `ours` is the end's configuration and `theirs` its peer's. The script picks their routes.
-    pub fn new(
-        tape: &mut Tape<'_>,
-        now: Time,
-        [ours, theirs]: [&StreamConfig; 2],
-        start: impl FnOnce(StreamConfig) -> E,
-    ) -> Self {
-        let claims =
-            TokenClaims { stream: STREAM, role: E::ROLE, rate: Rate(u64::MAX), expires: u64::MAX };
+impl Fixture {
+    /// Starts an end that has no streams yet. The script picks its route.
+    pub fn new(tape: &mut Tape<'_>, now: Time, ours: &ConnectionConfig) -> Self {
+        let claims = TokenClaims {
+            connection: CONNECTION,
+            role: ours.role,
+            rate: Rate(u64::MAX),
+            expires: u64::MAX,
+        };
         let token = direct_secret(ours).issue(claims);
         let (route, facing, relays) = match tape.below(4) {
             0 | 1 => (Route::Listen, Route::Connect(address(RELAYS)), 1),
             2 => (Route::Connect(address(0)), Route::Listen, 1),
             _ => (pool(&token, u8::MAX), Route::Listen, RELAYS),
         };
-        let (config, theirs) = (routed(ours, &route), routed(theirs, &facing));
-        let relay = |relay| TestHops::new(&theirs, E::ROLE.peer(), [relay as u8; 32]);
-        let (end, relays) = (start(config.clone()), (0..relays).map(relay).collect());
+        let (config, theirs) = (routed(ours, &route), routed(&mirror(ours), &facing));
+        let relay = |relay| TestHops::new(&theirs, [relay as u8; 32]);
+        // Different for each start, as real entropy is.
+        let entropy = std::array::from_fn(|index| now.as_nanos().to_le_bytes()[index % 8]);
+        let (end, relays) =
+            (Connection::new(config.clone(), entropy, now), (0..relays).map(relay).collect());
         let (heard, last_initial) = (Vec::new(), Vec::new());
         let mut fixture =
             Self { end, now, heard, config, relays, relay: 0, dropping: 0, token, last_initial };
@@ -135,7 +105,7 @@ impl<E: End> Fixture<E> {
     pub fn wait(&mut self, pause: TimeDelta) {
         self.now += pause;
         let mut outbox = Outbox::default();
-        self.end.speak(self.now, &mut outbox);
+        self.end.poll_transmit(self.now, &mut outbox);
         for (transmit, datagram) in outbox.iter() {
             let mtu = self.config.paths[transmit.path].mtu;
             assert!(datagram.len() + 48 <= mtu.into(), "{} bytes at MTU {mtu}", datagram.len());
@@ -165,7 +135,11 @@ impl<E: End> Fixture<E> {
     fn through(&mut self, relay: usize, act: impl FnOnce(&mut TestHops, Time, &mut Outbox)) {
         let mut outbox = Outbox::default();
         act(&mut self.relays[relay], self.now, &mut outbox);
-        outbox.iter().for_each(|(_, datagram)| self.end.hear(self.now, address(relay), datagram));
+        outbox.iter().for_each(|(_, datagram)| self.hear(address(relay), datagram));
+    }
+
+    fn hear(&mut self, from: SocketAddr, datagram: &[u8]) {
+        _ = self.end.handle_datagram(self.now, from, datagram);
     }
 
     pub fn path(&self, tape: &mut Tape<'_>) -> usize {
@@ -179,7 +153,7 @@ impl<E: End> Fixture<E> {
             0 => self.send(tape.below(KINDS) as u8, path, tape.bytes().to_vec()),
             1 => self.send(STATUS, path, forge::hop_report(tape)),
             2 => self.send(STATUS, path, vec![tape.byte()]),
-            3 => self.end.hear(self.now, address(tape.below(RELAYS + 1)), tape.bytes()),
+            3 => self.hear(address(tape.below(RELAYS + 1)), tape.bytes()),
             4 => self.relay = tape.below(self.relays.len()),
             5 => self.dropping = tape.byte(),
             6 => self.send_cookie_reply(tape),
@@ -194,7 +168,7 @@ impl<E: End> Fixture<E> {
                         pool(&direct_secret(&self.config).issue(claims), u8::MAX)
                     }
                 };
-                self.end.reroute(self.now, path, route);
+                self.end.set_route(self.now, path, route);
             }
         }
     }
@@ -205,7 +179,7 @@ impl<E: End> Fixture<E> {
         let first = COOKIE_REPLY << 4 | (self.last_initial[0] & 15) ^ 8;
         let signed = [&[first], &self.last_initial[1..5], tape.bytes()].concat();
         let from = address(tape.below(self.relays.len()));
-        self.end.hear(self.now, from, &sign_cookie_reply(&self.token, nonce, &signed));
+        self.hear(from, &sign_cookie_reply(&self.token, nonce, &signed));
     }
 }
 
@@ -214,44 +188,4 @@ fn pool(token: &Token, members: u8) -> Route {
     let relay = |relay: usize| RelayAddress { name: relay.to_string(), address: address(relay) };
     let pool = (0..RELAYS).filter(|relay| members & 1 << relay != 0).map(relay).collect();
     Route::Relays { pool, token: token.clone() }
-}
-
-/// Checks what a receiver tells its application, as far as that can be done without the sender.
-#[derive(Default)]
-pub struct Application {
-    live: Option<(Epoch, Seq)>,
-}
-
-impl Application {
-    /// Takes every event, and passes each delivery to `check`.
-    pub fn drain(
-        &mut self,
-        receiver: &mut Receiver,
-        now: Time,
-        mut check: impl FnMut(Epoch, Seq, &[u8], Time),
-    ) {
-        while let Some(event) = receiver.poll_event(now) {
-            match event {
-                Event::Delivered { seq, payload, valid_until } => {
-                    assert!(now < valid_until && payload.len() <= MAX_MESSAGE);
-                    check(self.cover(seq, Seq(seq.0 + 1)), seq, payload, valid_until);
-                }
-                Event::Lost(lost) => _ = self.cover(lost.start, lost.end),
-                Event::Connection(ConnectionEvent::NewEpoch(epoch)) => {
-                    assert_eq!(self.live.replace((epoch, Seq(0))), None, "two epochs at once");
-                }
-                Event::Connection(ConnectionEvent::EpochEnded { epoch, next, .. }) => {
-                    assert_eq!(self.live.take(), Some((epoch, next)));
-                }
-                Event::Connection(_) => {}
-            }
-        }
-    }
-
-    fn cover(&mut self, start: Seq, end: Seq) -> Epoch {
-        let (epoch, next) = self.live.as_mut().expect("numbers come within an epoch");
-        assert!(start == *next && start < end, "{start:?}..{end:?} with {next:?} next");
-        *next = end;
-        *epoch
-    }
 }

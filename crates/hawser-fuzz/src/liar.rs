@@ -1,168 +1,158 @@
-//! A real sender and a real receiver, with malicious relays on every path.
+//! Two real ends with streams in both directions, and malicious relays on every path.
 
 use std::collections::HashMap;
 
 use hawser_codec::{Equation, Recoder};
-use hawser_proto::testing::HopPayload;
-use hawser_proto::{
-    ConnectionEvent, Epoch, MAX_MESSAGE, Receiver, Sender, StreamConfig, Time, TimeDelta,
-};
+use hawser_proto::testing::{Data, HopPayload};
+use hawser_proto::{ConnectionConfig, Epoch, MAX_MESSAGE, SendConfig, Time, TimeDelta};
 
-use crate::fixture::{Application, End, Fixture, START, mirror, redundancy, stream};
-use crate::forge::{self, FIRST, KINDS, RECODED, REPAIR, SOURCE};
+use crate::application::{Application, Delivery, Message, NAMES, pick_stream, streams};
+use crate::fixture::{Fixture, START, connection, mirror};
+use crate::forge::{self, FIRST, KINDS, RECODED};
 use crate::tape::{Tape, assert_connects};
 
-/// How far the receiver's clock is ahead of the sender's.
+/// How far the responder's clock is ahead of the initiator's.
 const OFFSET: TimeDelta = TimeDelta::from_secs(1_000);
-/// The most bytes of messages for one input, to keep each run short.
-const ALLOWANCE: usize = 150_000;
 
 /// Whatever the relays drop, delay, replay, alter or invent, each delivery is the message that was
 /// sent under that number in that epoch, and is never said to be valid past its true deadline.
 pub fn liar(input: &[u8]) {
     let tape = &mut Tape(input);
-    let mut config = stream(tape);
+    let (mut config, streams) = (connection(tape), streams(tape));
     // These relays add no delay, and the promise holds only if the `min_delay` claims are true.
     config.paths.iter_mut().for_each(|it| (it.min_delay, it.min_delay_back) = Default::default());
-    let mut world = World {
-        sender: start_sender(tape, &config, START),
-        receiver: start_receiver(tape, &config, START + OFFSET),
-        paths: vec![LossPattern::default(); config.paths.len()],
-        config,
-        forth: Vec::new(),
-        back: Vec::new(),
-        application: Application::default(),
-        epoch: Epoch(0),
-        sent: HashMap::new(),
-        allowance: ALLOWANCE,
-    };
-    (0..8).for_each(|_| world.wait(TimeDelta::from_millis(10)));
+    let ends = [(mirror(&config), START + OFFSET), (config, START)];
+    let ends = ends.map(|(config, now)| End::start(tape, now, config, streams.clone()));
+    let mut world = World { ends, sent: HashMap::new() };
+    (0..12).for_each(|_| world.wait(TimeDelta::from_millis(10)));
     while !tape.is_over() {
         world.play(tape);
     }
-    assert_connects(input, world.receiver.end.stats().clock_uncertainty.is_some());
+    for End { fixture, application, .. } in &world.ends {
+        let has_clock = fixture.end.stats().clock_uncertainty.is_some();
+        assert_connects(input, has_clock && application.is_connected());
+    }
 }
 
 struct World {
-    config: StreamConfig,
-    sender: Fixture<Sender>,
-    receiver: Fixture<Receiver>,
-    paths: Vec<LossPattern>,
-    /// Every packet that each end has sent.
-    forth: Vec<HopPayload>,
-    back: Vec<HopPayload>,
+    ends: [End; 2],
+    /// Each message, and its true deadline on its receiver's clock.
+    sent: HashMap<(Epoch, u64), (Vec<u8>, Time)>,
+}
+
+struct End {
+    config: ConnectionConfig,
+    fixture: Fixture,
     application: Application,
-    /// The sender's epoch.
-    epoch: Epoch,
-    sent: HashMap<(Epoch, u64), (Time, Vec<u8>)>,
-    allowance: usize,
-}
-
-/// A path's loss pattern in each direction: one bit for each of eight datagrams.
-#[derive(Clone, Copy, Default)]
-struct LossPattern {
-    forth: u8,
-    back: u8,
-}
-
-fn start_sender(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Fixture<Sender> {
-    let redundancy = redundancy(tape);
-    Fixture::new(tape, now, [config, &mirror(config)], |it| {
-        Sender::new(it, redundancy, entropy(now), now)
-    })
-}
-
-fn start_receiver(tape: &mut Tape<'_>, config: &StreamConfig, now: Time) -> Fixture<Receiver> {
-    Fixture::new(tape, now, [&mirror(config), config], |it| Receiver::new(it, entropy(now), now))
-}
-
-/// Different for each start, as real entropy is.
-fn entropy(now: Time) -> [u8; 32] {
-    std::array::from_fn(|index| now.as_nanos().to_le_bytes()[index % 8])
+    /// Every packet that the other end has sent to it.
+    record: Vec<HopPayload>,
+    /// Each path's loss pattern towards it: one bit for each of eight datagrams.
+    losing: Vec<u8>,
 }
 
 impl World {
     fn play(&mut self, tape: &mut Tape<'_>) {
-        let path = self.sender.path(tape);
+        // The end that the action is aimed at.
+        let side = tape.pick(&[0, 0, 0, 1]);
+        let end = &mut self.ends[side];
+        let path = end.fixture.path(tape);
         match tape.below(32) {
             0..8 => {
-                let size = tape.len(MAX_MESSAGE);
-                (0..=tape.below(24)).for_each(|_| self.send(size));
+                let (stream, size) = (pick_stream(tape), tape.len(MAX_MESSAGE));
+                (0..=tape.below(24)).for_each(|_| self.send_to(side, stream, size));
                 self.wait(TimeDelta::from_micros(500));
             }
             8..14 => self.wait(tape.pause()),
-            14 => (0..tape.below(16)).for_each(|_| self.wait(TimeDelta::from_millis(20))),
-            15..18 => self.paths[path] = LossPattern { forth: tape.byte(), back: tape.byte() },
-            18 => self.paths.fill(LossPattern { forth: tape.byte(), back: 0 }),
-            19..22 => replay(tape, &self.forth, &mut self.receiver),
-            22 => replay(tape, &self.back, &mut self.sender),
-            23..29 => self.recode(tape, path),
-            29 if tape.flag() => self.sender.attack_hop(tape),
-            29 => self.receiver.attack_hop(tape),
-            30 if tape.rarely() => self.sender.end.close(self.sender.now),
+            14 => (0..tape.below(48)).for_each(|_| self.wait(TimeDelta::from_millis(20))),
+            15..18 => end.losing[path] = tape.byte(),
+            18 => end.losing.fill(tape.byte()),
+            19..23 => end.replay(tape),
+            23..29 => end.recode(tape, path),
+            29 => end.fixture.attack_hop(tape),
+            30 => end.application.replace(tape, &mut end.fixture),
             31 if tape.rarely() => {
                 self.wait(TimeDelta::from_millis(1));
-                if tape.flag() {
-                    self.sender = start_sender(tape, &self.config, self.sender.now);
-                } else {
-                    self.receiver = start_receiver(tape, &self.config, self.receiver.now);
-                    self.application = Application::default();
-                }
+                self.ends[side].restart(tape);
             }
             _ => self.wait(TimeDelta::ZERO),
         }
     }
 
-    fn send(&mut self, size: usize) {
-        let Some(left) = self.allowance.checked_sub(size + 100) else { return };
-        self.allowance = left;
-        while let Some(event) = self.sender.end.poll_event() {
-            if let ConnectionEvent::NewEpoch(epoch) = event {
-                self.epoch = epoch;
-            }
-        }
-        let message: Vec<u8> =
-            (0..size).map(|at| (left >> (at % 3 * 8)) as u8 ^ at as u8).collect();
-        let now = self.sender.now;
-        if let Ok(seq) = self.sender.end.send(now, now, &message) {
-            assert!(self.sent.insert((self.epoch, seq.0), (now, message)).is_none());
+    fn send_to(&mut self, side: usize, stream: usize, size: usize) {
+        let now = self.ends[side].fixture.now;
+        let End { fixture, application, .. } = &mut self.ends[1 - side];
+        let deadline = now + application.configs[stream].deadline;
+        if let Some(Message { epoch, seq, payload }) =
+            application.send(fixture, stream, size, TimeDelta::ZERO)
+        {
+            assert!(self.sent.insert((epoch, seq.0), (payload, deadline)).is_none());
         }
     }
 
     fn wait(&mut self, pause: TimeDelta) {
-        self.receiver.now += pause;
-        self.sender.wait(pause);
-        for payload in std::mem::take(&mut self.sender.heard) {
-            forward(
-                payload,
-                |it| &mut it.forth,
-                &mut self.paths,
-                &mut self.forth,
-                &mut self.receiver,
-            );
+        self.ends.iter_mut().for_each(|end| end.fixture.now += pause);
+        for side in [1, 0] {
+            self.ends[side].fixture.wait(TimeDelta::ZERO);
+            for payload in std::mem::take(&mut self.ends[side].fixture.heard) {
+                self.ends[1 - side].forward(payload);
+            }
         }
-        self.receiver.wait(TimeDelta::ZERO);
-        for payload in std::mem::take(&mut self.receiver.heard) {
-            forward(payload, |it| &mut it.back, &mut self.paths, &mut self.back, &mut self.sender);
+        for End { fixture, application, .. } in &mut self.ends {
+            application.drain(fixture);
+            for Delivery { message, valid_until } in application.deliveries.drain(..) {
+                let (payload, deadline) = &self.sent[&(message.epoch, message.seq.0)];
+                assert_eq!(&message.payload, payload);
+                assert!(valid_until <= *deadline);
+            }
         }
-        let Fixture { end, now, .. } = &mut self.receiver;
-        self.application.drain(end, *now, |epoch, seq, payload, valid_until| {
-            let (sent_at, message) = &self.sent[&(epoch, seq.0)];
-            assert_eq!(payload, message);
-            assert!(valid_until <= *sent_at + OFFSET + self.config.deadline);
-        });
+    }
+}
+
+impl End {
+    fn start(
+        tape: &mut Tape<'_>,
+        now: Time,
+        config: ConnectionConfig,
+        streams: [SendConfig; NAMES.len()],
+    ) -> Self {
+        let mut fixture = Fixture::new(tape, now, &config);
+        let application = Application::new(&mut fixture, streams);
+        Self {
+            losing: vec![0; config.paths.len()],
+            config,
+            fixture,
+            application,
+            record: Vec::new(),
+        }
+    }
+
+    /// Replaces the process. The relays keep their recordings.
+    fn restart(&mut self, tape: &mut Tape<'_>) {
+        self.fixture = Fixture::new(tape, self.fixture.now, &self.config);
+        self.application = Application::new(&mut self.fixture, self.application.configs.clone());
+    }
+
+    fn forward(&mut self, payload: HopPayload) {
+        let losing = &mut self.losing[payload.path];
+        *losing = losing.rotate_right(1);
+        if *losing & 1 == 0 {
+            self.fixture.send(payload.kind, payload.path, payload.body.clone());
+        }
+        self.record.push(payload);
     }
 
     /// Sends combinations of recent sources and repairs, dropped or not, or false equations.
     fn recode(&mut self, tape: &mut Tape<'_>, path: usize) {
-        let (mut recoder, mut near, mut tag) = (Recoder::new(64), FIRST, &[0, 0][..]);
-        let recent = &self.forth[self.forth.len().saturating_sub(1 + tape.len(200))..];
-        for HopPayload { kind, body, .. } in
-            recent.iter().filter(|it| [SOURCE, REPAIR].contains(&it.kind))
+        let (mut recoder, mut near) = (Recoder::new(64), FIRST);
+        let recent = &self.record[self.record.len().saturating_sub(1 + tape.len(200))..];
+        let recent = recent.iter().filter_map(HopPayload::data);
+        let mut head = recent.clone().next_back().map_or([0; 3], |data| data.recoded_head);
+        // Packets of different streams make a false combination.
+        let mixes_streams = tape.rarely();
+        for Data { is_source, content, .. } in
+            recent.filter(|data| mixes_streams || data.recoded_head == head)
         {
-            let content = &body[4..body.len() - 8];
-            tag = &body[..2];
-            if let (SOURCE, Some((number, symbol))) = (*kind, content.split_first_chunk()) {
+            if let (true, Some((number, symbol))) = (is_source, content.split_first_chunk()) {
                 near = hawser_codec::expand(u32::from_be_bytes(*number).into(), 32, near);
                 recoder.hold_source(near, symbol, 0);
             } else {
@@ -170,6 +160,7 @@ impl World {
                     .hold_equation(&Equation::parse(content, near).expect("a sender's repair"), 0);
             }
         }
+        head[2] = tape.number(head[2].into()) as u8;
         let (seed, manner) = (tape.u16(), tape.below(4));
         for index in 0..=tape.below(20) as u16 {
             let mut mix = Vec::new();
@@ -180,38 +171,26 @@ impl World {
                 2 => mix.last_mut().into_iter().for_each(|byte| *byte ^= 1),
                 _ => mix = forge::equation(tape, near),
             }
-            self.receiver.send(RECODED, path, [tag, &mix].concat());
+            self.fixture.send(RECODED, path, [&head[..], &mix].concat());
         }
     }
-}
 
-fn forward(
-    payload: HopPayload,
-    way: impl Fn(&mut LossPattern) -> &mut u8,
-    paths: &mut [LossPattern],
-    record: &mut Vec<HopPayload>,
-    to: &mut Fixture<impl End>,
-) {
-    let dropping = way(&mut paths[payload.path]);
-    *dropping = dropping.rotate_right(1);
-    if *dropping & 1 == 0 {
-        to.send(payload.kind, payload.path, payload.body.clone());
-    }
-    record.push(payload);
-}
-
-/// Replays some recorded packets: late, altered, on another path or with another packet type.
-fn replay(tape: &mut Tape<'_>, record: &[HopPayload], to: &mut Fixture<impl End>) {
-    let skipped = tape.len(record.len());
-    let from = if tape.rarely() { skipped } else { record.len() - skipped };
-    let corrupted = tape.flag();
-    for HopPayload { kind, path, body } in record[from..].iter().take(1 + tape.below(32)).cloned() {
-        if corrupted {
-            let kind = if tape.rarely() { tape.below(KINDS) as u8 } else { kind };
-            let path = if tape.rarely() { to.path(tape) } else { path };
-            to.send(kind, path, tape.corrupt(body));
-        } else {
-            to.send(kind, path, body);
+    /// Replays some recorded packets: late, altered, on another path or with another packet type.
+    fn replay(&mut self, tape: &mut Tape<'_>) {
+        let Self { record, fixture, .. } = self;
+        let skipped = tape.len(record.len());
+        let from = if tape.rarely() { skipped } else { record.len() - skipped };
+        let corrupted = tape.flag();
+        for HopPayload { kind, path, body } in
+            record[from..].iter().take(1 + tape.below(32)).cloned()
+        {
+            if corrupted {
+                let kind = if tape.rarely() { tape.below(KINDS) as u8 } else { kind };
+                let path = if tape.rarely() { fixture.path(tape) } else { path };
+                fixture.send(kind, path, tape.corrupt(body));
+            } else {
+                fixture.send(kind, path, body);
+            }
         }
     }
 }

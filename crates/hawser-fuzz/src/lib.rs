@@ -6,21 +6,20 @@
 //! into the protocol, and one more byte makes something wrong there. A target panics if a rule that
 //! it checks is broken.
 
+mod application;
 mod config;
 mod decoder;
 mod fixture;
 mod forge;
 mod liar;
 mod parsers;
-mod receiver;
+mod peer;
 mod relay;
-mod sender;
 mod tape;
 
 pub use config::config;
 pub use decoder::decoder;
 pub use liar::liar;
 pub use parsers::parsers;
-pub use receiver::receiver;
+pub use peer::peer;
 pub use relay::relay;
-pub use sender::sender;

@@ -5,20 +5,20 @@ use std::sync::LazyLock;
 use hawser_codec::{Equation, MAX_NAMED, MAX_SPAN};
 use hawser_daemon::adapters::udp::frame::Frame;
 use hawser_proto::testing::parse_as_everything;
-use hawser_proto::{StreamConfig, Time};
+use hawser_proto::{ConnectionConfig, Time};
 
-use crate::fixture::stream;
+use crate::fixture::connection;
 use crate::forge::FIRST;
 use crate::tape::Tape;
 
-static STREAM: LazyLock<StreamConfig> = LazyLock::new(|| stream(&mut Tape(&[])));
+static CONNECTION: LazyLock<ConnectionConfig> = LazyLock::new(|| connection(&mut Tape(&[])));
 
 /// A parsed value is within its format's limits, and parses the same after it is written again.
 pub fn parsers(input: &[u8]) {
     let mut tape = Tape(input);
     let near = tape.number(FIRST);
     let bytes = tape.0;
-    parse_as_everything(bytes, &STREAM, Time::from_nanos(near % (1 << 62)));
+    parse_as_everything(bytes, &CONNECTION, Time::from_nanos(near % (1 << 62)));
     if let Ok(equation) = Equation::parse(bytes, near) {
         let span = equation.span();
         assert!(

@@ -6,20 +6,21 @@ use hawser_codec::Equation;
 use hawser_proto::testing::{HopPayload, TestHops, sign_initial};
 use hawser_proto::*;
 
-use crate::fixture::{START, address, routed, stream};
+use crate::fixture::{START, address, connection, routed};
 use crate::forge::{
-    self, COOKIE_REPLY, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR, SOURCE, STATUS,
+    self, COOKIE_REPLY, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR,
+    REPAIR_WITH_FRAMES, SOURCE, SOURCE_WITH_FRAMES, STATUS,
 };
 use crate::tape::{Tape, assert_connects};
 
-/// Both ends of one stream, a rival for each, and both ends of another stream.
+/// Both ends of one connection, a rival for each, and both ends of another.
 const CLIENTS: [(u32, Role); 6] = [
-    (1, Role::Sender),
-    (1, Role::Receiver),
-    (1, Role::Sender),
-    (1, Role::Receiver),
-    (2, Role::Sender),
-    (2, Role::Receiver),
+    (1, Role::Initiator),
+    (1, Role::Responder),
+    (1, Role::Initiator),
+    (1, Role::Responder),
+    (2, Role::Initiator),
+    (2, Role::Responder),
 ];
 /// The tokens' expiry time, in seconds on the relay's clock.
 const EXPIRY: u64 = 6_000;
@@ -28,16 +29,20 @@ const EXPIRY: u64 = 6_000;
 /// equations that parse, stays within its limits, and finally frees all state.
 pub fn relay(input: &[u8]) {
     let tape = &mut Tape(input);
-    let mut stream = stream(tape);
-    stream.paths.truncate(1);
+    let mut ends = connection(tape);
+    ends.paths.truncate(1);
     let clients = CLIENTS.map(|(id, role)| {
-        let claims =
-            TokenClaims { stream: StreamId(id), role, rate: stream.paths[0].rate, expires: EXPIRY };
+        let claims = TokenClaims {
+            connection: ConnectionId(id),
+            role,
+            rate: ends.paths[0].rate,
+            expires: EXPIRY,
+        };
         let (token, hops) = (secret(0).issue(claims), None);
         Client { token, hops, from: 0, next: FIRST }
     });
     let relay = Relay::new(config(tape), [0xee; 32], WallOffset(0));
-    let mut world = World { relay, now: START, stream, clients, last_initial: Vec::new() };
+    let mut world = World { relay, now: START, ends, clients, last_initial: Vec::new() };
     for client in [0, 1] {
         world.start(tape, client);
         world.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO);
@@ -45,10 +50,10 @@ pub fn relay(input: &[u8]) {
     while !tape.is_over() {
         world.play(tape);
     }
-    assert_connects(input, world.relay.stats().streams == 1);
+    assert_connects(input, world.relay.stats().connections == 1);
     world.relay.sweep(world.now + TimeDelta::from_secs(3_600));
     let stats = world.relay.stats();
-    assert_eq!((stats.streams, stats.active_streams), (0, 0));
+    assert_eq!((stats.connections, stats.active_connections), (0, 0));
 }
 
 fn secret(number: u8) -> PoolSecret {
@@ -59,7 +64,7 @@ fn config(tape: &mut Tape<'_>) -> RelayConfig {
     let window = tape.pick(&[64, 1, 256]);
     RelayConfig {
         secrets: tape.pick(&[&[0][..], &[1, 0], &[0], &[1]]).iter().copied().map(secret).collect(),
-        max_streams: tape.pick(&[100, 100, 1, 0]),
+        max_connections: tape.pick(&[100, 100, 1, 0]),
         max_rate: tape.pick(&[None, Some(Rate(50_000_000))]),
         recode: tape.pick(&[Recode::Fitted, Recode::All { window }, Recode::Fitted, Recode::Off]),
     }
@@ -68,7 +73,8 @@ fn config(tape: &mut Tape<'_>) -> RelayConfig {
 struct World {
     relay: Relay,
     now: Time,
-    stream: StreamConfig,
+    /// What the configurations of all the clients have in common.
+    ends: ConnectionConfig,
     clients: [Client; CLIENTS.len()],
     last_initial: Vec<u8>,
 }
@@ -118,25 +124,28 @@ impl World {
     fn start(&mut self, tape: &mut Tape<'_>, client: usize) {
         let Client { token, hops, .. } = &mut self.clients[client];
         let pool = vec![RelayAddress { name: String::new(), address: address(0) }];
-        let TokenClaims { stream: id, role, .. } = token.claims();
-        let config = routed(&self.stream, &Route::Relays { pool, token: token.clone() });
-        let config = StreamConfig { id, generation: tape.below(2) as u32, ..config };
-        *hops = Some(TestHops::new(&config, role, [tape.byte() ^ client as u8; 32]));
+        let TokenClaims { connection: id, role, .. } = token.claims();
+        let config = routed(&self.ends, &Route::Relays { pool, token: token.clone() });
+        let config = ConnectionConfig { id, role, generation: tape.below(2) as u32, ..config };
+        *hops = Some(TestHops::new(&config, [tape.byte() ^ client as u8; 32]));
         (0..3).for_each(|_| self.poll(client));
     }
 
     /// A run of sources or repairs. A relay cannot check their tags, so they have none.
     fn data(&mut self, tape: &mut Tape<'_>, client: usize) {
-        let (kind, size) = (tape.pick(&[SOURCE, REPAIR]), tape.len(1_400));
-        let (epoch, stride) = (u8::from(tape.rarely()), tape.number(1));
+        let kind =
+            tape.pick(&[SOURCE, REPAIR, SOURCE, REPAIR, SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES]);
+        let (is_repair, size) = (matches!(kind, REPAIR | REPAIR_WITH_FRAMES), tape.len(1_400));
+        let frames: &[u8] = if kind >= SOURCE_WITH_FRAMES { &[0, 1, 7] } else { &[] };
+        let stream = tape.pick(&[0, 0, 0, 1, 2, 3, 4, 255]);
+        let (session, stride) = (u8::from(tape.rarely()), tape.number(1));
         let mut next = tape.number(self.clients[client].next);
-        let mut content =
-            if kind == REPAIR { forge::equation(tape, next) } else { vec![7; 4 + size] };
+        let mut content = if is_repair { forge::equation(tape, next) } else { vec![7; 4 + size] };
         let corrupted = tape.rarely();
         for _ in 0..=tape.len(300) {
-            let number = content.iter_mut().skip(if kind == REPAIR { 2 } else { 0 });
+            let number = content.iter_mut().skip(if is_repair { 2 } else { 0 });
             number.zip((next as u32).to_be_bytes()).for_each(|(old, new)| *old = new);
-            let body = [&[epoch, 0, 0, 0][..], &content, &[0; 8]].concat();
+            let body = [&[session, 0, stream, 0, 0][..], frames, &content, &[0; 8]].concat();
             self.say(
                 client,
                 kind,
@@ -158,17 +167,20 @@ impl World {
         else {
             return;
         };
-        let TokenClaims { stream, role, rate, expires } = self.clients[client].token.claims();
+        let TokenClaims { connection, role, rate, expires } = self.clients[client].token.claims();
         let claims = TokenClaims {
-            stream,
+            connection,
             role,
             rate: Rate(tape.number(rate.0)),
             expires: tape.number(expires),
         };
-        let header =
-            forge::fields(tape, &[(1, self.last_initial[0].into()), (4, stream.0.into()), (1, 1)]);
+        let header = forge::fields(
+            tape,
+            &[(1, self.last_initial[0].into()), (4, connection.0.into()), (1, 2)],
+        );
         let (rate, expires) = (claims.rate.0.to_be_bytes(), claims.expires.to_be_bytes());
-        let signed = [&header[..], &stream.0.to_be_bytes(), &[role as u8], &rate, &expires, tail];
+        let signed =
+            [&header[..], &connection.0.to_be_bytes(), &[role as u8], &rate, &expires, tail];
         let initial = sign_initial(&secret(0).issue(claims), &tape.corrupt(signed.concat()));
         self.hear(client, &initial, tape.pause());
     }
@@ -216,15 +228,15 @@ impl World {
             else {
                 continue;
             };
-            let (stream, _) = addressee(datagram).expect("a header");
+            let (connection, _) = addressee(datagram).expect("a header");
             assert!(
-                stream.0 == CLIENTS[client].0 || datagram[0] >> 4 == COOKIE_REPLY,
-                "streams are crossed"
+                connection.0 == CLIENTS[client].0 || datagram[0] >> 4 == COOKIE_REPLY,
+                "connections are crossed"
             );
             let hops = self.clients[client].hops.as_mut();
             let payload = hops.and_then(|hops| hops.receive(self.now, address(0), datagram));
             if let Some(HopPayload { kind: RECODED, body, .. }) = payload {
-                Equation::parse(&body[2..], FIRST).expect("a recoded datagram holds an equation");
+                Equation::parse(&body[3..], FIRST).expect("a recoded datagram holds an equation");
             }
         }
     }

@@ -28,4 +28,4 @@ macro_rules! corpora {
     )*};
 }
 
-corpora!(config, decoder, liar, parsers, receiver, relay, sender);
+corpora!(config, decoder, liar, parsers, peer, relay);

@@ -318,6 +318,11 @@ pub fn direct_secret(config: &ConnectionConfig) -> PoolSecret {
     PoolSecret(pair(config).derive("direct", &[]))
 }
 
+/// What stands for a stream's name in an Open frame.
+pub fn name_hash(name: &str) -> [u8; 8] {
+    NameHash::of(name).0
+}
+
 /// Appends the MAC of an Initial or an InitialWithCookie to any bytes.
 pub fn sign_initial(token: &Token, bytes: &[u8]) -> Vec<u8> {
     [bytes, &token.key.mac("initial", &[bytes])].concat()

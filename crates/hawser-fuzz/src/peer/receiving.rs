@@ -1,0 +1,112 @@
+//! The malicious peer as a receiver: any reports, and any answers about the end's streams.
+
+use hawser_proto::testing::HopPayload;
+use hawser_proto::{MAX_MESSAGE, TimeDelta};
+
+use super::HostilePeer;
+use crate::application::{NAMES, pick_stream};
+use crate::forge::{self, CONTROL, VARINT, frame};
+use crate::tape::Tape;
+
+/// What an honest report would say of one path.
+#[derive(Clone, Copy, Default)]
+pub struct Seen {
+    next: u64,
+    arrived: u64,
+    delay: TimeDelta,
+    /// The loss pattern: one bit for each of eight datagrams.
+    losing: u8,
+}
+
+impl Seen {
+    /// Each session counts from zero.
+    pub fn restart(&mut self) {
+        (self.next, self.arrived) = (0, 0);
+    }
+}
+
+impl HostilePeer {
+    pub fn attack_senders(&mut self, tape: &mut Tape<'_>, path: usize) {
+        let index = pick_stream(tape);
+        match tape.below(24) {
+            0..5 => (0..=tape.len(100))
+                .for_each(|_| self.send(index, tape.len(MAX_MESSAGE + 1), TimeDelta::ZERO)),
+            5..8 => self.send_control(tape, path, &[]),
+            8..14 => {
+                // A period of normal traffic, to reach the rules that act slowly.
+                let (step, size, burst) = (tape.pause(), tape.len(1_200), tape.below(16));
+                let streams = 1 + tape.below(NAMES.len());
+                for _ in 0..tape.len(60) {
+                    (0..burst).for_each(|turn| {
+                        self.send((index + turn % streams) % NAMES.len(), size, TimeDelta::ZERO)
+                    });
+                    self.wait(step);
+                    self.send_control(&mut Tape(&[]), path, &[]);
+                }
+            }
+            14..17 => (self.seen[path].delay, self.seen[path].losing) = (tape.pause(), tape.byte()),
+            17 => self.send(index, tape.len(1_200), tape.pause()),
+            18 => self.application.skip(&mut self.fixture, index, tape.u16().into()),
+            19 | 20 => self.accept_all(tape, path),
+            _ => {
+                let pause = tape.pause();
+                for _ in 0..=tape.len(40) {
+                    self.answer(tape, path);
+                    self.wait(pause);
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, index: usize, size: usize, age: TimeDelta) {
+        self.application.send(&mut self.fixture, index, size, age);
+    }
+
+    /// Takes in a control, source or repair packet from the end.
+    pub fn observe(&mut self, payload: &HopPayload) {
+        if payload.kind == CONTROL || payload.data().is_some() {
+            let seen = &mut self.seen[payload.path];
+            seen.arrived += u64::from(seen.losing >> (seen.next % 8) & 1 == 0);
+            seen.next += 1;
+        }
+        let opens = self.keys.read_opens(payload);
+        if !opens.is_empty() {
+            self.opens = opens;
+        }
+    }
+
+    pub fn accept_all(&mut self, tape: &mut Tape<'_>, path: usize) {
+        let accept =
+            |&number| forge::frame(tape, frame::ACCEPT, &[(VARINT, number), (VARINT, 60_000_000)]);
+        let frames = Vec::from_iter(self.opens.iter().flat_map(accept));
+        self.send_control(tape, path, &frames);
+    }
+
+    /// Gives each stream that the end has last opened two answers in one packet. By default they are
+    /// an Accept and a Stop, which make the end open the stream again.
+    fn answer(&mut self, tape: &mut Tape<'_>, path: usize) {
+        let kinds = [frame::ACCEPT, frame::STOP, frame::REFUSE];
+        let (first, mut frames) = (tape.below(3), Vec::new());
+        for kind in [kinds[first], kinds[(first + 1 + tape.below(3)) % 3]] {
+            for &number in &self.opens {
+                frames.extend(forge::frame(tape, kind, &[(VARINT, number), (VARINT, 60_000)]));
+            }
+        }
+        self.send_control(tape, path, &frames);
+    }
+
+    /// A report frame.
+    pub fn report(&self, tape: &mut Tape<'_>) -> Vec<u8> {
+        let mut report = vec![(1, 1), (8, 0)];
+        for &Seen { next, arrived, delay, losing } in &self.seen {
+            let (next, missing) =
+                if losing == u8::MAX { (arrived, 0) } else { (next, next - arrived) };
+            let counters = [next, arrived, missing, missing / 2, missing * 2, 0, arrived * 1_000];
+            // One arrival: the newest packet, which came `delay` ago.
+            let arrival = [0, delay.as_micros() / 16];
+            report.push((1, 2));
+            report.extend(counters.into_iter().chain(arrival).map(|value| (VARINT, value)));
+        }
+        forge::frame(tape, frame::REPORT, &report)
+    }
+}
