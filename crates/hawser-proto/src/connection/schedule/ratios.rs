@@ -19,7 +19,7 @@ const CHEAP_REPAIRS: f64 = 0.485;
 const PROMISE_TARGET: f64 = 6e-4;
 
 /// The repairs to add when only dense ones can be used and fades are long. From `journal/connection.md`.
-const FORCED_DENSE_REPAIRS: f64 = 0.3;
+const FORCED_DENSE_REPAIRS: f64 = 0.35;
 /// A few repairs beside the sources repair a single loss sooner than a slower path can.
 const MIN_REPAIRS: f64 = 0.02;
 /// What three or more paths carry together while the quickest is clean: the sources, one copy
