@@ -170,6 +170,8 @@ fn another_user_who_poses_as_the_relay_cannot_stop_a_drain() {
     let (target, listen) = (quickstart.target(FIBRE), quickstart.address(FIBRE));
     let answer = format!("HTTP/1.1 200 OK\r\n\r\n{}", target.get("/status").unwrap());
     let pose = || {
+        // The call also succeeds for user 65534 itself, who would then be the relay's own user.
+        rustix::process::geteuid().is_root().then_some(())?;
         set_thread_res_uid(None, Uid::from_raw(65_534), None).ok()?;
         let [copy, full] = ["hawser/1-copy", "hawser/2-full"].map(|name| {
             UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(name).unwrap()).unwrap()
