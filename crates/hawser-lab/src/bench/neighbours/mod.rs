@@ -39,8 +39,8 @@ const OTHER: u16 = 2;
 const MTU: u16 = 1_400;
 /// The interval between the messages for a crane that attacks a sender.
 const ATTACKER_INTERVAL: Nanos = MILLI / 2;
-/// The time that the dead cranes get to connect, before anything is measured.
-const SETTLE: Nanos = 3 * SECOND;
+/// The time that the dead cranes get to connect, before they die.
+const SETTLE: Nanos = 5 * SECOND;
 
 /// What happens beside the honest stream.
 #[derive(Clone, Copy, Debug)]
@@ -129,6 +129,11 @@ fn beside_dead_cranes(
 ) -> Result<Outcome> {
     link::enter()?;
     let (site, streams) = (Site::new(link::HOME), OTHER..OTHER + options.dead);
+    // Not while the cranes live: they load the thread too, which would hide what their death costs.
+    let mut alone = Run::start(&site, target, 1, Vec::new(), cores, options)?;
+    let before = alone.probe.measure(time::seconds(options.seconds / 2.0))?;
+    drop(alone);
+
     let (mut cranes, mut consoles) = (Vec::new(), Vec::new());
     for stream in streams.clone() {
         let (crane, console) = match target {
@@ -146,7 +151,6 @@ fn beside_dead_cranes(
     let fed = Vec::from_iter(streams.map(|stream| site.ingress(stream)));
     let measure = || {
         run.probe.measure(SETTLE)?;
-        let before = run.probe.measure(time::seconds(options.seconds / 2.0))?;
         link::cut_power()?;
         let kill = |_: &AtomicBool| {
             cranes.kill();

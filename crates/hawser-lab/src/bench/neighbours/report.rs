@@ -23,9 +23,9 @@ pub struct Report {
 pub struct Outcome {
     /// The name of the case.
     pub case: &'static str,
-    /// The neighbour's messages before the attack, or while the other cranes were alive.
+    /// The neighbour's messages while it had the thread to itself.
     pub before: Delivery,
-    /// Its messages from the first moment of the attack, or of their death.
+    /// Its messages from the first moment of the attack, or of the cranes' death.
     pub during: Delivery,
     /// What the attacker sent, with IP and UDP headers.
     pub attack_mbit: f64,
