@@ -175,3 +175,22 @@ workloads, limits and seeds, though the random draws differ. Twelve bugs were pl
 The shared checker gained the old one's checks of the sender's numbers and epochs.
 
 The fuzz targets keep their own check of 30 lines. Most have a hostile sender, so there is no true record to check against.
+
+## Several streams on one connection
+Each stream has a checker of its own, so a message that reaches the wrong stream shows as wrong bytes. The checker of a stream that goes
+back swaps the two ends, and needs no other change.
+
+A third of the swarm's runs have `also` streams. Their number is drawn before the rest, because fewer scenarios with many streams are
+viable, and drawing again would make them rare. A path counts as fit only if it is ample for all streams of one direction together, at
+the shortest of their deadlines. The streams share the messages that one stream would send. A run still costs a fifth more: 26 ms
+against 22 ms on a busy machine, over 3,000 seeds.
+
+The first 72,000 runs had no breach, and 8 failed. Four of those needed an `also` stream to fail.
+
+The swarm never overloads the path that it counts on, so it missed the worst fault. The test of even shares found it: three floods
+beside one modest stream of the same priority got 0.3 Mbit/s each, of 45. The sender admitted a message by what the other streams had
+queued at that instant. The modest stream had nothing queued, but took its turns during the wait, so every source left about 3 ms late.
+With late sources dropped while others wait, each flood gets 13 Mbit/s.
+
+The new tests were tried against planted bugs: no priority in the queue, an idle peer taken for dead, and frames that never ride with
+data. Each failed the tests that were written for it.

@@ -72,12 +72,15 @@ impl Trial {
         }
     }
 
-    /// The first reason for failing, without its figures and without what follows a bracket.
+    /// The first reason for failing, without its figures, its stream's name, or what follows a bracket.
     fn kind(&self) -> Option<String> {
         let reason = self.failures.first()?.split(" (").next()?;
         let words = reason.split_whitespace();
-        let words =
-            words.map(|word| if word.contains(|c: char| c.is_ascii_digit()) { "N" } else { word });
+        let words = words.map(|word| match word {
+            _ if word.starts_with("also.") => "also:",
+            _ if word.contains(|c: char| c.is_ascii_digit()) => "N",
+            _ => word,
+        });
         Some(words.collect::<Vec<_>>().join(" "))
     }
 }
