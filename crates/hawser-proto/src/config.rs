@@ -13,7 +13,7 @@ use crate::{
 /// The keep-alive intervals that a connection may have.
 pub const KEEP_ALIVE_RANGE: RangeInclusive<TimeDelta> =
     TimeDelta::from_millis(20)..=TimeDelta::from_secs(5);
-/// With this keep-alive interval, an idle connection over three relay pools sends and receives 34
+/// With this keep-alive interval, an idle connection over three relay pools sends and receives 36
 /// datagrams a second in all.
 pub const DEFAULT_KEEP_ALIVE: TimeDelta = TimeDelta::from_millis(250);
 

@@ -247,7 +247,7 @@ impl RecvStream {
         while let Some((_, head)) =
             self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.parameters.deadline)
         {
-            self.forget_before = head.min(self.reserve.needs_from(self.reassembler.head()));
+            self.forget_before = head.min(self.reserve.needs_from(head));
         }
     }
 
