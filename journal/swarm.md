@@ -152,9 +152,18 @@ planted in 2cdfece, which passes the same 3,000 runs (`--swarm 3000 --seed 50000
   steps add up. No promise sets this time. On the port's fibre the limit is still 500 ms.
 - **A lost hop session had to be noticed at once.** That takes the datagrams in flight and 45 ms. It matters above a hop round trip of 70 ms.
 - **A paused receiver's last reports** counted as mixed epochs, if the sender had restarted before a rival appeared.
-- **A bottleneck below the configured rate was drawn as a working path.** A sender learns of it only a round trip after it has filled
-  the queue, and 3 runs in 20,000 then reported losses late. The same lower rate as a `degrade` was excused, so the swarm now draws it
-  as that. Scenario files with such a `radio` are still held to the promise. The swarm should be too, once the sender probes for its rate.
+
+## Where we excused too much
+A second reader checked each excuse above, and two more that we had added.
+
+- **The hand-over's allowance** applied to every stall in a run with any rival. Only a hand-over to a receiver needs it, and only that has it now.
+- **`resume_ms` was not demanded in runs with rivals.** No run needed that excuse, and it is gone.
+- **The 45 ms** is our own timer, not physics. With it, a restart over one direct path with a round trip of 100 ms passes although it takes 565 ms.
+  So the 500 ms holds only up to a round trip of about 80 ms.
+- **A bottleneck below the configured rate** made 3 runs in 20,000 report losses late, and we redrew it as a `degrade`, which excuses the path. That hid a bug.
+  The controller took a deep queue for a longer route, and filled the queue again every second ([congestion control](congestion-control.md)).
+  That is fixed, but the first queue remains: a sender learns of it a round trip after it has filled it. If that is the only path, losses are reported
+  late once, for 0.06 s at 80% of the stream's rate and for 0.8 s at 20%. **The swarm does not demand timely loss reports on such a path.**
 
 ## What it found in the rebuilt sender
 At 2cdfece, 13 of 30,000 fresh runs fail (`--swarm 30000 --seed 600000`, 16 ms of processor each). Earlier, 120,000 runs of

@@ -31,6 +31,8 @@ const OVERHEAD: usize = 200;
 #[derive(Debug)]
 pub(super) struct Stalls {
     paths: Vec<FastPath>,
+    /// When each hand-over to another receiver begins.
+    handovers: Vec<Nanos>,
     deadline: Nanos,
     direction: Direction,
     /// The most bytes of a message in one datagram.
@@ -49,6 +51,8 @@ struct FastPath {
     hops: [HopKeys; 2],
     /// The longest that a connection can need to start over this path alone.
     setup: Nanos,
+    /// The same for a hand-over to another receiver.
+    handover: Nanos,
     evidence: Evidence,
 }
 
@@ -71,18 +75,17 @@ impl Stalls {
             let (hops, round_trip) = ([path.near, path.far], path.longest_round_trip());
             let [near, far] = hops.map(|hop| hop.longest_round_trip());
             let first_hop = if path.relays == 0 { round_trip } else { near.max(far) };
-            // A killed end is silent while its successor joins the hop. A displaced one falls
-            // silent only after that, and the other end needs a round trip to see it.
-            let takeover = match scenario.has_rivals(stream.main) {
-                false => TAKEOVER.max(first_hop / 2 + SESSION_LOST + first_hop),
-                true => first_hop + TAKEOVER + round_trip,
-            };
-            let setup = takeover + first_hop + 2 * round_trip + retry_time(&hops)?;
-            Some(FastPath { index, hops, setup, evidence: Evidence::default() })
+            // A killed end is silent while its successor joins the hop. A displaced receiver falls
+            // silent only after that, and the sender needs a round trip to see it.
+            let handshakes = first_hop + 2 * round_trip + retry_time(&hops)?;
+            let setup = TAKEOVER.max(first_hop / 2 + SESSION_LOST + first_hop) + handshakes;
+            let handover = first_hop + TAKEOVER + round_trip + handshakes;
+            Some(FastPath { index, hops, setup, handover, evidence: Evidence::default() })
         });
         let mtu = scenario.paths.iter().map(|path| usize::from(path.mtu)).min().unwrap_or_default();
         Self {
             paths: fast.collect(),
+            handovers: scenario.receiver_handovers(stream.main),
             deadline: spec.deadline(),
             direction: spec.direction,
             fragment_bytes: mtu - OVERHEAD,
@@ -112,10 +115,11 @@ impl Stalls {
     ) {
         let since = if restored > self.last_success { restored } else { self.since.unwrap_or(at) };
         self.since = Some(since);
-        for FastPath { index, hops, setup, evidence } in &mut self.paths {
+        for FastPath { index, hops, setup, handover, evidence } in &mut self.paths {
             let Some(working) = paths[*index].clear_since(at..at + self.deadline) else { continue };
             let since = since.max(working);
-            if at < since + *setup {
+            let is_handover = |&start: &Nanos| (start..start + *handover).contains(&at);
+            if at < since + *setup || self.handovers.iter().any(is_handover) {
                 continue;
             }
             if evidence.since != since {

@@ -1,7 +1,8 @@
 //! What a scenario's paths can physically do, whatever the transport is.
 
 use super::{
-    Action, Direction, End, Fault, Group, Hop, HopKeys, Path, Scenario, StreamRef, TrafficKeys,
+    Action, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path, Scenario, StreamRef,
+    TrafficKeys,
 };
 use crate::time::{self, Nanos};
 
@@ -81,11 +82,13 @@ impl Scenario {
             && Hop::BOTH.into_iter().all(|hop| ample(hop) && keys.hop(hop).real_mtu.is_none())
     }
 
-    /// Whether another host ever runs an end of `stream`.
-    pub(crate) fn has_rivals(&self, stream: usize) -> bool {
-        let mut actions = self.faults.iter().map(|fault| &fault.action);
-        actions
-            .any(|action| matches!(*action, Action::Rival { stream: named, .. } if named == stream))
+    /// When each rival of `stream`'s receiver starts that may take the stream over.
+    pub(crate) fn receiver_handovers(&self, stream: usize) -> Vec<Nanos> {
+        let takes_over = |fault: &&Fault| {
+            matches!(fault.action, Action::Rival { end: End::Receiver, stream: named, generation, .. }
+                if named == stream && generation > OWN_GENERATION)
+        };
+        self.faults.iter().filter(takes_over).map(|fault| time::seconds(fault.at_s)).collect()
     }
 
     /// Whether every rival end of `stream` can use `path`.

@@ -56,11 +56,8 @@ fn is_busy(traffic: &TrafficKeys) -> bool {
 
 /// With paths as short as the port's and none of them broken, no loss excuses a slow resumption.
 fn only_ends_fail(scenario: &Scenario) -> bool {
-    let spares_the_paths = |action: &Action| match action {
-        Action::Replay { .. } | Action::Garbage { .. } => true,
-        // A hand-over takes longer than a restart, which `stall_ms` allows for.
-        Action::Rival { .. } => false,
-        _ => action.path().is_none(),
+    let spares_the_paths = |action: &Action| {
+        action.path().is_none() || matches!(action, Action::Replay { .. } | Action::Garbage { .. })
     };
     scenario.faults.iter().all(|fault| spares_the_paths(&fault.action))
         && scenario.deadline_ms <= 60.0

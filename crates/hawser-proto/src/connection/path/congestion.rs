@@ -39,6 +39,9 @@ const FULL_DRAIN: Range<TimeDelta> = TimeDelta::from_millis(400)..TimeDelta::fro
 /// The most of the capacity that is used meanwhile. It drains 30 ms of queue within the range.
 const FULL_DRAIN_FACTOR: f64 = 0.88;
 
+/// At the least drain factor, a queue drains in this many times its own length.
+const DRAIN_TIME_PER_QUEUE: f64 = 1.0 / (1.0 - MIN_DRAIN_FACTOR);
+
 /// The delivery rate of the moment is the highest of this many intervals. A fade lowers one or two.
 const SHORT_FILTER: usize = 3;
 /// The capacity is the highest of this many, so that a stall does not lower it.
@@ -152,9 +155,11 @@ impl Controller {
     }
 
     /// Whether the queue has not gone although the path was drained. It is then a longer route, other
-    /// traffic or a jump of a clock.
-    pub fn queue_is_foreign(&self) -> bool {
-        self.updated_at - self.clear_at >= FULL_DRAIN.end
+    /// traffic or a jump of a clock. A deep queue takes longer to drain, and the reports show that
+    /// later. It is no deeper than the `rtt`, which a jump of a clock does not change.
+    pub fn queue_is_foreign(&self, rtt: TimeDelta) -> bool {
+        let depth = self.queues.min().unwrap_or_default().min(rtt);
+        self.updated_at - self.clear_at >= FULL_DRAIN.end + depth.scaled(DRAIN_TIME_PER_QUEUE)
     }
 
     fn max_queue(slack: TimeDelta) -> TimeDelta {

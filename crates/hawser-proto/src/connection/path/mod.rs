@@ -187,7 +187,7 @@ impl Path {
         self.mtu.handle_feedback(&feedback);
         if let Some(interval) = feedback.interval.filter(|_| self.adapts_rate) {
             self.controller.handle_interval(now, &interval, self.slack());
-            if self.controller.queue_is_foreign() {
+            if self.controller.queue_is_foreign(self.estimator.min_rtt().unwrap_or_default()) {
                 self.estimator.delay.reset_base();
             }
             // What the relay adds counts against the rate too (RFC 9265).
