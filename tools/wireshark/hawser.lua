@@ -1,24 +1,26 @@
--- A Wireshark dissector for Hawser, version 1. docs/protocol.md and docs/coding.md name the fields.
+-- A Wireshark dissector for Hawser, version 2. docs/protocol.md and docs/coding.md name the fields.
 --
--- It shows the fields that are not encrypted, and needs no keys. Messages, heartbeats and reports are encrypted.
+-- It shows the fields that are not encrypted, and needs no keys. Messages and control frames are encrypted.
 
 local hawser = Proto("hawser", "Hawser")
 
 local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED =
     0, 1, 2, 3, 4, 5, 6, 7, 8, 9
+local SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES = 10, 11
 local KINDS = {
     [0] = "Initial", "CookieReply", "InitialWithCookie", "Status", "Initiation", "Response",
-    "Control", "Source", "Repair", "Recoded",
+    "Control", "Source", "Repair", "Recoded", "SourceWithFrames", "RepairWithFrames",
 }
-local ROLES = { [0] = "sender", "receiver" }
-local RECEIVER = 1
+local ROLES = { [0] = "initiator", "responder" }
+local VERSION = 2
 
 local HEADER, PACKET_NUMBER, TAG, MAC = 5, 3, 8, 16
-local INITIAL_LEN, INITIAL_WITH_COOKIE_LEN, RELAY_STATUS_LEN, HOP_REPORT_LEN, SHORTEST_CONTROL = 59, 105, 17, 38, 68
-local COOKIE_REPLY_LEN, TAKEN_LEN = 45, 21
--- The offset of a Source's symbol, and the bytes that a Source adds to it.
-local SYMBOL_AT = HEADER + PACKET_NUMBER + 8
-local AROUND_SYMBOL = SYMBOL_AT + 2 * TAG
+local INITIAL_LEN, INITIAL_WITH_COOKIE_LEN, RELAY_STATUS_LEN, HOP_REPORT_LEN, SHORTEST_CONTROL = 59, 106, 17, 39, 53
+local COOKIE_REPLY_LEN, TAKEN_LEN, SHORTEST_SOURCE = 45, 21, 61
+-- Each recoding request makes a hop report longer.
+local REQUEST_LEN, MAX_REQUESTS = 6, 4
+-- The offset of what follows a data packet's packet number.
+local CONTENT_AT = HEADER + PACKET_NUMBER + 5
 
 local fields, widths = {}, {}
 
@@ -38,15 +40,15 @@ end
 number("kind", 1, "Kind", base.DEC, KINDS, 0xf0)
 number("towards", 1, "Towards", base.DEC, ROLES, 0x08)
 number("path", 1, "Path", base.DEC, nil, 0x07)
-number("stream", 4, "Stream")
+number("connection", 4, "Connection")
 
 number("version", 1, "Version")
-number("token.stream", 4, "Token: stream")
+number("token.connection", 4, "Token: connection")
 number("token.role", 1, "Token: role", base.DEC, ROLES)
 number("token.rate", 8, "Token: rate, bit/s")
 number("token.expires", 8, "Token: expires, s since 1970")
 bytes("nonce", 8, "Nonce")
-number("session", 8, "Session to keep, ns")
+number("hop.session", 8, "Hop session to keep, ns")
 number("issued", 8, "Issued, ns")
 bytes("cookie", 16, "Cookie")
 bytes("instance", 8, "Instance")
@@ -61,18 +63,25 @@ number("hop.rate", 8, "Rate, bit/s")
 number("hop.mtu", 2, "MTU")
 number("hop.horizon", 4, "Horizon, µs")
 number("hop.loss", 2, "Loss, in units of 1/65,535")
-number("hop.recoding_ratio", 1, "Recoding ratio")
+number("hop.tick", 2, "Tick, ms")
+number("recode.stream", 1, "Recode: stream byte")
+number("recode.ratio", 1, "Recode: ratio")
+number("recode.horizon", 4, "Recode: horizon, µs")
 flag("status.peer_present", 1, "Peer present")
 flag("status.refusing", 2, "Refusing")
 flag("status.carrying", 4, "Carrying")
+flag("status.wake", 8, "Wake")
 
-number("current", 8, "Current epoch", base.HEX)
+number("current", 8, "Current session", base.HEX)
 bytes("id", 8, "Initiation id")
 bytes("noise", nil, "Noise message")
 
-number("epoch", 2, "Epoch tag", base.HEX)
+number("session", 2, "Session tag", base.HEX)
+number("stream", 1, "Stream byte")
 number("control.packet_number", 8, "Packet number")
 number("packet_number", 2, "Packet number, low bits")
+number("frames.length", 2, "Control frames' length")
+bytes("frames", nil, "Control frames, encrypted")
 bytes("tag", TAG, "Path tag")
 number("symbol", 4, "Symbol, low bits")
 number("symbol.length", 2, "Symbol's length")
@@ -137,7 +146,7 @@ local function bits(value, shift, count)
 end
 
 local function initial(r)
-    r:fields("version", "token.stream", "token.role", "token.rate", "token.expires", "nonce")
+    r:fields("version", "token.connection", "token.role", "token.rate", "token.expires", "nonce")
 end
 
 local function hop_report(r)
@@ -145,14 +154,17 @@ local function hop_report(r)
     r:flags("hop.hears_peer", "hop.migrating")
     r:fields("hop.rate", "hop.mtu", "hop.horizon")
     local loss = r:field("hop.loss"):uint()
-    r:field("hop.recoding_ratio")
-    return ("hop report, loss %.1f%%"):format(loss / 655.35)
+    local tick = r:field("hop.tick"):uint()
+    for _ = 1, MAX_REQUESTS do
+        if r:left() > 0 then r:fields("recode.stream", "recode.ratio", "recode.horizon") end
+    end
+    return ("hop report, loss %.1f%%, tick %d ms"):format(loss / 655.35, tick)
 end
 
 local function relay_status(r)
-    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying")
+    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake")
     local words = { "relay status" }
-    for index, word in ipairs { "peer present", "refusing", "carrying" } do
+    for index, word in ipairs { "peer present", "refusing", "carrying", "wake" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     return table.concat(words, ", ")
@@ -214,12 +226,23 @@ local function symbol(r)
     return ("symbol %.0f"):format(low)
 end
 
+-- Returns a reader of a source or a repair, whose `content` is a symbol or an equation.
+local function data(content, has_frames)
+    return function(r)
+        r:field("session")
+        local stream = r:field("stream"):uint()
+        r:field("packet_number")
+        if has_frames then r:field("frames", r:field("frames.length"):uint()) end
+        return ("stream %d, %s"):format(stream, r:before("tag", content))
+    end
+end
+
 -- Each reads what lies between the header or the hop's packet number and the last MAC or tag, and may
 -- return a summary.
 local BODIES = {
     [INITIAL] = function(r)
         initial(r)
-        r:field("session")
+        r:field("hop.session")
     end,
     [COOKIE_REPLY] = function(r)
         if r:left() == 0 then return "taken" end
@@ -246,48 +269,64 @@ local BODIES = {
         return busy and "busy" or nil
     end,
     [CONTROL] = function(r)
-        r:fields("epoch", "control.packet_number")
-        r:field("encrypted", r:left())
-        return r.towards == RECEIVER and "heartbeat" or "report"
+        r:fields("session", "control.packet_number")
+        r:field("frames", r:left())
     end,
-    [SOURCE] = function(r)
-        r:fields("epoch", "packet_number")
-        return r:before("tag", symbol)
-    end,
-    [REPAIR] = function(r)
-        r:fields("epoch", "packet_number")
-        return r:before("tag", equation)
-    end,
+    [SOURCE] = data(symbol, false),
+    [REPAIR] = data(equation, false),
     [RECODED] = function(r)
-        r:field("epoch")
-        return equation(r)
+        r:field("session")
+        local stream = r:field("stream"):uint()
+        return ("stream %d, %s"):format(stream, equation(r))
     end,
+    [SOURCE_WITH_FRAMES] = data(symbol, true),
+    [REPAIR_WITH_FRAMES] = data(equation, true),
 }
 
 -- Returns its summary.
 local function datagram(r)
     local first = r:flags("kind", "towards", "path")
-    local kind, stream = bits(first, 4, 4), r:field("stream"):uint()
-    r.towards = bits(first, 3, 1)
+    local kind, connection = bits(first, 4, 4), r:field("connection"):uint()
     if not KINDS[kind] then error("unknown kind", 0) end
     if kind >= STATUS then r:field("hop.packet_number") end
     local summary = r:before(kind >= STATUS and "hop.tag" or "mac", BODIES[kind])
-    local words = ("%s, stream %.0f, path %d"):format(KINDS[kind], stream, bits(first, 0, 3))
+    local words = ("%s, connection %.0f, path %d"):format(KINDS[kind], connection, bits(first, 0, 3))
     return summary and words .. ": " .. summary or words
+end
+
+-- Whether `length` is `shortest` plus a whole number of recoding requests.
+local function fits_requests(length, shortest)
+    return length >= shortest and length <= shortest + MAX_REQUESTS * REQUEST_LEN and (length - shortest) % REQUEST_LEN == 0
+end
+
+-- The length of the source packet at `start`, by the length of its symbol.
+local function source_length(tvb, start, kind)
+    local function number_at(offset)
+        return start + offset + 2 <= tvb:len() and tvb(start + offset, 2):uint() or 0
+    end
+    local symbol_at = CONTENT_AT + (kind == SOURCE_WITH_FRAMES and 2 + number_at(CONTENT_AT) or 0) + 4
+    return symbol_at + number_at(symbol_at) + 2 * TAG
 end
 
 -- The length of the datagram at `start`, if its own fields tell.
 local function length_of(tvb, start)
     local kind = bits(tvb(start, 1):uint(), 4, 4)
     if kind == INITIAL then return INITIAL_LEN end
-    if kind == INITIAL_WITH_COOKIE then return INITIAL_WITH_COOKIE_LEN end
+    if kind == INITIAL_WITH_COOKIE then
+        -- The next datagram of the same connection repeats its id.
+        for requests = 0, MAX_REQUESTS do
+            local stop = start + INITIAL_WITH_COOKIE_LEN + requests * REQUEST_LEN
+            if stop + HEADER <= tvb:len() and tvb:raw(stop + 1, 4) == tvb:raw(start + 1, 4) then return stop - start end
+        end
+        return fits_requests(tvb:len() - start, INITIAL_WITH_COOKIE_LEN) and tvb:len() - start or INITIAL_WITH_COOKIE_LEN
+    end
     if kind == COOKIE_REPLY then
         -- The next "taken" would repeat the header, where a cookie has random bytes.
         local is_taken = tvb:len() - start >= 2 * TAKEN_LEN and tvb:raw(start, HEADER) == tvb:raw(start + TAKEN_LEN, HEADER)
         return is_taken and TAKEN_LEN or COOKIE_REPLY_LEN
     end
     if kind == STATUS and tvb:len() - start < HOP_REPORT_LEN then return RELAY_STATUS_LEN end
-    if kind == SOURCE then return AROUND_SYMBOL + tvb(start + SYMBOL_AT, 2):uint() end
+    if kind == SOURCE or kind == SOURCE_WITH_FRAMES then return source_length(tvb, start, kind) end
 end
 
 -- A host that offloads UDP segmentation captures a run of datagrams as one. A datagram of unknown length
@@ -297,12 +336,12 @@ local function end_of(tvb, raw, start)
     if tvb:len() - start < 2 * RELAY_STATUS_LEN then return tvb:len() end
     local length = length_of(tvb, start)
     if length then return math.min(tvb:len(), start + length) end
-    local direction_and_path, stream = tvb(start, 1):uint() % 16, raw:sub(start + 2, start + HEADER)
+    local direction_and_path, connection = tvb(start, 1):uint() % 16, raw:sub(start + 2, start + HEADER)
     local packet_number = tvb(start + HEADER, PACKET_NUMBER):uint()
     local at = start + RELAY_STATUS_LEN - 1
     while true do
-        -- Lua counts from 1, so a datagram that starts at `at` has its stream from at + 2.
-        local found = raw:find(stream, at + 3, true)
+        -- Lua counts from 1, so a datagram that starts at `at` has its connection id from at + 2.
+        local found = raw:find(connection, at + 3, true)
         if not found or found - 2 + prefix > tvb:len() then return tvb:len() end
         at = found - 2
         local first, ahead = tvb(at, 1):uint(), (tvb(at + HEADER, PACKET_NUMBER):uint() - packet_number) % 2 ^ 24
@@ -336,11 +375,10 @@ end
 local function is_hawser(tvb)
     local length = tvb:len()
     if length < RELAY_STATUS_LEN then return false end
-    local first = tvb(0, 1):uint()
-    local kind, towards = bits(first, 4, 4), bits(first, 3, 1)
-    if (kind == INITIAL and length == INITIAL_LEN) or (kind == INITIAL_WITH_COOKIE and length == INITIAL_WITH_COOKIE_LEN) then
-        return tvb(5, 1):uint() == 1 and tvb(6, 4):uint() == tvb(1, 4):uint()
-    elseif kind == STATUS and length == HOP_REPORT_LEN then
+    local kind = bits(tvb(0, 1):uint(), 4, 4)
+    if (kind == INITIAL and length == INITIAL_LEN) or (kind == INITIAL_WITH_COOKIE and fits_requests(length, INITIAL_WITH_COOKIE_LEN)) then
+        return tvb(5, 1):uint() == VERSION and tvb(6, 4):uint() == tvb(1, 4):uint()
+    elseif kind == STATUS and fits_requests(length, HOP_REPORT_LEN) then
         local flags, high_rate, mtu = tvb(12, 1):uint(), tvb(13, 2):uint(), tvb(21, 2):uint()
         return flags < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
     elseif kind == CONTROL and length >= SHORTEST_CONTROL then
@@ -348,8 +386,7 @@ local function is_hawser(tvb)
         local high, low = tvb(10, 4):uint(), tvb(14, 4):uint()
         return high < 256 and high * 2 ^ 32 + low >= 2 ^ 32 - 500
     end
-    return kind == SOURCE and towards == RECEIVER and length > AROUND_SYMBOL
-        and tvb(SYMBOL_AT, 2):uint() == length - AROUND_SYMBOL
+    return (kind == SOURCE or kind == SOURCE_WITH_FRAMES) and length >= SHORTEST_SOURCE and source_length(tvb, 0, kind) == length
 end
 
 hawser:register_heuristic("udp", function(tvb, pinfo, root)

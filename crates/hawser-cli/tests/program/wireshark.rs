@@ -52,14 +52,15 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     });
     capture.finish();
 
-    let names = ["hawser.kind", "hawser.stream", "hawser.path", "hawser.symbol.length"];
+    let names = ["hawser.kind", "hawser.connection", "hawser.path", "hawser.symbol.length"];
     let frames = tshark(&network.fixture, &["-Y", "udp"], &names);
     let values = |column| {
         let cells = frames.iter().map(|frame| frame.split('\t').nth(column).unwrap());
         let values = cells.flat_map(|cell| cell.split(',')).filter_map(|value| value.parse().ok());
         Vec::from_iter(values.collect::<BTreeSet<u32>>())
     };
-    assert_eq!(values(0), Vec::from_iter(0..10), "every kind");
+    // Control frames seldom ride in a repair here, so the last kind may be missing.
+    assert!(values(0).starts_with(&Vec::from_iter(0..11)), "{:?}", values(0));
     assert_eq!((values(1), values(2)), (vec![0, 1], vec![0, 1, 2]));
     assert!(values(3).contains(&1_028), "a symbol adds 28 bytes to its message");
     // A flow that the capture ends too soon after may not have said enough to be recognised.
@@ -73,14 +74,15 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
 
 /// The hexadecimal of one of the protocol's vectors.
 fn vector(name: &str) -> String {
-    let text = PROTOCOL.split_once(&format!("\n{name}   ")).unwrap().1;
+    let (_, vectors) = PROTOCOL.split_once("<!-- vectors -->").unwrap();
+    let text = vectors.split_once(&format!("\n{name} ")).unwrap().1;
     let lines = text.lines().take_while(|line| line.starts_with(' '));
     lines.flat_map(str::split_whitespace).collect()
 }
 
-/// A datagram of this kind, in a session of the vectors' stream and path.
+/// A datagram of this kind, in a session of the vectors' connection and path.
 fn in_session(kind: u8, packet_number: u8, body: &str) -> String {
-    format!("{kind}900000fa70000{packet_number:02x}{body}{}", "ee".repeat(8))
+    format!("{kind:x}900000fa70000{packet_number:02x}{body}{}", "ee".repeat(8))
 }
 
 /// What tshark shows of these datagrams, under each of `fields`.
@@ -101,24 +103,27 @@ fn the_specifications_datagrams_read_as_it_says() {
         let line =
             blocks(CODING, "text").into_iter().flat_map(str::lines).find(|l| l.contains(name));
         let equation = String::from_iter(line.unwrap().split_whitespace().skip(2));
-        (in_session(9, 0, &format!("d3c3{equation}")), summary)
+        (in_session(9, 0, &format!("d3c302{equation}")), summary)
     };
-    let run = [(8, 1, "repair"), (7, 2, "source"), (6, 3, "heartbeat")];
+    let mut repair_with_frames = vector("repair");
+    repair_with_frames.insert_str(10, "0002abcd");
+    let run =
+        [(8, 1, "repair"), (7, 2, "source"), (10, 3, "source-frames"), (6, 4, "initiator-control")];
     let run = run
         .map(|(kind, packet_number, name)| in_session(kind, packet_number, &vector(name)))
         .concat();
     let (datagrams, summaries): (Vec<_>, Vec<_>) = [
-        whole("initial", "Initial, stream 4007, path 1"),
-        whole("cookie-reply", "CookieReply, stream 4007, path 1"),
+        whole("initial", "Initial, connection 4007, path 1"),
+        whole("cookie-reply", "CookieReply, connection 4007, path 1"),
         whole("taken", "path 1: taken"),
-        whole("initial-cookie", "InitialWithCookie, stream 4007, path 1"),
-        whole("relay-status", "relay status, peer present, carrying"),
-        whole("hop-report", "hop report, loss 0.0%"),
-        body(4, "initiation", "Initiation, stream 4007, path 1"),
-        body(5, "response", "Response, stream 4007, path 1"),
+        whole("initial-cookie", "InitialWithCookie, connection 4007, path 1"),
+        whole("relay-status", "relay status, peer present, carrying, wake"),
+        whole("hop-report", "hop report, loss 0.0%, tick 20 ms"),
+        body(4, "initiation", "Initiation, connection 4007, path 1"),
+        body(5, "response", "Response, connection 4007, path 1"),
         body(5, "busy", "path 1: busy"),
-        body(6, "heartbeat", "path 1: heartbeat"),
-        body(7, "source", "symbol 4294966796"),
+        body(6, "initiator-control", "Control, connection 4007, path 1"),
+        body(7, "source", "stream 2, symbol 4294966796"),
         body(8, "repair", "combines 2 of 2 from 4294966796"),
         recoded("5..6,37..38,40..43", "combines 5 of 38 from 5"),
         recoded("0..2,300..301,302..402", "combines 103 of 402 from 0"),
@@ -126,13 +131,14 @@ fn the_specifications_datagrams_read_as_it_says() {
         recoded("64:01,66:02", "combines 0 of 0 from 64 and 3 of 8 from 64"),
         recoded("Truncated beef 000003e8 8004", "Malformed: truncated"),
         ("f900000fa7".into(), "Malformed: unknown kind"),
-        (run, "combines 2 of 2 from 4294966796 (and 2 more)"),
+        (run, "combines 2 of 2 from 4294966796 (and 3 more)"),
+        body(10, "source-frames", "stream 2, symbol 4294966797"),
+        (in_session(11, 0, &repair_with_frames), "stream 2, combines 2 of 2 from 4294966796"),
     ]
     .into_iter()
     .unzip();
 
-    let fields =
-        ["token.rate", "issued", "generation", "hop.mtu", "hop.horizon", "hop.recoding_ratio"];
+    let fields = ["token.rate", "issued", "generation", "hop.mtu", "hop.horizon", "recode.ratio"];
     let fields = fields.map(|field| format!("hawser.{field}"));
     let columns = Vec::from_iter(fields.iter().map(String::as_str).chain(["_ws.col.Info"]));
     let shown = dissect(&datagrams, &[], &columns);
@@ -140,12 +146,12 @@ fn the_specifications_datagrams_read_as_it_says() {
     for (shown, summary) in shown.iter().zip(summaries) {
         assert!(shown.ends_with(summary), "{shown} is not {summary}");
     }
-    assert!(shown[3].starts_with("40000000\t5000000000\t3\t1400\t33000\t2\t"), "{}", shown[3]);
+    assert!(shown[3].starts_with("40000000\t5000000000\t3\t1400\t33000\t3\t"), "{}", shown[3]);
 
     let filters = GUIDE.lines().filter_map(|line| line.strip_prefix("| `")?.split_once('`'));
     let any = Vec::from_iter(filters.map(|(filter, _)| format!("({filter})"))).join(" || ");
     let found = dissect(&datagrams, &["-Y", &any], &["frame.number"]);
-    assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19");
+    assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19 21");
 }
 
 /// A process that was held up sends such runs.
