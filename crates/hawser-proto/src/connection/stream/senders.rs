@@ -15,7 +15,7 @@ use crate::wire::packet::StreamNumber;
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
     ConnectionEvent, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig, SendError, SendStats, Seq,
-    StreamError, StreamId, Time, TimeDelta,
+    StreamError, StreamId, TICK, Time, TimeDelta,
 };
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
@@ -35,6 +35,8 @@ struct Sender {
     config: SendConfig,
     name: NameHash,
     state: State,
+    /// The earliest time for its next number. It bounds the work that a peer can cause with Stop frames.
+    reopen_at: Time,
     /// Once the application has closed it, the time until which it goes on sending repairs.
     closing_until: Option<Time>,
     /// The application has been told that the link is down.
@@ -70,7 +72,15 @@ impl Senders {
         let index =
             self.senders.partition_point(|sender| sender.config.priority <= config.priority);
         let (state, stats) = (State::Waiting, SendStats { stream, ..SendStats::default() });
-        let sender = Sender { config, name, state, closing_until: None, link_down: false, stats };
+        let sender = Sender {
+            config,
+            name,
+            state,
+            reopen_at: Time::default(),
+            closing_until: None,
+            link_down: false,
+            stats,
+        };
         self.senders.insert(index, sender);
         Ok(())
     }
@@ -251,16 +261,22 @@ impl Senders {
             sender.end_epoch(true, events);
         }
         if has_session {
-            self.number_new_streams();
+            self.number_new_streams(now);
         }
         self.open_mut().for_each(|stream| stream.tick(now));
     }
 
-    fn number_new_streams(&mut self) {
+    fn number_new_streams(&mut self, now: Time) {
         for index in 0..self.senders.len() {
-            let Sender { name, state: State::Waiting, .. } = self.senders[index] else { continue };
+            let Sender { name, state: State::Waiting, reopen_at, .. } = self.senders[index] else {
+                continue;
+            };
             // An Open of the same name would end a closing stream before its last messages arrive.
-            if self.senders.iter().any(|other| other.name == name && other.closing_until.is_some())
+            if now < reopen_at
+                || self
+                    .senders
+                    .iter()
+                    .any(|other| other.name == name && other.closing_until.is_some())
             {
                 continue;
             }
@@ -270,11 +286,15 @@ impl Senders {
             let number =
                 numbers.find(|it| !in_use(it.tag())).expect("there are more tags than streams");
             (self.senders[index].state, self.next_number) = (State::Opening(number), number.0 + 1);
+            self.senders[index].reopen_at = now + TICK;
         }
     }
 
     pub fn end_session(&mut self, events: &mut EventQueue) {
-        self.senders.iter_mut().for_each(|sender| sender.end_epoch(false, events));
+        for sender in &mut self.senders {
+            sender.end_epoch(false, events);
+            sender.reopen_at = Time::default();
+        }
         self.senders.retain(|sender| sender.closing_until.is_none());
         self.closed.clear();
         self.next_number = 0;
