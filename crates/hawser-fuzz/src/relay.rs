@@ -217,7 +217,12 @@ impl World {
         _ = self.relay.handle_datagram(self.now, self.now - age, from, datagram, &mut outbox);
         if let INITIAL | INITIAL_WITH_COOKIE = datagram[0] >> 4 {
             assert!(outbox.bytes().len() < datagram.len(), "an Initial is amplified");
-            assert!(outbox.transmits().iter().all(|answer| answer.to == from));
+            // A client that has proved its address may also wake the ends of its own connection.
+            let may_wake = datagram[0] >> 4 == INITIAL_WITH_COOKIE;
+            for (_, other) in outbox.iter().filter(|(answer, _)| answer.to != from) {
+                let is_wake = other[0] >> 4 == STATUS && other[8] & 8 != 0;
+                assert!(may_wake && is_wake && other[1..5] == datagram[1..5]);
+            }
         }
         self.deliver(&outbox);
     }

@@ -147,7 +147,8 @@ fn no_attack_takes_more_than_its_share_of_a_centres_thread_or_holds_it_for_long(
         let cost = play(attack);
         assert!(cost.share <= share && cost.longest_call <= LONGEST_CALL, "{attack:?}: {cost:?}");
         // Otherwise the attack has lost its effect, and shows nothing.
-        let is_cheap = matches!(attack, Attack::Handshakes | Attack::HighWaterMarks);
+        let is_cheap =
+            matches!(attack, Attack::Handshakes | Attack::HighWaterMarks | Attack::StreamFrames);
         assert!(is_cheap || cost.over_budget > 0, "{attack:?}: {cost:?}");
     }
 }

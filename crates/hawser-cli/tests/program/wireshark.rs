@@ -52,7 +52,13 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     });
     capture.finish();
 
-    let names = ["hawser.kind", "hawser.connection", "hawser.path", "hawser.symbol.length"];
+    let names = [
+        "hawser.kind",
+        "hawser.connection",
+        "hawser.path",
+        "hawser.symbol.length",
+        "hawser.towards",
+    ];
     let frames = tshark(&network.fixture, &["-Y", "udp"], &names);
     let values = |column| {
         let cells = frames.iter().map(|frame| frame.split('\t').nth(column).unwrap());
@@ -61,7 +67,8 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     };
     // Control frames seldom ride in a repair here, so the last kind may be missing.
     assert!(values(0).starts_with(&Vec::from_iter(0..11)), "{:?}", values(0));
-    assert_eq!((values(1), values(2)), (vec![0, 1], vec![0, 1, 2]));
+    assert_eq!((values(1), values(2)), (vec![0], vec![0, 1, 2]));
+    assert_eq!(values(4), [0, 1], "both directions");
     assert!(values(3).contains(&1_028), "a symbol adds 28 bytes to its message");
     // A flow that the capture ends too soon after may not have said enough to be recognised.
     let wrong = "hawser.malformed || _ws.lua.error || len(hawser.payload) > 1400 \

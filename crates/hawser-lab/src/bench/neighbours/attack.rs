@@ -52,6 +52,8 @@ pub enum Attack {
     HeldMessages,
     /// Floods with control packets whose high-water marks each move the window by its whole length.
     HighWaterMarks,
+    /// Floods with control packets that are full of marks, for its stream and for unknown ones.
+    StreamFrames,
     /// Floods a sender with reports of heavy loss in long bursts.
     Reports,
     /// Floods a sender with handshake responses that fail only after the key exchange.
@@ -68,7 +70,7 @@ pub enum Attack {
 
 impl Attack {
     /// Every attack, with its name on the command line.
-    pub const ALL: [(Self, &str); 17] = [
+    pub const ALL: [(Self, &str); 18] = [
         (Self::WideRepairs, "wide-repairs"),
         (Self::FullRank, "full-rank"),
         (Self::JumboRank, "jumbo-rank"),
@@ -80,6 +82,7 @@ impl Attack {
         (Self::TinyMessages, "tiny-messages"),
         (Self::HeldMessages, "held-messages"),
         (Self::HighWaterMarks, "high-water-marks"),
+        (Self::StreamFrames, "stream-frames"),
         (Self::Reports, "reports"),
         (Self::FalseResponses, "false-responses"),
         (Self::ScatteredRepairs, "scattered-repairs"),
@@ -130,7 +133,7 @@ impl Attack {
     /// so never gives up a missing symbol.
     pub(super) fn gives_clock_samples(self) -> bool {
         use Attack::*;
-        matches!(self, TinyDatagrams | TinyMessages | HeldMessages | HighWaterMarks)
+        matches!(self, TinyDatagrams | TinyMessages | HeldMessages | HighWaterMarks | StreamFrames)
     }
 }
 
@@ -197,6 +200,7 @@ impl Script {
                 let mark = peer.mark_frame(self.next_symbol, Seq(self.next_seq));
                 self.push(kind::CONTROL, [peer.control(now, true), mark].concat());
             }
+            Attack::StreamFrames => self.stream_frames(now, peer),
             Attack::Reports => {
                 let now = now + TimeDelta::from_nanos(self.cycles % 1_000);
                 self.push(kind::CONTROL, peer.lossy_report(now, self.cycles));
@@ -259,6 +263,19 @@ impl Script {
             self.repair(&[only(old), only(pivot)], 1);
         }
         self.next_symbol += WIDE / 2;
+    }
+
+    /// Each mark of the open stream moves its window. Each of the others has to be answered.
+    fn stream_frames(&mut self, now: Time, peer: &TestPeer) {
+        let mut frames = peer.control(now, true);
+        while frames.len() < self.max_symbol() {
+            self.next_seq += 1;
+            self.next_symbol += WIDE;
+            frames.extend(peer.mark_frame(self.next_symbol, Seq(self.next_seq)));
+            // A Mark of nothing, for a stream number from 256 to 511.
+            frames.extend([8, 5, 0x41, self.rng.u8(..), 0, 0, 0]);
+        }
+        self.push(kind::CONTROL, frames);
     }
 
     /// A source with `count` messages of one to four bytes.
