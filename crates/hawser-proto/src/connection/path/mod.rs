@@ -187,6 +187,7 @@ impl Path {
         self.mtu.handle_feedback(&feedback);
         if let Some(interval) = feedback.interval.filter(|_| self.adapts_rate) {
             self.controller.handle_interval(now, &interval, self.slack());
+            tracing::trace!(path = self.index, ?interval, rate = ?self.controller.pacing_rate(), "rate set");
             if self.controller.queue_is_foreign(self.estimator.min_rtt().unwrap_or_default()) {
                 self.estimator.delay.reset_base();
             }

@@ -32,16 +32,16 @@ impl MarkHistory {
         }
     }
 
-    /// The marks to repeat on a path with an encoding window of this duration. The oldest arrives
+    /// The marks to repeat on a path whose delay leaves `slack` of the deadline. The oldest arrives
     /// just after its deadline. The others arrive before theirs, in case the next packet is delayed.
     pub fn repeats(
         &self,
         now: Time,
-        window: TimeDelta,
+        slack: TimeDelta,
     ) -> ArrayVec<HighWaterMark, MAX_EARLIER_MARKS> {
         let mut repeats = ArrayVec::new();
         for step in 0..MAX_EARLIER_MARKS as u64 {
-            let age = window + TICK - SPACING * step;
+            let age = slack + TICK - SPACING * step;
             let mark = self.marks.iter().rfind(|mark| now - mark.at >= age);
             repeats.extend(mark.filter(|&mark| repeats.last() != Some(mark)).copied());
         }

@@ -121,7 +121,8 @@ impl SendStream {
 
     /// The stream's frame for the path with this index.
     pub fn mark_frame(&self, now: Time, index: usize, closing: bool) -> StreamFrame {
-        let earlier = self.marks.repeats(now, self.allocation(index).window.duration);
+        let earlier =
+            self.marks.repeats(now, self.parameters.deadline - self.allocation(index).delay);
         StreamFrame::Mark { number: self.parameters.number, mark: self.mark(now), closing, earlier }
     }
 
