@@ -82,6 +82,8 @@ pub struct Controller {
     /// The last congested interval, and the last that was not.
     congested_at: Option<Time>,
     clear_at: Time,
+    /// The deepest queue since `clear_at`.
+    deepest_queue: TimeDelta,
     queues: Recent<TimeDelta, CONGESTED_INTERVALS>,
     delivery_rates: Recent<Rate, SHORT_FILTER>,
     /// Each is the mean of two intervals, which halves the error that jitter causes.
@@ -101,6 +103,7 @@ impl Controller {
             drain_factor: 1.0,
             congested_at: None,
             clear_at: now,
+            deepest_queue: TimeDelta::ZERO,
             queues: Recent::default(),
             delivery_rates: Recent::default(),
             mean_rates: Recent::default(),
@@ -108,7 +111,13 @@ impl Controller {
         }
     }
 
-    pub fn handle_interval(&mut self, now: Time, interval: &Interval, slack: TimeDelta) {
+    pub fn handle_interval(
+        &mut self,
+        now: Time,
+        interval: &Interval,
+        slack: TimeDelta,
+        rtt: TimeDelta,
+    ) {
         // What was measured on a longer route says nothing of this one (RFC 9000, section 9.4).
         if interval.base_fell > Self::max_queue(slack) {
             *self = Self::new(now, Rate(self.ceiling as u64));
@@ -126,10 +135,12 @@ impl Controller {
         let standing = self.queues.min().unwrap_or_default();
         if standing > slack.scaled(CONGESTED_QUEUE).max(MIN_QUEUE) {
             self.congested_at = Some(now);
+            // A jump of a clock looks like a queue, but does not change the RTT.
+            self.deepest_queue = self.deepest_queue.max(standing.min(rtt));
             self.capacity.lower_to(long);
             self.repair_limit.lower_to(short * REPAIR_HEADROOM);
         } else {
-            self.clear_at = now;
+            (self.clear_at, self.deepest_queue) = (now, TimeDelta::ZERO);
             self.capacity.grow(CAPACITY_GROWTH, elapsed, self.ceiling);
             // Sources are not held to the repair limit, so they can show that it is out of date.
             let sustained = at_least_min(self.delivery_rates.min()) * REPAIR_HEADROOM;
@@ -155,11 +166,10 @@ impl Controller {
     }
 
     /// Whether the queue has not gone although the path was drained. It is then a longer route, other
-    /// traffic or a jump of a clock. A deep queue takes longer to drain, and the reports show that
-    /// later. It is no deeper than the `rtt`, which a jump of a clock does not change.
-    pub fn queue_is_foreign(&self, rtt: TimeDelta) -> bool {
-        let depth = self.queues.min().unwrap_or_default().min(rtt);
-        self.updated_at - self.clear_at >= FULL_DRAIN.end + depth.scaled(DRAIN_TIME_PER_QUEUE)
+    /// traffic or a jump of a clock. A deep queue is given longer to drain.
+    pub fn queue_is_foreign(&self) -> bool {
+        let drain_time = self.deepest_queue.scaled(DRAIN_TIME_PER_QUEUE);
+        self.updated_at - self.clear_at >= FULL_DRAIN.end + drain_time
     }
 
     fn max_queue(slack: TimeDelta) -> TimeDelta {

@@ -186,9 +186,10 @@ impl Path {
         let feedback = self.estimator.handle_report(now, control, report, entry, carrying_data);
         self.mtu.handle_feedback(&feedback);
         if let Some(interval) = feedback.interval.filter(|_| self.adapts_rate) {
-            self.controller.handle_interval(now, &interval, self.slack());
+            let rtt = self.estimator.min_rtt().unwrap_or_default();
+            self.controller.handle_interval(now, &interval, self.slack(), rtt);
             tracing::trace!(path = self.index, ?interval, rate = ?self.controller.pacing_rate(), "rate set");
-            if self.controller.queue_is_foreign(self.estimator.min_rtt().unwrap_or_default()) {
+            if self.controller.queue_is_foreign() {
                 self.estimator.delay.reset_base();
             }
             // What the relay adds counts against the rate too (RFC 9265).
