@@ -46,6 +46,10 @@ says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at
 | The dissector missed a flow. | 1 of 147 | A socket was given port 34980, which Wireshark takes for EtherCAT. | The guide and the test set `udp.try_heuristic_first`. |
 | `hawser status` did not name one of three MTU black holes. | 5 of 40, on crowded cores | A slow stream was cut to fit two paths before the third had lost enough large packets to be probed. | Every path is probed once messages are cut: 0 of 62. |
 
+**Not solved.** The `neighbours` tests require half of a stream's messages within 60 ms, which is a rate on real processes. With a
+load average of 80 to 145 on 32 cores, they failed in 4 of 14 runs. In one of those, 89% missed before the attack began.
+Pinning to cores was suspected, but 24 busy loops on the same cores caused no miss, with or without it.
+
 **Wall time.** Cargo runs one test program at a time, and those on real processes mostly wait. `scripts/test` now runs one for
 every four cores, with the simulations at a lower priority. On 32 cores that other work shared, that took the suite from 110 s to 39 s.
 `cargo-nextest` was not tried: it starts a process for each test, and eleven tests share one 30 s run of the independent checker.
