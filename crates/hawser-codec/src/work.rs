@@ -95,6 +95,10 @@ impl WorkMeter {
         self.this_call.0 > self.call_limit.0 / 4
     }
 
+    pub fn untaken(&self) -> Work {
+        self.untaken
+    }
+
     /// Returns the work since the last time that it was taken.
     pub fn take(&mut self) -> Work {
         std::mem::take(&mut self.untaken)

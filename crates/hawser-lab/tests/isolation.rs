@@ -143,7 +143,8 @@ fn no_attack_takes_more_than_its_share_of_a_centres_thread_or_holds_it_for_long(
         assert!(cost.share <= share && cost.longest_call <= LONGEST_CALL, "{attack:?}: {cost:?}");
         // Otherwise the attack has lost its effect, and shows nothing.
         let is_cheap = matches!(attack, Attack::Handshakes | Attack::HighWaterMarks);
-        assert!(is_cheap || cost.over_budget > 0, "{attack:?}: {cost:?}");
+        let is_effective = cost.over_budget > 0 && cost.longest_call > Work::from_micros(100);
+        assert!(is_cheap || is_effective, "{attack:?}: {cost:?}");
     }
 }
 

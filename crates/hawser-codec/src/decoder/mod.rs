@@ -92,6 +92,11 @@ impl Decoder {
         Self { meter: WorkMeter::new(limit), ..self }
     }
 
+    /// The work that [`take_work`](Self::take_work) would return.
+    pub fn work(&self) -> Work {
+        self.meter.untaken()
+    }
+
     /// Returns the work done since this was last called.
     pub fn take_work(&mut self) -> Work {
         self.meter.take()

@@ -35,9 +35,11 @@ const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
 /// Symbols that a full decoder keeps. This is more than [`LONGEST_WAIT`], so a symbol is delivered
 /// before it is dropped.
 const KEPT: u64 = MAX_SPAN * 3 / 4;
-/// The most work in one call to the decoder. Recovering a whole window of 256 symbols of 9,000 bytes
-/// just fits.
-const DECODER_CALL_LIMIT: Work = Work::from_micros(320);
+/// The most work in one call to the decoder. An honest stream that fills all the rows, with frames of
+/// 600 symbols in long fades, needs over three quarters of it.
+const DECODER_CALL_LIMIT: Work = Work::from_micros(420);
+/// After a packet that has cost more than this, solving waits for the next poll.
+const SOLVE_AT_ONCE_BELOW: Work = Work::from_micros(50);
 
 pub struct RecvStream {
     pub epoch: Epoch,
@@ -152,7 +154,7 @@ impl RecvStream {
             if let Some(sent_at) = self.reassembler.sent_at(symbol) {
                 self.liveness.handle_packet(now, sent_at);
             }
-            self.solve(now, events);
+            self.solve_if_cheap(now, events);
         }
         Ok(())
     }
@@ -172,7 +174,7 @@ impl RecvStream {
         // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
         if !matches!(added, Added::Redundant | Added::Stale) {
             self.reserve.keep(equation.span(), content);
-            self.solve(now, events);
+            self.solve_if_cheap(now, events);
         }
         Ok(())
     }
@@ -203,7 +205,7 @@ impl RecvStream {
         self.paths[path].recoded += 1;
         self.paths[path].arrivals.bytes += size as u64;
         if self.add_equation(now, &equation, Origins(1 << path), stats)? == Added::Innovative {
-            self.solve(now, events);
+            self.solve_if_cheap(now, events);
         }
         Ok(())
     }
@@ -223,6 +225,12 @@ impl RecvStream {
             u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
         stats.useful_repairs += u64::from(added == Added::Innovative);
         if added == Added::TooCostly { Err(DropReason::OverBudget) } else { Ok(added) }
+    }
+
+    fn solve_if_cheap(&mut self, now: Time, events: &mut EventQueue) {
+        if self.decoder.work() < SOLVE_AT_ONCE_BELOW {
+            self.solve(now, events);
+        }
     }
 
     /// Decodes symbols, up to the decoder's call limit. A symbol counts as decoded only if it authenticates. One that

@@ -229,7 +229,7 @@ impl Script {
         }
         for _ in 0..4_000 {
             // Some of these come just under any limit on the work of one repair.
-            let named = self.rng.u64(256..=MAX_ROWS as u64);
+            let named = self.rng.u64(64..=MAX_ROWS as u64);
             self.repair(&[pivots..pivots + named; 1], 1);
         }
     }
