@@ -35,6 +35,9 @@ sends 1,000 messages a second, and its p99 by itself is 0.24 to 0.39 ms. **It mi
 
 The longest single delay was 6.8 ms, and the largest process had 28 MiB.
 
+The decoder's limit for one call then rose from 320 to 420 µs, and `wide-repairs` was made to come just under it. Three more runs of the
+attacks that reach that limit: `wide-repairs` 0.56–0.63 ms, `jumbo-rank` 0.64–0.74, `widening` 0.41–0.45 and `epoch-churn` 0.51–0.56.
+
 ### Why three rules
 
 - **A budget alone is not enough.** An honest decoder needs several milliseconds at once after a long fade, so the bucket must be
@@ -60,8 +63,8 @@ symbols, 20,000 messages a second, frames of 600 symbols, 60 kB messages, deadli
 The fullest bucket reached 25% of its depth. In 5,000 runs of the swarm nothing was dropped, and the fullest reached 11%.
 `hawser-sim/tests/work_budget.rs` keeps the hardest cases.
 
-Two drafts failed this check. The relay's first budget, half the present one, was too small for 20,000 small messages a second at 15% loss.
-Counting all coefficients twice dropped 92 rows of the stream with the largest frames.
+Three drafts failed this check. The relay's first budget, half the present one, was too small for 20,000 small messages a second at 15% loss.
+Counting all coefficients twice dropped 92 rows of the stream with the largest frames, and a limit of 320 µs for one call still dropped 57.
 
 ## Dead cranes
 
@@ -82,7 +85,8 @@ From the moment of death, in the same three runs. Nothing was missed:
 | `dead-at-centre` | 95% | 0.86, 1.12, 1.17 | 2.69, 2.27, 1.81 |
 | `dead-at-relay` | 92% | 0.96, 1.03, **1.60** | 10.26, 3.61, 7.34 |
 
-Against the 0.3 ms of a neighbour that is alone, **one run at the relay misses the bar, and so do all at 20 messages a second**. The dead cranes'
+Three later runs gave 1.04, 0.85 and 1.02 ms at the centre, and 1.13, 1.19 and 1.20 at the relay. Against the 0.3 to 0.4 ms of a neighbour
+that is alone, **one of the six runs at the relay misses the bar, and so do all at 20 messages a second**. The dead cranes'
 consoles still send over 100,000 datagrams a second, mostly heartbeats and handshakes. The same cranes alive gave a p99 of 1 to 48 ms
 at one message a second, and 4 to 53 ms at 20: that is about all that one thread can carry. The remedy is for idle and unanswered streams to send less.
 
@@ -106,4 +110,5 @@ an earlier set also had the receiver 6% higher. A profile puts about 2% in readi
 - The relay first charged each datagram as a send of its own. Large frames were cut into many slices, and cost 45% more. It now charges by the GSO run.
 - The first figures were the scheduler's. Linux wakes the receiver of a loopback datagram on the sender's core, and `tiny-forwarded` showed 4.3 to 4.7 ms. With the parties pinned it shows 0.5.
 - `scattered-repairs` at the full rate was nearly harmless, because a relay does not recode for a hop that is full. The costliest rate is a third.
+- A packet could cost two full calls, one to add its equation and one to solve. The test in virtual time found that when the limit rose.
 - The benchmark first compared dead cranes with the same cranes alive, and so could hardly fail. It now compares with the neighbour alone.
