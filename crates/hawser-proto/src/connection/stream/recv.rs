@@ -29,9 +29,11 @@ const LONGEST_WAIT: u64 = MAX_SPAN * 5 / 8;
 /// Symbols that a full decoder keeps. This is more than [`LONGEST_WAIT`], so a symbol is delivered
 /// before it is dropped.
 const KEPT: u64 = MAX_SPAN * 3 / 4;
-/// The most work in one call to the decoder. Recovering a whole window of 256 symbols of 9,000 bytes
-/// just fits.
-const DECODER_CALL_LIMIT: Work = Work::from_micros(320);
+/// The most work in one call to the decoder. An honest stream that fills all the rows, with frames of
+/// 600 symbols in long fades, needs over three quarters of it.
+const DECODER_CALL_LIMIT: Work = Work::from_micros(420);
+/// After a packet that has cost more than this, solving waits for the next poll.
+const SOLVE_AT_ONCE_BELOW: Work = Work::from_micros(50);
 
 pub struct RecvStream {
     pub parameters: StreamParameters,
@@ -101,7 +103,7 @@ impl RecvStream {
             if let Some(sent_at) = self.reassembler.sent_at(symbol) {
                 liveness.handle_packet(now, sent_at);
             }
-            self.solve();
+            self.solve_if_cheap();
         }
         Ok(())
     }
@@ -119,7 +121,7 @@ impl RecvStream {
         // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
         if !matches!(added, Added::Redundant | Added::Stale) {
             self.reserve.keep(equation.span(), content);
-            self.solve();
+            self.solve_if_cheap();
         }
         Ok(())
     }
@@ -144,7 +146,7 @@ impl RecvStream {
     ) -> Result<(), DropReason> {
         if self.add_equation(now, equation, Origins(1 << path), clock, stats)? == Added::Innovative
         {
-            self.solve();
+            self.solve_if_cheap();
         }
         Ok(())
     }
@@ -164,6 +166,12 @@ impl RecvStream {
             u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
         stats.useful_repairs += u64::from(added == Added::Innovative);
         if added == Added::TooCostly { Err(DropReason::OverBudget) } else { Ok(added) }
+    }
+
+    fn solve_if_cheap(&mut self) {
+        if self.decoder.work() < SOLVE_AT_ONCE_BELOW {
+            self.solve();
+        }
     }
 
     /// Decodes symbols, up to the decoder's call limit. A symbol counts as decoded only if it
