@@ -13,8 +13,7 @@ An input is a script of moves. Every field is honest unless the script says othe
 
 | target | the adversary | checked, besides panics, overflows and hangs |
 | --- | --- | --- |
-| `receiver` | a sender: any offer, heartbeat, symbol, equation or counter | every number is covered once, ascending; nothing is delivered past `valid_until` |
-| `sender` | a receiver: any offer, report, standing or challenge | MTUs; numbers without a gap; the next wake-up is in the future |
+| `peer` | the other end, in either role, with three streams each way: any offer, control frame, symbol, equation or counter | every number is covered once, ascending; nothing is delivered past `valid_until`; MTUs; the next wake-up is in the future; epochs start at a bounded rate |
 | `liar` | every relay between two real ends, which may restart | each delivery is the message that was sent, and its `valid_until` is true |
 | `relay` | six callers with good passes | nothing for outsiders; no amplification; streams are not crossed; all is forgotten in the end |
 | `decoder` | true and false equations, under AddressSanitizer | true ones solve rightly and pass audits; a wrong result is blamed on a false one |
@@ -53,7 +52,24 @@ decoder (the rest is mostly kernels for other processors); 71% of the configurat
 | runs | 1.1 million | 122,000 | 221,000 | 2.2 million | 195,000 | 35 million | 180 million |
 | edges | 3,558 | 3,427 | 5,067 | 1,909 | 1,971 | 8,129 | 576 |
 
-## Findings
+## Version 2
+
+A connection sends and receives, so `receiver` and `sender` became one target, `peer`. `liar` now has streams in both directions. This was
+**a short run and not a campaign**, with a limit of 256 MB on one allocation. No fuzzer used more than 55 MB. The codec had not changed, so `decoder` was left out.
+
+| target | `peer` | `liar` | `relay` | `config` | `parsers` |
+| --- | --- | --- | --- | --- | --- |
+| core-minutes, by the wall clock on a busy machine | 10 | 5.5 | 3 | 1.5 | 1.5 |
+| runs | 108,000 | 16,000 | 104,000 | 1.2 million | 5.4 million |
+| edges | 6,637 | 6,304 | 2,080 | 8,973 | 820 |
+
+- `peer` found that a receiver could restart a sender's stream without limit, with an Accept and a Stop in one packet. Each time cost new keys, a tick and two events
+  for the application: 30 epochs in 2 ticks. A stream now gets at most one number in a tick.
+- `relay` failed on its own rule that only its writer is sent anything in answer to an Initial. A relay now wakes idle ends on purpose. The rule allows just that: a
+  Status with *wake*, of the same connection, after an InitialWithCookie.
+- The two older inputs in `fuzz/found` are still replayed, but with the new formats they no longer do what they did.
+
+## Findings in version 1
 
 **By fuzzing**, one, in a trial run. The first sender timed out while writing repairs. By our reading, its plan scaled a silent path's load by its rate over
 that of the working paths, without limit, so a 10 Gbit/s path beside a slow one was filled with repairs. The
