@@ -11,7 +11,8 @@ use crate::handshake::Agreement;
 use crate::wire::control::{Control, Echo};
 use crate::wire::report::Report;
 use crate::{
-    ConnectionConfig, ConnectionStats, PathState, Role, TICK, Time, TimeDelta, WallOffset,
+    ConnectionConfig, ConnectionStats, LINK_DOWN_AFTER, PathState, Role, TICK, Time, TimeDelta,
+    WallOffset,
 };
 
 /// A path goes before one that is configured before it once it is quicker by the end of this range,
@@ -117,8 +118,11 @@ impl Session {
     pub fn update_states(&mut self, now: Time, busy: bool) -> bool {
         if busy && self.liveness.peer_interval() > TICK {
             let in_use = self.paths.iter().filter(|path| path.state() != PathState::Down);
-            let rtt = in_use.filter_map(|path| path.estimator.min_rtt()).max();
-            let answer_time = rtt.unwrap_or(MAX_ANSWER_TIME).min(MAX_ANSWER_TIME);
+            let rtts = in_use.filter_map(|path| path.estimator.min_rtt());
+            let rtts = rtts.map(|rtt| rtt.min(MAX_ANSWER_TIME));
+            // An answer over the slowest path only has to come before the link counts as down.
+            let slowest = rtts.clone().max().map(|rtt| rtt + TICK - LINK_DOWN_AFTER);
+            let answer_time = rtts.min().max(slowest).unwrap_or(MAX_ANSWER_TIME);
             self.liveness.expect_answer(now + answer_time);
         }
         let peer_interval = if busy { TICK } else { self.liveness.peer_interval() };

@@ -26,6 +26,10 @@ const FAILING_LOSS_MEMORY: f64 = 128.0;
 /// A path with fast reports has few repairs. It is failing if one report shows more losses than
 /// this, because those repairs may not be enough.
 const MAX_UNCOVERED_BURST: u64 = 2;
+/// A path is also failing if it has lost this many sources and repairs in a row. Control packets that
+/// still pass would hide that in the loss rate of a slow stream. The verdict lasts for this time.
+const FAILING_DATA_RUN: u64 = 6;
+const DATA_RUN_MEMORY: TimeDelta = TimeDelta::from_millis(500);
 /// How long past its deadline a packet is remembered, waiting for a report.
 const REPORT_WAIT: TimeDelta = TimeDelta::from_secs(2);
 
@@ -45,6 +49,8 @@ pub struct Estimator {
     short_term_loss: f64,
     /// The last report showed more than [`MAX_UNCOVERED_BURST`] losses.
     in_burst: bool,
+    /// How many data packets in a row may have been lost, and when the last of them was reported.
+    lost_data: (u64, Time),
     fast_reports_since: Option<Time>,
     /// The time between the peer's reports that is expected. It is longer while the peer is idle.
     pub peer_interval: TimeDelta,
@@ -81,6 +87,7 @@ impl Estimator {
             loss: LossEstimator::new(now),
             short_term_loss: 0.0,
             in_burst: false,
+            lost_data: (0, now),
             fast_reports_since: None,
             peer_interval: TICK,
             doubted_at: None,
@@ -126,7 +133,7 @@ impl Estimator {
         let mut newest_rtt = None;
         for arrival in &path.arrivals {
             if arrival.at > self.last_arrival
-                && let Some(SentPacket { departure, size }) = self.sent.get(arrival.number)
+                && let Some(SentPacket { departure, size, .. }) = self.sent.get(arrival.number)
             {
                 self.last_arrival = arrival.at;
                 newest_rtt = Some(now - departure - (control.at - arrival.at));
@@ -138,7 +145,9 @@ impl Estimator {
         }
         let counters = path.counters;
         let oldest = self.sent.oldest_in_flight();
+        let mut data_packets = 0;
         self.sent.cover(counters.next, |packet| {
+            data_packets += u64::from(packet.is_data);
             feedback.newest_departure = Some(packet.departure);
             feedback.largest_covered = feedback.largest_covered.max(packet.size);
         });
@@ -157,6 +166,10 @@ impl Estimator {
 
         let before = std::mem::replace(&mut self.counters, counters);
         self.in_burst = counters.missing > before.missing + MAX_UNCOVERED_BURST;
+        if data_packets > 0 {
+            let all_lost = counters.missing >= before.missing + data_packets;
+            self.lost_data = (if all_lost { self.lost_data.0 + data_packets } else { 0 }, now);
+        }
         if !carrying_data {
             self.short_term_loss = 0.0;
             self.loss.skip(now, path);
@@ -182,6 +195,7 @@ impl Estimator {
         } else if self.delay.standing().is_some_and(|delay| delay >= self.max_delay) {
             Some(Failure::Late)
         } else if self.short_term_loss >= FAILING_LOSS
+            || (self.lost_data.0 >= FAILING_DATA_RUN && now - self.lost_data.1 < DATA_RUN_MEMORY)
             || (self.in_burst && self.fast_reports_since.is_some())
         {
             Some(Failure::Lossy)

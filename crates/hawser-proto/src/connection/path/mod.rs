@@ -321,7 +321,7 @@ impl Path {
                 hop.send(Kind::Control, outbox, |out| path.protection.seal_control(out, frames));
             if size > 0 {
                 let departure = path.pacing.sent_control(now, size);
-                path.estimator.handle_sent(SentPacket { departure, size });
+                path.estimator.handle_sent(SentPacket { departure, size, is_data: false });
             }
             size
         };
@@ -351,7 +351,7 @@ impl Path {
             .send(kind, outbox, |out| self.protection.tag_data(kind, stream, frames, out, write));
         if size > 0 {
             let departure = self.pacing.sent_data(now, size);
-            self.estimator.handle_sent(SentPacket { departure, size });
+            self.estimator.handle_sent(SentPacket { departure, size, is_data: true });
         }
         size
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::wire::FIRST_NUMBER;
 use crate::{Time, TimeDelta};
 
-/// The most packets that are remembered, at 16 bytes each. Beyond it the oldest are forgotten.
+/// The most packets that are remembered, at 24 bytes each. Beyond it the oldest are forgotten.
 const CAPACITY: usize = 1 << 16;
 /// How many covered packets are kept, because a later report may name one that was reordered.
 const KEEP_COVERED: usize = 32;
@@ -16,6 +16,8 @@ pub struct SentPacket {
     pub departure: Time,
     /// Its size in bytes, with IP and UDP headers.
     pub size: usize,
+    /// It is a source or a repair.
+    pub is_data: bool,
 }
 
 /// A packet is *covered* once the receiver has reported it or any later packet. It has then
