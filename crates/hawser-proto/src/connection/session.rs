@@ -146,9 +146,9 @@ impl Session {
         for rank in 1..self.order.len() {
             let [ahead, behind] = [rank - 1, rank].map(|rank| &self.paths[self.order[rank]]);
             let overtakes = if behind.index > ahead.index {
-                behind.delay() + QUICKER_BY.end < ahead.delay()
+                behind.full_packet_delay() + QUICKER_BY.end < ahead.full_packet_delay()
             } else {
-                behind.delay() < ahead.delay() + QUICKER_BY.start
+                behind.full_packet_delay() < ahead.full_packet_delay() + QUICKER_BY.start
             };
             if overtakes {
                 self.order.swap(rank, rank - 1);

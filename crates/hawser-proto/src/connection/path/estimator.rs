@@ -36,7 +36,7 @@ const REPORT_WAIT: TimeDelta = TimeDelta::from_secs(2);
 #[derive(Debug)]
 pub struct Estimator {
     /// The configured rate.
-    link_rate: Rate,
+    pub link_rate: Rate,
     /// The longest one-way delay that is of any use.
     max_delay: TimeDelta,
     sent: SentPackets,
@@ -171,7 +171,7 @@ impl Estimator {
             self.lost_data = (if all_lost { self.lost_data.0 + data_packets } else { 0 }, now);
         }
         if !carrying_data {
-            self.short_term_loss = 0.0;
+            (self.short_term_loss, self.lost_data.0) = (0.0, 0);
             self.loss.skip(now, path);
         } else if counters.next > before.next {
             let count = (counters.next - before.next) as f64;
@@ -181,6 +181,7 @@ impl Estimator {
             let span = feedback.newest_departure.zip(oldest).map(|(new, old)| new - old.departure);
             if loss >= FAILING_LOSS && span > Some(self.max_delay) {
                 self.loss.exclude_outage(now);
+                self.lost_data.0 = 0;
             }
             self.loss.update(now, path);
         }

@@ -224,6 +224,11 @@ impl Path {
         self.estimator.delay.typical().unwrap_or(self.min_delay)
     }
 
+    /// The same for a full packet, with the time that it takes to send at the configured rate.
+    pub fn full_packet_delay(&self) -> TimeDelta {
+        self.delay() + self.estimator.link_rate.time_for(self.max_size)
+    }
+
     fn least_delay(&self) -> TimeDelta {
         self.estimator.delay.floor.unwrap_or(self.min_delay)
     }
