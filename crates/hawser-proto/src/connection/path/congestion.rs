@@ -143,7 +143,7 @@ impl Controller {
             (self.clear_at, self.deepest_queue) = (now, TimeDelta::ZERO);
             self.capacity.grow(CAPACITY_GROWTH, elapsed, self.ceiling);
             // Sources are not held to the repair limit, so they can show that it is out of date.
-            let sustained = at_least_min(self.delivery_rates.min()) * REPAIR_HEADROOM;
+            let sustained = at_least_min(self.mean_rates.min()) * REPAIR_HEADROOM;
             self.repair_limit.rate = self.repair_limit.rate.max(sustained);
             self.repair_limit.grow(REPAIR_GROWTH, elapsed, self.ceiling);
         }
