@@ -77,7 +77,9 @@ impl Activity {
         if now < self.next_tick && !waking {
             return None;
         }
-        let idle_time = if self.idle { now - self.last_tick - TICK } else { TimeDelta::ZERO };
+        // Any time beyond the keep-alive interval was a pause of this process.
+        let slept = (now - self.last_tick).min(self.keep_alive);
+        let idle_time = if self.idle { slept - TICK } else { TimeDelta::ZERO };
         (self.idle, self.last_tick) = (!awake, now);
         self.next_tick = now + if awake { TICK } else { self.keep_alive };
         Some(Tick { idle_time, waking })

@@ -154,6 +154,8 @@ impl HopClient {
                     self.accept_cookie(now, context, cookie);
                 } else {
                     self.deferred_cookie.get_or_insert((cookie, now));
+                    // An idle end would not use it until its next keep-alive.
+                    self.status.wake = true;
                 }
             }
             CookieReply::Taken => {

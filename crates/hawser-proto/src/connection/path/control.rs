@@ -8,7 +8,9 @@ pub const RIDE_EARLY: TimeDelta = TimeDelta::from_millis(4);
 /// Frames are due at each tick, and in between when the peer or the tail timer asks for them.
 #[derive(Debug, Default)]
 pub struct ControlTimer {
-    due: bool,
+    /// How many packets are due. On a thin path a long packet can hold them up for many ticks. Two are
+    /// sent then, because the loss of a single one would leave a gap of twice that time.
+    due: u8,
     /// The next tick's frames have already left, in a data packet.
     sent_early: bool,
     /// When the peer wants the next report, if that is before the next tick.
@@ -21,15 +23,15 @@ pub struct ControlTimer {
 
 impl ControlTimer {
     pub fn tick(&mut self) {
-        self.due |= !std::mem::take(&mut self.sent_early);
+        self.due = (self.due + u8::from(!std::mem::take(&mut self.sent_early))).min(2);
     }
 
     pub fn request(&mut self) {
-        self.due = true;
+        self.due = self.due.max(1);
     }
 
     pub fn is_due(&self, now: Time) -> bool {
-        self.due || self.next_extra.is_some_and(|at| at <= now)
+        self.due > 0 || self.next_extra.is_some_and(|at| at <= now)
     }
 
     /// Whether the next tick's frames are still to be sent, and would probably fit in `room` bytes.
@@ -39,7 +41,7 @@ impl ControlTimer {
 
     /// `interval` is how soon the peer wants the next report, if that is less than a tick.
     pub fn handle_sent(&mut self, now: Time, early: bool, len: usize, interval: Option<TimeDelta>) {
-        (self.due, self.last_len) = (false, len);
+        (self.due, self.last_len) = (self.due.saturating_sub(1), len);
         self.sent_early |= early;
         self.next_extra = interval.map(|interval| now + interval);
     }
