@@ -14,6 +14,9 @@ use crate::{DropReason, Outbox, Time, TimeDelta, Token};
 
 /// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
 const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
+/// A longer silence is left out of the hop's loss rate. The relay would otherwise recode for loss
+/// that has ended, in place of the sender's repairs for the loss on the other hop.
+const OUTAGE: TimeDelta = TimeDelta::from_millis(45);
 /// How long the client retries with one cookie.
 const COOKIE_RETRY_FOR: TimeDelta = TimeDelta::from_millis(250);
 /// If a cookie gets no answer for this long, the client asks for a new one as well. The server may
@@ -189,6 +192,9 @@ impl HopClient {
             self.keys.as_mut().map_or(Err(DropReason::UnknownConnection), |it| it.open(datagram));
         let body =
             opened.or_else(|reason| self.confirm_pending(now, context, datagram).ok_or(reason))?;
+        if let Some(keys) = self.keys.as_ref().filter(|_| !self.heard_within(now, OUTAGE)) {
+            self.reported_counters = keys.current.counters();
+        }
         self.heard = Some(now);
         self.taken = false;
         Ok(body)
@@ -249,11 +255,7 @@ impl HopClient {
         if let Some(keys) = self.keys.as_ref().filter(|_| now >= self.report_at) {
             let counters = keys.current.counters();
             let before = std::mem::replace(&mut self.reported_counters, counters);
-            // Losing most packets is an outage. Counting it would make the relay recode for loss that
-            // has ended, in place of the sender's repairs for the loss on the other hop.
-            if counters.missing + before.arrived <= counters.arrived + before.missing {
-                self.loss.update(before, counters, REPORT_EVERY);
-            }
+            self.loss.update(before, counters, REPORT_EVERY);
             let report = HopReport { loss: self.loss.loss(), ..report };
             bytes += self.send(context.header.with(Kind::Status), outbox, |out| report.write(out));
             self.report_at = now + REPORT_EVERY;
