@@ -8,7 +8,9 @@
 //! when it has had time to answer a call to wake up.
 
 use crate::wire::control::Control;
-use crate::{KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, MAX_DRIFT_PPM, TICK, Time, TimeDelta};
+use crate::{
+    KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, MAX_DRIFT_PPM, TAKEOVER_AFTER, TICK, Time, TimeDelta,
+};
 
 /// How late a control packet may be before this end calls the peer to wake up.
 const OVERDUE_AFTER: TimeDelta = TimeDelta::from_millis(50);
@@ -98,8 +100,16 @@ impl Liveness {
         self.heard_at.min(self.newest_arrived_at) + self.interval + OVERDUE_AFTER
     }
 
+    /// Whether another initiator of the same generation may replace the peer. If an idle peer's
+    /// control packet is overdue, the wait for that packet counts as silence too.
+    pub fn may_be_replaced(&self, now: Time) -> bool {
+        let was_overdue = self.answer_due.is_some_and(|due| due > self.overdue_at());
+        let waited = if was_overdue { OVERDUE_AFTER } else { TimeDelta::ZERO };
+        self.dead_for(now) + waited >= TAKEOVER_AFTER
+    }
+
     /// For how long the peer has shown no sign of life, although it should have.
-    pub fn dead_for(&self, now: Time) -> TimeDelta {
+    fn dead_for(&self, now: Time) -> TimeDelta {
         self.silence_since(self.alive_at, now)
     }
 

@@ -7,7 +7,7 @@ use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
 use crate::wire::control::{Control, StreamFrame};
 use crate::wire::packet::RecodedPacket;
 use crate::wire::{Header, Kind, wire_len};
-use crate::{DropReason, Role, TAKEOVER_AFTER, Time};
+use crate::{DropReason, Role, Time};
 
 impl Connection {
     /// Handles one datagram, or returns why it was dropped.
@@ -55,7 +55,7 @@ impl Connection {
 
     /// Whether the peer is too recently alive to be replaced by another of its generation.
     fn peer_is_present(&self, now: Time) -> bool {
-        self.session.as_ref().is_some_and(|it| it.liveness.dead_for(now) < TAKEOVER_AFTER)
+        self.session.as_ref().is_some_and(|it| !it.liveness.may_be_replaced(now))
     }
 
     fn handle_response(&mut self, now: Time, body: &[u8]) -> Result<(), DropReason> {
