@@ -22,6 +22,9 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [repair-shape](repair-shape.md) | Repairs of two or three symbols far apart in time beat dense ones in fades. |
 | [what-goes-where](what-goes-where.md) | Loads, then layers; when dense is better after all; sender or relay; packing. |
 | [redundancy-that-sets-itself](redundancy-that-sets-itself.md) | Forecast from the losses, not steer by the misses; budgets; `lean`. |
+| [bugs-of-0.1](bugs-of-0.1.md) | The protocol bugs that were reported against 0.1, and the rule that replaced each. |
+| [congestion-control](congestion-control.md) | A standing queue is the only signal. One limit for all data, and a quicker one for repairs. |
+| [connection](connection.md) | One symmetric connection, a code for each stream, and an announced idle interval. |
 | [wake-ups](wake-ups.md) | A busy worker takes turns, and the ingress does not coalesce. |
 | [endpoint-speed](endpoint-speed.md) | Where a crane's processor time goes, and what reduced it. |
 | [relay-speed](relay-speed.md) | The same for a relay. |
@@ -30,5 +33,6 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [scale](scale.md) | Why nothing coordinates, and what broke on the way to 4,000 cranes. |
 | [fleet-keys](fleet-keys.md) | A fleet's keys are derived, not stored. |
 | [clock-claims](clock-claims.md) | `init` writes the one claim that the ends can verify. |
+| [settings-by-peer](settings-by-peer.md) | A stream is named by its peer, builders share the file's checks, and an idle worker still polls. |
 | [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |

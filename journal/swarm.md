@@ -152,9 +152,18 @@ planted in 2cdfece, which passes the same 3,000 runs (`--swarm 3000 --seed 50000
   steps add up. No promise sets this time. On the port's fibre the limit is still 500 ms.
 - **A lost hop session had to be noticed at once.** That takes the datagrams in flight and 45 ms. It matters above a hop round trip of 70 ms.
 - **A paused receiver's last reports** counted as mixed epochs, if the sender had restarted before a rival appeared.
-- **A bottleneck below the configured rate was drawn as a working path.** A sender learns of it only a round trip after it has filled
-  the queue, and 3 runs in 20,000 then reported losses late. The same lower rate as a `degrade` was excused, so the swarm now draws it
-  as that. Scenario files with such a `radio` are still held to the promise. The swarm should be too, once the sender probes for its rate.
+
+## Where we excused too much
+A second reader checked each excuse above, and two more that we had added.
+
+- **The hand-over's allowance** applied to every stall in a run with any rival. Only a hand-over to a receiver needs it, and only that has it now.
+- **`resume_ms` was not demanded in runs with rivals.** No run needed that excuse, and it is gone.
+- **The 45 ms** is our own timer, not physics. With it, a restart over one direct path with a round trip of 100 ms passes although it takes 565 ms.
+  So the 500 ms holds only up to a round trip of about 80 ms.
+- **A bottleneck below the configured rate** made 3 runs in 20,000 report losses late, and we redrew it as a `degrade`, which excuses the path. That hid a bug.
+  The controller took a deep queue for a longer route, and filled the queue again every second ([congestion control](congestion-control.md)).
+  That is fixed, but the first queue remains: a sender learns of it a round trip after it has filled it. If that is the only path, losses are reported
+  late once, for 0.06 s at 80% of the stream's rate and for 0.8 s at 20%. **The swarm does not demand timely loss reports on such a path.**
 
 ## What it found in the rebuilt sender
 At 2cdfece, 13 of 30,000 fresh runs fail (`--swarm 30000 --seed 600000`, 16 ms of processor each). Earlier, 120,000 runs of
@@ -175,3 +184,22 @@ workloads, limits and seeds, though the random draws differ. Twelve bugs were pl
 The shared checker gained the old one's checks of the sender's numbers and epochs.
 
 The fuzz targets keep their own check of 30 lines. Most have a hostile sender, so there is no true record to check against.
+
+## Several streams on one connection
+Each stream has a checker of its own, so a message that reaches the wrong stream shows as wrong bytes. The checker of a stream that goes
+back swaps the two ends, and needs no other change.
+
+A third of the swarm's runs have `also` streams. Their number is drawn before the rest, because fewer scenarios with many streams are
+viable, and drawing again would make them rare. A path counts as fit only if it is ample for all streams of one direction together, at
+the shortest of their deadlines. The streams share the messages that one stream would send. A run still costs a fifth more: 26 ms
+against 22 ms on a busy machine, over 3,000 seeds.
+
+The first 72,000 runs had no breach, and 8 failed. Four of those needed an `also` stream to fail.
+
+The swarm never overloads the path that it counts on, so it missed the worst fault. The test of even shares found it: three floods
+beside one modest stream of the same priority got 0.3 Mbit/s each, of 45. The sender admitted a message by what the other streams had
+queued at that instant. The modest stream had nothing queued, but took its turns during the wait, so every source left about 3 ms late.
+With late sources dropped while others wait, each flood gets 13 Mbit/s.
+
+The new tests were tried against planted bugs: no priority in the queue, an idle peer taken for dead, and frames that never ride with
+data. Each failed the tests that were written for it.

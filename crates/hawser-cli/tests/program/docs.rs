@@ -46,8 +46,8 @@ fn the_references_json_lines_are_as_the_program_writes_them() {
 #[test]
 fn the_readmes_programs_are_the_examples_that_are_compiled() {
     let examples = [
-        include_str!("../../../hawser/examples/console.rs"),
         include_str!("../../../hawser/examples/crane.rs"),
+        include_str!("../../../hawser/examples/console.rs"),
     ];
     let without_headings = examples.map(|example| example.split_once("\n\n").unwrap().1);
     assert_eq!(blocks(README, "rust"), without_headings);
@@ -57,7 +57,7 @@ fn the_readmes_programs_are_the_examples_that_are_compiled() {
 fn the_library_pages_programs_are_the_examples_that_are_compiled() {
     for (language, example) in [
         ("rust", include_str!("../../../hawser/examples/echo.rs")),
-        ("c", include_str!("../../../hawser-c/examples/crane.c")),
+        ("c", include_str!("../../../hawser-c/examples/console.c")),
     ] {
         assert_eq!(blocks(LIBRARY, language), [example.split_once("\n\n").unwrap().1]);
     }
@@ -68,7 +68,7 @@ fn the_files_that_the_architecture_names_are_there() {
     let crates = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
     let quoted = include_str!("../../../../docs/architecture.md").split('`').skip(1).step_by(2);
     for file in quoted.filter(|text| text.ends_with(".rs")) {
-        let folder = if file.starts_with("hawser") { "" } else { "hawser-proto/src/sender" };
+        let folder = if file.starts_with("hawser") { "" } else { "hawser-proto/src/connection" };
         assert!(crates.join(folder).join(file).is_file(), "{file}");
     }
 }

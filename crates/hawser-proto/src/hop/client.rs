@@ -14,6 +14,9 @@ use crate::{DropReason, Outbox, Time, TimeDelta, Token};
 
 /// Interval between hop reports. It is a little under five ticks, so every fifth tick sends one.
 const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
+/// A longer silence is left out of the hop's loss rate. The relay would otherwise recode for loss
+/// that has ended, in place of the sender's repairs for the loss on the other hop.
+const OUTAGE: TimeDelta = TimeDelta::from_millis(45);
 /// How long the client retries with one cookie.
 const COOKIE_RETRY_FOR: TimeDelta = TimeDelta::from_millis(250);
 /// If a cookie gets no answer for this long, the client asks for a new one as well. The server may
@@ -98,6 +101,13 @@ impl HopClient {
         self.heard.is_some_and(|heard| now - heard <= duration)
     }
 
+    /// Takes `idle` off the silence and puts it on the report timer. Nothing was expected in that
+    /// time, so every limit here counts ticks, also while they are far apart.
+    pub fn skip_idle_time(&mut self, now: Time, idle: TimeDelta) {
+        self.heard = self.heard.map(|heard| (heard + idle).min(now));
+        self.report_at += idle;
+    }
+
     /// Asks for a new session. The old one stays in use until the new one is confirmed.
     pub fn renew(&mut self) {
         (self.observed_address, self.deferred_cookie) = (None, None);
@@ -140,13 +150,15 @@ impl HopClient {
         let mut reader = Reader::after_header(signed)?;
         let key = &context.token.key;
         let is_reply_to =
-            |nonce: u64| key.verifies("challenge", &[&nonce.to_be_bytes(), signed], mac);
+            |nonce: u64| key.verifies("cookie reply", &[&nonce.to_be_bytes(), signed], mac);
         match CookieReply::read(&mut reader)? {
             CookieReply::Cookie(cookie) if is_reply_to(self.nonce) => {
                 if self.observed_address.is_none_or(|known| known == cookie.observed_address()) {
                     self.accept_cookie(now, context, cookie);
                 } else {
                     self.deferred_cookie.get_or_insert((cookie, now));
+                    // An idle end would not use it until its next keep-alive.
+                    self.status.wake = true;
                 }
             }
             CookieReply::Taken => {
@@ -177,9 +189,12 @@ impl HopClient {
         datagram: &'a [u8],
     ) -> Result<&'a [u8], DropReason> {
         let opened =
-            self.keys.as_mut().map_or(Err(DropReason::UnknownStream), |it| it.open(datagram));
+            self.keys.as_mut().map_or(Err(DropReason::UnknownConnection), |it| it.open(datagram));
         let body =
             opened.or_else(|reason| self.confirm_pending(now, context, datagram).ok_or(reason))?;
+        if let Some(keys) = self.keys.as_ref().filter(|_| !self.heard_within(now, OUTAGE)) {
+            self.reported_counters = keys.current.counters();
+        }
         self.heard = Some(now);
         self.taken = false;
         Ok(body)
@@ -240,11 +255,7 @@ impl HopClient {
         if let Some(keys) = self.keys.as_ref().filter(|_| now >= self.report_at) {
             let counters = keys.current.counters();
             let before = std::mem::replace(&mut self.reported_counters, counters);
-            // Losing most packets is an outage. Counting it would make the relay recode for loss that
-            // has ended, in place of the sender's repairs for the loss on the other hop.
-            if counters.missing + before.arrived <= counters.arrived + before.missing {
-                self.loss.update(before, counters, REPORT_EVERY);
-            }
+            self.loss.update(before, counters, REPORT_EVERY);
             let report = HopReport { loss: self.loss.loss(), ..report };
             bytes += self.send(context.header.with(Kind::Status), outbox, |out| report.write(out));
             self.report_at = now + REPORT_EVERY;
@@ -287,7 +298,7 @@ impl HopClient {
             if let Some(with_cookie) = with_cookie {
                 with_cookie.write(out);
             }
-            out.extend(context.token.key.mac("call", &[&out[start..]]));
+            out.extend(context.token.key.mac("initial", &[&out[start..]]));
         });
         wire_len(self.address, len)
     }

@@ -1,9 +1,12 @@
 //! What a scenario's paths can physically do, whatever the transport is.
 
-use super::{Action, Direction, End, Fault, Group, Hop, HopKeys, Path, Scenario};
+use super::{
+    Action, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path, Scenario, StreamRef,
+    TrafficKeys,
+};
 use crate::time::{self, Nanos};
 
-impl Group {
+impl TrafficKeys {
     /// The mean size of a message, or a little more.
     pub(crate) fn mean_bytes(&self) -> f64 {
         let bytes = self.bytes as f64;
@@ -18,6 +21,16 @@ impl Group {
         let bunch = frames.map_or(1.0, |frames| (1.5 * self.pps / frames).max(1.0));
         let steady = 3.0 * self.pps * on_the_wire(self.mean_bytes());
         0.5 + steady.max(bunch * on_the_wire(self.bytes as f64) / (deadline_ms / 1e4))
+    }
+}
+
+impl Group {
+    /// The rate that is [ample](TrafficKeys::ample_mbit) for all streams of one connection that go
+    /// in `direction`. Any of them may wait behind another, so the shortest deadline counts for all.
+    pub(crate) fn ample_mbit(&self, direction: Direction, deadline_ms: f64) -> f64 {
+        let specs = self.specs(deadline_ms).filter(|spec| spec.direction == direction);
+        let shortest_ms = specs.clone().map(|spec| spec.deadline_ms).fold(f64::MAX, f64::min);
+        specs.map(|spec| spec.traffic.ample_mbit(shortest_ms)).sum()
     }
 }
 
@@ -57,21 +70,25 @@ impl Scenario {
     /// It must have an [ample](Group::ample_mbit) rate and the MTU that the transport is told. The
     /// age that a receiver can prove is the round trip less the claimed return delay
     /// (`docs/clocks.md`). That must leave 3 ms for timers, and 30% of the deadline for sending.
-    pub(crate) fn is_fast_enough(&self, stream: usize, path: usize) -> bool {
-        let (keys, group) = (&self.paths[path], self.group(stream));
-        let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, Direction::Back) };
+    pub(crate) fn is_fast_enough(&self, stream: StreamRef, path: usize) -> bool {
+        let (keys, spec) = (&self.paths[path], self.stream(stream));
+        let back = spec.direction.reversed();
+        let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, back) };
         let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
-        let ample = |hop| self.rate(stream, path, hop) >= group.ample_mbit(self.deadline_ms) * 1e6;
-        age_ms + 3.0 <= 0.7 * self.deadline_ms
+        let ample_mbit = self.group(stream.main).ample_mbit(spec.direction, self.deadline_ms);
+        let ample = |hop| self.rate(stream.main, path, hop) >= ample_mbit * 1e6;
+        age_ms + 3.0 <= 0.7 * spec.deadline_ms
             && keys.radio.is_none()
             && Hop::BOTH.into_iter().all(|hop| ample(hop) && keys.hop(hop).real_mtu.is_none())
     }
 
-    /// Whether another host ever runs an end of `stream`.
-    pub(crate) fn has_rivals(&self, stream: usize) -> bool {
-        let mut actions = self.faults.iter().map(|fault| &fault.action);
-        actions
-            .any(|action| matches!(*action, Action::Rival { stream: named, .. } if named == stream))
+    /// When each rival of `stream`'s receiver starts that may take the stream over.
+    pub(crate) fn receiver_handovers(&self, stream: usize) -> Vec<Nanos> {
+        let takes_over = |fault: &&Fault| {
+            matches!(fault.action, Action::Rival { end: End::Receiver, stream: named, generation, .. }
+                if named == stream && generation > OWN_GENERATION)
+        };
+        self.faults.iter().filter(takes_over).map(|fault| time::seconds(fault.at_s)).collect()
     }
 
     /// Whether every rival end of `stream` can use `path`.
