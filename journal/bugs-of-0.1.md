@@ -17,4 +17,4 @@ Each was reported with a reproduction, which is now a test: `crates/hawser-sim/t
 something recent from this end resets the reference: it cannot be older than what it answers.
 
 **The sender was rebuilt for these fixes.** Its
-five stages in [the architecture](../docs/architecture.md#the-way-of-a-report) flow one way, and the allocation is a pure function.
+five stages in [the architecture](../docs/architecture.md#how-a-report-travels) each have one job, and the allocation is a pure function.

@@ -217,11 +217,15 @@ impl World {
         _ = self.relay.handle_datagram(self.now, self.now - age, from, datagram, &mut outbox);
         if let INITIAL | INITIAL_WITH_COOKIE = datagram[0] >> 4 {
             assert!(outbox.bytes().len() < datagram.len(), "an Initial is amplified");
-            // A client that has proved its address may also wake the ends of its own connection.
+            // An Initial with a cookie may also wake the ends of its own connection, and nobody else.
             let may_wake = datagram[0] >> 4 == INITIAL_WITH_COOKIE;
-            for (_, other) in outbox.iter().filter(|(answer, _)| answer.to != from) {
+            for (answer, other) in outbox.iter().filter(|(answer, _)| answer.to != from) {
                 let is_wake = other[0] >> 4 == STATUS && other[8] & 8 != 0;
                 assert!(may_wake && is_wake && other[1..5] == datagram[1..5]);
+                let (connection, _) = addressee(other).expect("a header");
+                let mut ends = (0..CLIENTS.len()).filter(|&it| CLIENTS[it].0 == connection.0);
+                let has_used = |it| (0..3).any(|from| Self::address_of(it, from) == answer.to);
+                assert!(ends.any(has_used), "a stranger is woken");
             }
         }
         self.deliver(&outbox);
@@ -247,7 +251,11 @@ impl World {
     }
 
     fn address(&self, client: usize) -> SocketAddr {
-        match self.clients[client].from {
+        Self::address_of(client, self.clients[client].from)
+    }
+
+    fn address_of(client: usize, from: usize) -> SocketAddr {
+        match from {
             2 => SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, client as u16], 7400)),
             from => address(1 + client + from * CLIENTS.len()),
         }

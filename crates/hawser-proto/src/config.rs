@@ -234,7 +234,7 @@ pub struct RelayConfig {
     pub secrets: Vec<PoolSecret>,
     /// Beyond this many connections, new ones are refused.
     pub max_connections: usize,
-    /// New streams are refused beyond this sum of the rates in the senders' tokens.
+    /// New connections are refused beyond this sum of the rates in their tokens.
     pub max_rate: Option<Rate>,
     /// The recoding mode.
     pub recode: Recode,

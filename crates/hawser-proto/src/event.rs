@@ -143,7 +143,7 @@ pub enum DropReason {
     /// Its hop tag is right, but it fails end-to-end authentication.
     #[error("tampered")]
     Tampered,
-    /// It belongs to another epoch, or to none.
+    /// It belongs to another session or epoch, or to none.
     #[error("wrong_epoch")]
     WrongEpoch,
     /// It waited too long to be useful.

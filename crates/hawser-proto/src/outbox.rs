@@ -14,7 +14,7 @@ pub struct Outbox {
 /// One datagram in an [`Outbox`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transmit {
-    /// The index of its path in the stream's configuration.
+    /// The index of its path in the connection's configuration.
     pub path: usize,
     /// Where to send it.
     pub to: SocketAddr,

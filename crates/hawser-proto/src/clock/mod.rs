@@ -114,7 +114,7 @@ impl ClockClaims {
     }
 }
 
-/// The receiver's bound on the clock offset, for one epoch.
+/// This end's bound on the clock offset, for one session.
 #[derive(Debug)]
 pub struct ClockBound {
     pub claims: ClockClaims,

@@ -27,7 +27,7 @@ pub struct InitiatorState {
     rival: Option<Rival>,
 }
 
-/// Another initiator, which holds the peer.
+/// Another initiator, which has a session with the responder.
 struct Rival {
     since: Time,
     /// The operator has been told.
@@ -40,7 +40,7 @@ pub enum Reply {
     Agreed(Agreement),
     /// End the session: the peer has another initiator.
     Busy,
-    /// Its writer may not replace the peer, at least while that is alive.
+    /// This responder's generation is too low to replace the present one.
     Outranked,
 }
 
@@ -107,7 +107,7 @@ impl InitiatorState {
     }
 
     /// A reply means that its writer does not have the session that the initiation named. A peer
-    /// that is alive gives way only to a higher generation.
+    /// that is alive is replaced only by a higher generation.
     pub fn handle_reply(
         &mut self,
         now: Time,

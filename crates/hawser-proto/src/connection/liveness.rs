@@ -5,14 +5,14 @@
 //! *staleness* is how much longer it took than the quickest packet that the peer has sent.
 //!
 //! Silence is not enough either, if the peer has said that it is idle. Its silence counts only from
-//! when it has had time to answer a call to wake up.
+//! when it has had time to answer a wake-up request.
 
 use crate::wire::control::Control;
 use crate::{
     KEEP_ALIVE_RANGE, LINK_DOWN_AFTER, MAX_DRIFT_PPM, TAKEOVER_AFTER, TICK, Time, TimeDelta,
 };
 
-/// How late a control packet may be before this end calls the peer to wake up.
+/// How late a control packet may be before this end sends a wake-up request.
 const OVERDUE_AFTER: TimeDelta = TimeDelta::from_millis(50);
 
 #[derive(Debug)]
@@ -33,7 +33,7 @@ pub struct Liveness {
     newest: Time,
     newest_arrived_at: Time,
     interval: TimeDelta,
-    /// When an idle peer's answer to this end's call is due.
+    /// When an idle peer's answer to the wake-up request is due.
     answer_due: Option<Time>,
 }
 
@@ -88,7 +88,7 @@ impl Liveness {
         self.interval
     }
 
-    /// Notes that this end is calling the peer to wake up, and expects the answer by `due`.
+    /// Notes that this end is sending a wake-up request, and expects the answer by `due`.
     pub fn expect_answer(&mut self, due: Time) {
         if self.interval > TICK {
             self.answer_due.get_or_insert(due);

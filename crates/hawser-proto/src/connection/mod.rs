@@ -20,6 +20,7 @@ mod schedule;
 mod session;
 mod stream;
 mod transmit;
+mod window;
 
 pub use self::stream::HANDOVER_MARGIN;
 

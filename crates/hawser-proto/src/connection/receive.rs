@@ -120,7 +120,7 @@ impl Connection {
             };
         }
         if changed {
-            // The peer is waiting for the answer, and a restart is not over until it has it.
+            // Answer at once: the peer needs the answer to finish its restart.
             self.activity.keep_awake(now);
             self.activity.tick_now(now);
             session.update_states(now, self.activity.is_busy(now));

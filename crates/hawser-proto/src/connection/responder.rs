@@ -13,7 +13,7 @@ use crate::{ConnectionConfig, DropReason, Obstacle, Role, Time, TimeDelta};
 /// Minimum interval between answers to one path's initiations: half the initiator's retransmission
 /// interval. A new initiation costs four X25519 operations, and each answer is sent on all paths.
 const ANSWER_EVERY: TimeDelta = TimeDelta::from_millis(10);
-/// How long an initiation with a wrong MAC is remembered for diagnosis. A initiator with the wrong
+/// How long an initiation with a wrong MAC is remembered for diagnosis. An initiator with the wrong
 /// keys retransmits well within this time.
 const SUSPECT_FOR: TimeDelta = TimeDelta::from_millis(500);
 
@@ -82,7 +82,7 @@ impl Responder {
         taken: bool,
         config: &ConnectionConfig,
     ) -> Result<(), DropReason> {
-        // The initiator has this offer, and is about to confirm it. A new one would make it give that up.
+        // The initiator has this offer, and is about to confirm it. A new offer would cancel it.
         if self.offers().any(|offered| offered.agreement.session == initiation.current) {
             return Ok(());
         }

@@ -15,9 +15,11 @@ use crate::{
     WallOffset,
 };
 
-/// A path goes before one that is configured before it once it is quicker by the end of this range,
-/// and goes back below its start. Without the range, their allocations would swap often.
+/// Hysteresis for ordering paths by delay. A path overtakes an earlier one of the configuration when
+/// it is quicker by the end of this range, and goes back when it is quicker by less than the start.
 const QUICKER_BY: Range<TimeDelta> = TimeDelta::from_millis(2)..TimeDelta::from_millis(3);
+/// The most arrival times in one report, of all paths together. It then fits the smallest MTU.
+const ARRIVALS_IN_REPORT: usize = 32;
 /// After this long with no report, several have been lost in a row.
 const REPORT_SILENCE: TimeDelta = TimeDelta::from_millis(70);
 /// The longest RTT that an idle peer is given to answer, so that a restart is noticed in time.
@@ -75,17 +77,18 @@ impl Session {
         if let Some(report) = control.report.as_ref().filter(|_| self.liveness.is_newest(control)) {
             let handle = |path: &mut Path| path.handle_report(now, control, report);
             answers = self.paths.iter_mut().filter_map(handle).max();
-            let are_cut = self.paths.iter().any(|path| path.reduced_mtu().is_some());
-            self.paths.iter_mut().for_each(|path| path.set_messages_are_cut(are_cut));
+            let are_fragmented = self.paths.iter().any(|path| path.reduced_mtu().is_some());
+            self.paths.iter_mut().for_each(|path| path.set_messages_are_fragmented(are_fragmented));
         }
         self.liveness.handle_control(now, control, answers.max(earliest));
     }
 
     /// What this end says about the connection, on the path with this index.
     pub fn control(&mut self, now: Time, index: usize, template: &Control) -> Control {
+        let arrivals = ARRIVALS_IN_REPORT / self.paths.len();
         let report = Report {
             clock_offset: self.clock.least_offset(now, self.liveness.deadline),
-            paths: self.paths.iter().map(|path| path.report(now)).collect(),
+            paths: self.paths.iter().map(|path| path.report(now, arrivals)).collect(),
         };
         Control {
             report_every: self.paths[index].estimator.report_interval(),
@@ -108,7 +111,7 @@ impl Session {
     /// suspect until a report shows that it works. Returns whether any path's state changed.
     pub fn handle_wake(&mut self, now: Time) -> bool {
         if self.liveness.peer_interval() > TICK {
-            self.paths.iter_mut().for_each(|path| path.estimator.doubt(now));
+            self.paths.iter_mut().for_each(|path| path.estimator.mark_unverified(now));
         }
         self.update_states(now, true)
     }
@@ -172,7 +175,7 @@ impl Session {
             path.add_counters(stats);
             path.set_gauges(now, self.liveness.peer_interval(), recv_deadline, stats);
         }
-        // The promise is made for two paths that lose up to 5%. One that hardly loses will do.
+        // After a cut, the promise needs two paths that lose up to 5%, or one with almost no loss.
         let active = stats.paths.iter().filter(|path| path.send.state == PathState::Active);
         let clean = active.clone().filter(|path| path.send.loss < CLEAN_LOSS).count();
         stats.survives_a_cut = active.count() >= 3 || clean >= 2;

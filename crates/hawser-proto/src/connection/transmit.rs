@@ -1,7 +1,7 @@
 //! What a connection sends: the work of each tick, and the loop that fills each path.
 
 use super::activity::Tick;
-use super::path::RIDE_EARLY;
+use super::path::COALESCE_EARLY;
 use super::{Connection, Handshake, SEARCH_FOR};
 use crate::hop::PathHealth;
 use crate::wire::Kind;
@@ -134,9 +134,9 @@ impl Connection {
     }
 
     /// Sends what is due on one path: the control frames first, then the streams' packets by
-    /// priority. The frames ride in a data packet if they fit. Returns when to do this again.
+    /// priority. The frames go in a data packet if they fit. Returns when to do this again.
     fn fill_path(&mut self, now: Time, index: usize, outbox: &mut Outbox) -> Option<Time> {
-        let early = !self.activity.is_idle() && self.activity.next_tick() - now <= RIDE_EARLY;
+        let early = !self.activity.is_idle() && self.activity.next_tick() - now <= COALESCE_EARLY;
         loop {
             let path = &mut self.session.as_mut()?.paths[index];
             let control_due = path.control.is_due(now);
@@ -145,25 +145,25 @@ impl Connection {
             }
             let packet = self.senders.pop(now, index, path);
             let room = packet.map_or(0, |packet| path.room_for_frames(packet.len));
-            let may_ride = early && path.control.may_ride_early(room);
-            let has_frames = control_due || may_ride;
+            let may_coalesce = early && path.control.may_coalesce_early(room);
+            let has_frames = control_due || may_coalesce;
             if has_frames {
                 self.write_frames(now, index);
             }
-            let rides = has_frames && self.frames.len() <= room;
+            let coalesced = has_frames && self.frames.len() <= room;
 
             let (path, hop) = (&mut self.session.as_mut()?.paths[index], &mut self.hops[index]);
-            if control_due && !rides {
+            if control_due && !coalesced {
                 let bytes = path.send_control(now, &self.frames, &mut hop.link, outbox);
                 hop.stats.send.bytes += bytes as u64;
                 self.senders.add_overhead(bytes);
             }
-            if control_due || rides {
+            if control_due || coalesced {
                 let fast_reports = path.incoming.wanted_report_interval(now);
                 path.control.handle_sent(now, !control_due, self.frames.len(), fast_reports);
             }
             let Some(packet) = packet else { break };
-            let frames = rides.then_some(&self.frames[..]);
+            let frames = coalesced.then_some(&self.frames[..]);
             if !self.senders.transmit(now, packet, frames, path, hop, outbox) {
                 // The hop has no session. What is queued for it will expire.
                 break;

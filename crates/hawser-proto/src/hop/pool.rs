@@ -18,7 +18,7 @@ use crate::{
 
 /// Number of usable relays to keep sessions with: the active one and a standby.
 const WANTED_RELAYS: usize = 2;
-/// A initiator that finds the responder at no relay tries at most this many live relays.
+/// An initiator that finds the responder at no relay tries at most this many live relays.
 const MAX_SEARCHED_RELAYS: usize = 4;
 /// Silence from the active relay after which the client sends Initials. That relay forwards a
 /// control packet every tick, so this is two missed packets.
@@ -44,7 +44,7 @@ const BLAME_AFTER: TimeDelta = TimeDelta::from_millis(280);
 /// If no path works, the responder may be away or cut off. An honest relay says so within 600 ms, so
 /// only one that goes on saying that the responder is present is blamed.
 const BLAME_LAST_PATH_AFTER: TimeDelta = TimeDelta::from_millis(700);
-/// A relay is on probation for this long after the sender has left a working one for it. If the path
+/// A relay is on probation for this long after the initiator has left a working one for it. If the path
 /// fails meanwhile, the move is the likely cause, so the relay is blamed sooner.
 const PROBATION: TimeDelta = TimeDelta::from_millis(500);
 const BLAME_ON_PROBATION_AFTER: TimeDelta = TimeDelta::from_millis(60);

@@ -60,7 +60,7 @@ impl Default for Recoding {
 }
 
 impl Recoding {
-    /// Sizes the work budget for the rate in the sender's token.
+    /// Sizes the work budget for the rate in the sending end's token.
     pub fn set_rate(&mut self, rate: Rate) {
         self.budget.set_rate(Rate(rate.0.saturating_mul(BUDGET_RATE_FACTOR)));
     }

@@ -17,7 +17,7 @@ use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
 
 /// Bytes that the path layer adds to a source's number and symbol, or to a repair's equation.
 pub const DATA_OVERHEAD: usize = 5 + SHORT_TAG_LEN;
-/// Bytes that it adds to control frames which ride in such a packet.
+/// Bytes that it adds to control frames that are sent in such a packet.
 pub const FRAMES_OVERHEAD: usize = 2 + TAG_LEN;
 
 /// Identifies one session of a connection. Both ends derive it from the handshake.

@@ -102,7 +102,7 @@ fn every_frame_is_read_as_it_was_written() {
 }
 
 #[test]
-fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
+fn control_frames_that_are_fragmented_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);

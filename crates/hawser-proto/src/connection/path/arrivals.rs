@@ -44,8 +44,9 @@ impl Arrivals {
     }
 
     /// The newest sample is always included, because an idle peer's packets are far apart.
-    pub fn recent(&self, now: Time) -> ArrayVec<Arrival, MAX_ARRIVALS> {
+    pub fn recent(&self, now: Time, most: usize) -> ArrayVec<Arrival, MAX_ARRIVALS> {
         let old = self.samples.iter().take_while(|sample| now - sample.at > MAX_AGE).count();
-        self.samples[old.min(self.samples.len().saturating_sub(1))..].iter().copied().collect()
+        let count = (self.samples.len() - old).clamp(1, most);
+        self.samples[self.samples.len().saturating_sub(count)..].iter().copied().collect()
     }
 }

@@ -147,7 +147,7 @@ impl Controller {
             self.repair_limit.rate = self.repair_limit.rate.max(sustained);
             self.repair_limit.grow(REPAIR_GROWTH, elapsed, self.ceiling);
         }
-        // What the path has just delivered, it can carry.
+        // The capacity is at least the latest delivery rate.
         self.capacity.rate = self.capacity.rate.max(mean.0 as f64).min(self.ceiling);
 
         let max_queue = Self::max_queue(slack);
@@ -167,7 +167,7 @@ impl Controller {
 
     /// Whether the queue has not gone although the path was drained. It is then a longer route, other
     /// traffic or a jump of a clock. A deep queue is given longer to drain.
-    pub fn queue_is_foreign(&self) -> bool {
+    pub fn base_delay_is_stale(&self) -> bool {
         let drain_time = self.deepest_queue.scaled(DRAIN_TIME_PER_QUEUE);
         self.updated_at - self.clear_at >= FULL_DRAIN.end + drain_time
     }

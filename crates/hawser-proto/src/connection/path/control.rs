@@ -2,8 +2,8 @@
 
 use crate::{Time, TimeDelta};
 
-/// The control frames of a tick may leave this much earlier, to ride in a data packet.
-pub const RIDE_EARLY: TimeDelta = TimeDelta::from_millis(4);
+/// The control frames of a tick may leave this much earlier, to be coalesced with a data packet.
+pub const COALESCE_EARLY: TimeDelta = TimeDelta::from_millis(4);
 
 /// Frames are due at each tick, and in between when the peer or the tail timer asks for them.
 #[derive(Debug, Default)]
@@ -35,7 +35,7 @@ impl ControlTimer {
     }
 
     /// Whether the next tick's frames are still to be sent, and would probably fit in `room` bytes.
-    pub fn may_ride_early(&self, room: usize) -> bool {
+    pub fn may_coalesce_early(&self, room: usize) -> bool {
         !self.sent_early && self.last_len < room
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It sees packets before any repair (RFC 9265), and makes no decisions.
 
-use super::control::RIDE_EARLY;
+use super::control::COALESCE_EARLY;
 use super::delay::{DelayEstimator, Delivered, Interval};
 use super::loss::LossEstimator;
 use super::recent::Recent;
@@ -55,11 +55,11 @@ pub struct Estimator {
     /// The time between the peer's reports that is expected. It is longer while the peer is idle.
     pub peer_interval: TimeDelta,
     /// The path is not trusted until a packet that left after this time is reported.
-    doubted_at: Option<Time>,
+    unverified_since: Option<Time>,
     /// The counters of the last report, and the newest arrival time that any report has given.
     counters: LossCounters,
     last_arrival: Time,
-    /// When the last report was written, by the sender's clock. It errs late.
+    /// When the last report was written, by this end's clock. It is never earlier than the true time.
     reported_at: Time,
 }
 
@@ -90,7 +90,7 @@ impl Estimator {
             lost_data: (0, now),
             fast_reports_since: None,
             peer_interval: TICK,
-            doubted_at: None,
+            unverified_since: None,
             counters: LossCounters { next: FIRST_NUMBER, ..LossCounters::default() },
             last_arrival: Time::default(),
             reported_at: now,
@@ -105,9 +105,9 @@ impl Estimator {
         (self.max_delay, self.sent.memory) = (max_delay, max_delay + REPORT_WAIT);
     }
 
-    /// Stops trusting the path until there is news of it.
-    pub fn doubt(&mut self, now: Time) {
-        self.doubted_at = Some(now);
+    /// Stops trusting the path until a report covers a new packet.
+    pub fn mark_unverified(&mut self, now: Time) {
+        self.unverified_since = Some(now);
     }
 
     pub fn handle_sent(&mut self, packet: SentPacket) {
@@ -152,7 +152,7 @@ impl Estimator {
             feedback.largest_covered = feedback.largest_covered.max(packet.size);
         });
         if let Some(departure) = feedback.newest_departure {
-            self.doubted_at.take_if(|doubted| *doubted <= departure);
+            self.unverified_since.take_if(|since| *since <= departure);
             // An idle peer's report may have waited for a whole keep-alive interval.
             let idle = control.interval > TICK;
             let rtt = if idle { newest_rtt } else { Some(now - departure) };
@@ -191,7 +191,7 @@ impl Estimator {
     /// Why the path cannot be relied on now, or `None` if it can.
     pub fn failure(&self, now: Time) -> Option<Failure> {
         let overdue = self.overdue_at().is_some_and(|overdue| now >= overdue);
-        if overdue || self.doubted_at.is_some() || self.min_rtt().is_none() {
+        if overdue || self.unverified_since.is_some() || self.min_rtt().is_none() {
             Some(Failure::Unreported)
         } else if self.delay.standing().is_some_and(|delay| delay >= self.max_delay) {
             Some(Failure::Late)
@@ -212,7 +212,7 @@ impl Estimator {
         let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
-        let usual = TICK + (rtt / 2).max(MIN_JITTER_ALLOWANCE + RIDE_EARLY);
+        let usual = TICK + (rtt / 2).max(MIN_JITTER_ALLOWANCE + COALESCE_EARLY);
         Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
     }
 

@@ -1,6 +1,6 @@
 //! One path in one session. [`Path`] owns all that this end knows about it, in both directions.
 //!
-//! The peer's reports steer what is sent through five stages, which flow one way:
+//! The peer's reports steer what is sent through five stages:
 //!
 //! | stage | answers | in |
 //! | --- | --- | --- |
@@ -27,7 +27,7 @@ mod recent;
 mod sent;
 mod state;
 
-pub use self::control::RIDE_EARLY;
+pub use self::control::COALESCE_EARLY;
 pub use self::estimator::FAST_REPORT_INTERVAL;
 pub use self::hop::Hop;
 pub use self::pollution::Audit;
@@ -76,7 +76,7 @@ pub struct Path {
     /// The longest one-way delay that the most urgent stream can use.
     urgent_delay: TimeDelta,
     /// If every stream has the `copies` policy, the path keeps to its configured rate, so that it
-    /// stays a plain yardstick.
+    /// stays a baseline for comparison.
     adapts_rate: bool,
     pub protection: PacketProtection,
     pub estimator: Estimator,
@@ -102,12 +102,12 @@ pub struct Demand {
     /// The longest one-way delay that is of any use to it: its deadline less the guard time.
     pub max_delay: TimeDelta,
     pub bursts_overflow: bool,
-    pub leftover: Leftover,
+    pub usage: UsedCapacity,
 }
 
 /// What other streams take of a path before one stream gets its share. Rates are in bits a second.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Leftover {
+pub struct UsedCapacity {
     /// The rate of the streams that have their allocation already, and the part of that which has a
     /// higher priority.
     pub used: f64,
@@ -157,14 +157,14 @@ impl Path {
         self.control.tick();
     }
 
-    /// This path's part of this end's report.
-    pub fn report(&self, now: Time) -> PathReport {
+    /// This path's part of this end's report, with at most so many `arrivals`.
+    pub fn report(&self, now: Time, arrivals: usize) -> PathReport {
         PathReport {
             counters: self.protection.replay_window.counters(),
             recoded: self.incoming.recoded,
             bytes: self.incoming.arrivals.bytes,
             quarantined: self.incoming.pollution.is_quarantined(now),
-            arrivals: self.incoming.arrivals.recent(now),
+            arrivals: self.incoming.arrivals.recent(now, arrivals),
         }
     }
 
@@ -189,7 +189,7 @@ impl Path {
             let rtt = self.estimator.min_rtt().unwrap_or_default();
             self.controller.handle_interval(now, &interval, self.slack(), rtt);
             tracing::trace!(path = self.index, ?interval, rate = ?self.controller.pacing_rate(), "rate set");
-            if self.controller.queue_is_foreign() {
+            if self.controller.base_delay_is_stale() {
                 self.estimator.delay.reset_base();
             }
             // What the relay adds counts against the rate too (RFC 9265).
@@ -243,8 +243,8 @@ impl Path {
         self.mtu.limit().filter(|&mtu| mtu >= MIN_USABLE_MTU)
     }
 
-    pub fn set_messages_are_cut(&mut self, are_cut: bool) {
-        self.mtu.set_messages_are_cut(are_cut);
+    pub fn set_messages_are_fragmented(&mut self, are_fragmented: bool) {
+        self.mtu.set_messages_are_fragmented(are_fragmented);
     }
 
     /// Whether a packet of this size could arrive within `max_delay`, with no queue in its way.
@@ -254,11 +254,11 @@ impl Path {
     }
 
     pub fn estimate(&self, demand: Demand) -> PathEstimate {
-        let Demand { leftover, max_delay, .. } = demand;
+        let Demand { usage, max_delay, .. } = demand;
         let left_of = |rate: Rate, used: f64| {
             (rate.0 as f64 * (1.0 - CONTROL_SHARE) - used).max(rate.0 as f64 * MIN_SHARE)
         };
-        let ratio = |rate| left_of(rate, leftover.used) / leftover.sharers as f64 / demand.rate;
+        let ratio = |rate| left_of(rate, usage.used) / usage.sharers as f64 / demand.rate;
         let (loss, delay) = (&self.estimator.loss, self.delay());
         let (rate, packet_time) =
             (self.controller.pacing_rate(), self.pacing.time_for(demand.packet_size));
@@ -273,7 +273,7 @@ impl Path {
             },
             capacity: ratio(rate),
             repair_capacity: ratio(self.controller.repair_limit()),
-            time_share: left_of(rate, leftover.higher) / left_of(rate, 0.0),
+            time_share: left_of(rate, usage.higher) / left_of(rate, 0.0),
             congested: self.controller.is_limited(),
             bursts_overflow: demand.bursts_overflow,
             delay,
@@ -305,12 +305,12 @@ impl Path {
         self.pacing.has_room_for_data(now) && self.window_is_open(now)
     }
 
-    /// How many bytes of control frames may ride with a source or repair of `len` bytes. None ride on
+    /// How many bytes of control frames may go with a source or repair of `len` bytes. None do on
     /// a path that is failing or may be dropping large packets: they must get through if anything does.
     pub fn room_for_frames(&self, len: usize) -> usize {
         let overhead = MAX_IP_OVERHEAD + HOP_OVERHEAD + DATA_OVERHEAD + FRAMES_OVERHEAD;
-        let sound = self.state() == PathState::Active && !self.mtu.is_searching();
-        if sound { self.max_size.saturating_sub(overhead + len) } else { 0 }
+        let reliable = self.state() == PathState::Active && !self.mtu.is_searching();
+        if reliable { self.max_size.saturating_sub(overhead + len) } else { 0 }
     }
 
     /// Sends a control packet, and an MTU probe if one is due. Returns the bytes on the wire.

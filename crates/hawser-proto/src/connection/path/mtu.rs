@@ -30,7 +30,7 @@ const IPV6_ROOM: usize = 20;
 #[derive(Debug)]
 pub struct MtuDiscovery {
     configured: usize,
-    messages_are_cut: bool,
+    messages_are_fragmented: bool,
     search: Option<Search>,
 }
 
@@ -56,17 +56,17 @@ impl Search {
 
 impl MtuDiscovery {
     pub fn new(configured: usize) -> Self {
-        Self { configured, messages_are_cut: false, search: None }
+        Self { configured, messages_are_fragmented: false, search: None }
     }
 
-    /// Once messages are cut to fit some path, they no longer test the others. So each path is then
+    /// Once messages are fragmented to fit some path, they no longer test the others. So each path is then
     /// probed until a large packet passes.
-    pub fn set_messages_are_cut(&mut self, are_cut: bool) {
-        if are_cut && !self.messages_are_cut {
+    pub fn set_messages_are_fragmented(&mut self, are_fragmented: bool) {
+        if are_fragmented && !self.messages_are_fragmented {
             let search = self.search.get_or_insert(Search::new(self.configured - IPV6_ROOM, 0));
             search.failures = search.failures.max(PROBE_AFTER);
         }
-        self.messages_are_cut = are_cut;
+        self.messages_are_fragmented = are_fragmented;
     }
 
     pub fn handle_feedback(&mut self, feedback: &Feedback) {

@@ -7,7 +7,7 @@
 use crate::pacer::{ControlBudget, Pacer};
 use crate::{Rate, Time, TimeDelta};
 
-/// How far ahead of its rate a path may get. A frame then leaves in one or two system calls, and
+/// How far ahead of its rate a path may get. A video frame then leaves in one or two system calls, and
 /// waits no longer in the link's queue than it would have waited here.
 const BURST: TimeDelta = TimeDelta::from_millis(2);
 /// Data is paced at this share of the rate, so that a link with a slow clock builds no queue.
@@ -63,7 +63,7 @@ impl Pacing {
     }
 
     /// Counts a source or a repair, and returns its departure time. A short control packet would catch
-    /// up with it in a thin second hop's queue and be dropped, so the next control packet leaves a gap.
+    /// up with it in a low-bandwidth second hop's queue and be dropped, so the next control packet leaves a gap.
     pub fn sent_data(&mut self, now: Time, bytes: usize) -> Time {
         self.sent(now, bytes, bytes)
     }

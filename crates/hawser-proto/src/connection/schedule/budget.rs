@@ -86,7 +86,7 @@ impl Budget {
             return Allowance::UNLIMITED;
         };
         let ratio = (limit * self.message_rate / self.source_rate).max(1.0);
-        // A debt never cuts into the first two copies. Below two, misses go up tenfold.
+        // Overspending never lowers a ratio of two or more below two. Below two, misses go up tenfold.
         let least = ratio.floor().min(2.0);
         Allowance {
             ratio: (ratio - self.debt / REPAY_SECONDS / self.source_rate).max(least),

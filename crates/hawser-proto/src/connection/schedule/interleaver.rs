@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::connection::stream::window::Symbol;
+use crate::connection::window::Symbol;
 use crate::{Time, TimeDelta};
 
 /// The ages at which one path can still deliver a symbol in time (RFC 8681, section 3.3).

@@ -12,7 +12,7 @@ use super::allocate::{Allocation, Share};
 use super::interleaver::Interleaver;
 use super::overflow::BurstOverflow;
 use super::profile::{COPY_LAGS, SECOND_REPEAT_LAGS, SPARSE_LAGS, STAGGERED_LAGS};
-use crate::connection::stream::window::{Symbol, Window};
+use crate::connection::window::{Symbol, Window};
 use crate::{GUARD, Time, TimeDelta};
 
 /// A path with at least this ratio gets a copy of every small symbol.

@@ -1,7 +1,7 @@
 //! The earlier high-water marks that a stream with a long deadline repeats.
 //!
 //! The receiver declares a missing message lost at the deadline of the next mark. If control packets
-//! are lost, or far apart on a thin path, that mark may be too much later than the message.
+//! are lost, or far apart on a low-bandwidth path, that mark may be too much later than the message.
 
 use std::collections::VecDeque;
 

@@ -19,7 +19,6 @@ mod reserve;
 mod send;
 mod senders;
 mod sharing;
-pub mod window;
 
 pub use reassembler::HANDOVER_MARGIN;
 pub use receivers::Receivers;

@@ -198,7 +198,7 @@ impl Receivers {
         events: &mut EventQueue,
     ) {
         self.answers.retain_mut(|(_, ticks)| std::mem::replace(ticks, ticks.saturating_sub(1)) > 0);
-        // Also for a relay that is over its budget, or it could escape the check that way.
+        // A relay is checked even when it is over its budget, so that it cannot avoid the check.
         for (index, path) in session.paths.iter_mut().enumerate() {
             let mut work = hawser_codec::Work(0);
             let all_true = path.incoming.pollution.verify_samples(|tag, equation| {

@@ -16,7 +16,7 @@ use crate::wire::control::HighWaterMark;
 use crate::wire::packet::split_source;
 use crate::{DropReason, GUARD, RecvPathStats, Seq, Time};
 
-/// How many symbols a recoded packet may reach past the highest symbol that the sender has named.
+/// How many symbols a recoded packet may reach past the highest number seen from the sender.
 /// Without a limit, a relay could fill the decoder with equations that can never be verified.
 const RECODED_LEAD: u64 = 256;
 /// The widest encoding window of a recoded packet, in symbols. No relay needs more, and wide rows
@@ -39,7 +39,7 @@ pub struct RecvStream {
     pub parameters: StreamParameters,
     decoder: Decoder,
     reserve: Reserve,
-    /// One past the highest symbol that the sender has named.
+    /// One past the highest symbol number seen from the sender.
     named: u64,
     /// The reassembler's next symbol number at each recent tick.
     progress: VecDeque<(Time, u64)>,
@@ -52,7 +52,7 @@ pub struct RecvStream {
 /// Which relays had a part in false symbols, as one bit for each path.
 #[derive(Clone, Copy, Default)]
 pub struct Verdict {
-    /// Those that were alone in it, and those that were not.
+    /// Those that were a false symbol's only relay, and those that were one of several.
     guilty: u16,
     suspect: u16,
 }
@@ -208,7 +208,7 @@ impl RecvStream {
     /// symbol that the decoder could have recovered.
     pub fn step(&mut self, now: Time, clock: &ClockBound) -> Step {
         if self.reserve.restore_next(&mut self.decoder) {
-            // Solving waits until all the repairs are back.
+            // Solving waits until all the reserved repairs have been added again.
         } else if self.decoder.may_yield() {
             self.solve();
         } else {

@@ -6,9 +6,9 @@ use std::ops::Range;
 use arrayvec::ArrayVec;
 
 use super::marks::MarkHistory;
-use super::window::{SOURCE_OVERHEAD, Window};
-use crate::connection::path::{Demand, FAST_REPORT_INTERVAL, Leftover, Path};
+use crate::connection::path::{Demand, FAST_REPORT_INTERVAL, Path, UsedCapacity};
 use crate::connection::schedule::{Allocation, Budget, Goal, PathQueue, allocate};
+use crate::connection::window::{SOURCE_OVERHEAD, Window};
 use crate::handshake::max_symbol;
 use crate::protection::StreamParameters;
 use crate::wire::control::{HighWaterMark, StreamFrame};
@@ -219,7 +219,7 @@ impl SendStream {
         now: Time,
         paths: &[Path],
         order: &[usize],
-        leftovers: &[Leftover],
+        usages: &[UsedCapacity],
     ) {
         let max_delay = self.parameters.deadline - GUARD;
         let packet_size = self.usual_len as usize + SOURCE_OVERHEAD;
@@ -233,7 +233,7 @@ impl SendStream {
                 packet_size,
                 max_delay,
                 bursts_overflow,
-                leftover: leftovers[index],
+                usage: usages[index],
             };
             let mut estimate = path.estimate(demand);
             if !path.can_deliver(if any_fits { packet_size } else { 0 }, max_delay) {

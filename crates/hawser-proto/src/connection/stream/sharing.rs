@@ -3,7 +3,7 @@
 use arrayvec::ArrayVec;
 
 use super::send::SendStream;
-use crate::connection::path::{Leftover, Path};
+use crate::connection::path::{Path, UsedCapacity};
 use crate::{MAX_PATHS, MAX_STREAMS, Priority, Time};
 
 /// The open streams, highest priority first. One that is closing may be there beside its successor.
@@ -13,16 +13,16 @@ pub type Streams<'a> = ArrayVec<&'a mut SendStream, { 2 * MAX_STREAMS }>;
 /// stream goes first, with an equal share. What it does not use goes to the others, which is max-min
 /// fairness.
 pub fn reallocate(now: Time, streams: &mut Streams<'_>, paths: &[Path], order: &[usize]) {
-    let mut leftovers = [Leftover::default(); MAX_PATHS];
+    let mut usages = [UsedCapacity::default(); MAX_PATHS];
     for class in streams.chunk_by_mut(|a, b| a.priority == b.priority) {
         class.sort_by(|a, b| a.budget.stream_rate().total_cmp(&b.budget.stream_rate()));
-        leftovers.iter_mut().for_each(|leftover| leftover.higher = leftover.used);
+        usages.iter_mut().for_each(|usage| usage.higher = usage.used);
         let count = class.len();
         for (rank, stream) in class.iter_mut().enumerate() {
-            leftovers.iter_mut().for_each(|leftover| leftover.sharers = count - rank);
-            stream.reallocate(now, paths, order, &leftovers);
-            for (index, leftover) in leftovers.iter_mut().enumerate().take(paths.len()) {
-                leftover.used += stream.allocation(index).ratio() * stream.budget.stream_rate();
+            usages.iter_mut().for_each(|usage| usage.sharers = count - rank);
+            stream.reallocate(now, paths, order, &usages);
+            for (index, usage) in usages.iter_mut().enumerate().take(paths.len()) {
+                usage.used += stream.allocation(index).ratio() * stream.budget.stream_rate();
             }
         }
     }

@@ -91,7 +91,7 @@ fn a_long_message_comes_whole_or_not_at_all() {
 }
 
 #[test]
-fn a_heartbeat_numbers_the_last_losses_once_they_are_past_saving() {
+fn a_mark_numbers_the_last_losses_once_they_are_past_saving() {
     let mut fixture = Fixture::new();
     fixture.arrive(0, 0, 0, WHOLE, "up");
     fixture
