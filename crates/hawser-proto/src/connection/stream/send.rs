@@ -135,7 +135,7 @@ impl SendStream {
             self.budget.add_source(wire_len);
             self.usual_len = (self.usual_len * USUAL_LEN_DECAY).max(len);
             let small = len <= self.usual_len * SMALL_SHARE;
-            let first = self.first_path(number, now - symbol.sent_at, small, contention);
+            let first = self.first_path(number, now - symbol.sent_at, contention);
             for (index, (queue, path)) in self.queues.iter_mut().zip(contention.paths).enumerate() {
                 let (send_time, window) =
                     (path.pacing.time_for(wire_len), queue.allocation().window);
@@ -156,19 +156,11 @@ impl SendStream {
     /// The path for a symbol's source. It is the one that the allocation names, unless a burst has
     /// filled its queue. Then it is the soonest, so that the paths carry different parts of the
     /// burst. An active path is preferred, but a suspect one is better than being late.
-    fn first_path(
-        &self,
-        number: u64,
-        age: TimeDelta,
-        small: bool,
-        contention: Contention<'_>,
-    ) -> Option<usize> {
+    fn first_path(&self, number: u64, age: TimeDelta, contention: Contention<'_>) -> Option<usize> {
         let indices = 0..self.queues.len();
         let planned = indices.clone().find(|&index| {
             let Allocation { sources, window, .. } = self.allocation(index);
-            !small
-                && sources.contains(number)
-                && self.wait(index, contention) <= window.last_chance / 2
+            sources.contains(number) && self.wait(index, contention) <= window.last_chance / 2
         });
         let rank = |&index: &usize| {
             let Allocation { state, delay, .. } = *self.allocation(index);
