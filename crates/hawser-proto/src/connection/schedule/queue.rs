@@ -15,8 +15,6 @@ use super::profile::{COPY_LAGS, SECOND_REPEAT_LAGS, SPARSE_LAGS, STAGGERED_LAGS}
 use crate::connection::window::{Symbol, Window};
 use crate::{GUARD, Time, TimeDelta};
 
-/// A path with at least this ratio gets a copy of every small symbol.
-const MIN_RATIO_FOR_SMALL: f64 = 0.25;
 /// The most symbols in a dense repair.
 const MAX_DENSE_DEGREE: u64 = 256;
 
@@ -103,10 +101,10 @@ impl PathQueue {
     }
 
     /// Queues the redundancy for a small symbol. In a repair it would cost as much as a large one,
-    /// so it is repeated by itself.
+    /// so it is repeated by itself, on every path that carries any of the stream.
     pub fn protect_small(&mut self, symbol: Symbol, has_source: bool) {
         let allocation = &self.allocation;
-        if !has_source && allocation.ratio() >= MIN_RATIO_FOR_SMALL {
+        if !has_source && allocation.ratio() > 0.0 {
             self.interleavers[COPIES].push_to_all(symbol, allocation.window);
         }
         if allocation.copies == Share::ALL && allocation.sparse > 0.0 {
