@@ -33,7 +33,10 @@ pub struct Responder {
 #[derive(Clone, Default)]
 struct Path {
     offered: Option<Offered>,
-    answer_at: Time,
+    /// The earliest times for the next response and the next Busy. With one limit for both, a refused
+    /// rival could use up every turn.
+    respond_at: Time,
+    refuse_at: Time,
     /// Until this time, the path is reported as carrying initiations with a wrong MAC.
     suspect_until: Time,
 }
@@ -86,11 +89,12 @@ impl Responder {
         if self.offers().any(|offered| offered.agreement.session == initiation.current) {
             return Ok(());
         }
-        self.allow(now, path)?;
         if u64::from(initiation.generation) < self.min_generation(taken) {
+            allow(now, &mut self.paths[path].refuse_at)?;
             self.reply(initiation.busy(config, &self.pair));
             return Err(DropReason::NoRoom);
         }
+        allow(now, &mut self.paths[path].respond_at)?;
         let earlier = self.offers().find(|offered| offered.response.starts_with(&initiation.id));
         let offered = match earlier {
             Some(offered) => offered.clone(),
@@ -132,18 +136,17 @@ impl Responder {
         self.paths.iter().filter_map(|path| path.offered.as_ref())
     }
 
-    fn allow(&mut self, now: Time, path: usize) -> Result<(), DropReason> {
-        let answer_at = &mut self.paths[path].answer_at;
-        if now < *answer_at {
-            return Err(DropReason::OverRate);
-        }
-        *answer_at = now + ANSWER_EVERY;
-        Ok(())
-    }
-
     fn reply(&mut self, body: Vec<u8>) {
         if self.replies.len() < self.paths.len() && !self.replies.contains(&body) {
             self.replies.push(body);
         }
     }
+}
+
+fn allow(now: Time, answer_at: &mut Time) -> Result<(), DropReason> {
+    if now < *answer_at {
+        return Err(DropReason::OverRate);
+    }
+    *answer_at = now + ANSWER_EVERY;
+    Ok(())
 }

@@ -17,6 +17,9 @@ const REPORT_EVERY: TimeDelta = TimeDelta::from_millis(90);
 /// A longer silence is left out of the hop's loss rate. The relay would otherwise recode for loss
 /// that has ended, in place of the sender's repairs for the loss on the other hop.
 const OUTAGE: TimeDelta = TimeDelta::from_millis(45);
+/// For the same reason, the reported loss rate is at most this many times that of the last few
+/// hundred packets. The factor allows for the quiet times between bursts.
+const MAX_LOSS_OVER_RECENT: f64 = 16.0;
 /// How long the client retries with one cookie.
 const COOKIE_RETRY_FOR: TimeDelta = TimeDelta::from_millis(250);
 /// If a cookie gets no answer for this long, the client asks for a new one as well. The server may
@@ -65,6 +68,7 @@ pub struct HopClient {
     /// The loss counters at the time of the last hop report.
     reported_counters: LossCounters,
     loss: LossEstimate,
+    recent_loss: LossEstimate<300>,
 }
 
 /// A session that the server has not confirmed yet.
@@ -94,6 +98,7 @@ impl HopClient {
             taken: false,
             reported_counters: LossCounters::default(),
             loss: LossEstimate::default(),
+            recent_loss: LossEstimate::default(),
         }
     }
 
@@ -256,7 +261,9 @@ impl HopClient {
             let counters = keys.current.counters();
             let before = std::mem::replace(&mut self.reported_counters, counters);
             self.loss.update(before, counters, REPORT_EVERY);
-            let report = HopReport { loss: self.loss.loss(), ..report };
+            self.recent_loss.update(before, counters, REPORT_EVERY);
+            let loss = self.loss.loss().min(self.recent_loss.loss() * MAX_LOSS_OVER_RECENT);
+            let report = HopReport { loss, ..report };
             bytes += self.send(context.header.with(Kind::Status), outbox, |out| report.write(out));
             self.report_at = now + REPORT_EVERY;
         }

@@ -24,6 +24,10 @@ const IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(5);
 /// direction only still delivers. After this time the clock bound has loosened by 12 ms anyway.
 const FORWARDING_IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(60);
 
+/// The silence after which a lower generation may take a session. A client that is still waiting for
+/// its peer sends only hop reports, and this allows for the loss of three.
+const LOWER_TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(450);
+
 /// Status packets use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
 /// control packets.
 const STATUS_RATE_DIVISOR: u64 = 16;
@@ -270,8 +274,9 @@ impl HopSession {
         let expected = self.heard + self.idle_allowance();
         let silent_from =
             if self.contested_at > self.heard { self.contested_at.min(expected) } else { expected };
+        let is_lower = rival.generation < self.report.generation;
         instance != self.instance
-            && now - silent_from < TAKEOVER_AFTER
+            && now - silent_from < if is_lower { LOWER_TAKEOVER_AFTER } else { TAKEOVER_AFTER }
             && rival.rank() <= self.report.rank()
     }
 }

@@ -15,6 +15,10 @@ const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
 const BASE_DELAY_AGEING: u64 = 1_000;
 /// How many intervals the share of late packets is averaged over: about 10 s.
 const LATE_MEMORY: f64 = 500.0;
+/// A stall is over after this time with no late packet...
+const STALL_ENDS_AFTER: TimeDelta = TimeDelta::from_millis(500);
+/// ...and a path is expected to stall again only if two stalls come within this time.
+const STALLS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(30);
 
 /// What was measured between two reports.
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +50,11 @@ pub struct DelayEstimator {
     minimums: Recent<TimeDelta>,
     /// The one-way delay with no queue, by the same bound.
     pub floor: Option<TimeDelta>,
-    /// The share of packets that arrive too late to be of use.
+    /// The share of packets that arrive too late to be of use, and when the last one came.
     pub late: f64,
+    late_at: Option<Time>,
+    /// The last stall was not the first.
+    stalls_recur: bool,
 }
 
 /// Raw delays in nanoseconds.
@@ -95,6 +102,12 @@ impl DelayEstimator {
             self.floor = Some(above(base, offset));
         }
         self.late += (f64::from(late) / f64::from(count) - self.late) / LATE_MEMORY;
+        if late > 0
+            && let Some(gap) = self.late_at.replace(end.at).map(|last| end.at - last)
+            && gap > STALL_ENDS_AFTER
+        {
+            self.stalls_recur = gap <= STALLS_RECUR_WITHIN;
+        }
 
         let bits = end.bytes.saturating_sub(start.bytes) as f64 * 8.0;
         Some(Interval {
@@ -107,6 +120,12 @@ impl DelayEstimator {
     /// Makes the next interval's least delay the base delay.
     pub fn reset_base(&mut self) {
         self.base = None;
+    }
+
+    /// Whether more late packets are expected. After a single stall that is over, they are not.
+    pub fn expects_stalls(&self) -> bool {
+        let since_late = self.start.zip(self.late_at).map(|(start, late)| start.at - late);
+        self.stalls_recur || since_late.is_some_and(|time| time <= STALL_ENDS_AFTER)
     }
 
     /// A one-way delay that most packets beat.

@@ -282,6 +282,7 @@ impl Path {
             loss: loss.cautious(),
             proven_loss: loss.proven(),
             late: self.estimator.delay.late,
+            expects_stalls: self.estimator.delay.expects_stalls(),
             burst_left: loss.burst_left(),
             recoded: if self.accepts_recoding() { loss.recoded } else { 0.0 },
         }

@@ -10,6 +10,9 @@ use crate::{Rate, Time, TimeDelta};
 /// How far ahead of its rate a path may get. A video frame then leaves in one or two system calls, and
 /// waits no longer in the link's queue than it would have waited here.
 const BURST: TimeDelta = TimeDelta::from_millis(2);
+/// Control packets do not wait for the controller, so they can run ahead of its rate. Beyond this
+/// they are not counted, or data would still wait for them long after the rate has risen.
+const MAX_DEBT: TimeDelta = TimeDelta::from_millis(50);
 /// Data is paced at this share of the rate, so that a link with a slow clock builds no queue.
 const CLOCK_MARGIN: f64 = 0.995;
 
@@ -80,7 +83,9 @@ impl Pacing {
 
     fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize) -> Time {
         self.link.spend(now, bytes);
-        self.controlled.spend(now, bytes);
+        if self.backlog(now) <= MAX_DEBT {
+            self.controlled.spend(now, bytes);
+        }
         let clear_at = self.link.drained_to(BURST) + self.link.time_for(gap_bytes);
         self.control_at = self.control_at.max(clear_at);
         self.link.drained_to(TimeDelta::ZERO)

@@ -35,6 +35,8 @@ pub struct PathEstimate {
     pub proven_loss: Option<f64>,
     /// The share of its packets that arrive after their deadline.
     pub late: f64,
+    /// It is stalling now, or has stalled more than once.
+    pub expects_stalls: bool,
     /// The mean time for which a burst goes on after a lost packet.
     pub burst_left: TimeDelta,
     /// Recoded packets that its relay adds for each packet of the sender's.
@@ -88,6 +90,7 @@ impl PathEstimate {
             loss,
             proven_loss: Some(loss),
             late: 0.0,
+            expects_stalls: true,
             burst_left: TimeDelta::from_millis(10),
             recoded: 0.0,
         }

@@ -217,7 +217,8 @@ impl Planner<'_> {
 pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     // The margin that protects a congested path from repairs does not apply to its first copy.
     let limit = |path: &PathEstimate| {
-        let useful = if path.stalls() {
+        // A path with no other to take its repairs keeps them, unless it is expected to stall again.
+        let useful = if path.stalls() && (path.expects_stalls || paths.len() > 1) {
             1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
         } else {
             MAX_RATIO
