@@ -178,6 +178,50 @@ that sender showed these causes. None gave wrong data.
 | 2 | A sender gives up an epoch that the receiver has begun, and then waits for its own takeover |
 | 1 | A sender stays at a relay that the receiver has left, and the stream stops |
 
+## Causes and fixes
+Each cause has a shrunk scenario in `crates/hawser-sim/tests/found/`. Most are one mistake in different places: an estimate
+that was measured during a fault, and outlived it.
+
+| file | cause | fix |
+| --- | --- | --- |
+| `heartbeats-take-the-whole-rate` | The rate fell below that of the control packets, so no data went out to raise it | A least rate of 600 kbit/s, as QUIC has a least window |
+| `control-packets-leave-a-debt` | Control packets ran ahead of a low rate. Data waited for that debt after the rate had risen | The debt is at most 50 ms |
+| `delay-step-taken-for-congestion` | A rate that was measured on a longer route stayed | The controller starts again when the base delay falls |
+| `repair-limit-below-the-sources` | The repair limit stayed below what the sources alone delivered | It rises to what was delivered for half a second |
+| `outage-counted-as-path-loss` | A cut counted as a long fade, which changed the shape of the repairs | A gap longer than the deadline is left out |
+| `outage-counted-as-hop-loss`, `short-cut-counted-as-hop-loss`, `hop-loss-outlives-the-fault` | The relay recoded for loss that had ended. The sender saw that and stopped its own repairs, but the loss was on the first hop | A hop leaves silences out, and reports at most 16 times its recent loss |
+| `late-path-overdraws-the-budget` | A path that had been late got a whole copy, whatever the budget | Only if its capacity is all that keeps it from one |
+| `late-path-gets-no-repairs`, `one-stall-limits-the-repairs` | One stall limited a path's repairs for 10 s, at first to none | An unproven loss rate counts, and a sole path is forgiven one stall |
+| `path-order-outlives-the-fault`, `thin-path-goes-first` | Of two paths with the same delay, history chose the first | The configured order, by a full packet's delay |
+| `pause-inflates-the-rtt` | The reports that waited during a pause filled the RTT filter | They give one sample |
+| `pause-taken-for-idle-time` | An idle end's hop timers skipped a pause of 60 s | They skip one keep-alive at most |
+| `only-data-is-dropped` | A relay dropped a slow stream's data, and the control packets hid it in the loss rate | Six data packets lost in a row fail the path |
+| `cookie-of-a-dead-relay` | A restarted relay ignored the old cookie for 250 ms | After 40 ms the client also asks for a new one |
+| `mtu-probes-starve-the-hop` | Probes used the budget that a new hop session needed | They have their own |
+| `absent-receiver-still-heard` | The sender stayed at a relay that the receiver had left. The receiver had opened a session there after it no longer wanted one | A sender with no working path moves, and no such session is opened |
+| `migration-to-a-displaced-receiver` | A move from a working relay broke the path, and was undone after a second | A relay is on probation for 500 ms |
+| `second-offer-ends-the-first` | The initiator gave up a session that the responder had just begun | An initiation that names an offered session is ignored |
+| `rival-takes-every-answer` | A refused rival used up the rate limit for answers | Refusals have their own limit |
+| `lower-generation-takes-the-hop-back` | One lost hop report let a lower generation in | It must wait for 450 ms of silence |
+| `slow-path-delays-a-restart` | An idle end waited for its slowest path before the silence began to count | That answer only has to come before the link counts as down |
+
+**Wrong guesses.** Each of these was built, measured and taken out.
+
+- *Fewer reports on a thin path*, to make its control packets short. It mended none of three scenarios. Packets of different sizes
+  catch up with each other in a short queue. The cause in one was that the repeated marks were too young.
+- *Forgiving every path its first stall.* `cut-starlink` missed 0.063% in place of 0.051%, and `cut-5g-n78` failed.
+- *Keeping four dense repairs for each loss at the sender.* It cost 2.96 bytes in place of 2.84 with the fibre cut. If the relay was
+  asked for as many fewer, `relay-pool` missed a fifth more.
+- *Raising the repair limit after three intervals.* A draining queue then raised it, and `beside-tcp` starved TCP on 3 runs of 11.
+- *Counting an outage as lost data packets* kept a healed path down for 500 ms, in 4 runs of 10,000.
+
+**Five failures went away by a change of the link model, not of the protocol** (`slow-queue-and-a-*`). The model gave each datagram
+the rate of its arrival, so 59 kB that were queued at 0.35 Mbit/s blocked a hop for 1.4 s after it was back at 5.4. Now they leave at the
+present rate, and the checker allows 90 ms for that in place of 1,394. A second reader checked this. But the five had failed even with
+the old allowance, and **the cause of that extra delay is open**. We think that it is the sender's own queue: with no reports it keeps
+sending, as it must when only the feedback is cut. A hop that is really blocked for seconds, such as a stalled radio with a deep buffer,
+would then drain late. We have not traced that.
+
 ## One simulator
 The adversity tests had their own engine, link model and checker, of 1,107 lines. They now move a `World` on step by step, with the same
 workloads, limits and seeds, though the random draws differ. Twelve bugs were planted in the protocol, and both versions caught all twelve.

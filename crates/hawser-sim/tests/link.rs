@@ -184,6 +184,19 @@ fn a_degrade_comes_and_goes() {
 }
 
 #[test]
+fn a_queue_drains_at_the_rate_of_the_moment() {
+    // Five datagrams come at once. At a hundredth of the rate, each takes a hundred times as long.
+    let departures = |when: &str| {
+        let degrade =
+            format!("[[faults]]\ndo = 'degrade'\npath = 'only'\nset = {{ rate_mbit = 1 }}\n{when}");
+        let (arrivals, _) = play(&one_path("", &degrade), FAR, 5, 0);
+        Vec::from_iter(arrivals.iter().map(|a| (a.at - 5 * MILLI).div_ceil(ON_THE_WIRE)))
+    };
+    assert_eq!(departures("at_s = 0\nfor_s = 0.002"), [100, 200, 201, 202, 203]);
+    assert_eq!(departures("at_s = 0.00002"), [1, 2, 102, 202, 302]);
+}
+
+#[test]
 fn a_replay_repeats_what_was_carried_and_is_not_counted() {
     let replay = "[[faults]]\ndo = 'replay'\npath = 'only'\nago_s = 0.5\nat_s = 1\nfor_s = 1";
     let (arrivals, wire) = play(&one_path("", replay), FAR, 3_000, MILLI);

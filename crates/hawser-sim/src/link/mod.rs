@@ -60,7 +60,7 @@ pub struct Link<Tag> {
     next_change: Nanos,
     rng: Rng,
     loss: Loss,
-    /// When the rate limit will have let through all that is queued.
+    /// When the rate limit will have let through all that is queued, if the rate stays as it is.
     idle_at: Nanos,
     /// From the scenario's start, it replaces the rate limit.
     bottleneck: Option<Attachment<Tag>>,
@@ -198,7 +198,20 @@ impl<Tag: Copy> Link<Tag> {
         }
         let on_the_wire = (bytes as f64 * self.conditions.nanos_per_byte) as Nanos;
         self.idle_at = self.idle_at.max(now) + on_the_wire;
-        if self.loss.takes(now) { Err(Dropped::Lost) } else { Ok(self.idle_at) }
+        if self.loss.takes(now) { Err(Dropped::Lost) } else { Ok(self.last_departure()) }
+    }
+
+    /// When the last queued datagram leaves, if the queue is served at the rate of each moment.
+    fn last_departure(&self) -> Nanos {
+        let (mut departure, mut change, mut before) =
+            (self.idle_at, self.next_change, self.conditions);
+        while let Some(elapsed) = self.elapsed(change).filter(|_| change < departure) {
+            let after = self.plan.conditions(self.id.direction, Some(elapsed));
+            departure = change + after.time_for_backlog(departure - change, &before);
+            let next = self.plan.next_change(elapsed);
+            (change, before) = (next.map_or(Nanos::MAX, |next| change - elapsed + next), after);
+        }
+        departure
     }
 
     /// The bottleneck's next outcome for this link, with its time on the driver's clock.
@@ -260,6 +273,8 @@ impl<Tag: Copy> Link<Tag> {
         let origin = self.origin.expect("conditions change only after the start");
         let elapsed = self.next_change - origin;
         let conditions = self.plan.conditions(self.id.direction, Some(elapsed));
+        let backlog = self.idle_at.saturating_sub(self.next_change);
+        self.idle_at = self.next_change + conditions.time_for_backlog(backlog, &self.conditions);
         let reseeded = self.plan.reseed_at(elapsed);
         if reseeded {
             self.rng = self.plan.seed.rng();
@@ -277,7 +292,7 @@ impl<Tag: Copy> Link<Tag> {
     }
 }
 
-/// How a datagram entered a link. It keeps the conditions of that time while it queues.
+/// How a datagram entered a link. It keeps the conditions of that time while it queues, except the rate.
 #[derive(Clone, Copy, Debug)]
 struct Entry<Tag> {
     at: Nanos,

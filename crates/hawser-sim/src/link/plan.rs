@@ -25,6 +25,13 @@ pub(super) struct Conditions {
     pub(super) corrupt: f64,
 }
 
+impl Conditions {
+    /// How long the bytes take to send that took `time` at the rate of `before`.
+    pub(super) fn time_for_backlog(&self, time: Nanos, before: &Self) -> Nanos {
+        (time as f64 * (self.nanos_per_byte / before.nanos_per_byte)) as Nanos
+    }
+}
+
 /// A link's parameters, and the faults that change them.
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -105,7 +112,7 @@ impl Plan {
         let active_times = faults.filter_map(|active_times| active_times.current_or_next(elapsed));
         let edges = active_times
             .map(|active| if active.start > elapsed { active.start } else { active.end });
-        edges.chain(self.reseed.map(|reseed| reseed.at)).min()
+        edges.chain(self.reseed.map(|reseed| reseed.at).filter(|&at| at > elapsed)).min()
     }
 
     /// Takes new seeds if a rerun asks for them at `elapsed`. Returns whether it did.

@@ -103,7 +103,8 @@ impl Scenario {
     }
 
     /// How long after its end `fault` can still delay datagrams. A hop keeps their order, so they
-    /// wait behind those that met a longer delay or a lower rate, or that a lying relay added.
+    /// wait behind those that met a longer delay, that were queued at another rate, or that a lying
+    /// relay added.
     pub(crate) fn drain_time(&self, fault: &Fault) -> Nanos {
         let Some(index) = fault.action.path().and_then(|path| self.path_index(path)) else {
             return 0;
@@ -118,7 +119,9 @@ impl Scenario {
             Action::Degrade { set, .. } => set.rate_mbit,
             _ => None,
         });
-        let queue_ms = rates.map(|mbit| path.queue_ms + f64::from(path.mtu) * 8e-3 / mbit);
+        // A full queue and one datagram, in kilobits, leave at the hop's usual rate.
+        let backlog = |mbit| path.queue_ms * mbit + f64::from(path.mtu) * 8e-3;
+        let queue_ms = rates.map(|mbit| backlog(mbit) / path.hop_rate_mbit(*hop));
         let degraded = path.hop(*hop).degraded(set);
         let [forward, back] = Direction::BOTH.map(|direction| {
             degraded.longest_delay(direction).saturating_sub(path.hop(*hop).delay(direction))

@@ -50,7 +50,7 @@ pub(super) fn group(dice: &mut Dice, also: usize, seconds: f64, off_s: Option<f6
 
 fn traffic(dice: &mut Dice, work_rate: f64, off_s: Option<f64>, may_be_large: bool) -> TrafficKeys {
     let console = dice.chance(0.3);
-    let large = dice.scale(1_500.0, MAX_MESSAGE as f64) as usize;
+    let large = (dice.scale(1_500.0, MAX_MESSAGE as f64) as usize).min(MAX_MESSAGE);
     let (small, near_mtu) = (dice.0.usize(..32), dice.0.usize(400..1_500));
     let sizes = [small, 100, 1_200, 1_200, 1_316, near_mtu, near_mtu, large, MAX_MESSAGE];
     let bytes = dice.pick(&sizes[..sizes.len() - if may_be_large { 0 } else { 2 }]);
