@@ -22,6 +22,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [repair-shape](repair-shape.md) | Repairs of two or three symbols far apart in time beat dense ones in fades. |
 | [what-goes-where](what-goes-where.md) | Loads, then layers; when dense is better after all; sender or relay; packing. |
 | [redundancy-that-sets-itself](redundancy-that-sets-itself.md) | Forecast from the losses, not steer by the misses; budgets; `lean`. |
+| [special-cases](special-cases.md) | What each of the sender's special cases is worth. Two are removed. |
 | [bugs-of-0.1](bugs-of-0.1.md) | The protocol bugs that were reported against 0.1, and the rule that replaced each. |
 | [congestion-control](congestion-control.md) | A standing queue is the only signal. One limit for all data, and a quicker one for repairs. |
 | [connection](connection.md) | One symmetric connection, a code for each stream, and an announced idle interval. |
