@@ -204,6 +204,7 @@ that was measured during a fault, and outlived it.
 | `rival-takes-every-answer` | A refused rival used up the rate limit for answers | Refusals have their own limit |
 | `lower-generation-takes-the-hop-back` | One lost hop report let a lower generation in | It must wait for 450 ms of silence |
 | `slow-path-delays-a-restart` | An idle end waited for its slowest path before the silence began to count | That answer only has to come before the link counts as down |
+| `awake-end-does-not-call` | A relay woke only idle ends. One that was awake but not busy never called its dead, idle peer | It wakes both if either is idle |
 
 **Wrong guesses.** Each of these was built, measured and taken out.
 

@@ -178,10 +178,12 @@ impl ForwardingEntry {
         }
     }
 
-    /// Asks an end to wake up, if it is idle.
+    /// Asks an end to wake up, if either end is idle. An end that is awake but not busy would not call
+    /// an idle peer, and so would not find out that it is dead.
     pub fn wake(&mut self, now: Time, end: Role, admission: &Admission, outbox: &mut Outbox) {
         let status = RelayStatus { wake: true, ..self.status(now, end, admission) };
-        if let Some(session) = self.session(end).as_mut().filter(|session| session.is_idle()) {
+        let is_idle = self.sessions.iter().flatten().any(HopSession::is_idle);
+        if let Some(session) = self.session(end).as_mut().filter(|_| is_idle) {
             session.send_status(now, status, outbox);
         }
     }
