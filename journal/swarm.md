@@ -223,6 +223,17 @@ the old allowance, and **the cause of that extra delay is open**. We think that 
 sending, as it must when only the feedback is cut. A hop that is really blocked for seconds, such as a stalled radio with a deep buffer,
 would then drain late. We have not traced that.
 
+## Still open in the stricter swarm
+With all those fixes, **10 of 180,000 fresh runs fail** (`--swarm 180000 --seed 2340000`). None gave wrong data. The goal of a million
+runs with no failure is not met. Seeds after a semicolon are from earlier batches.
+
+| seeds | failure | what we know |
+| --- | --- | --- |
+| 2346594, 2420469, 2485216, 2494884; 2337901, 2338726 | A loss is reported up to 40 ms too late | The last path has 27 to 660 kbit/s. Its short queue drops packets, and the hop's own packets are not paced |
+| 2346703; 2208308 | A stall of 530 to 710 ms | A rival of the same generation takes over and is killed before it delivers. The checker counts the two takeovers as one stall, which may be its mistake |
+| 2398465, 2474785; 2178244, 2066552 | More misses after healing | The first two are not diagnosed. In the third, a hop's queue drops count as its loss, and the relay recodes for them. In the last, we think that a budget's debt from the outage is still being repaid |
+| 2373373, 2450443, 2517817 | Stalls and late reports of up to 1 s | Not diagnosed |
+
 ## One simulator
 The adversity tests had their own engine, link model and checker, of 1,107 lines. They now move a `World` on step by step, with the same
 workloads, limits and seeds, though the random draws differ. Twelve bugs were planted in the protocol, and both versions caught all twelve.
