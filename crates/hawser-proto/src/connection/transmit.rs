@@ -93,6 +93,7 @@ impl Connection {
             let mut bytes = hop.link.poll(now, tick, report, outbox);
             if let Handshake::Initiator(initiator) = &self.handshake
                 && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
+                && !(self.activity.is_idle() && hop.link.is_silent(now))
             {
                 bytes += hop.link.broadcast(Kind::Initiation, initiation, outbox);
             }

@@ -194,6 +194,10 @@ impl FirstHop {
         }
     }
 
+    pub fn is_silent(&self, now: Time) -> bool {
+        matches!(self.obstacle(now), Some(Obstacle::NoRelay | Obstacle::NoContact))
+    }
+
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.side {
             Side::Client(pool) => pool.active().map(|client| client.address),

@@ -22,7 +22,7 @@ mod keys;
 mod pool;
 mod server;
 
-#[cfg(any(test, feature = "testing"))]
+#[cfg(feature = "testing")]
 pub use client::{ClientContext, HopClient};
 pub use first_hop::FirstHop;
 pub use pool::PathHealth;

@@ -13,7 +13,7 @@ use super::client::{ClientContext, HopClient};
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind};
 use crate::{
-    ConnectionId, DropReason, Obstacle, Outbox, RelayAddress, Role, Time, TimeDelta, Token,
+    ConnectionId, DropReason, Obstacle, Outbox, RelayAddress, Role, TICK, Time, TimeDelta, Token,
 };
 
 /// Number of usable relays to keep sessions with: the active one and a standby.
@@ -48,6 +48,8 @@ const BLAME_LAST_PATH_AFTER: TimeDelta = TimeDelta::from_millis(700);
 /// fails meanwhile, the move is the likely cause, so the relay is blamed sooner.
 const PROBATION: TimeDelta = TimeDelta::from_millis(500);
 const BLAME_ON_PROBATION_AFTER: TimeDelta = TimeDelta::from_millis(60);
+/// An idle end tries a silent standby only once in so many ticks, so that a cut path stays quiet too.
+const IDLE_RETRY_TICKS: u32 = 5;
 
 /// What the responder's reports say of the path through the active relay.
 #[derive(Clone, Copy, Debug)]
@@ -79,6 +81,8 @@ pub struct Pool {
     last: usize,
     /// A cookie reply has arrived since the last poll, so an InitialWithCookie may be due.
     got_cookie_reply: bool,
+    /// How many ticks in a row the connection has been idle.
+    idle_ticks: u32,
 }
 
 struct Member {
@@ -119,6 +123,7 @@ impl Pool {
             nothing_works: false,
             last: 0,
             got_cookie_reply: false,
+            idle_ticks: 0,
         };
         pool.set_relays(relays);
         pool
@@ -180,12 +185,18 @@ impl Pool {
                 self.choose(now, report.hears_peer);
             }
             self.update_wanted(now);
+            self.idle_ticks = if report.tick > TICK { self.idle_ticks.wrapping_add(1) } else { 0 };
+            let skips_silent = !self.idle_ticks.is_multiple_of(IDLE_RETRY_TICKS);
             for (index, member) in self.members.iter_mut().enumerate() {
                 let Some(client) = member.client.as_mut().filter(|_| member.wanted) else {
                     continue;
                 };
                 let silence_limit =
                     if index == self.active { ACTIVE_SILENCE_LIMIT } else { STANDBY_SILENCE_LIMIT };
+                if skips_silent && index != self.active && !client.heard_within(now, silence_limit)
+                {
+                    continue;
+                }
                 let report = HopReport { migrating: self.migrating_to == Some(index), ..report };
                 bytes += client.tick(now, &mut self.context, report, silence_limit, outbox);
             }

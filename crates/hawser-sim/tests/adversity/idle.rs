@@ -51,6 +51,24 @@ fn an_idle_connection_costs_each_end_at_most_40_datagrams_a_second() {
 }
 
 #[test]
+fn an_idle_end_whose_own_link_is_cut_costs_no_more_than_that() {
+    const SECONDS: u64 = 20;
+    for end in [CONSOLE, CRANE] {
+        let mut rig = Setup::kestrel(1).losing(0.0).all_via(Via::Relays(3)).streams(1, 50).open();
+        rig.fall_silent();
+        rig.set_cut(end, FIBRE, [true; 2]);
+        rig.run(5 * SECOND);
+        let heard = rig.overhear(SECONDS * SECOND);
+        let own = [FIBRE, FIVE_G, MICROWAVE].map(|path| rig.address(end, path));
+        // What is sent to it over the cut link does not arrive.
+        let count = heard.iter().filter(|it| own.contains(&it.from) || own[1..].contains(&it.to));
+        let per_second = count.count() as f64 / SECONDS as f64;
+        println!("end {end}: {per_second:.1} datagrams a second");
+        assert!(per_second <= 40.0);
+    }
+}
+
+#[test]
 fn a_dead_peer_is_noticed_within_a_keep_alive_a_round_trip_and_150_ms() {
     for keep_alive_ms in [20, 100, 250, 1_000, 5_000] {
         let limit = keep_alive_ms * MS + LONGEST_ROUND_TRIP + 150 * MS;
