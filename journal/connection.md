@@ -27,12 +27,41 @@ wake its peer, and resumes within 500 ms at any keep-alive interval. With no rel
 | in the simulator | |
 | --- | --- |
 | idle, three pooled paths, 1 or 20 streams | 36 datagrams a second at each end |
+| the same at an end whose own link is cut, 5 s after the cut | 34; its peer sends and receives more |
 | `crane/after-silence` | 99.996% on time |
 | `crane/three-streams`: video, and the two urgent streams | 99.95%, 99.994% |
 | three floods of one priority on 45 Mbit/s | 13.1, 13.1 and 12.6 Mbit/s |
 
 ## Against 0.1.0
-FIGURES
+In the simulator at 9e46716, on seeds 9,500 to 9,509, which were not used for tuning. A cell has the percentage missed, its standard error, and the wire
+ratio. The last eight rows are `fibre-cut` with 8 streams for 20 s, and other cameras or losses.
+
+| | 0.1.0 | now |
+| --- | --- | --- |
+| `fibre-cut` | 0.0021 ± 0.0002 (2.855) | 0.0026 ± 0.0004 (2.842) |
+| `long-fades` | 0.0542 ± 0.0018 (2.923) | 0.0576 ± 0.0019 (2.849) |
+| one camera at 30 frames/s, bursts | 0.0216 ± 0.0026 (2.513) | 0.0111 ± 0.0026 (2.539) |
+| the same, fades of 5 ms | 0.2585 ± 0.0207 (2.750) | 0.1834 ± 0.0194 (2.759) |
+| keyframes of six frames, bursts | 0.0016 ± 0.0004 (2.868) | 0.0031 ± 0.0007 (2.855) |
+| the same, fades of 5 ms | 0.0204 ± 0.0018 (2.848) | 0.0201 ± 0.0018 (2.844) |
+| two cameras at 30 frames/s, bursts | 0.0151 ± 0.0018 (2.874) | 0.0121 ± 0.0011 (2.872) |
+| the same, fades of 5 ms | 0.0626 ± 0.0048 (2.839) | 0.0528 ± 0.0044 (2.843) |
+| three cameras at 50 frames/s, bursts | 0.0047 ± 0.0006 (2.841) | 0.0050 ± 0.0007 (2.827) |
+| the same, fades of 5 ms | 0.0285 ± 0.0019 (2.825) | 0.0288 ± 0.0021 (2.817) |
+
+No row misses more by two standard errors. But `fibre-cut`, `long-fades` and the keyframes in bursts were a little higher on the tuning seeds too, so part of
+that is probably real. Three rows cost more bytes, by 0.1 to 1%. Smaller control packets might remove both, and have not been tried.
+
+On real processes at d05f021, every scenario of `promises/`, `faults/` and `frontier/` that 0.1.0 passed still passed, and so did `crane/three-streams` and
+`crane/after-silence`. `fibre-cut` with 48 streams cost this much processor time, in µs for each message, in three alternating runs:
+
+| | sender | relays | receiver |
+| --- | --- | --- | --- |
+| 0.1.0 | 26.5, 23.1, 24.3 | 32.1, 29.4, 30.5 | 23.4, 19.9, 21.4 |
+| d05f021 | 24.6, 26.2, 24.9 | 29.5, 31.0, 29.8 | 23.1, 24.9, 23.6 |
+
+**Slow streams cost more than before.** At 20 messages a second on one path, the wire ratio rose from 11.3 to 12.6, because control packets are longer. That
+hurts [beside dead cranes](isolation.md#after-the-change-to-connections).
 
 ## What we got wrong
 - **Even sharing collapsed at first**, to 2% of the link. A stream below its share has an empty queue, so the others did not count its turns. They

@@ -90,6 +90,19 @@ that is alone, **one of the six runs at the relay misses the bar, and so do all 
 consoles still send over 100,000 datagrams a second, mostly heartbeats and handshakes. The same cranes alive gave a p99 of 1 to 48 ms
 at one message a second, and 4 to 53 ms at 20: that is about all that one thread can carry. The remedy is for idle and unanswered streams to send less.
 
+### After the change to connections
+
+At 9e46716, the neighbour missed nothing in all 18 attacks, and gained at most 0.74 ms at p99 (one run of 3 s each). **Beside dead cranes it is worse than before.**
+
+| 1,000 dead cranes | p99 alone, ms | p99 beside them, ms | with `--dead-pps 20` |
+| --- | --- | --- | --- |
+| `dead-at-centre` | 0.49 to 0.51 | 1.26, 1.66, 1.54 | 8% missed; in a second run the honest stream did not deliver |
+| `dead-at-relay` | 0.43 to 0.77 | 1.98, 2.14, 1.33 | 17% missed |
+
+Four of the six runs miss the bar of 1 ms. With 20 messages a second the thread is full. In the simulator, such a stream wakes its sender 12 times for each
+message, where 0.1.0 woke it 11 times, and each control packet is longer. Most of those are the extra control packets after a message, every 5 ms. They go on
+although the peer is dead, because it may be only the reports that are cut. Sending fewer of them after a long silence is the next thing to try. No profile has been taken.
+
 ## What it costs
 
 Alternating with 0.1.0, on the same machine. The later commit also has the rebuilt sender.

@@ -234,6 +234,20 @@ runs with no failure is not met. Seeds after a semicolon are from earlier batche
 | 2398465, 2474785; 2178244, 2066552 | More misses after healing | The first two are not diagnosed. In the third, a hop's queue drops count as its loss, and the relay recodes for them. In the last, we think that a budget's debt from the outage is still being repaid |
 | 2373373, 2450443, 2517817 | Stalls and late reports of up to 1 s | Not diagnosed |
 
+A million runs were then started at 85286a3, from seed 50,000,000. **68 of the 880,000 that finished failed, and none gave wrong data.** The other
+120,000 were stopped before they had reported. Seeds below 51,000,000 now count as used.
+
+| runs | failure | first seeds |
+| --- | --- | --- |
+| 32 | A stall of over 500 ms | 50011649, 50055251, 50073681, 50075604, 50163602, 50165671, 50215486, 50250907 |
+| 19 | More misses after healing than without the faults | 50053426, 50063522, 50078378, 50145749, 50171301, 50218616, 50321378, 50322723 |
+| 14 | A loss was reported late | 50058985, 50071507, 50120190, 50272523, 50273179, 50396795, 50505915, 50527780 |
+| 2 | Too few on time after healing | 50751482, 50838429 |
+| 1 | A blackout was not reported as such | 50831484 |
+
+Only the last is diagnosed. Link down is decided for the whole connection, by its longest deadline. A delay of 1.08 s is just fresh enough beside a
+stream with a deadline of 1 s, so a stream with 60 ms is told that the link is up. Each stream should decide by its own deadline.
+
 ## One simulator
 The adversity tests had their own engine, link model and checker, of 1,107 lines. They now move a `World` on step by step, with the same
 workloads, limits and seeds, though the random draws differ. Twelve bugs were planted in the protocol, and both versions caught all twelve.
