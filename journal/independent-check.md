@@ -151,6 +151,16 @@ when compilers filled the cores. The run itself took 3.5 cores, so 100 busy cran
 An application that stops reading is covered for the library, by `a_reader_that_stops_gets_numbered_losses_and_then_messages_again`.
 Behind a gateway it is the application's own socket that overflows, which the documents leave to it; the checker now plays that (27).
 
+## A second outside check, of connections
+
+Another engineer wrote a new harness from the brief and the documents alone. At 9e46716 it played 15 scenarios on real processes, with 3.6 million messages, 475 epochs
+and 130 random faults under load. **No safety promise was broken.** With one path cut, the worst stream had 99.957%. Restarts took at most 355 ms, and hand-overs 473 ms.
+Reloads cost the other streams nothing. That harness is not in this repository.
+
+- The documents said that a dead peer is noticed within 120 ms. It took up to 154 ms, because the last packet comes over the slowest path. We corrected the documents, not the program.
+- An idle end with a cut link sent 48 datagrams a second. That is now 33, but still 45 in the first seconds after the cut.
+- Once, on a busy machine, an urgent stream beside floods had 99.88% with the fibre cut. It did not happen again, and is not explained.
+
 ## Since connections
 
 The figures above are from one stream for each crane. Now each crane has one connection with three streams: video and

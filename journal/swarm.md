@@ -245,8 +245,8 @@ A million runs were then started at 85286a3, from seed 50,000,000. **68 of the 8
 | 2 | Too few on time after healing | 50751482, 50838429 |
 | 1 | A blackout was not reported as such | 50831484 |
 
-Only the last is diagnosed. Link down is decided for the whole connection, by its longest deadline. A delay of 1.08 s is just fresh enough beside a
-stream with a deadline of 1 s, so a stream with 60 ms is told that the link is up. Each stream should decide by its own deadline.
+Only the last is diagnosed, and it is fixed. Link down was decided for the whole connection, by its longest deadline. A delay of 1.08 s was just short enough for a
+stream with a deadline of 1 s, so a stream with 60 ms was told that the link was up. Each stream now uses its own deadline.
 
 ## One simulator
 The adversity tests had their own engine, link model and checker, of 1,107 lines. They now move a `World` on step by step, with the same

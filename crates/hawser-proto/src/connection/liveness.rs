@@ -126,6 +126,11 @@ impl Liveness {
         self.unheard_for(now) <= LINK_DOWN_AFTER
     }
 
+    /// The same for one stream. Packets may be new enough for another stream, and too old for this.
+    pub fn link_is_up_for(&self, now: Time, deadline: TimeDelta) -> bool {
+        self.link_is_up(now) && self.dead_for(now) <= deadline + LINK_DOWN_AFTER * 2
+    }
+
     fn silence_since(&self, last: Time, now: Time) -> TimeDelta {
         match self.answer_due {
             _ if self.interval == TICK => now - last,

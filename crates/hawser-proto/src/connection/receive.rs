@@ -133,7 +133,7 @@ impl Connection {
     /// Tells each stream that has an epoch whether the link is down, if that is news to it.
     pub(super) fn report_link(&mut self, now: Time) {
         let Some(session) = &self.session else { return };
-        let down = !session.liveness.link_is_up(now);
+        let down = |deadline| !session.liveness.link_is_up_for(now, deadline);
         self.senders.report_link(down, &mut self.events);
         self.receivers.report_link(down, &mut self.events);
     }

@@ -224,8 +224,11 @@ impl Receivers {
         self.answers.clear();
     }
 
-    pub fn report_link(&mut self, down: bool, events: &mut EventQueue) {
-        for receiver in self.receivers.iter_mut().filter(|receiver| receiver.stream.is_some()) {
+    /// `is_down` says whether the link is down for a stream with this deadline.
+    pub fn report_link(&mut self, is_down: impl Fn(TimeDelta) -> bool, events: &mut EventQueue) {
+        for receiver in &mut self.receivers {
+            let Some(stream) = &receiver.stream else { continue };
+            let down = is_down(stream.parameters.deadline);
             events.report_link(receiver.stats.stream, &mut receiver.link_down, down);
         }
     }

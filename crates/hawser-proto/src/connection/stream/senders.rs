@@ -300,8 +300,12 @@ impl Senders {
         self.next_number = 0;
     }
 
-    pub fn report_link(&mut self, down: bool, events: &mut EventQueue) {
-        for sender in self.senders.iter_mut().filter(|sender| sender.stream().is_some()) {
+    /// `is_down` says whether the link is down for a stream with this deadline.
+    pub fn report_link(&mut self, is_down: impl Fn(TimeDelta) -> bool, events: &mut EventQueue) {
+        for sender in &mut self.senders {
+            let Some(down) = sender.stream().map(|it| is_down(it.parameters.deadline)) else {
+                continue;
+            };
             events.report_link(sender.stats.stream, &mut sender.link_down, down);
         }
     }
