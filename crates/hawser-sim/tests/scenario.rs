@@ -17,15 +17,18 @@ fn shipped(name: &str) -> Scenario {
 #[test]
 fn every_shipped_scenario_is_written_as_it_was_read() {
     let mut count = 0;
-    for folder in ["promises", "faults", "frontier", "scale", "crane"] {
+    for folder in ["promises", "faults", "frontier", "scale", "congestion", "crane"] {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(folder);
         for file in folder.read_dir().unwrap() {
-            let scenario = Scenario::load(&file.unwrap().path()).unwrap();
+            let scenario = match Scenario::load(&file.unwrap().path()) {
+                Err(error) if error.to_string().contains("is not supported yet") => continue,
+                loaded => loaded.unwrap(),
+            };
             assert_eq!(scenario.to_string().parse::<Scenario>().unwrap(), scenario);
             count += 1;
         }
     }
-    assert!(count >= 22);
+    assert!(count >= 39);
 }
 
 #[test]

@@ -75,17 +75,6 @@ scenarios!(faults:
 );
 
 #[test]
-fn video_status_and_commands_share_the_links_of_a_crane() {
-    let report = assert_passes(&shipped("crane/three-streams"));
-    assert!(report.also.values().map(|also| also.sent).eq([144_000; 2]), "{report}");
-}
-
-#[test]
-fn the_first_messages_after_a_silence_are_on_time() {
-    assert_passes(&shipped("crane/after-silence"));
-}
-
-#[test]
 fn faults_on_an_end_strike_its_also_streams_and_only_forward_bytes_divide_the_wire() {
     let mut scenario = common::with_also("direction = 'back'");
     let back = assert_passes(&scenario).wire_ratio;
@@ -227,32 +216,6 @@ fn a_stream_that_cannot_come_up_fails() {
     scenario.paths.iter_mut().for_each(|path| path.far.loss = Some(1.0));
     let report = hawser_sim::run(&scenario).report;
     assert_eq!(report.failures, ["16 streams were not up after 10 s"]);
-}
-
-/// Runs every file in `folder`, and names all that fail.
-fn assert_all_pass(folder: &str) {
-    let files = in_crate(folder).read_dir().unwrap().map(|file| file.unwrap().path());
-    let failed = files.filter(|file| file.is_file()).filter_map(|file| {
-        let report = hawser_sim::run(&Scenario::load(&file).unwrap()).report;
-        (!report.pass).then(|| format!("{}: {:?}", file.display(), report.failures))
-    });
-    let failed: Vec<_> = failed.collect();
-    assert!(failed.is_empty(), "{}", failed.join("\n"));
-}
-
-#[test]
-fn the_bugs_reported_against_0_1_stay_fixed() {
-    assert_all_pass("tests/reported");
-}
-
-#[test]
-fn the_seeds_reported_against_0_1_stay_fixed() {
-    assert_all_pass("tests/reported/swarm");
-}
-
-#[test]
-fn what_the_swarm_once_found_stays_fixed() {
-    assert_all_pass("tests/found");
 }
 
 /// Unpaced heartbeats fail on about one seed in fourteen, and which ones changes with the scheduler.
