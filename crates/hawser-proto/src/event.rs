@@ -134,7 +134,7 @@ pub enum DropReason {
     /// Its connection, path or hop session is unknown here.
     #[error("unknown_connection")]
     UnknownConnection,
-    /// Its hop tag is wrong.
+    /// Its hop tag is wrong. So is that of a replay from an earlier hop session.
     #[error("forged")]
     Forged,
     /// It was seen before.
@@ -149,6 +149,9 @@ pub enum DropReason {
     /// It waited too long to be useful.
     #[error("stale")]
     Stale,
+    /// It asks for a hop session with a token that is not valid here.
+    #[error("wrong_token")]
+    WrongToken,
     /// Its token has expired.
     #[error("expired_token")]
     ExpiredToken,
@@ -171,7 +174,7 @@ pub enum DropReason {
 
 impl DropReason {
     /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Malformed,
         Self::UnknownConnection,
         Self::Forged,
@@ -179,6 +182,7 @@ impl DropReason {
         Self::Tampered,
         Self::WrongEpoch,
         Self::Stale,
+        Self::WrongToken,
         Self::ExpiredToken,
         Self::OverRate,
         Self::OverMtu,

@@ -69,7 +69,7 @@ impl Diagnosis {
     /// relay never answers such a client, so only the relay can say why.
     pub fn of_relay_drops(reason: DropReason) -> Option<Self> {
         let (fault, why) = match reason {
-            DropReason::Forged => (Fault::WrongToken, "is not from any of its `secrets`"),
+            DropReason::WrongToken => (Fault::WrongToken, "is not from any of its `secrets`"),
             DropReason::ExpiredToken => (Fault::ExpiredToken, "has expired, by this host's clock"),
             _ => return None,
         };

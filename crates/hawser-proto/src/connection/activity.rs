@@ -13,6 +13,9 @@ const STAY_AWAKE: TimeDelta = TimeDelta::from_millis(300);
 /// For the last part of that time it announces the keep-alive interval. Several control packets and
 /// one hop report then say so, and the loss of one does not look like this end's death.
 const ANNOUNCE_IDLE: TimeDelta = TimeDelta::from_millis(150);
+/// How long an end goes on looking for its peer at every tick, after it starts or loses the peer.
+/// Later it looks only at the keep-alive interval.
+const SEARCH_FOR: TimeDelta = TimeDelta::from_secs(10);
 
 #[derive(Debug)]
 pub struct Activity {
@@ -91,5 +94,24 @@ impl Activity {
 
     pub fn next_tick(&self) -> Time {
         self.next_tick
+    }
+}
+
+/// The time during which an end calls a missing peer. It counts from the first call, so an end that
+/// was paused when the peer went missing still calls it.
+#[derive(Debug, Default)]
+pub struct Search {
+    /// Since when the peer was missing in the last search, and when that search ends.
+    last: Option<(Time, Time)>,
+}
+
+impl Search {
+    /// Whether to call a peer that is missing from the time `since` on.
+    pub fn is_on(&mut self, now: Time, since: Time) -> bool {
+        if now < since {
+            return false;
+        }
+        self.last.take_if(|(searched, _)| *searched != since);
+        now < self.last.get_or_insert((since, now + SEARCH_FOR)).1
     }
 }

@@ -24,7 +24,7 @@ mod window;
 
 pub use self::stream::HANDOVER_MARGIN;
 
-use self::activity::Activity;
+use self::activity::{Activity, Search};
 use self::budgets::Budgets;
 use self::initiator::InitiatorState;
 use self::path::Hop;
@@ -42,9 +42,6 @@ use crate::{
     Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta, WallOffset,
 };
 
-/// How long an end goes on looking for its peer at every tick, after it starts or loses the peer.
-/// Later it looks only at the keep-alive interval.
-const SEARCH_FOR: TimeDelta = TimeDelta::from_secs(10);
 /// How long it stays busy after a change that the peer or a relay has to answer.
 const BUSY_AFTER_CHANGE: TimeDelta = TimeDelta::from_millis(500);
 
@@ -58,6 +55,7 @@ pub struct Connection {
     session: Option<Box<Session>>,
     /// Since when there has been no confirmed session.
     searching_since: Time,
+    search: Search,
     activity: Activity,
     senders: Senders,
     receivers: Receivers,
@@ -92,7 +90,7 @@ impl Connection {
         let handshake = match config.role {
             Role::Initiator => Handshake::Initiator(InitiatorState::new(pair, entropy.fork())),
             Role::Responder => {
-                Handshake::Responder(Responder::new(config.paths.len(), pair, entropy.fork()))
+                Handshake::Responder(Responder::new(&config.paths, pair, entropy.fork()))
             }
         };
         Self {
@@ -100,6 +98,7 @@ impl Connection {
             handshake,
             session: None,
             searching_since: now,
+            search: Search::default(),
             activity: Activity::new(now, config.keep_alive),
             senders: Senders::default(),
             receivers: Receivers::default(),

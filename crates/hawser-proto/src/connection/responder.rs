@@ -2,16 +2,18 @@
 //!
 //! A relay can record every initiation that it forwards, and replay them at any rate. So each path
 //! has its own pending session and its own rate limit, and the same initiation always gets the same
-//! response. Replays on one path then cannot block the handshake on the others.
+//! response. Replays on one path then cannot block the handshake on the others. The replies have
+//! budgets of their own, so replays cannot use up a thin path either.
 
 use crate::crypto::{Entropy, Secret};
 use crate::handshake::Agreement;
+use crate::pacer::ControlBudget;
 use crate::protection::PacketProtection;
 use crate::wire::handshake::Initiation;
-use crate::{ConnectionConfig, DropReason, Obstacle, Role, Time, TimeDelta};
+use crate::{ConnectionConfig, DropReason, Obstacle, PathConfig, Role, Time, TimeDelta};
 
 /// Minimum interval between answers to one path's initiations: half the initiator's retransmission
-/// interval. A new initiation costs four X25519 operations, and each answer is sent on all paths.
+/// interval. A new initiation costs four X25519 operations, and a Response is sent on all paths.
 const ANSWER_EVERY: TimeDelta = TimeDelta::from_millis(10);
 /// How long an initiation with a wrong MAC is remembered for diagnosis. An initiator with the wrong
 /// keys retransmits well within this time.
@@ -26,13 +28,18 @@ pub struct Responder {
     paths: Vec<Path>,
     /// The highest generation that has had a session.
     generation: u32,
-    /// Replies that wait for the next poll; at most one for each path.
-    replies: Vec<Vec<u8>>,
 }
 
-#[derive(Clone, Default)]
 struct Path {
     offered: Option<Offered>,
+    /// The replies to this path's initiations that wait for the next poll.
+    response: Option<Vec<u8>>,
+    busy: Option<Vec<u8>>,
+    /// Limit what this path carries: its own Responses, its Busy replies, and the other paths'
+    /// Responses. A reply that is over its budget is dropped, and the initiator asks again.
+    responses: ControlBudget,
+    refusals: ControlBudget,
+    copies: ControlBudget,
     /// The earliest times for the next response and the next Busy. With one limit for both, a refused
     /// rival could use up every turn.
     respond_at: Time,
@@ -51,9 +58,20 @@ struct Offered {
 }
 
 impl Responder {
-    pub fn new(paths: usize, pair: Secret, mut entropy: Entropy) -> Self {
-        let (seed, paths) = (entropy.secret(), vec![Path::default(); paths]);
-        Self { pair, entropy, seed, paths, generation: 0, replies: Vec::new() }
+    pub fn new(paths: &[PathConfig], pair: Secret, mut entropy: Entropy) -> Self {
+        let path = |config: &PathConfig| Path {
+            offered: None,
+            response: None,
+            busy: None,
+            responses: ControlBudget::new(config.rate),
+            refusals: ControlBudget::new(config.rate),
+            copies: ControlBudget::new(config.rate),
+            respond_at: Time::default(),
+            refuse_at: Time::default(),
+            suspect_until: Time::default(),
+        };
+        let (seed, paths) = (entropy.secret(), paths.iter().map(path).collect());
+        Self { pair, entropy, seed, paths, generation: 0 }
     }
 
     pub fn read<'a>(
@@ -91,7 +109,7 @@ impl Responder {
         }
         if u64::from(initiation.generation) < self.min_generation(taken) {
             allow(now, &mut self.paths[path].refuse_at)?;
-            self.reply(initiation.busy(config, &self.pair));
+            self.paths[path].busy = Some(initiation.busy(config, &self.pair));
             return Err(DropReason::NoRoom);
         }
         allow(now, &mut self.paths[path].respond_at)?;
@@ -103,7 +121,7 @@ impl Responder {
                 Offered { generation: initiation.generation, agreement, response }
             }
         };
-        self.reply(offered.response.clone());
+        self.paths[path].response = Some(offered.response.clone());
         self.paths[path].offered = Some(offered);
         Ok(())
     }
@@ -127,19 +145,32 @@ impl Responder {
         Some(confirmed.agreement)
     }
 
-    /// Takes the queued replies, which the caller sends on every path.
-    pub fn take_replies(&mut self) -> Vec<Vec<u8>> {
-        std::mem::take(&mut self.replies)
+    /// Gives each queued reply to `send`, with the index of a path. That returns the bytes on the
+    /// wire. A Response goes on every path, since any may be cut in one direction. A Busy goes only
+    /// on the path that asked, since a replay can cause one at any time.
+    pub fn send_replies(&mut self, now: Time, mut send: impl FnMut(usize, &[u8]) -> usize) {
+        if self.paths.iter().all(|path| path.response.is_none() && path.busy.is_none()) {
+            return;
+        }
+        let responses = Vec::from_iter(self.paths.iter_mut().map(|path| path.response.take()));
+        for (index, (path, own)) in self.paths.iter_mut().zip(&responses).enumerate() {
+            let mut send_within = |budget: &mut ControlBudget, reply: &Option<Vec<u8>>| {
+                if let Some(reply) = reply.as_ref().filter(|_| budget.has_room(now)) {
+                    budget.spend(now, send(index, reply));
+                }
+            };
+            send_within(&mut path.responses, own);
+            send_within(&mut path.refusals, &path.busy.take());
+            for (asked, response) in responses.iter().enumerate() {
+                if response != own && !responses[..asked].contains(response) {
+                    send_within(&mut path.copies, response);
+                }
+            }
+        }
     }
 
     fn offers(&self) -> impl Iterator<Item = &Offered> {
         self.paths.iter().filter_map(|path| path.offered.as_ref())
-    }
-
-    fn reply(&mut self, body: Vec<u8>) {
-        if self.replies.len() < self.paths.len() && !self.replies.contains(&body) {
-            self.replies.push(body);
-        }
     }
 }
 

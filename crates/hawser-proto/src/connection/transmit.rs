@@ -2,12 +2,12 @@
 
 use super::activity::Tick;
 use super::path::COALESCE_EARLY;
-use super::{Connection, Handshake, SEARCH_FOR};
+use super::{Connection, Handshake};
 use crate::hop::PathHealth;
 use crate::wire::Kind;
 use crate::wire::control::Control;
 use crate::wire::hop::HopReport;
-use crate::{Outbox, Role, TICK, Time, TimeDelta};
+use crate::{MAX_PATHS, Outbox, Role, TICK, Time, TimeDelta};
 
 /// No more stream frames are added to a control packet once it has this many bytes of frames. It
 /// then fits the smallest MTU. The other streams follow in the next packet.
@@ -47,7 +47,7 @@ impl Connection {
     fn search_for_peer(&mut self, now: Time) {
         let since =
             self.confirmed_session().map_or(self.searching_since, |it| it.liveness.overdue_at());
-        if (since..since + SEARCH_FOR).contains(&now) {
+        if self.search.is_on(now, since) {
             self.keep_busy(now, TICK * 2);
         }
     }
@@ -76,37 +76,48 @@ impl Connection {
 
     /// Sends each hop's own packets, and those of the handshake.
     fn poll_hops(&mut self, now: Time, tick: bool, outbox: &mut Outbox) {
-        let replies = match &mut self.handshake {
-            Handshake::Responder(responder) => responder.take_replies(),
-            Handshake::Initiator(_) => Vec::new(),
-        };
-        for index in 0..self.hops.len() {
+        let mut sent = [0; MAX_PATHS];
+        for (index, bytes) in sent.iter_mut().enumerate().take(self.hops.len()) {
             if tick && self.config.role == Role::Initiator {
                 self.check_relay(now, index);
             }
-            let tick = tick && self.hops[index].control_budget.has_room(now);
-            if !tick && replies.is_empty() && !self.hops[index].link.has_pending_packets() {
-                continue;
-            }
-            let report = self.hop_report(now, index);
-            let hop = &mut self.hops[index];
-            let mut bytes = hop.link.poll(now, tick, report, outbox);
-            if let Handshake::Initiator(initiator) = &self.handshake
-                && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
-                && !(self.activity.is_idle() && hop.link.is_silent(now))
-            {
-                bytes += hop.link.broadcast(Kind::Initiation, initiation, outbox);
-            }
-            for reply in &replies {
-                bytes += hop.link.broadcast(Kind::Response, reply, outbox);
-            }
-            hop.control_budget.spend(now, bytes);
-            hop.stats.send.bytes += bytes as u64;
-            if let Some(session) = self.session.as_mut().filter(|_| bytes > 0) {
+            *bytes = self.hops[index].link.poll_replies(outbox)
+                + self.poll_hop(now, index, tick, outbox);
+        }
+        if let Handshake::Responder(responder) = &mut self.handshake {
+            responder.send_replies(now, |index, reply| {
+                let bytes = self.hops[index].link.broadcast(Kind::Response, reply, outbox);
+                sent[index] += bytes;
+                bytes
+            });
+        }
+        for (index, bytes) in sent.into_iter().enumerate().filter(|&(_, bytes)| bytes > 0) {
+            self.hops[index].stats.send.bytes += bytes as u64;
+            if let Some(session) = &mut self.session {
                 session.paths[index].pacing.sent_hop_packets(now, bytes);
                 self.senders.add_overhead(bytes);
             }
         }
+    }
+
+    /// Sends what this end asks of one hop, and the initiation. Returns the bytes on the wire. Replies
+    /// are not charged to the same budget, because anyone can cause those with a replay.
+    fn poll_hop(&mut self, now: Time, index: usize, tick: bool, outbox: &mut Outbox) -> usize {
+        let tick = tick && self.hops[index].control_budget.has_room(now);
+        if !tick && !self.hops[index].link.has_pending_packets() {
+            return 0;
+        }
+        let report = self.hop_report(now, index);
+        let hop = &mut self.hops[index];
+        let mut bytes = hop.link.poll(now, tick, report, outbox);
+        if let Handshake::Initiator(initiator) = &self.handshake
+            && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
+            && !(self.activity.is_idle() && hop.link.is_silent(now))
+        {
+            bytes += hop.link.broadcast(Kind::Initiation, initiation, outbox);
+        }
+        hop.control_budget.spend(now, bytes);
+        bytes
     }
 
     /// Lets a path's pool try another relay if the path fails.

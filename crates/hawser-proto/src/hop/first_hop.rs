@@ -10,8 +10,8 @@ use crate::pacer::Pacer;
 use crate::wire::hop::{HopReport, RelayStatus};
 use crate::wire::{Header, Kind, wire_len};
 use crate::{
-    ConnectionConfig, DropReason, Obstacle, Outbox, PoolSecret, Rate, RelayAddress, Route, Time,
-    TimeDelta, TokenClaims,
+    ConnectionConfig, DropReason, Obstacle, Outbox, PathConfig, PoolSecret, Rate, RelayAddress,
+    Route, Time, TimeDelta, TokenClaims,
 };
 
 /// The first hop of one path. Methods that send return the bytes sent, with IP and UDP headers.
@@ -21,6 +21,8 @@ pub struct FirstHop {
     header: Header,
     /// Issues tokens on a path with no relay, in place of a pool secret.
     direct: PoolSecret,
+    /// The path's configured rate.
+    rate: Rate,
     instance: u64,
     entropy: Entropy,
     side: Side,
@@ -37,17 +39,24 @@ impl FirstHop {
     pub fn all(config: &ConnectionConfig, pair: &Secret, entropy: &mut Entropy) -> Vec<Self> {
         config.assert_valid();
         let (role, instance) = (config.role, entropy.u64());
-        let hop = |(path, route): (usize, &Route)| {
+        let hop = |(path, &PathConfig { rate, ref route, .. }): (usize, &PathConfig)| {
             let header =
                 Header { kind: Kind::Status, towards: role.peer(), path, connection: config.id };
             let direct = PoolSecret(pair.derive("direct", &[]));
-            let side = Side::Server(Listener::new(&direct, entropy));
-            let mut hop =
-                Self { header, direct, instance, entropy: entropy.fork(), side, relayed: false };
+            let side = Side::Server(Listener::new(&direct, rate, entropy));
+            let mut hop = Self {
+                header,
+                direct,
+                rate,
+                instance,
+                entropy: entropy.fork(),
+                side,
+                relayed: false,
+            };
             hop.set_route(route.clone());
             hop
         };
-        config.paths.iter().map(|path| &path.route).enumerate().map(hop).collect()
+        config.paths.iter().enumerate().map(hop).collect()
     }
 
     pub fn set_route(&mut self, route: Route) {
@@ -66,7 +75,8 @@ impl FirstHop {
             }
             Route::Listen => {
                 if let Side::Client(_) = self.side {
-                    self.side = Side::Server(Listener::new(&self.direct, &mut self.entropy));
+                    self.side =
+                        Side::Server(Listener::new(&self.direct, self.rate, &mut self.entropy));
                 }
                 return;
             }
@@ -99,21 +109,22 @@ impl FirstHop {
         }
     }
 
-    /// Whether [`poll`](Self::poll) has an answer to send before the next tick.
+    /// Whether [`poll`](Self::poll) has a request to send before the next tick.
     pub fn has_pending_packets(&self) -> bool {
-        match &self.side {
-            Side::Client(pool) => pool.has_pending_packets(),
-            Side::Server(listener) => !listener.replies.transmits().is_empty(),
-        }
+        matches!(&self.side, Side::Client(pool) if pool.has_pending_packets())
     }
 
-    /// Sends the hop layer's own packets. A hop has no timer: the caller sets `tick` every
+    /// Sends a client's requests. A hop has no timer: the caller sets `tick` every
     /// [`TICK`](crate::TICK).
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
-        match &mut self.side {
-            Side::Client(pool) => pool.poll(now, tick, report, outbox),
-            Side::Server(listener) => listener.poll(outbox),
-        }
+        let Side::Client(pool) = &mut self.side else { return 0 };
+        pool.poll(now, tick, report, outbox)
+    }
+
+    /// Sends the replies of an end that listens. They are within a rate limit already.
+    pub fn poll_replies(&mut self, outbox: &mut Outbox) -> usize {
+        let Side::Server(listener) = &mut self.side else { return 0 };
+        listener.poll(outbox)
     }
 
     /// Sends a datagram whose body `write` appends.
@@ -224,12 +235,15 @@ impl Listener {
     const STATUS: RelayStatus =
         RelayStatus { peer_present: true, refusing: false, carrying: true, wake: false };
     const MAX_REPLIES: usize = 256;
+    /// Cookie replies get at most this rate, and at most this share of the path.
     const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);
+    const COOKIE_REPLY_SHARE: f64 = 0.125;
     const COOKIE_REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
 
-    fn new(direct: &PoolSecret, entropy: &mut Entropy) -> Box<Self> {
+    fn new(direct: &PoolSecret, rate: Rate, entropy: &mut Entropy) -> Box<Self> {
         let server = HopServer::new(vec![direct.clone()], entropy.secret());
-        let cookie_replies = Pacer::new(Self::COOKIE_REPLY_RATE);
+        let cookie_replies =
+            Pacer::new(rate.scaled(Self::COOKIE_REPLY_SHARE).min(Self::COOKIE_REPLY_RATE));
         Box::new(Self {
             server,
             session: None,
@@ -264,7 +278,10 @@ impl Listener {
                     return self.limit_cookie_replies(now, from, datagram).map(|()| None);
                 }
                 Answer::AlreadyAdmitted => {}
-                Answer::Contested => return self.contest(now),
+                Answer::Contested => {
+                    _ = self.limit_cookie_replies(now, from, datagram);
+                    return self.contest(now);
+                }
                 Answer::Admit(new) => {
                     let old = self.session.as_ref();
                     self.wake_requested |= !old.is_some_and(|old| old.is_same_process(&new));

@@ -76,9 +76,9 @@ impl HopServer {
         let mut token_keys = self.secrets.iter().map(|secret| secret.issue(claims).key);
         let key = token_keys
             .find(|key| key.verifies("initial", &[signed], mac))
-            .ok_or(DropReason::Forged)?;
+            .ok_or(DropReason::WrongToken)?;
         if claims.connection != header.connection || claims.role != header.towards.peer() {
-            return Err(DropReason::Forged);
+            return Err(DropReason::WrongToken);
         }
         if claims.expires <= unix_seconds {
             return Err(DropReason::ExpiredToken);

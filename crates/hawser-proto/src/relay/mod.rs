@@ -112,10 +112,15 @@ impl Relay {
         if header.kind == Kind::Status {
             let session = entry.session(author).as_mut().ok_or(DropReason::UnknownConnection)?;
             session.handle_report(body)?;
+            let seeks_peer = !session.report.hears_peer && !session.is_idle();
             if author == Role::Initiator && session.report.migrating {
                 entry.reserve(now, &mut self.admission);
             }
             entry.send_status(now, author, &self.admission, outbox);
+            // The request may be lost, so each report repeats it until the peer is awake.
+            if seeks_peer {
+                entry.wake(now, author.peer(), &self.admission, outbox);
+            }
             return Ok(());
         }
         // Handshake initiations also go through standby relays, and must not reserve room there.

@@ -230,7 +230,7 @@ pub struct RelayStatus {
     pub refusing: bool,
     /// The relay has admitted the connection, and will forward it.
     pub carrying: bool,
-    /// A new process has come for one end of the connection, so an idle end should wake up.
+    /// The other end seeks this one, or a new process has come for either. An idle end should wake up.
     pub wake: bool,
 }
 

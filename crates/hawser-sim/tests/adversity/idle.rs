@@ -1,6 +1,6 @@
 //! A connection with nothing to send is quiet, and is still ready for the next message.
 
-use hawser_proto::{ConnectionEvent, Policy, TimeDelta};
+use hawser_proto::{ConnectionEvent, PathState, Policy, TimeDelta};
 
 use crate::rig::*;
 
@@ -137,4 +137,56 @@ fn an_end_that_restarts_during_a_silence_resumes_within_500_ms() {
         }
     }
     assert!(slow.is_empty(), "{slow:#?}");
+}
+
+/// The console's hop loses 5% at random. The crane reboots, which takes a minute.
+#[test]
+fn an_idle_connection_resumes_within_500_ms_on_a_lossy_path() {
+    let resume_ms = |seed| {
+        let mut setup = Setup::one_clean_path(seed).streams(1, 100);
+        setup.scenario.paths[0].near.loss = Some(0.05);
+        let mut rig = idle(setup, 5_000);
+        rig.change_end(CRANE, Change::Kill);
+        rig.run(60 * SECOND + seed * 37 * MS);
+        rig.restart_crane(40 * SECOND).expect("it resumes") / MS
+    };
+    let slow = Vec::from_iter((0..200).map(resume_ms).filter(|&ms| ms > 500));
+    assert!(slow.is_empty(), "of 200 restarts, in ms: {slow:?}");
+}
+
+#[test]
+fn a_peer_that_died_during_a_long_pause_is_noticed_and_can_come_back() {
+    for via in [Via::Relays(1), Via::Direct { listener: End::Receiver }] {
+        let mut rig = idle(Setup::kestrel(5).losing(0.0).all_via(via).streams(1, 100), 250);
+        rig.change_end(CONSOLE, Change::Pause);
+        rig.change_end(CRANE, Change::Kill);
+        rig.run(11 * SECOND);
+        rig.change_end(CONSOLE, Change::Wake);
+        rig.run(SECOND);
+        assert!(rig.events(CONSOLE).any(|it| it == ConnectionEvent::LinkDown), "{via:?}");
+        rig.run(600 * SECOND);
+        assert!(!rig.connection(CONSOLE).stats().link_up, "{via:?}");
+        assert!(rig.restart_crane(500 * MS).is_some(), "{via:?}");
+    }
+}
+
+#[test]
+fn an_idle_connection_knows_which_paths_are_cut_whatever_the_keep_alives() {
+    for keep_alives_ms in [[250, 250], [1_000, 1_000], [5_000, 5_000], [5_000, 250], [250, 5_000]] {
+        let mut rig = Setup::kestrel(6).losing(0.0).streams(1, 100).build();
+        for (end, ms) in rig.ends.iter_mut().zip(keep_alives_ms) {
+            end.config.keep_alive = TimeDelta::from_millis(ms);
+        }
+        let mut rig = rig.open();
+        rig.fall_silent();
+        [FIBRE, FIVE_G].into_iter().for_each(|path| rig.cut_at_cranes(path, true));
+        rig.run(30 * SECOND);
+        for _ in 0..900 {
+            rig.run(300 * MS);
+            let stats = rig.connection(CONSOLE).stats();
+            let active = stats.paths.iter().map(|path| path.send.state == PathState::Active);
+            assert!(active.take(2).all(|is_active| !is_active), "{keep_alives_ms:?}");
+            assert!(!stats.survives_a_cut, "{keep_alives_ms:?}");
+        }
+    }
 }

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use allocation_counter::measure;
-use hawser_proto::{PoolSecret, Rate, Role, Route, Token};
+use hawser_proto::{DropReason, PoolSecret, Rate, Role, Route, Token};
 
 use crate::rig::*;
 
@@ -256,6 +256,36 @@ fn a_flood_of_replayed_initials_costs_the_stream_nothing() {
             rig.run(10_000);
         }
         rig.expect_no_miss(since);
+    }
+}
+
+/// One recorded Initial is replayed at 1 Mbit/s for a minute, at an end that listens on 2 Mbit/s.
+#[test]
+fn a_restart_after_a_flood_of_replayed_initials_resumes_within_500_ms() {
+    let listens = Via::Direct { listener: End::Sender };
+    let mut setup = Setup::one_clean_path(5).all_via(listens).streams(1, 20);
+    (setup.scenario.paths[0].rate_mbit, setup.traffic.lengths) = (2.0, 64..=64);
+    let mut rig = setup.build();
+    rig.tap_mut().capture = Some(Vec::new());
+    let mut rig = rig.open();
+    let mut heard = rig.tap_mut().capture.take().unwrap().into_iter();
+    let initial = heard.find(|it| it.kind() == kind::INITIAL).unwrap();
+    let initial = Datagram { from: elsewhere(9), ..initial };
+    for _ in 0..60 * 1_400 {
+        _ = rig.inject(&initial);
+        rig.run(SECOND / 1_400);
+    }
+    rig.run(SECOND);
+    assert!(rig.restart_crane(500 * MS).is_some());
+}
+
+/// A relay tells its operator of a wrong token, and a replay must not raise that alarm.
+#[test]
+fn a_replay_is_not_taken_for_a_wrong_token() {
+    for mut rig in rigs(12) {
+        for datagram in history(&mut rig) {
+            assert_ne!(rig.inject(&datagram), Err(DropReason::WrongToken));
+        }
     }
 }
 

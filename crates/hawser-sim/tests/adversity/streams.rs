@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 
+use hawser_proto::ConnectionEvent;
+
 use crate::rig::{Direction::*, Priority::*, *};
 
 /// Several times what all the paths together can carry.
@@ -108,6 +110,27 @@ fn a_stream_is_removed_and_added_at_either_end_without_disturbing_the_others() {
             assert_eq!(missed, 0, "{way:?}, round {round}");
         }
     }
+}
+
+#[test]
+fn a_stream_that_is_reloaded_in_a_blackout_numbers_its_last_messages() {
+    let mut rig = Setup::kestrel(9).losing(0.0).streams(1, 500).open();
+    (0..3).for_each(|path| rig.cut_at_cranes(path, true));
+    rig.run(200 * MS);
+    rig.close_stream(CONSOLE, MAIN);
+    rig.run(250 * MS);
+    rig.add_stream(CONSOLE, MAIN);
+    rig.run(50 * MS);
+    (0..3).for_each(|path| rig.cut_at_cranes(path, false));
+    rig.run(SECOND);
+    let [sender, receiver] = [CONSOLE, CRANE].map(|end| {
+        rig.events(end).find_map(|event| match event {
+            ConnectionEvent::EpochEnded { next, clean, .. } => Some((next.0, clean)),
+            _ => None,
+        })
+    });
+    assert_eq!(sender, receiver, "(next, clean) at the sender and at the receiver");
+    assert_eq!(rig.epochs(CRANE).len(), 2);
 }
 
 #[test]

@@ -207,7 +207,7 @@ impl Estimator {
 
     /// When a report of the oldest packet in flight will be overdue.
     pub fn overdue_at(&self) -> Option<Time> {
-        let (sent, rtt) = (self.sent.oldest_in_flight()?.departure, self.min_rtt()?);
+        let (sent, rtt) = (self.sent.unreported_since()?, self.min_rtt()?);
         // The peer reads the request in a control packet, and follows it from its next tick.
         let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
         // One lost keep-alive is allowed for.

@@ -8,7 +8,7 @@ use crate::{PathStats, Rate};
 /// [`Path`](super::Path), and the counters must not start again with each session.
 pub struct Hop {
     pub link: FirstHop,
-    /// Limits the handshake and the hop's own packets.
+    /// Limits the initiations and the hop's own requests. Replies have other budgets.
     pub control_budget: ControlBudget,
     pub stats: PathStats,
 }

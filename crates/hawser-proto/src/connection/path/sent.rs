@@ -30,14 +30,23 @@ pub struct SentPackets {
     /// How many of `packets` are covered.
     covered: usize,
     bytes_in_flight: usize,
+    /// The number and departure of the oldest packet that was forgotten in flight. Without it, a cut
+    /// path would never be overdue if the peer's reports are further apart than `memory`.
+    oldest_forgotten: Option<(u64, Time)>,
     /// How long a packet is remembered while no report covers it.
     pub memory: TimeDelta,
 }
 
 impl SentPackets {
     pub fn new(memory: TimeDelta) -> Self {
-        let packets = VecDeque::new();
-        Self { first: FIRST_NUMBER, packets, covered: 0, bytes_in_flight: 0, memory }
+        Self {
+            first: FIRST_NUMBER,
+            packets: VecDeque::new(),
+            covered: 0,
+            bytes_in_flight: 0,
+            oldest_forgotten: None,
+            memory,
+        }
     }
 
     /// Adds the packet with the next packet number.
@@ -58,6 +67,7 @@ impl SentPackets {
 
     /// Marks the packets numbered below `next` as covered, and visits those that were in flight.
     pub fn cover(&mut self, next: u64, mut visit: impl FnMut(SentPacket)) {
+        self.oldest_forgotten.take_if(|(number, _)| *number < next);
         while self.first + (self.covered as u64) < next
             && let Some(packet) = self.oldest_in_flight()
         {
@@ -74,16 +84,24 @@ impl SentPackets {
         self.packets.get(self.covered).copied()
     }
 
+    /// The departure time of the oldest packet that no report has covered.
+    pub fn unreported_since(&self) -> Option<Time> {
+        let forgotten = self.oldest_forgotten.map(|(_, departure)| departure);
+        forgotten.or_else(|| Some(self.oldest_in_flight()?.departure))
+    }
+
     pub fn bytes_in_flight(&self) -> usize {
         self.bytes_in_flight
     }
 
     fn forget_oldest(&mut self) {
         let Some(packet) = self.packets.pop_front() else { return };
-        self.first += 1;
-        match self.covered.checked_sub(1) {
-            Some(covered) => self.covered = covered,
-            None => self.bytes_in_flight -= packet.size,
+        if let Some(covered) = self.covered.checked_sub(1) {
+            self.covered = covered;
+        } else {
+            self.bytes_in_flight -= packet.size;
+            self.oldest_forgotten.get_or_insert((self.first, packet.departure));
         }
+        self.first += 1;
     }
 }

@@ -25,8 +25,8 @@ const LINGER: TimeDelta = TimeDelta::from_millis(150);
 pub struct Senders {
     /// Highest priority first.
     senders: Vec<Sender>,
-    /// The last marks of closed streams. They are repeated until the peer answers with a Stop.
-    closed: Vec<(StreamNumber, HighWaterMark)>,
+    /// Oldest first. Beyond [`MAX_STREAMS`], the oldest is forgotten.
+    closed: Vec<Closed>,
     next_number: u64,
     fair_queues: [FairQueue; MAX_PATHS],
 }
@@ -42,6 +42,13 @@ struct Sender {
     /// The application has been told that the link is down.
     link_down: bool,
     stats: SendStats,
+}
+
+/// An epoch that has ended here. Its last mark is repeated until the peer answers with a Stop.
+struct Closed {
+    number: StreamNumber,
+    name: NameHash,
+    mark: HighWaterMark,
 }
 
 enum State {
@@ -107,19 +114,20 @@ impl Senders {
         match self.senders[index].state {
             State::Open(_) => _ = self.senders[index].closing_until.get_or_insert(now + linger),
             State::Opening(number) => {
-                self.senders.remove(index);
-                self.remember(number, HighWaterMark { at: now, symbol: FIRST_NUMBER, seq: Seq(0) });
+                let name = self.senders.remove(index).name;
+                let mark = HighWaterMark { at: now, symbol: FIRST_NUMBER, seq: Seq(0) };
+                self.remember(Closed { number, name, mark });
             }
             State::Waiting => _ = self.senders.remove(index),
         }
         linger
     }
 
-    fn remember(&mut self, number: StreamNumber, mark: HighWaterMark) {
+    fn remember(&mut self, closed: Closed) {
         if self.closed.len() == MAX_STREAMS {
             self.closed.remove(0);
         }
-        self.closed.push((number, mark));
+        self.closed.push(closed);
     }
 
     pub fn send(
@@ -182,7 +190,8 @@ impl Senders {
         self.open().any(SendStream::has_active_path)
     }
 
-    /// Takes in the peer's answer about one stream. Returns whether that opened or ended an epoch.
+    /// Takes in the peer's answer about one stream. Returns whether that began an epoch, or lets
+    /// one begin.
     pub fn handle_frame(
         &mut self,
         frame: StreamFrame,
@@ -191,8 +200,11 @@ impl Senders {
         events: &mut EventQueue,
     ) -> bool {
         let number = frame.number();
-        if matches!(frame, StreamFrame::Stop { .. }) {
-            self.closed.retain(|(closed, _)| *closed != number);
+        if matches!(frame, StreamFrame::Stop { .. })
+            && let Some(index) = self.closed.iter().position(|closed| closed.number == number)
+        {
+            let name = self.closed.remove(index).name;
+            return self.senders.iter().any(|successor| successor.name == name);
         }
         let Some(index) = self.senders.iter().position(|it| it.number() == Some(number)) else {
             return false;
@@ -238,7 +250,7 @@ impl Senders {
                 Some(stream.mark_frame(now, path, sender.closing_until.is_some()))
             }
         }));
-        frames.extend(self.closed.iter().map(|&(number, mark)| StreamFrame::Mark {
+        frames.extend(self.closed.iter().map(|&Closed { number, mark, .. }| StreamFrame::Mark {
             number,
             mark,
             closing: true,
@@ -256,7 +268,8 @@ impl Senders {
         while let Some(index) = self.senders.iter().position(has_lingered) {
             let mut sender = self.senders.remove(index);
             if let Some(stream) = sender.stream() {
-                self.remember(stream.parameters.number, stream.mark(now));
+                let (number, mark) = (stream.parameters.number, stream.mark(now));
+                self.remember(Closed { number, name: sender.name, mark });
             }
             sender.end_epoch(true, events);
         }
@@ -271,17 +284,18 @@ impl Senders {
             let Sender { name, state: State::Waiting, reopen_at, .. } = self.senders[index] else {
                 continue;
             };
-            // An Open of the same name would end a closing stream before its last messages arrive.
+            // An Open ends the peer's epoch of the same name or tag. It must wait for that epoch's
+            // Stop, or the last messages would get no numbers.
+            let is_closing = |other: &Sender| other.name == name && other.closing_until.is_some();
             if now < reopen_at
-                || self
-                    .senders
-                    .iter()
-                    .any(|other| other.name == name && other.closing_until.is_some())
+                || self.senders.iter().any(is_closing)
+                || self.closed.iter().any(|closed| closed.name == name)
             {
                 continue;
             }
-            let in_use =
-                |tag| self.senders.iter().filter_map(Sender::number).any(|it| it.tag() == tag);
+            let closed = self.closed.iter().map(|closed| closed.number);
+            let used = self.senders.iter().filter_map(Sender::number).chain(closed);
+            let in_use = |tag| used.clone().any(|it| it.tag() == tag);
             let mut numbers = (self.next_number..).map(StreamNumber);
             let number =
                 numbers.find(|it| !in_use(it.tag())).expect("there are more tags than streams");

@@ -142,3 +142,37 @@ fn a_liar_that_replays_old_initiations_cannot_hold_up_a_restart_or_fill_the_othe
         rig.expect_no_miss(since);
     }
 }
+
+/// The fibre's relay stops forwarding, and replays the first Initiation every 10 ms. The other path
+/// has 800 kbit/s and two honest relays. After a minute the crane's NAT gives it a new port there.
+#[test]
+fn replayed_initiations_do_not_touch_another_path() {
+    let mut setup = Setup::kestrel(3).losing(0.0).streams(1, 20).via(FIVE_G, Via::Relays(2));
+    setup.scenario.paths.truncate(2);
+    (setup.scenario.paths[FIVE_G].rate_mbit, setup.traffic.lengths) = (0.8, 64..=64);
+    let mut rig = setup.build();
+    rig.relays[FIBRE].compromise();
+    let (mut first, mut next) = (None, 0);
+    let replay = move |it: HopPacket| {
+        if it.kind == kind::INITIATION {
+            first.get_or_insert(it.clone());
+        }
+        if it.at < OPENED {
+            return vec![it];
+        }
+        let mut packets = Vec::from_iter((it.kind == kind::STATUS).then(|| it.clone()));
+        next = it.at.max(next);
+        while next < it.at + 300 * MS {
+            packets.push(HopPacket { at: next, ..first.clone().unwrap() });
+            next += 10 * MS + MS / 10;
+        }
+        packets
+    };
+    turn(&mut rig, FIBRE, Box::new(replay));
+    let mut rig = rig.open();
+    rig.run(60 * SECOND);
+    rig.change_address(CRANE, FIVE_G);
+    let since = rig.now() + SECOND;
+    rig.run(60 * SECOND);
+    rig.expect_no_miss(since);
+}

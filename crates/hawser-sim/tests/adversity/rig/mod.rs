@@ -9,7 +9,7 @@ mod setup;
 use std::ops::{Deref, DerefMut};
 
 use fastrand::Rng;
-use hawser_proto::{Connection, ConnectionId, Rate, Role, Route, TokenClaims};
+use hawser_proto::{Connection, ConnectionEvent, ConnectionId, Rate, Role, Route, TokenClaims};
 pub use hawser_sim::adversary::kind;
 use hawser_sim::payload::Payloads;
 pub use hawser_sim::scenario::{Change, Direction, End, Priority};
@@ -144,6 +144,17 @@ impl Rig {
         }
         self.step_wall_clock(end, 0);
         self.change_end(end, Change::Restart);
+    }
+
+    /// Starts the crane again. Returns how long the console took to begin a new epoch, if that was
+    /// within `wait`.
+    pub fn restart_crane(&mut self, wait: Nanos) -> Option<Nanos> {
+        let since = self.now();
+        self.start(CRANE);
+        self.run(wait);
+        let mut told =
+            self.history().events.iter().filter(|it| it.end == CONSOLE && it.at >= since);
+        told.find(|it| matches!(it.event, ConnectionEvent::NewEpoch(_))).map(|it| it.at - since)
     }
 
     /// Starts a relay, empty.
