@@ -24,6 +24,19 @@ be written into the guide. Now each leaves its path idle with a warning. Two cho
   name from a silent server, and a relay that has really gone is left for a spare anyway.
 - An interface that a reload names for the first time must exist, or a slip of the finger would idle a working path.
 
+**No peer waits for another.** At first everything that stopped had to be gone before anything started. A send stream
+lingers for its deadline unless the peer confirms its end, so one dead crane with a 20 s stream cost another crane 20.2 s of commands.
+
+- *Rejected:* not to linger while the link is down. It loses messages that a short blackout would have let through, and a hostile
+  crane keeps its link up and only withholds the confirmation.
+- *Chosen:* a closing stream gives up its gateway's socket at once, and lingers with nobody waiting for it. The next stream at that address
+  takes the same socket. Only a connection that ends can hold something that another needs, its id or its `listen` port. It gets one
+  second, or none if its link is down. SIGTERM has the same limit. The library's `shutdown` still waits for the deadlines, since it was
+  asked to send what it has taken.
+
+**The log.** A peer can cause an alarm with almost every packet, and a new epoch at every tick, and none of those lines had a limit: a test
+wrote 1,000 of 1,000. Now each stream has one, and the lines over it are summarised by the same rules as for a slow output.
+
 **The watchdog** is fed after a call through every worker's own loop. Feeding it from the main thread would show only that
 the process exists. The test stops one worker with `ptrace`, and the feeding stops.
 

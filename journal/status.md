@@ -15,7 +15,8 @@ Not begun.
 
 ### The runtime
 
-Not begun.
+- Finding 7 is fixed: no reload or stop waits for a dead peer. Three tests in `program/reload.rs` fail at e54722b.
+- The flood of the log was real, and epochs and link changes could cause it too. Each stream now has a limit on them.
 
 ### The swarm and the tests
 

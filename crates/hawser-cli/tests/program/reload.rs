@@ -6,7 +6,8 @@ use hawser_daemon::log::Event;
 use hawser_testkit::{eventually, reserve_address};
 use rustix::process::Signal;
 
-use crate::test_network::{COMMANDS, CONSOLE, CRANE, TestNetwork, changes};
+use crate::fixture::Service;
+use crate::test_network::{COMMANDS, CONSOLE, CRANE, Ends, TestNetwork, changes};
 
 #[test]
 fn connections_are_added_changed_and_removed_and_the_others_keep_their_epoch() {
@@ -154,4 +155,65 @@ fn a_relay_that_has_nowhere_to_send_its_connections_waits_only_so_long() {
         relay.stop(Signal::TERM);
         relay.wait_for(|event| matches!(event, Event::Drained { .. }));
     }
+}
+
+/// Two connections. The second has a stream with the longest deadline there is, and its crane has
+/// gone without a word: that end is taken out of a file that only a new crane process reads.
+fn beside_a_dead_crane(network: &mut TestNetwork) -> (Ends, Service) {
+    let relay = network.add_relay("a");
+    (1..=2).for_each(|id| _ = network.add_connection(id));
+    network.stream(2, COMMANDS).keys = "deadline = '60s'".into();
+    let mut ends = network.start_ends();
+    network.all_flow();
+    ends.crane.signal(Signal::KILL);
+    let dead = network.connections.remove(&2).unwrap();
+    network.write_ends();
+    network.connections.insert(2, dead);
+    ends.crane = network.fixture.start("endpoint crane.toml");
+    network.stream(1, COMMANDS).load.flows_in(2);
+    (ends, relay)
+}
+
+// In these tests a wait for the dead crane would take 60 s, and every wait gives up after 30 s.
+
+#[test]
+fn a_reload_does_not_wait_for_a_dead_crane_that_it_changes_or_removes() {
+    for is_removed in [false, true] {
+        let mut network = TestNetwork::new();
+        let (ends, _relay) = beside_a_dead_crane(&mut network);
+        network.stream(1, COMMANDS).keys = "deadline = '200ms'".into();
+        network.stream(2, COMMANDS).keys = "deadline = '59s'".into();
+        network.connections.retain(|&id, _| id == 1 || !is_removed);
+        network.write_ends();
+        assert_eq!(ends.console.reload(), Ok(changes(network.connections.len(), 2, 0)));
+        network.stream(1, COMMANDS).load.flows_in(3);
+    }
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_dead_crane() {
+    let mut network = TestNetwork::new();
+    let (mut ends, _relay) = beside_a_dead_crane(&mut network);
+    ends.console.stop(Signal::TERM);
+}
+
+#[test]
+fn a_gateway_keeps_its_socket_while_its_stream_starts_again() {
+    let mut network = TestNetwork::new();
+    let _relay = network.add_relay("a");
+    network.add_connection(1);
+    let ends = network.start_ends();
+    network.all_flow();
+    let port = format!(":{:04X} ", network.stream(1, COMMANDS).input.port());
+    let inode = || {
+        let sockets = std::fs::read_to_string("/proc/thread-self/net/udp").unwrap();
+        let line = sockets.lines().find(|line| line.contains(&port)).unwrap();
+        line.split_whitespace().nth(9).unwrap().to_owned()
+    };
+    let before = inode();
+    network.stream(1, COMMANDS).keys = "deadline = '200ms'".into();
+    network.write_ends();
+    assert_eq!(ends.console.reload(), Ok(changes(1, 1, 0)));
+    network.stream(1, COMMANDS).load.flows_in(2);
+    assert_eq!(inode(), before);
 }

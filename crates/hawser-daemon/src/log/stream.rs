@@ -1,38 +1,48 @@
 //! One stream's lines, with a limit on their rate.
 //!
-//! Over the limit, events that have a count (`lost`, `late`, `refused`) are merged and written later,
-//! so the totals stay exact. Epochs, link changes and alarms are never delayed.
+//! A peer decides how many events its streams have, and a hostile one must not crowd the others out
+//! of the log. Over the limit, events wait in a summary. Those that have a count (`lost`, `late`,
+//! `refused`) are merged, so the totals stay exact. Of the others, the latest of each kind is kept,
+//! and the rest are counted.
 
 use std::sync::Arc;
 
 use hawser::now;
-use hawser::runtime::backlog::{Record, StreamEvent};
+use hawser::runtime::backlog::{Backlog, Record, StreamEvent};
 use hawser_proto::{ConnectionEvent, Epoch, TimeDelta};
 
 use super::line::StreamName;
 use super::rate_limit::RateLimit;
 use super::writer::{Logger, StreamQueue};
 
-/// The lines that a stream may write at once. An ordinary failover takes a few dozen.
-const BURST: u64 = 200;
-/// The interval between lines once the burst is used up.
-const INTERVAL: TimeDelta = TimeDelta::from_secs(1);
+/// Lines about messages: how many at once, and the interval once those are used up. An ordinary
+/// failover takes a few dozen.
+const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
+/// The same if the log is the only report of the numbers. It is enough for a stream of 2,000 messages
+/// a second that loses every second one.
+const EXACT_LOSSES: (u64, TimeDelta) = (10_000, TimeDelta::from_millis(1));
+/// The same for epochs, link changes and alarms.
+const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
 
 /// Writes one stream's events to the log.
 pub(crate) struct StreamLog {
     logger: Logger,
     queue: Arc<StreamQueue>,
     epoch: Epoch,
-    losses: Losses,
-    limit: RateLimit,
-    /// The events that wait for the limit: at most one of each kind, all of the current epoch.
-    held: Vec<Record>,
+    /// The limits of lines about messages and about changes. A flood of one kind does not delay the
+    /// other.
+    messages: RateLimit,
+    changes: RateLimit,
+    /// The events that wait for a limit. Any line that is allowed takes them along, to keep the order.
+    held: Backlog,
+    /// Whether one of those is about messages.
+    holds_messages: bool,
 }
 
 /// How much the log must say about lost and late messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Losses {
-    /// The application learns their numbers only from the log, so no limit applies to them.
+    /// The application learns their numbers only from the log, so their limit is high.
     Exact,
     /// The application has them from elsewhere, so a flood of them may be merged.
     Summarised,
@@ -41,13 +51,15 @@ pub(crate) enum Losses {
 impl StreamLog {
     pub fn new(logger: &Logger, name: StreamName, paths: Vec<String>, losses: Losses) -> Self {
         let queue = StreamQueue { name, paths, backlog: Default::default() };
+        let limit = |(burst, interval)| RateLimit::new(burst, interval);
         Self {
             logger: logger.clone(),
             queue: queue.into(),
             epoch: Epoch(0),
-            losses,
-            limit: RateLimit::new(BURST, INTERVAL),
-            held: Vec::new(),
+            messages: limit(if losses == Losses::Exact { EXACT_LOSSES } else { MESSAGES }),
+            changes: limit(CHANGES),
+            held: Backlog::summary(),
+            holds_messages: false,
         }
     }
 
@@ -62,15 +74,11 @@ impl StreamLog {
             self.epoch = epoch;
         }
         let record = Record { at: now(), epoch: self.epoch, event };
-        let can_wait = match record.event {
-            StreamEvent::Lost { .. } | StreamEvent::Late(_) => self.losses == Losses::Summarised,
-            StreamEvent::Refused { .. } | StreamEvent::Dropped(_) => true,
-            StreamEvent::Connection(_) => false,
-        };
-        if !self.held.iter_mut().any(|held| held.event.merge(&record.event)) {
-            self.held.push(record.clone());
-        }
-        if !can_wait || self.limit.allows(record.at) {
+        let is_change = matches!(record.event, StreamEvent::Connection(_));
+        self.held.push(record.clone());
+        self.holds_messages |= !is_change;
+        let limit = if is_change { &mut self.changes } else { &mut self.messages };
+        if limit.allows(record.at) {
             self.release();
         }
         record
@@ -78,13 +86,17 @@ impl StreamLog {
 
     /// Writes the held events if the limit now allows that. Call this periodically.
     pub fn poll(&mut self) {
-        if !self.held.is_empty() && self.limit.allows(now()) {
+        let limit = if self.holds_messages { &mut self.messages } else { &mut self.changes };
+        if self.held.front().is_some() && limit.allows(now()) {
             self.release();
         }
     }
 
     fn release(&mut self) {
-        self.held.drain(..).for_each(|record| self.logger.write_record(&self.queue, record));
+        self.holds_messages = false;
+        while let Some(record) = self.held.pop() {
+            self.logger.write_record(&self.queue, record);
+        }
     }
 }
 
@@ -135,6 +147,40 @@ mod tests {
     }
 
     #[test]
+    fn a_peer_that_causes_endless_alarms_and_epochs_gets_few_lines_and_the_last_state_is_true() {
+        let (lines, out) = io::pipe().unwrap();
+        let (log, writer) = Log::new();
+        writer.start(out.into()).unwrap();
+        let reader = std::thread::spawn(move || {
+            let parse = |line: io::Result<String>| line.unwrap().parse::<Line>().unwrap().event;
+            Vec::from_iter(BufReader::new(lines).lines().map(parse))
+        });
+        let (name, start) = (StreamName::new("crane", "video"), Instant::now());
+        let mut stream = StreamLog::new(&log.logger, name, Vec::new(), Losses::Exact);
+        for epoch in (1..=200).map(Epoch) {
+            for event in [
+                ConnectionEvent::NewEpoch(epoch),
+                ConnectionEvent::Alarm(hawser_proto::Alarm::DriftExceeded),
+                ConnectionEvent::LinkDown,
+                ConnectionEvent::LinkUp,
+                ConnectionEvent::EpochEnded { epoch, next: Seq(0), clean: true },
+            ] {
+                stream.write(StreamEvent::Connection(event));
+            }
+        }
+        drop((stream, log));
+        let events = reader.join().unwrap();
+        let most = 60 + 10 * start.elapsed().as_secs();
+        assert!(events.len() as u64 <= most, "{} lines", events.len());
+        let records = |it: &Event| if let &Event::LinesDropped { count } = it { count } else { 1 };
+        assert_eq!(events.iter().map(records).sum::<u64>(), 1_000);
+        assert_eq!(
+            events.last(),
+            Some(&Event::EpochEnded { epoch: Epoch(200), next: 0, clean: true })
+        );
+    }
+
+    #[test]
     fn a_blocked_output_holds_nobody_up_and_hides_no_loss() {
         assert!(losses_in_each_line(Losses::Exact, 100_000).iter().any(|&lost| lost > 1));
     }
@@ -144,6 +190,9 @@ mod tests {
         assert_eq!(losses_in_each_line(Losses::Exact, 1_000), [1; 1_000]);
         let start = Instant::now();
         let lines = losses_in_each_line(Losses::Summarised, 1_000).len() as u64;
-        assert!((BURST + 1..=BURST + 1 + start.elapsed().as_secs()).contains(&lines), "{lines}");
+        assert!(
+            (MESSAGES.0 + 1..=MESSAGES.0 + 1 + start.elapsed().as_secs()).contains(&lines),
+            "{lines}"
+        );
     }
 }

@@ -142,6 +142,13 @@ impl Connection {
         self.keep_busy(now, linger + BUSY_AFTER_CHANGE);
     }
 
+    /// Gives the streams that are closing at most `limit` more, for when something else waits for
+    /// them. A peer that is dead or hostile would otherwise keep each open for its whole deadline.
+    /// A stream whose link is down closes at the next tick.
+    pub fn limit_closing(&mut self, now: Time, limit: TimeDelta) {
+        self.senders.limit_closing(now, now + limit);
+    }
+
     /// Whether a stream is gone. Its last event has then been queued.
     pub fn is_closed(&self, stream: StreamId) -> bool {
         !self.senders.contains(stream) && !self.receivers.contains(stream)

@@ -37,6 +37,10 @@ pub trait MessageSource: AsFd + Send {
     /// Announces that the sender is closing. The next `feed` is the last one that can send.
     fn close(&mut self) {}
 
+    /// Follows the last `feed`. The descriptor is not used again, so another stream may have it. The
+    /// stream's events go on until it has closed.
+    fn release(&mut self) {}
+
     /// The messages that failed between the application and the sender.
     fn counts(&self) -> Handover;
 }

@@ -51,21 +51,36 @@ pub enum StreamEvent {
 }
 
 /// One stream's unread records, oldest first.
-#[derive(Debug, Default)]
-pub struct Backlog(VecDeque<Record>);
+#[derive(Debug)]
+pub struct Backlog {
+    records: VecDeque<Record>,
+    /// How many are kept in full.
+    detailed: usize,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        Self { records: VecDeque::new(), detailed: DETAILED }
+    }
+}
 
 impl Backlog {
+    /// A backlog that keeps no record in full, only the summary.
+    pub fn summary() -> Self {
+        Self { detailed: 0, ..Self::default() }
+    }
+
     /// Adds a record. It merges with the previous one if that loses no detail.
     pub fn push(&mut self, record: Record) {
-        if let Some(last) = self.0.back_mut()
+        if let Some(last) = self.records.back_mut()
             && last.epoch == record.epoch
             && last.event.adjoins(&record.event)
             && last.event.merge(&record.event)
         {
             return;
         }
-        if self.0.len() < DETAILED {
-            return self.0.push_back(record);
+        if self.records.len() < self.detailed {
+            return self.records.push_back(record);
         }
         let (at, epoch) = (record.at, record.epoch);
         let dropped = self.push_overflow(record);
@@ -76,34 +91,35 @@ impl Backlog {
 
     /// The oldest record.
     pub fn front(&self) -> Option<&Record> {
-        self.0.front()
+        self.records.front()
     }
 
     /// Removes and returns the oldest record.
     pub fn pop(&mut self) -> Option<Record> {
-        self.0.pop_front()
+        self.records.pop_front()
     }
 
     /// Adds a record beyond the detailed ones, and returns how many others were dropped.
     fn push_overflow(&mut self, record: Record) -> u64 {
-        let overflow = DETAILED.min(self.0.len())..self.0.len();
+        let overflow = self.detailed.min(self.records.len())..self.records.len();
         let mut dropped = 0;
         if record.event.begins_epoch() {
             if let Some(start) =
-                overflow.into_iter().find(|&index| self.0[index].event.begins_epoch())
+                overflow.into_iter().find(|&index| self.records[index].event.begins_epoch())
             {
-                dropped = self.0.drain(start..).map(|record| record.event.records()).sum();
+                dropped = self.records.drain(start..).map(|record| record.event.records()).sum();
             }
         } else if let Some(index) = overflow.into_iter().find(|&index| {
-            self.0[index].epoch == record.epoch && self.0[index].event.is_same_kind(&record.event)
+            self.records[index].epoch == record.epoch
+                && self.records[index].event.is_same_kind(&record.event)
         }) {
-            if self.0[index].event.merge(&record.event) {
+            if self.records[index].event.merge(&record.event) {
                 return 0;
             }
-            self.0.remove(index);
+            self.records.remove(index);
             dropped = 1;
         }
-        self.0.push_back(record);
+        self.records.push_back(record);
         dropped
     }
 }
@@ -140,7 +156,9 @@ impl StreamEvent {
     }
 
     fn is_same_kind(&self, other: &Self) -> bool {
+        use ConnectionEvent::Alarm;
         match (self, other) {
+            (Self::Connection(Alarm(one)), Self::Connection(Alarm(other))) => one == other,
             (Self::Connection(one), Self::Connection(other)) => {
                 discriminant(one) == discriminant(other)
             }
@@ -172,7 +190,7 @@ mod tests {
         let mut backlog = Backlog::default();
         for (epoch, event) in records {
             backlog.push(Record { at: Time::default(), epoch: Epoch(epoch), event });
-            assert!(backlog.0.len() <= DETAILED + 20);
+            assert!(backlog.records.len() <= DETAILED + 20);
         }
         std::iter::from_fn(|| backlog.pop()).map(|record| record.event).collect()
     }

@@ -4,10 +4,13 @@ use std::collections::HashMap;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
+use hawser_proto::TimeDelta;
+
 use super::adapter::Adapter;
-use super::control::{EndpointControl, Removal};
+use super::control::EndpointControl;
 use super::peer::key;
 use super::pool::{OnPanic, WorkerPool, owner};
+use super::removal::Leaving;
 use super::worker::Worker;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings, check_peers, check_threads};
@@ -15,6 +18,9 @@ use crate::config::{PeerSettings, StreamSettings, check_peers, check_threads};
 /// By default there is one thread for this many streams. Fewer and busier threads
 /// would cost less for each packet, but take longer turns.
 const STREAMS_PER_THREAD: usize = 8;
+/// The longest that a reload waits for a peer to confirm the end of its connection. A peer that is
+/// alive needs a round trip, unless messages are still queued.
+const LEAVE_WITHIN: TimeDelta = TimeDelta::from_secs(1);
 
 /// Running connections. Dropping it closes them.
 ///
@@ -95,8 +101,9 @@ impl Engine {
     }
 
     /// Reroutes, stops and starts peers and streams until they are those of `wanted`, and touches
-    /// only what differs. It waits for the streams that stop. After an error, the changes that were
-    /// already made stay.
+    /// only what differs. A send stream that stops goes on closing after this returns, unless its
+    /// connection ends too; that gets at most a second. After an error, the changes that were already
+    /// made stay.
     pub fn reload(
         &self,
         wanted: &[PeerSettings],
@@ -105,37 +112,54 @@ impl Engine {
         check_peers(wanted)?;
         let rerouted = self.control.reroute_all(wanted)?;
         // Those that stop go first, as those that start may need their ports and ids.
-        let stopped = self.stop_unwanted(wanted);
-        let (running, mut started) = (self.control.running(), 0);
-        for peer in wanted {
-            let Some(old) = running.get(&peer.name) else {
-                self.add_peer(peer.clone(), &mut open)?;
-                started += peer.streams.len();
-                continue;
-            };
-            for stream in peer.streams.iter().filter(|stream| !old.streams.contains(stream)) {
-                self.add_stream(&peer.name, stream.clone(), &mut open)?;
-                started += 1;
+        let (stopped, mut leaving) = self.stop_unwanted(wanted);
+        let kept: usize = self.control.peers.lock().values().map(|peer| peer.streams.len()).sum();
+        let started = wanted.iter().map(|peer| peer.streams.len()).sum::<usize>() - kept;
+
+        let (mut waiting, mut failed) = (Vec::from_iter(wanted), Vec::new());
+        loop {
+            let free = waiting.extract_if(.., |peer| !leaving.contains(peer.config.id));
+            failed.extend(free.filter(|peer| self.start_missing(peer, &mut open).is_err()));
+            if !leaving.remove_next() {
+                break;
             }
         }
+        // The cause may have been a port of a connection that was still leaving.
+        failed.into_iter().try_for_each(|peer| self.start_missing(peer, &mut open))?;
         Ok(Changes { started, stopped, rerouted })
     }
 
-    /// Stops each peer and stream that is not in `wanted` as it is, and returns how many streams.
-    fn stop_unwanted(&self, wanted: &[PeerSettings]) -> usize {
+    /// Starts `peer`, or those of its streams that do not run yet.
+    fn start_missing(
+        &self,
+        peer: &PeerSettings,
+        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
+    ) -> Result<(), Error> {
+        let running = self.control.peers.lock().get(&peer.name).map(|it| it.streams.clone());
+        let Some(running) = running else { return self.add_peer(peer.clone(), open) };
+        let mut missing = peer.streams.iter().filter(|stream| !running.contains(stream));
+        missing.try_for_each(|stream| self.add_stream(&peer.name, stream.clone(), &mut open))
+    }
+
+    /// Starts to close each peer and stream that is not in `wanted` as it is. Returns how many streams
+    /// that is, and the peers.
+    fn stop_unwanted(&self, wanted: &[PeerSettings]) -> (usize, Leaving<'_>) {
         let wanted: HashMap<_, _> = wanted.iter().map(|peer| (&peer.name, peer)).collect();
-        let mut removal = Removal::default();
-        self.control.peers.lock().retain(|name, running| {
-            let new = wanted.get(name).filter(|new| new.has_same_connection(running));
-            match new {
-                Some(new) => removal.take_streams(running, |it| !new.streams.contains(it)),
-                None => removal.take_peer(running),
-            }
-            new.is_some()
-        });
-        let count = removal.stream_count();
-        self.control.carry_out(removal);
-        count
+        let mut streams = Vec::new();
+        let goes = |name: &String, running: &mut PeerSettings| {
+            let Some(new) = wanted.get(name).filter(|new| new.has_same_connection(running)) else {
+                return true;
+            };
+            let key = key(running);
+            let unwanted = running.streams.extract_if(.., |it| !new.streams.contains(it));
+            streams.extend(unwanted.map(|stream| (key, stream.name)));
+            false
+        };
+        let peers =
+            Vec::from_iter(self.control.peers.lock().extract_if(goes).map(|(_, peer)| peer));
+        let count = streams.len() + peers.iter().map(|peer| peer.streams.len()).sum::<usize>();
+        self.control.close_streams(streams);
+        (count, Leaving::begin(&self.control, peers, Some(LEAVE_WITHIN)))
     }
 }
 

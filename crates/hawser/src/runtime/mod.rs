@@ -18,6 +18,7 @@ mod control;
 mod engine;
 mod peer;
 mod poll_key;
+mod removal;
 mod reroute;
 mod sockets;
 mod stream;

@@ -12,10 +12,11 @@ use hawser_proto::{
 use slab::Slab;
 use tracing::span::EnteredSpan;
 
-use super::adapter::{Adapter, Deliveries, SendStream};
+use super::adapter::{Adapter, Deliveries, MessageSource, SendStream};
 use super::clock::{boot_offset, entropy, now};
+use super::removal::CloseGuard;
 use super::sockets::Sockets;
-use super::stream::{CloseGuard, Dispatcher, Stream};
+use super::stream::{Dispatcher, Stream};
 use crate::Error;
 use crate::config::{ConfigError, PeerSettings, StreamSettings};
 use crate::stats::{ClockSettings, PeerSnapshot};
@@ -36,6 +37,8 @@ pub(super) struct Peer {
     pub needs_serving: bool,
     connection: Box<Connection>,
     streams: Slab<Stream>,
+    /// Once the peer is to be removed, this is held until no stream is closing.
+    leaving: Option<CloseGuard>,
     same_host: bool,
     labels: Labels,
 }
@@ -60,6 +63,7 @@ impl Peer {
             needs_serving: false,
             connection: Connection::new(settings.config.clone(), entropy()?, now()).into(),
             streams: Slab::new(),
+            leaving: None,
             same_host: settings.same_host,
             labels: Labels {
                 name: settings.name.clone(),
@@ -110,6 +114,7 @@ impl Peer {
         &mut self,
         name: &str,
         guard: CloseGuard,
+        poller: &Poller,
         inbox: &mut Inbox,
         batch: &mut Deliveries,
     ) {
@@ -122,21 +127,34 @@ impl Peer {
         if let Adapter::Source(source) = &mut stream.adapter {
             source.close();
             source.feed(&mut SendStream { connection: &mut self.connection, id: stream.id }, inbox);
+            deregister(&**source, poller);
+            source.release();
         }
         self.connection.close_stream(now(), stream.id);
     }
 
+    /// Keeps `guard` until the streams that are closing have gone, and gives them at most `limit`.
+    pub fn leave(&mut self, guard: CloseGuard, limit: Option<TimeDelta>) {
+        self.leaving = Some(guard);
+        limit.into_iter().for_each(|limit| self.connection.limit_closing(now(), limit));
+    }
+
     /// Gives the streams that have finished closing their last events, and drops them.
-    pub fn remove_closed_streams(&mut self, poller: &Poller, batch: &mut Deliveries) {
+    pub fn remove_closed_streams(&mut self, batch: &mut Deliveries) {
         while let Some(slot) = self.closed_stream() {
             self.dispatch_queued_events(batch);
-            deregister(self.streams.remove(slot), poller);
+            self.streams.remove(slot);
         }
+        self.leaving.take_if(|_| self.streams.iter().all(|(_, stream)| stream.closing.is_none()));
     }
 
     /// Drops every stream, with no word to the peer.
     pub fn remove_all_streams(&mut self, poller: &Poller) {
-        self.streams.drain().for_each(|stream| deregister(stream, poller));
+        for stream in self.streams.drain().filter(|stream| stream.closing.is_none()) {
+            if let Adapter::Source(source) = &stream.adapter {
+                deregister(&**source, poller);
+            }
+        }
     }
 
     pub fn handle(
@@ -255,11 +273,9 @@ impl Peer {
     }
 }
 
-fn deregister(stream: Stream, poller: &Poller) {
-    if let Adapter::Source(source) = &stream.adapter {
-        // The application's handle may keep the descriptor open.
-        poller.remove(&source.as_fd()).expect("it was added with the stream");
-    }
+/// The descriptor may stay open, in the application's handle or in another stream.
+fn deregister(source: &dyn MessageSource, poller: &Poller) {
+    poller.remove(&source.as_fd()).expect("it was added with the stream");
 }
 
 fn expiry(route: &Route) -> Option<u64> {

@@ -1,17 +1,11 @@
 //! The streams of one connection, each joined to its adapter, and the routing of events to them.
 
-use std::convert::Infallible;
-use std::sync::mpsc;
-
 use hawser_proto::{ConnectionStats, Event, Priority, Scope, StreamId, Time};
 use slab::Slab;
 
 use super::adapter::{Adapter, Deliveries};
+use super::removal::CloseGuard;
 use crate::stats::{ClockSettings, ProtocolStats, StreamSnapshot};
-
-/// Held by a stream while it closes. Nothing is sent on the channel: its receiver wakes when the
-/// last guard is dropped.
-pub(super) type CloseGuard = mpsc::Sender<Infallible>;
 
 /// This end of one stream.
 pub(super) struct Stream {
@@ -21,7 +15,7 @@ pub(super) struct Stream {
     pub priority: Priority,
     pub clock: ClockSettings,
     pub opened: Time,
-    /// It comes after `adapter`, so that the adapter's socket is closed before anyone is told.
+    /// It comes after `adapter`, so that the adapter has had its last word before anyone is told.
     pub closing: Option<CloseGuard>,
 }
 
@@ -106,6 +100,8 @@ impl Drop for Dispatcher<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc;
+
     use hawser_proto::{Alarm, Connection, ConnectionEvent, RecvConfig, Seq, TimeDelta};
 
     use super::*;

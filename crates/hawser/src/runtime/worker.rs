@@ -20,8 +20,8 @@ use super::fair_queue::{FairQueue, SLICE};
 use super::peer::{Key, Peer, key};
 use super::poll_key::{PollKey, SourceSlot};
 use super::pool::{AT_ONCE, Work};
+use super::removal::CloseGuard;
 use super::sockets::Sockets;
-use super::stream::CloseGuard;
 use super::timers::Timers;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings};
@@ -167,7 +167,14 @@ impl Worker {
     /// Starts to close a stream, which keeps `guard` until it has gone.
     pub fn close_stream(&mut self, key: Key, name: &str, guard: CloseGuard) {
         if let Some(peer) = self.peers.find(key) {
-            peer.close_stream(name, guard, &mut self.inbox, &mut self.deliveries);
+            peer.close_stream(name, guard, &self.poller, &mut self.inbox, &mut self.deliveries);
+        }
+    }
+
+    /// Keeps `guard` until a peer's closing streams have gone, and gives them at most `limit`.
+    pub fn leave(&mut self, key: Key, guard: CloseGuard, limit: Option<TimeDelta>) {
+        if let Some(peer) = self.peers.find(key) {
+            peer.leave(guard, limit);
         }
     }
 
@@ -278,7 +285,7 @@ impl Worker {
     fn serve(&mut self, slot: usize) -> Time {
         let peer = &mut self.peers.slots[slot];
         let next = peer.serve(&mut self.sockets, &mut self.deliveries);
-        peer.remove_closed_streams(&self.poller, &mut self.deliveries);
+        peer.remove_closed_streams(&mut self.deliveries);
         self.timers.set(slot, Some(next));
         next
     }

@@ -3,15 +3,18 @@
 //! A message's deadline runs from when the kernel got it, so time spent in the socket counts.
 //! Datagrams that overflow the socket are numbered in their order too, and so are reported lost.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 
 use hawser::runtime::backlog::StreamEvent;
 use hawser::runtime::{MessageSource, SendStream};
 use hawser::stats::Handover;
 use hawser_io::{Inbox, Options, Socket};
 use hawser_proto::{ConnectionEvent, SendError, Time};
+use parking_lot::Mutex;
 
 use crate::log::StreamLog;
 
@@ -19,7 +22,10 @@ use crate::log::StreamLog;
 const BATCHES: usize = 8;
 
 pub(super) struct Ingress {
-    socket: Socket,
+    /// There is none once the stream is closing.
+    socket: Option<Socket>,
+    address: SocketAddr,
+    kept: KeptSockets,
     log: StreamLog,
     counts: Handover,
     /// Refused messages that are not in the log yet. A line for each would flood it.
@@ -28,15 +34,44 @@ pub(super) struct Ingress {
     unaudited: bool,
 }
 
+/// Passes sockets from the streams that a reload stops to those that it starts at the same address.
+/// The application's datagrams wait in the socket meanwhile, so each is sent or counted as refused.
+#[derive(Clone, Default)]
+pub(super) struct KeptSockets(Arc<Mutex<HashMap<SocketAddr, Option<Socket>>>>);
+
+impl KeptSockets {
+    /// Keeps the sockets at these addresses when their streams stop, and closes all others.
+    pub fn keep_only(&self, addresses: impl IntoIterator<Item = SocketAddr>) {
+        let mut kept = self.0.lock();
+        let wanted = addresses.into_iter().map(|it| (it, kept.remove(&it).flatten())).collect();
+        *kept = wanted;
+    }
+}
+
 impl Ingress {
-    pub fn bind(address: SocketAddr, log: StreamLog) -> io::Result<Self> {
+    pub fn bind(address: SocketAddr, kept: &KeptSockets, log: StreamLog) -> io::Result<Self> {
         // With GRO the kernel counts a dropped run as one, and the rest would be silently missing.
-        let socket = Socket::bind(address, &Options { coalesce: false, ..Options::default() })?;
-        Ok(Self { socket, log, counts: Handover::default(), unlogged: None, unaudited: false })
+        let bind = || Socket::bind(address, &Options { coalesce: false, ..Options::default() });
+        let socket = kept.0.lock().get_mut(&address).and_then(Option::take);
+        let socket = socket.map_or_else(bind, Ok)?;
+        Ok(Self {
+            address: socket.local_addr(),
+            socket: Some(socket),
+            kept: kept.clone(),
+            log,
+            counts: Handover::default(),
+            unlogged: None,
+            unaudited: false,
+        })
     }
 
     pub fn address(&self) -> SocketAddr {
-        self.socket.local_addr()
+        self.address
+    }
+
+    /// Whether the socket has drops that no datagram has revealed. The next `feed` numbers them.
+    fn audit_drops(&mut self) -> bool {
+        self.socket.as_mut().is_some_and(|socket| socket.audit_drops().unwrap_or(false))
     }
 
     fn skip(&mut self, stream: &mut SendStream<'_>, now: Time, dropped: u32) {
@@ -65,8 +100,9 @@ impl MessageSource for Ingress {
     fn feed(&mut self, stream: &mut SendStream<'_>, inbox: &mut Inbox) {
         self.unaudited = true;
         for _ in 0..BATCHES {
+            let Some(socket) = &mut self.socket else { return };
             // After an error the inbox is empty, and the datagrams wait for the next turn.
-            self.socket.recv(inbox).ok();
+            socket.recv(inbox).ok();
             let now = Time::from_nanos(inbox.read_at());
             for datagram in inbox.iter() {
                 self.skip(stream, now, datagram.dropped_before);
@@ -84,7 +120,7 @@ impl MessageSource for Ingress {
     }
 
     fn was_empty_at(&mut self, time: Time) {
-        self.socket.was_empty_at(time.as_nanos());
+        self.socket.iter_mut().for_each(|socket| socket.was_empty_at(time.as_nanos()));
     }
 
     fn notify(&mut self, event: ConnectionEvent) {
@@ -95,12 +131,19 @@ impl MessageSource for Ingress {
     fn maintain(&mut self) -> bool {
         self.log_refused();
         self.log.poll();
-        std::mem::take(&mut self.unaudited) && self.socket.audit_drops().unwrap_or(false)
+        std::mem::take(&mut self.unaudited) && self.audit_drops()
     }
 
     fn close(&mut self) {
-        // So that the last `feed` numbers the last drops.
-        self.socket.audit_drops().ok();
+        self.audit_drops();
+    }
+
+    fn release(&mut self) {
+        if let Some(socket) = self.socket.take()
+            && let Some(place) = self.kept.0.lock().get_mut(&self.address)
+        {
+            *place = Some(socket);
+        }
     }
 
     fn counts(&self) -> Handover {
@@ -110,12 +153,13 @@ impl MessageSource for Ingress {
 
 impl AsFd for Ingress {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_fd()
+        self.socket.as_ref().expect("it is not polled after its release").as_fd()
     }
 }
 
 impl Drop for Ingress {
     fn drop(&mut self) {
         self.log_refused();
+        self.release();
     }
 }

@@ -9,6 +9,7 @@ mod reload;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use hawser::config::{EndpointSettings, GatewaySettings, PeerSettings, StreamSettings};
 use hawser::runtime::pool::OnPanic;
@@ -18,7 +19,11 @@ use hawser::{Direction, EndpointControl, Error};
 use crate::log::{Event, Log, Logger, Losses, Output, StreamLog, StreamName};
 use crate::monitor::{Listener, Monitor};
 use egress::Egress;
-use ingress::Ingress;
+use ingress::{Ingress, KeptSockets};
+
+/// The longest that a stop waits for a peer. Every other peer is without service meanwhile, if the
+/// stop is part of a restart.
+const STOP_WITHIN: Duration = Duration::from_secs(1);
 
 /// Connections to any number of peers, with each of their streams joined to a UDP address.
 ///
@@ -28,6 +33,7 @@ pub struct Gateway {
     // Dropped in this order, so that the streams' last lines are written.
     engine: Engine,
     log: Log,
+    kept: KeptSockets,
     threads: Option<NonZeroUsize>,
     metrics: Option<SocketAddr>,
     _monitor: Monitor,
@@ -40,14 +46,14 @@ impl Gateway {
         // If this fails and it matters, opening a socket will say so.
         hawser_io::raise_file_limit().ok();
         let listener = Listener::bind(settings.metrics)?;
-        let (log, writer) = Log::new();
+        let ((log, writer), kept) = (Log::new(), KeptSockets::default());
         // The `ready` lines come first, but are not written unless everything below succeeds.
-        let open = |peer: &_, stream: &_| open(peer, stream, &log.logger);
+        let open = |peer: &_, stream: &_| open(peer, stream, &kept, &log.logger);
         let engine = Engine::start(settings.threads, settings.peers, OnPanic::Abort, open)?;
         let monitor = listener.serve_endpoint(engine.control.clone())?;
         writer.start(out.into())?;
         let (threads, metrics) = (settings.threads, settings.metrics);
-        Ok(Self { engine, log, threads, metrics, _monitor: monitor })
+        Ok(Self { engine, log, kept, threads, metrics, _monitor: monitor })
     }
 
     /// A handle for adding lines to its log.
@@ -61,19 +67,30 @@ impl Gateway {
     }
 
     /// Ends each sender's epoch with its last number, writes the last lines, and stops. This takes
-    /// at most the longest deadline and half a second, and a second more if the output is blocked.
+    /// at most a second, and a second more if the output is blocked.
     pub fn shutdown(self) {}
 }
 
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.engine.control.drain_within(STOP_WITHIN);
+    }
+}
+
 /// Opens the application's side of a stream, and logs its address.
-fn open(peer: &PeerSettings, stream: &StreamSettings, logger: &Logger) -> Result<Adapter, Error> {
+fn open(
+    peer: &PeerSettings,
+    stream: &StreamSettings,
+    kept: &KeptSockets,
+    logger: &Logger,
+) -> Result<Adapter, Error> {
     let gateway = gateway_of(peer, stream)?;
     let name = StreamName::new(&peer.name, &stream.name);
     let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
     let losses = if gateway.framed { Losses::Summarised } else { Losses::Exact };
     let log = StreamLog::new(logger, name.clone(), paths, losses);
     let opened = match stream.direction {
-        Direction::Send => Ingress::bind(gateway.address, log).map(|ingress| {
+        Direction::Send => Ingress::bind(gateway.address, kept, log).map(|ingress| {
             let address = ingress.address();
             (Adapter::Source(Box::new(ingress)), address)
         }),

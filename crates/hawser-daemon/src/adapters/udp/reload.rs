@@ -12,7 +12,7 @@ use crate::log::Changes;
 
 impl Gateway {
     /// Starts, stops and reroutes peers and streams until they are those of `settings`. It waits for
-    /// the streams that stop, as [`shutdown`](Self::shutdown) does. After an error the old ones run.
+    /// at most a second, for connections that end. After an error the old ones run.
     pub fn reload(&mut self, settings: &EndpointSettings) -> Result<Changes, Error> {
         if settings.threads != self.threads {
             return Err(Error::NeedsRestart("threads"));
@@ -22,15 +22,18 @@ impl Gateway {
         }
         let old = self.engine.control.running();
         try_sockets(&old, &settings.peers)?;
-        self.change_to(&settings.peers).inspect_err(|_| {
+        let outcome = self.change_to(&settings.peers).inspect_err(|_| {
             // A failure that the trial could not detect, such as running out of descriptors. If the
             // rollback also fails, the first error is still the one to report.
             self.change_to(&Vec::from_iter(old.into_values())).ok();
-        })
+        });
+        self.kept.keep_only([]);
+        outcome
     }
 
     fn change_to(&self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
-        let open = |peer: &_, stream: &_| open(peer, stream, &self.log.logger);
+        self.kept.keep_only(wanted.iter().flat_map(|peer| &peer.streams).filter_map(ingress));
+        let open = |peer: &_, stream: &_| open(peer, stream, &self.kept, &self.log.logger);
         let hawser::Changes { started, stopped, rerouted } = self.engine.reload(wanted, open)?;
         Ok(Changes { started, stopped, rerouted })
     }

@@ -123,6 +123,13 @@ impl Senders {
         linger
     }
 
+    /// Ends the wait of each closing stream by `until`, or now if its link is down.
+    pub fn limit_closing(&mut self, now: Time, until: Time) {
+        for Sender { closing_until, link_down, .. } in &mut self.senders {
+            *closing_until = closing_until.map(|own| own.min(if *link_down { now } else { until }));
+        }
+    }
+
     fn remember(&mut self, closed: Closed) {
         if self.closed.len() == MAX_STREAMS {
             self.closed.remove(0);

@@ -1,0 +1,167 @@
+//! Removes streams and peers from a running endpoint.
+//!
+//! A send stream lets go of its application at once. It then lingers until the peer has accounted
+//! for its last message, which takes its whole deadline if the peer is dead or hostile. So each
+//! connection closes by itself, and nothing that is meant for one peer waits for another.
+
+use std::collections::HashMap;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use hawser_proto::{ConnectionId, TimeDelta};
+
+use super::control::EndpointControl;
+use super::peer::{Key, key};
+use super::pool::owner;
+use super::worker::Worker;
+use crate::Error;
+use crate::config::{Direction, PeerSettings};
+
+impl EndpointControl {
+    /// Closes one stream, and waits until it has gone. A send stream first ends its epoch with its
+    /// last number, which takes at most its deadline and half a second.
+    pub fn remove_stream(&self, peer: &str, stream: &str) -> Result<(), Error> {
+        let mut peers = self.peers.lock();
+        let running = peers.get_mut(peer).ok_or_else(|| Error::NoPeer(peer.to_owned()))?;
+        let no_stream = || Error::NoStream { peer: peer.to_owned(), stream: stream.to_owned() };
+        let index =
+            running.streams.iter().position(|it| it.name == stream).ok_or_else(no_stream)?;
+        let removed = (key(running), running.streams.remove(index).name);
+        drop(peers);
+        self.close_streams(vec![removed]).iter().for_each(drop);
+        Ok(())
+    }
+
+    /// Closes a peer's streams as [`remove_stream`](Self::remove_stream) does, and then its
+    /// connection.
+    pub fn remove_peer(&self, peer: &str) -> Result<(), Error> {
+        let removed = self.peers.lock().remove(peer);
+        let removed = removed.ok_or_else(|| Error::NoPeer(peer.to_owned()))?;
+        Leaving::begin(self, vec![removed], None).finish();
+        Ok(())
+    }
+
+    /// Does as [`remove_peer`](Self::remove_peer) does, for every peer at once.
+    pub fn drain(&self) {
+        Leaving::begin(self, self.take_peers(), None).finish();
+    }
+
+    /// Does as [`drain`](Self::drain) does, but a send stream waits for its peer for at most `limit`,
+    /// and not at all if its link is down.
+    pub fn drain_within(&self, limit: Duration) {
+        let limit = TimeDelta::from_nanos(limit.as_nanos().try_into().unwrap_or(u64::MAX));
+        Leaving::begin(self, self.take_peers(), Some(limit)).finish();
+    }
+
+    fn take_peers(&self) -> Vec<PeerSettings> {
+        self.peers.lock().drain().map(|(_, peer)| peer).collect()
+    }
+
+    /// Starts to close streams. The channel ends when all of them have gone.
+    pub(super) fn close_streams(
+        &self,
+        streams: Vec<(Key, String)>,
+    ) -> mpsc::Receiver<ConnectionId> {
+        let (closed, all_closed) = mpsc::channel();
+        self.for_each(streams, move |worker, key, name| {
+            worker.close_stream(key, &name, Notice::guard(key.0, &closed));
+        });
+        all_closed
+    }
+
+    /// Calls `act` for each item on the worker that owns its key, with one call to each such worker.
+    fn for_each<T: Send + 'static>(
+        &self,
+        mut items: Vec<(Key, T)>,
+        act: impl Fn(&mut Worker, Key, T) + Clone + Send + 'static,
+    ) {
+        for (index, worker) in self.workers.iter().enumerate() {
+            let is_here = |((id, _), _): &mut (Key, T)| owner(*id, self.workers.len()) == index;
+            let (here, act) = (Vec::from_iter(items.extract_if(.., is_here)), act.clone());
+            if !here.is_empty() {
+                // A worker that has stopped has nothing left to act on.
+                worker
+                    .call(move |it| here.into_iter().for_each(|(key, item)| act(it, key, item)))
+                    .ok();
+            }
+        }
+    }
+}
+
+/// Peers that have been taken out of the running settings, and whose send streams are closing.
+///
+/// A peer's receive streams go last. An endpoint may have both ends of a connection, and they go
+/// together, so that each hears how the other's epochs ended.
+pub(super) struct Leaving<'a> {
+    control: &'a EndpointControl,
+    peers: HashMap<ConnectionId, Vec<PeerSettings>>,
+    closed: mpsc::Receiver<ConnectionId>,
+}
+
+impl<'a> Leaving<'a> {
+    /// Starts to close the send streams of `peers`, and gives them at most `limit`.
+    pub fn begin(
+        control: &'a EndpointControl,
+        peers: Vec<PeerSettings>,
+        limit: Option<TimeDelta>,
+    ) -> Self {
+        control.close_streams(streams_of(&peers, Direction::Send));
+        let (sender, closed) = mpsc::channel();
+        let mut by_id = HashMap::<_, Vec<_>>::new();
+        peers.into_iter().for_each(|peer| by_id.entry(peer.config.id).or_default().push(peer));
+        let mut guards = Vec::new();
+        for (&id, ends) in &by_id {
+            let guard = Notice::guard(id, &sender);
+            guards.extend(ends.iter().map(|end| (key(end), guard.clone())));
+        }
+        control.for_each(guards, move |worker, key, guard| worker.leave(key, guard, limit));
+        Self { control, peers: by_id, closed }
+    }
+
+    /// Whether a connection with this id is still here.
+    pub fn contains(&self, id: ConnectionId) -> bool {
+        self.peers.contains_key(&id)
+    }
+
+    /// Waits until some of the connections have closed their send streams, and removes those. Returns
+    /// false if none was left.
+    pub fn remove_next(&mut self) -> bool {
+        let Ok(first) = self.closed.recv() else { return false };
+        let ids = [first].into_iter().chain(self.closed.try_iter());
+        let gone = Vec::from_iter(ids.filter_map(|id| self.peers.remove(&id)).flatten());
+        self.control.close_streams(streams_of(&gone, Direction::Receive)).iter().for_each(drop);
+        let keys = gone.iter().map(|peer| (key(peer), ())).collect();
+        self.control.for_each(keys, |worker, key, ()| worker.remove_peer(key));
+        true
+    }
+
+    /// Waits for all the connections, and removes them.
+    pub fn finish(&mut self) {
+        while self.remove_next() {}
+    }
+}
+
+fn streams_of(peers: &[PeerSettings], direction: Direction) -> Vec<(Key, String)> {
+    let streams = peers.iter().flat_map(|peer| peer.streams.iter().map(|it| (key(peer), it)));
+    let wanted = streams.filter(|(_, stream)| stream.direction == direction);
+    wanted.map(|(key, stream)| (key, stream.name.clone())).collect()
+}
+
+/// Held by a stream or a peer while it closes.
+pub(super) type CloseGuard = Arc<Notice>;
+
+/// Sends its connection's id when it is dropped, which also happens if the worker stops.
+pub(super) struct Notice(ConnectionId, mpsc::Sender<ConnectionId>);
+
+impl Notice {
+    fn guard(id: ConnectionId, to: &mpsc::Sender<ConnectionId>) -> CloseGuard {
+        Arc::new(Self(id, to.clone()))
+    }
+}
+
+impl Drop for Notice {
+    fn drop(&mut self) {
+        // Nobody may be waiting.
+        self.1.send(self.0).ok();
+    }
+}
