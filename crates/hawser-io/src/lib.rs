@@ -28,6 +28,7 @@ compile_error!("hawser-io needs Linux");
 
 mod arrivals;
 mod clock;
+mod ecn;
 mod poller;
 mod recv;
 mod send;
@@ -37,8 +38,10 @@ mod tempo;
 mod unreachable;
 
 pub use clock::{boot_offset, now, wall_offset};
+pub use ecn::Ecn;
 pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};
+pub use send::Outgoing;
 pub use socket::{Options, Socket};
 pub use sys::{interface_index, raise_file_limit, reserve_heap};
 pub use tempo::Tempo;

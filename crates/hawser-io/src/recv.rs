@@ -8,6 +8,7 @@ use std::{mem, ptr};
 
 use libc::{SOL_SOCKET, SOL_UDP, c_int};
 
+use crate::Ecn;
 use crate::clock::{self, WallWatch};
 use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
@@ -18,9 +19,9 @@ const BATCH: usize = 32;
 /// sets.
 const SLOT: usize = (64 << 10) + 25 * 64;
 
-/// Buffer for the control messages: a timestamp (64 bytes), a drop count (24), a segment size (24)
-/// and a destination (40).
-type Control = [u64; 19];
+/// Buffer for the control messages: a timestamp (64 bytes), a drop count (24), a segment size (24),
+/// a destination (40) and a traffic class (24).
+type Control = [u64; 22];
 
 /// The last batch that a thread read. One serves all of the thread's sockets.
 pub struct Inbox {
@@ -42,6 +43,8 @@ pub struct Datagram<'a> {
     pub from: SocketAddr,
     /// The address that it was sent to, if the socket was opened with `destinations`.
     pub to: Option<IpAddr>,
+    /// Its ECN field, if the socket was opened with `ecn`.
+    pub ecn: Ecn,
     /// When the kernel received it. After a step of the wall clock this is too early, never too
     /// late.
     pub arrived: u64,
@@ -51,12 +54,14 @@ pub struct Datagram<'a> {
     pub dropped_before: u32,
 }
 
-/// A run of datagrams that GRO coalesced. All but the last are `segment` bytes long.
+/// A run of datagrams that GRO coalesced. All but the last are `segment` bytes long. The kernel
+/// coalesces only datagrams whose ECN fields are equal.
 struct Run {
     len: usize,
     segment: usize,
     from: SocketAddr,
     to: Option<IpAddr>,
+    ecn: Ecn,
     arrived: u64,
     arrived_by: u64,
     dropped_before: u32,
@@ -120,6 +125,7 @@ impl Inbox {
                 bytes: &slot[start..run.len.min(start + run.segment)],
                 from: run.from,
                 to: run.to,
+                ecn: run.ecn,
                 arrived: run.arrived,
                 arrived_by: run.arrived_by,
                 dropped_before: if start == 0 { run.dropped_before } else { 0 },
@@ -198,6 +204,7 @@ impl Socket {
                 segment: messages.segment.filter(|&size| size > 0).unwrap_or(SLOT),
                 from: address.parse(),
                 to: messages.destination,
+                ecn: messages.ecn,
                 arrived: dating.arrived(messages.stamp),
                 arrived_by: dating.arrived_by(messages.stamp),
                 dropped_before: messages.drops.map_or(0, |counter| self.drops.report(counter)),
@@ -251,6 +258,7 @@ struct ControlMessages {
     drops: Option<u32>,
     segment: Option<usize>,
     destination: Option<IpAddr>,
+    ecn: Ecn,
 }
 
 impl ControlMessages {
@@ -258,7 +266,7 @@ impl ControlMessages {
     /// The kernel must have filled in `header`, and its control buffer must be unchanged since.
     unsafe fn parse(header: &libc::msghdr) -> Self {
         let mut messages = Self::default();
-        // SAFETY: the macros stay within the control buffer. It has room for all four kinds of
+        // SAFETY: the macros stay within the control buffer. It has room for all five kinds of
         // message, so none is cut short, and each holds the type that is read from it.
         unsafe {
             let mut next = libc::CMSG_FIRSTHDR(header);
@@ -283,6 +291,10 @@ impl ControlMessages {
                         let info = data.cast::<libc::in6_pktinfo>().read_unaligned();
                         messages.destination =
                             Some(IpAddr::from(info.ipi6_addr.s6_addr).to_canonical());
+                    }
+                    (libc::IPPROTO_IP, libc::IP_TOS) => messages.ecn = Ecn::from_bits(data.read()),
+                    (libc::IPPROTO_IPV6, libc::IPV6_TCLASS) => {
+                        messages.ecn = Ecn::from_bits(data.cast::<c_int>().read_unaligned() as u8);
                     }
                     _ => {}
                 }

@@ -13,7 +13,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
 
 use arrayvec::ArrayVec;
+use libc::c_int;
 
+use crate::Ecn;
 use crate::clock::now;
 use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
@@ -25,14 +27,39 @@ const BATCH_DATAGRAMS: usize = 512;
 const RUN_DATAGRAMS: usize = 64;
 const RUN_BYTES: usize = 65_000;
 
+/// A datagram to send. `(to, bytes)` converts into one that has the defaults.
+#[derive(Clone, Copy, Debug)]
+pub struct Outgoing<'a> {
+    /// Its payload.
+    pub bytes: &'a [u8],
+    /// Where it goes.
+    pub to: SocketAddr,
+    /// Which of the host's addresses it leaves from. By default the kernel chooses. This lets a socket
+    /// that is bound to `0.0.0.0` answer from the address at which it was reached.
+    pub from: Option<IpAddr>,
+    /// Its ECN field. The socket's DSCP is kept.
+    pub ecn: Ecn,
+}
+
+impl<'a> From<(SocketAddr, &'a [u8])> for Outgoing<'a> {
+    fn from((to, bytes): (SocketAddr, &'a [u8])) -> Self {
+        Self { bytes, to, from: None, ecn: Ecn::NotEct }
+    }
+}
+
 impl Socket {
     /// Sends the datagrams in order, and returns how many were dropped because the kernel had no
     /// room or no route for them.
     ///
-    /// Consecutive datagrams with the same address and length are sent as one run, which may end
-    /// with a shorter one. They need not be contiguous in memory.
+    /// Consecutive datagrams with the same addresses, ECN field and length are sent as one run, which
+    /// may end with a shorter one. They need not be contiguous in memory.
+    pub fn send_each<'a>(&self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> usize {
+        Batch::new(self, OnRefusal::GoOn).send(datagrams).dropped
+    }
+
+    /// Like [`send_each`](Self::send_each), for datagrams that need only an address.
     pub fn send<'a>(&self, datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>) -> usize {
-        self.send_each_from(datagrams.into_iter().map(|(to, bytes)| (None, to, bytes)))
+        self.send_each(datagrams.into_iter().map(Outgoing::from))
     }
 
     /// Like [`send`](Self::send), but stops at the first datagram that is dropped. Returns how many
@@ -41,19 +68,17 @@ impl Socket {
         &self,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
     ) -> usize {
-        let datagrams = datagrams.into_iter().map(|(to, bytes)| (None, to, bytes));
-        Batch::new(self, OnRefusal::Stop).send(datagrams).sent
+        Batch::new(self, OnRefusal::Stop).send(datagrams.into_iter().map(Outgoing::from)).sent
     }
 
-    /// Like [`send`](Self::send), from this one of the host's addresses. It lets a socket that is
-    /// bound to `0.0.0.0` answer from the address at which it was reached.
+    /// Like [`send`](Self::send), from this one of the host's addresses.
     pub fn send_from<'a>(
         &self,
         source: impl Into<IpAddr>,
         datagrams: impl IntoIterator<Item = (SocketAddr, &'a [u8])>,
     ) -> usize {
-        let source = Some(source.into());
-        self.send_each_from(datagrams.into_iter().map(|(to, bytes)| (source, to, bytes)))
+        let from = Some(source.into());
+        self.send_each(datagrams.into_iter().map(|datagram| Outgoing { from, ..datagram.into() }))
     }
 
     /// Like [`send_from`](Self::send_from), with a source for each datagram, or the usual one.
@@ -61,7 +86,8 @@ impl Socket {
         &self,
         datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
     ) -> usize {
-        Batch::new(self, OnRefusal::GoOn).send(datagrams).dropped
+        let outgoing = |(from, to, bytes)| Outgoing { bytes, to, from, ecn: Ecn::NotEct };
+        self.send_each(datagrams.into_iter().map(outgoing))
     }
 }
 
@@ -93,37 +119,22 @@ struct SendCounts {
 struct Run {
     from: Option<IpAddr>,
     to: SocketAddr,
+    ecn: Ecn,
     address: RawAddress,
     datagrams: Range<usize>,
+    /// The length of the first datagram, and of all together.
+    segment: usize,
     len: usize,
     control: Control,
 }
 
-/// A run's control messages. A send gives the kernel either, both or neither.
-#[repr(C)]
+/// A run's control messages: a source address (at most 40 bytes), a traffic class (24) and a segment
+/// size (24). The segment size is last, so that a single datagram can leave it off.
+#[derive(Default)]
 struct Control {
-    segment: Segment,
-    source: Source,
-}
-
-/// The control message that gives the address to send from.
-#[repr(C)]
-struct Source {
-    header: libc::cmsghdr,
-    info: SourceInfo,
-}
-
-#[repr(C)]
-union SourceInfo {
-    v4: libc::in_pktinfo,
-    v6: libc::in6_pktinfo,
-}
-
-/// The control message that gives the length of a run's datagrams.
-#[repr(C)]
-struct Segment {
-    header: libc::cmsghdr,
-    size: u16,
+    words: [u64; 11],
+    len: usize,
+    len_without_segment: usize,
 }
 
 impl<'s, 'a> Batch<'s, 'a> {
@@ -139,20 +150,17 @@ impl<'s, 'a> Batch<'s, 'a> {
         }
     }
 
-    fn send(
-        &mut self,
-        datagrams: impl IntoIterator<Item = (Option<IpAddr>, SocketAddr, &'a [u8])>,
-    ) -> SendCounts {
+    fn send(&mut self, datagrams: impl IntoIterator<Item = Outgoing<'a>>) -> SendCounts {
         let mut unreachable = lock(&self.socket.unreachable);
-        for (from, to, bytes) in datagrams {
-            if !unreachable.admits(to.ip()) {
+        for datagram in datagrams {
+            if !unreachable.admits(datagram.to.ip()) {
                 self.counts.dropped += 1;
                 continue;
             }
             if self.runs.is_full() || self.datagrams.is_full() {
                 self.flush();
             }
-            self.push(from, to, bytes);
+            self.push(datagram);
         }
         self.flush();
         if self.renewed || !unreachable.is_empty() {
@@ -161,22 +169,25 @@ impl<'s, 'a> Batch<'s, 'a> {
         self.counts
     }
 
-    fn push(&mut self, from: Option<IpAddr>, to: SocketAddr, bytes: &'a [u8]) {
+    fn push(&mut self, datagram: Outgoing<'a>) {
+        let Outgoing { bytes, to, from, ecn } = datagram;
         let (place, len) = (self.datagrams.len(), bytes.len());
         let iov_base = bytes.as_ptr().cast_mut().cast();
         self.datagrams.push(libc::iovec { iov_base, iov_len: len });
         match self.runs.last_mut() {
-            Some(run) if run.takes(from, to, len) && self.socket.segments.load(Relaxed) => {
+            Some(run) if run.takes(&datagram) && self.socket.segments.load(Relaxed) => {
                 run.datagrams.end += 1;
                 run.len += len;
             }
             _ => self.runs.push(Run {
                 from,
                 to,
+                ecn,
                 address: RawAddress::new(to),
                 datagrams: place..place + 1,
+                segment: len,
                 len,
-                control: Control { source: Source::new(from), segment: Segment::new(len as u16) },
+                control: Control::new(&datagram, self.socket.options.dscp),
             }),
         }
     }
@@ -252,10 +263,9 @@ impl<'s, 'a> Batch<'s, 'a> {
         header.msg_name = ptr::from_ref(&run.address).cast_mut().cast();
         header.msg_namelen = RawAddress::LEN;
         header.msg_iovlen = places.len() as _;
-        let start = if places.len() > 1 { 0 } else { size_of::<Segment>() };
-        let end = if run.from.is_some() { size_of::<Control>() } else { size_of::<Segment>() };
-        header.msg_control = ptr::from_ref(&run.control).wrapping_byte_add(start).cast_mut().cast();
-        header.msg_controllen = (end - start) as _;
+        let Control { words, len, len_without_segment } = &run.control;
+        header.msg_control = words.as_ptr().cast_mut().cast();
+        header.msg_controllen = *if places.len() > 1 { len } else { len_without_segment } as _;
         header.msg_iov = self.datagrams[places].as_ptr().cast_mut();
         libc::mmsghdr { msg_hdr: header, msg_len: 0 }
     }
@@ -271,45 +281,62 @@ impl<'s, 'a> Batch<'s, 'a> {
 }
 
 impl Run {
-    fn takes(&self, from: Option<IpAddr>, to: SocketAddr, len: usize) -> bool {
-        let (size, count) = (usize::from(self.control.segment.size), self.datagrams.len());
-        let all_full = self.len == size * count;
+    fn takes(&self, &Outgoing { bytes, to, from, ecn }: &Outgoing<'_>) -> bool {
+        let count = self.datagrams.len();
+        let all_full = self.len == self.segment * count;
         all_full
-            && (1..=size).contains(&len)
+            && (1..=self.segment).contains(&bytes.len())
             && count < RUN_DATAGRAMS
-            && self.len + len <= RUN_BYTES
-            && (self.from, self.to) == (from, to)
+            && self.len + bytes.len() <= RUN_BYTES
+            && (self.from, self.to, self.ecn) == (from, to, ecn)
     }
 }
 
-impl Source {
-    fn new(address: Option<IpAddr>) -> Self {
-        // SAFETY: it is all integers.
-        let mut source: Self = unsafe { mem::zeroed() };
-        let Self { header, info } = &mut source;
-        let len;
-        (header.cmsg_level, header.cmsg_type, len) = match address {
+impl Control {
+    fn new(first: &Outgoing<'_>, dscp: Option<u8>) -> Self {
+        let mut control = Self::default();
+        match first.from {
             Some(IpAddr::V4(address)) => {
-                info.v4.ipi_spec_dst.s_addr = address.to_bits().to_be();
-                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+                let [ipi_spec_dst, ipi_addr] =
+                    [address.to_bits().to_be(), 0].map(|s_addr| libc::in_addr { s_addr });
+                let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst, ipi_addr };
+                control.push(libc::IPPROTO_IP, libc::IP_PKTINFO, info);
             }
             Some(IpAddr::V6(address)) => {
-                info.v6.ipi6_addr.s6_addr = address.octets();
-                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+                let ipi6_addr = libc::in6_addr { s6_addr: address.octets() };
+                let info = libc::in6_pktinfo { ipi6_addr, ipi6_ifindex: 0 };
+                control.push(libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, info);
             }
-            None => return source,
-        };
-        header.cmsg_len = (mem::offset_of!(Self, info) + len) as _;
-        source
+            None => {}
+        }
+        if first.ecn != Ecn::NotEct {
+            // This replaces the socket's whole byte. The destination decides the family, also on a
+            // socket that serves both.
+            let class = c_int::from(dscp.unwrap_or(0)) << 2 | first.ecn as c_int;
+            match first.to.ip().to_canonical() {
+                IpAddr::V4(_) => control.push(libc::IPPROTO_IP, libc::IP_TOS, class),
+                IpAddr::V6(_) => control.push(libc::IPPROTO_IPV6, libc::IPV6_TCLASS, class),
+            }
+        }
+        control.len_without_segment = control.len;
+        control.push(libc::SOL_UDP, libc::UDP_SEGMENT, first.bytes.len() as u16);
+        control
     }
-}
 
-impl Segment {
-    fn new(size: u16) -> Self {
-        // SAFETY: it is all integers.
-        let mut header: libc::cmsghdr = unsafe { mem::zeroed() };
-        header.cmsg_len = (mem::offset_of!(Self, size) + size_of::<u16>()) as _;
-        (header.cmsg_level, header.cmsg_type) = (libc::SOL_UDP, libc::UDP_SEGMENT);
-        Self { header, size }
+    /// Appends a message. `T` must have no padding.
+    fn push<T>(&mut self, level: c_int, kind: c_int, value: T) {
+        let size = size_of::<T>() as u32;
+        // SAFETY: these only do arithmetic.
+        let (len, space) = unsafe { (libc::CMSG_LEN(size), libc::CMSG_SPACE(size) as usize) };
+        assert!(self.len + space <= size_of_val(&self.words));
+        // SAFETY: the message fits, as was just checked. It is aligned, because `words` is and each
+        // earlier message took a multiple of the alignment.
+        unsafe {
+            let header = self.words.as_mut_ptr().byte_add(self.len).cast::<libc::cmsghdr>();
+            (*header).cmsg_len = len as _;
+            ((*header).cmsg_level, (*header).cmsg_type) = (level, kind);
+            libc::CMSG_DATA(header).cast::<T>().write_unaligned(value);
+        }
+        self.len += space;
     }
 }

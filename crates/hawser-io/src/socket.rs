@@ -24,7 +24,7 @@ pub struct Socket {
     sender: Mutex<Option<socket2::Socket>>,
     pub(crate) unreachable: Mutex<UnreachablePeers>,
     local: SocketAddr,
-    options: Options,
+    pub(crate) options: Options,
     /// Whether the port's `SO_REUSEPORT` group has a program that picks the receiving socket.
     steered: AtomicBool,
     pub(crate) arrivals: Arrivals,
@@ -52,6 +52,8 @@ pub struct Options {
     pub coalesce: bool,
     /// Report which of the host's addresses each datagram was sent to.
     pub destinations: bool,
+    /// Report each datagram's [`Ecn`](crate::Ecn) field. Sending one needs no option.
+    pub ecn: bool,
     /// Keep peers that are unreachable from blocking the others.
     ///
     /// A datagram that waits for ARP or neighbour discovery stays charged to its socket for up to
@@ -69,6 +71,7 @@ impl Default for Options {
             buffer: 4 << 20,
             coalesce: true,
             destinations: false,
+            ecn: false,
             many_peers: false,
         }
     }
@@ -196,6 +199,13 @@ impl Socket {
             set_option(&inner, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, 1)?;
         } else if options.destinations {
             set_option(&inner, libc::IPPROTO_IP, libc::IP_PKTINFO, 1)?;
+        }
+        if options.ecn {
+            // An IPv6 socket needs both, because it serves IPv4 too.
+            set_option(&inner, libc::IPPROTO_IP, libc::IP_RECVTOS, 1)?;
+            if address.is_ipv6() {
+                set_option(&inner, libc::IPPROTO_IPV6, libc::IPV6_RECVTCLASS, 1)?;
+            }
         }
         // A kernel without GRO or GSO is only slower.
         if options.coalesce {

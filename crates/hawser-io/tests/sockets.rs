@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use hawser_io::{Inbox, Options, Socket, now};
+use hawser_io::{Ecn, Inbox, Options, Outgoing, Socket, now};
 use hawser_testkit::reserve_address_on;
 
 fn bind(ip: &str, options: &Options) -> Socket {
@@ -173,4 +173,52 @@ fn a_wildcard_socket_answers_from_the_address_at_which_it_was_reached() {
             assert_eq!(next(&mut client), (address, None));
         }
     }
+}
+
+#[test]
+fn each_datagram_keeps_its_ecn_field_in_runs_and_in_both_families() {
+    let marks = [Ecn::Ect0, Ecn::Ce, Ecn::NotEct, Ecn::Ect1];
+    let sent =
+        Vec::from_iter([1, 5].iter().flat_map(|&run| marks.map(|ecn| vec![ecn; run])).flatten());
+    let mut inbox = Inbox::new().unwrap();
+    for (from, to, called) in [
+        ("127.0.0.1", "127.0.0.1", "127.0.0.1"),
+        ("::", "127.0.0.1", "127.0.0.1"),
+        ("127.0.0.1", "::", "127.0.0.1"),
+        ("::", "::", "::1"),
+    ] {
+        for coalesce in [true, false] {
+            // With every kind of control message, so that they must all fit.
+            let (ecn, destinations, dscp) = (true, true, Some(46));
+            let options = Options { ecn, destinations, coalesce, dscp, ..Options::default() };
+            let (sender, mut receiver) = (bind(from, &options), bind(to, &options));
+            let to = SocketAddr::new(called.parse().unwrap(), receiver.local_addr().port());
+            let datagram = |&ecn| Outgoing { bytes: &[7; 100], to, from: Some(to.ip()), ecn };
+            assert_eq!(sender.send_each(sent.iter().map(datagram)), 0);
+            let mut got = Vec::new();
+            hawser_testkit::eventually("all have come", || {
+                receiver.recv(&mut inbox).unwrap();
+                got.extend(inbox.iter().map(|datagram| datagram.ecn));
+                got.len() >= sent.len()
+            });
+            assert_eq!(got, sent, "from {from} to {to}");
+        }
+    }
+}
+
+#[test]
+fn an_ecn_field_leaves_the_dscp_as_it_is() {
+    let sender = bind("127.0.0.1", &Options { dscp: Some(46), ..Options::default() });
+    let receiver = std::net::UdpSocket::bind(hawser_testkit::reserve_address()).unwrap();
+    receiver.set_read_timeout(Some(hawser_testkit::TIMEOUT)).unwrap();
+    let to = receiver.local_addr().unwrap();
+    let receiver = socket2::Socket::from(receiver);
+    receiver.set_recv_tos_v4(true).unwrap();
+    sender.send_each([Outgoing { ecn: Ecn::Ect1, ..(to, &b"marked"[..]).into() }]);
+    let mut control = [std::mem::MaybeUninit::new(0); 24];
+    receiver.recvmsg(&mut socket2::MsgHdrMut::new().with_control(&mut control), 0).unwrap();
+    #[allow(unsafe_code)]
+    // SAFETY: every byte was initialised above.
+    let tos = unsafe { control[size_of::<libc::cmsghdr>()].assume_init() };
+    assert_eq!(tos, 46 << 2 | 0b01);
 }
