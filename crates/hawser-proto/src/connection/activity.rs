@@ -13,9 +13,6 @@ const STAY_AWAKE: TimeDelta = TimeDelta::from_millis(300);
 /// For the last part of that time it announces the keep-alive interval. Several control packets and
 /// one hop report then say so, and the loss of one does not look like this end's death.
 const ANNOUNCE_IDLE: TimeDelta = TimeDelta::from_millis(150);
-/// How long an end goes on looking for its peer at every tick, after it starts or loses the peer.
-/// Later it looks only at the keep-alive interval.
-const SEARCH_FOR: TimeDelta = TimeDelta::from_secs(10);
 
 #[derive(Debug)]
 pub struct Activity {
@@ -74,7 +71,8 @@ impl Activity {
         self.next_tick = now;
     }
 
-    pub fn poll_tick(&mut self, now: Time) -> Option<Tick> {
+    /// An idle end's next tick comes after the keep-alive interval, or after `at_most`.
+    pub fn poll_tick(&mut self, now: Time, at_most: Option<TimeDelta>) -> Option<Tick> {
         let awake = now < self.awake_until || self.keep_alive == TICK;
         let waking = self.idle && awake;
         if now < self.next_tick && !waking {
@@ -84,7 +82,8 @@ impl Activity {
         let slept = (now - self.last_tick).min(self.keep_alive);
         let idle_time = if self.idle { slept - TICK } else { TimeDelta::ZERO };
         (self.idle, self.last_tick) = (!awake, now);
-        self.next_tick = now + if awake { TICK } else { self.keep_alive };
+        let idle_interval = at_most.map_or(self.keep_alive, |it| it.min(self.keep_alive));
+        self.next_tick = now + if awake { TICK } else { idle_interval };
         Some(Tick { idle_time, waking })
     }
 
@@ -94,24 +93,5 @@ impl Activity {
 
     pub fn next_tick(&self) -> Time {
         self.next_tick
-    }
-}
-
-/// The time during which an end calls a missing peer. It counts from the first call, so an end that
-/// was paused when the peer went missing still calls it.
-#[derive(Debug, Default)]
-pub struct Search {
-    /// Since when the peer was missing in the last search, and when that search ends.
-    last: Option<(Time, Time)>,
-}
-
-impl Search {
-    /// Whether to call a peer that is missing from the time `since` on.
-    pub fn is_on(&mut self, now: Time, since: Time) -> bool {
-        if now < since {
-            return false;
-        }
-        self.last.take_if(|(searched, _)| *searched != since);
-        now < self.last.get_or_insert((since, now + SEARCH_FOR)).1
     }
 }

@@ -17,6 +17,7 @@ mod path;
 mod receive;
 mod responder;
 mod schedule;
+mod search;
 mod session;
 mod stream;
 mod transmit;
@@ -24,11 +25,12 @@ mod window;
 
 pub use self::stream::HANDOVER_MARGIN;
 
-use self::activity::{Activity, Search};
+use self::activity::Activity;
 use self::budgets::Budgets;
 use self::initiator::InitiatorState;
 use self::path::Hop;
 use self::responder::Responder;
+use self::search::Search;
 use self::session::Session;
 use self::stream::{Receivers, Senders};
 use crate::clock::ClockClaims;
@@ -201,6 +203,7 @@ impl Connection {
         self.end_session(now);
         let session = Session::new(now, agreement, &self.config, self.claims.clone());
         self.session = Some(Box::new(session));
+        self.search.restart(now);
         self.activity.keep_busy(now + BUSY_AFTER_CHANGE);
         self.activity.tick_now(now);
     }

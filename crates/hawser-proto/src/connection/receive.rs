@@ -21,6 +21,7 @@ impl Connection {
         let hop = self.hops.get_mut(header.path).ok_or(DropReason::UnknownConnection)?;
         let body = hop.link.receive(now, from, header, datagram);
         if hop.link.take_wake_request() {
+            self.search.restart(now);
             self.keep_busy(now, BUSY_AFTER_CHANGE);
         }
         let Some(body) = body? else { return Ok(()) };

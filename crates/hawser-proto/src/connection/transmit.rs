@@ -17,7 +17,7 @@ impl Connection {
     /// Writes to `outbox` whatever is due and the paths have room for.
     pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
         self.search_for_peer(now);
-        let tick = self.activity.poll_tick(now);
+        let tick = self.activity.poll_tick(now, self.search.idle_interval(now));
         if let Some(session) = &mut self.session {
             self.senders.prepare(now, &session.paths);
             if session.update_states(now, self.activity.is_busy(now)) && tick.is_none() {
@@ -27,11 +27,14 @@ impl Connection {
         if let Some(tick) = tick {
             self.tick(now, tick);
         }
-        self.poll_hops(now, tick.is_some(), outbox);
+        let requests_due = tick.is_some() && self.search.poll_requests(now);
+        self.poll_hops(now, requests_due, outbox);
 
         self.transmit_at = None;
         let Some(session) = &mut self.session else { return };
-        if session.tail.poll(now, tick.is_some(), || self.senders.has_active_path()) {
+        // With no reports no path is known to be active, but every path carries data.
+        let carrying_data = || self.search.has_backed_off(now) || self.senders.has_active_path();
+        if session.tail.poll(now, tick.is_some(), carrying_data) {
             session.paths.iter_mut().for_each(|path| path.control.request());
         }
         let overdue = Some(session.liveness.overdue_at()).filter(|_| self.activity.is_idle());
@@ -47,7 +50,8 @@ impl Connection {
     fn search_for_peer(&mut self, now: Time) {
         let since =
             self.confirmed_session().map_or(self.searching_since, |it| it.liveness.overdue_at());
-        if self.search.is_on(now, since) {
+        self.search.update(now, since);
+        if self.search.is_calling(now) {
             self.keep_busy(now, TICK * 2);
         }
     }

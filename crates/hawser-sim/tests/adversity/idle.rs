@@ -68,6 +68,31 @@ fn an_idle_end_whose_own_link_is_cut_costs_no_more_than_that() {
     }
 }
 
+/// The datagrams a second that the console sends, from one to six seconds after the crane `dies`.
+fn sent_by_the_console(via: Via, messages: bool, dies: bool) -> usize {
+    let mut rig = Setup::one_clean_path(1).all_via(via).streams(1, 20).open();
+    if !messages {
+        rig.fall_silent();
+    }
+    if dies {
+        rig.change_end(CRANE, Change::Kill);
+    }
+    rig.run(SECOND);
+    let console = rig.address(CONSOLE, FIBRE);
+    rig.overhear(5 * SECOND).iter().filter(|it| it.from == console).count() / 5
+}
+
+#[test]
+fn a_dead_peer_is_sent_little_more_than_a_live_one() {
+    for via in [Via::Relays(1), Via::Direct { listener: End::Receiver }] {
+        let [idle, alive, dead] = [(false, true), (true, false), (true, true)]
+            .map(|(messages, dies)| sent_by_the_console(via, messages, dies));
+        println!("{via:?}: {idle} with no messages; with them {alive} alive and {dead} dead");
+        assert!(idle <= 55);
+        assert!(dead <= alive + 55);
+    }
+}
+
 #[test]
 fn a_dead_peer_is_noticed_within_a_keep_alive_a_round_trip_and_150_ms() {
     for keep_alive_ms in [20, 100, 250, 1_000, 5_000] {
