@@ -102,7 +102,7 @@ impl Application {
         let stream = self.senders[index];
         let sent = fixture.end.send(fixture.now, stream, fixture.now - age, &payload);
         assert_eq!(sent == Err(SendError::TooLong), size > MAX_MESSAGE);
-        let seq = sent.ok()?;
+        let seq = sent.ok()?.seq;
         Some(Message { epoch: self.cover(stream, seq, Seq(seq.0 + 1)), seq, payload })
     }
 
@@ -118,7 +118,7 @@ impl Application {
         while let Some((scope, event)) = end.poll_event(*now) {
             let Scope::Stream(stream) = scope else { continue };
             match event {
-                Event::Delivered { seq, payload, valid_until } => {
+                Event::Delivered { seq, payload, valid_until, .. } => {
                     assert!(*now < valid_until && payload.len() <= MAX_MESSAGE);
                     let epoch = self.cover(stream, seq, Seq(seq.0 + 1));
                     let message = Message { epoch, seq, payload: payload.to_vec() };
@@ -155,5 +155,9 @@ impl Application {
 }
 
 fn receiver(config: &SendConfig) -> RecvConfig {
-    RecvConfig { name: config.name.clone(), deadline: config.deadline }
+    RecvConfig {
+        name: config.name.clone(),
+        deadline: config.deadline,
+        delivery: Default::default(),
+    }
 }

@@ -32,12 +32,15 @@ pub fn config(input: &[u8]) {
 
 fn start(PeerSettings { config, streams, .. }: PeerSettings) {
     let mut connection = Connection::new(config, [0; 32], START);
-    for StreamSettings { name, direction, deadline, priority, redundancy, .. } in streams {
+    for StreamSettings { name, direction, deadline, priority, redundancy, delivery, .. } in streams
+    {
         let added = match direction {
             Direction::Send => {
                 connection.add_sender(START, SendConfig { name, deadline, priority, redundancy })
             }
-            Direction::Receive => connection.add_receiver(START, RecvConfig { name, deadline }),
+            Direction::Receive => {
+                connection.add_receiver(START, RecvConfig { name, deadline, delivery })
+            }
         };
         added.expect("the file's streams were checked");
     }

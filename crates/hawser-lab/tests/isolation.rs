@@ -95,7 +95,11 @@ fn play(attack: Attack) -> Cost {
         Box::new(Relay::new(config, [3; 32], WallOffset(0)))
     } else {
         let mut centre = Connection::new(other, [3; 32], start);
-        let stream = RecvConfig { name: STREAM_NAME.into(), deadline: DEFAULT_DEADLINE };
+        let stream = RecvConfig {
+            name: STREAM_NAME.into(),
+            deadline: DEFAULT_DEADLINE,
+            delivery: Default::default(),
+        };
         centre.add_receiver(start, stream).unwrap();
         Box::new(centre)
     };

@@ -69,6 +69,22 @@ pub struct RecvConfig {
     pub name: String,
     /// The latency limit. See [`SendConfig::deadline`].
     pub deadline: TimeDelta,
+    /// When a message that has arrived is handed over.
+    pub delivery: Delivery,
+}
+
+/// When a receiver hands over a message that has arrived. In each mode, every number is delivered
+/// in time or reported as lost, exactly once.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Delivery {
+    /// As soon as every earlier message has been delivered or reported as lost.
+    #[default]
+    Ordered,
+    /// At once. Losses are still reported in ascending order, and no later than in an ordered stream.
+    Unordered,
+    /// In order, and not before the message has this age by the clock bound: a jitter buffer. A
+    /// message that arrives later is still delivered until its deadline.
+    Steady(TimeDelta),
 }
 
 /// The order in which streams are served. It is strict: a stream gets only the capacity that the

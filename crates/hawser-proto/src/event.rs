@@ -30,7 +30,7 @@ pub enum Scope {
 }
 
 /// An event from a connection. Within a stream's epoch, deliveries and losses cover every message number
-/// exactly once, in ascending order.
+/// exactly once. The order is ascending, unless the stream is [unordered](crate::Delivery::Unordered).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event<'a> {
     /// A message, intact and in time.
@@ -39,6 +39,8 @@ pub enum Event<'a> {
         seq: Seq,
         /// Its bytes.
         payload: &'a [u8],
+        /// The earliest time on the local monotonic clock at which it can have been sent.
+        sent_at: Time,
         /// Until this time on the local monotonic clock, it is provably within its deadline.
         valid_until: Time,
     },
@@ -66,6 +68,9 @@ pub enum ConnectionEvent {
         /// rest is unknown.
         clean: bool,
     },
+    /// At the sender: the peer has no receive stream of this name. The sender goes on asking, and
+    /// gets an epoch if the peer adds one.
+    Refused,
     /// Nothing arrives from the other end on any path. The epoch continues, and the losses are
     /// reported by number when packets arrive again.
     LinkDown,
@@ -112,6 +117,15 @@ pub enum StreamError {
     /// The connection has [`MAX_STREAMS`] streams in this direction.
     #[error("a connection has at most {MAX_STREAMS} streams in each direction")]
     TooMany,
+}
+
+/// A message that a sender has accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Accepted {
+    /// Its number.
+    pub seq: Seq,
+    /// No path could have delivered it in time, so it is not sent. The peer reports it as lost.
+    pub shed: bool,
 }
 
 /// Why a message was not accepted. It got no number, so the receiver will not report it.

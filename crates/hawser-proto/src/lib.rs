@@ -52,7 +52,7 @@ mod work_budget;
 
 pub use clock::MAX_DRIFT_PPM;
 pub use config::*;
-pub use connection::{Connection, HANDOVER_MARGIN};
+pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
 pub use event::*;
 pub use hawser_codec::Work;

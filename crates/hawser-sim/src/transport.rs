@@ -73,7 +73,11 @@ pub fn send_config(scenario: &Scenario, stream: impl Into<StreamRef>) -> SendCon
 /// What the end that receives `stream` is told of it.
 pub fn recv_config(scenario: &Scenario, stream: impl Into<StreamRef>) -> RecvConfig {
     let spec = scenario.stream(stream);
-    RecvConfig { name: spec.name.into(), deadline: TimeDelta::from_nanos(spec.deadline()) }
+    RecvConfig {
+        name: spec.name.into(),
+        deadline: TimeDelta::from_nanos(spec.deadline()),
+        delivery: Default::default(),
+    }
 }
 
 /// The rate of an end's own hop, for its configuration and its token.

@@ -181,7 +181,7 @@ impl Stream {
     fn receive_entry(&self, side: Side, crane: u16) -> ReceiveEntry {
         let &Self { deadline, framed, frame_id, .. } = self;
         let (name, gateway) = (self.name.clone(), Some(self.gateway(side, crane)));
-        ReceiveEntry { name, gateway, deadline, framed, frame_id }
+        ReceiveEntry { name, gateway, deadline, framed, frame_id, ..ReceiveEntry::default() }
     }
 
     fn gateway(&self, side: Side, crane: u16) -> SocketAddr {

@@ -107,6 +107,8 @@ pub enum Event {
         /// Why.
         reason: String,
     },
+    /// The peer has no receive stream of this name. The sender goes on asking.
+    StreamRefused,
     /// The other end is not heard on any path.
     LinkDown,
     /// The other end is heard again.
@@ -277,6 +279,7 @@ impl Event {
             ConnectionEvent::EpochEnded { epoch, next, clean } => {
                 Self::EpochEnded { epoch, next: next.0, clean }
             }
+            ConnectionEvent::Refused => Self::StreamRefused,
             ConnectionEvent::LinkDown => Self::LinkDown,
             ConnectionEvent::LinkUp => Self::LinkUp,
             ConnectionEvent::Alarm(alarm) => {

@@ -23,7 +23,7 @@ mod stream;
 mod transmit;
 mod window;
 
-pub use self::stream::HANDOVER_MARGIN;
+pub use self::stream::DELIVERY_MARGIN;
 
 use self::activity::Activity;
 use self::budgets::Budgets;
@@ -40,8 +40,9 @@ use crate::handshake::Agreement;
 use crate::hop::FirstHop;
 use crate::wire::control::StreamFrame;
 use crate::{
-    ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, RecvConfig, Role,
-    Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta, WallOffset,
+    Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Epoch, Event, MAX_MESSAGE,
+    RecvConfig, Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time,
+    TimeDelta, WallOffset,
 };
 
 /// How long it stays busy after a change that the peer or a relay has to answer.
@@ -165,7 +166,7 @@ impl Connection {
         stream: StreamId,
         sent_at: Time,
         message: &[u8],
-    ) -> Result<Seq, SendError> {
+    ) -> Result<Accepted, SendError> {
         if message.len() > MAX_MESSAGE {
             return Err(SendError::TooLong);
         }
@@ -174,8 +175,14 @@ impl Connection {
         self.senders.send(now, stream, sent_at.min(now), message, &session.paths)
     }
 
+    /// The present epoch of a stream that this end sends. Its event may still be queued.
+    pub fn send_epoch(&self, stream: StreamId) -> Option<Epoch> {
+        self.senders.epoch(stream)
+    }
+
     /// Numbers `count` messages that were lost before they got here, as when a socket overflows.
-    pub fn skip(&mut self, now: Time, stream: StreamId, count: u64) -> Result<(), SendError> {
+    /// Returns the first number.
+    pub fn skip(&mut self, now: Time, stream: StreamId, count: u64) -> Result<Seq, SendError> {
         self.note_message(now, stream);
         self.senders.skip(stream, count)
     }

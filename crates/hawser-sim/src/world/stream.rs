@@ -2,7 +2,7 @@
 
 use std::iter::Peekable;
 
-use hawser_proto::{ConnectionEvent, Epoch, Event, SendError, Seq};
+use hawser_proto::{Accepted, ConnectionEvent, Epoch, Event, SendError, Seq};
 
 use super::Now;
 use super::clock::Clock;
@@ -104,7 +104,7 @@ impl Stream {
         let (local, id) = (host.host.clock.read(now.at), host.streams[self.place].id);
         let sender = host.host.running().zip(id).filter(|_| overflow > 0);
         match sender.map(|(connection, id)| connection.skip(local, id, overflow)) {
-            Some(Ok(())) => self.checker.skipped(self.epoch_at(host).0, overflow),
+            Some(Ok(_)) => self.checker.skipped(self.epoch_at(host).0, overflow),
             Some(Err(_)) => refused += overflow,
             None => {}
         }
@@ -123,7 +123,7 @@ impl Stream {
         self.buffer.resize(message.len, 0);
         self.payloads.fill(message.index, &mut self.buffer);
         let outcome = connection.send(clock.read(now.at), id, clock.read(message.at), &self.buffer);
-        Some(outcome.map(|seq| {
+        Some(outcome.map(|Accepted { seq, .. }| {
             let epoch = self.epoch_at(host);
             self.checker.numbered(now.elapsed(), message.index, epoch.0, seq.0);
             (epoch, seq)
@@ -147,7 +147,7 @@ impl Stream {
         // Outside any epoch, this names one that the checker has never heard of.
         let epoch = epoch.map_or(0, |epoch| epoch.0);
         let seen = match event {
-            Event::Delivered { seq, payload, valid_until } => {
+            Event::Delivered { seq, payload, valid_until, .. } => {
                 let valid_until = clock.when(valid_until);
                 // No time passes during a hand-over here, so nothing excuses this.
                 assert!(now.at <= valid_until, "a message was handed over after its valid_until");
@@ -162,7 +162,7 @@ impl Stream {
                 }
                 ConnectionEvent::LinkDown => Seen::LinkDown,
                 ConnectionEvent::LinkUp => Seen::LinkUp,
-                ConnectionEvent::Alarm(_) => return,
+                ConnectionEvent::Alarm(_) | ConnectionEvent::Refused => return,
             },
         };
         self.checker.got_at(now.elapsed(), peer, seen);

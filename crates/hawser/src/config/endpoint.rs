@@ -139,6 +139,7 @@ impl ReceiveEntry {
         let (framed, frame_id) = (self.framed, self.frame_id.unwrap_or(default_frame_id));
         StreamSettings {
             deadline: self.deadline.unwrap_or(DEFAULT_DEADLINE),
+            delivery: self.delivery.unwrap_or_default(),
             gateway: self.gateway.map(|address| GatewaySettings { address, framed, frame_id }),
             ..StreamSettings::new(&self.name, Direction::Receive)
         }

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use hawser_proto::{
-    Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
+    Delivery, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
 };
 use serde::de::{self, Deserializer};
 use serde::{Deserialize, Serialize, Serializer};
@@ -158,6 +158,9 @@ pub struct ReceiveEntry {
     /// From send to delivery; by default [`DEFAULT_DEADLINE`].
     #[serde(default, with = "text::optional")]
     pub deadline: Option<TimeDelta>,
+    /// When a message that has arrived is handed over; by default in order.
+    #[serde(default, with = "text::optional")]
+    pub delivery: Option<Delivery>,
     /// The gateway sends frames, not bare messages.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub framed: bool,

@@ -38,9 +38,9 @@ pub use file::{
     RelayFile, Secret, SendEntry,
 };
 pub use hawser_proto::{
-    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS,
-    MTU_RANGE, PathConfig, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Recode,
-    Redundancy, RelayAddress, RelayConfig, Role, Route, Token, TokenClaims,
+    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Delivery, KEEP_ALIVE_RANGE, MAX_PATHS,
+    MAX_STREAMS, MTU_RANGE, PathConfig, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate,
+    Recode, Redundancy, RelayAddress, RelayConfig, Role, Route, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
 pub use settings::{

@@ -4,7 +4,9 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 
-use hawser_proto::{ConnectionConfig, Priority, Redundancy, RelayConfig, Role, TimeDelta};
+use hawser_proto::{
+    ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, TimeDelta,
+};
 
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
@@ -66,6 +68,8 @@ pub struct StreamSettings {
     pub priority: Priority,
     /// A send stream's redundancy. A receive stream has the default.
     pub redundancy: Redundancy,
+    /// When a receive stream hands a message over. A send stream has the default.
+    pub delivery: Delivery,
     /// Where the application is. A program that links the library needs none.
     pub gateway: Option<GatewaySettings>,
 }
@@ -79,6 +83,7 @@ impl StreamSettings {
             deadline: DEFAULT_DEADLINE,
             priority: Priority::default(),
             redundancy: Redundancy::default(),
+            delivery: Delivery::default(),
             gateway: None,
         }
     }

@@ -7,7 +7,8 @@ use std::marker::PhantomData;
 use std::net::{IpAddr, SocketAddr};
 
 use hawser_proto::{
-    Epoch, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token,
+    Delivery, Epoch, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta,
+    Token,
 };
 use serde::{Deserializer, Serializer, de};
 
@@ -91,6 +92,23 @@ impl Text for Role {
         match self {
             Self::Initiator => "initiator".into(),
             Self::Responder => "responder".into(),
+        }
+    }
+}
+
+impl Text for Delivery {
+    const EXPECTED: &str = "\"ordered\", \"unordered\", or a steady latency such as \"50ms\"";
+
+    fn from_text(text: &str) -> Option<Self> {
+        let named = [Self::Ordered, Self::Unordered].into_iter().find(|it| it.to_text() == text);
+        named.or_else(|| TimeDelta::from_text(text).map(Self::Steady))
+    }
+
+    fn to_text(&self) -> String {
+        match self {
+            Self::Ordered => "ordered".into(),
+            Self::Unordered => "unordered".into(),
+            Self::Steady(latency) => latency.to_text(),
         }
     }
 }

@@ -5,8 +5,8 @@ use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 
 use hawser_proto::{
-    KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, Priority, Recode, Redundancy, RelayConfig,
-    TimeDelta,
+    Delivery, KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, Priority, Recode, Redundancy,
+    RelayConfig, TimeDelta,
 };
 
 use super::error::{ConfigError, Table};
@@ -16,6 +16,9 @@ use super::text::Text;
 /// A stream keeps its messages for its deadline, and may wait as long to stop. A longer delay or
 /// clock error would say nothing useful.
 const LONGEST_TIME: TimeDelta = TimeDelta::from_secs(60);
+/// The least time from a steady latency to the deadline. The protocol keeps the same margin when it
+/// stops waiting for a missing message.
+const STEADY_MARGIN: TimeDelta = TimeDelta::from_millis(2);
 /// Each thread has its own sockets and buffers, so a typing mistake must not ask for millions.
 const MOST_THREADS: usize = 256;
 /// The widest window that `recode = { all = ... }` may ask for.
@@ -113,7 +116,27 @@ impl StreamSettings {
         {
             return Err(table.error(key, "the sender decides this; set it at the other end"));
         }
+        self.check_delivery(&table)?;
         check_redundancy(&table, self.redundancy)
+    }
+
+    fn check_delivery(&self, table: &Table) -> Result<(), ConfigError> {
+        if self.direction == Direction::Send && self.delivery != Delivery::default() {
+            return Err(
+                table.error("delivery", "the receiver decides this; set it at the other end")
+            );
+        }
+        if let Delivery::Steady(latency) = self.delivery
+            && latency + STEADY_MARGIN > self.deadline
+        {
+            let (margin, deadline) = (STEADY_MARGIN.to_text(), self.deadline.to_text());
+            let problem = "leaves no time for a thread that wakes late";
+            let remedy = format!("give at least {margin} less than the deadline of {deadline}");
+            return Err(
+                table.error("delivery", format!("{} {problem}; {remedy}", latency.to_text()))
+            );
+        }
+        Ok(())
     }
 }
 

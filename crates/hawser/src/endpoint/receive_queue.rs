@@ -42,7 +42,7 @@ pub(super) enum Item {
 impl ReceiveQueue {
     pub fn push(&mut self, now: Time, event: Event<'_>) {
         let item = match event {
-            Event::Delivered { seq, payload, valid_until } => {
+            Event::Delivered { seq, payload, valid_until, .. } => {
                 self.bytes.extend(payload);
                 Item::Message { seq, valid_until, len: payload.len() }
             }
@@ -112,7 +112,7 @@ mod tests {
     }
 
     fn message(seq: u64, payload: &[u8], valid_until: Time) -> Event<'_> {
-        Event::Delivered { seq: Seq(seq), payload, valid_until }
+        Event::Delivered { seq: Seq(seq), payload, sent_at: at(0), valid_until }
     }
 
     #[test]

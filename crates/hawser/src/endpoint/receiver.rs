@@ -274,7 +274,12 @@ pub(super) mod tests {
     use super::*;
 
     pub fn push(sink: &mut QueueSink, seq: u64, valid_until: Time) {
-        sink.push(hawser_proto::Event::Delivered { seq: Seq(seq), payload: b"hi", valid_until });
+        sink.push(hawser_proto::Event::Delivered {
+            seq: Seq(seq),
+            payload: b"hi",
+            sent_at: now(),
+            valid_until,
+        });
         sink.wake_application();
     }
 

@@ -146,11 +146,13 @@ impl MessageSource for QueueSource {
     fn notify(&mut self, event: ConnectionEvent) {
         // Under one lock, so that whoever sees the connection event or its effect sees the other too.
         let mut state = self.shared.state.lock();
-        self.events.push_and_wake(event);
+        if event != ConnectionEvent::Refused {
+            self.events.push_and_wake(event);
+        }
         self.epoch = match event {
             ConnectionEvent::NewEpoch(epoch) => Some(epoch),
             ConnectionEvent::EpochEnded { .. } => None,
-            ConnectionEvent::LinkDown | ConnectionEvent::LinkUp | ConnectionEvent::Alarm(_) => {
+            _ => {
                 return;
             }
         };

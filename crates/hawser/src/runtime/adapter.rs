@@ -54,13 +54,13 @@ pub struct SendStream<'a> {
 impl SendStream<'_> {
     /// Takes a message whose deadline runs from `sent_at`, and returns its number.
     pub fn send(&mut self, now: Time, sent_at: Time, message: &[u8]) -> Result<Seq, SendError> {
-        self.connection.send(now, self.id, sent_at, message)
+        self.connection.send(now, self.id, sent_at, message).map(|accepted| accepted.seq)
     }
 
     /// Uses `count` numbers for messages that were dropped on their way here, so that the receiver
     /// reports them lost.
     pub fn skip(&mut self, now: Time, count: u64) -> Result<(), SendError> {
-        self.connection.skip(now, self.id, count)
+        self.connection.skip(now, self.id, count).map(drop)
     }
 }
 

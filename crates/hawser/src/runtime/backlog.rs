@@ -144,10 +144,10 @@ impl StreamEvent {
     pub fn merge(&mut self, next: &Self) -> bool {
         match (self, next) {
             (Self::Lost { among, count }, Self::Lost { among: more, count: added }) => {
-                among.end = more.end;
+                *among = span(among, more);
                 *count += added;
             }
-            (Self::Late(range), Self::Late(more)) => range.end = more.end,
+            (Self::Late(range), Self::Late(more)) => *range = span(range, more),
             (Self::Refused { count, .. }, Self::Refused { count: added, .. })
             | (Self::Dropped(count), Self::Dropped(added)) => *count += added,
             _ => return false,
@@ -174,6 +174,11 @@ impl StreamEvent {
     fn records(&self) -> u64 {
         if let Self::Dropped(count) = *self { count } else { 1 }
     }
+}
+
+/// The shortest range that holds both. In an unordered stream, either may come first.
+fn span(one: &Range<Seq>, other: &Range<Seq>) -> Range<Seq> {
+    one.start.min(other.start)..one.end.max(other.end)
 }
 
 /// The range of one number.

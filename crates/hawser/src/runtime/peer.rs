@@ -86,16 +86,16 @@ impl Peer {
         register: impl FnOnce(usize, BorrowedFd<'_>) -> io::Result<()>,
     ) -> Result<(), Error> {
         let _span = self.enter_span();
-        let StreamSettings { name, direction, deadline, priority, redundancy, .. } =
+        let StreamSettings { name, direction, deadline, priority, redundancy, delivery, .. } =
             settings.clone();
         let added = match adapter {
             Adapter::Source(_) => {
                 let config = SendConfig { name: name.clone(), deadline, priority, redundancy };
                 self.connection.add_sender(now(), config)
             }
-            Adapter::Sink(_) => {
-                self.connection.add_receiver(now(), RecvConfig { name: name.clone(), deadline })
-            }
+            Adapter::Sink(_) => self
+                .connection
+                .add_receiver(now(), RecvConfig { name: name.clone(), deadline, delivery }),
         };
         // The settings have been checked, but streams that are still closing also count.
         let key = || format!("peer[{}].{direction}[{name}]", peer.name);

@@ -115,7 +115,7 @@ mod tests {
     impl EventSink for Sink {
         fn put(&mut self, event: Event<'_>, batch: &mut Deliveries) {
             match event {
-                Event::Delivered { seq, payload, valid_until } => {
+                Event::Delivered { seq, payload, valid_until, .. } => {
                     batch.push((seq, valid_until), |bytes| bytes.extend(payload))
                 }
                 _ => batch.push((Seq(0), Time::default()), |bytes| bytes.extend(b"alarm")),
@@ -140,7 +140,11 @@ mod tests {
         let peer = PeerBuilder::new("peer", Role::Initiator, 1, key, other.public());
         let peer = peer.path(PathBuilder::connect("path", Rate(1_000_000), "127.0.0.1:1")).build();
         let mut connection = Connection::new(peer.unwrap().config, [0; 32], Time::default());
-        let config = |name: &str| RecvConfig { name: name.into(), deadline: TimeDelta::ZERO };
+        let config = |name: &str| RecvConfig {
+            name: name.into(),
+            deadline: TimeDelta::ZERO,
+            delivery: Default::default(),
+        };
         let (mut streams, mut batch) = (Slab::new(), Deliveries::default());
         let [(a, at_a), (b, at_b)] = ["a", "b"].map(|name| {
             let (sink, flushed) = mpsc::channel();
@@ -164,7 +168,12 @@ mod tests {
 
         let mut dispatcher = Dispatcher::new(&mut streams, &mut batch);
         for (id, payload) in [(a, b"a0"), (a, b"a1"), (b, b"b0"), (a, b"a2")] {
-            let event = Event::Delivered { seq: Seq(0), payload, valid_until: Time::default() };
+            let event = Event::Delivered {
+                seq: Seq(0),
+                payload,
+                sent_at: Time::default(),
+                valid_until: Time::default(),
+            };
             dispatcher.dispatch(Scope::Stream(id), event);
         }
         dispatcher.dispatch(

@@ -104,7 +104,7 @@ impl EventSink for Egress {
                 self.counts.lost += 1;
                 StreamEvent::lost(only(seq))
             }
-            Event::Delivered { seq, payload, valid_until } => {
+            Event::Delivered { seq, payload, valid_until, .. } => {
                 batch.push((seq, valid_until), |out| {
                     if self.gateway.framed {
                         let body = Body::Message { seq, valid_until, payload };
@@ -166,7 +166,7 @@ fn body(event: &StreamEvent) -> Option<Body<'static>> {
         }
         StreamEvent::Connection(ConnectionEvent::LinkDown) => Body::LinkDown,
         StreamEvent::Connection(ConnectionEvent::LinkUp) => Body::LinkUp,
-        StreamEvent::Connection(ConnectionEvent::Alarm(_))
+        StreamEvent::Connection(ConnectionEvent::Alarm(_) | ConnectionEvent::Refused)
         | StreamEvent::Refused { .. }
         | StreamEvent::Dropped(_) => {
             return None;
@@ -218,7 +218,10 @@ mod tests {
 
         fn deliver<'a>(&mut self, seq: u64, payload: &'a [u8], valid_until: Time) -> Body<'a> {
             let seq = Seq(seq);
-            self.egress.put(Event::Delivered { seq, payload, valid_until }, &mut self.batch);
+            self.egress.put(
+                Event::Delivered { seq, payload, sent_at: now(), valid_until },
+                &mut self.batch,
+            );
             Body::Message { seq, valid_until, payload }
         }
 

@@ -20,6 +20,6 @@ mod send;
 mod senders;
 mod sharing;
 
-pub use reassembler::HANDOVER_MARGIN;
+pub use reassembler::DELIVERY_MARGIN;
 pub use receivers::Receivers;
 pub use senders::Senders;

@@ -10,8 +10,8 @@ use crate::replay::ReplayWindow;
 use crate::wire::control::{NameHash, StreamFrame};
 use crate::wire::packet::StreamNumber;
 use crate::{
-    ConnectionEvent, Event, MAX_STREAMS, RecvConfig, RecvStats, StreamError, StreamId, TICK, Time,
-    TimeDelta,
+    ConnectionEvent, Delivery, Event, MAX_STREAMS, RecvConfig, RecvStats, StreamError, StreamId,
+    TICK, Time, TimeDelta,
 };
 
 /// A Refuse or a Stop is sent until this many ticks have passed. If all of them are lost, the peer's
@@ -34,6 +34,7 @@ pub struct Receivers {
 struct Receiver {
     name: NameHash,
     deadline: TimeDelta,
+    delivery: Delivery,
     stream: Option<Box<RecvStream>>,
     /// A mark has come in this epoch, so the peer has the Accept.
     confirmed: bool,
@@ -63,6 +64,7 @@ impl Receivers {
         self.receivers.push(Receiver {
             name,
             deadline: config.deadline,
+            delivery: config.delivery,
             stream: None,
             confirmed: false,
             reopen_at: Time::default(),
@@ -133,7 +135,8 @@ impl Receivers {
                     let sender = session.role.peer();
                     let parameters =
                         StreamParameters::new(&session.agreement, sender, number, deadline);
-                    self.start_epoch(now, index, RecvStream::new(parameters, written), events);
+                    let stream = RecvStream::new(parameters, written, receiver.delivery);
+                    self.start_epoch(now, index, stream, events);
                     return true;
                 }
             }
@@ -251,11 +254,10 @@ impl Receivers {
         match step {
             Step::Deliver { seq, valid_until, repaired } => {
                 *(if repaired { &mut stats.repaired } else { &mut stats.received }) += 1;
-                stats.delays.record(stream.parameters.deadline - (valid_until - now));
-                Some((
-                    stats.stream,
-                    Event::Delivered { seq, payload: stream.payload(), valid_until },
-                ))
+                let (payload, sent_at) =
+                    (stream.payload(), valid_until - stream.parameters.deadline);
+                stats.delays.record(now - sent_at);
+                Some((stats.stream, Event::Delivered { seq, payload, sent_at, valid_until }))
             }
             Step::Lose(lost) => {
                 stats.lost += lost.end.0 - lost.start.0;

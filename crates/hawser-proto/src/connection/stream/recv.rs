@@ -14,7 +14,7 @@ use crate::protection::StreamParameters;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::HighWaterMark;
 use crate::wire::packet::split_source;
-use crate::{DropReason, GUARD, RecvPathStats, Seq, Time};
+use crate::{Delivery, DropReason, GUARD, RecvPathStats, Seq, Time};
 
 /// How many symbols a recoded packet may reach past the highest number seen from the sender.
 /// Without a limit, a relay could fill the decoder with equations that can never be verified.
@@ -71,7 +71,7 @@ impl Verdict {
 
 impl RecvStream {
     /// `opened` is when the sender opened it, by the sender's clock.
-    pub fn new(parameters: StreamParameters, opened: Time) -> Self {
+    pub fn new(parameters: StreamParameters, opened: Time, delivery: Delivery) -> Self {
         Self {
             decoder: Decoder::new(FIRST_NUMBER, parameters.max_symbol)
                 .with_call_limit(DECODER_CALL_LIMIT),
@@ -79,7 +79,7 @@ impl RecvStream {
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
             forget_before: FIRST_NUMBER,
-            reassembler: Reassembler::new(&parameters, opened),
+            reassembler: Reassembler::new(&parameters, opened, delivery),
             verdict: Verdict::default(),
             parameters,
         }
@@ -100,6 +100,7 @@ impl RecvStream {
         let (number, symbol) = split_source(content, self.named)?;
         self.make_room(number + 1);
         if self.decoder.add_source(number, symbol) {
+            self.reassembler.note_symbol(number);
             if let Some(sent_at) = self.reassembler.sent_at(symbol) {
                 liveness.handle_packet(now, sent_at);
             }

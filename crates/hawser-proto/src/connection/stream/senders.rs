@@ -14,8 +14,8 @@ use crate::wire::hop::HopReport;
 use crate::wire::packet::StreamNumber;
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    ConnectionEvent, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig, SendError, SendStats, Seq,
-    StreamError, StreamId, TICK, Time, TimeDelta,
+    Accepted, ConnectionEvent, Epoch, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig,
+    SendError, SendStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
 };
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
@@ -144,15 +144,20 @@ impl Senders {
         sent_at: Time,
         message: &[u8],
         paths: &[Path],
-    ) -> Result<Seq, SendError> {
+    ) -> Result<Accepted, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
         let competing = self.competing_bytes(index, message.len(), paths.len());
         let (stream, stats) = self.senders[index].accepting()?;
         let seq = stream.next_seq();
-        stats.shed += u64::from(!stream.send(now, sent_at, message, paths, &competing));
+        let shed = !stream.send(now, sent_at, message, paths, &competing);
+        stats.shed += u64::from(shed);
         stats.sent += 1;
         stats.message_bytes += message.len() as u64;
-        Ok(seq)
+        Ok(Accepted { seq, shed })
+    }
+
+    pub fn epoch(&self, stream: StreamId) -> Option<Epoch> {
+        Some(self.senders[self.position(stream)?].stream()?.parameters.epoch)
     }
 
     /// For each path, the bytes of other streams that would go before a new message of one stream.
@@ -171,13 +176,14 @@ impl Senders {
         competing
     }
 
-    pub fn skip(&mut self, stream: StreamId, count: u64) -> Result<(), SendError> {
+    pub fn skip(&mut self, stream: StreamId, count: u64) -> Result<Seq, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
         let (stream, stats) = self.senders[index].accepting()?;
+        let first = stream.next_seq();
         stream.skip(count);
         stats.sent += count;
         stats.shed += count;
-        Ok(())
+        Ok(first)
     }
 
     fn open(&self) -> impl Iterator<Item = &SendStream> + Clone {
@@ -229,7 +235,9 @@ impl Senders {
                 true
             }
             (StreamFrame::Refuse { .. }, State::Opening(_)) => {
-                sender.stats.refused = true;
+                if !std::mem::replace(&mut sender.stats.refused, true) {
+                    events.push(sender.stats.stream, ConnectionEvent::Refused);
+                }
                 false
             }
             (StreamFrame::Stop { .. }, _) => {

@@ -1,9 +1,11 @@
-//! Turns symbols into messages. Every message number is reported exactly once, in ascending order,
-//! as delivered in time or as lost.
+//! Turns symbols into messages. Every message number is reported exactly once, as delivered in
+//! time or as lost. The order is ascending, unless the stream asks for [`early`] delivery.
 //!
 //! Only two things declare a loss, and the sender has authenticated both: a later message's number,
 //! and a control packet's [`HighWaterMark`].
 
+mod early;
+mod opener;
 #[cfg(test)]
 mod tests;
 
@@ -12,17 +14,19 @@ use std::ops::Range;
 
 use hawser_codec::{Decoder, Work};
 
+use self::early::{Early, Found};
+use self::opener::{Opened, Opener, PIECE_WORK};
 use crate::clock::ClockBound;
 use crate::crypto::Keyring;
 use crate::protection::StreamParameters;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::HighWaterMark;
-use crate::wire::symbol::{FIRST_PIECE, Label, Piece, Sealed};
-use crate::{GUARD, MAX_MESSAGE, Seq, Time, TimeDelta};
+use crate::wire::symbol::{Label, Sealed};
+use crate::{Delivery, GUARD, MAX_MESSAGE, Seq, Time, TimeDelta};
 
 /// Time reserved for handing a message to the application. A message with less of its deadline left
 /// is reported as lost.
-pub const HANDOVER_MARGIN: TimeDelta = TimeDelta::from_micros(500);
+pub const DELIVERY_MARGIN: TimeDelta = TimeDelta::from_micros(500);
 
 /// The most high-water marks that are queued; each waits for one deadline. Further marks are
 /// dropped, which is safe because a later mark includes them.
@@ -31,11 +35,6 @@ const MAX_MARKS: usize = 1024;
 /// The work of handing the application one message or one loss. At a gateway that is a datagram,
 /// which the peer can keep from being batched by varying the lengths.
 const EVENT_WORK: Work = Work(2_000);
-/// The work of reading one piece of a symbol, or of skipping a gap.
-const PIECE_WORK: Work = Work(40);
-/// The work of decrypting a symbol: a fixed part, and a unit for this many bytes.
-const OPEN_WORK: Work = Work(150);
-const OPEN_BYTES_PER_UNIT: usize = 4;
 /// [`Reassembler::step`] returns after this much work without a result.
 const WORK_PER_STEP: Work = Work::from_micros(20);
 
@@ -64,7 +63,7 @@ pub struct Reassembler {
     abandoned: u64,
     /// The next message number to report to the application.
     next: Seq,
-    /// Messages from `next` up to this one are lost. They are reported as one range.
+    /// Messages from `next` up to this one are lost, but for those that were delivered early.
     lost_until: Seq,
     /// The symbol before `head`, decrypted.
     opened: Opened,
@@ -72,8 +71,12 @@ pub struct Reassembler {
     partial: Option<Partial>,
     assembly: Vec<u8>,
     ready: Option<Ready>,
-    /// Position of the last delivered message in `opened.text`; `None` if it is in `assembly`.
-    payload: Option<Range<usize>>,
+    /// Where the bytes of `ready`, or else of the last delivered message, are.
+    payload: Payload,
+    /// Only for a stream that delivers out of order.
+    early: Option<Box<Early>>,
+    /// A message is held until it is this old. It is zero unless the latency is steady.
+    least_age: TimeDelta,
     marks: VecDeque<HighWaterMark>,
     /// The newest mark. Truncated timestamps and message numbers are expanded relative to it.
     latest: HighWaterMark,
@@ -86,12 +89,11 @@ pub struct Reassembler {
     work: Work,
 }
 
-struct Opened {
-    text: Vec<u8>,
-    /// Offset of the next piece in `text`.
-    at: usize,
-    label: Label,
-    repaired: bool,
+enum Payload {
+    /// At this position in `opened.text`.
+    Opened(Range<usize>),
+    Assembly,
+    Early,
 }
 
 struct Partial {
@@ -110,8 +112,7 @@ struct Ready {
 
 impl Reassembler {
     /// `opened` is a recent time on the sender's clock.
-    pub fn new(parameters: &StreamParameters, opened: Time) -> Self {
-        let label = Label { seq: Seq(0), sent_at: Time::default() };
+    pub fn new(parameters: &StreamParameters, opened: Time, delivery: Delivery) -> Self {
         Self {
             keys: parameters.symbol_keys(),
             deadline: parameters.deadline,
@@ -119,11 +120,16 @@ impl Reassembler {
             abandoned: 0,
             next: Seq(0),
             lost_until: Seq(0),
-            opened: Opened { text: Vec::new(), at: 0, label, repaired: false },
+            opened: Opened::default(),
             partial: None,
             assembly: Vec::new(),
             ready: None,
-            payload: None,
+            payload: Payload::Assembly,
+            early: (delivery == Delivery::Unordered).then(Box::default),
+            least_age: match delivery {
+                Delivery::Steady(latency) => latency.min(parameters.deadline - GUARD),
+                Delivery::Ordered | Delivery::Unordered => TimeDelta::ZERO,
+            },
             marks: VecDeque::new(),
             latest: HighWaterMark { at: opened, symbol: FIRST_NUMBER, seq: Seq(0) },
             closing: false,
@@ -142,13 +148,25 @@ impl Reassembler {
         self.next
     }
 
-    /// When the reassembler stops waiting for the missing symbol at `head`.
+    /// When the reassembler stops waiting: for the missing symbol at `head`, or for the next message
+    /// to reach its steady age.
     pub fn gives_up_at(&self) -> Option<Time> {
         self.gives_up_at
     }
 
     pub fn payload(&self) -> &[u8] {
-        self.payload.clone().map_or(&self.assembly, |range| &self.opened.text[range])
+        match (&self.payload, &self.early) {
+            (Payload::Opened(range), _) => &self.opened.text[range.clone()],
+            (Payload::Early, Some(early)) => early.payload(),
+            _ => &self.assembly,
+        }
+    }
+
+    /// Takes note that the decoder now knows this symbol.
+    pub fn note_symbol(&mut self, number: u64) {
+        if let Some(early) = self.early.as_mut().filter(|_| number > self.head) {
+            early.note_symbol(number);
+        }
     }
 
     pub fn mark(&mut self, mark: HighWaterMark, closing: bool) {
@@ -177,6 +195,7 @@ impl Reassembler {
         if number >= self.head {
             self.decoded.insert(self.decoded.partition_point(|&earlier| earlier < number), number);
         }
+        self.note_symbol(number);
         Some(sealed.unpadded_len())
     }
 
@@ -206,26 +225,18 @@ impl Reassembler {
         let work_limit = self.work + WORK_PER_STEP;
         // The first symbols can arrive before the control packet with the first clock sample.
         while clock.is_known() {
-            if let Some(Ready { label: Label { seq, sent_at }, repaired }) = self.ready {
-                match clock
-                    .valid_until(now, sent_at, self.deadline)
-                    .filter(|&until| now + HANDOVER_MARGIN <= until)
-                {
-                    Some(_) if self.next < seq => return self.report_losses(),
-                    Some(valid_until) => {
-                        self.ready = None;
-                        (self.next, self.lost_until) = (Seq(seq.0 + 1), Seq(seq.0 + 1));
-                        self.work += EVENT_WORK;
-                        return Step::Deliver { seq, valid_until, repaired };
-                    }
-                    None => (self.ready, self.lost_until) = (None, Seq(seq.0 + 1)),
-                }
+            if let Some(step) = self.deliver_ready(now, clock) {
+                return step;
             }
             if !(self.take_piece()
                 || self.open_head(decoder)
                 || self.skip_missing(now, decoder, clock))
             {
-                break;
+                match self.deliver_early(now, decoder, clock) {
+                    Step::Wait => break,
+                    Step::Continue => {}
+                    delivery => return delivery,
+                }
             }
             self.work += PIECE_WORK;
             if self.work > work_limit {
@@ -241,28 +252,92 @@ impl Reassembler {
         }
     }
 
-    fn report_losses(&mut self) -> Step {
+    /// Until when a message is within its deadline, if it can still be handed over.
+    fn in_time(&self, now: Time, label: Label, clock: &ClockBound) -> Option<Time> {
+        let until = clock.valid_until(now, label.sent_at, self.deadline)?;
+        (now + DELIVERY_MARGIN <= until).then_some(until)
+    }
+
+    fn is_delivered(&self, seq: Seq) -> bool {
+        self.early.as_ref().is_some_and(|early| early.is_delivered(seq))
+    }
+
+    /// The next step for the message that is ready. There is none if no message is, or if it can no
+    /// longer be delivered.
+    fn deliver_ready(&mut self, now: Time, clock: &ClockBound) -> Option<Step> {
+        let Ready { label, repaired } = self.ready?;
+        let (seq, after) = (label.seq, Seq(label.seq.0 + 1));
+        let in_time = self.in_time(now, label, clock).filter(|_| !self.is_delivered(seq));
+        let Some(valid_until) = in_time else {
+            (self.ready, self.lost_until) = (None, after);
+            return None;
+        };
+        if self.next < seq {
+            return Some(self.report_losses());
+        }
+        let due = valid_until - (self.deadline - self.least_age);
+        // A decoder that is nearly full cannot wait, or it would refuse newer symbols.
+        if now < due && self.head >= self.abandoned {
+            self.gives_up_at = Some(due);
+            return Some(Step::Wait);
+        }
+        (self.ready, self.next, self.lost_until) = (None, after, after);
         self.work += EVENT_WORK;
-        Step::Lose(std::mem::replace(&mut self.next, self.lost_until)..self.lost_until)
+        Some(Step::Deliver { seq, valid_until, repaired })
+    }
+
+    /// Looks for a message behind the missing symbol at `head`, if the stream asks for that.
+    fn deliver_early(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> Step {
+        let Self { early: Some(early), keys, latest, decoded, work, .. } = self else {
+            return Step::Wait;
+        };
+        let mut opener = Opener { decoder, keys, latest: *latest, decoded, work };
+        let (label, repaired) = match early.find(self.head, &mut opener) {
+            Found::Message { label, repaired } => (label, repaired),
+            Found::Progress => return Step::Continue,
+            Found::Nothing => return Step::Wait,
+        };
+        // Only a false sender repeats a number, but even then it must be reported only once.
+        let is_new = label.seq >= self.lost_until && !early.is_delivered(label.seq);
+        match (self.in_time(now, label, clock), &mut self.early) {
+            (Some(valid_until), Some(early)) if is_new => {
+                early.note_delivered(label.seq);
+                self.payload = Payload::Early;
+                self.work += EVENT_WORK;
+                Step::Deliver { seq: label.seq, valid_until, repaired }
+            }
+            _ => Step::Continue,
+        }
+    }
+
+    /// Reports the numbers from `next` up to `lost_until` or to one that was delivered early.
+    fn report_losses(&mut self) -> Step {
+        let mut end = self.lost_until;
+        if let Some(early) = &mut self.early {
+            if let Some(after) = early.pass_delivered(self.next) {
+                (self.next, self.lost_until) = (after, self.lost_until.max(after));
+                self.work += PIECE_WORK;
+                return Step::Continue;
+            }
+            end = early.first_delivered().map_or(end, |first| first.min(end));
+        }
+        self.work += EVENT_WORK;
+        Step::Lose(std::mem::replace(&mut self.next, end)..end)
     }
 
     /// Reads the next piece of the decrypted symbol. Returns whether there was one.
     fn take_piece(&mut self) -> bool {
-        let Opened { text, at, label: next_label, repaired } = &mut self.opened;
-        let Ok(piece) = Piece::parse(&text[*at..]) else { return false };
-        let (label, start) = (*next_label, *at + Piece::OVERHEAD);
-        *at = start + piece.bytes.len();
-        next_label.seq.0 += 1;
-
+        let Some((label, piece)) = self.opened.next_piece() else { return false };
         let partial = self.partial.take().filter(|it| it.seq == label.seq && it.head == self.head);
         if label.seq < self.lost_until {
             return true;
         }
         // Symbols are read in order, so any earlier message that is not complete is lost.
         self.lost_until = label.seq;
-        let repaired = *repaired || partial.as_ref().is_some_and(|partial| partial.repaired);
+        let repaired = self.opened.repaired || partial.as_ref().is_some_and(|it| it.repaired);
         if piece.begins && piece.ends {
-            (self.ready, self.payload) = (Some(Ready { label, repaired }), Some(start..*at));
+            self.ready = Some(Ready { label, repaired });
+            self.payload = Payload::Opened(piece.bytes);
             return true;
         }
         if piece.begins {
@@ -271,9 +346,9 @@ impl Reassembler {
             self.lost_until.0 += 1;
             return true;
         }
-        self.assembly.extend_from_slice(piece.bytes);
+        self.assembly.extend_from_slice(&self.opened.text[piece.bytes]);
         if piece.ends {
-            (self.ready, self.payload) = (Some(Ready { label, repaired }), None);
+            (self.ready, self.payload) = (Some(Ready { label, repaired }), Payload::Assembly);
         } else {
             self.partial = Some(Partial { seq: label.seq, head: self.head + 1, repaired });
         }
@@ -282,21 +357,19 @@ impl Reassembler {
 
     /// Decrypts the symbol at `head`. Returns whether the decoder had it.
     fn open_head(&mut self, decoder: &Decoder) -> bool {
-        let Some(symbol) = decoder.symbol(self.head) else { return false };
-        let (number, opened) = (self.head, &mut self.opened);
+        let number = self.head;
+        if decoder.symbol(number).is_none() {
+            return false;
+        }
         self.head += 1;
-        self.work += OPEN_WORK + Work((symbol.len() / OPEN_BYTES_PER_UNIT) as u64);
-        opened.repaired = false;
-        while let Some(decoded) = self.decoded.pop_front_if(|decoded| *decoded <= number) {
-            opened.repaired = decoded == number;
+        match self.early.as_mut().and_then(|early| early.pass_symbol(number)) {
+            Some(until) => self.lost_until = self.lost_until.max(until),
+            None => {
+                let Self { keys, latest, decoded, work, opened, .. } = self;
+                Opener { decoder, keys, latest: *latest, decoded, work }.open(number, opened);
+            }
         }
-        let sealed = Sealed::parse(symbol, self.latest.at).ok();
-        match sealed
-            .and_then(|it| it.open(&mut self.keys, number, self.latest.seq, &mut opened.text))
-        {
-            Some(label) => (opened.label, opened.at) = (label, FIRST_PIECE),
-            None => opened.at = opened.text.len(),
-        }
+        while self.decoded.pop_front_if(|decoded| *decoded <= number).is_some() {}
         true
     }
 

@@ -1,10 +1,11 @@
 //! Both ends share a clock here. Times are in milliseconds, and the deadline is 60.
 
 use super::*;
-use crate::wire::symbol;
+use crate::wire::symbol::{self, Piece};
 
 const WHOLE: [bool; 2] = [true, true];
 const BEGINNING: [bool; 2] = [true, false];
+const MIDDLE: [bool; 2] = [false, false];
 const END: [bool; 2] = [false, true];
 
 fn at(millis: u64) -> Time {
@@ -19,19 +20,33 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
+        Self::with(Delivery::Ordered)
+    }
+
+    fn with(delivery: Delivery) -> Self {
         let parameters = StreamParameters::example();
         let decoder = Decoder::new(FIRST_NUMBER, parameters.max_symbol);
-        Self { reassembler: Reassembler::new(&parameters, Time::default()), decoder, parameters }
+        Self {
+            reassembler: Reassembler::new(&parameters, Time::default(), delivery),
+            decoder,
+            parameters,
+        }
     }
 
     /// The epoch's `nth` symbol arrives, with a piece of message `seq` in it.
     fn arrive(&mut self, nth: u64, seq: u64, sent: u64, [begins, ends]: [bool; 2], text: &str) {
-        let piece = Piece { begins, ends, bytes: text.as_bytes() };
+        self.arrive_with(nth, seq, sent, &[Piece { begins, ends, bytes: text.as_bytes() }]);
+    }
+
+    /// The same, with a piece of each message from `seq` on.
+    fn arrive_with(&mut self, nth: u64, seq: u64, sent: u64, pieces: &[Piece<'_>]) {
+        let text = Vec::from_iter(pieces.iter().flat_map(|it| [&it.head(), it.bytes].concat()));
         let (number, label) = (FIRST_NUMBER + nth, Label { seq: Seq(seq), sent_at: at(sent) });
-        let mut sealed = vec![0; symbol::OVERHEAD + Piece::OVERHEAD + text.len()];
-        let mut keys = self.parameters.symbol_keys();
-        symbol::seal(&mut keys, number, label, [&piece.head(), piece.bytes], &mut sealed);
-        self.decoder.add_source(number, &sealed);
+        let mut sealed = vec![0; symbol::OVERHEAD + text.len()];
+        symbol::seal(&mut self.parameters.symbol_keys(), number, label, [&text, &[]], &mut sealed);
+        if self.decoder.add_source(number, &sealed) {
+            self.reassembler.note_symbol(number);
+        }
     }
 
     /// Everything that is reported to the application at this time.
@@ -110,4 +125,147 @@ fn what_waits_behind_an_abandoned_hole_is_delivered_at_once() {
     assert_eq!(fixture.reported(1), ["lost 0..1", "1 up"]);
     fixture.arrive(3, 3, 0, WHOLE, "stop");
     assert_eq!(fixture.reported(2), ["lost 2..3", "3 stop", "4 down"]);
+}
+
+#[test]
+fn an_unordered_stream_delivers_behind_a_hole_and_reports_only_the_hole() {
+    let mut fixture = Fixture::with(Delivery::Unordered);
+    fixture.arrive(4, 4, 10, WHOLE, "stop");
+    fixture.arrive(2, 2, 10, WHOLE, "down");
+    assert_eq!(fixture.reported(20), ["4 stop", "2 down"]);
+    fixture.arrive(0, 0, 0, WHOLE, "up");
+    assert_eq!(fixture.reported(30), ["0 up"]);
+    assert!(fixture.reported(67).is_empty());
+    assert_eq!(fixture.reported(68), ["lost 1..2", "lost 3..4"]);
+    fixture.arrive(3, 3, 10, WHOLE, "slew");
+    fixture.arrive(5, 5, 20, WHOLE, "go");
+    assert_eq!(fixture.reported(68), ["5 go"]);
+}
+
+#[test]
+fn an_unordered_stream_delivers_a_long_message_when_its_last_missing_part_comes() {
+    let mut fixture = Fixture::with(Delivery::Unordered);
+    fixture.arrive(3, 1, 0, END, "er");
+    fixture.arrive(1, 1, 0, BEGINNING, "lo");
+    assert!(fixture.reported(10).is_empty());
+    fixture.arrive(2, 1, 0, MIDDLE, "w");
+    assert_eq!(fixture.reported(10), ["1 lower"]);
+    fixture.arrive(0, 0, 0, WHOLE, "up");
+    assert_eq!(fixture.reported(10), ["0 up"]);
+    assert_eq!(fixture.reassembler.next(), Seq(2));
+}
+
+#[test]
+fn an_unordered_stream_delivers_nothing_late() {
+    let mut fixture = Fixture::with(Delivery::Unordered);
+    fixture.arrive(1, 1, 30, WHOLE, "up");
+    fixture.arrive(2, 2, 0, WHOLE, "down");
+    assert_eq!(fixture.reported(60), ["1 up"]);
+    assert_eq!(fixture.reported(88), ["lost 0..1", "lost 2..3"]);
+}
+
+/// Each symbol's first message number, and the flags and text of its pieces.
+type Script = Vec<(u64, Vec<([bool; 2], String)>)>;
+
+/// Whole, bundled, fragmented and shed messages. Returns also how many there are.
+fn honest_script(rng: &mut fastrand::Rng) -> (Script, u64) {
+    let (mut script, mut seq) = (Script::new(), 0);
+    while script.len() < 40 {
+        if rng.bool() {
+            let count = rng.u64(1..4);
+            script.push((seq, (seq..seq + count).map(|it| (WHOLE, format!("<{it}>"))).collect()));
+            seq += count;
+        } else {
+            let parts = [(BEGINNING, "<".into()), (MIDDLE, seq.to_string()), (END, ">".into())];
+            script.extend(parts.map(|part| (seq, vec![part])));
+            seq += 1;
+        }
+        seq += u64::from(rng.u8(..8) == 0);
+    }
+    (script, seq)
+}
+
+/// Plays a script with loss and reordering until the epoch finishes. Returns each number that was
+/// reported, with its text if it was delivered.
+fn play(delivery: Delivery, script: &Script, count: u64, seed: u64) -> Vec<(u64, Option<String>)> {
+    let (mut fixture, mut rng) = (Fixture::with(delivery), fastrand::Rng::with_seed(seed));
+    let mut order = Vec::from_iter((0..script.len()).filter(|_| rng.u8(..8) > 0));
+    order.sort_by_cached_key(|nth| nth + rng.usize(..12));
+    let mut reported = Vec::new();
+    for nth in order {
+        let (seq, pieces) = &script[nth];
+        let pieces = pieces.iter().map(|([begins, ends], text)| Piece {
+            begins: *begins,
+            ends: *ends,
+            bytes: text.as_bytes(),
+        });
+        fixture.arrive_with(nth as u64, *seq, 0, &Vec::from_iter(pieces));
+        if rng.bool() {
+            reported.extend(fixture.reported(10));
+        }
+    }
+    let symbol = FIRST_NUMBER + script.len() as u64;
+    fixture.reassembler.mark(HighWaterMark { at: at(0), symbol, seq: Seq(count) }, true);
+    reported.extend(fixture.reported(58));
+    assert_eq!(reported.pop().as_deref(), Some("finished"), "seed {seed}");
+    let numbers = |line: &String| match line.split_once(' ').unwrap() {
+        ("lost", range) => {
+            let (start, end) = range.split_once("..").unwrap();
+            (start.parse().unwrap()..end.parse().unwrap()).map(|seq| (seq, None)).collect()
+        }
+        (seq, text) => vec![(seq.parse().unwrap(), Some(text.to_owned()))],
+    };
+    reported.iter().flat_map(numbers).collect()
+}
+
+#[test]
+fn an_unordered_stream_has_the_same_outcome_for_every_number_as_an_ordered_one() {
+    for seed in 0..2_000 {
+        let (script, count) = honest_script(&mut fastrand::Rng::with_seed(seed));
+        let ordered = play(Delivery::Ordered, &script, count, seed);
+        assert!(ordered.iter().map(|(seq, _)| *seq).eq(0..count), "seed {seed}");
+        let mut unordered = play(Delivery::Unordered, &script, count, seed);
+        unordered.sort();
+        assert_eq!(unordered, ordered, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_unordered_stream_reports_each_number_once_whatever_the_sender_writes() {
+    for seed in 0..2_000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut script, count) = honest_script(&mut rng);
+        for (seq, pieces) in &mut script {
+            match rng.u8(..8) {
+                0 => *seq = rng.u64(..count - 3),
+                1 => pieces[0].0 = [rng.bool(), rng.bool()],
+                _ => {}
+            }
+        }
+        let mut reported = play(Delivery::Unordered, &script, count, seed);
+        reported.sort();
+        assert!(reported.iter().map(|(seq, _)| *seq).eq(0..count), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_steady_stream_holds_a_message_until_its_age_and_still_delivers_a_later_one() {
+    let mut fixture = Fixture::with(Delivery::Steady(TimeDelta::from_millis(40)));
+    fixture.arrive(0, 0, 0, WHOLE, "up");
+    fixture.arrive(2, 2, 8, WHOLE, "stop");
+    assert!(fixture.reported(39).is_empty());
+    let due = fixture.reassembler.gives_up_at().unwrap();
+    assert!(at(39) < due && due <= at(40));
+    assert_eq!(fixture.reported(40), ["0 up"]);
+    assert!(fixture.reported(50).is_empty());
+    fixture.arrive(1, 1, 4, WHOLE, "down");
+    assert_eq!(fixture.reported(55), ["1 down", "2 stop"]);
+}
+
+#[test]
+fn a_steady_latency_beyond_the_agreed_deadline_loses_nothing() {
+    let mut fixture = Fixture::with(Delivery::Steady(TimeDelta::from_millis(100)));
+    fixture.arrive(0, 0, 0, WHOLE, "up");
+    assert!(fixture.reported(57).is_empty());
+    assert_eq!(fixture.reported(58), ["0 up"]);
 }
