@@ -1,14 +1,15 @@
 //! The Hawser protocol, without I/O. `docs/protocol.md` is the specification, and has a glossary.
 //!
-//! A [`Connection`] and a [`Relay`] are plain state machines. Sockets, threads, clocks
+//! An [`Endpoint`] and a [`Relay`] are plain state machines. Sockets, threads, clocks
 //! and entropy belong to their *driver*, so the services and the simulator run the same code.
 //!
-//! # Driving a connection
+//! # Driving an endpoint
 //!
-//! 1. Give it input: `add_sender` and `add_receiver` for streams, `send` for messages,
-//!    `handle_datagram` for received datagrams.
-//! 2. Call `poll_transmit` once, and send what it wrote to the [`Outbox`].
-//! 3. Call `poll_event` until it returns `None`.
+//! An endpoint owns the [`Connection`]s of one thread. Its [`Driver`] runs it in *turns*:
+//!
+//! 1. Call `begin_turn`.
+//! 2. Give it input: `handle_datagrams` for what the sockets hold, and `feed` for messages.
+//! 3. Call `serve`. It calls the driver back with events to take and datagrams to send.
 //! 4. Sleep until there is more input, or until `next_wakeup`.
 //!
 //! `now` is a reading of the monotonic clock. It must be taken *after* the datagram was read from
@@ -30,8 +31,10 @@ mod config;
 mod connection;
 mod crypto;
 mod delays;
+mod endpoint;
 mod event;
 mod event_queue;
+mod fair_queue;
 mod handshake;
 mod hop;
 mod keys;
@@ -54,7 +57,9 @@ pub use clock::MAX_DRIFT_PPM;
 pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
+pub use endpoint::{ConnectionHandle, Driver, Endpoint, Received};
 pub use event::*;
+pub use fair_queue::{FairQueue, SLICE};
 pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;

@@ -16,6 +16,8 @@ pub struct Outbox {
 pub struct Transmit {
     /// The index of its path in the connection's configuration.
     pub path: usize,
+    /// At an endpoint, the driver's number for that path's socket.
+    pub socket: usize,
     /// Where to send it.
     pub to: SocketAddr,
     /// The source address to use. A relay sets it to the address that the client sent to.
@@ -61,13 +63,19 @@ impl Outbox {
     ) -> usize {
         let start = self.bytes.len();
         write(&mut self.bytes);
-        self.transmits.push(Transmit { path, to, from: None, range: start..self.bytes.len() });
+        let range = start..self.bytes.len();
+        self.transmits.push(Transmit { path, socket: 0, to, from: None, range });
         self.bytes.len() - start
     }
 
     /// Sets the source address of the datagrams from index `first` on.
     pub(crate) fn set_from(&mut self, first: usize, from: Option<IpAddr>) {
         self.transmits[first..].iter_mut().for_each(|transmit| transmit.from = from);
+    }
+
+    /// Gives the datagrams from index `first` on the sockets of their paths.
+    pub(crate) fn set_sockets(&mut self, first: usize, sockets: &[usize]) {
+        self.transmits[first..].iter_mut().for_each(|it| it.socket = sockets[it.path]);
     }
 
     /// Removes the last datagram.

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use crate::{Delays, Epoch, Rate, StreamId, TimeDelta, Work};
+use crate::{Delays, DropReason, Epoch, Rate, StreamId, TimeDelta, Work};
 
 /// A connection's counters and estimates.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -192,4 +192,26 @@ pub struct RelayStats {
     pub work: Work,
     /// Packets that were forwarded but not recoded, because their connection was over its work budget.
     pub over_budget: u64,
+}
+
+/// The packets that an endpoint has dropped.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Drops {
+    /// Pushed out of a deferred connection's full queue.
+    pub overflowed: u64,
+    refused: [u64; DropReason::ALL.len()],
+}
+
+impl Drops {
+    /// Counts a packet as refused if `outcome` is an error.
+    pub fn count(&mut self, outcome: Result<(), DropReason>) {
+        if let Err(reason) = outcome {
+            self.refused[reason as usize] += 1;
+        }
+    }
+
+    /// How many were refused for each reason.
+    pub fn refused(&self) -> impl Iterator<Item = (DropReason, u64)> + use<> {
+        DropReason::ALL.into_iter().zip(self.refused)
+    }
 }

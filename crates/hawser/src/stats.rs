@@ -4,8 +4,8 @@ use std::ops::AddAssign;
 
 use hawser_proto::{ConnectionId, Priority, Role, Time, TimeDelta};
 pub use hawser_proto::{
-    ConnectionStats, Delays, DropReason, Obstacle, PathState, PathStats, RecvPathStats, RecvStats,
-    SendPathStats, SendStats,
+    ConnectionStats, Delays, DropReason, Drops, Obstacle, PathState, PathStats, RecvPathStats,
+    RecvStats, SendPathStats, SendStats,
 };
 
 use crate::config::{Direction, PeerSettings, StreamSettings};
@@ -162,6 +162,12 @@ impl Datagrams {
         if let Err(reason) = outcome {
             self.refused[reason as usize] += 1;
         }
+    }
+
+    /// Adds what the protocol has dropped.
+    pub fn add_drops(&mut self, drops: &Drops) {
+        self.overflowed += drops.overflowed;
+        drops.refused().for_each(|(reason, count)| self.refused[reason as usize] += count);
     }
 
     /// Counts datagrams that were offered to the kernel, of which it did not take `dropped`.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
 use hawser_proto::{
-    ConnectionId, DropReason, Envelope, Outbox, Relay, RelayConfig, Time, TimeDelta, addressee,
+    ConnectionId, DropReason, Envelope, FairQueue, Outbox, Relay, RelayConfig, SLICE, Time,
+    TimeDelta, addressee,
 };
 
 use super::snapshot::RelaySnapshot;
 use hawser::now;
 use hawser::runtime::clock::{Interval, WallClock, entropy};
-use hawser::runtime::fair_queue::{FairQueue, SLICE};
 use hawser::runtime::packed::{BatchQueue, Packed};
 use hawser::runtime::pool::{AT_ONCE, Work, owner};
 use hawser::stats::Datagrams;

@@ -29,6 +29,8 @@ pub struct Budgets {
     this_poll: Work,
     /// When polling may continue, if it stopped with work left.
     resume_at: Option<Time>,
+    /// Polling stopped with work left, and with room in the budget to do it.
+    unfinished: bool,
     total: Work,
     /// Packets that were not handled, because a budget was used up.
     pub dropped_packets: u64,
@@ -45,6 +47,7 @@ impl Budgets {
             relays: paths.iter().map(relay).collect(),
             this_poll: Work(0),
             resume_at: None,
+            unfinished: false,
             total: Work(0),
             dropped_packets: 0,
         }
@@ -80,14 +83,18 @@ impl Budgets {
         let allowed = self.this_poll < WORK_PER_POLL && self.sender.has_room(now);
         if !allowed {
             self.resume_at = Some(self.sender.room_at().max(now + POLL_GAP));
-            self.this_poll = Work(0);
+            (self.this_poll, self.unfinished) = (Work(0), self.sender.has_room(now));
         }
         allowed
     }
 
     /// Records that polling has ended with no work left.
     pub fn finish_poll(&mut self) {
-        (self.this_poll, self.resume_at) = (Work(0), None);
+        (self.this_poll, self.resume_at, self.unfinished) = (Work(0), None, false);
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.unfinished
     }
 
     pub fn resume_at(&self) -> Option<Time> {

@@ -255,6 +255,20 @@ impl Connection {
         self.events.pop()
     }
 
+    pub(crate) fn has_queued_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    /// Whether `poll_event` last stopped at its limit of work for one round, and could go on at once.
+    pub(crate) fn has_unfinished_poll(&self) -> bool {
+        self.session.is_some() && self.budgets.is_unfinished()
+    }
+
+    /// What it was started with.
+    pub fn config(&self) -> &ConnectionConfig {
+        &self.config
+    }
+
     /// When to poll again, if no message or datagram comes first.
     pub fn next_wakeup(&self) -> Time {
         let deliver_at = self.budgets.resume_at().or_else(|| self.receivers.gives_up_at());

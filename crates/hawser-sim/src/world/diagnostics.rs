@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use hawser_proto::{Alarm, ConnectionStats, DropReason, RelayStats};
+use hawser_proto::{Alarm, ConnectionStats, Drops, RelayStats};
 use serde::Serialize;
 
 use crate::histogram::slot;
@@ -52,17 +52,6 @@ pub struct PathDiagnostics {
     pub late_repairs: u64,
 }
 
-/// The datagrams that one process dropped, by reason.
-#[derive(Debug, Default)]
-pub(super) struct Drops([u64; DropReason::ALL.len()]);
-
-impl Drops {
-    /// Counts `outcome` if it is a drop, and returns it.
-    pub(super) fn count(&mut self, outcome: Result<(), DropReason>) -> Result<(), DropReason> {
-        outcome.inspect_err(|&reason| self.0[reason as usize] += 1)
-    }
-}
-
 impl Diagnostics {
     pub(super) fn add_connection(&mut self, stats: &ConnectionStats) {
         self.shed += stats.senders.iter().map(|sender| sender.shed).sum::<u64>();
@@ -83,8 +72,8 @@ impl Diagnostics {
         self.over_budget += stats.over_budget;
     }
 
-    pub(super) fn add_drops(&mut self, who: impl fmt::Display, drops: Drops) {
-        for (reason, count) in DropReason::ALL.iter().zip(drops.0).filter(|(_, count)| *count > 0) {
+    pub(super) fn add_drops(&mut self, who: impl fmt::Display, drops: &Drops) {
+        for (reason, count) in drops.refused().filter(|(_, count)| *count > 0) {
             *self.refusals.entry(format!("{who}.{reason}")).or_default() += count;
         }
     }

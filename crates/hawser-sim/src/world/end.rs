@@ -2,9 +2,10 @@
 
 use fastrand::Rng;
 use hawser_proto::{Connection, ConnectionConfig, ConnectionEvent, DropReason, Epoch, Event};
-use hawser_proto::{Outbox, RecvConfig, Scope, SendConfig, StreamId};
+use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox, Received};
+use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
 
-use super::diagnostics::{Diagnostics, Drops};
+use super::diagnostics::Diagnostics;
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
 use super::timers::NEVER;
@@ -16,7 +17,7 @@ use crate::transport;
 /// A host at one end of a connection.
 pub struct EndHost {
     /// Its clock and its process.
-    pub host: Host<Connection>,
+    pub host: Host<Process>,
     /// Its connection's place in the world.
     pub(super) connection: usize,
     /// Which end of the main stream it is.
@@ -27,7 +28,20 @@ pub struct EndHost {
     pub config: ConnectionConfig,
     /// The main stream, and then the `also` streams. The process adds them all when it starts.
     pub(super) streams: Vec<StreamEnd>,
-    drops: Drops,
+}
+
+/// The process at one end: one thread, with one connection.
+pub struct Process {
+    endpoint: Endpoint,
+    handle: ConnectionHandle,
+}
+
+/// The host, as its endpoint sees it at one instant. The socket of each path has the path's index.
+struct SimDriver<'a> {
+    now: Time,
+    streams: &'a mut [StreamEnd],
+    send: &'a mut dyn FnMut(&Outbox),
+    handle: &'a mut dyn FnMut(Option<Subject>, Event<'_>),
 }
 
 /// What the application on one host holds of one stream.
@@ -91,7 +105,6 @@ impl EndHost {
             place: 0,
             config,
             streams: streams.map(|stream| StreamEnd::new(scenario, stream, end)).collect(),
-            drops: Drops::default(),
         }
     }
 
@@ -105,6 +118,11 @@ impl EndHost {
         self.streams[0].id.expect("the process has started")
     }
 
+    /// The connection, unless the process is dead or paused.
+    pub fn connection(&mut self) -> Option<&mut Connection> {
+        self.host.running().map(Process::connection)
+    }
+
     /// Whether every stream has an epoch.
     pub(super) fn is_up(&self) -> bool {
         self.streams.iter().all(|stream| stream.epoch.is_some())
@@ -112,7 +130,9 @@ impl EndHost {
 
     pub(super) fn start(&mut self, now: Nanos) {
         let (config, entropy) = (self.config.clone(), self.host.entropy());
-        self.host.start(Connection::new(config, entropy, self.host.clock.read(now)));
+        let (mut endpoint, sockets) = (Endpoint::default(), (0..config.paths.len()).collect());
+        let handle = endpoint.add(self.host.clock.read(now), config, sockets, entropy);
+        self.host.start(Process { endpoint, handle });
         self.read_wall_clock();
         (0..self.streams.len()).for_each(|place| self.add_stream(now, place));
     }
@@ -120,7 +140,7 @@ impl EndHost {
     /// Adds a stream to the running process. The events of an earlier handle are ignored from now on.
     pub(super) fn add_stream(&mut self, now: Nanos, place: usize) {
         let (now, stream) = (self.host.clock.read(now), &mut self.streams[place]);
-        let connection = self.host.running().expect("the process runs");
+        let connection = self.host.running().expect("the process runs").connection();
         let added = match &stream.config {
             StreamConfig::Send(config) => connection.add_sender(now, config.clone()),
             StreamConfig::Recv(config) => connection.add_receiver(now, config.clone()),
@@ -130,7 +150,7 @@ impl EndHost {
 
     pub(super) fn close_stream(&mut self, now: Nanos, place: usize) {
         let (now, id) = (self.host.clock.read(now), self.streams[place].id);
-        let (connection, id) = self.host.running().zip(id).expect("the process runs");
+        let (connection, id) = self.connection().zip(id).expect("the process runs");
         connection.close_stream(now, id);
     }
 
@@ -139,10 +159,10 @@ impl EndHost {
         for stream in &mut self.streams {
             (stream.id, stream.epoch, stream.ingress) = (None, None, Socket::default());
         }
-        if let Some(connection) = self.host.kill() {
-            diagnostics.add_connection(&connection.stats());
+        if let Some(Process { endpoint, handle }) = self.host.kill() {
+            diagnostics.add_connection(&endpoint.connection(handle).stats());
+            diagnostics.add_drops(self.end, endpoint.drops());
         }
-        diagnostics.add_drops(self.end, std::mem::take(&mut self.drops));
     }
 
     /// Lets a paused process run again, and returns the datagrams that wait for it.
@@ -155,8 +175,8 @@ impl EndHost {
     pub(super) fn set_route(&mut self, now: Nanos, path: usize, route: hawser_proto::Route) {
         let now = self.host.clock.read(now);
         self.config.paths[path].route = route.clone();
-        if let Some(connection) = self.host.running() {
-            connection.set_route(now, path, route);
+        if let Some(Process { endpoint, handle }) = self.host.running() {
+            endpoint.set_route(now, *handle, path, path, route);
         }
     }
 
@@ -168,7 +188,7 @@ impl EndHost {
 
     fn read_wall_clock(&mut self) {
         let offset = self.host.clock.wall_offset();
-        if let Some(connection) = self.host.running() {
+        if let Some(connection) = self.connection() {
             connection.set_wall_offset(offset);
         }
     }
@@ -181,24 +201,54 @@ impl EndHost {
         datagram: &[u8],
     ) -> Result<(), DropReason> {
         let now = self.host.clock.read(now);
-        let Some(connection) = self.host.takes(arrived, route, datagram) else { return Ok(()) };
-        self.drops.count(connection.handle_datagram(now, route.from, datagram))
+        let Some(Process { endpoint, .. }) = self.host.takes(arrived, route, datagram) else {
+            return Ok(());
+        };
+        let before = endpoint.drops().refused();
+        let received = Received { socket: route.path(), from: route.from, bytes: datagram };
+        let (streams, send, handle) = (&mut [], &mut |_: &Outbox| {}, &mut |_, _: Event<'_>| {});
+        endpoint.handle_datagrams(&mut SimDriver { now, streams, send, handle }, [received]);
+        let mut counts = endpoint.drops().refused().zip(before);
+        counts
+            .find(|(after, before)| after != before)
+            .map_or(Ok(()), |((reason, _), _)| Err(reason))
     }
 
-    /// Lets the process transmit, and returns when to wake it. Each event goes to `handle`, with its
-    /// stream unless it is about the whole connection.
+    /// Gives the process a turn, and returns when to wake it. Its datagrams go to `send`. Each event goes
+    /// to `handle`, with its stream unless it is about the whole connection.
     pub(super) fn poll(
         &mut self,
         now: Nanos,
-        outbox: &mut Outbox,
+        mut send: impl FnMut(&Outbox),
         mut handle: impl FnMut(Option<Subject>, Event<'_>),
     ) -> Nanos {
         let now = self.host.clock.read(now);
-        let Some(connection) = self.host.running() else { return NEVER };
-        connection.poll_transmit(now, outbox);
-        while let Some((scope, event)) = connection.poll_event(now) {
+        let Some(process) = self.host.running() else { return NEVER };
+        process.connection();
+        let (streams, send, handle) = (&mut self.streams[..], &mut send, &mut handle);
+        process.endpoint.begin_turn(now);
+        process.endpoint.serve(&mut SimDriver { now, streams, send, handle });
+        let wakeup = process.endpoint.next_wakeup();
+        wakeup.map_or(NEVER, |wakeup| self.host.clock.when(wakeup))
+    }
+}
+
+impl Process {
+    /// Its connection, which the next turn then serves.
+    fn connection(&mut self) -> &mut Connection {
+        self.endpoint.connection_mut(self.handle)
+    }
+}
+
+impl Driver for SimDriver<'_> {
+    fn now(&mut self) -> Time {
+        self.now
+    }
+
+    fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
+        while let Some((scope, event)) = connection.poll_event(self.now) {
             let Scope::Stream(id) = scope else {
-                handle(None, event);
+                (self.handle)(None, event);
                 continue;
             };
             let Some(place) = self.streams.iter().position(|it| it.id == Some(id)) else {
@@ -211,9 +261,11 @@ impl EndHost {
                 Event::Connection(ConnectionEvent::EpochEnded { .. }) => *epoch = None,
                 _ => {}
             }
-            handle(Some(subject), event);
+            (self.handle)(Some(subject), event);
         }
-        let wakeup = connection.next_wakeup();
-        self.host.clock.when(wakeup)
+    }
+
+    fn send(&mut self, outbox: &Outbox) {
+        (self.send)(outbox);
     }
 }

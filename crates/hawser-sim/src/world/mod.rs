@@ -289,7 +289,8 @@ impl World {
         let (now, host) = (self.now, &mut self.ends[end]);
         let (peer, clock) = (host.peer(), host.host.clock);
         let streams = &self.connections[host.connection].streams;
-        let mut wakeup = host.poll(now.at, &mut self.outbox, |subject, event| {
+        let send = |outbox: &Outbox| self.network.send_from_end(now.at, end, outbox);
+        let mut wakeup = host.poll(now.at, send, |subject, event| {
             let stream = subject.map(|subject| streams[subject.place]);
             let epoch = subject.and_then(|subject| subject.epoch);
             if let Some(history) = &mut self.history {
@@ -305,7 +306,6 @@ impl World {
                 self.streams[stream].handle_event(now, peer, &clock, epoch, event);
             }
         });
-        self.network.send_from_end(now.at, end, &mut self.outbox);
         if wakeup <= now.at {
             self.diagnostics.spins += 1;
             wakeup = now.at + SPIN;

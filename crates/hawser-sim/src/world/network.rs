@@ -35,6 +35,20 @@ pub(super) struct Route {
     pub(super) to: SocketAddr,
 }
 
+impl Route {
+    /// The path that the destination is on.
+    pub(super) fn path(self) -> usize {
+        last_octets(self.to)[1].into()
+    }
+}
+
+fn last_octets(address: SocketAddr) -> [u8; 4] {
+    match address.ip() {
+        IpAddr::V4(ip) => ip.octets(),
+        IpAddr::V6(ip) => (ip.to_bits() as u32).to_be_bytes(),
+    }
+}
+
 /// All links of a world.
 pub(super) struct Network {
     paths: Vec<PathLayout>,
@@ -141,10 +155,7 @@ impl Network {
 
     /// The host that has this IP address (or, for a relay, this IP address and port), and its path.
     fn locate(&self, address: SocketAddr) -> Option<(Node, usize)> {
-        let [prefix, path, high, low] = match address.ip() {
-            IpAddr::V4(ip) => ip.octets(),
-            IpAddr::V6(ip) => (ip.to_bits() as u32).to_be_bytes(),
-        };
+        let [prefix, path, high, low] = last_octets(address);
         let path = usize::from(path);
         let relays = self.paths.get(path).filter(|_| prefix == IPV4_PREFIX)?.relays.clone();
         let node = match usize::from(u16::from_be_bytes([high, low])).checked_sub(1) {
@@ -181,15 +192,14 @@ impl Network {
         self.hops[hop].cut = cut;
     }
 
-    /// Sends, and clears, what an end has written.
-    pub(super) fn send_from_end(&mut self, now: Nanos, end: usize, outbox: &mut Outbox) {
+    /// Sends what an end has written.
+    pub(super) fn send_from_end(&mut self, now: Nanos, end: usize, outbox: &Outbox) {
         for (transmit, datagram) in outbox.iter() {
-            let (hop, to) = (self.hop(end, transmit.path), transmit.to);
+            let (hop, to) = (self.hop(end, transmit.socket), transmit.to);
             let from = self.hops[hop].address;
             self.tap.iter_mut().for_each(|tap| tap.sent(now, None, from, to, datagram));
             self.offer(2 * hop + UP, now, Route { from, to }, datagram);
         }
-        outbox.clear();
     }
 
     pub(super) fn send_from_relay(

@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use hawser_proto::{DropReason, Outbox, Relay, RelayConfig};
+use hawser_proto::{DropReason, Drops, Outbox, Relay, RelayConfig};
 
-use super::diagnostics::{Diagnostics, Drops};
+use super::diagnostics::Diagnostics;
 use super::host::Host;
 use super::network::Route;
 use super::timers::NEVER;
@@ -58,7 +58,7 @@ impl RelayHost {
         if let Some(relay) = self.host.kill() {
             diagnostics.add_relay(self.path, &relay.stats());
         }
-        diagnostics.add_drops("relay", std::mem::take(&mut self.drops));
+        diagnostics.add_drops("relay", &std::mem::take(&mut self.drops));
     }
 
     pub(super) fn receive(
@@ -71,7 +71,9 @@ impl RelayHost {
     ) -> Result<(), DropReason> {
         let [now, stamp] = [now, arrived].map(|at| self.host.clock.read(at));
         let Some(relay) = self.host.takes(arrived, route, datagram) else { return Ok(()) };
-        self.drops.count(relay.handle_datagram(now, stamp, route.from, datagram, outbox))?;
+        let outcome = relay.handle_datagram(now, stamp, route.from, datagram, outbox);
+        self.drops.count(outcome);
+        outcome?;
         self.liar.iter_mut().for_each(|liar| liar.overhear(route.from, datagram));
         Ok(())
     }

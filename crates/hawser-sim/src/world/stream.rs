@@ -102,7 +102,7 @@ impl Stream {
         let outcomes = waiting.into_iter().filter_map(|message| self.offer(now, message, host));
         let mut refused = outcomes.filter(Result::is_err).count() as u64;
         let (local, id) = (host.host.clock.read(now.at), host.streams[self.place].id);
-        let sender = host.host.running().zip(id).filter(|_| overflow > 0);
+        let sender = host.connection().zip(id).filter(|_| overflow > 0);
         match sender.map(|(connection, id)| connection.skip(local, id, overflow)) {
             Some(Ok(_)) => self.checker.skipped(self.epoch_at(host).0, overflow),
             Some(Err(_)) => refused += overflow,
@@ -119,7 +119,7 @@ impl Stream {
         host: &mut EndHost,
     ) -> Option<Result<(Epoch, Seq), SendError>> {
         let (clock, id) = (host.host.clock, host.streams[self.place].id?);
-        let connection = host.host.running()?;
+        let connection = host.connection()?;
         self.buffer.resize(message.len, 0);
         self.payloads.fill(message.index, &mut self.buffer);
         let outcome = connection.send(clock.read(now.at), id, clock.read(message.at), &self.buffer);

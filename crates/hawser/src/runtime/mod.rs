@@ -9,7 +9,6 @@
 
 pub mod backlog;
 pub mod clock;
-pub mod fair_queue;
 pub mod packed;
 pub mod pool;
 
@@ -22,7 +21,6 @@ mod removal;
 mod reroute;
 mod sockets;
 mod stream;
-mod timers;
 mod worker;
 
 pub use adapter::{Adapter, Deliveries, EventSink, MessageSource, SendStream};

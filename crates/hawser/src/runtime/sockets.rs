@@ -1,4 +1,4 @@
-//! The sockets of a worker's paths, and what is waiting to go out on them.
+//! The sockets of a worker's paths.
 
 use std::net::SocketAddr;
 
@@ -12,8 +12,6 @@ use crate::Error;
 use crate::config::{Interface, PathSocket, PeerSettings};
 use crate::stats::Datagrams;
 
-/// Once this many bytes are waiting they are sent, while they are still in the cache.
-const FLUSH_BYTES: usize = 128 << 10;
 /// A socket that has not been emptied for this long is overloaded: datagrams arrive faster than the
 /// thread can handle them.
 const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
@@ -23,7 +21,6 @@ const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
 pub(super) struct Sockets {
     open: Slab<Shared>,
     by_binding: FxHashMap<Binding, usize>,
-    outbox: Outbox,
     /// The sockets that have something in the outbox.
     loaded: Vec<usize>,
     pub counts: Datagrams,
@@ -77,9 +74,21 @@ impl Sockets {
         }))
     }
 
+    /// The same for all the paths of a connection. After an error it holds none of them.
+    pub fn acquire_all(
+        &mut self,
+        peer: &PeerSettings,
+        poller: &Poller,
+    ) -> Result<Vec<usize>, Error> {
+        let mut slots = Vec::new();
+        for path in 0..peer.sockets.len() {
+            slots.push(self.acquire(peer, path, poller).inspect_err(|_| self.release(&slots))?);
+        }
+        Ok(slots)
+    }
+
     /// Gives up a connection's sockets, and closes those that no other uses.
     pub fn release(&mut self, slots: &[usize]) {
-        self.flush();
         for &slot in slots {
             self.open[slot].users -= 1;
             if self.open[slot].users == 0 {
@@ -99,31 +108,21 @@ impl Sockets {
         backlog_since.is_some_and(|since| now - since > OVERLOADED_AFTER)
     }
 
-    /// Lets a connection whose paths have the sockets `slots` add to what is waiting.
-    pub fn load(&mut self, slots: &[usize], fill: impl FnOnce(&mut Outbox)) {
-        let before = self.outbox.transmits().len();
-        fill(&mut self.outbox);
-        for (place, transmit) in self.outbox.transmits().iter().enumerate().skip(before) {
-            let slot = slots[transmit.path];
-            let waiting = &mut self.open[slot].waiting;
+    /// Sends the datagrams, with one call for each socket.
+    pub fn send(&mut self, outbox: &Outbox) {
+        let (transmits, bytes) = (outbox.transmits(), outbox.bytes());
+        for (place, transmit) in transmits.iter().enumerate() {
+            let waiting = &mut self.open[transmit.socket].waiting;
             if waiting.is_empty() {
-                self.loaded.push(slot);
+                self.loaded.push(transmit.socket);
             }
             waiting.push(place);
         }
-        if self.outbox.bytes().len() >= FLUSH_BYTES {
-            self.flush();
-        }
-    }
-
-    pub fn flush(&mut self) {
-        let (transmits, bytes) = (self.outbox.transmits(), self.outbox.bytes());
         let datagram = |place: usize| (transmits[place].to, &bytes[transmits[place].range.clone()]);
         for slot in self.loaded.drain(..) {
             let Shared { socket, waiting, .. } = &mut self.open[slot];
             self.counts.note_sent(waiting.len(), socket.send(waiting.drain(..).map(datagram)));
         }
-        self.outbox.clear();
     }
 }
 

@@ -1,28 +1,24 @@
-//! One thread's connections.
+//! One thread of an endpoint: the protocol's [`Endpoint`], joined to sockets and to the application.
 //!
-//! A turn reads the sockets, serves once each connection that got a datagram or whose timer is due,
-//! and sends the results together. It then gives one slice to a connection that the [`FairQueue`]
-//! deferred.
+//! The endpoint decides which connection is served when. This file reads the descriptors for it, and
+//! is its [`Driver`].
 
 use std::io;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
 
 use hawser_io::{Datagram, Inbox, Poller};
-use hawser_proto::{DropReason, Time, TimeDelta, addressee};
-use rustc_hash::FxHashMap;
-use slab::Slab;
+use hawser_proto::{
+    Connection, ConnectionHandle, Driver, Endpoint, Outbox, Received, Time, TimeDelta,
+};
 
 use super::adapter::{Adapter, Deliveries};
-use super::clock::{Interval, WallClock, now};
-use super::fair_queue::{FairQueue, SLICE};
+use super::clock::{Interval, WallClock, entropy, now};
 use super::peer::{Key, Peer, key};
 use super::poll_key::{PollKey, SourceSlot};
 use super::pool::{AT_ONCE, Work};
 use super::removal::CloseGuard;
 use super::sockets::Sockets;
-use super::timers::Timers;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings};
 use crate::stats::{Datagrams, PeerSnapshot};
@@ -40,47 +36,43 @@ const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(10);
 const SHED_AFTER: TimeDelta = TimeDelta::from_millis(5);
 /// Shorter datagrams are never shed. They are mostly control packets, which reveal the losses.
 const SHORTEST_SHED: usize = 256;
-/// A turn leaves the remaining timers to the next turn after this long, or after as long as its
-/// other work took. Many timers can be due together, as when the peers all fall silent.
-const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
-/// A connection that asks to be served again this soon has stopped at its limit of work for one poll.
-const UNFINISHED_WITHIN: TimeDelta = TimeDelta::from_micros(2);
 
 pub(super) struct Worker {
-    poller: Poller,
+    endpoint: Endpoint,
+    host: Host,
     inbox: Inbox,
-    sockets: Sockets,
-    peers: Peers,
     /// Empty between turns. It is kept for its capacity.
     ready_sources: Vec<SourceSlot>,
-    timers: Timers,
-    /// Peers by their slots, and each datagram with its source address.
-    fair_queue: FairQueue<usize, SocketAddr>,
-    deliveries: Deliveries,
     wall: WallClock,
     maintenance: Interval,
 }
 
-#[derive(Default)]
-struct Peers {
-    slots: Slab<Peer>,
-    by_key: FxHashMap<Key, usize>,
-    /// Those to be served in this turn.
-    list: Vec<usize>,
+/// All that the endpoint calls back.
+struct Host {
+    poller: Poller,
+    sockets: Sockets,
+    peers: Peers,
+    deliveries: Deliveries,
 }
+
+/// Each peer, at the index of its connection's handle.
+#[derive(Default)]
+struct Peers(Vec<Option<Peer>>);
 
 impl Work for Worker {
     const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(1);
 
     fn poller(&mut self) -> &mut Poller {
-        &mut self.poller
+        &mut self.host.poller
     }
 
     fn turn(&mut self, ready: &[u64]) -> Time {
         let began = now();
-        self.fair_queue.begin_turn();
+        self.endpoint.begin_turn(began);
         if let Some(offset) = self.wall.poll_offset(began) {
-            self.peers.slots.iter_mut().for_each(|(_, peer)| peer.set_wall_offset(offset));
+            for (handle, peer) in self.host.peers.iter() {
+                self.endpoint.set_wall_offset(handle, peer.wall_offset(offset));
+            }
         }
         // The paths first, so that after a pause a sender knows how they are before it uses them.
         let mut caught_up = true;
@@ -89,37 +81,31 @@ impl Work for Worker {
                 caught_up &= self.read(slot);
             }
         }
-        self.feed(ready);
+        self.ready_sources.extend(ready.iter().filter_map(|&token| match token.into() {
+            PollKey::Source(source) => Some(source),
+            PollKey::Socket(_) => None,
+        }));
         if self.maintenance.is_due(now()) {
             self.maintain();
         }
-        let served = self.serve_listed(now());
-        caught_up &= self.serve_timers(served, (served - began).max(MIN_TIMER_TIME));
-        self.sockets.flush();
-        caught_up &= !self.fair_queue.is_busy();
-        if let Some(slot) = self.fair_queue.next_connection() {
-            self.serve_deferred(slot);
-            self.sockets.flush();
-        }
-        if !caught_up {
+        self.feed();
+        self.endpoint.serve(&mut self.host);
+        if !caught_up || self.endpoint.is_behind() {
             return AT_ONCE;
         }
         let next = self.maintenance.next().min(began + LOOK_EVERY);
-        self.timers.earliest().map_or(next, |time| time.min(next))
+        self.endpoint.next_wakeup().map_or(next, |time| time.min(next))
     }
 }
 
 impl Worker {
     pub fn new() -> io::Result<Self> {
+        let (sockets, peers, deliveries) = Default::default();
         Ok(Self {
-            poller: Poller::new()?,
+            endpoint: Endpoint::default(),
+            host: Host { poller: Poller::new()?, sockets, peers, deliveries },
             inbox: Inbox::new()?,
-            sockets: Sockets::default(),
-            peers: Peers::default(),
             ready_sources: Vec::new(),
-            timers: Timers::default(),
-            fair_queue: FairQueue::default(),
-            deliveries: Deliveries::default(),
             wall: WallClock::new(),
             maintenance: Interval::new(MAINTAIN_EVERY),
         })
@@ -131,14 +117,17 @@ impl Worker {
         settings: &PeerSettings,
         adapters: Vec<Adapter>,
     ) -> Result<(), Error> {
-        if self.peers.by_key.contains_key(&key(settings)) {
+        if self.find(key(settings)).is_some() {
             return Err(Error::DuplicatePeer(settings.name.clone()));
         }
-        let mut peer = Peer::new(settings)?;
-        peer.set_wall_offset(self.wall.offset());
-        let slot = self.peers.slots.insert(peer);
-        self.peers.by_key.insert(key(settings), slot);
-        self.connect(slot, settings, adapters).inspect_err(|_| self.remove_peer(key(settings)))
+        let (peer, entropy) = (Peer::new(settings), entropy()?);
+        let sockets = self.host.sockets.acquire_all(settings, &self.host.poller)?;
+        let handle = self.endpoint.add(now(), settings.config.clone(), sockets, entropy);
+        self.endpoint.set_wall_offset(handle, peer.wall_offset(self.wall.offset()));
+        *self.host.peers.place(handle) = Some(peer);
+        let mut streams = settings.streams.iter().zip(adapters);
+        let added = streams.try_for_each(|(it, adapter)| self.add_stream(settings, it, adapter));
+        added.inspect_err(|_| self.remove_peer(key(settings)))
     }
 
     /// Starts one more stream on the running connection of `settings`.
@@ -148,124 +137,106 @@ impl Worker {
         stream: &StreamSettings,
         adapter: Adapter,
     ) -> Result<(), Error> {
-        let slot = *self.peers.by_key.get(&key(settings)).ok_or(Error::Stopped)?;
+        let handle = self.find(key(settings)).ok_or(Error::Stopped)?;
         let register = |stream, source: BorrowedFd<'_>| {
-            self.poller.add(&source, PollKey::Source(SourceSlot { peer: slot, stream }).into())
+            let key = PollKey::Source(SourceSlot { peer: handle.0, stream });
+            self.host.poller.add(&source, key.into())
         };
-        self.peers.list(slot).add_stream(settings, stream, adapter, register)
+        let connection = self.endpoint.connection_mut(handle);
+        self.host.peers.get_mut(handle).add_stream(connection, settings, stream, adapter, register)
     }
 
     /// Gives the path at index `index` the socket and the route that it has in `settings`.
     pub fn reroute(&mut self, settings: &PeerSettings, index: usize) -> Result<(), Error> {
-        let peer = self.peers.find(key(settings)).ok_or(Error::Stopped)?;
-        let socket = self.sockets.acquire(settings, index, &self.poller)?;
-        self.sockets.release(&[std::mem::replace(&mut peer.sockets[index], socket)]);
-        peer.reroute(index, settings.config.paths[index].route.clone());
+        let handle = self.find(key(settings)).ok_or(Error::Stopped)?;
+        let socket = self.host.sockets.acquire(settings, index, &self.host.poller)?;
+        let route = &settings.config.paths[index].route;
+        self.host.peers.get_mut(handle).note_route(index, route);
+        let old = self.endpoint.set_route(now(), handle, index, socket, route.clone());
+        self.host.sockets.release(&[old]);
         Ok(())
     }
 
     /// Starts to close a stream, which keeps `guard` until it has gone.
     pub fn close_stream(&mut self, key: Key, name: &str, guard: CloseGuard) {
-        if let Some(peer) = self.peers.find(key) {
-            peer.close_stream(name, guard, &self.poller, &mut self.inbox, &mut self.deliveries);
-        }
+        let Some(handle) = self.find(key) else { return };
+        let (peer, connection) =
+            (self.host.peers.get_mut(handle), self.endpoint.connection_mut(handle));
+        peer.close_stream(
+            connection,
+            name,
+            guard,
+            &self.host.poller,
+            &mut self.inbox,
+            &mut self.host.deliveries,
+        );
     }
 
     /// Keeps `guard` until a peer's closing streams have gone, and gives them at most `limit`.
     pub fn leave(&mut self, key: Key, guard: CloseGuard, limit: Option<TimeDelta>) {
-        if let Some(peer) = self.peers.find(key) {
-            peer.leave(guard, limit);
-        }
+        let Some(handle) = self.find(key) else { return };
+        self.host.peers.get_mut(handle).leave(self.endpoint.connection_mut(handle), guard, limit);
     }
 
     /// Drops a connection at once, with any streams that it still has.
     pub fn remove_peer(&mut self, key: Key) {
-        let Some(slot) = self.peers.by_key.remove(&key) else { return };
-        let mut peer = self.peers.slots.remove(slot);
-        peer.remove_all_streams(&self.poller);
-        self.peers.list.retain(|&listed| listed != slot);
-        self.timers.set(slot, None);
-        self.fair_queue.remove(slot);
-        self.sockets.release(&peer.sockets);
+        let Some(handle) = self.find(key) else { return };
+        self.host.peers.get_mut(handle).remove_all_streams(&self.host.poller);
+        *self.host.peers.place(handle) = None;
+        self.host.sockets.release(&self.endpoint.remove(handle));
     }
 
     /// The datagrams, and the number of slots that peers may be in.
     pub fn overview(&self) -> (Datagrams, usize) {
-        (self.sockets.counts.clone(), self.peers.slots.capacity())
+        let mut datagrams = self.host.sockets.counts.clone();
+        datagrams.add_drops(self.endpoint.drops());
+        (datagrams, self.host.peers.0.len())
     }
 
     pub fn snapshots(&self, slots: Range<usize>) -> Vec<PeerSnapshot> {
-        slots.filter_map(|slot| self.peers.slots.get(slot)).map(Peer::snapshot).collect()
+        let peers = self.host.peers.iter().filter(|(handle, _)| slots.contains(&handle.0));
+        peers.map(|(handle, peer)| peer.snapshot(self.endpoint.connection(handle))).collect()
     }
 
-    /// Gives a new peer its sockets and its streams.
-    fn connect(
-        &mut self,
-        slot: usize,
-        settings: &PeerSettings,
-        adapters: Vec<Adapter>,
-    ) -> Result<(), Error> {
-        let peer = self.peers.list(slot);
-        for index in 0..settings.sockets.len() {
-            peer.sockets.push(self.sockets.acquire(settings, index, &self.poller)?);
-        }
-        let mut streams = settings.streams.iter().zip(adapters);
-        streams.try_for_each(|(stream, adapter)| self.add_stream(settings, stream, adapter))
+    fn find(&self, (id, role): Key) -> Option<ConnectionHandle> {
+        self.endpoint.find(id, role)
     }
 
-    /// Takes the messages of the sources that are `ready`, and transmits them.
-    fn feed(&mut self, ready: &[u64]) {
-        let mut sources = std::mem::take(&mut self.ready_sources);
-        sources.extend(ready.iter().filter_map(|&token| match token.into() {
-            PollKey::Source(source) => Some(source),
-            PollKey::Socket(_) => None,
-        }));
+    /// Takes the messages of the sources that are ready, and transmits them.
+    fn feed(&mut self) {
         // A connection gets the messages of all its streams before it transmits any. Otherwise a
         // stream of low priority could take the paths by coming first in the list.
-        sources.sort_unstable();
-        for of_one_peer in sources.chunk_by(|one, other| one.peer == other.peer) {
-            let slot = of_one_peer[0].peer;
-            let peer = &mut self.peers.slots[slot];
-            for &source in of_one_peer {
-                let empty_at = self.poller.empty_at(PollKey::Source(source).into());
-                let empty_at = empty_at.map(Time::from_nanos);
-                peer.feed(source.stream, empty_at, &mut self.inbox, &mut self.deliveries);
-            }
-            // At once, while its windows are in the cache. Decoding and delivery, whose cost the
-            // peer decides, wait for the connection's slice.
-            self.timers.set(slot, Some(peer.transmit(&mut self.sockets, &mut self.deliveries)));
+        self.ready_sources.sort_unstable();
+        self.ready_sources.dedup();
+        for sources in self.ready_sources.chunk_by(|one, other| one.peer == other.peer) {
+            let handle = ConnectionHandle(sources[0].peer);
+            self.endpoint.feed(&mut self.host, handle, |host, connection| {
+                let Host { poller, peers, deliveries, .. } = host;
+                for &source in sources {
+                    let empty_at = poller.empty_at(PollKey::Source(source).into());
+                    let (peer, empty_at) = (peers.get_mut(handle), empty_at.map(Time::from_nanos));
+                    peer.feed(connection, source.stream, empty_at, &mut self.inbox, deliveries);
+                }
+            });
         }
-        sources.clear();
-        self.ready_sources = sources;
+        self.ready_sources.clear();
     }
 
     /// Returns whether it has emptied the socket.
     fn read(&mut self, socket: usize) -> bool {
         for _ in 0..BATCHES {
-            let overloaded = self.sockets.recv(socket, &mut self.inbox);
-            let read_at = Time::from_nanos(self.inbox.read_at());
-            let (counts, mut clock) = (&mut self.sockets.counts, read_at);
-            for Datagram { bytes, from, arrived, .. } in self.inbox.iter() {
-                let waited = read_at - Time::from_nanos(arrived);
-                if overloaded && waited > SHED_AFTER && bytes.len() >= SHORTEST_SHED {
-                    counts.overflowed += 1;
-                    continue;
-                }
-                counts.received += 1;
-                let outcome = addressee(bytes).and_then(|key| {
-                    let slot = *self.peers.by_key.get(&key).ok_or(DropReason::UnknownConnection)?;
-                    if self.fair_queue.is_deferred(slot) {
-                        counts.overflowed += self.fair_queue.push(slot, socket, from, bytes);
-                        clock = now();
-                        return Ok(());
-                    }
-                    let outcome = self.peers.list(slot).handle(read_at, from, bytes);
-                    let began = std::mem::replace(&mut clock, now());
-                    self.fair_queue.charge(slot, clock - began);
-                    outcome
+            let overloaded = self.host.sockets.recv(socket, &mut self.inbox);
+            let (read_at, mut received, mut shed) = (Time::from_nanos(self.inbox.read_at()), 0, 0);
+            let datagrams =
+                self.inbox.iter().filter_map(|Datagram { bytes, from, arrived, .. }| {
+                    let waited = read_at - Time::from_nanos(arrived);
+                    let is_shed = overloaded && waited > SHED_AFTER && bytes.len() >= SHORTEST_SHED;
+                    *(if is_shed { &mut shed } else { &mut received }) += 1;
+                    (!is_shed).then_some(Received { socket, from, bytes })
                 });
-                counts.note_outcome(outcome);
-            }
+            self.endpoint.handle_datagrams(&mut self.host, datagrams);
+            self.host.sockets.counts.received += received;
+            self.host.sockets.counts.overflowed += shed;
             if self.inbox.is_drained() {
                 return true;
             }
@@ -273,95 +244,49 @@ impl Worker {
         false
     }
 
+    /// Does the adapters' periodic work, which may make more sources ready.
     fn maintain(&mut self) {
-        for (slot, peer) in &mut self.peers.slots {
-            if peer.maintain(&mut self.inbox, &mut self.deliveries) {
-                self.timers.set(slot, Some(AT_ONCE));
-            }
-        }
-    }
-
-    /// Returns when the connection next wants to be served.
-    fn serve(&mut self, slot: usize) -> Time {
-        let peer = &mut self.peers.slots[slot];
-        let next = peer.serve(&mut self.sockets, &mut self.deliveries);
-        peer.remove_closed_streams(&mut self.deliveries);
-        self.timers.set(slot, Some(next));
-        next
-    }
-
-    /// Serves a connection and charges it the time since `began`, or only marks it if it is deferred.
-    /// Returns the time when that ended.
-    fn serve_fairly(&mut self, slot: usize, began: Time) -> Time {
-        if self.fair_queue.is_deferred(slot) {
-            self.peers.slots[slot].needs_serving = true;
-            return began;
-        }
-        let (next, ended) = (self.serve(slot), now());
-        if next <= ended + UNFINISHED_WITHIN {
-            self.fair_queue.defer(slot);
-        }
-        self.fair_queue.charge(slot, ended - began);
-        ended
-    }
-
-    /// Returns the time when it ended.
-    fn serve_listed(&mut self, mut clock: Time) -> Time {
-        let mut list = std::mem::take(&mut self.peers.list);
-        for slot in list.drain(..) {
-            self.peers.slots[slot].listed = false;
-            clock = self.serve_fairly(slot, clock);
-        }
-        self.peers.list = list;
-        clock
-    }
-
-    /// Serves the connections whose timers were due at `began`, earliest first. Returns false if `limit`
-    /// has passed before all were served.
-    fn serve_timers(&mut self, began: Time, limit: TimeDelta) -> bool {
-        let mut clock = began;
-        while let Some(slot) = self.timers.pop_due(began) {
-            clock = self.serve_fairly(slot, clock);
-            if clock - began > limit {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// Gives a deferred connection one slice. If its datagrams use all of it, the next slice starts by
-    /// serving the connection, so that neither kind of work can starve the other.
-    fn serve_deferred(&mut self, slot: usize) {
-        let (peer, until) = (&mut self.peers.slots[slot], now() + SLICE);
-        if !peer.needs_serving {
-            while let Some((from, datagram)) = self.fair_queue.pop(slot) {
-                self.sockets.counts.note_outcome(peer.handle(now(), from, &datagram));
-                if now() >= until {
-                    peer.needs_serving = true;
-                    return;
-                }
-            }
-        }
-        peer.needs_serving = false;
-        let (next, ended) = (self.serve(slot), now());
-        if next > ended + UNFINISHED_WITHIN && ended < until {
-            self.fair_queue.remove_if_empty(slot);
+        for (slot, peer) in self.host.peers.0.iter_mut().enumerate() {
+            let streams = peer.iter_mut().flat_map(|it| it.maintain(&mut self.host.deliveries));
+            self.ready_sources.extend(streams.map(|stream| SourceSlot { peer: slot, stream }));
         }
     }
 }
 
-impl Peers {
-    /// Finds a peer, and lists it to be served, as it must be after anything is done to it.
-    fn find(&mut self, key: Key) -> Option<&mut Peer> {
-        let slot = *self.by_key.get(&key)?;
-        Some(self.list(slot))
+impl Driver for Host {
+    fn now(&mut self) -> Time {
+        now()
     }
 
-    fn list(&mut self, slot: usize) -> &mut Peer {
-        let peer = &mut self.slots[slot];
-        if !std::mem::replace(&mut peer.listed, true) {
-            self.list.push(slot);
+    fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
+        let peer = self.peers.get_mut(handle);
+        peer.take_events(connection, &mut self.deliveries);
+        peer.remove_closed_streams(connection, &mut self.deliveries);
+    }
+
+    fn send(&mut self, outbox: &Outbox) {
+        self.sockets.send(outbox);
+    }
+
+    fn span(&self, handle: ConnectionHandle) -> tracing::Span {
+        self.peers.0[handle.0].as_ref().map_or_else(tracing::Span::none, Peer::span)
+    }
+}
+
+impl Peers {
+    fn place(&mut self, handle: ConnectionHandle) -> &mut Option<Peer> {
+        if self.0.len() <= handle.0 {
+            self.0.resize_with(handle.0 + 1, || None);
         }
-        peer
+        &mut self.0[handle.0]
+    }
+
+    fn get_mut(&mut self, handle: ConnectionHandle) -> &mut Peer {
+        self.0[handle.0].as_mut().expect("each connection has a peer")
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (ConnectionHandle, &Peer)> {
+        let places = self.0.iter().enumerate();
+        places.filter_map(|(slot, peer)| Some((ConnectionHandle(slot), peer.as_ref()?)))
     }
 }

@@ -190,7 +190,7 @@ impl Rig {
 
     /// The connection at an end that is running.
     pub fn connection(&mut self, end: usize) -> &mut Connection {
-        self.ends[end].host.running().expect("the end is running")
+        self.ends[end].connection().expect("the end is running")
     }
 
     /// Stops the traffic, and waits until the connections are idle.

@@ -1,8 +1,8 @@
-//! Fair queueing of a worker's time, so that a costly connection delays the others by one slice at most.
+//! Fair queueing of a thread's time, so that a costly connection delays the others by one slice at most.
 //!
 //! A connection is handled as its datagrams are read, until it has used one [`SLICE`] of the turn. It is
-//! then *deferred*: its datagrams are queued here. Each turn ends by giving one slice to one deferred
-//! connection, in round-robin order, after everything else has been sent. This is the rule of FQ-CoDel
+//! then *deferred*: its datagrams are queued here. Each turn ends by giving deferred connections
+//! a slice each, in round-robin order, after everything else has been sent. This is the rule of FQ-CoDel
 //! for new and old flows (RFC 8290, section 4.2), applied to CPU time.
 //!
 //! Deferral delays a connection but drops nothing until a queue is full. So it is safe to measure the
@@ -11,8 +11,9 @@
 use std::collections::VecDeque;
 use std::hash::Hash;
 
-use hawser_proto::TimeDelta;
 use rustc_hash::FxHashMap;
+
+use crate::TimeDelta;
 
 /// The time that one connection may use in one turn. A video frame of 100 datagrams fits in it.
 pub const SLICE: TimeDelta = TimeDelta::from_micros(150);
@@ -21,7 +22,7 @@ const QUEUE_BYTES: usize = 4 << 20;
 /// The memory that a queued datagram takes beside its bytes.
 const DATAGRAM_OVERHEAD: usize = 96;
 
-/// `K` identifies a connection, and `L` is what the worker keeps with each datagram.
+/// `K` identifies a connection, and `L` is what its owner keeps with each datagram.
 pub struct FairQueue<K, L> {
     /// The time that each connection has used in this turn.
     used: FxHashMap<K, TimeDelta>,
@@ -61,7 +62,7 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     }
 
     /// Defers a connection, unless it is deferred already.
-    pub fn defer(&mut self, connection: K) {
+    fn defer(&mut self, connection: K) {
         self.deferred.entry(connection).or_insert_with(|| {
             self.order.push_back(connection);
             VecDeque::new()
@@ -97,7 +98,12 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
         !self.order.is_empty()
     }
 
-    /// The deferred connection that gets this turn's slice. It is not one that has just had a slice.
+    /// How many connections are deferred.
+    pub fn deferred_count(&self) -> usize {
+        self.order.len()
+    }
+
+    /// The deferred connection that gets the next slice. It is not one that has just had a slice.
     pub fn next_connection(&mut self) -> Option<K> {
         let has_had_one =
             |connection: &mut K| self.used.get(connection).is_some_and(|&used| used >= SLICE);

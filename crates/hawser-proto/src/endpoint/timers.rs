@@ -1,6 +1,6 @@
 //! One timer for each of thousands of connections, most of which are set again before they fire.
 
-use hawser_proto::Time;
+use crate::Time;
 
 /// A tournament: each node holds the earlier of its two children, and the slots are the leaves.
 /// Setting a timer climbs only while it changes a winner, and nothing allocates or goes stale.

@@ -1,0 +1,211 @@
+//! One turn of an endpoint.
+//!
+//! A turn takes in datagrams and messages, serves once each connection that got a datagram or whose
+//! timer is due, and sends the results together. It then gives slices to the connections that the
+//! [`FairQueue`](crate::FairQueue) has deferred.
+
+use std::net::SocketAddr;
+
+use super::{ConnectionHandle, Driver, Endpoint, Received};
+use crate::{Connection, DropReason, SLICE, Time, TimeDelta, addressee};
+
+/// A turn leaves the remaining timers to the next turn after this long, or after as long as its
+/// other work took. Many timers can be due together, as when the peers all fall silent.
+const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
+/// Once this many bytes are waiting they are sent, while they are still in the cache.
+const FLUSH_BYTES: usize = 128 << 10;
+/// When an endpoint that has work left asks for its next turn. It is not zero, so that simulated time
+/// always advances.
+const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
+
+impl Endpoint {
+    /// Starts a turn, in which each connection that is not deferred has a new slice.
+    pub fn begin_turn(&mut self, now: Time) {
+        (self.turn_began, self.clock) = (now, now);
+        self.fair_queue.begin_turn();
+    }
+
+    /// Takes in datagrams, all of which were read from their sockets before this call. What is dropped
+    /// is counted in [`drops`](Self::drops).
+    pub fn handle_datagrams<'a>(
+        &mut self,
+        driver: &mut impl Driver,
+        datagrams: impl IntoIterator<Item = Received<'a>>,
+    ) {
+        self.clock = driver.now();
+        for received in datagrams {
+            let outcome = self.route(driver, received);
+            self.drops.count(outcome);
+        }
+    }
+
+    fn route(
+        &mut self,
+        driver: &mut impl Driver,
+        received: Received<'_>,
+    ) -> Result<(), DropReason> {
+        let Received { socket, from, bytes } = received;
+        let handle = *self.handles.get(&addressee(bytes)?).ok_or(DropReason::UnknownConnection)?;
+        if self.fair_queue.is_deferred(handle) {
+            self.drops.overflowed += self.fair_queue.push(handle, socket, from, bytes);
+            self.clock = driver.now();
+        } else {
+            self.list(handle);
+            self.handle_datagram(driver, handle, from, bytes);
+            self.charge(driver, handle);
+        }
+        Ok(())
+    }
+
+    fn handle_datagram(
+        &mut self,
+        driver: &mut impl Driver,
+        handle: ConnectionHandle,
+        from: SocketAddr,
+        bytes: &[u8],
+    ) {
+        let _span = driver.span(handle).entered();
+        self.drops.count(self.slots[handle.0].connection.handle_datagram(self.clock, from, bytes));
+    }
+
+    /// Lets `feed` give a connection the messages of all its streams, and transmits them at once, while
+    /// its encoding windows are in the cache. Decoding and delivery, whose cost the peer decides, wait
+    /// for [`serve`](Self::serve).
+    pub fn feed<D: Driver>(
+        &mut self,
+        driver: &mut D,
+        handle: ConnectionHandle,
+        feed: impl FnOnce(&mut D, &mut Connection),
+    ) {
+        let _span = driver.span(handle).entered();
+        feed(driver, &mut self.slots[handle.0].connection);
+        self.transmit(driver.now(), handle);
+        let connection = &self.slots[handle.0].connection;
+        self.timers.set(handle.0, Some(connection.next_wakeup()));
+        if connection.has_queued_events() {
+            self.list(handle);
+        }
+        self.flush_if_full(driver);
+    }
+
+    /// Ends the turn: serves the connections that have had input or whose timers are due, and sends
+    /// all that they have written.
+    pub fn serve(&mut self, driver: &mut impl Driver) {
+        self.clock = driver.now();
+        let mut listed = std::mem::take(&mut self.listed);
+        for handle in listed.drain(..) {
+            self.slots[handle.0].is_listed = false;
+            self.serve_unless_deferred(driver, handle);
+        }
+        self.listed = listed;
+
+        let due_by = self.clock;
+        let until = due_by + (due_by - self.turn_began).max(MIN_TIMER_TIME);
+        while self.clock <= until
+            && let Some(slot) = self.timers.pop_due(due_by)
+        {
+            self.serve_unless_deferred(driver, ConnectionHandle(slot));
+        }
+        self.flush(driver);
+        self.give_slices(driver);
+    }
+
+    /// When to begin the next turn, if no datagram or message comes first.
+    pub fn next_wakeup(&self) -> Option<Time> {
+        let soon = self.is_behind().then_some(self.clock + NEXT_TURN);
+        self.timers.earliest().into_iter().chain(soon).min()
+    }
+
+    /// Whether the last turn has left work waiting. The next one should begin at once.
+    pub fn is_behind(&self) -> bool {
+        self.fair_queue.is_busy()
+            || !self.listed.is_empty()
+            || self.timers.earliest().is_some_and(|time| time < self.turn_began)
+    }
+
+    /// A deferred connection is left alone, because its slices serve it. If its timer changed what its
+    /// next slice does, a connection whose timer fires before each slice would never read again.
+    fn serve_unless_deferred(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        if self.fair_queue.is_deferred(handle) {
+            return;
+        }
+        if !self.serve_connection(driver, handle) {
+            self.fair_queue.charge(handle, SLICE);
+        }
+        self.charge(driver, handle);
+        self.flush_if_full(driver);
+    }
+
+    /// Moves out all that a connection has for its paths and for its application. Returns false if it
+    /// has stopped at its limit of work for one poll.
+    fn serve_connection(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> bool {
+        let _span = driver.span(handle).entered();
+        self.transmit(self.clock, handle);
+        let connection = &mut self.slots[handle.0].connection;
+        driver.take_events(handle, connection);
+        self.timers.set(handle.0, Some(connection.next_wakeup()));
+        !connection.has_unfinished_poll()
+    }
+
+    fn transmit(&mut self, now: Time, handle: ConnectionHandle) {
+        let (slot, first) = (&mut self.slots[handle.0], self.outbox.transmits().len());
+        slot.connection.poll_transmit(now, &mut self.outbox);
+        self.outbox.set_sockets(first, &slot.sockets);
+    }
+
+    /// Gives each deferred connection at most one slice, for as long as the rest of the turn took. A stall
+    /// defers many honest connections together, and at one slice in a turn they would never catch up.
+    fn give_slices(&mut self, driver: &mut impl Driver) {
+        let until = self.clock + (self.clock - self.turn_began);
+        for _ in 0..self.fair_queue.deferred_count() {
+            let Some(handle) = self.fair_queue.next_connection() else { break };
+            self.give_slice(driver, handle);
+            self.clock = driver.now();
+            self.flush_if_full(driver);
+            if self.clock > until {
+                break;
+            }
+        }
+        self.flush(driver);
+    }
+
+    /// If a connection's datagrams use all of its slice, the next slice starts by serving it, so that
+    /// neither kind of work can starve the other.
+    fn give_slice(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        let until = self.clock + SLICE;
+        if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
+            while let Some((from, bytes)) = self.fair_queue.pop(handle) {
+                self.handle_datagram(driver, handle, from, &bytes);
+                self.clock = driver.now();
+                if self.clock >= until {
+                    self.slots[handle.0].needs_serving = true;
+                    return;
+                }
+            }
+        }
+        if self.serve_connection(driver, handle) && driver.now() < until {
+            self.fair_queue.remove_if_empty(handle);
+        }
+    }
+
+    /// Charges a connection the time since the clock was last read.
+    fn charge(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        let began = std::mem::replace(&mut self.clock, driver.now());
+        self.fair_queue.charge(handle, self.clock - began);
+    }
+
+    fn flush_if_full(&mut self, driver: &mut impl Driver) {
+        if self.outbox.bytes().len() >= FLUSH_BYTES {
+            self.flush(driver);
+        }
+    }
+
+    /// No connection is charged for this time, since the datagrams are those of many.
+    fn flush(&mut self, driver: &mut impl Driver) {
+        if !self.outbox.transmits().is_empty() {
+            driver.send(&self.outbox);
+            self.outbox.clear();
+            self.clock = driver.now();
+        }
+    }
+}
