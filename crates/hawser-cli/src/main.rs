@@ -15,7 +15,7 @@ enum Command {
     #[command(flatten)]
     Daemon(commands::Command),
     Sim(trial::sim::Args),
-    Lab(trial::lab::Args),
+    Lab(Box<trial::lab::Args>),
     Bench(trial::bench::Args),
 }
 
@@ -24,7 +24,7 @@ fn main() -> ExitCode {
         Command::Demo(args) => trial::demo::run(args),
         Command::Daemon(command) => command.run(&Command::command()),
         Command::Sim(args) => trial::sim::run(args),
-        Command::Lab(args) => trial::lab::run(args),
+        Command::Lab(args) => trial::lab::run(*args),
         Command::Bench(args) => trial::bench::run(args),
     })
 }

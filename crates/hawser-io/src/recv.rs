@@ -52,6 +52,8 @@ pub struct Datagram<'a> {
     pub arrived_by: u64,
     /// Datagrams that the kernel dropped between the previous one and this one.
     pub dropped_before: u32,
+    /// It came alone, or first in a run that the kernel kept together.
+    pub starts_run: bool,
 }
 
 /// A run of datagrams that GRO coalesced. All but the last are `segment` bytes long. The kernel
@@ -129,6 +131,7 @@ impl Inbox {
                 arrived: run.arrived,
                 arrived_by: run.arrived_by,
                 dropped_before: if start == 0 { run.dropped_before } else { 0 },
+                starts_run: start == 0,
             })
         })
     }

@@ -46,7 +46,11 @@ fn an_error_names_the_key_and_the_remedy() {
         ("", "[expect]\nfrom_s = 10", "`expect.from_s` must be less than `seconds`"),
         ("", "[expect]\ntcp_share = 0.5", "needs a `radio` with `tcp`"),
         ("", "[expect]\nrate_share = 0.5", "`expect.rate_share` is not supported yet"),
-        ("shared = true", "", "`paths.far.shared` is not supported yet"),
+        (
+            "",
+            "[[faults]]\ndo = 'degrade'\npath = 'only'\nat_s = 1\nset = { shared = true }",
+            "`faults[0].set.shared` cannot change",
+        ),
     ] {
         let error = one_path_text(far, rest).parse::<Scenario>().unwrap_err().to_string();
         assert!(error.contains(expected), "{error}");

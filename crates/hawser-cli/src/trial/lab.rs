@@ -7,10 +7,9 @@ use std::process::ExitCode;
 use std::{env, fs};
 
 use anyhow::{Context, ensure};
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hawser_lab::lab::{
-    self, CentreRestart, Cluster, Placement, Plan, Progress, Record, Resize, Role, Settings,
-    Summary,
+    self, BareLoad, CentreRestart, Cluster, Handover, Placement, Plan, Progress, Record, Resize,
+    Settings, Summary,
 };
 use hawser_sim::time::SECOND;
 use indicatif::ProgressBar;
@@ -42,6 +41,7 @@ pub struct Args {
 enum Part {
     Network(network::Args),
     Host(Box<Host>),
+    Bare(Bare),
     /// Merge the records of a lab's hosts into one verdict
     Merge {
         /// Folders that hold the records, at any depth
@@ -67,35 +67,68 @@ enum Part {
 
 /// Play one host's part of a lab that spans machines, and write its record
 ///
-/// Give every host the same command line but for --role and --index. A HOST is a name or an IPv4
-/// address, with its first port after a colon if that is not 8000.
+/// Give every host the same command line but for --host. A HOST is a name or an IPv4 address, with
+/// its first port after a colon if that is not 8000. Each list shares its work out in even blocks,
+/// and a host may be in several lists, or several times in one.
 #[derive(clap::Args)]
 struct Host {
     /// The scenario file
     scenario: PathBuf,
-    /// What this host does
-    #[arg(long, value_parser = PossibleValuesParser::new(["centre", "relay", "crane"]).try_map(role))]
-    role: Role,
-    /// Its index in the list of that role's hosts, from 0
-    #[arg(long, value_name = "K")]
-    index: usize,
+    /// This host, which plays every role that the lists give it
+    #[arg(long, value_parser = host)]
+    host: lab::Host,
     /// The hosts of the consoles and senders: the first centre's, then the second's, and so on
     #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
-    centre_hosts: Vec<SocketAddr>,
+    centre_hosts: Vec<lab::Host>,
     /// The hosts of the relays
     #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
-    relay_hosts: Vec<SocketAddr>,
+    relay_hosts: Vec<lab::Host>,
     /// The hosts of the receivers and cranes
     #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
-    crane_hosts: Vec<SocketAddr>,
+    crane_hosts: Vec<lab::Host>,
     /// When the traffic starts, in seconds since 1970; leave time for every stream to come up
     #[arg(long, value_name = "TIME")]
     start: u64,
     /// The folder to write the record into
     #[arg(long, value_name = "DIR", default_value = ".")]
     out: PathBuf,
+    /// Put at most this many bytes in a bundle [default: what the route's MTU allows]
+    #[arg(long, value_name = "N")]
+    bundle_bytes: Option<u16>,
     #[command(flatten)]
     options: Options,
+}
+
+/// Measure the network between a lab's hosts, with no transport on it
+///
+/// Give every host the same command line but for --host. Each sends bundles as a lab does, and
+/// prints one line on those that it received. The delays are one way, above each pair's quickest.
+#[derive(clap::Args)]
+struct Bare {
+    /// This host
+    #[arg(long, value_parser = host)]
+    host: lab::Host,
+    /// All of them
+    #[arg(long, required = true, value_name = "HOST,...", value_delimiter = ',', value_parser = host)]
+    hosts: Vec<lab::Host>,
+    /// When the measurement starts, in seconds since 1970
+    #[arg(long, value_name = "TIME")]
+    start: u64,
+    /// How long it lasts
+    #[arg(long, value_name = "N", default_value_t = 10.0)]
+    seconds: f64,
+    /// What each host sends in all; a crane's paths carry about 46
+    #[arg(long, value_name = "N")]
+    mbit: f64,
+    /// Send to this many of the hosts that follow in the list [default: to all the others]
+    #[arg(long, value_name = "N")]
+    peers: Option<usize>,
+    /// Put this many bytes in a bundle [default: what the route's MTU allows]
+    #[arg(long, value_name = "N")]
+    bundle_bytes: Option<u16>,
+    /// Print the result as one JSON object, with each pair's stalls
+    #[arg(long)]
+    json: bool,
 }
 
 #[derive(clap::Args)]
@@ -112,6 +145,12 @@ struct Options {
     /// Give every path a pool of this many relays
     #[arg(long, value_name = "N")]
     relays: Option<usize>,
+    /// Give every shared hop this MTU, such as 9000 for jumbo frames
+    #[arg(long, value_name = "N")]
+    shared_mtu: Option<u16>,
+    /// Cut the streams and every pool into this many blocks, each with only its own relays
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    cells: usize,
     /// Share the streams among this many control centres
     #[arg(long, value_name = "N", default_value_t = 1)]
     centres: usize,
@@ -124,11 +163,20 @@ struct Options {
     /// How long they stay dead
     #[arg(long, value_name = "SECONDS", default_value_t = 1.0, requires = "restart_centre")]
     restart_after: f64,
+    /// Hand this many cranes, from the first, to new senders with a higher generation
+    #[arg(long, value_name = "N", requires = "hand_over_at")]
+    hand_over: Option<usize>,
+    /// When to hand them over
+    #[arg(long, value_name = "SECONDS", requires = "hand_over")]
+    hand_over_at: Option<f64>,
+    /// Cut every GSO run in software, on veth pairs in place of loopback; needs root and ethtool
+    #[arg(long)]
+    veth: bool,
     /// Give each endpoint a monotonic clock of its own, in a time namespace
     #[arg(long)]
     own_clocks: bool,
-    /// Give a process a thread for each so many messages a second of its streams, and a relay
-    /// half as many [default: 16,000 to 50,000, by the cores to spare]
+    /// Give an endpoint a thread for each so many messages a second of its streams, and a relay
+    /// half as many [default: 100,000 with a shared hop; else 16,000 to 50,000, by the cores to spare]
     #[arg(long, value_name = "N")]
     pps_per_thread: Option<f64>,
 }
@@ -136,7 +184,7 @@ struct Options {
 pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitCode> {
     match part {
         None => {
-            let record = options.play(&scenario.context("name a scenario file")?, None)?;
+            let record = options.play(&scenario.context("name a scenario file")?, None, None)?;
             return conclude(&[record], options.play.json, &page);
         }
         Some(Part::Merge { folders, json, page }) => {
@@ -148,6 +196,7 @@ pub fn run(Args { part, scenario, options, page }: Args) -> anyhow::Result<ExitC
         }
         Some(Part::Network(args)) => network::run(args)?,
         Some(Part::Host(host)) => host.run()?,
+        Some(Part::Bare(bare)) => return bare.run(),
         Some(Part::Proxy) => lab::serve_proxy()?,
         Some(Part::Guard { parent, clock_ahead_s, arguments }) => {
             match lab::exec_guarded(parent, clock_ahead_s, &arguments)? {}
@@ -166,43 +215,60 @@ fn conclude(records: &[Record], json: bool, page: &page::Args) -> anyhow::Result
 
 impl Host {
     fn run(self) -> anyhow::Result<()> {
-        let Self { role, index, start, out, .. } = self;
+        let Self { host, start, out, bundle_bytes, .. } = self;
         let hosts = [self.centre_hosts, self.relay_hosts, self.crane_hosts];
-        let placement = Placement { cluster: Cluster { start, hosts }, role, index };
+        let placement = Cluster::new(start, hosts).place(&host)?;
         fs::create_dir_all(&out).with_context(|| format!("cannot make {}", out.display()))?;
-        let record = self.options.play(&self.scenario, Some(&placement))?;
+        let record = self.options.play(&self.scenario, Some(&placement), bundle_bytes)?;
         println!("{}", record.save(&out)?.display());
         Ok(())
     }
 }
 
+impl Bare {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        let Self { host, hosts, start, seconds, mbit, peers, bundle_bytes, json } = self;
+        let (peers, bundle_bytes) =
+            (peers.unwrap_or(hosts.len() - 1), bundle_bytes.map(usize::from));
+        let load = BareLoad { start, seconds, mbit, peers, bundle_bytes };
+        let report = lab::measure_network(&hosts, &host, load)?;
+        print(json, &report, report.silent.is_empty())
+    }
+}
+
 impl Options {
-    fn play(&self, file: &Path, placement: Option<&Placement>) -> anyhow::Result<Record> {
-        let Self { bytes, pps, relays, centres, own_clocks, pps_per_thread, .. } = *self;
+    fn play(
+        &self,
+        file: &Path,
+        placement: Option<&Placement>,
+        bundle_bytes: Option<u16>,
+    ) -> anyhow::Result<Record> {
+        let Self { bytes, pps, relays, shared_mtu, centres, cells, .. } = *self;
+        let Self { own_clocks, veth, pps_per_thread, .. } = *self;
         ensure!(pps_per_thread.is_none_or(|pps| pps >= 1.0), "--pps-per-thread must be at least 1");
-        let scenario = Resize { bytes, pps, relays }.apply(self.play.load(file)?)?;
+        let scenario = Resize { bytes, pps, relays, shared_mtu }.apply(self.play.load(file)?)?;
         let restart = |(centre, at_s)| CentreRestart { centre, at_s, for_s: self.restart_after };
         let centre_restart = self.restart_centre.zip(self.restart_at).map(restart);
-        let settings =
-            Settings { own_clocks, pps_per_thread, ..Settings::new(env::current_exe()?) };
+        let handover = self.hand_over.zip(self.hand_over_at);
+        let handover = handover.map(|(cranes, at_s)| Handover { cranes, at_s });
+        let (program, bundle_bytes) = (env::current_exe()?, bundle_bytes.map(usize::from));
+        let settings = Settings { program, pps_per_thread, own_clocks, veth, bundle_bytes };
 
         let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
-        let plan = Plan { scenario, centres, centre_restart };
+        let plan = Plan { scenario, centres, cells, centre_restart, handover };
         let record = lab::play(&plan, placement, &settings, &mut |_: Progress| bar.inc(1));
         bar.finish_and_clear();
         record
     }
 }
 
-fn role(name: String) -> Result<Role, &'static str> {
-    Role::ALL.into_iter().find(|role| role.to_string() == name).ok_or("no such role")
-}
-
-fn host(text: &str) -> io::Result<SocketAddr> {
+fn host(text: &str) -> io::Result<lab::Host> {
     let addresses = match text.contains(':') {
         true => text.to_socket_addrs(),
         false => (text, FIRST_PORT).to_socket_addrs(),
     };
     // The least, so that hosts agree whatever the order of the answer.
-    addresses?.filter(SocketAddr::is_ipv4).min().ok_or(io::Error::other("it has no IPv4 address"))
+    let address = addresses?.filter(SocketAddr::is_ipv4).min();
+    let address = address.ok_or(io::Error::other("it has no IPv4 address"))?;
+    Ok(lab::Host { name: text.into(), address })
 }

@@ -2,8 +2,8 @@
 //! for safety and progress.
 
 use std::fs;
-use std::process::{Child, Stdio};
-use std::time::SystemTime;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, SystemTime};
 
 use hawser_testkit::{eventually, reserve_address};
 use rustix::process::{Pid, Signal, kill_process};
@@ -127,6 +127,44 @@ fn the_proxies_play_a_recorded_bottleneck_that_streams_share_with_tcp() {
     assert!(number(&report["tcp_share"]) > 0.2, "{report:#}");
 }
 
+fn share_near_hops(fixture: &Fixture) {
+    for near in ["near = { delay_ms = 2", "near = { delay_ms = 5"] {
+        fixture.edit("lab.toml", near, &format!("{near}, shared = true, rate_mbit = 1000"));
+    }
+}
+
+#[test]
+fn the_threads_of_one_process_share_a_hop_and_its_rate() {
+    let fixture = fixture(&[
+        r#"do = "kill_relay", path = "5g", at_s = 0.5, for_s = 0.3"#,
+        r#"do = "degrade", path = "fibre", hop = "near", set = { rate_mbit = 4 }, at_s = 2"#,
+        r#"do = "cut", path = "5g", at_s = 2"#,
+    ]);
+    share_near_hops(&fixture);
+    let report = safe_report(&fixture, "lab lab.toml --pps-per-thread 600 --json");
+    assert_eq!(report["epochs"], 3, "{report:#}");
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    // In the second half, one stream's 3.3 Mbit/s would fit, and those of three cannot.
+    assert!(number(&report["on_time"]) < 0.9, "{report:#}");
+    for job in ["sender", "relay", "receiver"] {
+        let [sends, datagrams] =
+            ["sends_per_packet", "datagrams_per_packet"].map(|key| number(&report[key][job]));
+        assert!(0.0 < sends && sends <= datagrams, "{report:#}");
+    }
+}
+
+#[test]
+fn runs_can_be_cut_in_software_with_jumbo_frames_on_the_shared_hop() {
+    if !Command::new("unshare").args(["--net", "true"]).output().unwrap().status.success() {
+        return eprintln!("SKIPPED: this machine does not permit network namespaces");
+    }
+    let fixture = fixture(&[]);
+    share_near_hops(&fixture);
+    let report = safe_report(&fixture, "lab lab.toml --veth --shared-mtu 9000 --seconds 1 --json");
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert_eq!(report["sends_per_packet"], serde_json::json!({}));
+}
+
 #[test]
 fn ends_whose_monotonic_clocks_are_hours_apart_keep_the_promises() {
     let fixture = fixture(&[
@@ -170,36 +208,87 @@ fn hosts_that_share_only_a_command_line_come_to_one_verdict() {
     let fixture = fixture(&[]);
     fixture.edit("lab.toml", ALSO[0], ALSO[1]);
     let roles = [("centre", 0..2), ("relay", 2..5), ("crane", 5..7)];
-    let lists = roles.clone().map(|(role, hosts)| {
-        let hosts = Vec::from_iter(hosts.map(|_| reserve_address().to_string()));
-        format!("--{role}-hosts {}", hosts.join(","))
-    });
+    let names = [(); 7].map(|()| reserve_address().to_string());
+    let lists = roles.map(|(role, hosts)| format!("--{role}-hosts {}", names[hosts].join(",")));
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
     let fault = "--centres 2 --restart-centre 1 --restart-at 1 --restart-after 1";
     let common = format!("lab host lab.toml --start {start} --out out {fault} {}", lists.join(" "));
 
-    let placements =
-        roles.iter().flat_map(|(role, hosts)| (0..hosts.len()).map(move |k| (role, k)));
-    let mut hosts = Vec::from_iter(placements.map(|(role, index)| {
-        let mut command = fixture.command(&format!("{common} --role {role} --index {index}"));
-        command.stdout(Stdio::null()).spawn().unwrap()
-    }));
+    let mut hosts = start_hosts(&fixture, &common, &names);
     // One relay's machine is destroyed.
     let mut destroyed = hosts.remove(4);
-    eventually("its relay runs", || !children(&destroyed).is_empty());
+    eventually("its proxy and its relay run", || children(&destroyed).len() == 2);
     destroyed.kill().and_then(|()| destroyed.wait()).unwrap();
     assert!(hosts.iter_mut().all(|host| host.wait().unwrap().success()));
 
     let report = safe_report(&fixture, "lab merge out --json");
-    assert_eq!(report["network"]["missing_hosts"], serde_json::json!(["relay-2"]));
+    assert_eq!(report["network"]["missing_hosts"], serde_json::json!([names[4]]));
     assert!(number(&report["network"]["clock_error_ms"]) > 0.0, "{report:#}");
     // The second centre has two of the three streams.
     assert_eq!(report["epochs"], 5, "{report:#}");
     assert_also_streams_were_played(&report);
 
-    fs::remove_file(fixture.path("out/crane-0.record.json.gz")).unwrap();
+    fs::remove_file(fixture.path(&format!("out/{}.record.json.gz", names[5].replace(':', "-"))))
+        .unwrap();
     let failures = safe_report(&fixture, "lab merge out --json")["failures"].to_string();
-    assert!(failures.contains("crane host 0 left no record"), "{failures}");
+    assert!(failures.contains(&format!("crane host {} left no record", names[5])), "{failures}");
+}
+
+#[test]
+fn hosts_with_every_role_hand_cranes_over_and_record_a_stall_where_it_happened() {
+    let fixture = fixture(&[]);
+    share_near_hops(&fixture);
+    let names = [(); 3].map(|()| reserve_address().to_string());
+    let [a, b, c] = &names;
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+    let plan = "--streams 4 --relays 2 --cells 2 --hand-over 3 --hand-over-at 1";
+    let lists =
+        format!("--centre-hosts {b},{a} --relay-hosts {a},{b},{a},{c} --crane-hosts {a},{b}");
+    let common = format!("lab host lab.toml --start {start} --out out {plan} {lists}");
+    let mut hosts = start_hosts(&fixture, &common, &names);
+
+    // The last host has only the second cell's 5G relay.
+    let signal_all = |signal| {
+        let pids = children(&hosts[2]).into_iter().chain([hosts[2].id()]);
+        pids.for_each(|pid| kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap());
+    };
+    for (at_ms, signal) in [(2_000, Signal::STOP), (3_200, Signal::CONT)] {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(start * 1_000 + at_ms);
+        eventually("it is time", || SystemTime::now() >= time);
+        signal_all(signal);
+    }
+    assert!(hosts.iter_mut().all(|host| host.wait().unwrap().success()));
+
+    let report = safe_report(&fixture, "lab merge out --json");
+    // The old senders run on, and never get a crane back.
+    assert_eq!(report["epochs"], 7, "{report:#}");
+    assert!(number(&report["resume_ms"]) > 0.0, "{report:#}");
+    assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
+    assert!(number(&report["machines"][c]["stalls_ms"]["2"]) > 500.0, "{report:#}");
+    assert!(number(&report["causes"]["host_stalled"]["streams"]) >= 2.0, "{report:#}");
+    let parts = ["host_stalled", "network_stalled", "no_stall"];
+    let seconds = parts.map(|part| number(&report["causes"][part]["stream_seconds"]));
+    assert!(seconds.iter().sum::<f64>() >= 16.0, "{report:#}");
+}
+
+#[test]
+fn the_bare_network_is_measured_between_the_same_hosts() {
+    let (fixture, names) = (Fixture::new(), [(); 3].map(|()| reserve_address().to_string()));
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 4;
+    let load = "--seconds 1 --mbit 20 --bundle-bytes 9000 --json";
+    let common = format!("lab bare --start {start} {load} --hosts {}", names.join(","));
+    // The third host never starts.
+    for host in start_hosts(&fixture, &common, &names[..2]) {
+        let output = host.wait_with_output().unwrap();
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert!(!output.status.success() && number(&report["mbit"]) > 0.0, "{report:#}");
+        assert_eq!(report["silent"], serde_json::json!([names[2]]));
+    }
+}
+
+fn start_hosts(fixture: &Fixture, common: &str, names: &[String]) -> Vec<Child> {
+    let command = |name| fixture.command(&format!("{common} --host {name}"));
+    names.iter().map(|name| command(name).stdout(Stdio::piped()).spawn().unwrap()).collect()
 }
 
 fn children(parent: &Child) -> Vec<u32> {

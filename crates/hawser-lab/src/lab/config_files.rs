@@ -17,8 +17,9 @@ use hawser_proto::{
 };
 
 use super::emulator::UserStream;
+use super::plan::Plan;
 use super::proxy::Proxy;
-use hawser_sim::scenario::{Direction, End, Scenario, StreamRef};
+use hawser_sim::scenario::{Direction, End, StreamRef};
 use hawser_sim::transport::{self, role};
 
 /// Any free port, so that a run leaves the usual one to a real service on the same machine.
@@ -31,8 +32,23 @@ pub fn stream_of(line: &Line) -> Option<StreamRef> {
     Some(StreamRef { main, also })
 }
 
-/// Writes the files for a scenario.
-pub struct ConfigWriter<'a>(pub &'a Scenario);
+/// Writes the files for a plan.
+pub struct ConfigWriter<'a>(pub &'a Plan);
+
+/// What all the connections of one endpoint have in common.
+#[derive(Clone, Copy)]
+pub struct Site<'a> {
+    /// Which end of them it holds.
+    pub end: End,
+    /// The address that it sends from.
+    pub home: Ipv4Addr,
+    /// The proxy that emulates its hops.
+    pub proxy: &'a Proxy,
+    /// Its index among the processes behind that proxy.
+    pub process: usize,
+    /// Its generation.
+    pub generation: u32,
+}
 
 impl ConfigWriter<'_> {
     /// The file of a relay of `path`.
@@ -40,7 +56,8 @@ impl ConfigWriter<'_> {
         let mut file = RelayFile::new(listen, vec![Secret::Inline(self.pool_secret(path))]);
         file.threads = Some(threads);
         file.metrics = METRICS;
-        file.recode = (self.0.transport.recode() == Recode::Off).then_some(RecodeEntry::Off);
+        file.recode =
+            (self.0.scenario.transport.recode() == Recode::Off).then_some(RecodeEntry::Off);
         Ok(to_toml(&file)?)
     }
 
@@ -48,19 +65,15 @@ impl ConfigWriter<'_> {
     /// for each of their streams.
     pub fn endpoint(
         &self,
-        end: End,
+        site: Site<'_>,
         gateways: &BTreeMap<StreamRef, SocketAddr>,
-        home: Ipv4Addr,
-        proxy: &Proxy,
         threads: NonZeroUsize,
     ) -> Result<String> {
         let mut peers = BTreeMap::new();
         for (&stream, &gateway) in gateways {
-            let peer = peers
-                .entry(stream.main)
-                .or_insert_with(|| self.peer(stream.main, end, home, proxy));
+            let peer = peers.entry(stream.main).or_insert_with(|| self.peer(stream.main, site));
             let name = stream.also.map_or("main".into(), |also| also.to_string());
-            if self.0.stream(stream).source() == end {
+            if self.0.scenario.stream(stream).source() == site.end {
                 peer.send.push(self.sender(stream, &name, gateway));
             } else {
                 let entry = self.receiver(stream, &name, gateway);
@@ -74,14 +87,8 @@ impl ConfigWriter<'_> {
 
     /// The file of the endpoint at one `end` of the connection that carries the user's streams.
     /// Each of them has the settings of the scenario's first stream.
-    pub fn emulator_endpoint(
-        &self,
-        end: End,
-        user_streams: &[UserStream],
-        home: Ipv4Addr,
-        proxy: &Proxy,
-    ) -> Result<String> {
-        let mut peer = self.peer(0, end, home, proxy);
+    pub fn emulator_endpoint(&self, site: Site<'_>, user_streams: &[UserStream]) -> Result<String> {
+        let (mut peer, end) = (self.peer(0, site), site.end);
         peer.name = if end == End::Sender { "far" } else { "near" }.into();
         for UserStream { name, direction, entry, exit } in user_streams {
             if (end == End::Sender) == (*direction == Direction::Forward) {
@@ -94,12 +101,13 @@ impl ConfigWriter<'_> {
     }
 
     /// One end of the connection of main stream `main`, with no streams yet.
-    fn peer(&self, main: usize, end: End, home: Ipv4Addr, proxy: &Proxy) -> PeerEntry {
+    fn peer(&self, main: usize, site: Site<'_>) -> PeerEntry {
         let key = |role| PrivateKey::from_bytes(self.random(&format!("{role:?} key"), main));
-        let role = role(end);
-        let paths = (0..self.0.paths.len()).map(|path| self.path(main, path, end, home, proxy));
+        let role = role(site.end);
+        let paths = (0..self.0.scenario.paths.len()).map(|path| self.path(main, path, site));
         PeerEntry {
             key: Some(Secret::Inline(key(role))),
+            generation: Some(site.generation),
             paths: paths.collect(),
             ..PeerEntry::new(&main.to_string(), role, main as u32, key(role.peer()).public())
         }
@@ -107,7 +115,7 @@ impl ConfigWriter<'_> {
 
     fn sender(&self, stream: StreamRef, name: &str, gateway: SocketAddr) -> SendEntry {
         let SendConfig { deadline, priority, redundancy, .. } =
-            transport::send_config(self.0, stream);
+            transport::send_config(&self.0.scenario, stream);
         let Redundancy { policy, target_miss, budget } = redundancy;
         SendEntry {
             gateway: Some(gateway),
@@ -121,18 +129,19 @@ impl ConfigWriter<'_> {
     }
 
     fn receiver(&self, stream: StreamRef, name: &str, gateway: SocketAddr) -> ReceiveEntry {
-        let deadline = Some(transport::recv_config(self.0, stream).deadline);
+        let deadline = Some(transport::recv_config(&self.0.scenario, stream).deadline);
         ReceiveEntry { gateway: Some(gateway), deadline, ..ReceiveEntry::new(name) }
     }
 
-    fn path(&self, main: usize, path: usize, end: End, home: Ipv4Addr, proxy: &Proxy) -> PathEntry {
+    fn path(&self, main: usize, path: usize, site: Site<'_>) -> PathEntry {
+        let Site { end, home, proxy, process, .. } = site;
         // The route is set below, in the file's own form.
-        let told = transport::path_config(self.0, main, path, end, Route::Listen);
+        let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
         let (connection, rate) = (ConnectionId(main as u32), told.rate);
         let claims = TokenClaims { connection, role: role(end), rate, expires: u32::MAX.into() };
-        let relays = (0..self.0.paths[path].relays).map(|relay| RelayEntry {
+        let relays = self.0.pool(main, path).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
-            address: proxy.address(main, path, relay).to_string(),
+            address: proxy.address(process, main, path, relay).to_string(),
         });
         PathEntry {
             mtu: Some(told.mtu),
@@ -147,7 +156,7 @@ impl ConfigWriter<'_> {
 
     /// A scenario allows names that a configuration does not. If it has one, its paths are numbered.
     fn path_name(&self, path: usize) -> String {
-        let paths = &self.0.paths;
+        let paths = &self.0.scenario.paths;
         let usable = paths.iter().all(|path| text::check_name(&path.name).is_ok());
         if usable { paths[path].name.clone() } else { format!("path-{path}") }
     }
@@ -158,7 +167,7 @@ impl ConfigWriter<'_> {
 
     fn random(&self, name: &str, number: usize) -> [u8; 32] {
         let mut bytes = [0; 32];
-        self.0.seed_for(name, number).rng().fill(&mut bytes);
+        self.0.scenario.seed_for(name, number).rng().fill(&mut bytes);
         bytes
     }
 }

@@ -27,6 +27,8 @@ const LONGEST_SLEEP: Nanos = 100 * MILLI;
 /// One stream's sending application.
 pub struct Console<'a, 'peers> {
     gateway: SocketAddr,
+    /// The time of a hand-over, and the gateway from then on.
+    successor: Option<(Nanos, SocketAddr)>,
     traffic: Peekable<Traffic>,
     payloads: Payloads,
     sent: u64,
@@ -96,11 +98,12 @@ impl<'a, 'peers> Console<'a, 'peers> {
         scenario: &Scenario,
         stream: StreamRef,
         gateway: SocketAddr,
+        successor: Option<(Nanos, SocketAddr)>,
         checker: Option<&'a SharedChecker<'peers>>,
     ) -> Self {
         let traffic = Traffic::new(scenario, stream).peekable();
         let payloads = Payloads::new(scenario, stream);
-        Self { gateway, traffic, payloads, sent: 0, checker, stamp: Stamp::default() }
+        Self { gateway, successor, traffic, payloads, sent: 0, checker, stamp: Stamp::default() }
     }
 
     /// Writes the messages that are planned for this time.
@@ -124,6 +127,9 @@ impl<'a, 'peers> Console<'a, 'peers> {
         let locked = self.checker.map(SharedChecker::lock);
         let at = now();
         self.stamp.at = at - origin;
+        if let Some((_, gateway)) = self.successor.take_if(|&mut (from, _)| at - origin >= from) {
+            self.gateway = gateway;
+        }
         if locked.is_none() {
             for (index, position) in (self.sent..).zip(&*positions) {
                 self.stamp.apply(index, &mut bytes[position.clone()]);

@@ -13,10 +13,10 @@ use hawser_daemon::log::{Event, Line};
 use hawser_io::now;
 
 use super::Settings;
-use super::config_files::ConfigWriter;
+use super::config_files::{ConfigWriter, Site};
 use super::layout::Layout;
 use super::plan::Plan;
-use super::proxy::{Proxy, ProxyCommand, ProxyStats, Setup};
+use super::proxy::{Proxy, ProxyCommand, ProxyStats};
 use super::services::{self, Service};
 use super::usage::Job;
 use crate::process::{Process, log_lines};
@@ -82,7 +82,7 @@ pub fn carry(
 ) -> Result<Vec<PathReport>> {
     let plan = Plan::new(scenario.with(Overrides { streams: Some(1), ..Overrides::default() })?);
     plan.check()?;
-    let (scenario, layout) = (&plan.scenario, Layout::new(&plan, None)?);
+    let (scenario, layout) = (&plan.scenario, Layout::new(&plan, None, settings)?);
     let (services, proxies) = prepare(&plan, &layout, user_streams, settings)?;
     let (line_sender, lines) = mpsc::sync_channel(LINES);
     let mut lab = Lab { services, proxies, lines, epochs: 0, tell, stop };
@@ -131,20 +131,15 @@ fn prepare(
     settings: &Settings,
 ) -> Result<(Vec<Service>, Vec<Proxy>)> {
     let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
-    for (end, hop, job) in
-        [(End::Sender, Hop::Near, Job::Sender), (End::Receiver, Hop::Far, Job::Receiver)]
-    {
-        let proxy = Proxy::start(&settings.program, &Setup::new(plan, layout, settings, hop))?;
-        let config = ConfigWriter(&plan.scenario).emulator_endpoint(
-            end,
-            user_streams,
-            layout.home,
-            &proxy,
-        )?;
+    for end in End::BOTH {
+        let (hop, proxy) = (Hop::beside(end), services::hop_proxy(plan, layout, settings, end)?);
+        let site = Site { end, home: layout.home, proxy: &proxy, process: 0, generation: 0 };
+        let config = ConfigWriter(plan).emulator_endpoint(site, user_streams)?;
+        let job = Job::beside(hop);
         let name = format!("the {hop} endpoint");
         let process = Process::service(&settings.program, name, "endpoint", &config, None)?;
         let targets = vec![scenario::Process::End { stream: 0, end }];
-        services.push(Service { process, job, targets });
+        services.push(Service { process, job, targets, starts_later: false });
         proxies.push(proxy);
     }
     Ok((services, proxies))

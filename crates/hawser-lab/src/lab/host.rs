@@ -12,15 +12,17 @@ use hawser_daemon::log::{Event, Line};
 use hawser_io::{Poller, now};
 use nix::unistd::Pid;
 
+use super::cluster::clocks::Clocks;
 use super::cluster::inferred_sends::InferredSendLog;
-use super::cluster::network::Network;
+use super::cluster::placement::Placement;
+use super::cluster::watchdog;
 use super::config_files::stream_of;
 use super::console::{self, Console};
 use super::crane::{self, Crane, ProgressCounters};
 use super::layout::Layout;
-use super::plan::{Placement, Plan};
-use super::proxy::{Proxy, ProxyCommand, Setup};
-use super::record::Record;
+use super::plan::Plan;
+use super::proxy::{Proxy, ProxyCommand};
+use super::record::{Record, Tally};
 use super::run_state::{self, RunState};
 use super::services::{self, Service};
 use super::shared_checker::SharedChecker;
@@ -28,7 +30,7 @@ use super::usage::{Job, Reading, Ticks, Usage};
 use super::{Progress, Settings};
 use crate::process::log_lines;
 use hawser_sim::checker::Checker;
-use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Hop, Incident, Process, StreamRef};
+use hawser_sim::scenario::{DRIVER_TIMEOUT, End, Incident, Process, StreamRef};
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// Interval between checks that the processes are alive.
@@ -47,7 +49,7 @@ struct Host<'a> {
     plan: &'a Plan,
     layout: &'a Layout,
     settings: &'a Settings,
-    network: Option<&'a Network>,
+    clocks: Option<&'a Clocks<'a>>,
     /// One for each stream that is received on this host.
     checkers: BTreeMap<StreamRef, SharedChecker<'a>>,
     run_state: &'a RunState,
@@ -77,23 +79,23 @@ pub fn play(
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Record> {
     plan.check()?;
-    placement.map_or(Ok(()), |placement| placement.check(plan))?;
+    placement.map_or(Ok(()), |placement| placement.cluster.check(plan))?;
     hawser_io::raise_file_limit()?;
-    let layout = &Layout::new(plan, placement)?;
-    let network =
-        placement.map(|placement| Network::new(plan, placement, &layout.sinks)).transpose()?;
-    let network = network.as_ref();
+    let layout = &Layout::new(plan, placement, settings)?;
+    let clocks =
+        placement.map(|placement| Clocks::new(plan, placement, &layout.sinks)).transpose()?;
+    let clocks = clocks.as_ref();
     let run_state = &RunState::default();
-    let checkers = checkers(plan, layout, run_state, network);
+    let checkers = checkers(plan, layout, run_state, clocks);
     let (counters, log) = Default::default();
-    let host = Host { plan, layout, settings, network, checkers, run_state, counters, log };
+    let host = Host { plan, layout, settings, clocks, checkers, run_state, counters, log };
 
     let mut record = Record::new(plan.clone(), placement.cloned());
     thread::scope(|scope| host.run(scope, &mut record, progress))?;
     for (stream, checker) in host.checkers {
         let verdict = checker.finish(now());
         if stream.also.is_none() {
-            record.stream_missed.insert(stream.main, verdict.missed_share());
+            record.streams.insert(stream.main, Tally::by_second(&plan.scenario, &verdict));
         }
         record.verdict.merge(&verdict);
     }
@@ -105,16 +107,18 @@ fn checkers<'a>(
     plan: &Plan,
     layout: &Layout,
     run_state: &'a RunState,
-    network: Option<&'a Network>,
+    clocks: Option<&'a Clocks<'a>>,
 ) -> BTreeMap<StreamRef, SharedChecker<'a>> {
     let (scenario, incidents) = (&plan.scenario, plan.incidents());
     let checker = |stream: StreamRef| {
-        let remote = network.map(|network| {
+        let remote = clocks.map(|clocks| {
             let sender =
                 Process::End { stream: stream.main, end: scenario.stream(stream).source() };
             let own = incidents.iter().filter(|incident| incident.process == sender);
-            let own = own.map(|incident| (incident.at, incident.change)).collect();
-            (InferredSendLog::new(scenario, stream, own), network.sender_of(stream))
+            let own = own.flat_map(|it| {
+                plan.as_checked(sender, it.change).into_iter().map(|change| (it.at, change))
+            });
+            (InferredSendLog::new(scenario, stream, own.collect()), clocks.sender_of(stream))
         });
         SharedChecker::new(Checker::new(scenario, stream), run_state, remote)
     };
@@ -129,27 +133,31 @@ impl<'a> Host<'a> {
         record: &mut Record,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<()> {
-        let Self { plan, layout, settings, run_state, counters, .. } = self;
+        let Self { plan, layout, run_state, counters, .. } = self;
         let stop_guard = run_state.stop_guard();
-        let prober = self.network.map(|network| network.prober(plan)).transpose()?;
+        let prober = self.clocks.map(|clocks| clocks.prober(plan)).transpose()?;
         let prober = prober.map(|prober| scope.spawn(|| prober.run(run_state)));
+        // On one machine the proxies' threads see the stalls, and nothing may disturb the CPU figures.
+        let watch = || watchdog::watch(run_state, plan.scenario.end());
+        let watchdog = self.clocks.map(|_| scope.spawn(watch));
 
         let crane = |(&stream, checker)| Ok((stream, Crane::new(stream, layout.home, checker)?));
         let mut cranes = self.checkers.iter().map(crane).collect::<Result<_>>()?;
         let mut processes = self.prepare(&mut cranes)?;
-        // An application does a third of the work of a transport's end, or less.
-        let [near, far] = [End::Sender, End::Receiver].map(|end| plan.work(layout.streams(end)));
-        let threads = settings.threads(near.max(far)).get().div_ceil(3);
+        // An application does half of the work of a proxy, or less.
+        let [near, far] = End::BOTH.map(|end| plan.work(layout.streams(end)));
+        let threads = Settings::lab_threads(near.max(far) / 2.0);
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
         let listeners = run_state::round_robin(cranes.into_values().collect(), threads);
         let listeners = Vec::from_iter(listeners.into_iter().map(listen));
-        for service in &mut processes.services {
+        for service in processes.services.iter_mut().filter(|service| !service.starts_later) {
             self.follow(scope, service.job, service.process.start()?);
         }
 
         let origin = self.await_start(&mut processes)?;
         let consoles = layout.sources.iter().map(|(&stream, &gateway)| {
-            Console::new(&plan.scenario, stream, gateway, self.checkers.get(&stream))
+            let successor = layout.successors.get(&stream).map(|&new| (plan.handover_time(), new));
+            Console::new(&plan.scenario, stream, gateway, successor, self.first_hand(stream))
         });
         let play =
             |consoles| scope.spawn(move || console::play(consoles, layout.home, origin, run_state));
@@ -159,7 +167,7 @@ impl<'a> Host<'a> {
         self.wait_until(&mut processes, origin)?;
         record.ends_down_at_start = self.ends_down();
         let ticks = Ticks::now();
-        record.usage = self.play_faults(scope, &mut processes, origin, progress)?;
+        self.play_faults(scope, &mut processes, origin, record, progress)?;
         record.machine = ticks.since();
         run_state::join(players)?.iter().for_each(|load| record.load.merge(load));
         self.await_settling(&mut processes, origin)?;
@@ -169,8 +177,12 @@ impl<'a> Host<'a> {
         }
         drop((processes, stop_guard));
         record.proxy_stats.drops += run_state::join(listeners)?.iter().sum::<u64>();
-        if let (Some(network), Some(probes)) = (self.network, run_state::join(prober)?.pop()) {
-            record.probes = network.label(probes);
+        record.proxy_stats.drops += layout.namespaces.as_ref().map_or(0, |it| it.drops());
+        record.runs_are_sends = layout.namespaces.is_none();
+        record.stalls = run_state::join(watchdog)?.pop().unwrap_or_default();
+        record.stalls.merge(&record.proxy_stats.thread_stalls);
+        if let (Some(clocks), Some(probes)) = (self.clocks, run_state::join(prober)?.pop()) {
+            record.probes = clocks.label(probes);
         }
         Ok(())
     }
@@ -178,12 +190,13 @@ impl<'a> Host<'a> {
     /// Starts the proxies, and prepares the endpoints and relays.
     fn prepare(&self, cranes: &mut BTreeMap<StreamRef, Crane<'_, 'a>>) -> Result<Processes> {
         let Self { plan, layout, settings, .. } = self;
-        let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
-        for (end, hop) in [(End::Receiver, Hop::Far), (End::Sender, Hop::Near)] {
+        let mut services = services::relays(plan, layout, settings)?;
+        let mut proxies = Vec::from_iter(services::relay_proxy(plan, layout, settings)?);
+        for end in [End::Receiver, End::Sender] {
             if layout.streams(end).is_empty() {
                 continue;
             }
-            let proxy = Proxy::start(&settings.program, &Setup::new(plan, layout, settings, hop))?;
+            let proxy = services::hop_proxy(plan, layout, settings, end)?;
             services.extend(services::endpoints(plan, layout, settings, end, &proxy, cranes)?);
             proxies.push(proxy);
         }
@@ -192,8 +205,8 @@ impl<'a> Host<'a> {
 
     /// Chooses the start time of the scenario's clock, and tells the threads and proxies.
     fn await_start(&self, processes: &mut Processes) -> Result<Nanos> {
-        let origin = match self.network {
-            Some(network) => network.origin,
+        let origin = match self.clocks {
+            Some(clocks) => clocks.origin,
             None => {
                 let give_up = now() + DRIVER_TIMEOUT;
                 while let down @ 1.. = self.ends_down() {
@@ -204,7 +217,9 @@ impl<'a> Host<'a> {
             }
         };
         self.run_state.origin.get_or_init(|| origin);
-        processes.tell_proxies(&ProxyCommand::Start(origin))?;
+        for proxy in &mut processes.proxies {
+            proxy.process.tell(&ProxyCommand::Start(origin))?;
+        }
         Ok(origin)
     }
 
@@ -214,18 +229,21 @@ impl<'a> Host<'a> {
         scope: &'scope Scope<'scope, '_>,
         processes: &mut Processes,
         origin: Nanos,
+        record: &mut Record,
         progress: &mut dyn FnMut(Progress),
-    ) -> Result<Vec<Usage>> {
+    ) -> Result<()> {
         let scenario = &self.plan.scenario;
-        let mut usage = Vec::from_iter(processes.read().map(|(job, first)| Usage::new(job, first)));
+        let Record { usage, machine_by_second, .. } = record;
+        usage.extend(processes.read().map(|(job, first)| Usage::new(job, first)));
         let mut incidents = self.plan.incidents().into_iter().peekable();
         let (end, seconds) = (scenario.traffic_end(), scenario.traffic_end().div_ceil(SECOND));
         for second in 1..=seconds {
-            let elapsed = end.min(second * SECOND);
+            let (elapsed, ticks) = (end.min(second * SECOND), Ticks::now());
             while let Some(incident) = incidents.next_if(|incident| incident.at <= elapsed) {
                 self.inject(scope, processes, origin, incident)?;
             }
             self.wait_until(processes, origin + elapsed)?;
+            machine_by_second.push(ticks.since());
             if (seconds - second).is_multiple_of(seconds.div_ceil(READINGS)) {
                 usage.iter_mut().zip(processes.read()).for_each(|(usage, (_, r))| usage.add(r));
             }
@@ -233,8 +251,7 @@ impl<'a> Host<'a> {
                 [&self.counters.delivered, &self.counters.lost].map(|n| n.load(Relaxed));
             progress(Progress { elapsed, delivered, lost });
         }
-        incidents.try_for_each(|incident| self.inject(scope, processes, origin, incident))?;
-        Ok(usage)
+        incidents.try_for_each(|incident| self.inject(scope, processes, origin, incident))
     }
 
     /// Waits for an incident's time and applies it, if its process is on this host.
@@ -253,7 +270,10 @@ impl<'a> Host<'a> {
             let Process::End { stream: main, end } = held else { continue };
             let streams = self.plan.scenario.streams_of(main);
             for checker in streams.filter_map(|stream| self.checkers.get(&stream)) {
-                checker.lock().incident(now(), end, incident.change);
+                let (mut locked, at) = (checker.lock(), now());
+                for change in self.plan.as_checked(held, incident.change) {
+                    locked.incident(at, end, change);
+                }
             }
         }
         if let Some(output) = service.apply(incident.change)? {
@@ -265,11 +285,10 @@ impl<'a> Host<'a> {
     /// Waits until the last losses have been numbered, or should have been.
     fn await_settling(&self, processes: &mut Processes, origin: Nanos) -> Result<()> {
         let end = origin + self.plan.scenario.end();
-        let give_up = end + if self.network.is_some() { LINGER } else { DRIVER_TIMEOUT };
+        let give_up = end + if self.clocks.is_some() { LINGER } else { DRIVER_TIMEOUT };
         let settled = |checker: &SharedChecker<'_>| checker.lock().is_settled(now());
         // Only the host that checks a stream knows when its sender and relays may stop.
-        let serves_others = self.checkers.is_empty()
-            || self.layout.sources.keys().any(|stream| !self.checkers.contains_key(stream));
+        let serves_others = self.clocks.is_some();
         // A message that was handed over late has this long to be reported as such.
         self.wait_until(processes, end + LEAD)?;
         while now() < give_up && (serves_others || !self.checkers.values().all(settled)) {
@@ -278,15 +297,11 @@ impl<'a> Host<'a> {
         Ok(())
     }
 
-    /// Sleeps until `time`. Meanwhile it checks that no process has died, and updates the proxies'
-    /// delay discounts.
+    /// Sleeps until `time`. Meanwhile it checks that no process has died.
     fn wait_until(&self, processes: &mut Processes, time: Nanos) -> Result<()> {
         while now() < time {
             processes.services.iter_mut().try_for_each(|service| service.process.check())?;
             processes.proxies.iter_mut().try_for_each(|proxy| proxy.process.check())?;
-            if let Some(network) = self.network {
-                processes.tell_proxies(&ProxyCommand::Discount(network.discounts()))?;
-            }
             processes.timer.wait(Some(time.min(now() + TICK)))?;
         }
         Ok(())
@@ -314,12 +329,18 @@ impl<'a> Host<'a> {
                 *self.log().alarms.entry(alarm.to_string()).or_default() += 1
             }
             (Event::Refused { count, .. }, Some(stream)) => {
-                if let Some(checker) = self.checkers.get(&stream) {
+                if let Some(checker) = self.first_hand(stream) {
                     checker.lock().refused(now(), count);
                 }
             }
             _ => {}
         }
+    }
+
+    /// The checker that hears of the sends of `stream` directly. On several machines none does, even
+    /// if both ends are on one host.
+    fn first_hand(&self, stream: StreamRef) -> Option<&SharedChecker<'a>> {
+        self.checkers.get(&stream).filter(|_| self.clocks.is_none())
     }
 
     /// How many of the ends here have yet to have an epoch.
@@ -339,9 +360,5 @@ impl Processes {
         let services = self.services.iter().map(|service| (service.job, service.process.reading()));
         let proxies = self.proxies.iter().map(|proxy| (Job::Proxy, proxy.process.reading()));
         services.chain(proxies).chain([(Job::Load, Reading::of(Pid::this()))])
-    }
-
-    fn tell_proxies(&mut self, command: &ProxyCommand) -> Result<()> {
-        self.proxies.iter_mut().try_for_each(|proxy| proxy.process.tell(command))
     }
 }

@@ -7,7 +7,11 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 
-use super::plan::{Placement, Plan, Role};
+use super::Settings;
+use super::cluster::placement::{Placement, Role};
+use super::cluster::tunnel::Tunnels;
+use super::namespaces::{self, Namespaces};
+use super::plan::Plan;
 use hawser_sim::scenario::{End, StreamRef};
 
 /// The ports that the lab assigns, because a restarted process must get the same port again. Some
@@ -18,78 +22,87 @@ const PORTS: Range<u16> = 1_024..16_384;
 /// One host's share of a plan.
 #[derive(Debug)]
 pub struct Layout {
-    /// A random loopback address for this run, so that two labs never use the same address and
-    /// port.
+    /// The address of the transport's processes. On loopback it is random, so that two labs never
+    /// use the same address and port.
     pub home: Ipv4Addr,
+    /// The proxies' namespaces, if they are not on loopback.
+    pub namespaces: Option<Namespaces>,
     /// The main streams whose ends are here, by `End`. Each has a connection of its own.
-    streams: [Range<usize>; 2],
+    streams: [Vec<usize>; 2],
     /// The streams that are sent from here, with the address where each takes its application's
     /// messages.
     pub sources: BTreeMap<StreamRef, SocketAddr>,
+    /// The same after the hand-over, for those that are handed over.
+    pub successors: BTreeMap<StreamRef, SocketAddr>,
     /// The streams that are received here.
     pub sinks: Vec<StreamRef>,
     /// The relays that are here: path, place in the pool, and where to listen.
     pub relays: Vec<(usize, usize, SocketAddr)>,
-    /// Where the proxies reach every relay, by path.
+    /// Where the hops reach every relay or its tunnel, by path.
     pub pools: Vec<Vec<SocketAddr>>,
-    /// The first of the proxy's ports, if they face a real network.
-    pub proxy_port: Option<u16>,
+    /// The tunnels of each role's proxy, if the lab spans machines.
+    tunnels: Option<[Tunnels; 3]>,
 }
 
 impl Layout {
     /// The layout of the host at `placement`, or of the whole plan if that is `None`.
-    pub fn new(plan: &Plan, placement: Option<&Placement>) -> Result<Self> {
-        let home = Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255));
+    pub fn new(plan: &Plan, placement: Option<&Placement>, settings: &Settings) -> Result<Self> {
+        ensure!(!settings.veth || placement.is_none(), "--veth is for a lab on one machine");
+        let namespaces = settings.veth.then(|| Namespaces::enter(&plan.scenario)).transpose()?;
+        let home = match namespaces {
+            Some(_) => namespaces::HOME,
+            None => Ipv4Addr::new(127, fastrand::u8(1..64), fastrand::u8(..), fastrand::u8(1..255)),
+        };
         let ports = PORTS.rev().map(|port| SocketAddr::from((home, port)));
         let mut free = ports.filter(|address| UdpSocket::bind(address).is_ok());
-        let mut take = |count| {
-            let taken: Vec<_> = free.by_ref().take(count).collect();
-            (taken.len() == count).then_some(taken).context("too few ports are free on loopback")
-        };
+        let mut take = || free.next().context("too few ports are free on loopback");
 
-        let all_relays = plan.relays();
+        let (all_relays, count) = (plan.relays(), plan.scenario.stream_count());
         let share = |role, everything| match placement {
-            None => 0..everything,
-            Some(placement) if placement.role == role => {
-                placement.cluster.share(plan, role, placement.index)
-            }
-            Some(_) => 0..0,
+            None => Vec::from_iter(0..everything),
+            Some(placement) => placement.share(plan, role),
         };
-        let count = plan.scenario.stream_count();
-        let streams = [Role::Centre, Role::Crane].map(|role| share(role, count));
+        let relay = |index: usize| Ok((all_relays[index].0, all_relays[index].1, take()?));
+        let relays = share(Role::Relay, all_relays.len()).into_iter().map(relay);
+        let relays: Vec<_> = relays.collect::<Result<_>>()?;
         let addresses = match placement {
-            Some(placement) => relay_addresses(plan, placement)?,
-            None => take(all_relays.len())?,
+            Some(placement) => relay_tunnels(plan, placement)?,
+            None => relays.iter().map(|&(.., address)| address).collect(),
         };
         let mut pools = vec![Vec::new(); plan.scenario.paths.len()];
-        all_relays.iter().zip(&addresses).for_each(|(&(path, _), &at)| pools[path].push(at));
-        let relays = share(Role::Relay, all_relays.len()).map(|position| {
-            let ((path, relay), address) = (all_relays[position], addresses[position]);
-            (path, relay, if placement.is_some() { anywhere(address.port()) } else { address })
-        });
+        all_relays.iter().zip(addresses).for_each(|(&(path, _), at)| pools[path].push(at));
 
-        let hops = (streams[0].len() + streams[1].len()) * pools.len();
-        let proxy_port = placement.map(|placement| {
-            port_after(placement.address(), hops).and_then(|_| port_after(placement.address(), 0))
-        });
-        let (mut sources, mut sinks) = (BTreeMap::new(), Vec::new());
-        for end in [End::Sender, End::Receiver] {
-            let mains = streams[end as usize].clone();
-            for stream in mains.flat_map(|main| plan.scenario.streams_of(main)) {
-                if plan.scenario.stream(stream).source() == end {
-                    sources.insert(stream, take(1)?[0]);
-                } else {
+        let streams = [Role::Centre, Role::Crane].map(|role| share(role, count));
+        let (mut sources, mut successors, mut sinks) =
+            <(BTreeMap<_, _>, BTreeMap<_, _>, Vec<_>)>::default();
+        for end in End::BOTH {
+            let mains = streams[end as usize].iter();
+            for stream in mains.flat_map(|&main| plan.scenario.streams_of(main)) {
+                if plan.scenario.stream(stream).source() != end {
                     sinks.push(stream);
+                    continue;
+                }
+                sources.insert(stream, take()?);
+                if plan.handed_over().contains(&stream.main) {
+                    successors.insert(stream, take()?);
                 }
             }
         }
-        let (relays, proxy_port) = (relays.collect(), proxy_port.transpose()?);
-        Ok(Self { home, streams, sources, sinks, relays, pools, proxy_port })
+        let near_threads = Settings::lab_threads(plan.work(&streams[0]));
+        let far_threads = Settings::lab_threads(plan.work(&streams[1]));
+        let counts = [near_threads, relays.len(), far_threads];
+        let tunnels = placement.map(|it| own_tunnels(it, counts, settings)).transpose()?;
+        Ok(Self { home, namespaces, streams, sources, successors, sinks, relays, pools, tunnels })
     }
 
     /// The main streams that have this end here.
-    pub fn streams(&self, end: End) -> Range<usize> {
-        self.streams[end as usize].clone()
+    pub fn streams(&self, end: End) -> &[usize] {
+        &self.streams[end as usize]
+    }
+
+    /// The tunnels of the proxy that serves this role, if the lab spans machines.
+    pub fn tunnels(&self, role: Role) -> Option<Tunnels> {
+        self.tunnels.map(|tunnels| tunnels[role as usize])
     }
 }
 
@@ -98,13 +111,31 @@ pub fn anywhere(port: u16) -> SocketAddr {
     (Ipv4Addr::UNSPECIFIED, port).into()
 }
 
-fn relay_addresses(plan: &Plan, placement: &Placement) -> Result<Vec<SocketAddr>> {
-    let holders = placement.cluster.holders(plan, Role::Relay).into_iter();
-    let addresses = holders.map(|(host, position)| {
-        let host = placement.cluster.hosts(Role::Relay)[host];
-        Ok(SocketAddr::new(host.ip(), port_after(host, position)?))
+/// The address of the tunnel in front of each of [`Plan::relays`].
+fn relay_tunnels(plan: &Plan, placement: &Placement) -> Result<Vec<SocketAddr>> {
+    let hosts = &placement.cluster.hosts;
+    let mut counts = vec![0; hosts.len()];
+    let addresses = placement.cluster.holders(plan, Role::Relay).into_iter().map(|host| {
+        let address = hosts[host].address;
+        counts[host] += 1;
+        Ok(SocketAddr::new(address.ip(), port_after(address, counts[host] - 1)?))
     });
     addresses.collect()
+}
+
+/// Gives ports to so many tunnels of each role. The relays' come first, because other hosts must
+/// know those.
+fn own_tunnels(
+    placement: &Placement,
+    [near, relays, far]: [usize; 3],
+    settings: &Settings,
+) -> Result<[Tunnels; 3]> {
+    let first = placement.host().address;
+    port_after(first, relays + near + far)?;
+    let (run, host, bundle_bytes) =
+        (placement.cluster.start, placement.host, settings.bundle_bytes);
+    let ports = [relays, 0, relays + near].map(|position| first.port() + 1 + position as u16);
+    Ok(ports.map(|first_port| Tunnels { run, host, first_port, bundle_bytes }))
 }
 
 /// A host's first port is for probes, and its others follow.

@@ -19,6 +19,7 @@ pub mod demo;
 pub mod emulator;
 mod host;
 mod layout;
+mod namespaces;
 mod parent_guard;
 mod plan;
 mod proxy;
@@ -26,6 +27,7 @@ mod record;
 mod run_state;
 mod services;
 mod shared_checker;
+mod stalls;
 mod summary;
 pub(crate) mod usage;
 
@@ -34,13 +36,16 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::thread;
 
+pub use self::cluster::bare::{BareLoad, BareReport, Bundles, measure as measure_network};
+pub use self::cluster::placement::{Cluster, Host, Placement, Role};
 pub use self::host::play;
 pub use self::parent_guard::exec_guarded;
-pub use self::plan::{CentreRestart, Cluster, Placement, Plan, Resize, Role};
+pub use self::plan::{CentreRestart, Handover, Plan, Resize};
 pub use self::proxy::serve as serve_proxy;
 pub use self::record::Record;
-pub use self::summary::{JobUsage, NetworkSummary, Summary};
+pub use self::summary::{Causes, HostSummary, JobUsage, NetworkSummary, Pair, Part, Summary};
 pub use self::usage::{Job, Machine};
+use hawser_sim::scenario::{Hop, Scenario};
 use hawser_sim::time::Nanos;
 
 /// One host's local settings. They may differ between hosts.
@@ -48,32 +53,54 @@ use hawser_sim::time::Nanos;
 pub struct Settings {
     /// The `hawser` program.
     pub program: PathBuf,
-    /// A process gets one thread for each this many messages a second. If `None`, the value is
-    /// derived from the number of cores.
+    /// An endpoint gets one thread for each this many messages a second. If `None`, the value is
+    /// derived from the scenario and the number of cores.
     pub pps_per_thread: Option<f64>,
     /// Each endpoint runs in a time namespace of its own, with its own monotonic clock.
     pub own_clocks: bool,
+    /// The transport reaches the proxies over veth pairs that cut every GSO run in software.
+    pub veth: bool,
+    /// The size of a full bundle between machines. If `None`, it is what the route's MTU allows.
+    pub bundle_bytes: Option<usize>,
 }
 
 impl Settings {
     /// At the lower limit a thread adds almost no delay. At the upper limit it costs less for each
     /// message, and still uses well under one core, which leaves room for bursts.
     const PPS_PER_THREAD: RangeInclusive<f64> = 16_000.0..=50_000.0;
+    /// A centre on shared hops has few, full threads, since each has trunks of its own: 50 consoles.
+    const PPS_PER_FULL_THREAD: f64 = 100_000.0;
+    /// The lab's own threads then use under half of a core each.
+    const PPS_PER_LAB_THREAD: f64 = 64_000.0;
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {
-        Self { program, pps_per_thread: None, own_clocks: false }
+        Self { program, pps_per_thread: None, own_clocks: false, veth: false, bundle_bytes: None }
     }
 
-    /// The threads for a process that carries `pps` messages a second.
-    fn threads(&self, pps: f64) -> NonZeroUsize {
-        let cores = thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    /// The threads for an endpoint that carries `pps` messages a second.
+    fn threads(&self, scenario: &Scenario, pps: f64) -> NonZeroUsize {
         // No process takes over a third of the cores, unless it has to.
         let (least, most) = Self::PPS_PER_THREAD.into_inner();
-        let fitting = (3.0 * pps / cores.get() as f64).clamp(least, most);
-        let wanted = (pps / self.pps_per_thread.unwrap_or(fitting)).ceil() as usize;
-        NonZeroUsize::new(wanted).map_or(NonZeroUsize::MIN, |wanted| wanted.min(cores))
+        let fitting = match Hop::BOTH.into_iter().any(|hop| scenario.shares(hop)) {
+            true => Self::PPS_PER_FULL_THREAD,
+            false => (3.0 * pps / cores().get() as f64).clamp(least, most),
+        };
+        threads_for(pps / self.pps_per_thread.unwrap_or(fitting))
     }
+
+    /// The threads for a proxy that carries `pps` messages a second.
+    fn lab_threads(pps: f64) -> usize {
+        threads_for(pps / Self::PPS_PER_LAB_THREAD).get()
+    }
+}
+
+fn cores() -> NonZeroUsize {
+    thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+fn threads_for(wanted: f64) -> NonZeroUsize {
+    NonZeroUsize::new(wanted.ceil() as usize).unwrap_or(NonZeroUsize::MIN).min(cores())
 }
 
 /// A run's progress, reported once a second.

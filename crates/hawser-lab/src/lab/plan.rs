@@ -1,16 +1,14 @@
-//! What a lab plays, and which host plays which part. Every host works this out for itself, from
-//! the same command line, and so they agree without talking.
+//! What a lab plays: a scenario, and what a scenario cannot say about a port.
 
-use std::fmt;
-use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use hawser_daemon::adapters::udp::frame;
 use serde::{Deserialize, Serialize};
 
+use super::proxy::MOST_ADDRESSES;
 use hawser_sim::scenario::{Action, Change, End, Hop, Incident, Overrides, Process, Scenario};
-use hawser_sim::time;
+use hawser_sim::time::{self, Nanos};
 
 /// The longest message that fits, with a frame's header, in one UDP datagram.
 const LONGEST_MESSAGE: usize = frame::MAX_DATAGRAM - frame::HEADER_LEN;
@@ -25,8 +23,13 @@ pub struct Plan {
     pub scenario: Scenario,
     /// The control centres, which share the streams in even blocks and never share a process.
     pub centres: usize,
+    /// The streams and every pool are cut into this many even blocks, and each block of streams uses
+    /// only its own block of relays.
+    pub cells: usize,
     /// A fault that a scenario cannot express, since it knows nothing of centres.
     pub centre_restart: Option<CentreRestart>,
+    /// Another such.
+    pub handover: Option<Handover>,
 }
 
 /// All of one centre's senders are killed together, and start afresh together.
@@ -40,6 +43,16 @@ pub struct CentreRestart {
     pub for_s: f64,
 }
 
+/// Some cranes are handed to another centre at once. Their consoles move to new senders, which start
+/// then with a higher generation. The old senders keep running, and must not get the cranes back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    /// How many, from the first.
+    pub cranes: usize,
+    /// When.
+    pub at_s: f64,
+}
+
 /// What to change in a scenario, so that it fits the machines at hand.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Resize {
@@ -49,6 +62,8 @@ pub struct Resize {
     pub pps: Option<f64>,
     /// The size of every pool. A fault that names a relay beyond it wraps round.
     pub relays: Option<usize>,
+    /// The MTU of every shared hop.
+    pub shared_mtu: Option<u16>,
 }
 
 impl Resize {
@@ -57,6 +72,13 @@ impl Resize {
         for group in &mut scenario.streams {
             group.traffic.bytes = self.bytes.unwrap_or(group.traffic.bytes);
             group.traffic.pps = self.pps.unwrap_or(group.traffic.pps);
+        }
+        if self.shared_mtu.is_some() {
+            ensure!(Hop::BOTH.iter().any(|&hop| scenario.shares(hop)), "no hop is `shared`");
+            let paths = scenario.paths.iter_mut();
+            for path in paths.filter(|path| Hop::BOTH.iter().any(|&hop| path.is_shared(hop))) {
+                path.shared_mtu = self.shared_mtu;
+            }
         }
         if let Some(relays) = self.relays {
             scenario.paths.iter_mut().for_each(|path| path.relays = relays);
@@ -75,7 +97,7 @@ impl Resize {
 impl Plan {
     /// The scenario as it stands, with one centre.
     pub fn new(scenario: Scenario) -> Self {
-        Self { scenario, centres: 1, centre_restart: None }
+        Self { scenario, centres: 1, cells: 1, centre_restart: None, handover: None }
     }
 
     /// Checks that real processes can play it.
@@ -92,6 +114,20 @@ impl Plan {
             "a gateway carries messages of at most {LONGEST_MESSAGE} bytes; lower `bytes`"
         );
         ensure!((1..=streams).contains(&self.centres), "--centres must be from 1 to {streams}");
+        for path in &scenario.paths {
+            let (name, most) = (&path.name, path.relays.min(streams));
+            ensure!(path.relays <= MOST_ADDRESSES, "{name} has over {MOST_ADDRESSES} relays");
+            ensure!(
+                (1..=most).contains(&self.cells),
+                "--cells must be from 1 to {most}, for {name}"
+            );
+        }
+        let hits_sender = |i: &Incident| matches!(i.process, Process::End { end: End::Sender, .. });
+        ensure!(
+            self.centre_restart.is_none() && self.handover.is_none()
+                || !scenario.incidents().iter().any(hits_sender),
+            "a scenario that kills or pauses senders cannot also restart a centre or hand over"
+        );
         if let Some(CentreRestart { centre, at_s, for_s }) = self.centre_restart {
             ensure!(centre < self.centres, "there is no centre {centre}; they count from 0");
             ensure!(
@@ -99,13 +135,28 @@ impl Plan {
                 "the centre must be killed and restarted within the {} s of traffic",
                 scenario.seconds
             );
-            let hits_sender =
-                |i: &Incident| matches!(i.process, Process::End { end: End::Sender, .. });
             ensure!(
-                !scenario.incidents().iter().any(hits_sender),
-                "a centre cannot be restarted in a scenario that also kills or pauses senders"
+                self.handed_over().end <= self.centre_streams(centre).start,
+                "the first cranes are handed over, so restart a centre that has none of them"
             );
         }
+        self.handover.map_or(Ok(()), |handover| self.check_handover(handover))
+    }
+
+    fn check_handover(&self, Handover { cranes, at_s }: Handover) -> Result<()> {
+        let (scenario, streams) = (&self.scenario, self.scenario.stream_count());
+        ensure!((1..=streams).contains(&cranes), "--hand-over must be from 1 to {streams}");
+        ensure!((0.0..scenario.seconds).contains(&at_s), "hand over while the traffic runs");
+        let mut all = self.handed_over().flat_map(|main| scenario.streams_of(main));
+        ensure!(
+            all.all(|stream| scenario.stream(stream).source() == End::Sender),
+            "the lab cannot hand over a crane that has a stream with `direction = \"back\"`"
+        );
+        let mut radios = scenario.paths.iter().flat_map(|path| &path.radio);
+        ensure!(
+            radios.all(|radio| radio.hop == Hop::Far),
+            "the lab cannot hand over a crane that has a `radio` on its near hop"
+        );
         Ok(())
     }
 
@@ -119,9 +170,46 @@ impl Plan {
                     Incident { at: time::seconds(at), process, change }
                 }));
             }
-            incidents.sort_by_key(|incident| incident.at);
         }
+        // This starts the new senders, since they are the ones that are not running.
+        incidents.extend(self.handed_over().map(|stream| {
+            let process = Process::End { stream, end: End::Sender };
+            Incident { at: self.handover_time(), process, change: Change::Restart }
+        }));
+        incidents.sort_by_key(|incident| incident.at);
         incidents
+    }
+
+    /// What a checker is told of an incident. To it, a hand-over is a kill and a restart in one
+    /// instant: the old epoch must end, and nothing that is sent from then on may come in it.
+    pub(super) fn as_checked(&self, process: Process, change: Change) -> Vec<Change> {
+        match process {
+            Process::End { stream, end: End::Sender } if self.handed_over().contains(&stream) => {
+                vec![Change::Kill, change]
+            }
+            _ => vec![change],
+        }
+    }
+
+    /// The main streams that are handed over.
+    pub(super) fn handed_over(&self) -> Range<usize> {
+        0..self.handover.map_or(0, |handover| handover.cranes)
+    }
+
+    /// When they are.
+    pub(super) fn handover_time(&self) -> Nanos {
+        self.handover.map_or(Nanos::MAX, |handover| time::seconds(handover.at_s))
+    }
+
+    /// The relays of a path's pool that the main stream `main` may use.
+    pub(super) fn pool(&self, main: usize, path: usize) -> Range<usize> {
+        let streams = self.scenario.stream_count();
+        let cell = (0..self.cells).find(|&cell| main < block(streams, self.cells, cell).end);
+        block(
+            self.scenario.paths[path].relays,
+            self.cells,
+            cell.expect("every stream is in a cell"),
+        )
     }
 
     /// The streams of one centre.
@@ -136,123 +224,10 @@ impl Plan {
     }
 
     /// The work of carrying the connections of these main streams, in messages a second.
-    pub(super) fn work(&self, mains: impl IntoIterator<Item = usize>) -> f64 {
+    pub(super) fn work(&self, mains: &[usize]) -> f64 {
         let pps = |stream| self.scenario.stream(stream).traffic.pps;
         let connection = |main| self.scenario.streams_of(main).map(pps).sum::<f64>();
-        mains.into_iter().map(|main| connection(main).max(LEAST_WORK)).sum()
-    }
-}
-
-/// The part that one host of many plays.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// Consoles, their senders and the near hops.
-    Centre,
-    /// Relays.
-    Relay,
-    /// The far hops, receivers, and the checkers of their streams.
-    Crane,
-}
-
-impl Role {
-    /// All of them, in the order of `role as usize`.
-    pub const ALL: [Self; 3] = [Self::Centre, Self::Relay, Self::Crane];
-
-    /// The role of the hosts that hold this end of a connection.
-    pub(super) fn of(end: End) -> Self {
-        match end {
-            End::Sender => Self::Centre,
-            End::Receiver => Self::Crane,
-        }
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(["centre", "relay", "crane"][*self as usize])
-    }
-}
-
-/// The hosts of a lab that spans machines.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cluster {
-    /// When the traffic starts, in seconds since 1970.
-    pub start: u64,
-    /// The address and first port of each host, by role.
-    pub hosts: [Vec<SocketAddr>; 3],
-}
-
-/// One host's role and index in a cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// The same for every host.
-    pub cluster: Cluster,
-    /// What this one does.
-    pub role: Role,
-    /// Its place among the hosts of its role.
-    pub index: usize,
-}
-
-impl Cluster {
-    /// The hosts that play `role`.
-    pub fn hosts(&self, role: Role) -> &[SocketAddr] {
-        &self.hosts[role as usize]
-    }
-
-    /// The streams, or the indices into [`Plan::relays`], that one host runs. With contiguous
-    /// blocks, a crane's host talks to few centres, and a relay's host serves few paths.
-    pub(super) fn share(&self, plan: &Plan, role: Role, index: usize) -> Range<usize> {
-        let total = match role {
-            Role::Relay => plan.relays().len(),
-            Role::Centre | Role::Crane => plan.scenario.stream_count(),
-        };
-        block(total, self.hosts(role).len(), index)
-    }
-
-    /// The host of `role` that holds each stream, or each of [`Plan::relays`], and its place there.
-    pub(super) fn holders(&self, plan: &Plan, role: Role) -> Vec<(usize, usize)> {
-        let positions =
-            |host| (0..self.share(plan, role, host).len()).map(move |position| (host, position));
-        (0..self.hosts(role).len()).flat_map(positions).collect()
-    }
-}
-
-impl Placement {
-    /// Checks that the hosts can share `plan` out.
-    pub(super) fn check(&self, plan: &Plan) -> Result<()> {
-        let Self { cluster, role, index } = self;
-        for role in Role::ALL {
-            ensure!(!cluster.hosts(role).is_empty(), "name at least one {role} host");
-            ensure!(cluster.hosts(role).iter().all(SocketAddr::is_ipv4), "hosts must be IPv4");
-        }
-        let count = cluster.hosts(*role).len();
-        ensure!(*index < count, "there are {count} {role} hosts, so --index must be below that");
-        ensure!(
-            cluster.hosts(Role::Centre).len().is_multiple_of(plan.centres),
-            "each of the {} centres needs the same number of hosts",
-            plan.centres
-        );
-        // One proxy must hold all the streams of a bottleneck.
-        for path in &plan.scenario.paths {
-            let Some(radio) = &path.radio else { continue };
-            let role = if radio.hop == Hop::Near { Role::Centre } else { Role::Crane };
-            let first_stream = |host| cluster.share(plan, role, host).start;
-            ensure!(
-                (0..cluster.hosts(role).len())
-                    .all(|host| first_stream(host) % radio.sharers() == 0),
-                "the streams that share {}'s radio must be on one {role} host; give each host a \
-                 multiple of {} streams",
-                path.name,
-                radio.sharers()
-            );
-        }
-        Ok(())
-    }
-
-    /// This host's address and first port.
-    pub(super) fn address(&self) -> SocketAddr {
-        self.cluster.hosts(self.role)[self.index]
+        mains.iter().map(|&main| connection(main).max(LEAST_WORK)).sum()
     }
 }
 

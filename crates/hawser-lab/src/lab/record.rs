@@ -11,34 +11,72 @@ use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use serde::{Deserialize, Serialize};
 
+use super::cluster::placement::Placement;
 use super::cluster::probe::Probes;
 use super::console::Load;
-use super::plan::{Placement, Plan, Role};
+use super::plan::Plan;
 use super::proxy::ProxyStats;
+use super::stalls::Stalls;
 use super::usage::{Machine, Usage};
 use hawser_sim::checker::Verdict;
+use hawser_sim::histogram::slot;
 use hawser_sim::scenario::Scenario;
+use hawser_sim::time::SECOND;
 
 const SUFFIX: &str = ".record.json.gz";
 
-/// One host's results. Each stream is checked at its receiving host, so this holds only totals. Its
-/// size does not depend on the traffic or on the length of the run.
+/// One host's results. Each stream is checked at its receiving host, so this holds only totals, for
+/// each second at most. Its size does not depend on the traffic.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
     pub(super) plan: Plan,
     pub(super) placement: Option<Placement>,
     /// On the streams whose cranes were here.
     pub(super) verdict: Verdict,
-    /// The share that each of them missed.
-    pub(super) stream_missed: BTreeMap<usize, f64>,
+    /// What became of each of those main streams, by the second of the send.
+    pub(super) streams: BTreeMap<usize, Vec<Tally>>,
     pub(super) load: Load,
     pub(super) proxy_stats: ProxyStats,
     pub(super) usage: Vec<Usage>,
     pub(super) machine: Machine,
-    /// By the role and index of the peer.
-    pub(super) probes: Vec<(Role, usize, Probes)>,
+    pub(super) machine_by_second: Vec<Machine>,
+    /// When this host did not run its threads.
+    pub(super) stalls: Stalls,
+    /// Each run that reached a proxy was one send of the transport's.
+    pub(super) runs_are_sends: bool,
+    /// By the number of the peer.
+    pub(super) probes: BTreeMap<usize, Probes>,
     pub(super) alarms: BTreeMap<String, u64>,
     pub(super) ends_down_at_start: usize,
+}
+
+/// Some of a stream's messages, apart from those that the shares leave out.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tally {
+    pub(super) sent: u64,
+    pub(super) missed: u64,
+}
+
+impl Tally {
+    /// One stream's, for each second.
+    pub(super) fn by_second(scenario: &Scenario, verdict: &Verdict) -> Vec<Self> {
+        let mut seconds = Vec::<Self>::new();
+        for (index, moment) in (0..).zip(&verdict.timeline) {
+            let tally = slot(&mut seconds, (index * scenario.slot() / SECOND) as usize);
+            tally.sent += moment.sent - moment.left_out;
+            tally.missed += moment.missed - moment.missed_left_out;
+        }
+        seconds
+    }
+
+    pub(super) fn sum(tallies: &[Self]) -> Self {
+        let sum = |field: fn(&Self) -> u64| tallies.iter().map(field).sum();
+        Self { sent: sum(|it| it.sent), missed: sum(|it| it.missed) }
+    }
+
+    pub(super) fn missed_share(self) -> f64 {
+        self.missed as f64 / self.sent.max(1) as f64
+    }
 }
 
 impl Record {
@@ -52,27 +90,33 @@ impl Record {
             plan,
             placement,
             verdict: Verdict::default(),
-            stream_missed: BTreeMap::new(),
+            streams: BTreeMap::new(),
             load: Load::default(),
             proxy_stats: ProxyStats::default(),
             usage: Vec::new(),
             machine: Machine::default(),
-            probes: Vec::new(),
+            machine_by_second: Vec::new(),
+            stalls: Stalls::default(),
+            runs_are_sends: true,
+            probes: BTreeMap::new(),
             alarms: BTreeMap::new(),
             ends_down_at_start: 0,
         }
     }
 
-    /// Its host's name, such as `crane-3`.
-    pub(super) fn host(&self) -> String {
-        self.placement
-            .as_ref()
-            .map_or("lab".into(), |placement| format!("{}-{}", placement.role, placement.index))
+    /// Its host's number.
+    pub(super) fn host(&self) -> usize {
+        self.placement.as_ref().map_or(0, |placement| placement.host)
+    }
+
+    /// Its host's name.
+    pub(super) fn name(&self) -> &str {
+        self.placement.as_ref().map_or("lab", |placement| &placement.host().name)
     }
 
     /// Writes it into `folder`, under its host's name, and returns the file.
     pub fn save(&self, folder: &Path) -> Result<PathBuf> {
-        let file = folder.join(self.host() + SUFFIX);
+        let file = folder.join(self.name().replace(':', "-") + SUFFIX);
         let write = || -> Result<()> {
             let mut packer = BufWriter::new(GzEncoder::new(Vec::new(), Compression::default()));
             serde_json::to_writer(&mut packer, self)?;

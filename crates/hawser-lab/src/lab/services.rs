@@ -1,22 +1,23 @@
-//! The endpoint and relay processes that one host runs, and the faults injected into them.
+//! The endpoint, relay and proxy processes that one host runs, and the faults injected into them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufReader;
-use std::num::NonZeroUsize;
 use std::process::ChildStdout;
 
 use anyhow::Result;
 use nix::sys::signal::Signal;
 
 use super::Settings;
-use super::config_files::ConfigWriter;
+use super::cluster::placement::Role;
+use super::config_files::{ConfigWriter, Site};
 use super::crane::Crane;
 use super::layout::Layout;
+use super::namespaces;
 use super::plan::Plan;
-use super::proxy::Proxy;
+use super::proxy::{Hops, Proxy, Setup, Task};
 use super::usage::Job;
 use crate::process::Process;
-use hawser_sim::scenario::{self, Change, End, Incident, StreamRef};
+use hawser_sim::scenario::{self, Change, End, Hop, Incident, StreamRef};
 use hawser_sim::time::SECOND;
 
 /// One endpoint or relay.
@@ -27,14 +28,24 @@ pub struct Service {
     pub job: Job,
     /// The scenario's processes that it runs. A fault on any of them applies to it.
     pub targets: Vec<scenario::Process>,
+    /// It waits for an incident to start it.
+    pub starts_later: bool,
+}
+
+/// One endpoint's share of the streams.
+struct Endpoint {
+    streams: Vec<usize>,
+    /// It takes them over from another, so it starts only at the hand-over.
+    is_successor: bool,
 }
 
 /// The service that `incident` applies to, unless that change has already been made. One fault may
 /// name many streams of one process.
 pub fn target_of<'a>(services: &'a mut [Service], incident: &Incident) -> Option<&'a mut Service> {
-    let service =
-        services.iter_mut().find(|service| service.targets.contains(&incident.process))?;
-    (service.process.is_alive() != (incident.change == Change::Restart)).then_some(service)
+    services.iter_mut().find(|service| {
+        service.targets.contains(&incident.process)
+            && service.process.is_alive() != (incident.change == Change::Restart)
+    })
 }
 
 impl Service {
@@ -52,23 +63,53 @@ impl Service {
 
 /// Prepares the relays of `layout`.
 pub fn relays(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<Vec<Service>> {
-    let all = plan.work(0..plan.scenario.stream_count());
+    let all = work_of_all(plan);
     let relays = layout.relays.iter().map(|&(path, relay, listen)| {
         let pool = &plan.scenario.paths[path];
-        let config = ConfigWriter(&plan.scenario).relay(
-            path,
-            listen,
-            // A relay does about half of what an end does for each message.
-            settings
-                .threads(all / pool.relays as f64)
-                .div_ceil(NonZeroUsize::MIN.saturating_add(1)),
-        )?;
+        // A relay does about half of what an end does for each message.
+        let threads = settings.threads(&plan.scenario, all / pool.relays as f64 / 2.0);
+        let config = ConfigWriter(plan).relay(path, listen, threads)?;
         let name = format!("relay {relay} of {}", pool.name);
         let process = Process::service(&settings.program, name, "relay", &config, None)?;
         let targets = vec![scenario::Process::Relay { path, relay }];
-        Ok(Service { process, job: Job::Relay, targets })
+        Ok(Service { process, job: Job::Relay, targets, starts_later: false })
     });
     relays.collect()
+}
+
+fn work_of_all(plan: &Plan) -> f64 {
+    plan.work(&Vec::from_iter(0..plan.scenario.stream_count()))
+}
+
+/// Starts the proxy in front of the relays of `layout`, if they need one.
+pub fn relay_proxy(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<Option<Proxy>> {
+    let tunnels = layout.tunnels(Role::Relay).filter(|_| !layout.relays.is_empty());
+    let share = layout.relays.len() as f64 / plan.relays().len() as f64;
+    let setup = Setup {
+        scenario: plan.scenario.clone(),
+        home: layout.home,
+        aliases: namespaces::aliases(layout.home, Hop::Near),
+        tunnels,
+        threads: Settings::lab_threads(work_of_all(plan) * share),
+        task: Task::Relays(layout.relays.iter().map(|&(.., address)| address).collect()),
+    };
+    tunnels.map(|_| Proxy::start(&settings.program, &setup)).transpose()
+}
+
+/// Starts the proxy that emulates the hops beside this end of the streams of `layout`.
+pub fn hop_proxy(plan: &Plan, layout: &Layout, settings: &Settings, end: End) -> Result<Proxy> {
+    let hop = Hop::beside(end);
+    let processes = process_groups(plan, layout, end).into_iter().map(|group| group.streams);
+    let setup = Setup {
+        scenario: plan.scenario.clone(),
+        home: layout.home,
+        aliases: namespaces::aliases(layout.home, hop),
+        tunnels: layout.tunnels(Role::of(end)),
+        threads: Settings::lab_threads(plan.work(layout.streams(end))),
+        task: Task::Hops(Hops { hop, processes: processes.collect(), pools: layout.pools.clone() }),
+    };
+    let start = || Proxy::start(&settings.program, &setup);
+    layout.namespaces.as_ref().map_or_else(start, |namespaces| namespaces.inside(hop, start))
 }
 
 /// Prepares the endpoints that hold this end of the streams of `layout`, behind `proxy`.
@@ -81,13 +122,15 @@ pub fn endpoints(
     cranes: &mut BTreeMap<StreamRef, Crane<'_, '_>>,
 ) -> Result<Vec<Service>> {
     let mut services = Vec::new();
-    for streams in process_groups(plan, layout, end) {
+    for (index, group) in process_groups(plan, layout, end).into_iter().enumerate() {
+        let Endpoint { streams, is_successor } = group;
+        let sources = if is_successor { &layout.successors } else { &layout.sources };
         let clock_ahead_s = settings.own_clocks.then(|| 1_000 * (2 * streams[0] as u64 + 1));
         let clock_ahead_s = clock_ahead_s.map(|seconds| seconds + 1_000 * end as u64);
         let mut gateways = BTreeMap::new();
         for stream in streams.iter().flat_map(|&main| plan.scenario.streams_of(main)) {
             let gateway = if plan.scenario.stream(stream).source() == end {
-                layout.sources[&stream]
+                sources[&stream]
             } else {
                 let crane = cranes.get_mut(&stream).expect("each stream that ends here has one");
                 crane.clock_ahead = clock_ahead_s.unwrap_or(0) * SECOND;
@@ -95,9 +138,10 @@ pub fn endpoints(
             };
             gateways.insert(stream, gateway);
         }
-        let threads = settings.threads(plan.work(streams.iter().copied()));
-        let config =
-            ConfigWriter(&plan.scenario).endpoint(end, &gateways, layout.home, proxy, threads)?;
+        let threads = settings.threads(&plan.scenario, plan.work(&streams));
+        let generation = is_successor.into();
+        let site = Site { end, home: layout.home, proxy, process: index, generation };
+        let config = ConfigWriter(plan).endpoint(site, &gateways, threads)?;
         let (job, name) = match end {
             End::Sender => (Job::Sender, format!("the sender of stream {}", streams[0])),
             End::Receiver => (Job::Receiver, format!("the receiver of stream {}", streams[0])),
@@ -106,21 +150,21 @@ pub fn endpoints(
             Process::service(&settings.program, name, "endpoint", &config, clock_ahead_s)?;
         let targets =
             streams.iter().map(|&stream| scenario::Process::End { stream, end }).collect();
-        services.push(Service { process, job, targets });
+        services.push(Service { process, job, targets, starts_later: is_successor });
     }
     Ok(services)
 }
 
 /// Groups the main streams by process. A stream that a fault names has its own process at both ends, and
 /// senders of different centres never share one.
-fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Vec<usize>> {
+fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
     let named = plan.scenario.incidents().into_iter().filter_map(|i| match i.process {
         scenario::Process::End { stream, .. } => Some(stream),
         scenario::Process::Relay { .. } => None,
     });
     let named: BTreeSet<_> = named.collect();
     let mut process_groups = BTreeMap::<_, Vec<_>>::new();
-    for stream in layout.streams(end) {
+    for &stream in layout.streams(end) {
         let centre = (0..plan.centres).find(|&c| plan.centre_streams(c).contains(&stream));
         let key = match named.get(&stream) {
             Some(_) => (Some(stream), None),
@@ -128,5 +172,9 @@ fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Vec<usize>> {
         };
         process_groups.entry(key).or_default().push(stream);
     }
-    process_groups.into_values().collect()
+    let first =
+        process_groups.into_values().map(|streams| Endpoint { streams, is_successor: false });
+    let mut streams = layout.streams(end).to_vec();
+    streams.retain(|stream| end == End::Sender && plan.handed_over().contains(stream));
+    first.chain((!streams.is_empty()).then_some(Endpoint { streams, is_successor: true })).collect()
 }

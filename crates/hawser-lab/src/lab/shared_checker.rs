@@ -78,7 +78,7 @@ impl LockedChecker<'_> {
         let at = self.elapsed(at);
         match &mut self.remote {
             None => self.checker.incident(at, end, change),
-            Some((sends, _)) => sends.incident(&mut self.checker, at, change),
+            Some((sends, _)) => sends.incident(&mut self.checker, at, end, change),
         }
     }
 

@@ -7,6 +7,7 @@ use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
+use hawser_sim::scenario::Hop;
 use hawser_sim::time::Nanos;
 
 /// What a process is for.
@@ -26,6 +27,11 @@ pub enum Job {
 }
 
 impl Job {
+    /// The job of the endpoints at the end of `hop`.
+    pub(super) fn beside(hop: Hop) -> Self {
+        [Self::Sender, Self::Receiver][hop as usize]
+    }
+
     /// Whether it is part of the transport, as opposed to the lab.
     pub fn is_under_test(self) -> bool {
         matches!(self, Self::Sender | Self::Relay | Self::Receiver)

@@ -337,12 +337,14 @@ impl Ledger {
             _ => self.stalls.missed(at, len as usize, restored, &self.availability.paths),
         }
         let missed = u64::from(!matches!(fate, Fate::OnTime | Fate::Outranked));
+        let slot = slot(&mut self.verdict.timeline, (at / self.slot) as usize);
         if at < self.measured_from || self.outages.leaves_out(at..at + self.deadline) {
             self.verdict.left_out += 1;
+            slot.left_out += 1;
+            slot.missed_left_out += missed;
         } else {
             self.verdict.missed += missed;
         }
-        let slot = slot(&mut self.verdict.timeline, (at / self.slot) as usize);
         slot.sent += 1;
         slot.missed += missed;
         self.outages.forget(at.saturating_sub(self.availability.memory()));

@@ -128,6 +128,10 @@ pub struct Slot {
     pub sent: u64,
     /// Those not delivered within the deadline, whether left out of the shares or not.
     pub missed: u64,
+    /// Those that are left out of the shares.
+    pub left_out: u64,
+    /// Those that are both.
+    pub missed_left_out: u64,
     /// From send to delivery.
     pub delays: Histogram<4>,
 }
@@ -161,6 +165,8 @@ impl Verdict {
             let ours = slot(&mut self.timeline, index);
             ours.sent += theirs.sent;
             ours.missed += theirs.missed;
+            ours.left_out += theirs.left_out;
+            ours.missed_left_out += theirs.missed_left_out;
             ours.delays.merge(&theirs.delays);
         }
         for (index, theirs) in other.also.iter().enumerate() {

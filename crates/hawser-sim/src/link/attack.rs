@@ -82,6 +82,10 @@ impl<Tag: Copy> Forger<Tag> {
         }
     }
 
+    pub(super) fn multiply_rate(&mut self, times: usize) {
+        self.interval = self.interval.div_ceil(times as Nanos);
+    }
+
     pub(super) fn start(&mut self, origin: Nanos) {
         self.origin = origin;
         let phase = self.rng.u64(..self.interval);

@@ -113,6 +113,12 @@ impl<Tag: Copy> Link<Tag> {
         }
     }
 
+    /// Says that it carries so many streams, as a shared hop does. Forgeries come for each of them.
+    pub fn shared_by(mut self, streams: usize) -> Self {
+        self.forgers.iter_mut().for_each(|forger| forger.multiply_rate(streams));
+        self
+    }
+
     /// Says when the scenario's clock starts, which may be a little ahead. Faults and the counting
     /// of the wire run from then.
     pub fn start(&mut self, origin: Nanos) {

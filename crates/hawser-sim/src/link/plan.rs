@@ -76,7 +76,7 @@ impl Plan {
             path_rate_mbit: path.rate_mbit,
             rate_times: scenario.group(id.stream).rate_times.unwrap_or(1.0),
             queue: time::millis(path.queue_ms),
-            mtu: path.mtu.into(),
+            mtu: path.hop_mtu(id.hop).into(),
             header_bytes: path.header_bytes(),
             end: scenario.end(),
             slot: scenario.slot(),

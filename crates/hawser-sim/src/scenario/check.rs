@@ -113,7 +113,11 @@ impl Scenario {
             )?;
         }
         match fault.action {
-            Action::Degrade { ref set, .. } => check_hop(&table.table("set"), set),
+            Action::Degrade { ref set, .. } => {
+                let remedy = "cannot change during a run; give it in the path";
+                table.require("set.shared", set.shared.is_none(), remedy)?;
+                check_hop(&table.table("set"), set)
+            }
             Action::Replay { ago_s, .. } => table.within("ago_s", ago_s, 1e-6..=600.0),
             Action::Garbage { pps, .. } => table.within("pps", pps, PPS),
             Action::Hold { hold_s, release_ms, .. } => {
@@ -201,6 +205,11 @@ fn check_path(table: &Table, path: &Path) -> Checked {
     table.within("rate_mbit", path.rate_mbit, MBIT)?;
     table.within("queue_ms", path.queue_ms, MILLIS)?;
     table.within("mtu", f64::from(path.mtu), 576.0..=65535.0)?;
+    table.within("shared_mtu", path.shared_mtu.map(f64::from), f64::from(path.mtu)..=65535.0)?;
+    let shares = Hop::BOTH.into_iter().any(|hop| path.is_shared(hop));
+    table.require("shared_mtu", shares || path.shared_mtu.is_none(), "needs a `shared` hop")?;
+    let shared_radio = path.radio.as_ref().is_some_and(|radio| path.is_shared(radio.hop));
+    table.require("radio", !shared_radio, "is on a `shared` hop; give it `sharers` instead")?;
     let direct = path.relays == 0 || !path.sender_listens;
     table.require("sender_listens", direct, "needs `relays = 0`")?;
     table.within("relays", path.relays as f64, 0.0..=1e3)?;

@@ -21,6 +21,8 @@ pub struct Path {
     /// The largest datagram, with its headers.
     #[serde(default = "default_mtu")]
     pub mtu: u16,
+    /// The same on a shared hop, if that has jumbo frames.
+    pub shared_mtu: Option<u16>,
     /// The size of the pool. With none, what leaves one hop enters the other.
     #[serde(default = "default_relays")]
     pub relays: usize,
@@ -72,6 +74,16 @@ impl Path {
         self.hop(hop).rate_mbit.unwrap_or(self.rate_mbit)
     }
 
+    /// Whether the streams that share a process at the end of `hop` share the hop too.
+    pub fn is_shared(&self, hop: Hop) -> bool {
+        self.hop(hop).shared == Some(true)
+    }
+
+    /// The largest datagram on one of its hops, with its headers.
+    pub fn hop_mtu(&self, hop: Hop) -> u16 {
+        self.shared_mtu.filter(|_| self.is_shared(hop)).unwrap_or(self.mtu)
+    }
+
     /// The end that listens, if the path has no relay.
     pub fn listener(&self) -> Option<End> {
         (self.relays == 0).then_some(if self.sender_listens { End::Sender } else { End::Receiver })
@@ -97,6 +109,11 @@ pub enum Hop {
 impl Hop {
     /// Both, in the order of `hop as usize`.
     pub const BOTH: [Self; 2] = [Self::Near, Self::Far];
+
+    /// The hop between `end` and the relays.
+    pub fn beside(end: End) -> Self {
+        Self::BOTH[end as usize]
+    }
 }
 
 impl fmt::Display for Hop {
@@ -150,6 +167,8 @@ pub struct HopKeys {
     pub burst_shape: Option<BurstShape>,
     /// A stream's hops with the same number here, and the same losses, have their outages together.
     pub fade_group: Option<u32>,
+    /// The streams that share a process at this hop's end share its queue, rate and losses too.
+    pub shared: Option<bool>,
     /// The share sent twice.
     pub duplicate: Option<f64>,
     /// The share with one bit flipped.
@@ -184,6 +203,7 @@ impl HopKeys {
             burst_packets: bursts.burst_packets,
             burst_shape: set.burst_shape.or(self.burst_shape),
             fade_group: set.fade_group.or(self.fade_group),
+            shared: self.shared,
             duplicate: set.duplicate.or(self.duplicate),
             corrupt: set.corrupt.or(self.corrupt),
             real_mtu: set.real_mtu.or(self.real_mtu),
@@ -201,6 +221,11 @@ impl Scenario {
     /// A hop's rate for `stream` while it is not degraded, in bits a second.
     pub fn rate(&self, stream: usize, path: usize, hop: Hop) -> f64 {
         self.paths[path].hop_rate_mbit(hop) * 1e6 * self.group(stream).rate_times.unwrap_or(1.0)
+    }
+
+    /// Whether `hop` of any path is shared.
+    pub fn shares(&self, hop: Hop) -> bool {
+        self.paths.iter().any(|path| path.is_shared(hop))
     }
 
     /// The least delay from end to end that a path ever has, degrades included.

@@ -5,12 +5,10 @@ use toml::{Table, Value};
 use super::ScenarioError;
 
 /// Each key, as the names of the tables that lead to it, and the feature that it needs.
-const KEYS: [(&[&str], &str); 5] = [
+const KEYS: [(&[&str], &str); 3] = [
     (&["streams", "adapts"], "a target rate for the application"),
     (&["streams", "also", "adapts"], "a target rate for the application"),
     (&["expect", "rate_share"], "a target rate for the application"),
-    (&["paths", "near", "shared"], "one hop session for many streams"),
-    (&["paths", "far", "shared"], "one hop session for many streams"),
 ];
 
 /// The error for the first such key in the scenario `text`, if there is one.

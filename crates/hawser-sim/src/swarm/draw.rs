@@ -111,6 +111,7 @@ fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: b
         name: format!("p{number}"),
         rate_mbit,
         queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0, deep_ms]),
+        shared_mtu: None,
         mtu: dice.pick(&[1_500, 1_500, 1_500, 1_400, 1_280, 576, 9_000, odd_mtu]),
         relays,
         sender_listens: relays == 0 && dice.chance(0.5),

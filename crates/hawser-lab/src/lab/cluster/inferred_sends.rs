@@ -97,9 +97,12 @@ impl InferredSendLog {
         self.wait(checker, at, Event::Other(other));
     }
 
-    /// Something is about to be done to the receiver's process.
-    pub fn incident(&mut self, checker: &mut Checker, at: Nanos, change: Change) {
-        self.wait(checker, at, Event::Receiver(change));
+    /// Something is about to be done to a process on this host. The sender's incidents are already
+    /// known from the plan.
+    pub fn incident(&mut self, checker: &mut Checker, at: Nanos, end: End, change: Change) {
+        if end == self.sink {
+            self.wait(checker, at, Event::Receiver(change));
+        }
     }
 
     /// Stops waiting for stamps: gives the checker every send planned by `at`, and every waiting

@@ -1,34 +1,27 @@
-//! Measures the real network between a lab's hosts (delay, loss and stalls), and the offsets
-//! between their clocks.
+//! Measures the offset between two hosts' clocks, and the round trips that it rests on.
 
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
 use anyhow::Result;
 use hawser_io::{Inbox, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
 use crate::lab::run_state::RunState;
+use crate::lab::stalls::STALL;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
 /// The time between one host's probes, which go to its peers in turn.
 const PERIOD: Nanos = 2 * MILLI;
-/// An extra delay above this counts as a stall.
-pub const STALL: Nanos = 5 * MILLI;
 /// A probe that is not answered within this time is lost.
 const PROBE_TIMEOUT: Nanos = SECOND;
 /// Two clocks are taken to drift apart by at most one part in this many.
-const DRIFT: u64 = 10_000;
-/// The lowest RTT is used only after this many samples, because the first packets on a route are
-/// often slow.
-const SETTLED_AFTER: u64 = 16;
+pub const DRIFT: u64 = 10_000;
 
 /// What is known of one peer so far. The prober writes it, and any thread may read it.
 #[derive(Debug)]
 pub struct Peer {
     address: SocketAddr,
-    answers: AtomicU64,
     least_round_trip: AtomicU64,
     ahead: AtomicI64,
     clock_error: AtomicU64,
@@ -37,19 +30,14 @@ pub struct Peer {
 impl Peer {
     /// A peer that answers probes at `address`.
     pub fn new(address: SocketAddr) -> Self {
-        let (answers, ahead, clock_error) = Default::default();
-        Self { address, answers, least_round_trip: u64::MAX.into(), ahead, clock_error }
+        let (ahead, clock_error) = Default::default();
+        Self { address, least_round_trip: u64::MAX.into(), ahead, clock_error }
     }
 
     /// A peer whose clock is known exactly.
     #[cfg(test)]
     pub fn ahead_by(ahead: i64) -> Self {
         Self { ahead: ahead.into(), ..Self::new(crate::lab::layout::anywhere(0)) }
-    }
-
-    /// The quickest round trip, once there have been enough to go by.
-    pub fn least_round_trip(&self) -> Option<Nanos> {
-        (self.answers.load(Acquire) >= SETTLED_AFTER).then(|| self.least_round_trip.load(Relaxed))
     }
 
     /// How far the scenario's time on the peer is ahead of that on this host.
@@ -132,8 +120,14 @@ pub struct Prober<'a> {
 
 impl<'a> Prober<'a> {
     /// The traffic of the run named `run` starts at `start` on this host's clock.
-    pub fn new(socket: Socket, peers: &'a [Peer], run: u64, start: Nanos, length: Nanos) -> Self {
-        let peers = peers.iter().map(|peer| (peer, None, Probes::default())).collect();
+    pub fn new(
+        socket: Socket,
+        peers: impl IntoIterator<Item = &'a Peer>,
+        run: u64,
+        start: Nanos,
+        length: Nanos,
+    ) -> Self {
+        let peers = peers.into_iter().map(|peer| (peer, None, Probes::default())).collect();
         Self { socket, run: run.cast_signed(), start, length, peers }
     }
 
@@ -193,7 +187,6 @@ impl<'a> Prober<'a> {
             return;
         }
         let least = peer.least_round_trip.fetch_min(round_trip, Relaxed).min(round_trip);
-        peer.answers.fetch_add(1, Release);
         if best.is_none_or(|best| round_trip / 2 < best.error_at(arrived)) {
             *best = Some(Comparison { at: arrived, error: round_trip / 2 });
             peer.clock_error.fetch_max(round_trip / 2, Relaxed);
@@ -235,7 +228,7 @@ mod tests {
             scope.spawn(|| Prober::new(theirs, &[], 1, start - ahead, 0).run(&run_state));
             let asker =
                 scope.spawn(|| Prober::new(ours, &peers, 1, start, u64::MAX).run(&run_state));
-            while peers[0].least_round_trip().is_none() && now() < start + 20 * SECOND {
+            while peers[0].clock_error() == 0 && now() < start + 20 * SECOND {
                 thread::yield_now();
             }
             thread::sleep(Duration::from_millis(300));

@@ -1,221 +1,136 @@
-//! Emulates one hop of one path of one stream, in both directions, on one socket.
+//! One hop of one path, in both directions, with no I/O: the links, and a NAT in front of the end.
 //!
-//! To the relays it looks like a NAT in front of the end. To the end it looks like the whole pool:
-//! each relay has its own loopback address, at this socket's port. So the port identifies the
-//! stream, the address identifies the relay, and the payload is never read.
+//! A hop is one link whichever relay of the pool is used. It belongs to one stream, or, if it is
+//! `shared`, to all the streams of a process. Each thread of that process has a socket of its own,
+//! so the NAT gives each of those a *mapping*, which the relays see as a separate address.
 
-use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::net::SocketAddr;
 
-use anyhow::{Context, Result};
-use hawser_io::{Datagram, Inbox, Options, Socket};
-
-use super::{ProxyStats, SLOT, Setup};
-use crate::lab::layout::anywhere;
+use super::stats::ProxyStats;
 use hawser_sim::histogram::slot;
-use hawser_sim::link::{Bottlenecks, Link, LinkId, Wire};
-use hawser_sim::scenario::{Direction, Hop};
-use hawser_sim::time::{MILLI, Nanos, SECOND};
+use hawser_sim::link::{Bottlenecks, Link, LinkId};
+use hawser_sim::scenario::{Direction, Hop, Scenario};
+use hawser_sim::time::Nanos;
 
-const FIRST_ALIAS: u32 = Ipv4Addr::new(127, 0, 1, 1).to_bits();
-/// The longest interval between reads of a socket. The smallest usual buffer does not overflow in
-/// this time.
-const LONGEST_UNREAD: Nanos = 8 * MILLI;
+/// The most relays in a pool, and the most mappings of a hop.
+pub const MOST_ADDRESSES: usize = 1 << 10;
+/// A relay has carried a stream if it had this share of the hop's bytes. A spare has far less.
+const USED_SHARE: f64 = 0.02;
 
-/// The address at which an end reaches this relay of a pool.
-pub fn alias(relay: usize) -> Ipv4Addr {
-    Ipv4Addr::from_bits(FIRST_ALIAS + relay as u32)
+/// The two addresses between which a datagram travels.
+#[derive(Clone, Copy, Debug)]
+pub struct Route {
+    /// The relay's place in the pool.
+    pub relay: u16,
+    /// The NAT's number for the end's address.
+    pub mapping: u16,
 }
 
-/// A socket and the two links behind it.
-pub struct EmulatedHop<'a> {
-    setup: &'a Setup,
-    path: usize,
-    socket: Socket,
-    /// Where the end last sent from.
-    end: Option<SocketAddr>,
-    to_relay: Way,
-    to_end: Way,
-    least_delay: Nanos,
-    /// The real network's delay to each relay.
-    discounts: &'a [AtomicU64],
-    next_read: Nanos,
-    /// The period that the statistics cover.
-    counted: Range<Nanos>,
+/// See the module.
+pub struct EmulatedHop {
+    /// Its path's place in the scenario.
+    pub path: usize,
+    /// The direction from the end to the relays.
+    pub to_relay: Way,
+    /// The other one.
+    pub to_end: Way,
+    /// The end's addresses.
+    pub nat: Nat,
+    /// Its stream, unless it is shared.
+    stream: Option<usize>,
+    /// The bytes that it was offered for and from each relay.
+    bytes: Vec<u64>,
 }
 
-/// One direction. Each datagram is tagged with its relay's place in the pool.
-struct Way {
-    link: Link<usize>,
+/// One direction of a hop.
+pub struct Way {
+    /// The link model.
+    pub link: Link<Route>,
+    /// No datagram is due sooner than this after it has entered.
+    pub least_delay: Nanos,
     last_entry: Nanos,
 }
 
-/// The datagrams that leave in one call. All of a thread's hops share one.
-#[derive(Default)]
-pub struct Departures {
-    bytes: Vec<u8>,
-    /// When each was due, its relay and its place in `bytes`.
-    datagrams: Vec<(Nanos, usize, Range<usize>)>,
+/// The end's addresses, by mapping. When it is full, the oldest mapping goes to the new address.
+pub struct Nat {
+    addresses: Vec<SocketAddr>,
+    capacity: usize,
+    oldest: usize,
 }
 
-impl<'a> EmulatedHop<'a> {
-    /// Opens the socket at `port`; zero means any port.
-    pub fn open(
-        setup: &'a Setup,
-        stream: usize,
+impl EmulatedHop {
+    /// The hop of `streams`, which are several only if it is shared.
+    pub fn new(
+        scenario: &Scenario,
+        streams: &[usize],
         path: usize,
-        port: u16,
-        discounts: &'a [AtomicU64],
-        bottlenecks: &mut Bottlenecks<usize>,
-    ) -> Result<Self> {
-        let options = Options { destinations: true, ..Options::default() };
-        let socket = Socket::bind(anywhere(port), &options)
-            .with_context(|| format!("the proxy cannot open port {port} for stream {stream}"))?;
-        let (Setup { scenario, hop, .. }, now) = (setup, hawser_io::now());
+        hop: Hop,
+        bottlenecks: &mut Bottlenecks<Route>,
+    ) -> Self {
+        let (stream, now) = (streams[0], hawser_io::now());
         let [forward, back] = Direction::BOTH.map(|direction| {
-            let id = LinkId { stream, path, hop: *hop, direction };
-            let link = Link::new(scenario, id, now, bottlenecks);
-            Way { link, last_entry: now }
+            let link =
+                Link::new(scenario, LinkId { stream, path, hop, direction }, now, bottlenecks);
+            let least_delay = scenario.least_hop_delay(path, hop, direction);
+            Way { link: link.shared_by(streams.len()), least_delay, last_entry: now }
         });
-        let (to_relay, to_end) = if *hop == Hop::Near { (forward, back) } else { (back, forward) };
-        let [there, back] = Direction::BOTH.map(|way| scenario.least_hop_delay(path, *hop, way));
-        Ok(Self {
-            setup,
-            path,
-            socket,
-            end: None,
-            to_relay,
-            to_end,
-            least_delay: there.min(back),
-            discounts,
-            // Spread out, so that no one round has all the reading to do.
-            next_read: now + fastrand::u64(..LONGEST_UNREAD),
-            counted: 0..0,
-        })
+        let (to_relay, to_end) = if hop == Hop::Near { (forward, back) } else { (back, forward) };
+        let shared = scenario.paths[path].is_shared(hop);
+        let capacity = if shared { MOST_ADDRESSES } else { 1 };
+        let nat = Nat { addresses: Vec::new(), capacity, oldest: 0 };
+        Self { path, to_relay, to_end, nat, stream: (!shared).then_some(stream), bytes: Vec::new() }
     }
 
-    /// Its port.
-    pub fn port(&self) -> u16 {
-        self.socket.local_addr().port()
+    /// Takes in a datagram that the end sent from `from` at the time `at`.
+    pub fn offer_from_end(&mut self, at: Nanos, from: SocketAddr, relay: u16, datagram: &[u8]) {
+        *slot(&mut self.bytes, relay.into()) += datagram.len() as u64;
+        self.to_relay.offer(at, Route { relay, mapping: self.nat.map(from) }, datagram);
     }
 
-    /// Says from when until when the scenario runs.
-    pub fn start(&mut self, times: Range<Nanos>) {
-        self.to_relay.link.start(times.start);
-        self.to_end.link.start(times.start);
-        self.counted = times;
+    /// Takes in a datagram that a relay sent at the time `at`.
+    pub fn offer_from_relay(&mut self, at: Nanos, route: Route, datagram: &[u8]) {
+        *slot(&mut self.bytes, route.relay.into()) += datagram.len() as u64;
+        self.to_end.offer(at, route, datagram);
     }
 
-    /// When it next has work.
-    pub fn next_wakeup(&self) -> Nanos {
-        let dues = [&self.to_relay, &self.to_end].map(|way| way.link.next_due());
-        dues.into_iter().flatten().fold(self.next_read, Nanos::min)
-    }
-
-    /// Does what is due by `now`, and returns a later reading of the clock.
-    pub fn work(
-        &mut self,
-        mut now: Nanos,
-        inbox: &mut Inbox,
-        departures: &mut Departures,
-        proxy_stats: &mut ProxyStats,
-    ) -> Result<Nanos> {
-        if self.next_read <= now {
-            let next_read = now + self.unread_for();
-            self.socket.recv(inbox)?;
-            now = inbox.read_at();
-            proxy_stats.drops += inbox.dropped();
-            inbox.iter().for_each(|datagram| self.admit(datagram));
-            self.next_read = if inbox.is_drained() { next_read } else { now };
-        }
-
-        let second = self.counted.contains(&now).then(|| (now - self.counted.start) / SECOND);
-        let pool = &self.setup.pools[self.path];
-        for (relay, datagrams) in departures.take(&mut self.to_relay, now) {
-            if second.is_some() && self.setup.hop == Hop::Near {
-                *slot(slot(&mut proxy_stats.relayed, self.path), relay) += datagrams.len() as u64;
-            }
-            proxy_stats.drops +=
-                self.socket.send(datagrams.map(|bytes| (pool[relay], bytes))) as u64;
-        }
-        now = departures.gone(now, second, proxy_stats);
-
-        for (relay, datagrams) in departures.take(&mut self.to_end, now) {
-            let Some(end) = self.end else { break };
-            let datagrams = datagrams.map(|bytes| (end, bytes));
-            proxy_stats.drops += self.socket.send_from(alias(relay), datagrams) as u64;
-        }
-        Ok(departures.gone(now, second, proxy_stats))
-    }
-
-    /// Adds what its links were offered.
-    pub fn add_to(&self, wire: &mut Wire) {
-        wire.add(&self.to_relay.link);
-        wire.add(&self.to_end.link);
-    }
-
-    /// Puts a datagram on its link, unless it is from a stranger.
-    fn admit(&mut self, datagram: Datagram<'_>) {
-        let pool = &self.setup.pools[self.path];
-        let aliased = match datagram.to {
-            Some(std::net::IpAddr::V4(to)) => Some(to.to_bits().wrapping_sub(FIRST_ALIAS) as usize),
-            _ => None,
-        };
-        let (way, relay) = match aliased.filter(|&relay| relay < pool.len()) {
-            Some(relay) if datagram.from.ip() == self.setup.home => {
-                self.end = Some(datagram.from);
-                (&mut self.to_relay, relay)
-            }
-            _ => match pool.iter().position(|&relay| relay == datagram.from) {
-                Some(relay) => (&mut self.to_end, relay),
-                None => return,
-            },
-        };
-        let discount = self.discounts[relay].load(Relaxed).min(self.least_delay);
-        way.last_entry = way.last_entry.max(datagram.arrived_by - discount);
-        way.link.offer(way.last_entry, relay, datagram.bytes);
-    }
-
-    /// The least time that a datagram can have to wait here, so that none is read after it is due.
-    fn unread_for(&self) -> Nanos {
-        let discount = self.discounts.iter().map(|discount| discount.load(Relaxed)).max();
-        self.least_delay.saturating_sub(discount.unwrap_or(0)).clamp(SLOT, LONGEST_UNREAD)
+    /// Adds what it was offered.
+    pub fn add_to(&self, stats: &mut ProxyStats) {
+        stats.wire.add(&self.to_relay.link);
+        stats.wire.add(&self.to_end.link);
+        let Some(stream) = self.stream else { return };
+        let least = self.bytes.iter().sum::<u64>() as f64 * USED_SHARE;
+        let used = self.bytes.iter().enumerate().filter(|&(_, &bytes)| bytes as f64 > least);
+        let used = used.map(|(relay, _)| (self.path, relay));
+        stats.relays_used.entry(stream).or_default().extend(used);
     }
 }
 
-impl Departures {
-    /// Takes what is due off a link, and gives it out in runs that share a relay.
-    fn take<'a>(
-        &'a mut self,
-        way: &mut Way,
-        now: Nanos,
-    ) -> impl Iterator<Item = (usize, impl ExactSizeIterator<Item = &'a [u8]> + use<'a>)> + use<'a>
-    {
-        way.link.poll(now, |due, relay, datagram| {
-            let start = self.bytes.len();
-            self.bytes.extend_from_slice(datagram);
-            self.datagrams.push((due, relay, start..self.bytes.len()));
-        });
-        let Self { bytes, datagrams } = &*self;
-        let runs = datagrams.chunk_by(|a, b| a.1 == b.1);
-        runs.map(move |run| {
-            (run[0].1, run.iter().map(move |(.., position)| &bytes[position.clone()]))
-        })
+impl Way {
+    /// A link's time must not go back, and the timestamps of different senders may.
+    fn offer(&mut self, at: Nanos, route: Route, datagram: &[u8]) {
+        self.last_entry = self.last_entry.max(at);
+        self.link.offer(self.last_entry, route, datagram);
+    }
+}
+
+impl Nat {
+    /// The address that has this mapping now.
+    pub fn address(&self, mapping: u16) -> Option<SocketAddr> {
+        self.addresses.get(usize::from(mapping)).copied()
     }
 
-    /// Notes how late they were, if this is a `second` of the scenario. Returns the time, which is
-    /// `now` if there were none.
-    fn gone(&mut self, now: Nanos, second: Option<u64>, proxy_stats: &mut ProxyStats) -> Nanos {
-        if self.datagrams.is_empty() {
-            return now;
-        }
-        let now = hawser_io::now();
-        if let Some(second) = second {
-            self.datagrams.iter().for_each(|(due, ..)| proxy_stats.left(second, now - due));
-        }
-        self.bytes.clear();
-        self.datagrams.clear();
-        now
+    fn map(&mut self, address: SocketAddr) -> u16 {
+        let known = self.addresses.iter().rposition(|&other| other == address);
+        let mapping = known.unwrap_or_else(|| {
+            if self.addresses.len() < self.capacity {
+                self.addresses.push(address);
+                return self.addresses.len() - 1;
+            }
+            let mapping = self.oldest;
+            self.addresses[mapping] = address;
+            self.oldest = (mapping + 1) % self.capacity;
+            mapping
+        });
+        mapping as u16
     }
 }

@@ -1,75 +1,82 @@
 //! The process that emulates one hop of every path, for the streams that have an end on its host.
+//! When the lab spans machines, one more stands in front of each host's relays.
 //!
-//! The lab controls it with lines of JSON: a [`Setup`], which is answered with the ports, and then
-//! [`ProxyCommand`]s.
+//! The lab controls it with lines of JSON: a [`Setup`], which is answered with the place of every
+//! hop, and then [`ProxyCommand`]s.
 
 mod hop;
+mod port;
+mod relay_side;
+mod router;
+mod stats;
 
 use std::collections::BTreeMap;
-use std::io::{self, BufReader};
+use std::io::{self, BufRead, BufReader};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::ops::Range;
 use std::path::Path;
 use std::process::ChildStdout;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 use anyhow::{Context, Result};
 use hawser_io::{Inbox, Poller, Tempo, now};
 use serde::{Deserialize, Serialize};
 
-use self::hop::{Departures, EmulatedHop};
-use super::Settings;
-use super::cluster::probe::STALL;
-use super::layout::Layout;
-use super::plan::Plan;
+use self::hop::EmulatedHop;
+pub use self::hop::MOST_ADDRESSES;
+pub use self::port::{Aliases, BUFFER};
+use self::relay_side::RelaySide;
+use self::router::Router;
+use self::stats::Meter;
+pub use self::stats::ProxyStats;
+use super::cluster::tunnel::Tunnels;
 use super::run_state::{self, RunState};
 use crate::json_lines;
 use crate::process::Process;
-use hawser_sim::histogram::{Histogram, slot};
-use hawser_sim::link::{Bottlenecks, Wire};
-use hawser_sim::scenario::{End, Hop, Scenario};
+use hawser_sim::link::Bottlenecks;
+use hawser_sim::scenario::{Hop, Scenario};
 use hawser_sim::time::Nanos;
 
-/// A thread serves its hops at most this often, so that it works in batches. Datagrams leave up to
+/// A thread takes a turn at most this often, so that it works in batches. Datagrams leave up to
 /// this much late, and never early.
 const SLOT: Nanos = 250_000;
 /// The same for a busy thread. Otherwise the proxies use more CPU than the processes under test.
 const BUSY_SLOT: Nanos = 750_000;
 
-/// What a proxy is to emulate.
+/// What a proxy is to do.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Setup {
     /// What the hops do.
     pub scenario: Scenario,
-    /// Which of them.
-    pub hop: Hop,
-    /// For which streams.
-    pub streams: Range<usize>,
-    /// The address that their ends send from.
+    /// The address that the ends send from.
     pub home: Ipv4Addr,
-    /// Where the relays are, by path.
-    pub pools: Vec<Vec<SocketAddr>>,
-    /// The first of its ports; with none, it takes any.
-    pub first_port: Option<u16>,
-    /// The number of threads.
+    /// The addresses that it may give to emulated hosts.
+    pub aliases: Aliases,
+    /// How it reaches other hosts, if the lab spans machines.
+    pub tunnels: Option<Tunnels>,
+    /// The most threads.
     pub threads: usize,
+    /// Which part of the network it is.
+    pub task: Task,
 }
 
-impl Setup {
-    /// For the streams whose end beside `hop` is at `layout`.
-    pub fn new(plan: &Plan, layout: &Layout, settings: &Settings, hop: Hop) -> Self {
-        let streams = layout.streams(if hop == Hop::Near { End::Sender } else { End::Receiver });
-        Self {
-            scenario: plan.scenario.clone(),
-            hop,
-            threads: settings.threads(plan.work(streams.clone())).get(),
-            streams,
-            home: layout.home,
-            pools: layout.pools.clone(),
-            first_port: layout.proxy_port,
-        }
-    }
+/// The two kinds of proxy.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// It emulates hops.
+    Hops(Hops),
+    /// It joins the relays at these addresses to one tunnel each.
+    Relays(Vec<SocketAddr>),
+}
+
+/// The hops that a proxy emulates.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hops {
+    /// Which hop of every path.
+    pub hop: Hop,
+    /// The main streams of each process at that hop's end.
+    pub processes: Vec<Vec<usize>>,
+    /// Where the relays or their tunnels are, by path.
+    pub pools: Vec<Vec<SocketAddr>>,
 }
 
 /// What the lab tells a running proxy.
@@ -77,63 +84,28 @@ impl Setup {
 pub enum ProxyCommand {
     /// The scenario's clock starts at this time on the host's.
     Start(Nanos),
-    /// The real network takes this long to reach each relay, by path, so the hop takes that much less.
-    Discount(Vec<Vec<Nanos>>),
     /// Stop, and answer with the [`ProxyStats`].
     Finish,
 }
 
-/// What the proxies carried, and how accurately.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ProxyStats {
-    /// What the hops were offered.
-    pub wire: Wire,
-    /// How long after their time datagrams left.
-    pub lateness: Histogram<4>,
-    /// The greatest lateness in each second in which it was over [`STALL`].
-    pub stalls: BTreeMap<u64, Nanos>,
-    /// Datagrams that the kernel dropped, at a full socket or on their way out.
-    pub drops: u64,
-    /// The datagrams that the near hops took to each relay, by path.
-    pub relayed: Vec<Vec<u64>>,
+/// One stream's use of a path, in one of [`Hops::processes`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct User {
+    process: usize,
+    stream: usize,
+    path: usize,
 }
 
-impl ProxyStats {
-    /// Counts a datagram that left `late`, in this second of the scenario.
-    fn left(&mut self, second: u64, late: Nanos) {
-        self.lateness.record(late);
-        self.stalled(second, late);
-    }
-
-    fn stalled(&mut self, second: u64, late: Nanos) {
-        if late > STALL {
-            let latest = self.stalls.entry(second).or_default();
-            *latest = late.max(*latest);
-        }
-    }
-
-    /// Adds another thread's or another proxy's.
-    pub fn merge(&mut self, other: &Self) {
-        self.wire.merge(&other.wire);
-        self.lateness.merge(&other.lateness);
-        other.stalls.iter().for_each(|(&second, &late)| self.stalled(second, late));
-        self.drops += other.drops;
-        for (path, pool) in other.relayed.iter().enumerate() {
-            for (relay, count) in pool.iter().enumerate() {
-                *slot(slot(&mut self.relayed, path), relay) += count;
-            }
-        }
-    }
-}
+/// Where a hop is: its router's port, and its index in that router.
+type Place = (u16, usize);
 
 /// A proxy, as the lab holds it.
 pub struct Proxy {
     /// Its process.
     pub process: Process,
     answers: BufReader<ChildStdout>,
-    first_stream: usize,
-    /// By stream and path.
-    ports: Vec<Vec<u16>>,
+    aliases: Aliases,
+    places: BTreeMap<User, Place>,
 }
 
 impl Proxy {
@@ -142,13 +114,14 @@ impl Proxy {
         let mut process = Process::proxy(program);
         let mut answers = process.start()?;
         process.tell(setup)?;
-        let ports = json_lines::read(&mut answers).context("the proxy did not start")?;
-        Ok(Self { process, answers, first_stream: setup.streams.start, ports })
+        let places: Vec<_> = json_lines::read(&mut answers).context("the proxy did not start")?;
+        Ok(Self { process, answers, aliases: setup.aliases, places: places.into_iter().collect() })
     }
 
-    /// Where the end of `stream` reaches one relay through this proxy.
-    pub fn address(&self, stream: usize, path: usize, relay: usize) -> SocketAddr {
-        (hop::alias(relay), self.ports[stream - self.first_stream][path]).into()
+    /// Where `stream`, in that one of [`Hops::processes`], reaches one relay through this proxy.
+    pub fn address(&self, process: usize, stream: usize, path: usize, relay: usize) -> SocketAddr {
+        let (port, hop) = self.places[&User { process, stream, path }];
+        (self.aliases.address(router::alias(hop, relay as u16)), port).into()
     }
 
     /// Stops it.
@@ -158,46 +131,89 @@ impl Proxy {
     }
 }
 
+/// Something that moves datagrams, on a proxy's thread.
+trait Carrier: Send {
+    /// Says when the scenario's clock starts.
+    fn start(&mut self, _origin: Nanos) {}
+
+    /// Does what is due by `now`, and returns when it next has work.
+    fn turn(&mut self, now: Nanos, inbox: &mut Inbox, meter: &mut Meter) -> Result<Nanos>;
+
+    /// Adds what it has counted by itself.
+    fn add_to(&self, stats: &mut ProxyStats);
+}
+
 /// Runs the proxy process, with commands on standard input and replies on standard output.
 pub fn serve() -> Result<()> {
-    hawser_io::raise_file_limit()?;
     let mut commands = io::stdin().lock();
     let setup: Setup = json_lines::read(&mut commands)?;
     setup.scenario.check()?;
-    let zeros = |pool: &Vec<_>| pool.iter().map(|_| AtomicU64::new(0)).collect::<Vec<_>>();
-    let discounts: Vec<_> = setup.pools.iter().map(zeros).collect();
-    let (mut hops, mut port) = (Vec::new(), setup.first_port);
-    let mut bottlenecks = Bottlenecks::default();
-    for stream in setup.streams.clone() {
-        let open = |(path, discounts)| {
-            let (wanted, discounts) = (port.unwrap_or(0), Vec::as_slice(discounts));
-            let hop = EmulatedHop::open(&setup, stream, path, wanted, discounts, &mut bottlenecks);
-            port = port.map(|port| port + 1);
-            hop
-        };
-        hops.push(discounts.iter().enumerate().map(open).collect::<Result<Vec<_>>>()?);
+    let mut places = Vec::new();
+    match &setup.task {
+        Task::Hops(hops) => {
+            let routers = routers(&setup, hops, &mut places)?;
+            run(&setup, routers, &places, commands)
+        }
+        Task::Relays(relays) => {
+            let tunnels = setup.tunnels.as_ref().context("relays on one machine need no proxy")?;
+            let open =
+                |(index, &relay)| RelaySide::open(relay, setup.aliases, tunnels.open(index)?);
+            let sides = relays.iter().enumerate().map(open).collect::<Result<_>>()?;
+            run(&setup, sides, &places, commands)
+        }
     }
-    let ports =
-        |hops: &Vec<EmulatedHop<'_>>| hops.iter().map(EmulatedHop::port).collect::<Vec<_>>();
-    json_lines::write(io::stdout(), &hops.iter().map(ports).collect::<Vec<_>>())?;
+}
 
+/// Makes the hops, shares them among one router for each thread, and notes their `places`.
+fn routers<'a>(
+    common: &Setup,
+    setup: &'a Hops,
+    places: &mut Vec<(User, Place)>,
+) -> Result<Vec<Router<'a>>> {
+    let (scenario, paths) = (&common.scenario, 0..common.scenario.paths.len());
+    let (shared, own): (Vec<_>, Vec<_>) =
+        paths.partition(|&path| scenario.paths[path].is_shared(setup.hop));
+    // A thread takes whole streams, so that a cut path leaves none of them idle.
+    let mut shares = Vec::new();
+    for (process, streams) in setup.processes.iter().enumerate() {
+        shares.extend(shared.chunks(1).map(|path| (process, &streams[..], path)));
+        let alone = streams.chunks(1).filter(|_| !own.is_empty());
+        shares.extend(alone.map(|stream| (process, stream, &own[..])));
+    }
+
+    let (mut routers, mut bottlenecks) = (Vec::new(), Bottlenecks::default());
+    for shares in run_state::round_robin(shares, common.threads) {
+        let (mut hops, mut users) = (Vec::new(), Vec::new());
+        for (process, streams, paths) in shares {
+            for &path in paths {
+                let user = |&stream| (User { process, stream, path }, hops.len());
+                users.extend(streams.iter().map(user));
+                hops.push(EmulatedHop::new(scenario, streams, path, setup.hop, &mut bottlenecks));
+            }
+        }
+        let router = Router::open(common, setup, routers.len(), hops)?;
+        places.extend(users.into_iter().map(|(user, hop)| (user, (router.port(), hop))));
+        routers.push(router);
+    }
+    Ok(routers)
+}
+
+/// Answers the lab with `places`, and runs the carriers until it says to finish.
+fn run(
+    setup: &Setup,
+    carriers: Vec<impl Carrier>,
+    places: &[(User, Place)],
+    mut commands: impl BufRead,
+) -> Result<()> {
+    json_lines::write(io::stdout(), &places)?;
     let (run_state, end) = (&RunState::default(), setup.scenario.end());
     let thread_stats = thread::scope(|scope| {
         let stop_guard = run_state.stop_guard();
-        // A thread takes whole streams, so that a cut path leaves none of them idle.
-        let groups = run_state::round_robin(hops, setup.threads).into_iter();
-        let groups = groups.map(|streams| streams.into_iter().flatten().collect());
+        let groups = run_state::round_robin(carriers, setup.threads).into_iter();
         let threads: Vec<_> =
-            groups.map(|l| scope.spawn(move || carry(l, run_state, end))).collect();
-        loop {
-            match json_lines::read(&mut commands)? {
-                ProxyCommand::Start(origin) => drop(run_state.origin.set(origin)),
-                ProxyCommand::Discount(new) => {
-                    let pairs = discounts.iter().flatten().zip(new.into_iter().flatten());
-                    pairs.for_each(|(discount, new)| discount.store(new, Relaxed));
-                }
-                ProxyCommand::Finish => break,
-            }
+            groups.map(|group| scope.spawn(move || carry(group, run_state, end))).collect();
+        while let ProxyCommand::Start(origin) = json_lines::read(&mut commands)? {
+            run_state.origin.get_or_init(|| origin);
         }
         drop(stop_guard);
         run_state::join(threads)
@@ -209,28 +225,28 @@ pub fn serve() -> Result<()> {
 
 /// One thread's loop. It never waits on a socket. The kernel timestamps each datagram, so it only
 /// has to be read before it is due, and a sender never pays the cost of waking the proxy.
-fn carry(mut hops: Vec<EmulatedHop<'_>>, run_state: &RunState, end: Nanos) -> Result<ProxyStats> {
+fn carry(mut carriers: Vec<impl Carrier>, run_state: &RunState, end: Nanos) -> Result<ProxyStats> {
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
-    let (mut departures, mut proxy_stats) = (Departures::default(), ProxyStats::default());
-    let mut wakeups: Vec<_> = hops.iter().map(EmulatedHop::next_wakeup).collect();
-    let (mut started, mut tempo) = (false, Tempo::new(SLOT..=BUSY_SLOT));
+    let (mut meter, mut tempo) = (Meter::default(), Tempo::new(SLOT..=BUSY_SLOT));
+    let mut planned = now();
     while !run_state.is_over() {
-        if let Some(&origin) = run_state.origin.get().filter(|_| !started) {
-            hops.iter_mut().for_each(|hop| hop.start(origin..origin + end));
-            started = true;
+        if let Some(&origin) = run_state.origin.get().filter(|_| meter.period.is_empty()) {
+            carriers.iter_mut().for_each(|carrier| carrier.start(origin));
+            meter.period = origin..origin + end;
         }
-        let began = now();
-        let mut time = began;
-        for (hop, wakeup) in hops.iter_mut().zip(&mut wakeups) {
-            if *wakeup <= time {
-                time = hop.work(time, &mut inbox, &mut departures, &mut proxy_stats)?;
-                *wakeup = hop.next_wakeup();
-            }
+        let (began, mut next) = (now(), Nanos::MAX);
+        for carrier in &mut carriers {
+            next = next.min(carrier.turn(began, &mut inbox, &mut meter)?);
         }
-        let earliest = wakeups.iter().copied().min().unwrap_or(0);
-        tempo.worked(time - began);
-        timer.wait(Some(earliest.max(began + tempo.turn())))?;
+        let ended = now();
+        if let Some(elapsed) = meter.elapsed(planned) {
+            let late = ended.saturating_sub(planned);
+            meter.stats.thread_stalls.note(elapsed + late, late);
+        }
+        tempo.worked(ended - began);
+        planned = next.max(began + tempo.turn()).max(ended);
+        timer.wait(Some(planned))?;
     }
-    hops.iter().for_each(|hop| hop.add_to(&mut proxy_stats.wire));
-    Ok(proxy_stats)
+    carriers.iter().for_each(|carrier| carrier.add_to(&mut meter.stats));
+    Ok(meter.stats)
 }

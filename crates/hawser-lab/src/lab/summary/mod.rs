@@ -1,27 +1,31 @@
 //! One verdict from the records of all hosts: the common report, and what only real machines add.
 
+mod causes;
+mod network;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 
-use super::cluster::probe::{Probes, STALL};
+pub use self::causes::{Causes, Part};
+pub use self::network::{NetworkSummary, Pair};
+use super::cluster::placement::Cluster;
 use super::console::Load;
-use super::plan::{Cluster, Plan, Role};
+use super::plan::Plan;
 use super::proxy::ProxyStats;
-use super::record::Record;
+use super::record::{Record, Tally};
 use super::usage::{Job, Machine, Usage};
 use hawser_sim::checker::Verdict;
 use hawser_sim::histogram::slot;
 use hawser_sim::report::Report;
-use hawser_sim::time::{Nanos, SECOND, as_millis, as_seconds};
+use hawser_sim::time::{as_millis, as_seconds};
 
 /// The share of each stream's messages that may miss the deadline while two paths work.
 const PROMISED_MISSES: f64 = 0.001;
-
-/// Hosts that are further apart than this may stop before their peers have done.
-const MOST_SKEW: Nanos = SECOND;
+/// A second is listed if the hypervisor took over this share of a machine in it.
+const NOTABLE_STEAL: f64 = 0.05;
 
 /// The outcome of a lab. `docs/lab.md` describes the keys.
 #[derive(Clone, Debug, Serialize)]
@@ -33,12 +37,20 @@ pub struct Summary {
     pub streams_below_promise: BTreeMap<usize, f64>,
     /// The messages that missed, left out of the shares or not, by the second of their send.
     pub missed_by_second: BTreeMap<u64, u64>,
+    /// The same misses by what else happened in their second.
+    pub causes: Causes,
     /// User and system time for each message sent.
     pub cpu_us_per_packet: BTreeMap<Job, f64>,
+    /// The transport's sends to the network (GSO runs) for each message. Only loopback shows them.
+    pub sends_per_packet: BTreeMap<Job, f64>,
+    /// The datagrams in those sends.
+    pub datagrams_per_packet: BTreeMap<Job, f64>,
+    /// The cores that the transport used for each main stream, over all its jobs.
+    pub cores_per_crane: f64,
     /// What the processes of each job used.
     pub usage: BTreeMap<Job, JobUsage>,
-    /// How busy each host was, and how much of its time was stolen.
-    pub machines: BTreeMap<String, Machine>,
+    /// How busy each host was, and when it stalled.
+    pub machines: BTreeMap<String, HostSummary>,
     /// The datagrams a second that each relay was sent, from least to most, by path.
     pub relay_load: BTreeMap<String, Vec<u64>>,
     /// The endpoints' alarms, by name.
@@ -72,27 +84,18 @@ pub struct JobUsage {
     pub rss_mib: Vec<f64>,
 }
 
-/// The real network, as probes found it beside the traffic.
+/// How one host fared.
 #[derive(Clone, Debug, Serialize)]
-pub struct NetworkSummary {
-    /// How many hosts played each role.
-    pub hosts: BTreeMap<Role, usize>,
-    /// Those that left no record. They count in none of the figures.
-    pub missing_hosts: Vec<String>,
-    /// The most that a checker can have been wrong about its console's clock.
-    pub clock_error_ms: f64,
-    /// The most that two hosts differed on when the run started.
-    pub skew_ms: f64,
-    /// The quickest round trip of the closest pair of hosts, and of the furthest.
-    pub least_round_trip_ms: [f64; 2],
-    /// The slowest round trip.
-    pub most_round_trip_ms: f64,
-    /// Probes sent.
-    pub probes: u64,
-    /// The share that went unanswered for a second.
-    pub probes_lost: f64,
-    /// The share that took 5 ms longer than their pair's quickest.
-    pub probes_stalled: f64,
+pub struct HostSummary {
+    /// Its processors, over the whole run.
+    #[serde(flatten)]
+    pub machine: Machine,
+    /// The bundles that came to it, in Mbit/s.
+    pub received_mbit: f64,
+    /// The longest that it did not run a thread, in each second in which that was over 5 ms.
+    pub stalls_ms: BTreeMap<u64, f64>,
+    /// The share that the hypervisor took, in each second in which that was over 5%.
+    pub stolen: BTreeMap<u64, f64>,
 }
 
 impl Summary {
@@ -123,28 +126,40 @@ impl Summary {
         if let down @ 1.. = records.iter().map(|record| record.ends_down_at_start).sum::<usize>() {
             report.fail(format!("{down} ends were not up at the start; give a later --start"));
         }
-        let network = cluster(first).map(|c| NetworkSummary::new(c, records, &mut report));
-        let per_packet = scenario.seconds * 1e6 / all_sent(&report).max(1) as f64;
+        let network = cluster(first)
+            .map(|c| NetworkSummary::new(c, records, &proxy_stats.tunnels, &mut report));
+        let per_packet = |count: f64| count / all_sent(&report).max(1) as f64;
+        let sent = || proxy_stats.sent.iter();
         let under_test = usage.iter().filter(|(job, _)| job.is_under_test());
-        let streams = records.iter().flat_map(|record| &record.stream_missed);
-        let below = streams.filter(|&(_, &missed)| missed > PROMISED_MISSES);
+        let streams = records.iter().flat_map(|record| &record.streams);
+        let streams = streams.map(|(stream, seconds)| (stream, Tally::sum(seconds).missed_share()));
+        let below = streams.filter(|&(_, missed)| missed > PROMISED_MISSES);
         Ok(Self {
             streams_below_promise: below.map(|(&stream, missed)| (stream, 1.0 - missed)).collect(),
             missed_by_second: missed_by_second(&report),
+            causes: Causes::new(plan, cluster(first), records, &proxy_stats),
+            cores_per_crane: under_test.clone().map(|(_, used)| used.cores).sum::<f64>()
+                / scenario.stream_count() as f64,
             cpu_us_per_packet: under_test
-                .map(|(&job, used)| (job, used.cores * per_packet))
+                .map(|(&job, used)| (job, per_packet(used.cores * scenario.seconds * 1e6)))
+                .collect(),
+            sends_per_packet: sent()
+                .filter(|_| first.runs_are_sends)
+                .map(|(&job, sent)| (job, per_packet(sent.runs as f64)))
+                .collect(),
+            datagrams_per_packet: sent()
+                .map(|(&job, sent)| (job, per_packet(sent.datagrams as f64)))
                 .collect(),
             usage,
-            machines: records.iter().map(|record| (record.host(), record.machine)).collect(),
+            machines: records
+                .iter()
+                .map(|record| (record.name().into(), HostSummary::new(record)))
+                .collect(),
             relay_load: relay_load(plan, &proxy_stats),
             alarms,
             emulator_late_p99_ms: as_millis(proxy_stats.lateness.quantile(0.99)),
             emulator_late_max_ms: as_millis(proxy_stats.lateness.quantile(1.0)),
-            emulator_stalls_ms: proxy_stats
-                .stalls
-                .iter()
-                .map(|(&s, &late)| (s, as_millis(late)))
-                .collect(),
+            emulator_stalls_ms: proxy_stats.late_seconds.in_millis(),
             emulator_drops: proxy_stats.drops + load.drops,
             load_late_p99_ms: as_millis(load.lateness.quantile(0.99)),
             network: network.transpose()?,
@@ -197,66 +212,37 @@ impl JobUsage {
     }
 }
 
-impl NetworkSummary {
-    /// Also fails `report` if some streams cannot have been checked properly. A relay's host may be
-    /// missing: it checks nothing, and losing one is a fault worth playing.
-    fn new(cluster: &Cluster, records: &[Record], report: &mut Report) -> Result<Self> {
-        let placements = records.iter().filter_map(|record| record.placement.as_ref());
-        let placements: Vec<_> =
-            placements.map(|placement| (placement.role, placement.index)).collect();
-        let mut missing_hosts = Vec::new();
-        for role in Role::ALL {
-            for index in 0..cluster.hosts(role).len() {
-                let count =
-                    placements.iter().filter(|&&placement| placement == (role, index)).count();
-                ensure!(count <= 1, "there are {count} records of {role} host {index}");
-                missing_hosts.extend((count == 0).then(|| format!("{role}-{index}")));
-                if count == 0 && role != Role::Relay {
-                    report.fail(format!("{role} host {index} left no record"));
-                }
-            }
+impl HostSummary {
+    fn new(record: &Record) -> Self {
+        let stolen = (0..).zip(record.machine_by_second.iter().map(|machine| machine.steal));
+        let bytes = record.proxy_stats.tunnels.bytes;
+        Self {
+            machine: record.machine,
+            received_mbit: bytes as f64 * 8e-6 / record.scenario().seconds,
+            stalls_ms: record.stalls.in_millis(),
+            stolen: stolen.filter(|&(_, share)| share > NOTABLE_STEAL).collect(),
         }
-
-        let probes = records.iter().flat_map(|record| &record.probes);
-        let probes: Vec<_> =
-            probes.filter(|&&(role, host, _)| placements.contains(&(role, host))).collect();
-        let clocks = probes.iter().filter(|(role, ..)| *role != Role::Relay);
-        if let Some((role, host, _)) = clocks.clone().find(|(.., probes)| probes.answered == 0) {
-            report.fail(format!("{role} host {host} answered no probe, so its clock is unknown"));
-        }
-        let all = |field: fn(&Probes) -> u64| probes.iter().map(move |(.., probes)| field(probes));
-        let skew = all(|p| p.skew).max();
-        if skew > Some(MOST_SKEW) {
-            report.fail("the hosts' wall clocks differ by over a second; set them".into());
-        }
-        let (sent, least) = (all(|p| p.sent).sum::<u64>(), all(|p| p.least_round_trip));
-        let share = |count: u64| count as f64 / sent.max(1) as f64;
-        let millis = |time: Option<u64>| as_millis(time.unwrap_or(0));
-        Ok(Self {
-            hosts: Role::ALL.map(|role| (role, cluster.hosts(role).len())).into(),
-            missing_hosts,
-            clock_error_ms: millis(clocks.map(|(.., probes)| probes.clock_error).max()),
-            skew_ms: millis(skew),
-            least_round_trip_ms: [least.clone().min(), least.max()].map(millis),
-            most_round_trip_ms: millis(all(|p| p.most_round_trip).max()),
-            probes: sent,
-            probes_lost: share(sent.saturating_sub(all(|p| p.answered).sum())),
-            probes_stalled: share(all(|p| p.stalled).sum()),
-        })
     }
 }
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.report.write_figures(f)?;
-        writeln!(f, "\n  job       processes   cores  busiest  µs/message  peak MiB  last MiB")?;
+        write!(f, "\n  job       processes   cores  busiest  µs/message  peak MiB  last MiB")?;
+        writeln!(f, "  sends/message  datagrams/message")?;
         for (job, used) in &self.usage {
             let JobUsage { processes, cores, most_cores, peak_rss_mib, rss_mib } = used;
             let cost = cores * self.report.seconds * 1e6 / all_sent(&self.report).max(1) as f64;
             write!(f, "  {job:<9} {processes:>9} {cores:>7.2} {most_cores:>8.2} {cost:>11.2}")?;
-            writeln!(f, " {peak_rss_mib:>9.1} {:>9.1}", rss_mib.last().unwrap_or(&0.0))?;
+            write!(f, " {peak_rss_mib:>9.1} {:>9.1}", rss_mib.last().unwrap_or(&0.0))?;
+            if let Some(datagrams) = self.datagrams_per_packet.get(job) {
+                let sends = self.sends_per_packet.get(job).map(|sends| format!("{sends:.3}"));
+                write!(f, " {:>14} {datagrams:>18.3}", sends.unwrap_or_default())?;
+            }
+            writeln!(f)?;
         }
-        writeln!(f)?;
+        let (micros, cores) = (self.cpu_us_per_packet.values().sum::<f64>(), self.cores_per_crane);
+        writeln!(f, "\n  the transport     {micros:.2} µs a message, {cores:.4} cores a crane")?;
         let (below, streams) = (self.streams_below_promise.len(), self.report.streams);
         writeln!(f, "  below 99.9%       {below} of {streams} streams")?;
         if let Some((second, missed)) = self.missed_by_second.iter().max_by_key(|worst| worst.1) {
@@ -268,6 +254,7 @@ impl fmt::Display for Summary {
                 stall.unwrap_or_default()
             )?;
         }
+        write!(f, "{}", self.causes)?;
         for (path, loads) in self.relay_load.iter().filter(|(_, loads)| loads.len() > 1) {
             let [least, median, most] = [0, loads.len() / 2, loads.len() - 1].map(|at| loads[at]);
             let label = format!("{path} relays");
@@ -281,7 +268,7 @@ impl fmt::Display for Summary {
         writeln!(f, "  emulator          late p99 {p99:.2}, most {most:.1} ms; {drops} dropped")?;
         writeln!(f, "  load              late p99 {:.2} ms", self.load_late_p99_ms)?;
         let worst = |share: fn(&Machine) -> f64| {
-            let shares = self.machines.iter().map(|(host, machine)| (share(machine), host));
+            let shares = self.machines.iter().map(|(host, it)| (share(&it.machine), host));
             let worst = shares.max_by(|a, b| a.0.total_cmp(&b.0));
             worst.map(|(share, host)| format!("{:.1}% ({host})", share * 100.0)).unwrap_or_default()
         };
@@ -293,26 +280,5 @@ impl fmt::Display for Summary {
         )?;
         self.network.iter().try_for_each(|network| write!(f, "{network}"))?;
         self.report.write_outcome(f)
-    }
-}
-
-impl fmt::Display for NetworkSummary {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let hosts =
-            Vec::from_iter(self.hosts.iter().map(|(role, count)| format!("{count} {role}")));
-        writeln!(f, "  hosts             {}", hosts.join(", "))?;
-        if !self.missing_hosts.is_empty() {
-            writeln!(f, "  no record from    {}", self.missing_hosts.join(", "))?;
-        }
-        let (skew, error) = (self.skew_ms, self.clock_error_ms);
-        writeln!(f, "  clocks            up to {skew:.1} ms apart, known to within {error:.3} ms")?;
-        let ([near, far], most) = (self.least_round_trip_ms, self.most_round_trip_ms);
-        writeln!(f, "  real round trips  least {near:.3} to {far:.3}, most {most:.1} ms")?;
-        let [lost, stalled] = [self.probes_lost, self.probes_stalled].map(|share| share * 100.0);
-        let (probes, stall) = (self.probes, as_millis(STALL));
-        writeln!(
-            f,
-            "  probes            {probes}: {lost:.3}% lost, {stalled:.3}% over {stall} ms late"
-        )
     }
 }

@@ -1,0 +1,71 @@
+//! The end of the tunnels in front of one relay, when the lab spans machines.
+//!
+//! It gives the relay each datagram at the time that the link model chose for it, from an alias that
+//! stands for the end. What the relay sends goes back with the kernel's timestamp.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+
+use anyhow::Result;
+use hawser_io::Inbox;
+
+use super::Carrier;
+use super::port::{Aliases, Port};
+use super::stats::{Meter, ProxyStats};
+use crate::lab::cluster::tunnel::Tunnel;
+use crate::lab::usage::Job;
+use hawser_sim::time::{MILLI, Nanos};
+
+/// The longest interval between reads of the sockets.
+const READ_INTERVAL: Nanos = MILLI / 2;
+
+/// A router's address, and its alias for an end.
+type Flow = (SocketAddr, u32);
+
+/// See the module.
+pub struct RelaySide {
+    relay: SocketAddr,
+    port: Port,
+    tunnel: Tunnel,
+    /// By the number of their alias here.
+    flows: Vec<Flow>,
+    aliases: HashMap<Flow, u32>,
+}
+
+impl RelaySide {
+    /// Joins `tunnel` to the relay that listens at `relay`.
+    pub fn open(relay: SocketAddr, aliases: Aliases, tunnel: Tunnel) -> Result<Self> {
+        let port = Port::open(aliases, Job::Relay)?;
+        Ok(Self { relay, port, tunnel, flows: Vec::new(), aliases: HashMap::new() })
+    }
+}
+
+impl Carrier for RelaySide {
+    fn turn(&mut self, now: Nanos, inbox: &mut Inbox, meter: &mut Meter) -> Result<Nanos> {
+        let Self { relay, port, tunnel, flows, aliases } = self;
+        port.receive(inbox, meter, |alias, datagram| {
+            if let Some(&(router, flow)) = flows.get(alias as usize) {
+                tunnel.push(now, router, flow, datagram.arrived_by, datagram.bytes);
+            }
+        })?;
+        tunnel.receive(inbox, &meter.period)?;
+        // In the order of their flows, so that they leave in runs.
+        tunnel.release(
+            hawser_io::now(),
+            |it| (it.from, it.flow),
+            |it| {
+                let alias = *aliases.entry((it.from, it.flow)).or_insert_with(|| {
+                    flows.push((it.from, it.flow));
+                    flows.len() as u32 - 1
+                });
+                port.push(it.at, alias, *relay, &it.bytes);
+            },
+        );
+        port.flush(meter);
+        Ok(tunnel.flush(now).min(now + READ_INTERVAL))
+    }
+
+    fn add_to(&self, stats: &mut ProxyStats) {
+        stats.tunnels.merge(self.tunnel.stats());
+    }
+}
