@@ -12,7 +12,7 @@ use crate::handshake::{Agreement, Initiator};
 use crate::hop::{Answer, FirstHop, HopServer, HopSession};
 use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
-use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
+use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame, Tally};
 use crate::wire::handshake::Initiation;
 use crate::wire::hop::{HopReport, RecodingRequest, RelayStatus};
 use crate::wire::packet::StreamNumber;
@@ -261,13 +261,15 @@ fn the_initiators_frames() {
         report: None,
     };
     let (number, name) = (StreamNumber(259), NameHash::of("video"));
-    let open = StreamFrame::Open { number, name, deadline: ms(60) };
+    let open =
+        StreamFrame::Open { number, name, deadline: ms(60), priority: crate::Priority::Normal };
     let mark = HighWaterMark { at: control.at, symbol: FIRST_NUMBER + 2, seq: Seq(3) };
     let earlier = HighWaterMark { at: control.at - ms(900), symbol: FIRST_NUMBER + 1, seq: Seq(2) };
     let mark = StreamFrame::Mark {
         number: STREAM,
         mark,
         closing: true,
+        idle: false,
         earlier: [earlier].into_iter().collect(),
     };
     assert_frames("initiator-frames", &control, &[open, mark]);
@@ -296,6 +298,7 @@ fn the_responders_frames() {
         StreamFrame::Accept { number: STREAM, deadline: ms(50) },
         StreamFrame::Refuse { number: StreamNumber(259) },
         StreamFrame::Stop { number: StreamNumber(1) },
+        StreamFrame::Tally { number: STREAM, tally: Tally { next: Seq(3), lost: 1 } },
     ];
     assert_frames("responder-frames", &control, &frames);
 }

@@ -40,12 +40,13 @@ impl WorkBudget {
 
     /// Whether work may start.
     pub fn has_room(&self, now: Time) -> bool {
-        self.room_at() <= now
+        self.full_at - self.depth <= now
     }
 
-    /// The earliest time at which work may start.
-    pub fn room_at(&self) -> Time {
-        self.full_at - self.depth
+    /// The earliest time at which work may start, if it may also draw on a `reserve` beyond the
+    /// bucket. That is given as a share of the bucket's depth.
+    pub fn room_at(&self, reserve: f64) -> Time {
+        self.full_at - self.depth.scaled(1.0 + reserve)
     }
 
     pub fn charge(&mut self, now: Time, work: Work) {

@@ -1,6 +1,9 @@
 //! The limits on the work of a connection's receive streams: over time, and in one round of polling.
 //!
 //! They belong to the connection and not to a session, so a new handshake does not refill them.
+//!
+//! All streams draw on the same budgets, but a more urgent one may draw deeper. So when there is too
+//! much work, the least urgent stream stops first, and gets only what the others leave.
 
 use hawser_codec::Work;
 
@@ -20,6 +23,20 @@ const WORK_PER_POLL: Work = Work::from_micros(150);
 /// The delay before polling continues. It is not zero, so that simulated time always advances.
 const POLL_GAP: TimeDelta = TimeDelta::from_micros(1);
 
+/// The most urgent stream's reserve, as a share of a budget's depth.
+const MAX_RESERVE: f64 = 0.5;
+
+/// How much deeper a stream may draw on a budget than the least urgent one.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WorkReserve(f64);
+
+impl WorkReserve {
+    /// For a stream that is more urgent than `above` levels of urgency, of `levels` in all.
+    pub fn new(above: usize, levels: usize) -> Self {
+        Self(MAX_RESERVE * above as f64 / (levels - 1).max(1) as f64)
+    }
+}
+
 pub struct Budgets {
     /// For what the sender causes: decoding its packets, and delivery.
     sender: WorkBudget,
@@ -27,9 +44,8 @@ pub struct Budgets {
     relays: Vec<WorkBudget>,
     /// The work since `poll_event` last returned `None`.
     this_poll: Work,
-    /// When polling may continue, if it stopped with work left.
-    resume_at: Option<Time>,
-    /// Polling stopped with work left, and with room in the budget to do it.
+    /// This round of polling, and the last, left work for which the budget has room.
+    stopped_early: bool,
     unfinished: bool,
     total: Work,
     /// Packets that were not handled, because a budget was used up.
@@ -46,7 +62,7 @@ impl Budgets {
             sender: WorkBudget::new(Rate(rate), SENDER_DEPTH),
             relays: paths.iter().map(relay).collect(),
             this_poll: Work(0),
-            resume_at: None,
+            stopped_early: false,
             unfinished: false,
             total: Work(0),
             dropped_packets: 0,
@@ -54,12 +70,12 @@ impl Budgets {
     }
 
     /// Whether to handle a source or a repair.
-    pub fn admits_data(&self, now: Time) -> bool {
-        self.sender.has_room(now)
+    pub fn admits_data(&self, now: Time, reserve: WorkReserve) -> bool {
+        self.sender.room_at(reserve.0) <= now
     }
 
-    pub fn admits_recoded(&self, now: Time, path: usize) -> bool {
-        self.relays[path].has_room(now)
+    pub fn admits_recoded(&self, now: Time, path: usize, reserve: WorkReserve) -> bool {
+        self.relays[path].room_at(reserve.0) <= now
     }
 
     pub fn charge_data(&mut self, now: Time, work: Work) {
@@ -78,27 +94,20 @@ impl Budgets {
         self.total += work;
     }
 
-    /// Whether polling may take another step. If not, it ends until [`Self::resume_at`].
-    pub fn may_poll(&mut self, now: Time) -> bool {
-        let allowed = self.this_poll < WORK_PER_POLL && self.sender.has_room(now);
-        if !allowed {
-            self.resume_at = Some(self.sender.room_at().max(now + POLL_GAP));
-            (self.this_poll, self.unfinished) = (Work(0), self.sender.has_room(now));
-        }
-        allowed
+    /// When polling may take its next step for a stream, if that is not now.
+    pub fn poll_blocked_until(&mut self, now: Time, reserve: WorkReserve) -> Option<Time> {
+        let (room_at, is_over) = (self.sender.room_at(reserve.0), self.this_poll >= WORK_PER_POLL);
+        self.stopped_early |= is_over && room_at <= now;
+        (is_over || room_at > now).then(|| room_at.max(now + POLL_GAP))
     }
 
-    /// Records that polling has ended with no work left.
+    /// Records that a round of polling has ended.
     pub fn finish_poll(&mut self) {
-        (self.this_poll, self.resume_at, self.unfinished) = (Work(0), None, false);
+        (self.this_poll, self.unfinished) = (Work(0), std::mem::take(&mut self.stopped_early));
     }
 
     pub fn is_unfinished(&self) -> bool {
         self.unfinished
-    }
-
-    pub fn resume_at(&self) -> Option<Time> {
-        self.resume_at
     }
 
     /// All the work that has been charged.

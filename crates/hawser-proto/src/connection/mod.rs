@@ -189,8 +189,12 @@ impl Connection {
 
     /// Keeps the connection busy until the peer has had time to report the message as lost.
     fn note_message(&mut self, now: Time, stream: StreamId) {
+        let was_idle = self.senders.wake(now, stream);
         self.keep_busy(now, self.senders.linger(stream));
         if let Some(session) = &mut self.session {
+            if was_idle {
+                self.senders.reallocate(now, session);
+            }
             session.tail.note_message(now);
         }
     }
@@ -271,7 +275,7 @@ impl Connection {
 
     /// When to poll again, if no message or datagram comes first.
     pub fn next_wakeup(&self) -> Time {
-        let deliver_at = self.budgets.resume_at().or_else(|| self.receivers.gives_up_at());
+        let deliver_at = self.receivers.next_poll();
         let times = [self.transmit_at, deliver_at.filter(|_| self.session.is_some())];
         times.into_iter().flatten().fold(self.activity.next_tick(), Time::min)
     }

@@ -117,7 +117,7 @@ impl Connection {
                 StreamFrame::Open { .. } | StreamFrame::Mark { .. } => {
                     self.receivers.handle_frame(now, control.at, frame, session, events)
                 }
-                _ => self.senders.handle_frame(frame, session, &mut self.entropy, events),
+                _ => self.senders.handle_frame(now, frame, session, &mut self.entropy, events),
             };
         }
         if changed {
@@ -146,24 +146,22 @@ impl Connection {
         body: &[u8],
         size: usize,
     ) -> Result<(), DropReason> {
-        // Control frames always pass, so that losses are still numbered.
-        let admitted = self.budgets.admits_data(now);
-        if !admitted && !kind.has_frames() {
-            return Err(DropReason::OverBudget);
-        }
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let packet = session.paths[path].protection.check_data(kind, body, &mut self.frames)?;
         self.record_arrival(now, path, size);
         if kind.has_frames() {
             self.handle_frames(now, path)?;
         }
-        if !admitted {
-            return Err(DropReason::OverBudget);
-        }
 
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let was_up = session.liveness.link_is_up(now);
-        let stream = self.receivers.by_tag(packet.stream).ok_or(DropReason::WrongEpoch)?;
+        let (stream, reserve) =
+            self.receivers.by_tag(packet.stream).ok_or(DropReason::WrongEpoch)?;
+        // The frames and the arrival count even so: losses get their numbers, and the sender does not
+        // take the drop for loss on the path, which it would answer with more repairs.
+        if !self.budgets.admits_data(now, reserve) {
+            return Err(DropReason::OverBudget);
+        }
         let outcome = if kind.is_source() {
             stream.handle_source(now, packet.content, &mut session.liveness)
         } else {
@@ -188,16 +186,16 @@ impl Connection {
     ) -> Result<(), DropReason> {
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let (hop, path) = (&mut self.hops[index], &mut session.paths[index]);
-        if !self.budgets.admits_recoded(now, index) {
-            return Err(DropReason::OverBudget);
-        }
         if !hop.link.arrived_via_active_relay() {
             return Err(DropReason::Stale);
         }
         let packet = RecodedPacket::parse(body)?;
         let stream = self.receivers.by_tag(packet.stream);
         let stream = stream.filter(|_| packet.session == path.protection.session());
-        let stream = stream.ok_or(DropReason::WrongEpoch)?;
+        let (stream, reserve) = stream.ok_or(DropReason::WrongEpoch)?;
+        if !self.budgets.admits_recoded(now, index, reserve) {
+            return Err(DropReason::OverBudget);
+        }
         let equation = stream.parse_recoded(packet.equation)?;
         path.incoming.admit_recoded(now, &packet, size)?;
         let outcome =

@@ -144,8 +144,8 @@ impl Session {
         self.paths.iter().any(|path| path.state() == PathState::Active)
     }
 
-    pub fn tick(&mut self) {
-        self.paths.iter_mut().for_each(Path::tick);
+    pub fn tick(&mut self, now: Time) {
+        self.paths.iter_mut().for_each(|path| path.tick(now));
         for rank in 1..self.order.len() {
             let [ahead, behind] = [rank - 1, rank].map(|rank| &self.paths[self.order[rank]]);
             let overtakes = if behind.index > ahead.index {

@@ -62,7 +62,7 @@ impl Connection {
         }
         self.senders.tick(now, self.session.is_some(), &mut self.events);
         if let Some(session) = &mut self.session {
-            session.tick();
+            session.tick(now);
             let deadlines = self.senders.longest_deadline().max(self.receivers.longest_deadline());
             session.liveness.deadline = deadlines.unwrap_or_default();
             for (path, hop) in session.paths.iter_mut().zip(&self.hops) {
@@ -163,9 +163,7 @@ impl Connection {
             let room = packet.map_or(0, |packet| path.room_for_frames(packet.len));
             let may_coalesce = early && path.control.may_coalesce_early(room);
             let has_frames = control_due || may_coalesce;
-            if has_frames {
-                self.write_frames(now, index);
-            }
+            let next_frame = if has_frames { self.write_frames(now, index) } else { 0 };
             let coalesced = has_frames && self.frames.len() <= room;
 
             let (path, hop) = (&mut self.session.as_mut()?.paths[index], &mut self.hops[index]);
@@ -175,6 +173,10 @@ impl Connection {
                 self.senders.add_overhead(bytes);
             }
             if control_due || coalesced {
+                if path.control.has_frames_left() {
+                    path.pacing.frames_budget.spend(now, self.frames.len());
+                }
+                path.control.handle_stream_frames(next_frame, self.stream_frames.len());
                 let fast_reports = path.incoming.wanted_report_interval(now);
                 path.control.handle_sent(now, !control_due, self.frames.len(), fast_reports);
             }
@@ -191,9 +193,10 @@ impl Connection {
         times.into_iter().flatten().filter(|&at| at > now).min()
     }
 
-    /// Writes one path's control frames to `self.frames`.
-    fn write_frames(&mut self, now: Time, index: usize) {
-        let Some(session) = &mut self.session else { return };
+    /// Writes one path's control frames to `self.frames`. Returns the position of the first stream
+    /// frame that did not fit.
+    fn write_frames(&mut self, now: Time, index: usize) -> usize {
+        let Some(session) = &mut self.session else { return 0 };
         let template = Control {
             at: now,
             busy: self.activity.is_busy(now),
@@ -209,13 +212,14 @@ impl Connection {
         self.stream_frames.clear();
         self.senders.write_frames(now, index, &mut self.stream_frames);
         self.receivers.write_frames(&mut self.stream_frames);
-        let next = &mut session.paths[index].control.next_stream_frame;
-        for _ in 0..self.stream_frames.len() {
-            *next = (*next + 1) % self.stream_frames.len();
-            self.stream_frames[*next].write(now, &mut self.frames);
+        let mut next = session.paths[index].control.first_stream_frame(self.stream_frames.len());
+        while let Some(frame) = self.stream_frames.get(next) {
+            frame.write(now, &mut self.frames);
+            next += 1;
             if self.frames.len() >= FRAMES_ROOM {
                 break;
             }
         }
+        next
     }
 }

@@ -106,6 +106,7 @@ impl TestHops {
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
             }
             hop.poll(now, true, report, outbox);
+            hop.poll_replies(outbox);
         }
     }
 
@@ -194,7 +195,8 @@ impl TestPeer {
 
     /// An Open frame for the selected stream.
     pub fn open_frame(&self, name: &str, deadline: TimeDelta) -> Vec<u8> {
-        frame(StreamFrame::Open { number: self.stream, name: NameHash::of(name), deadline })
+        let (name, priority) = (NameHash::of(name), Default::default());
+        frame(StreamFrame::Open { number: self.stream, name, deadline, priority })
     }
 
     /// An Accept frame for the other end's stream that has the selected number.
@@ -206,7 +208,7 @@ impl TestPeer {
     pub fn mark_frame(&self, symbol: u64, seq: Seq) -> Vec<u8> {
         let (mark, earlier) =
             (HighWaterMark { at: Time::default(), symbol, seq }, Default::default());
-        frame(StreamFrame::Mark { number: self.stream, mark, closing: false, earlier })
+        frame(StreamFrame::Mark { number: self.stream, mark, closing: false, idle: false, earlier })
     }
 
     /// The stream numbers in the Open frames of a control packet from the other end.

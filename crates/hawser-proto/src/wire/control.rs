@@ -11,7 +11,7 @@ use arrayvec::ArrayVec;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_varint};
-use crate::{DropReason, Seq, Time, TimeDelta, WallOffset};
+use crate::{DropReason, Priority, Seq, Time, TimeDelta, WallOffset};
 
 /// The most earlier marks in one [`StreamFrame::Mark`].
 pub const MAX_EARLIER_MARKS: usize = 4;
@@ -30,6 +30,7 @@ const ACCEPT: u8 = 5;
 const REFUSE: u8 = 6;
 const STOP: u8 = 7;
 const MARK: u8 = 8;
+const TALLY: u8 = 9;
 
 /// What one control packet says about the connection. [`StreamFrame`]s follow it.
 #[derive(Clone, Debug)]
@@ -62,7 +63,7 @@ pub struct Echo {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StreamFrame {
     /// The writer wants to send the stream with this name.
-    Open { number: StreamNumber, name: NameHash, deadline: TimeDelta },
+    Open { number: StreamNumber, name: NameHash, deadline: TimeDelta, priority: Priority },
     /// The writer will receive it, with this deadline.
     Accept { number: StreamNumber, deadline: TimeDelta },
     /// The writer has no stream of that name.
@@ -74,10 +75,21 @@ pub enum StreamFrame {
         number: StreamNumber,
         mark: HighWaterMark,
         closing: bool,
+        /// The writer has a [`Tally`] of every message, and needs no other.
+        idle: bool,
         /// Marks from almost one deadline ago. If the control packets of that time were lost, its
         /// losses would otherwise be reported only at the deadline of the next message.
         earlier: ArrayVec<HighWaterMark, MAX_EARLIER_MARKS>,
     },
+    /// What the writer has told its application. It answers a Mark.
+    Tally { number: StreamNumber, tally: Tally },
+}
+
+/// Every message before `next` has been delivered or reported as lost, and `lost` of them were lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub next: Seq,
+    pub lost: u64,
 }
 
 /// Stands for a stream's name.
@@ -141,7 +153,7 @@ impl Control {
                 }
                 WALL_CLOCK => control.wall = Some(WallOffset(value.u64()?.cast_signed())),
                 REPORT => control.report = Some(Report::parse(at, value)?),
-                OPEN..=MARK if streams.len() < MAX_STREAM_FRAMES => {
+                OPEN..=TALLY if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }
                 _ => {}
@@ -157,7 +169,8 @@ impl StreamFrame {
         | Self::Accept { number, .. }
         | Self::Refuse { number }
         | Self::Stop { number }
-        | Self::Mark { number, .. }) = self;
+        | Self::Mark { number, .. }
+        | Self::Tally { number, .. }) = self;
         *number
     }
 
@@ -169,18 +182,24 @@ impl StreamFrame {
             Self::Refuse { .. } => REFUSE,
             Self::Stop { .. } => STOP,
             Self::Mark { .. } => MARK,
+            Self::Tally { .. } => TALLY,
         };
         write_frame(kind, out, |out| {
             write_varint(self.number().0, out);
             match self {
-                Self::Open { name, deadline, .. } => {
+                Self::Open { name, deadline, priority, .. } => {
                     out.extend(name.0);
                     write_varint(deadline.as_micros(), out);
+                    out.push(*priority as u8);
                 }
                 Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
                 Self::Refuse { .. } | Self::Stop { .. } => {}
-                Self::Mark { mark, closing, earlier, .. } => {
-                    out.push(flags([*closing]));
+                Self::Tally { tally, .. } => {
+                    write_varint(tally.next.0, out);
+                    write_varint(tally.lost, out);
+                }
+                Self::Mark { mark, closing, idle, earlier, .. } => {
+                    out.push(flags([*closing, *idle]));
                     write_varint(mark.symbol - FIRST_NUMBER, out);
                     write_varint(mark.seq.0, out);
                     for old in earlier {
@@ -199,13 +218,20 @@ impl StreamFrame {
         Ok(match kind {
             OPEN => {
                 let name = NameHash(value.array()?);
-                Self::Open { number, name, deadline: TimeDelta::from_micros(value.varint()?) }
+                let deadline = TimeDelta::from_micros(value.varint()?);
+                let priority = Priority::ALL.get(usize::from(value.u8()?));
+                Self::Open { number, name, deadline, priority: *priority.unwrap_or(&Priority::Low) }
             }
             ACCEPT => Self::Accept { number, deadline: TimeDelta::from_micros(value.varint()?) },
             REFUSE => Self::Refuse { number },
             STOP => Self::Stop { number },
+            TALLY => {
+                let tally = Tally { next: Seq(value.varint()?), lost: value.varint()? };
+                Self::Tally { number, tally }
+            }
             _ => {
-                let ([closing], symbols, seq) = (value.flags()?, value.varint()?, value.varint()?);
+                let ([closing, idle], symbols, seq) =
+                    (value.flags()?, value.varint()?, value.varint()?);
                 let mut earlier = ArrayVec::new();
                 while !value.is_empty() && !earlier.is_full() {
                     let at = at - TimeDelta::from_millis(value.varint()?);
@@ -216,7 +242,7 @@ impl StreamFrame {
                     earlier.push(HighWaterMark { at, symbol, seq });
                 }
                 let mark = HighWaterMark { at, symbol: FIRST_NUMBER + symbols, seq: Seq(seq) };
-                Self::Mark { number, mark, closing, earlier }
+                Self::Mark { number, mark, closing, idle, earlier }
             }
         })
     }

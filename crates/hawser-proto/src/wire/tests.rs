@@ -43,7 +43,13 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
         seq: Seq(70_000 - age),
     };
     let frames = vec![
-        StreamFrame::Open { number, name: NameHash::of("video"), deadline: TICK },
+        StreamFrame::Open {
+            number,
+            name: NameHash::of("video"),
+            deadline: TICK,
+            priority: crate::Priority::Low,
+        },
+        StreamFrame::Tally { number, tally: super::control::Tally { next: Seq(70_000), lost: 64 } },
         StreamFrame::Accept { number, deadline: TICK },
         StreamFrame::Refuse { number },
         StreamFrame::Stop { number },
@@ -51,6 +57,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
             number,
             mark: mark(0),
             closing: true,
+            idle: true,
             earlier: [4, 3, 2, 1].map(mark).into(),
         },
     ];
@@ -106,15 +113,15 @@ fn control_frames_that_are_fragmented_short_are_malformed_except_between_two_fra
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the eight frames.
-    assert_eq!(readable.len(), 9);
+    // The fixed fields alone, and then one more for each of the nine frames.
+    assert_eq!(readable.len(), 10);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 
 #[test]
 fn an_unknown_frame_and_the_unknown_end_of_a_frame_are_skipped() {
     let bytes =
-        [frame(9, &[STOP, 1, 4]), frame(STOP, &[5, 0xff]), frame(255, &[]), frame(STOP, &[6])];
+        [frame(99, &[STOP, 1, 4]), frame(STOP, &[5, 0xff]), frame(255, &[]), frame(STOP, &[6])];
     assert_eq!(parse_frames(&bytes.concat()), Ok(vec![stop(5), stop(6)]));
 }
 

@@ -143,3 +143,28 @@ fn control_frames_ride_with_data_when_there_is_any() {
     println!("{alone} control packets, and {riding} data packets with frames");
     assert!(alone * 10 < riding);
 }
+
+/// The marks of the streams with long deadlines fill three control packets. The path is cut when a
+/// command is sent, and comes back just in time for one tick's marks, since a loss is declared at its
+/// mark's deadline.
+#[test]
+fn a_loss_is_reported_within_100_ms_beside_31_other_streams() {
+    let mut setup = (1..32).fold(Setup::one_clean_path(6), |it, _| it.also(Forward, Normal));
+    setup.scenario.streams[0].also.iter_mut().for_each(|also| also.deadline_ms = Some(500.0));
+    setup.traffic = Traffic { per_second: 100, lengths: 64..=64 };
+    let mut rig = setup.build();
+    rig.traffic[MAIN].per_second = 1;
+    let mut rig = rig.open();
+    for round in 0..20 {
+        rig.run(SECOND + round * MS);
+        rig.cut_at_cranes(FIBRE, true);
+        rig.send(MAIN, 64);
+        let sent = rig.connection(CONSOLE).stats().senders[MAIN].sent;
+        rig.run(75 * MS);
+        rig.cut_at_cranes(FIBRE, false);
+        rig.run(85 * MS);
+        let stats = rig.connection(CRANE).stats();
+        let told = &stats.receivers[MAIN];
+        assert!(told.received + told.repaired + told.lost >= sent, "round {round}");
+    }
+}

@@ -17,13 +17,28 @@ pub struct ControlTimer {
     next_extra: Option<Time>,
     /// The length of the last frames in bytes, as a guess at the next.
     last_len: usize,
-    /// Where the stream frames of the last packet ended, if not all of them fit.
-    pub next_stream_frame: usize,
+    /// The first stream frame that did not fit in the last packet, or zero.
+    next_stream_frame: usize,
+    /// The frames that do not fit follow at once. This is so once in a tick, so that no loss is
+    /// reported late because its stream's mark had to wait for its turn.
+    sends_the_rest: bool,
 }
 
 impl ControlTimer {
-    pub fn tick(&mut self) {
+    /// `has_room` says that the path can afford more than one control packet in this tick.
+    pub fn tick(&mut self, has_room: bool) {
         self.due = (self.due + u8::from(!std::mem::take(&mut self.sent_early))).min(2);
+        self.sends_the_rest = has_room;
+    }
+
+    /// Which of `count` stream frames go first in the next packet.
+    pub fn first_stream_frame(&self, count: usize) -> usize {
+        if self.next_stream_frame < count { self.next_stream_frame } else { 0 }
+    }
+
+    /// Whether the last packet left out stream frames, which are due now.
+    pub fn has_frames_left(&self) -> bool {
+        self.sends_the_rest && self.next_stream_frame > 0
     }
 
     pub fn request(&mut self) {
@@ -31,12 +46,18 @@ impl ControlTimer {
     }
 
     pub fn is_due(&self, now: Time) -> bool {
-        self.due > 0 || self.next_extra.is_some_and(|at| at <= now)
+        self.due > 0 || self.has_frames_left() || self.next_extra.is_some_and(|at| at <= now)
     }
 
     /// Whether the next tick's frames are still to be sent, and would probably fit in `room` bytes.
     pub fn may_coalesce_early(&self, room: usize) -> bool {
         !self.sent_early && self.last_len < room
+    }
+
+    /// Notes that a packet has left with the stream frames before `next` of `count`.
+    pub fn handle_stream_frames(&mut self, next: usize, count: usize) {
+        self.next_stream_frame = if next < count { next } else { 0 };
+        self.sends_the_rest &= next < count;
     }
 
     /// `interval` is how soon the peer wants the next report, if that is less than a tick.

@@ -26,6 +26,8 @@ pub struct Pacing {
     control_at: Time,
     /// Limits MTU probes.
     pub probe_budget: ControlBudget,
+    /// Limits the control packets for the stream frames that did not fit in a tick's first.
+    pub frames_budget: ControlBudget,
 }
 
 impl Pacing {
@@ -35,6 +37,7 @@ impl Pacing {
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
             control_at: Time::default(),
             probe_budget: ControlBudget::new(rate),
+            frames_budget: ControlBudget::new(rate),
         }
     }
 

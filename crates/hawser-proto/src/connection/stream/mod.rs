@@ -7,6 +7,7 @@
 //!   Open(number, name)     ->    starts the epoch, or answers Refuse
 //!   starts the epoch       <-  Accept(number)
 //!   Mark(number), and data ->
+//!                          <-  Tally(number): how many were delivered and lost
 //!   Mark(number, closing)  ->    ends the epoch when every message is accounted for
 //!   forgets the number     <-  Stop(number), which answers any Mark of a number that is not open
 //! ```
@@ -18,6 +19,7 @@ mod recv;
 mod reserve;
 mod send;
 mod senders;
+mod set;
 mod sharing;
 
 pub use reassembler::DELIVERY_MARGIN;

@@ -2,31 +2,41 @@
 
 use super::reassembler::Step;
 use super::recv::RecvStream;
-use crate::connection::budgets::Budgets;
+use super::set::StreamSet;
+use crate::connection::budgets::{Budgets, WorkReserve};
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
 use crate::protection::StreamParameters;
 use crate::replay::ReplayWindow;
-use crate::wire::control::{NameHash, StreamFrame};
+use crate::wire::control::{NameHash, StreamFrame, Tally};
 use crate::wire::packet::StreamNumber;
 use crate::{
-    ConnectionEvent, Delivery, Event, MAX_STREAMS, RecvConfig, RecvStats, StreamError, StreamId,
-    TICK, Time, TimeDelta,
+    ConnectionEvent, Delivery, Event, MAX_STREAMS, Priority, RecvConfig, RecvStats, StreamError,
+    StreamId, TICK, Time, TimeDelta,
 };
 
-/// A Refuse or a Stop is sent until this many ticks have passed. If all of them are lost, the peer's
+/// A Refuse, a Stop or a Tally is sent until this many ticks have passed. If all of them are lost, the peer's
 /// next frame causes another.
 const ANSWER_TICKS: u8 = 2;
+/// The least time between two tallies of a stream.
+const TALLY_INTERVAL: TimeDelta = TimeDelta::from_millis(250);
 
 pub struct Receivers {
+    /// Most urgent first.
     receivers: Vec<Receiver>,
+    /// Those that may have a step to take, and those that will have one at a later time. A poll
+    /// visits no other.
+    ready: StreamSet,
+    waiting: StreamSet,
+    /// Those that may have symbols to forget. A tick visits no other.
+    awake: StreamSet,
+    /// When a poll will next have something to do.
+    next_poll: Option<Time>,
     /// The stream numbers that have had an epoch in this session. None may have a second one, or its
     /// messages could be delivered twice.
     used_numbers: ReplayWindow,
-    /// Refuse and Stop frames, each with the ticks that it has left.
+    /// Refuse, Stop and Tally frames, each with the ticks that it has left.
     answers: Vec<(StreamFrame, u8)>,
-    /// The receiver that is polled first.
-    turn: usize,
     /// Equations that the decoders of ended epochs dropped, to bound their work.
     dropped_rows: u64,
 }
@@ -36,6 +46,12 @@ struct Receiver {
     deadline: TimeDelta,
     delivery: Delivery,
     stream: Option<Box<RecvStream>>,
+    /// What the sender said of this epoch.
+    priority: Priority,
+    reserve: WorkReserve,
+    /// The messages lost in this epoch, and the earliest time to tell the sender again.
+    lost: u64,
+    tally_at: Time,
     /// A mark has come in this epoch, so the peer has the Accept.
     confirmed: bool,
     /// The earliest time for its next epoch. It bounds the work that a peer can cause.
@@ -47,8 +63,16 @@ struct Receiver {
 
 impl Default for Receivers {
     fn default() -> Self {
-        let (receivers, answers) = (Vec::new(), Vec::new());
-        Self { receivers, used_numbers: ReplayWindow::new(0), answers, turn: 0, dropped_rows: 0 }
+        Self {
+            receivers: Vec::new(),
+            ready: StreamSet::default(),
+            waiting: StreamSet::default(),
+            awake: StreamSet::default(),
+            next_poll: None,
+            used_numbers: ReplayWindow::new(0),
+            answers: Vec::new(),
+            dropped_rows: 0,
+        }
     }
 }
 
@@ -66,6 +90,10 @@ impl Receivers {
             deadline: config.deadline,
             delivery: config.delivery,
             stream: None,
+            priority: Priority::default(),
+            reserve: WorkReserve::default(),
+            lost: 0,
+            tally_at: Time::default(),
             confirmed: false,
             reopen_at: Time::default(),
             link_down: false,
@@ -84,19 +112,39 @@ impl Receivers {
 
     pub fn remove(&mut self, stream: StreamId, events: &mut EventQueue) {
         if let Some(index) = self.position(stream) {
+            // An idle sender's next mark may be seconds away.
+            if let Some(number) = self.receivers[index].number() {
+                self.answer(StreamFrame::Stop { number });
+            }
             self.end_epoch(index, false, events);
             self.receivers.remove(index);
+            self.sort_by_urgency();
         }
+    }
+
+    /// Puts the streams in order, and gives the more urgent ones a deeper reserve of work.
+    fn sort_by_urgency(&mut self) {
+        self.receivers.sort_by_key(Receiver::urgency);
+        let same = |a: &Receiver, b: &Receiver| a.urgency() == b.urgency();
+        let levels = self.receivers.chunk_by(same).count();
+        for (above, level) in self.receivers.chunk_by_mut(same).rev().enumerate() {
+            level.iter_mut().for_each(|it| it.reserve = WorkReserve::new(above, levels));
+        }
+        let all = StreamSet::all(self.receivers.len());
+        (self.ready, self.waiting, self.awake) = (all, StreamSet::default(), all);
     }
 
     fn open(&self) -> impl Iterator<Item = &RecvStream> {
         self.receivers.iter().filter_map(|receiver| receiver.stream.as_deref())
     }
 
-    /// The open stream whose data packets carry this byte.
-    pub fn by_tag(&mut self, tag: u8) -> Option<&mut RecvStream> {
-        let mut open = self.receivers.iter_mut().filter_map(|it| it.stream.as_deref_mut());
-        open.find(|stream| stream.parameters.number.tag() == tag)
+    /// The open stream whose data packets carry this byte. The next poll will visit it.
+    pub fn by_tag(&mut self, tag: u8) -> Option<(&mut RecvStream, WorkReserve)> {
+        let has_tag = |it: &Receiver| it.number().is_some_and(|number| number.tag() == tag);
+        let index = self.receivers.iter().position(has_tag)?;
+        self.ready.insert(index);
+        let Receiver { stream, reserve, .. } = &mut self.receivers[index];
+        Some((stream.as_deref_mut()?, *reserve))
     }
 
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
@@ -114,14 +162,22 @@ impl Receivers {
         events: &mut EventQueue,
     ) -> bool {
         let number = frame.number();
-        let live = self.receivers.iter_mut().find(|receiver| receiver.number() == Some(number));
+        let live = self.receivers.iter().position(|receiver| receiver.number() == Some(number));
         match (frame, live) {
-            (StreamFrame::Mark { mark, closing, earlier, .. }, Some(receiver)) => {
+            (StreamFrame::Mark { mark, closing, idle, earlier, .. }, Some(index)) => {
+                self.ready.insert(index);
+                let receiver = &mut self.receivers[index];
                 receiver.confirmed = true;
-                receiver.stream.iter_mut().for_each(|it| it.handle_marks(mark, closing, &earlier));
+                let Some(stream) = &mut receiver.stream else { return false };
+                stream.handle_marks(mark, closing, &earlier);
+                if !idle && now >= receiver.tally_at {
+                    receiver.tally_at = now + TALLY_INTERVAL;
+                    let tally = Tally { next: stream.next(), lost: receiver.lost };
+                    self.answer(StreamFrame::Tally { number, tally });
+                }
             }
             (_, Some(_)) => {}
-            (StreamFrame::Open { name, deadline, .. }, None)
+            (StreamFrame::Open { name, deadline, priority, .. }, None)
                 if self.used_numbers.is_fresh(number.0) =>
             {
                 let Some(index) = self.receivers.iter().position(|it| it.name == name) else {
@@ -137,6 +193,8 @@ impl Receivers {
                         StreamParameters::new(&session.agreement, sender, number, deadline);
                     let stream = RecvStream::new(parameters, written, receiver.delivery);
                     self.start_epoch(now, index, stream, events);
+                    self.receivers[index].priority = priority;
+                    self.sort_by_urgency();
                     return true;
                 }
             }
@@ -164,7 +222,7 @@ impl Receivers {
         self.used_numbers.record(number.0);
         let receiver = &mut self.receivers[index];
         (receiver.stream, receiver.confirmed) = (Some(Box::new(stream)), false);
-        receiver.reopen_at = now + TICK;
+        (receiver.lost, receiver.reopen_at) = (0, now + TICK);
         events.push(receiver.stats.stream, ConnectionEvent::NewEpoch(epoch));
     }
 
@@ -178,7 +236,7 @@ impl Receivers {
     }
 
     fn answer(&mut self, frame: StreamFrame) {
-        self.answers.retain(|(queued, _)| *queued != frame);
+        self.answers.retain(|(queued, _)| queued.number() != frame.number());
         if self.answers.len() < 2 * MAX_STREAMS {
             self.answers.push((frame, ANSWER_TICKS));
         }
@@ -205,7 +263,7 @@ impl Receivers {
         for (index, path) in session.paths.iter_mut().enumerate() {
             let mut work = hawser_codec::Work(0);
             let all_true = path.incoming.pollution.verify_samples(|tag, equation| {
-                let stream = self.by_tag(tag)?;
+                let (stream, _) = self.by_tag(tag)?;
                 let audit = stream.audit(equation);
                 work += stream.take_work();
                 audit
@@ -215,7 +273,12 @@ impl Receivers {
                 path.quarantine(now, events);
             }
         }
-        self.receivers.iter_mut().flat_map(|it| &mut it.stream).for_each(|stream| stream.tick(now));
+        for index in self.awake.iter() {
+            match self.receivers[index].stream.as_mut().is_some_and(|stream| stream.tick(now)) {
+                true => self.ready.insert(index),
+                false => self.awake.remove(index),
+            }
+        }
     }
 
     pub fn end_session(&mut self, events: &mut EventQueue) {
@@ -249,7 +312,7 @@ impl Receivers {
         if let Step::Finish = step {
             self.end_epoch(index, true, events);
         }
-        let Receiver { stream, stats, .. } = &mut self.receivers[index];
+        let Receiver { stream, stats, lost: lost_in_epoch, .. } = &mut self.receivers[index];
         let stream = stream.as_ref()?;
         match step {
             Step::Deliver { seq, valid_until, repaired } => {
@@ -261,13 +324,15 @@ impl Receivers {
             }
             Step::Lose(lost) => {
                 stats.lost += lost.end.0 - lost.start.0;
+                *lost_in_epoch += lost.end.0 - lost.start.0;
                 Some((stats.stream, Event::Lost(lost)))
             }
             Step::Finish | Step::Continue | Step::Wait => None,
         }
     }
 
-    /// Takes steps until one has a result. Each stream is served until it has to wait.
+    /// Takes steps until one has a result. Each stream is served until it has to wait, the most
+    /// urgent first.
     fn step(
         &mut self,
         now: Time,
@@ -275,31 +340,48 @@ impl Receivers {
         budgets: &mut Budgets,
         events: &mut EventQueue,
     ) -> Option<(usize, Step)> {
-        for _ in 0..self.receivers.len() {
-            let index = self.turn % self.receivers.len();
-            while let Some(stream) = &mut self.receivers[index].stream {
-                if !budgets.may_poll(now) {
-                    self.turn = index + 1;
-                    return None;
+        let mut next_poll = None;
+        let mut poll_at = |at: Time| next_poll = Some(next_poll.map_or(at, |it: Time| it.min(at)));
+        for index in self.ready.union(self.waiting).iter() {
+            let Receiver { stream: Some(stream), reserve, .. } = &mut self.receivers[index] else {
+                self.ready.remove(index);
+                self.waiting.remove(index);
+                continue;
+            };
+            if stream.gives_up_at().is_some_and(|at| at <= now) {
+                self.ready.insert(index);
+            }
+            while self.ready.contains(index) {
+                if let Some(until) = budgets.poll_blocked_until(now, *reserve) {
+                    poll_at(until);
+                    break;
                 }
+                self.awake.insert(index);
                 let step = stream.step(now, &session.clock);
                 budgets.charge_poll(now, stream.take_work());
                 stream.take_verdict().apply(now, &mut session.paths, events);
                 match step {
                     Step::Continue => {}
-                    Step::Wait => break,
+                    Step::Wait => self.ready.remove(index),
                     result => return Some((index, result)),
                 }
             }
-            self.turn = index + 1;
+            match stream.gives_up_at().filter(|_| !self.ready.contains(index)) {
+                Some(at) => {
+                    self.waiting.insert(index);
+                    poll_at(at);
+                }
+                None => self.waiting.remove(index),
+            }
         }
+        self.next_poll = next_poll;
         budgets.finish_poll();
         None
     }
 
-    /// When some stream will stop waiting for a missing symbol.
-    pub fn gives_up_at(&self) -> Option<Time> {
-        self.open().filter_map(RecvStream::gives_up_at).min()
+    /// When some stream will stop waiting for a missing symbol, or for the work budget.
+    pub fn next_poll(&self) -> Option<Time> {
+        self.next_poll
     }
 
     pub fn dropped_rows(&self) -> u64 {
@@ -313,6 +395,11 @@ impl Receivers {
 }
 
 impl Receiver {
+    /// The lowest is the most urgent.
+    fn urgency(&self) -> (Priority, TimeDelta) {
+        (self.priority, self.stream.as_ref().map_or(self.deadline, |it| it.parameters.deadline))
+    }
+
     fn number(&self) -> Option<StreamNumber> {
         self.stream.as_ref().map(|stream| stream.parameters.number)
     }

@@ -247,17 +247,18 @@ impl RecvStream {
         }
     }
 
-    /// Marks old symbols to be dropped.
+    /// Marks old symbols to be dropped. Returns whether the decoder still holds any that were delivered.
     ///
     /// Symbols are kept for one deadline after delivery passes them. A known symbol is needed to
     /// cancel it from late repairs, and a missing one can still help to decode newer symbols.
-    pub fn tick(&mut self, now: Time) {
+    pub fn tick(&mut self, now: Time) -> bool {
         self.progress.push_back((now, self.reassembler.head()));
         while let Some((_, head)) =
             self.progress.pop_front_if(|(at, _)| now - *at + GUARD >= self.parameters.deadline)
         {
             self.forget_before = head.min(self.reserve.needs_from(head));
         }
+        self.decoder.window().start < self.reassembler.head()
     }
 
     pub fn gives_up_at(&self) -> Option<Time> {

@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 
 use super::send::SendStream;
+use super::set::StreamSet;
 use super::sharing::{self, FairQueue};
 use crate::connection::path::{Hop, Path};
 use crate::connection::session::Session;
@@ -25,6 +26,12 @@ const LINGER: TimeDelta = TimeDelta::from_millis(150);
 pub struct Senders {
     /// Highest priority first.
     senders: Vec<Sender>,
+    /// Those that may be [live](SendStream::is_live), and those that may not be
+    /// [idle](SendStream::is_idle). A poll visits only the first set, and a tick only the second.
+    live: StreamSet,
+    awake: StreamSet,
+    /// Idle streams take turns to send their mark, one at each tick.
+    idle_turn: usize,
     /// Oldest first. Beyond [`MAX_STREAMS`], the oldest is forgotten.
     closed: Vec<Closed>,
     next_number: u64,
@@ -89,7 +96,20 @@ impl Senders {
             stats,
         };
         self.senders.insert(index, sender);
+        self.visit_all();
         Ok(())
+    }
+
+    fn remove(&mut self, index: usize) -> Sender {
+        let sender = self.senders.remove(index);
+        self.visit_all();
+        sender
+    }
+
+    /// Call it when the list or a stream's state has changed.
+    fn visit_all(&mut self) {
+        let all = StreamSet::all(self.senders.len());
+        (self.live, self.awake) = (all, all);
     }
 
     fn position(&self, stream: StreamId) -> Option<usize> {
@@ -111,14 +131,15 @@ impl Senders {
         let (Some(index), linger) = (self.position(stream), self.linger(stream)) else {
             return TimeDelta::ZERO;
         };
+        self.wake(now, stream);
         match self.senders[index].state {
             State::Open(_) => _ = self.senders[index].closing_until.get_or_insert(now + linger),
             State::Opening(number) => {
-                let name = self.senders.remove(index).name;
+                let name = self.remove(index).name;
                 let mark = HighWaterMark { at: now, symbol: FIRST_NUMBER, seq: Seq(0) };
                 self.remember(Closed { number, name, mark });
             }
-            State::Waiting => _ = self.senders.remove(index),
+            State::Waiting => _ = self.remove(index),
         }
         linger
     }
@@ -135,6 +156,14 @@ impl Senders {
             self.closed.remove(0);
         }
         self.closed.push(closed);
+    }
+
+    /// Call it before each message. Returns whether the stream needs [`Self::reallocate`] first.
+    pub fn wake(&mut self, now: Time, stream: StreamId) -> bool {
+        let Some(index) = self.position(stream) else { return false };
+        self.live.insert(index);
+        self.awake.insert(index);
+        self.senders[index].stream_mut().is_some_and(|stream| stream.wake(now))
     }
 
     pub fn send(
@@ -164,7 +193,7 @@ impl Senders {
     fn competing_bytes(&self, index: usize, len: usize, paths: usize) -> [usize; MAX_PATHS] {
         let mut competing = [0; MAX_PATHS];
         let Some(own) = self.senders[index].stream() else { return competing };
-        let others = self.open().filter(|other| !std::ptr::eq(*other, own));
+        let others = self.streams(self.live).filter(|other| !std::ptr::eq(*other, own));
         for other in others.take_while(|other| other.priority <= own.priority) {
             for (path, bytes) in competing.iter_mut().enumerate().take(paths) {
                 // A stream of the same priority takes turns with this one.
@@ -190,8 +219,12 @@ impl Senders {
         self.senders.iter().filter_map(Sender::stream)
     }
 
-    fn open_mut(&mut self) -> impl Iterator<Item = &mut SendStream> {
-        self.senders.iter_mut().filter_map(Sender::stream_mut)
+    fn streams(&self, set: StreamSet) -> impl Iterator<Item = &SendStream> + Clone {
+        set.iter().filter_map(|index| self.senders[index].stream())
+    }
+
+    fn streams_mut(&mut self, set: StreamSet) -> impl Iterator<Item = &mut SendStream> {
+        set.of_mut(&mut self.senders).filter_map(Sender::stream_mut)
     }
 
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
@@ -200,13 +233,14 @@ impl Senders {
 
     /// Whether some path is known to deliver some stream's symbols in time.
     pub fn has_active_path(&self) -> bool {
-        self.open().any(SendStream::has_active_path)
+        self.streams(self.awake).any(SendStream::has_active_path)
     }
 
     /// Takes in the peer's answer about one stream. Returns whether that began an epoch, or lets
     /// one begin.
     pub fn handle_frame(
         &mut self,
+        now: Time,
         frame: StreamFrame,
         session: &Session,
         entropy: &mut Entropy,
@@ -229,8 +263,13 @@ impl Senders {
                 let parameters =
                     StreamParameters::new(&session.agreement, session.role, number, deadline);
                 events.push(sender.stats.stream, ConnectionEvent::NewEpoch(parameters.epoch));
-                let stream =
-                    SendStream::new(parameters, &sender.config, session.paths.len(), entropy.u64());
+                let stream = SendStream::new(
+                    now,
+                    parameters,
+                    &sender.config,
+                    session.paths.len(),
+                    entropy.u64(),
+                );
                 (sender.state, sender.stats.refused) = (State::Open(Box::new(stream)), false);
                 true
             }
@@ -240,11 +279,16 @@ impl Senders {
                 }
                 false
             }
+            (StreamFrame::Tally { tally, .. }, _) => {
+                sender.stream_mut().into_iter().for_each(|stream| stream.handle_tally(tally));
+                false
+            }
             (StreamFrame::Stop { .. }, _) => {
+                self.awake.insert(index);
                 let closing = sender.closing_until.is_some();
                 sender.end_epoch(closing, events);
                 if closing {
-                    self.senders.remove(index);
+                    self.remove(index);
                 }
                 false
             }
@@ -252,14 +296,22 @@ impl Senders {
         }
     }
 
-    /// Appends a frame for each stream, for the path with this index.
+    /// Appends a frame for each stream that is not idle, and for one that is, for the path with this
+    /// index. An idle stream's mark finds out whether the peer has closed it, and keeps its truncated
+    /// timestamps readable.
     pub fn write_frames(&self, now: Time, path: usize, frames: &mut Vec<StreamFrame>) {
-        frames.extend(self.senders.iter().filter_map(|sender| match &sender.state {
+        let mut due = self.awake;
+        if !self.senders.is_empty() {
+            due.insert(self.idle_turn % self.senders.len());
+        }
+        let senders = due.iter().map(|index| &self.senders[index]);
+        frames.extend(senders.filter_map(|sender| match &sender.state {
             State::Waiting => None,
             &State::Opening(number) => Some(StreamFrame::Open {
                 number,
                 name: sender.name,
                 deadline: sender.config.deadline,
+                priority: sender.config.priority,
             }),
             State::Open(stream) => {
                 Some(stream.mark_frame(now, path, sender.closing_until.is_some()))
@@ -269,19 +321,25 @@ impl Senders {
             number,
             mark,
             closing: true,
+            idle: false,
             earlier: [mark].into_iter().collect(),
         }));
     }
 
     /// Call it before each round of packets.
     pub fn prepare(&mut self, now: Time, paths: &[Path]) {
-        self.open_mut().for_each(|stream| stream.prepare(now, paths));
+        for index in self.live.iter() {
+            let stream = self.senders[index].stream_mut();
+            if !stream.is_some_and(|stream| stream.prepare(now, paths)) {
+                self.live.remove(index);
+            }
+        }
     }
 
     pub fn tick(&mut self, now: Time, has_session: bool, events: &mut EventQueue) {
         let has_lingered = |sender: &Sender| sender.closing_until.is_some_and(|until| until <= now);
-        while let Some(index) = self.senders.iter().position(has_lingered) {
-            let mut sender = self.senders.remove(index);
+        while let Some(index) = self.awake.iter().find(|&it| has_lingered(&self.senders[it])) {
+            let mut sender = self.remove(index);
             if let Some(stream) = sender.stream() {
                 let (number, mark) = (stream.parameters.number, stream.mark(now));
                 self.remember(Closed { number, name: sender.name, mark });
@@ -291,11 +349,20 @@ impl Senders {
         if has_session {
             self.number_new_streams(now);
         }
-        self.open_mut().for_each(|stream| stream.tick(now));
+        for index in self.awake.iter() {
+            let sender = &mut self.senders[index];
+            let is_closing = sender.closing_until.is_some();
+            let Some(stream) = sender.stream_mut() else { continue };
+            stream.tick(now);
+            if stream.is_idle() && !is_closing {
+                self.awake.remove(index);
+            }
+        }
+        self.idle_turn = self.idle_turn.wrapping_add(1);
     }
 
     fn number_new_streams(&mut self, now: Time) {
-        for index in 0..self.senders.len() {
+        for index in self.awake.iter() {
             let Sender { name, state: State::Waiting, reopen_at, .. } = self.senders[index] else {
                 continue;
             };
@@ -325,6 +392,7 @@ impl Senders {
             sender.reopen_at = Time::default();
         }
         self.senders.retain(|sender| sender.closing_until.is_none());
+        self.visit_all();
         self.closed.clear();
         self.next_number = 0;
     }
@@ -346,25 +414,31 @@ impl Senders {
         for path in &mut session.paths {
             path.set_streams(self.open().map(|stream| stream.parameters.deadline), !only_copies);
         }
-        sharing::reallocate(now, &mut self.open_mut().collect(), &session.paths, &session.order);
+        let mut awake = self.streams_mut(self.awake).collect();
+        sharing::reallocate(now, &mut awake, &session.paths, &session.order);
+        drop(awake);
         for (index, path) in session.paths.iter_mut().enumerate() {
-            let wanted = self.open().any(|stream| stream.wants_fast_reports(now, index));
+            let wanted =
+                self.streams(self.live).any(|stream| stream.wants_fast_reports(now, index));
             path.estimator.set_fast_reports(now, wanted);
         }
     }
 
     /// Adds what a path's relay needs for recoding.
     pub fn fill_hop_report(&self, index: usize, path: &Path, report: &mut HopReport) {
-        let horizons = self.open().map(|stream| stream.allocation(index).window.last_chance);
+        let awake = self.streams(self.awake);
+        let horizons = awake.clone().map(|stream| stream.allocation(index).window.last_chance);
         report.horizon = horizons.max().unwrap_or(report.horizon);
-        let mut requests = self.open().filter_map(|stream| stream.recoding_request(index, path));
+        let mut requests = awake.filter_map(|stream| stream.recoding_request(index, path));
         report.recoding = std::array::from_fn(|_| requests.next());
     }
 
     /// Counts bytes that belong to no stream against the busiest stream's overhead budget.
     pub fn add_overhead(&mut self, bytes: usize) {
         let rate = |stream: &&mut SendStream| stream.budget.stream_rate();
-        if let Some(busiest) = self.open_mut().max_by(|a, b| rate(a).total_cmp(&rate(b))) {
+        if let Some(busiest) =
+            self.streams_mut(self.awake).max_by(|a, b| rate(a).total_cmp(&rate(b)))
+        {
             busiest.budget.add_wire(bytes as f64);
         }
     }
@@ -373,12 +447,13 @@ impl Senders {
     pub fn pop(&mut self, now: Time, index: usize, path: &Path) -> Option<NextPacket> {
         let backlog = path.pacing.backlog(now);
         if !path.has_room_for_data(now) {
-            self.open_mut().for_each(|stream| stream.expire(now, index, backlog));
+            self.streams_mut(self.live).for_each(|stream| stream.expire(now, index, backlog));
             return None;
         }
         let fair_queue = &self.fair_queues[index];
         let mut turns = ArrayVec::<_, { 2 * MAX_STREAMS }>::new();
-        for (sender, stream) in self.senders.iter().map(Sender::stream).enumerate() {
+        for sender in self.live.iter() {
+            let stream = self.senders[sender].stream();
             turns.extend(stream.map(|stream| (fair_queue.rank(stream, index), sender)));
         }
         turns.sort_unstable();
@@ -416,7 +491,7 @@ impl Senders {
 
     /// When a path will next have a packet to send.
     pub fn next_due(&self, index: usize) -> Option<Time> {
-        self.open().filter_map(|stream| stream.queue(index).next_due()).min()
+        self.streams(self.live).filter_map(|stream| stream.queue(index).next_due()).min()
     }
 
     pub fn stats(&self) -> Vec<SendStats> {
