@@ -25,6 +25,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [special-cases](special-cases.md) | What each of the sender's special cases is worth. Two are removed. |
 | [bugs-of-0.1](bugs-of-0.1.md) | The protocol bugs that were reported against 0.1, and the rule that replaced each. |
 | [congestion-control](congestion-control.md) | A standing queue is the only signal. One limit for all data, and a quicker one for repairs. |
+| [urgency](urgency.md) | Each deadline judges a path for itself, and the queue follows the most urgent stream. Not every delay is a queue. |
 | [connection](connection.md) | One symmetric connection, a code for each stream, and an announced idle interval. |
 | [wake-ups](wake-ups.md) | A busy worker takes turns, and the ingress does not coalesce. |
 | [endpoint-speed](endpoint-speed.md) | Where a crane's processor time goes, and what reduced it. |

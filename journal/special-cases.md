@@ -123,5 +123,5 @@ Without the last rule, 3,000 runs of the swarm did not finish in 40 s. They take
 - `MIN_REPAIRS` and `MIN_SPARSE_RATIO` looked useless by missed deadlines. They show only in p99.9 latency.
 - `MAX_UNCOVERED_BURST`, packing and moving the excess to other paths saved nothing in the scenarios that we tried first. Each showed a clear gain in a
   workload written for it. So "no change" proves little, and the cases kept on weak evidence need such workloads before they go.
-- The shared copy is a trade, and perhaps a bad one. It saves 1% of the bytes, and triples the misses when the fibre flaps. It is the first to look at again.
+- The shared copy is a trade, and perhaps a bad one. It saves 1% of the bytes, and triples the misses when the fibre flaps. It has since been [removed](urgency.md#the-shared-copy).
 - Proportional spreading more than doubles the bytes while all paths work. It was tried against few faults here, and no gain was beyond noise.

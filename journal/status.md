@@ -7,7 +7,15 @@ The work started from e54722b. Version 0.1.0 is 53175ca.
 
 ### Paths and scheduling
 
-Not begun.
+Findings 1, 2, 3, 5, 11 and 14, the delay step and two suspicions are fixed, each with a test: see [urgency](urgency.md), which has the figures.
+
+- `bulk-locks-out-commands`, `jitter-then-burst`, `mtu-of-a-bad-path` and `slow-log-breaks-fibre-cut` pass unchanged, in `hawser-sim/tests/reported`.
+- `busy-host`, `slow-catch-up` and `after-a-spike` pass: 0.007, 0.044 and 0.006% missed.
+- 2,000 days of `port-days.py` from seed 500,000: 0.00085 ± 0.00010% missed, against 0.0010% for 0.1.0, at the same wire ratio.
+- Left: a path that drops one stream stays `Active` and raises no alarm. An urgent stream keeps its promise there, but a slow stream of normal
+  priority is not repeated.
+- Left: a stream with a shorter deadline and no lower priority still shortens the queue for the video, even when it is nearly silent.
+- Left: the sender leaves its dense repairs to a relay that recodes, also when the loss is on the first hop. It is not told which hop loses.
 
 ### Connections and the work budget
 

@@ -70,8 +70,8 @@ impl Session {
     ) {
         self.confirmed = true;
         self.clock.sample(now, index, control, wall, |alarm| events.alarm(alarm));
-        let earliest = self.clock.earliest(now, control.at, self.liveness.deadline);
-        self.paths[index].incoming.handle_control(now, index, control, earliest);
+        let sent_at = self.clock.earliest(now, control.at, TimeDelta::ZERO);
+        self.paths[index].incoming.handle_control(now, index, control, sent_at);
         let mut answers = None;
         // Every report covers every path, so one that a newer report has overtaken adds nothing.
         if let Some(report) = control.report.as_ref().filter(|_| self.liveness.is_newest(control)) {
@@ -80,6 +80,7 @@ impl Session {
             let are_fragmented = self.paths.iter().any(|path| path.reduced_mtu().is_some());
             self.paths.iter_mut().for_each(|path| path.set_messages_are_fragmented(are_fragmented));
         }
+        let earliest = self.clock.earliest(now, control.at, self.liveness.deadline);
         self.liveness.handle_control(now, control, answers.max(earliest));
     }
 
@@ -87,7 +88,8 @@ impl Session {
     pub fn control(&mut self, now: Time, index: usize, template: &Control) -> Control {
         let arrivals = ARRIVALS_IN_REPORT / self.paths.len();
         let report = Report {
-            clock_offset: self.clock.least_offset(now, self.liveness.deadline),
+            // Not loosened for any deadline: a long one would make the paths seem slow to all streams.
+            clock_offset: self.clock.least_offset(now, TimeDelta::ZERO),
             paths: self.paths.iter().map(|path| path.report(now, arrivals)).collect(),
         };
         Control {
@@ -129,15 +131,20 @@ impl Session {
             self.liveness.expect_answer(now + answer_time);
         }
         let peer_interval = if busy { TICK } else { self.liveness.peer_interval() };
-        let is_active = |path: &Path| usize::from(path.state() == PathState::Active);
-        let active: usize = self.paths.iter().map(is_active).sum();
+        self.paths.iter_mut().for_each(|path| path.estimator.peer_interval = peer_interval);
         let reports_arrive = self.liveness.unheard_for(now) <= REPORT_SILENCE;
-        let update = |path: &mut Path| {
-            path.estimator.peer_interval = peer_interval;
-            let another_is_active = active > is_active(path);
-            path.update_state(now, Context { another_is_active, reports_arrive })
-        };
-        self.paths.iter_mut().map(update).fold(false, |any, changed| any | changed)
+        let mut changed = false;
+        for rank in 0..self.paths.first().map_or(0, |path| path.states().len()) {
+            let is_active =
+                |path: &Path| usize::from(path.states().nth(rank) == Some(PathState::Active));
+            let active: usize = self.paths.iter().map(is_active).sum();
+            for path in &mut self.paths {
+                let another_is_active = active > is_active(path);
+                changed |=
+                    path.update_state(now, rank, Context { another_is_active, reports_arrive });
+            }
+        }
+        changed
     }
 
     pub fn has_active_path(&self) -> bool {

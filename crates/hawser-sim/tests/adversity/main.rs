@@ -14,3 +14,4 @@ mod rig;
 mod rivals;
 mod shapes;
 mod streams;
+mod urgency;

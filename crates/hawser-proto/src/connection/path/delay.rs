@@ -13,12 +13,6 @@ const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
 /// The base delay rises by one part in this many of the time that passes, until a sample lowers it
 /// again. At 1 ms a second it outruns clock drift.
 const BASE_DELAY_AGEING: u64 = 1_000;
-/// How many intervals the share of late packets is averaged over: about 10 s.
-const LATE_MEMORY: f64 = 500.0;
-/// A stall is over after this time with no late packet...
-const STALL_ENDS_AFTER: TimeDelta = TimeDelta::from_millis(500);
-/// ...and a path is expected to stall again only if two stalls come within this time.
-const STALLS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(30);
 
 /// What was measured between two reports.
 #[derive(Clone, Copy, Debug)]
@@ -50,11 +44,6 @@ pub struct DelayEstimator {
     minimums: Recent<TimeDelta>,
     /// The one-way delay with no queue, by the same bound.
     pub floor: Option<TimeDelta>,
-    /// The share of packets that arrive too late to be of use, and when the last one came.
-    pub late: f64,
-    late_at: Option<Time>,
-    /// The last stall was not the first.
-    stalls_recur: bool,
 }
 
 /// Raw delays in nanoseconds.
@@ -63,20 +52,18 @@ struct Samples {
     least: i64,
     sum: i128,
     count: u32,
-    late: u32,
 }
 
 impl DelayEstimator {
     /// Adds a packet that left at `departure` by the sender's clock, and came at `arrival` by the
-    /// receiver's. A raw delay above `late_above` is too late.
-    pub fn add_sample(&mut self, departure: Time, arrival: Time, late_above: Option<i64>) {
+    /// receiver's.
+    pub fn add_sample(&mut self, departure: Time, arrival: Time) {
         let raw = arrival.nanos_after(departure);
-        let first = Samples { least: raw, sum: 0, count: 0, late: 0 };
+        let first = Samples { least: raw, sum: 0, count: 0 };
         let samples = self.samples.get_or_insert(first);
         samples.least = samples.least.min(raw);
         samples.sum += i128::from(raw);
         samples.count += 1;
-        samples.late += u32::from(late_above.is_some_and(|limit| raw > limit));
     }
 
     /// Ends the open interval, if it is long enough and has a sample. `offset` is the least that
@@ -87,7 +74,7 @@ impl DelayEstimator {
             return None;
         }
         self.start = Some(end);
-        let Samples { least, sum, count, late } = self.samples.take()?;
+        let Samples { least, sum, count } = self.samples.take()?;
 
         let aged = |(base, at): (i64, Time)| {
             base.saturating_add_unsigned((end.at - at).as_nanos() / BASE_DELAY_AGEING)
@@ -101,13 +88,6 @@ impl DelayEstimator {
             self.minimums.push(above(least, offset));
             self.floor = Some(above(base, offset));
         }
-        self.late += (f64::from(late) / f64::from(count) - self.late) / LATE_MEMORY;
-        if late > 0
-            && let Some(gap) = self.late_at.replace(end.at).map(|last| end.at - last)
-            && gap > STALL_ENDS_AFTER
-        {
-            self.stalls_recur = gap <= STALLS_RECUR_WITHIN;
-        }
 
         let bits = end.bytes.saturating_sub(start.bytes) as f64 * 8.0;
         Some(Interval {
@@ -120,12 +100,6 @@ impl DelayEstimator {
     /// Makes the next interval's least delay the base delay.
     pub fn reset_base(&mut self) {
         self.base = None;
-    }
-
-    /// Whether more late packets are expected. After a single stall that is over, they are not.
-    pub fn expects_stalls(&self) -> bool {
-        let since_late = self.start.zip(self.late_at).map(|(start, late)| start.at - late);
-        self.stalls_recur || since_late.is_some_and(|time| time <= STALL_ENDS_AFTER)
     }
 
     /// A one-way delay that most packets beat.

@@ -2,6 +2,8 @@
 //!
 //! It sees packets before any repair (RFC 9265), and makes no decisions.
 
+use arrayvec::ArrayVec;
+
 use super::control::COALESCE_EARLY;
 use super::delay::{DelayEstimator, Delivered, Interval};
 use super::loss::LossEstimator;
@@ -10,7 +12,7 @@ use super::sent::{SentPacket, SentPackets};
 use crate::replay::LossCounters;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::Control;
-use crate::wire::report::{PathReport, Report};
+use crate::wire::report::{MAX_ARRIVALS, PathReport, Report};
 use crate::{Rate, TICK, Time, TimeDelta};
 
 /// The time between reports on a path that has fast reports. See [`Estimator::set_fast_reports`].
@@ -37,7 +39,7 @@ const REPORT_WAIT: TimeDelta = TimeDelta::from_secs(2);
 pub struct Estimator {
     /// The configured rate.
     pub link_rate: Rate,
-    /// The longest one-way delay that is of any use.
+    /// The longest one-way delay that is of any use to the most urgent stream.
     max_delay: TimeDelta,
     sent: SentPackets,
     /// From sending a packet to reading the first report that covers it.
@@ -64,13 +66,15 @@ pub struct Estimator {
 }
 
 /// What one report adds to what was known.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Feedback {
     /// The departure time of the newest packet that it covers.
     pub newest_departure: Option<Time>,
     /// The largest size among the packets that it covers, and among those that it says arrived.
     pub largest_covered: usize,
     pub largest_arrived: usize,
+    /// The one-way delays of the packets that it names, by the receiver's clock bound.
+    pub delays: ArrayVec<TimeDelta, MAX_ARRIVALS>,
     /// The measurement interval that it ends.
     pub interval: Option<Interval>,
 }
@@ -101,8 +105,9 @@ impl Estimator {
         self.max_delay
     }
 
-    pub fn set_max_delay(&mut self, max_delay: TimeDelta) {
-        (self.max_delay, self.sent.memory) = (max_delay, max_delay + REPORT_WAIT);
+    /// Sets the longest useful delay of the most urgent stream, and the longest of any stream.
+    pub fn set_max_delays(&mut self, urgent: TimeDelta, longest: TimeDelta) {
+        (self.max_delay, self.sent.memory) = (urgent, longest + REPORT_WAIT);
     }
 
     /// Stops trusting the path until a report covers a new packet.
@@ -127,9 +132,6 @@ impl Estimator {
         let mut feedback = Feedback::default();
         self.reported_at =
             report.clock_offset.map_or(now, |offset| control.at.minus_nanos(offset)).min(now);
-        let late_above = report
-            .clock_offset
-            .map(|offset| offset.saturating_add_unsigned(self.max_delay.as_nanos()));
         let mut newest_rtt = None;
         for arrival in &path.arrivals {
             if arrival.at > self.last_arrival
@@ -140,7 +142,10 @@ impl Estimator {
                 feedback.largest_arrived = feedback.largest_arrived.max(size);
                 // The second hop takes longer for a larger packet, and that is not a queue.
                 let departure = departure + self.link_rate.time_for(size);
-                self.delay.add_sample(departure, arrival.at, late_above);
+                self.delay.add_sample(departure, arrival.at);
+                let raw = arrival.at.nanos_after(departure);
+                let delay = report.clock_offset.map(|offset| TimeDelta::between_nanos(offset, raw));
+                feedback.delays.extend(delay);
             }
         }
         let counters = path.counters;
@@ -188,12 +193,12 @@ impl Estimator {
         feedback
     }
 
-    /// Why the path cannot be relied on now, or `None` if it can.
-    pub fn failure(&self, now: Time) -> Option<Failure> {
+    /// Why the path cannot be relied on now to deliver within `max_delay`, or `None` if it can.
+    pub fn failure(&self, now: Time, max_delay: TimeDelta) -> Option<Failure> {
         let overdue = self.overdue_at().is_some_and(|overdue| now >= overdue);
         if overdue || self.unverified_since.is_some() || self.min_rtt().is_none() {
             Some(Failure::Unreported)
-        } else if self.delay.standing().is_some_and(|delay| delay >= self.max_delay) {
+        } else if self.delay.standing().is_some_and(|delay| delay >= max_delay) {
             Some(Failure::Late)
         } else if self.short_term_loss >= FAILING_LOSS
             || (self.lost_data.0 >= FAILING_DATA_RUN && now - self.lost_data.1 < DATA_RUN_MEMORY)

@@ -14,6 +14,8 @@ const MIN_EVIDENCE: f64 = 1_000.0;
 /// the 99.9% promise covers.
 const INITIAL_LOSS: f64 = 0.05;
 const INITIAL_BURST: TimeDelta = TimeDelta::from_millis(10);
+/// A path that has lost nothing yet may still lose a burst of this many packets.
+const UNSEEN_BURST: f64 = 12.0;
 /// The weight of a new sample in the mean of what the relay adds.
 const RECODED_GAIN: f64 = 0.25;
 
@@ -73,6 +75,12 @@ impl LossEstimator {
     /// A loss rate that rises quickly and falls slowly.
     pub fn cautious(&self) -> f64 {
         self.long_term.loss().max(self.recent.loss())
+    }
+
+    /// The recent loss rate, but no less than one burst in all the packets that have been counted. A
+    /// clean fibre shows what it is in a few seconds, and a path that fades has usually faded by then.
+    pub fn plausible(&self) -> f64 {
+        self.recent.loss().max(UNSEEN_BURST / self.long_term.evidence())
     }
 
     /// The recent loss rate, once it rests on enough packets.

@@ -16,7 +16,8 @@ const SAMPLE_ALL_FOR: TimeDelta = TimeDelta::from_secs(60);
 /// At other times one packet in this many is sampled. That finds a relay that sends many false
 /// packets before one of them is needed for decoding.
 const SAMPLE_EVERY: u32 = 16;
-/// The most samples that wait for verification. This bounds the work that a relay can cause.
+/// The most samples of one stream that wait for verification. This bounds the work that a relay can
+/// cause. Samples that name a silent stream's future symbols wait for ever, so streams share no places.
 const MAX_SAMPLES: usize = 8;
 /// After verifying this many symbols, the other samples wait for the next tick. Each one is
 /// multiplied in full, so this is about 50 microseconds at an MTU of 1,400.
@@ -52,8 +53,8 @@ impl PollutionCheck {
     /// Keeps an equation for verification, if it is selected as a sample.
     pub fn sample(&mut self, now: Time, stream: u8, equation: &[u8]) {
         self.unchecked = (self.unchecked + 1) % SAMPLE_EVERY;
-        if (now < self.sample_all_until || self.unchecked == 0) && self.samples.len() < MAX_SAMPLES
-        {
+        let waiting = || self.samples.iter().filter(|(tag, _)| *tag == stream).count();
+        if (now < self.sample_all_until || self.unchecked == 0) && waiting() < MAX_SAMPLES {
             self.samples.push((stream, equation.to_vec()));
         }
     }
@@ -91,5 +92,22 @@ impl PollutionCheck {
         self.quarantined_until = now + self.quarantine_for;
         self.sample_all_until = self.quarantined_until + SAMPLE_ALL_FOR;
         is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn samples_that_wait_for_a_silent_stream_do_not_shield_another_streams_false_equations() {
+        let (now, mut check) = (Time::default(), PollutionCheck::default());
+        let (silent, busy) = (0, 1);
+        (0..1_000).for_each(|_| check.sample(now, silent, &[]));
+        (0..SAMPLE_EVERY).for_each(|_| check.sample(now, busy, &[]));
+        let falsehood = || Audit::Checked { is_true: false, symbols: 1 };
+        let audit =
+            |stream, _: &[u8]| Some(if stream == busy { falsehood() } else { Audit::Pending });
+        assert!(!check.verify_samples(audit));
     }
 }

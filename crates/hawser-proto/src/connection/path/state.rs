@@ -1,4 +1,4 @@
-//! Stage 2, the path state: whether messages may depend on a path.
+//! Stage 2, the path state: whether messages may depend on a path. Each deadline has its own.
 //!
 //! A path is *healthy* while the estimator finds no failure. Every transition is in this table.
 //!
@@ -27,7 +27,7 @@ pub struct Context {
     pub reports_arrive: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct StateMachine {
     state: PathState,
     entered_at: Time,

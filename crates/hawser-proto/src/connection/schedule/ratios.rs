@@ -22,12 +22,12 @@ const PROMISE_TARGET: f64 = 6e-4;
 const FORCED_DENSE_REPAIRS: f64 = 0.35;
 /// A few repairs beside the sources repair a single loss sooner than a slower path can.
 const MIN_REPAIRS: f64 = 0.02;
-/// What three or more paths carry together while the quickest is clean: the sources, one copy
-/// shared by the others, and some repairs for the time between a cut and its detection.
-const SHARED_COPY_TOTAL: f64 = 2.4;
-/// The shared copy then leaves this share of the misses that a whole copy on the second path would
-/// leave. From `journal/repair-shape.md`, "A cut that nobody has noticed".
-const SHARED_COPY_GAIN: f64 = 0.2;
+/// What three or more paths carry together while the quickest is clean: the sources, and enough dense
+/// repairs on the others for the time between a cut and its detection.
+const ONE_COPY_TOTAL: f64 = 2.4;
+/// Those repairs leave this share of the misses that a whole copy on the second path would leave.
+/// From `journal/repair-shape.md`, "A cut that nobody has noticed".
+const ONE_COPY_GAIN: f64 = 0.2;
 /// The total may be raised to this, so that proportional shares meet the paths' needs...
 const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
 /// ...and a share counts as proportional if it is within this factor.
@@ -115,8 +115,8 @@ impl Planner<'_> {
         copies.iter().for_each(|path| give(path, 1.0));
 
         copies.sort_by_key(|path| path.stalls());
-        let shares_a_copy = copies.len() == 1 && paths.len() > 1;
-        let repairs = if shares_a_copy { 0.0 } else { self.repairs(&copies) }.max(MIN_REPAIRS);
+        let others_repair = copies.len() == 1 && paths.len() > 1;
+        let repairs = if others_repair { 0.0 } else { self.repairs(&copies) }.max(MIN_REPAIRS);
         let second = copies.get(1).filter(|path| !path.stalls()).unwrap_or(&copies[0]);
         give(copies[0], repairs.min(1.0));
         give(second, repairs - repairs.min(1.0));
@@ -133,8 +133,8 @@ impl Planner<'_> {
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         let [first, second, _, ..] = paths else { return paths.len() };
         let failure = |path: &PathEstimate| path.loss + path.late;
-        let mut miss = (first.proven_loss.unwrap_or(0.0) + first.late) * failure(second);
-        if miss * SHARED_COPY_GAIN <= target {
+        let mut miss = (first.plausible_loss + first.late) * failure(second);
+        if miss * ONE_COPY_GAIN <= target {
             return 1;
         }
         let further = paths[2..].iter().take_while(|path| {
@@ -166,7 +166,7 @@ impl Planner<'_> {
         let capacity: f64 = paths.iter().map(|path| path.capacity).sum();
         let share = |path: &PathEstimate| path.capacity / capacity;
         let needed: f64 = needs.iter().sum();
-        let least = if paths.len() >= 3 { needed.max(SHARED_COPY_TOTAL) } else { needed };
+        let least = if paths.len() >= 3 { needed.max(ONE_COPY_TOTAL) } else { needed };
         let total = paths
             .iter()
             .map(|path| needs[path.index] / (share(path) * PROPORTION_TOLERANCE))

@@ -411,9 +411,9 @@ impl Senders {
     pub fn reallocate(&mut self, now: Time, session: &mut Session) {
         let only_copies =
             self.senders.iter().all(|it| it.config.redundancy.policy == Policy::Copies);
-        for path in &mut session.paths {
-            path.set_streams(self.open().map(|stream| stream.parameters.deadline), !only_copies);
-        }
+        let streams: ArrayVec<_, { 2 * MAX_STREAMS }> =
+            self.open().map(SendStream::summary).collect();
+        session.paths.iter_mut().for_each(|path| path.set_streams(&streams, !only_copies));
         let mut awake = self.streams_mut(self.awake).collect();
         sharing::reallocate(now, &mut awake, &session.paths, &session.order);
         drop(awake);

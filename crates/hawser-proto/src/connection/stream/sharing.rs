@@ -4,6 +4,7 @@ use arrayvec::ArrayVec;
 
 use super::send::SendStream;
 use crate::connection::path::{Path, UsedCapacity};
+use crate::wire::hop::MAX_RECODED_STREAMS;
 use crate::{MAX_PATHS, MAX_STREAMS, Priority, Time};
 
 /// The open streams, highest priority first. One that is closing may be there beside its successor.
@@ -13,6 +14,7 @@ pub type Streams<'a> = ArrayVec<&'a mut SendStream, { 2 * MAX_STREAMS }>;
 /// stream goes first, with an equal share. What it does not use goes to the others, which is max-min
 /// fairness.
 pub fn reallocate(now: Time, streams: &mut Streams<'_>, paths: &[Path], order: &[usize]) {
+    choose_recoded(streams);
     let mut usages = [UsedCapacity::default(); MAX_PATHS];
     for class in streams.chunk_by_mut(|a, b| a.priority == b.priority) {
         class.sort_by(|a, b| a.budget.stream_rate().total_cmp(&b.budget.stream_rate()));
@@ -25,6 +27,15 @@ pub fn reallocate(now: Time, streams: &mut Streams<'_>, paths: &[Path], order: &
                 usage.used += stream.allocation(index).ratio() * stream.budget.stream_rate();
             }
         }
+    }
+}
+
+/// A relay recodes only a few streams. They are the busiest, since those spare the first hop most.
+fn choose_recoded(streams: &mut Streams<'_>) {
+    let mut busiest: Streams<'_> = streams.iter_mut().map(|stream| &mut **stream).collect();
+    busiest.sort_by(|a, b| b.budget.stream_rate().total_cmp(&a.budget.stream_rate()));
+    for (rank, stream) in busiest.into_iter().enumerate() {
+        stream.is_recoded = rank < MAX_RECODED_STREAMS;
     }
 }
 

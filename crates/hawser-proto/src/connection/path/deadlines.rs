@@ -1,0 +1,120 @@
+//! A path as streams with different deadlines see it.
+//!
+//! A delay that is late for one stream is in time for another. So each deadline has its own
+//! [`Standing`] on each path, and no stream changes how a path is judged for the others. What a path
+//! has only one of, such as its queue and its relay, follows the stream that [`most_urgent`] picks.
+
+use super::estimator::Feedback;
+use super::state::StateMachine;
+use crate::{Priority, Time, TimeDelta};
+
+/// How many intervals the share of late packets is averaged over: about 10 s.
+const LATE_MEMORY: f64 = 500.0;
+/// A stall is over after this time with no late packet...
+const STALL_ENDS_AFTER: TimeDelta = TimeDelta::from_millis(500);
+/// ...and a path is expected to stall again only if two stalls come within this time.
+const STALLS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(30);
+
+/// What a path needs to know about each stream that this end sends.
+#[derive(Clone, Copy, Debug)]
+pub struct StreamSummary {
+    pub priority: Priority,
+    /// The longest one-way delay that is of any use to it: its deadline less the guard time.
+    pub max_delay: TimeDelta,
+    /// What one copy of it takes on the wire, in bits a second.
+    pub rate: f64,
+}
+
+/// The shortest `max_delay` of the streams, leaving out two kinds of stream:
+///
+/// - One that the operator's `min_delay` rules out. A measured delay never rules a stream out,
+///   because it may be the queue of a less urgent stream, and would then never fall again.
+/// - One that is outranked by a busier stream. A shorter queue would slow that stream down.
+pub fn most_urgent(streams: &[StreamSummary], min_delay: TimeDelta) -> Option<TimeDelta> {
+    let servable = streams.iter().filter(|stream| min_delay < stream.max_delay);
+    let outranked = |stream: &StreamSummary| {
+        servable.clone().any(|other| other.priority < stream.priority && other.rate > stream.rate)
+    };
+    let shortest = servable.clone().filter(|it| !outranked(it)).map(|it| it.max_delay).min();
+    shortest.or_else(|| streams.iter().map(|stream| stream.max_delay).max())
+}
+
+/// How one path serves the streams that have one deadline.
+#[derive(Debug)]
+pub struct Standing {
+    pub max_delay: TimeDelta,
+    pub state: StateMachine,
+    /// The share of packets that arrive after `max_delay`.
+    pub late: f64,
+    /// The samples of the open measurement interval, and how many of them were late.
+    samples: u32,
+    late_samples: u32,
+    /// When the last interval with a late packet ended.
+    late_at: Option<Time>,
+    /// The last stall was not the first.
+    stalls_recur: bool,
+}
+
+impl Standing {
+    pub fn new(max_delay: TimeDelta, state: StateMachine) -> Self {
+        Self {
+            max_delay,
+            state,
+            late: 0.0,
+            samples: 0,
+            late_samples: 0,
+            late_at: None,
+            stalls_recur: false,
+        }
+    }
+
+    pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
+        for &delay in &feedback.delays {
+            self.samples += 1;
+            self.late_samples += u32::from(delay > self.max_delay);
+        }
+        if feedback.interval.is_none() || self.samples == 0 {
+            return;
+        }
+        let late = std::mem::take(&mut self.late_samples);
+        let share = f64::from(late) / f64::from(std::mem::take(&mut self.samples));
+        self.late += (share - self.late) / LATE_MEMORY;
+        if late > 0
+            && let Some(gap) = self.late_at.replace(now).map(|last| now - last)
+            && gap > STALL_ENDS_AFTER
+        {
+            self.stalls_recur = gap <= STALLS_RECUR_WITHIN;
+        }
+    }
+
+    /// Whether more late packets are expected. After a single stall that is over, they are not.
+    pub fn expects_stalls(&self, now: Time) -> bool {
+        self.stalls_recur || self.late_at.is_some_and(|late| now - late <= STALL_ENDS_AFTER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Priority::{High, Low, Normal};
+
+    /// The streams are each a priority, a `max_delay` in milliseconds and a rate.
+    fn followed(streams: &[(Priority, u64, f64)], min_delay_ms: u64) -> u64 {
+        let summary = |&(priority, millis, rate)| StreamSummary {
+            priority,
+            max_delay: TimeDelta::from_millis(millis),
+            rate,
+        };
+        let streams = Vec::from_iter(streams.iter().map(summary));
+        most_urgent(&streams, TimeDelta::from_millis(min_delay_ms)).unwrap().as_micros() / 1_000
+    }
+
+    #[test]
+    fn a_path_follows_the_shortest_deadline_that_hurts_no_higher_priority() {
+        let (video, upload) = ((Normal, 60, 1e7), (Low, 1_000, 1e8));
+        assert_eq!(followed(&[(High, 30, 1.0), video, upload], 25), 30);
+        assert_eq!(followed(&[(High, 1_000, 1e3), video, upload], 25), 60);
+        assert_eq!(followed(&[video, (Low, 30, 1e3)], 25), 60);
+        assert_eq!(followed(&[video, upload], 300), 1_000);
+    }
+}

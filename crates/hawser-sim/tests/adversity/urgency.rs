@@ -1,0 +1,69 @@
+//! A stream cannot hurt a more urgent one, and a silent stream changes nothing for the others.
+
+use hawser_sim::adversary::HopPacket;
+
+use crate::rig::{Direction::Forward, Priority::*, *};
+
+fn with_liars(setup: Setup) -> Rig {
+    let mut rig = setup.build();
+    rig.relays.iter_mut().for_each(|relay| relay.compromise());
+    rig
+}
+
+fn lie(rig: &mut Rig, relay: usize, lie: impl FnMut(HopPacket) -> Vec<HopPacket> + 'static) {
+    rig.relays[relay].liar().set_lie(Some(Box::new(lie)));
+}
+
+/// The active relay of a pool of two adds 100 ms. A second stream sends one message a second.
+#[test]
+fn a_slow_relay_is_left_whatever_the_other_deadlines() {
+    let [short, long] = [60.0, 1_000.0].map(|deadline_ms| {
+        let setup = Setup::one_clean_path(7).all_via(Via::Relays(2));
+        let mut setup = setup.streams(1, 100).also(Forward, Low);
+        setup.scenario.streams[0].also[0].deadline_ms = Some(deadline_ms);
+        let mut rig = with_liars(setup);
+        rig.traffic[1].per_second = 1;
+        let mut rig = rig.open();
+        let active = (0..2).find(|&it| !rig.streams_since(it, rig.now() - 100 * MS).is_empty());
+        lie(&mut rig, active.unwrap(), |it| {
+            let by = if it.to_receiver && it.kind != kind::STATUS { 100 * MS } else { 0 };
+            vec![HopPacket { at: it.at + by, ..it }]
+        });
+        let since = rig.now() + 2 * SECOND;
+        rig.run(60 * SECOND);
+        rig.missed_of(MAIN, since..rig.now() - 200 * MS).0
+    });
+    assert!(long <= short * 2, "{long} missed beside a long deadline, and {short} beside a short");
+}
+
+/// The fibre's relay drops the commands, by their stream's tag, and forwards the video.
+#[test]
+fn the_commands_keep_their_promise_on_a_path_that_drops_only_them() {
+    let mut rig = with_liars(Setup::kestrel(1).losing(0.05).also(Forward, High));
+    rig.traffic[1] = Traffic { per_second: 100, lengths: 64..=64 };
+    let mut rig = rig.open();
+    // Streams are numbered in order of priority.
+    let is_command =
+        |it: &HopPacket| it.to_receiver && kind::DATA.contains(&it.kind) && it.body[2] == 0;
+    lie(&mut rig, FIBRE, move |it| if is_command(&it) { vec![] } else { vec![it] });
+    let since = rig.now() + SECOND;
+    rig.run(200 * SECOND);
+    rig.settle();
+    let (missed, sent) = rig.missed_of(1, since..rig.now());
+    assert!(missed * 1_000 <= sent, "{missed} of {sent} missed");
+}
+
+/// Four streams that opened earlier send one message a second.
+#[test]
+fn the_relays_recode_the_busiest_stream() {
+    let [alone, beside_others] = [0, 4].map(|others| {
+        let mut setup = (0..others).fold(Setup::kestrel(4), |setup, _| setup.also(Forward, Normal));
+        setup.scenario.paths.remove(FIBRE);
+        let mut rig = setup.build();
+        rig.traffic[..others].iter_mut().for_each(|traffic| traffic.per_second = 1);
+        let mut rig = rig.open();
+        rig.run(5 * SECOND);
+        rig.overhear(5 * SECOND).iter().filter(|it| it.kind() == kind::RECODED).count()
+    });
+    assert!(alone > 100 && beside_others * 2 > alone, "{beside_others} recoded, and {alone} alone");
+}

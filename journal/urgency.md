@@ -1,0 +1,67 @@
+# A stream cannot hurt a more urgent one
+
+**The problem.** At e54722b a path had one state, one idea of "late" and one queue, but its streams had different deadlines. A review found
+that a low-priority upload could lock the commands out for good, and that one log line a second with a deadline of 60 s took
+`promises/fibre-cut` from 0.001% missed to 1.5%. Figures are the percentage of messages missed in the simulator.
+
+## The rule
+What can be kept for each deadline is kept for each deadline: the path's state, and its share of late packets. What a path has only one
+of follows the most urgent stream: the queue that the controller allows, the blame for a relay, and the state that the operator sees.
+
+| option | why not |
+| --- | --- |
+| One state, by the longest deadline (e54722b) | A relay that adds 100 ms is never left. |
+| One state, by the shortest deadline | A satellite path is down for a download that could use it. Not built. |
+| One state by the longest deadline, made stricter for each stream | A path that only the download can use counts as cover, so the commands' last path may go down. Not built. |
+
+"Most urgent" is the shortest deadline, with two exceptions. A stream that the operator's `min_delay` rules out does not count. A *measured*
+delay never rules a stream out: that was the lock-out, since the upload's queue kept the measured delay high. And a stream does not count if a
+busier stream has a higher priority.
+
+| case | e54722b | now |
+| --- | --- | --- |
+| `bulk-locks-out-commands`, the commands | 100 | 0 |
+| `slow-log-breaks-fibre-cut` | 1.53 | 0.004 |
+| `cut-starlink` beside a silent stream of 1 s (0.053 alone) | 0.081 | 0.055 |
+| `cut-5g-n8` beside a silent low-priority stream of 34 ms (0.10 alone) | 0.47 | 0.10 |
+| the same at normal priority | 0.44 | 0.43 |
+
+The last row is the price of the rule. A silent stream must count, because an emergency stop is silent until it is needed.
+
+The second row had another cause. The receiver reported its clock floor loosened for its longest deadline, so every path seemed 24 ms slower.
+
+## Not every delay is a queue
+Two kinds of delay now leave the limits alone.
+
+- **A step**: a queue that appears within one interval and does not grow. A busy host causes that. It counts as congestion after 400 ms, when a
+  full drain is due anyway. A patience of 150 ms gave 0.063 in `jitter-spells`, and 250 or 400 ms gave 0.046, with the other files unchanged.
+- **A queue with almost none of our bytes in it**, while we use under half of the capacity. A keep-alive that meets jitter is such a queue.
+  We first thought of demanding more samples, but jitter of 15 ms passes seven single samples in a row about once in 200 intervals.
+
+| file | e54722b | now |
+| --- | --- | --- |
+| `busy-host` | 0.265 | 0.007 |
+| `slow-catch-up` | 0.201 | 0.044 |
+| `after-a-spike` | 0.318 | 0.006 |
+| `jitter-then-burst` | 11.9 | 0.055 |
+| `halved` | 1.48 | 1.60 |
+| `shared-radios` | 0.13 | 0.17 |
+
+The last two rows are the cost: real congestion that begins as a step is answered later.
+
+## The shared copy
+While the fibre was clean, the two radios each copied a part of the stream. They now send only dense repairs, as in 0.1.0. On 2,000 days of
+`port-days.py` the mean is 0.00085 ± 0.00010, against 0.0010 for 0.1.0. The shared copy was last in e54722b.
+
+**What we got wrong.** Removing it failed `fading-fibre`, with 0.012 against 0.007 over six seeds. All of the difference was in each stream's first fade:
+a path with no losses yet counted as clean from its first packet, and the shared copy had hidden that. A path is now assumed to lose one burst in
+all the packets that it has sent. We first got that by weakening the initial loss estimate for every purpose, and that failed
+`hop-loss-outlives-the-fault`: the high initial estimate hides that the sender trusts a relay's repairs for losses on the first hop.
+
+## Smaller findings
+- **A path that drops one stream.** Reports cannot say whose packets were lost. Counting each stream's runs would make a slow stream suspect on any
+  lossy path. So an urgent stream is now repeated once on each lossy path even while three paths are active.
+- **A low MTU on one path.** Symbols are not cut to fit it while a clean path carries the stream and has no room for the extra headers.
+  `mtu-of-a-bad-path` went from 0.35 to 0.
+- **Samples of recoded packets** wait in eight places for each stream, so those for a silent stream block no others.
+- **The four recoding requests** go to the four busiest streams, and only those count on the relay.
