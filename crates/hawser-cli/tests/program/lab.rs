@@ -262,7 +262,7 @@ fn hosts_with_every_role_hand_cranes_over_and_record_a_stall_where_it_happened()
     let report = safe_report(&fixture, "lab merge out --json");
     // The old senders run on, and never get a crane back.
     assert_eq!(report["epochs"], 7, "{report:#}");
-    assert!(number(&report["resume_ms"]) > 0.0, "{report:#}");
+    assert!(number(&report["handover_ms"]) > 0.0, "{report:#}");
     assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
     assert!(number(&report["machines"][c]["stalls_ms"]["2"]) > 500.0, "{report:#}");
     assert!(number(&report["causes"]["host_stalled"]["streams"]) >= 2.0, "{report:#}");

@@ -15,8 +15,8 @@ use hawser_sim::scenario::StreamRef;
 use hawser_sim::time::{MILLI, Nanos};
 
 /// Interval between reads of the sockets. Delivery times come from kernel timestamps, so this adds
-/// no delay.
-const ROUND: Nanos = 4 * MILLI;
+/// no delay. The smallest usual buffer does not overflow in this time.
+const ROUND: Nanos = 8 * MILLI;
 
 /// Running totals for a host's cranes. They are only for showing progress; the checker does not use
 /// them.

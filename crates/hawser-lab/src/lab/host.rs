@@ -22,7 +22,7 @@ use super::crane::{self, Crane, ProgressCounters};
 use super::layout::Layout;
 use super::plan::Plan;
 use super::proxy::{Proxy, ProxyCommand};
-use super::record::{Record, Tally};
+use super::record::{Record, StreamRecord};
 use super::run_state::{self, RunState};
 use super::services::{self, Service};
 use super::shared_checker::SharedChecker;
@@ -95,7 +95,7 @@ pub fn play(
     for (stream, checker) in host.checkers {
         let verdict = checker.finish(now());
         if stream.also.is_none() {
-            record.streams.insert(stream.main, Tally::by_second(&plan.scenario, &verdict));
+            record.streams.insert(stream.main, StreamRecord::new(&plan.scenario, &verdict));
         }
         record.verdict.merge(&verdict);
     }

@@ -89,9 +89,10 @@ impl Settings {
         threads_for(pps / self.pps_per_thread.unwrap_or(fitting))
     }
 
-    /// The threads for a proxy that carries `pps` messages a second.
+    /// The threads for a proxy that carries `pps` messages a second. On a large machine it gets at
+    /// most a quarter of the cores: a busier thread takes longer turns, which cost less.
     fn lab_threads(pps: f64) -> usize {
-        threads_for(pps / Self::PPS_PER_LAB_THREAD).get()
+        threads_for(pps / Self::PPS_PER_LAB_THREAD).get().min(cores().get().max(16) / 4)
     }
 }
 

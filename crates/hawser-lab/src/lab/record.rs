@@ -21,7 +21,7 @@ use super::usage::{Machine, Usage};
 use hawser_sim::checker::Verdict;
 use hawser_sim::histogram::slot;
 use hawser_sim::scenario::Scenario;
-use hawser_sim::time::SECOND;
+use hawser_sim::time::{Nanos, SECOND};
 
 const SUFFIX: &str = ".record.json.gz";
 
@@ -33,8 +33,8 @@ pub struct Record {
     pub(super) placement: Option<Placement>,
     /// On the streams whose cranes were here.
     pub(super) verdict: Verdict,
-    /// What became of each of those main streams, by the second of the send.
-    pub(super) streams: BTreeMap<usize, Vec<Tally>>,
+    /// What became of each of those main streams.
+    pub(super) streams: BTreeMap<usize, StreamRecord>,
     pub(super) load: Load,
     pub(super) proxy_stats: ProxyStats,
     pub(super) usage: Vec<Usage>,
@@ -50,6 +50,15 @@ pub struct Record {
     pub(super) ends_down_at_start: usize,
 }
 
+/// What became of one main stream.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct StreamRecord {
+    /// Its messages, by the second of their send.
+    pub(super) seconds: Vec<Tally>,
+    /// The longest from an end's restart or wake-up to the next delivery.
+    pub(super) resume: Nanos,
+}
+
 /// Some of a stream's messages, apart from those that the shares leave out.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Tally {
@@ -57,18 +66,19 @@ pub(super) struct Tally {
     pub(super) missed: u64,
 }
 
-impl Tally {
-    /// One stream's, for each second.
-    pub(super) fn by_second(scenario: &Scenario, verdict: &Verdict) -> Vec<Self> {
-        let mut seconds = Vec::<Self>::new();
+impl StreamRecord {
+    pub(super) fn new(scenario: &Scenario, verdict: &Verdict) -> Self {
+        let mut seconds = Vec::<Tally>::new();
         for (index, moment) in (0..).zip(&verdict.timeline) {
             let tally = slot(&mut seconds, (index * scenario.slot() / SECOND) as usize);
             tally.sent += moment.sent - moment.left_out;
             tally.missed += moment.missed - moment.missed_left_out;
         }
-        seconds
+        Self { seconds, resume: verdict.resume }
     }
+}
 
+impl Tally {
     pub(super) fn sum(tallies: &[Self]) -> Self {
         let sum = |field: fn(&Self) -> u64| tallies.iter().map(field).sum();
         Self { sent: sum(|it| it.sent), missed: sum(|it| it.missed) }

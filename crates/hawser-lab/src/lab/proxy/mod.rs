@@ -40,7 +40,7 @@ use hawser_sim::time::Nanos;
 /// this much late, and never early.
 const SLOT: Nanos = 250_000;
 /// The same for a busy thread. Otherwise the proxies use more CPU than the processes under test.
-const BUSY_SLOT: Nanos = 750_000;
+const BUSY_SLOT: Nanos = 1_250_000;
 
 /// What a proxy is to do.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::lab::cluster::placement::{Cluster, Role};
 use crate::lab::plan::Plan;
 use crate::lab::proxy::ProxyStats;
-use crate::lab::record::{Record, Tally};
+use crate::lab::record::{Record, StreamRecord, Tally};
 use hawser_sim::scenario::Process;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
@@ -70,7 +70,9 @@ impl Causes {
         let map = Map::new(plan, cluster, records);
         let lost_relays = map.lost_relays(plan);
         let (mut causes, mut stalled_seconds) = (Self::default(), BTreeSet::new());
-        for (&stream, seconds) in records.iter().flat_map(|record| &record.streams) {
+        for (&stream, StreamRecord { seconds, .. }) in
+            records.iter().flat_map(|record| &record.streams)
+        {
             let used = proxies.relays_used.get(&stream).cloned().unwrap_or_default();
             let ends = map.ends.each_ref().map(|hosts| hosts[stream]);
             let relays = Vec::from_iter(used.iter().map(|relay| map.relays[relay]));

@@ -5,6 +5,7 @@ mod network;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
@@ -39,6 +40,10 @@ pub struct Summary {
     pub missed_by_second: BTreeMap<u64, u64>,
     /// The same misses by what else happened in their second.
     pub causes: Causes,
+    /// The time from a centre's restart until the last of its cranes had a delivery, if one restarted.
+    pub centre_restart_ms: Option<f64>,
+    /// The same from a hand-over.
+    pub handover_ms: Option<f64>,
     /// User and system time for each message sent.
     pub cpu_us_per_packet: BTreeMap<Job, f64>,
     /// The transport's sends to the network (GSO runs) for each message. Only loopback shows them.
@@ -132,12 +137,15 @@ impl Summary {
         let sent = || proxy_stats.sent.iter();
         let under_test = usage.iter().filter(|(job, _)| job.is_under_test());
         let streams = records.iter().flat_map(|record| &record.streams);
-        let streams = streams.map(|(stream, seconds)| (stream, Tally::sum(seconds).missed_share()));
+        let streams = streams.map(|(stream, it)| (stream, Tally::sum(&it.seconds).missed_share()));
         let below = streams.filter(|&(_, missed)| missed > PROMISED_MISSES);
         Ok(Self {
             streams_below_promise: below.map(|(&stream, missed)| (stream, 1.0 - missed)).collect(),
             missed_by_second: missed_by_second(&report),
             causes: Causes::new(plan, cluster(first), records, &proxy_stats),
+            centre_restart_ms: (plan.centre_restart)
+                .map(|restart| resume_ms(records, plan.centre_streams(restart.centre))),
+            handover_ms: plan.handover.map(|_| resume_ms(records, plan.handed_over())),
             cores_per_crane: under_test.clone().map(|(_, used)| used.cores).sum::<f64>()
                 / scenario.stream_count() as f64,
             cpu_us_per_packet: under_test
@@ -177,6 +185,12 @@ impl Summary {
 /// The messages of main and `also` streams together.
 fn all_sent(report: &Report) -> u64 {
     report.sent + report.also.values().map(|also| also.sent).sum::<u64>()
+}
+
+/// The longest that any of these main streams took to resume.
+fn resume_ms(records: &[Record], streams: Range<usize>) -> f64 {
+    let all = records.iter().flat_map(|record| record.streams.range(streams.clone()));
+    as_millis(all.map(|(_, stream)| stream.resume).max().unwrap_or(0))
 }
 
 fn missed_by_second(report: &Report) -> BTreeMap<u64, u64> {
@@ -255,6 +269,11 @@ impl fmt::Display for Summary {
             )?;
         }
         write!(f, "{}", self.causes)?;
+        for (label, ms) in
+            [("centre back", self.centre_restart_ms), ("handed over", self.handover_ms)]
+        {
+            ms.iter().try_for_each(|ms| writeln!(f, "  {label:<17} in {ms:.0} ms"))?;
+        }
         for (path, loads) in self.relay_load.iter().filter(|(_, loads)| loads.len() > 1) {
             let [least, median, most] = [0, loads.len() / 2, loads.len() - 1].map(|at| loads[at]);
             let label = format!("{path} relays");
