@@ -2,8 +2,8 @@
 //!
 //! The streams are divided into groups that share nothing. Each group is played in a [`World`] of
 //! its own, on whichever thread is free. All sums are of integers, so a seed gives the same report
-//! whatever the threads do. The protocol takes no time here: what a busy processor costs is for the
-//! driver with real processes to show.
+//! whatever the threads do. The protocol takes no time here, unless the scenario gives its ends
+//! threads.
 
 use std::fmt;
 use std::time::Duration;

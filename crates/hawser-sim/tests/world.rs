@@ -211,6 +211,22 @@ fn forgeries_on_a_direct_path_do_not_fill_its_second_hop() {
 }
 
 #[test]
+fn a_thread_takes_the_time_that_its_work_costs() {
+    let play = |keys: &str| {
+        let scenario = common::one_path("", &format!("[receiver_thread]\n{keys}"));
+        hawser_sim::run(&Scenario { seconds: 2.0, ..scenario })
+    };
+    let (quick, slow) = (play("message_us = 0"), play("message_us = 400"));
+    let extra_ns = slow.diagnostics.thread_busy_ns.abs_diff(quick.diagnostics.thread_busy_ns);
+    assert!((extra_ns as f64 / (2_000.0 * 400e3) - 1.0).abs() < 0.02, "{quick}{slow}");
+    let preempted = play("preempted = { for_ms = 20, every_ms = 100 }").report;
+    assert!((quick.report.p99_ms + 18.0..quick.report.p99_ms + 21.0).contains(&preempted.p99_ms));
+    // Half of the messages would fill the thread.
+    let full = play("message_us = 2000").report;
+    assert!(full.breaches == 0 && full.on_time < 0.55, "{full}");
+}
+
+#[test]
 fn a_stream_that_cannot_come_up_fails() {
     let mut scenario = shipped("promises/everyday");
     scenario.paths.iter_mut().for_each(|path| path.far.loss = Some(1.0));

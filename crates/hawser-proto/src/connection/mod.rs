@@ -42,7 +42,7 @@ use crate::wire::control::StreamFrame;
 use crate::{
     Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Epoch, Event, MAX_MESSAGE,
     RecvConfig, Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time,
-    TimeDelta, WallOffset,
+    TimeDelta, WallOffset, Work,
 };
 
 /// How long it stays busy after a change that the peer or a relay has to answer.
@@ -266,6 +266,11 @@ impl Connection {
     /// Whether `poll_event` last stopped at its limit of work for one round, and could go on at once.
     pub(crate) fn has_unfinished_poll(&self) -> bool {
         self.session.is_some() && self.budgets.is_unfinished()
+    }
+
+    /// All the work that it has counted.
+    pub(crate) fn work(&self) -> Work {
+        self.budgets.total()
     }
 
     /// What it was started with.

@@ -15,7 +15,7 @@ use slab::Slab;
 use self::timers::Timers;
 use crate::{
     Connection, ConnectionConfig, ConnectionId, Drops, FairQueue, Outbox, Role, Route, Time,
-    WallOffset,
+    WallOffset, Work,
 };
 
 /// What an [`Endpoint`] needs from its host during a turn.
@@ -28,6 +28,10 @@ pub trait Driver {
 
     /// Sends the datagrams.
     fn send(&mut self, outbox: &Outbox);
+
+    /// A connection has taken in a datagram or has been served, and has counted `work` since its start.
+    /// A simulated host moves its clock on here.
+    fn count_step(&mut self, _handle: ConnectionHandle, _work: Work) {}
 
     /// The span for a connection's trace events.
     fn span(&self, _handle: ConnectionHandle) -> tracing::Span {

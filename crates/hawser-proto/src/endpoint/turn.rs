@@ -160,7 +160,6 @@ impl Endpoint {
         for _ in 0..self.fair_queue.deferred_count() {
             let Some(handle) = self.fair_queue.next_connection() else { break };
             self.give_slice(driver, handle);
-            self.clock = driver.now();
             self.flush_if_full(driver);
             if self.clock > until {
                 break;
@@ -176,22 +175,31 @@ impl Endpoint {
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((from, bytes)) = self.fair_queue.pop(handle) {
                 self.handle_datagram(driver, handle, from, &bytes);
-                self.clock = driver.now();
+                self.end_step(driver, handle);
                 if self.clock >= until {
                     self.slots[handle.0].needs_serving = true;
                     return;
                 }
             }
         }
-        if self.serve_connection(driver, handle) && driver.now() < until {
+        let is_finished = self.serve_connection(driver, handle);
+        self.end_step(driver, handle);
+        if is_finished && self.clock < until {
             self.fair_queue.remove_if_empty(handle);
         }
     }
 
     /// Charges a connection the time since the clock was last read.
     fn charge(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+        let time = self.end_step(driver, handle);
+        self.fair_queue.charge(handle, time);
+    }
+
+    /// Reads the clock after some work for one connection. Returns the time since the last reading.
+    fn end_step(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> TimeDelta {
+        driver.count_step(handle, self.slots[handle.0].connection.work());
         let began = std::mem::replace(&mut self.clock, driver.now());
-        self.fair_queue.charge(handle, self.clock - began);
+        self.clock - began
     }
 
     fn flush_if_full(&mut self, driver: &mut impl Driver) {

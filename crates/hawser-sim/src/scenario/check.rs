@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use super::trace::Format;
 use super::{Action, Also, ClockKeys, Direction, Fault, Group, Hop, HopKeys, Path, Radio};
-use super::{MAIN_NAME, Scenario, ScenarioError, Shape, TrafficKeys};
+use super::{MAIN_NAME, Scenario, ScenarioError, Shape, ThreadKeys, TrafficKeys};
 use crate::adversary::lies;
 
 type Checked = Result<(), ScenarioError>;
@@ -66,6 +66,12 @@ impl Scenario {
         }
         check_clock(&top.table("sender_clock"), &self.sender_clock)?;
         check_clock(&top.table("receiver_clock"), &self.receiver_clock)?;
+        self.sender_thread
+            .iter()
+            .try_for_each(|it| check_thread(&top.table("sender_thread"), it))?;
+        self.receiver_thread
+            .iter()
+            .try_for_each(|it| check_thread(&top.table("receiver_thread"), it))?;
         top.within("transport.budget", self.transport.budget, 1.0..=1e3)?;
         top.within("transport.target_miss", self.transport.target_miss, 1e-12..=1.0)?;
 
@@ -279,6 +285,20 @@ fn check_hop(table: &Table, hop: &HopKeys) -> Checked {
     table.within("real_mtu", hop.real_mtu.map(f64::from), 68.0..=65535.0)?;
     table.within("duplicate", hop.duplicate, SHARE)?;
     table.within("corrupt", hop.corrupt, SHARE)
+}
+
+fn check_thread(table: &Table, thread: &ThreadKeys) -> Checked {
+    table.within("connections", thread.connections as f64, 1.0..=1e4)?;
+    table.within("read_us", thread.read_us, 0.0..=1e4)?;
+    table.within("packet_us", thread.packet_us, 0.0..=1e4)?;
+    table.within("send_us", thread.send_us, 0.0..=1e4)?;
+    table.within("message_us", thread.message_us, 0.0..=1e4)?;
+    table.within("work_ns", thread.work_ns, 0.0..=1e4)?;
+    table.within("socket_kib", thread.socket_kib as f64, 1.0..=1e6)?;
+    thread.preempted.iter().try_for_each(|preempted| {
+        table.within("preempted.every_ms", preempted.every_ms, 0.01..=1e7)?;
+        table.within("preempted.for_ms", preempted.for_ms, 0.0..=preempted.every_ms * 0.99)
+    })
 }
 
 fn check_clock(table: &Table, clock: &ClockKeys) -> Checked {

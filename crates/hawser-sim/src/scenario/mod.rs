@@ -9,6 +9,7 @@ mod physics;
 mod radio;
 mod schedule;
 mod stream;
+mod thread;
 mod trace;
 mod unsupported;
 
@@ -26,6 +27,7 @@ pub use self::radio::{Radio, Stalls, Swing};
 pub use self::schedule::ActiveTimes;
 pub use self::stream::{Also, AlsoExpect, Group, MAIN_NAME, Priority, Shape};
 pub use self::stream::{StreamRef, StreamSpec, TrafficKeys};
+pub use self::thread::{Preempted, ThreadKeys};
 pub use self::trace::TraceFile;
 use crate::time::{self, MILLI, Nanos, SECOND};
 use crate::transport::Options;
@@ -61,6 +63,10 @@ pub struct Scenario {
     /// The clocks of every receiver's host.
     #[serde(default, skip_serializing_if = "is_default")]
     pub receiver_clock: ClockKeys,
+    /// The threads that the senders share. Without them, a sender takes no processor time.
+    pub sender_thread: Option<ThreadKeys>,
+    /// The same for the receivers.
+    pub receiver_thread: Option<ThreadKeys>,
     /// The operator's choices, so that a file can replay a run without a command line.
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: Options,
@@ -272,6 +278,8 @@ impl Scenario {
         let keys = [
             ("sender_clock", !is_default(&self.sender_clock)),
             ("receiver_clock", !is_default(&self.receiver_clock)),
+            ("sender_thread", self.sender_thread.is_some()),
+            ("receiver_thread", self.receiver_thread.is_some()),
             ("min_bytes", traffic.any(|keys| keys.min_bytes.is_some())),
             ("blaming_alarms", self.expect.blaming_alarms.is_some()),
             ("recovers_fully", self.expect.recovers_fully),

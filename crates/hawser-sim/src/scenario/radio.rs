@@ -89,6 +89,8 @@ impl Scenario {
     pub fn coupled_streams(&self) -> usize {
         let radios = self.paths.iter().filter_map(|path| path.radio.as_ref());
         let sharers = radios.map(Radio::sharers).chain(self.relay_sharers);
+        let threads = self.sender_thread.iter().chain(&self.receiver_thread);
+        let sharers = sharers.chain(threads.map(|thread| thread.connections));
         let divides = |size: &usize| sharers.clone().all(|count| size.is_multiple_of(count));
         (1..self.stream_count()).find(divides).unwrap_or(self.stream_count())
     }

@@ -70,6 +70,8 @@ fn candidate(seed: u64, also: usize, dice: &mut Dice) -> Scenario {
             budget: dice.maybe(0.1, |dice| dice.uniform(1.5, 4.0)),
             target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
         },
+        sender_thread: None,
+        receiver_thread: None,
         reseed: None,
         expect: Expect::default(),
     };

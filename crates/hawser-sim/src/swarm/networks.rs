@@ -32,6 +32,8 @@ pub fn draw_network(seed: u64) -> Scenario {
         sender_clock: Default::default(),
         receiver_clock: Default::default(),
         transport: Default::default(),
+        sender_thread: None,
+        receiver_thread: None,
         reseed: None,
         expect: Default::default(),
     };

@@ -86,12 +86,18 @@ impl World {
         }
         match change {
             Change::Kill => host.kill(&mut self.diagnostics),
-            Change::Restart => host.start(self.now.at),
+            Change::Restart => match host.thread {
+                Some(thread) => self.start_on_thread(thread, end),
+                None => host.start(self.now.at),
+            },
             Change::Pause => host.host.pause(),
             Change::Wake => {
                 self.wake(Node::End(end));
-                for stream in streams {
-                    self.streams[stream].send_waiting(self.now, &mut self.ends[end]);
+                let EndHost { host, streams: ends, .. } = &mut self.ends[end];
+                for (stream, end) in streams.into_iter().zip(ends) {
+                    let clock = host.clock;
+                    let Some(process) = host.running() else { break };
+                    self.streams[stream].send_waiting(self.now, &clock, end, process.connection());
                 }
             }
         }

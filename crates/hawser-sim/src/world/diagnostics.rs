@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::histogram::slot;
 use crate::report::Report;
 use crate::scenario::{Action, End, Scenario};
+use crate::time::as_seconds;
 
 /// Counters summed over all streams and all lives of their processes, warm-up included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -25,6 +26,10 @@ pub struct Diagnostics {
     pub spins: u64,
     /// Packets and equations that a receiver or a relay left out to bound its work.
     pub over_budget: u64,
+    /// The processor time that the shared threads used.
+    pub thread_busy_ns: u64,
+    /// Datagrams that found a shared thread's socket full.
+    pub socket_overflows: u64,
     /// Each path.
     pub paths: Vec<PathDiagnostics>,
     /// Datagrams dropped, by who dropped them and why.
@@ -106,6 +111,8 @@ impl Diagnostics {
         self.receiver_wakeups += other.receiver_wakeups;
         self.spins += other.spins;
         self.over_budget += other.over_budget;
+        self.thread_busy_ns += other.thread_busy_ns;
+        self.socket_overflows += other.socket_overflows;
         self.blaming_alarms += other.blaming_alarms;
         for (index, theirs) in other.paths.iter().enumerate() {
             let path = slot(&mut self.paths, index);
@@ -146,6 +153,14 @@ impl Diagnostics {
         )?;
         let [sender, receiver] = [self.sender_wakeups, self.receiver_wakeups].map(each);
         writeln!(f, "  timers        {sender:.2} at the sender, {receiver:.2} at the receiver")?;
+        if self.thread_busy_ns > 0 {
+            let (cores, overflows) =
+                (as_seconds(self.thread_busy_ns) / report.seconds, self.socket_overflows);
+            writeln!(
+                f,
+                "  threads       {cores:.2} cores busy; {overflows} datagrams found a socket full"
+            )?;
+        }
         if self.spins > 0 {
             writeln!(f, "  spins         {} in all", self.spins)?;
         }

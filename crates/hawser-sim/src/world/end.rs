@@ -5,6 +5,7 @@ use hawser_proto::{Connection, ConnectionConfig, ConnectionEvent, DropReason, Ep
 use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox, Received};
 use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
 
+use super::applications::Listener;
 use super::diagnostics::Diagnostics;
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
@@ -24,6 +25,8 @@ pub struct EndHost {
     pub end: End,
     /// Its place among the hosts at that end: zero, unless it is a rival.
     pub(super) place: usize,
+    /// The shared thread that runs it, in place of a process of its own.
+    pub(super) thread: Option<usize>,
     /// What the process is given when it starts.
     pub config: ConnectionConfig,
     /// The main stream, and then the `also` streams. The process adds them all when it starts.
@@ -87,6 +90,15 @@ impl StreamEnd {
         };
         Self { config, id: None, epoch: None, ingress: Socket::default() }
     }
+
+    /// Adds the stream to `connection`. The events of an earlier handle are ignored from now on.
+    pub(super) fn add_to(&mut self, connection: &mut Connection, now: Time) {
+        let added = match &self.config {
+            StreamConfig::Send(config) => connection.add_sender(now, config.clone()),
+            StreamConfig::Recv(config) => connection.add_receiver(now, config.clone()),
+        };
+        (self.id, self.epoch) = (Some(added.expect("the name is free")), None);
+    }
 }
 
 impl EndHost {
@@ -103,6 +115,7 @@ impl EndHost {
             connection,
             end,
             place: 0,
+            thread: None,
             config,
             streams: streams.map(|stream| StreamEnd::new(scenario, stream, end)).collect(),
         }
@@ -111,6 +124,16 @@ impl EndHost {
     /// How the checkers know it.
     pub(super) fn peer(&self) -> Peer {
         Peer { end: self.end, host: self.place, generation: self.config.generation }
+    }
+
+    /// What the watchers of its events must know of it. It is at `end` among the world's ends.
+    pub(super) fn listener(&self, end: usize) -> Listener {
+        Listener { end, connection: self.connection, peer: self.peer(), clock: self.host.clock }
+    }
+
+    /// Whether any message waits in an ingress socket.
+    pub(super) fn has_unsent(&self) -> bool {
+        self.streams.iter().any(|stream| !stream.ingress.waiting.is_empty())
     }
 
     /// The handle of the main stream. Panics unless the process has started.
@@ -137,15 +160,11 @@ impl EndHost {
         (0..self.streams.len()).for_each(|place| self.add_stream(now, place));
     }
 
-    /// Adds a stream to the running process. The events of an earlier handle are ignored from now on.
+    /// Adds a stream to the running process.
     pub(super) fn add_stream(&mut self, now: Nanos, place: usize) {
-        let (now, stream) = (self.host.clock.read(now), &mut self.streams[place]);
-        let connection = self.host.running().expect("the process runs").connection();
-        let added = match &stream.config {
-            StreamConfig::Send(config) => connection.add_sender(now, config.clone()),
-            StreamConfig::Recv(config) => connection.add_receiver(now, config.clone()),
-        };
-        (stream.id, stream.epoch) = (Some(added.expect("the name is free")), None);
+        let now = self.host.clock.read(now);
+        self.streams[place]
+            .add_to(self.host.running().expect("the process runs").connection(), now);
     }
 
     pub(super) fn close_stream(&mut self, now: Nanos, place: usize) {
@@ -235,7 +254,7 @@ impl EndHost {
 
 impl Process {
     /// Its connection, which the next turn then serves.
-    fn connection(&mut self) -> &mut Connection {
+    pub(super) fn connection(&mut self) -> &mut Connection {
         self.endpoint.connection_mut(self.handle)
     }
 }
@@ -247,25 +266,30 @@ impl Driver for SimDriver<'_> {
 
     fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
         while let Some((scope, event)) = connection.poll_event(self.now) {
-            let Scope::Stream(id) = scope else {
-                (self.handle)(None, event);
-                continue;
-            };
-            let Some(place) = self.streams.iter().position(|it| it.id == Some(id)) else {
-                continue;
-            };
-            let epoch = &mut self.streams[place].epoch;
-            let subject = Subject { place, epoch: *epoch };
-            match event {
-                Event::Connection(ConnectionEvent::NewEpoch(new)) => *epoch = Some(new),
-                Event::Connection(ConnectionEvent::EpochEnded { .. }) => *epoch = None,
-                _ => {}
-            }
-            (self.handle)(Some(subject), event);
+            take_event(self.streams, scope, event, &mut self.handle);
         }
     }
 
     fn send(&mut self, outbox: &Outbox) {
         (self.send)(outbox);
     }
+}
+
+/// Notes an event in the stream that it is about, and gives it to `handle`.
+pub(super) fn take_event(
+    streams: &mut [StreamEnd],
+    scope: Scope,
+    event: Event<'_>,
+    handle: impl FnOnce(Option<Subject>, Event<'_>),
+) {
+    let Scope::Stream(id) = scope else { return handle(None, event) };
+    let Some(place) = streams.iter().position(|it| it.id == Some(id)) else { return };
+    let epoch = &mut streams[place].epoch;
+    let subject = Subject { place, epoch: *epoch };
+    match event {
+        Event::Connection(ConnectionEvent::NewEpoch(new)) => *epoch = Some(new),
+        Event::Connection(ConnectionEvent::EpochEnded { .. }) => *epoch = None,
+        _ => {}
+    }
+    handle(Some(subject), event);
 }

@@ -10,9 +10,9 @@ use crate::time::Nanos;
 /// Receive buffer sizes: one stream's share of a busy socket, Linux's default, and a large one.
 const SOCKET_BYTES: [usize; 3] = [32 << 10, 208 << 10, 4 << 20];
 /// The buffer space that Linux counts for each datagram, besides its bytes.
-const DATAGRAM_OVERHEAD: usize = 768;
+pub(super) const DATAGRAM_OVERHEAD: usize = 768;
 /// A real process reads so many datagrams in one call.
-const BATCH: usize = 64;
+pub(super) const BATCH: usize = 64;
 
 /// A host, with the one process that matters on it.
 #[derive(Debug)]

@@ -11,6 +11,7 @@
 //! say makes a [`World`] itself, changes its hosts, and moves it on step by step.
 
 mod agenda;
+mod applications;
 mod clock;
 mod config;
 mod control;
@@ -21,25 +22,29 @@ mod host;
 mod network;
 mod relay;
 mod stream;
+mod thread;
 mod timers;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
-use hawser_proto::{ConnectionEvent, DropReason, Event, Outbox};
+use hawser_proto::{DropReason, Outbox};
 use tracing::span::EnteredSpan;
 
 use self::agenda::{Step, agenda};
+use self::applications::Applications;
 pub use self::clock::{Clock, UNIX_START};
 use self::config::Provisioner;
 pub use self::diagnostics::{Diagnostics, PathDiagnostics};
 pub use self::end::EndHost;
 pub use self::history::{Datagram, Forwarded, History, SentMessage, Tap, ToldEvent};
 pub use self::host::Host;
+use self::host::Waiting;
 use self::network::{Arrivals, Network, Node, Route};
 pub use self::relay::RelayHost;
 use self::stream::Stream;
+use self::thread::Thread;
 use self::timers::{NEVER, Timers};
 use crate::checker::Verdict;
 use crate::link::{Bottlenecks, Wire};
@@ -63,11 +68,15 @@ pub struct World {
     pub ends: Vec<EndHost>,
     /// Path by path.
     pub relays: Vec<RelayHost>,
+    /// The threads that ends share, if the scenario has any.
+    threads: Vec<Thread>,
     network: Network,
     /// The faults on hosts that are still to come, the last first.
     agenda: Vec<(Nanos, Step)>,
     /// When each end wants to be woken.
     wakeups: Timers,
+    /// When each shared thread has something to do.
+    thread_wakeups: Timers,
     /// When each lying relay has a packet to send.
     relay_wakeups: Timers,
     /// When each stream's application sends next.
@@ -125,6 +134,8 @@ impl World {
             network: Network::new(scenario),
             agenda: agenda(scenario, streams.clone()),
             wakeups: Timers::default(),
+            threads: Vec::new(),
+            thread_wakeups: Timers::default(),
             relay_wakeups: Timers::default(),
             sends: Timers::default(),
             history: None,
@@ -159,6 +170,7 @@ impl World {
             world.streams.push(Stream::new(scenario, stream, index, connection));
         }
         scenario.faults.iter().for_each(|fault| world.prepare(&fault.action, &streams));
+        world.share_threads();
         world
     }
 
@@ -196,6 +208,7 @@ impl World {
     fn finish(mut self) -> Played {
         self.relays.iter_mut().for_each(|host| host.kill(&mut self.diagnostics));
         self.ends.iter_mut().for_each(|host| host.kill(&mut self.diagnostics));
+        self.threads.iter().for_each(|thread| thread.finish(&mut self.diagnostics));
         let mut verdict = Verdict::default();
         for stream in self.streams {
             verdict.merge(&stream.checker.finish(self.now.elapsed()));
@@ -211,7 +224,8 @@ impl World {
         let ((wakeup, end), (send, stream)) = (self.wakeups.first(), self.sends.first());
         let fault = self.agenda.last().map_or(NEVER, |(at, _)| self.now.origin.saturating_add(*at));
         let (lie, relay) = self.relay_wakeups.first();
-        let next = arrival.min(wakeup).min(lie).min(self.next_sweep).min(fault).min(send);
+        let (task, thread) = self.thread_wakeups.first();
+        let next = arrival.min(wakeup).min(task).min(lie).min(self.next_sweep).min(fault).min(send);
         self.now.at = next.min(limit);
         if next > limit {
             return false;
@@ -220,6 +234,8 @@ impl World {
         } else if next == wakeup {
             self.diagnostics.add_wakeup(self.ends[end].end);
             self.drive_end(end);
+        } else if next == task {
+            self.run_thread(thread);
         } else if next == lie {
             self.drive_relay(relay);
         } else if next == self.next_sweep {
@@ -252,6 +268,12 @@ impl World {
     ) -> Result<(), DropReason> {
         let now = self.now.at;
         match node {
+            Node::End(end) if let Some(thread) = self.ends[end].thread => {
+                let waiting = Waiting { arrived, route, datagram: datagram.to_vec() };
+                let hop = self.network.hop(end, route.path());
+                self.threads[thread].receive(hop, waiting, &mut self.diagnostics);
+                Ok(())
+            }
             Node::End(end) => {
                 let _span = self.enter_span(end);
                 self.ends[end].receive(now, arrived, route, datagram)
@@ -285,26 +307,21 @@ impl World {
     }
 
     fn drive_end(&mut self, end: usize) {
+        if let Some(thread) = self.ends[end].thread {
+            return self.wake_thread(thread);
+        }
         let _span = self.enter_span(end);
-        let (now, host) = (self.now, &mut self.ends[end]);
-        let (peer, clock) = (host.peer(), host.host.clock);
-        let streams = &self.connections[host.connection].streams;
+        let (now, listener) = (self.now, self.ends[end].listener(end));
+        let mut applications = Applications {
+            scenario: &self.scenario,
+            connections: &self.connections,
+            streams: &mut self.streams,
+            history: self.history.as_mut(),
+            diagnostics: &mut self.diagnostics,
+        };
         let send = |outbox: &Outbox| self.network.send_from_end(now.at, end, outbox);
-        let mut wakeup = host.poll(now.at, send, |subject, event| {
-            let stream = subject.map(|subject| streams[subject.place]);
-            let epoch = subject.and_then(|subject| subject.epoch);
-            if let Some(history) = &mut self.history {
-                history.event(now.at, end, stream, epoch, &event);
-            }
-            if let Event::Connection(event) = event {
-                tracing::debug!(stream, ?event, "told the application");
-            }
-            if let Event::Connection(ConnectionEvent::Alarm(alarm)) = event {
-                self.diagnostics.add_alarm(&self.scenario, alarm);
-            }
-            if let Some(stream) = stream {
-                self.streams[stream].handle_event(now, peer, &clock, epoch, event);
-            }
+        let mut wakeup = self.ends[end].poll(now.at, send, |subject, event| {
+            applications.tell(now, &listener, subject, event);
         });
         if wakeup <= now.at {
             self.diagnostics.spins += 1;

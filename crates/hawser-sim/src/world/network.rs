@@ -166,7 +166,7 @@ impl Network {
         Some((node, path))
     }
 
-    fn hop(&self, end: usize, path: usize) -> usize {
+    pub(super) fn hop(&self, end: usize, path: usize) -> usize {
         end * self.paths.len() + path
     }
 
@@ -195,11 +195,14 @@ impl Network {
     /// Sends what an end has written.
     pub(super) fn send_from_end(&mut self, now: Nanos, end: usize, outbox: &Outbox) {
         for (transmit, datagram) in outbox.iter() {
-            let (hop, to) = (self.hop(end, transmit.socket), transmit.to);
-            let from = self.hops[hop].address;
-            self.tap.iter_mut().for_each(|tap| tap.sent(now, None, from, to, datagram));
-            self.offer(2 * hop + UP, now, Route { from, to }, datagram);
+            self.send_on_hop(now, self.hop(end, transmit.socket), transmit.to, datagram);
         }
+    }
+
+    pub(super) fn send_on_hop(&mut self, now: Nanos, hop: usize, to: SocketAddr, datagram: &[u8]) {
+        let from = self.hops[hop].address;
+        self.tap.iter_mut().for_each(|tap| tap.sent(now, None, from, to, datagram));
+        self.offer(2 * hop + UP, now, Route { from, to }, datagram);
     }
 
     pub(super) fn send_from_relay(

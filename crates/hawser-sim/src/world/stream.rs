@@ -2,11 +2,11 @@
 
 use std::iter::Peekable;
 
-use hawser_proto::{Accepted, ConnectionEvent, Epoch, Event, SendError, Seq};
+use hawser_proto::{Accepted, Connection, ConnectionEvent, Epoch, Event, SendError};
 
 use super::Now;
 use super::clock::Clock;
-use super::end::{EndHost, Unsent};
+use super::end::{EndHost, StreamEnd, Unsent};
 use super::history::{History, SentMessage};
 use super::host::Socket;
 use crate::checker::{Checker, Peer, Seen};
@@ -77,12 +77,14 @@ impl Stream {
         let (mut taken, mut refused) = (false, false);
         for &sender in senders {
             let host = &mut ends[sender];
-            if host.host.is_paused() {
-                host.streams[self.place].ingress.push(host.host.socket_bytes, len, || message);
+            let (clock, end) = (host.host.clock, &mut host.streams[self.place]);
+            if host.host.is_paused() || host.thread.is_some() {
+                end.ingress.push(host.host.socket_bytes, len, || message);
                 taken = true;
             }
-            match self.offer(now, message, host) {
-                Some(Ok((epoch, seq))) => {
+            let Some(process) = host.host.running() else { continue };
+            match self.offer(now, &clock, end, process.connection(), message) {
+                Some(Ok((epoch, Accepted { seq, .. }))) => {
                     history.iter_mut().for_each(|history| history.numbered(epoch, seq));
                     taken = true;
                 }
@@ -95,44 +97,51 @@ impl Stream {
         }
     }
 
-    /// Gives a host that has woken the messages that wait in its ingress socket.
-    pub(super) fn send_waiting(&mut self, now: Now, host: &mut EndHost) {
-        let Socket { waiting, overflow, .. } =
-            std::mem::take(&mut host.streams[self.place].ingress);
-        let outcomes = waiting.into_iter().filter_map(|message| self.offer(now, message, host));
-        let mut refused = outcomes.filter(Result::is_err).count() as u64;
-        let (local, id) = (host.host.clock.read(now.at), host.streams[self.place].id);
-        let sender = host.connection().zip(id).filter(|_| overflow > 0);
-        match sender.map(|(connection, id)| connection.skip(local, id, overflow)) {
-            Some(Ok(_)) => self.checker.skipped(self.epoch_at(host).0, overflow),
+    /// Gives `connection` the messages that wait in the ingress socket. Returns how many it will send.
+    pub(super) fn send_waiting(
+        &mut self,
+        now: Now,
+        clock: &Clock,
+        end: &mut StreamEnd,
+        connection: &mut Connection,
+    ) -> u64 {
+        let Socket { waiting, overflow, .. } = std::mem::take(&mut end.ingress);
+        let (mut sealed, mut refused) = (0, 0);
+        for message in waiting {
+            match self.offer(now, clock, end, connection, message) {
+                Some(Ok((_, accepted))) => sealed += u64::from(!accepted.shed),
+                Some(Err(_)) => refused += 1,
+                None => {}
+            }
+        }
+        let id = end.id.filter(|_| overflow > 0);
+        match id.map(|id| connection.skip(clock.read(now.at), id, overflow)) {
+            Some(Ok(_)) => self.checker.skipped(announced_epoch(end).0, overflow),
             Some(Err(_)) => refused += overflow,
             None => {}
         }
         self.checker.refused(now.elapsed(), refused);
+        sealed
     }
 
-    /// Returns `None` if the sender is not running.
+    /// Returns `None` if the stream has not been added.
     fn offer(
         &mut self,
         now: Now,
+        clock: &Clock,
+        end: &StreamEnd,
+        connection: &mut Connection,
         message: Unsent,
-        host: &mut EndHost,
-    ) -> Option<Result<(Epoch, Seq), SendError>> {
-        let (clock, id) = (host.host.clock, host.streams[self.place].id?);
-        let connection = host.connection()?;
+    ) -> Option<Result<(Epoch, Accepted), SendError>> {
         self.buffer.resize(message.len, 0);
         self.payloads.fill(message.index, &mut self.buffer);
-        let outcome = connection.send(clock.read(now.at), id, clock.read(message.at), &self.buffer);
-        Some(outcome.map(|Accepted { seq, .. }| {
-            let epoch = self.epoch_at(host);
-            self.checker.numbered(now.elapsed(), message.index, epoch.0, seq.0);
-            (epoch, seq)
+        let outcome =
+            connection.send(clock.read(now.at), end.id?, clock.read(message.at), &self.buffer);
+        Some(outcome.map(|accepted| {
+            let epoch = announced_epoch(end);
+            self.checker.numbered(now.elapsed(), message.index, epoch.0, accepted.seq.0);
+            (epoch, accepted)
         }))
-    }
-
-    fn epoch_at(&self, sender: &EndHost) -> Epoch {
-        let epoch = sender.streams[self.place].epoch;
-        epoch.expect("a sender gives out numbers only in an epoch that it has announced")
     }
 
     /// Shows the checker an event of `peer`, whose application was in `epoch`.
@@ -167,4 +176,8 @@ impl Stream {
         };
         self.checker.got_at(now.elapsed(), peer, seen);
     }
+}
+
+fn announced_epoch(sender: &StreamEnd) -> Epoch {
+    sender.epoch.expect("a sender gives out numbers only in an epoch that it has announced")
 }

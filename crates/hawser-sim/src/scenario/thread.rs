@@ -1,0 +1,72 @@
+//! A thread that several connections share, and what its work costs.
+
+use serde::{Deserialize, Serialize};
+
+use super::{End, Scenario};
+use crate::time::{self, Nanos};
+
+/// The threads at one end. The default costs are about those of a server core in
+/// `docs/performance.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ThreadKeys {
+    /// So many consecutive main streams have this end on one thread.
+    pub connections: usize,
+    /// The time to read a datagram or a message from a socket, even if it is then dropped.
+    pub read_us: f64,
+    /// The time for a connection to take in a datagram, or to be polled.
+    pub packet_us: f64,
+    /// The time to write and send a datagram.
+    pub send_us: f64,
+    /// The time to seal a message that is sent, or to hand over one that was received.
+    pub message_us: f64,
+    /// The time for each unit of the protocol's counted work, which is mostly decoding.
+    pub work_ns: f64,
+    /// The size of each receive buffer.
+    pub socket_kib: usize,
+    /// Times in which another program has the core.
+    pub preempted: Option<Preempted>,
+}
+
+/// The last `for_ms` of every `every_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[expect(missing_docs, reason = "the type describes them")]
+pub struct Preempted {
+    pub for_ms: f64,
+    pub every_ms: f64,
+}
+
+impl Default for ThreadKeys {
+    fn default() -> Self {
+        Self {
+            connections: 1,
+            read_us: 0.8,
+            packet_us: 0.6,
+            send_us: 2.0,
+            message_us: 2.0,
+            work_ns: 1.0,
+            socket_kib: 4096,
+            preempted: None,
+        }
+    }
+}
+
+impl Preempted {
+    /// How long a thread that wants to run at `elapsed` must wait.
+    pub(crate) fn wait(self, elapsed: Nanos) -> Nanos {
+        let period = time::millis(self.every_ms);
+        let rest = period - elapsed % period;
+        if rest <= time::millis(self.for_ms) { rest } else { 0 }
+    }
+}
+
+impl Scenario {
+    /// The threads at one end, if its processor time is simulated.
+    pub fn thread(&self, end: End) -> Option<ThreadKeys> {
+        match end {
+            End::Sender => self.sender_thread,
+            End::Receiver => self.receiver_thread,
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Gives an end's events to all that watch them: the checkers, the history and the diagnostics.
+
+use hawser_proto::{ConnectionEvent, Event};
+
+use super::clock::Clock;
+use super::diagnostics::Diagnostics;
+use super::end::Subject;
+use super::history::History;
+use super::stream::Stream;
+use super::{Ends, Now};
+use crate::checker::Peer;
+use crate::scenario::Scenario;
+
+/// The parts of a world that an end's events go to.
+pub(super) struct Applications<'a> {
+    pub(super) scenario: &'a Scenario,
+    pub(super) connections: &'a [Ends],
+    pub(super) streams: &'a mut [Stream],
+    pub(super) history: Option<&'a mut History>,
+    pub(super) diagnostics: &'a mut Diagnostics,
+}
+
+/// The host whose application is told an event.
+pub(super) struct Listener {
+    /// Its place in the world, and its connection's.
+    pub(super) end: usize,
+    pub(super) connection: usize,
+    pub(super) peer: Peer,
+    pub(super) clock: Clock,
+}
+
+impl Applications<'_> {
+    /// An event has no `subject` if it is about the whole connection.
+    pub(super) fn tell(
+        &mut self,
+        now: Now,
+        listener: &Listener,
+        subject: Option<Subject>,
+        event: Event<'_>,
+    ) {
+        let stream = subject.map(|it| self.connections[listener.connection].streams[it.place]);
+        let epoch = subject.and_then(|subject| subject.epoch);
+        if let Some(history) = &mut self.history {
+            history.event(now.at, listener.end, stream, epoch, &event);
+        }
+        if let Event::Connection(event) = event {
+            tracing::debug!(stream, ?event, "told the application");
+        }
+        if let Event::Connection(ConnectionEvent::Alarm(alarm)) = event {
+            self.diagnostics.add_alarm(self.scenario, alarm);
+        }
+        if let Some(stream) = stream {
+            self.streams[stream].handle_event(now, listener.peer, &listener.clock, epoch, event);
+        }
+    }
+}
