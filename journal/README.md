@@ -38,4 +38,6 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [clock-claims](clock-claims.md) | `init` writes the one claim that the ends can verify. |
 | [settings-by-peer](settings-by-peer.md) | A stream is named by its peer, builders share the file's checks, and an idle worker still polls. |
 | [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
+| [modems](modems.md) | The sockets mend themselves below the protocol, and the kernel is asked what is wrong. |
+| [arm64](arm64.md) | What has run on ARM64, and what a processor without AES instructions would cost. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |

@@ -17,7 +17,7 @@ stream that was stopped has lost its epoch. So each new socket is first opened a
 for what that cannot foresee.
 
 **Mistakes and outages.** At first an expired pass, or a pool with no name in the DNS, stopped the whole endpoint from
-starting: a fault on one path became a fault on all. So did a missing interface, which was noticed only when the limit had to
+starting: a fault on one path became a fault on all. So did a missing interface (see [modems](modems.md)), which was noticed only when the limit had to
 be written into the guide. Now each leaves its path idle with a warning. Two choices follow:
 
 - A name that is no longer found keeps its last address. The standard resolver call, as Rust gives it, does not tell a retired

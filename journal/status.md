@@ -50,7 +50,14 @@ Not begun.
 
 ### Modems and hosts
 
-Not begun.
+Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The entry](modems.md) has the figures.
+
+- Paths on one interface are named by `status`, `check`, the log and an alert.
+- Behind a dead NAT entry a path works again after 1.8 to 2.4 s (bar: 5 s). A modem that resets is in use after 0.2 to 0.5 s (bar: 1 s). A missing address is an outage.
+- The host's faults are named, and a one-way path does not flap.
+- Peers can share a `listen` port across threads.
+- To answer from the address that was called: the sockets are ready, and it waits for wire version 3.
+- ARM64: see [its entry](arm64.md). Its build and tests take 10 minutes, so `.ci/run` does not run them.
 
 ### The library
 

@@ -68,6 +68,23 @@ tests:
               streams: "Among them: crane-1/video"
       - { eval_time: 90s, alertname: HawserOneCutFromFailure }
 
+  - name: Paths that share an interface fire after half a minute
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="crane-1", trouble="shared_interface"}'
+        values: 2x3
+      - series: 'hawser_stream_trouble{instance="crane-1", peer="centre", stream="video", trouble="shared_interface"}'
+        values: 1x3
+    alert_rule_test:
+      - { eval_time: 15s, alertname: HawserPathsShareAnInterface }
+      - eval_time: 30s
+        alertname: HawserPathsShareAnInterface
+        exp_alerts:
+          - exp_labels: { instance: crane-1, trouble: shared_interface, severity: warning }
+            exp_annotations:
+              summary: Several paths leave crane-1 by one interface, for 2 of its streams
+              streams: "Among them: centre/video"
+
   - name: A false clock claim fires at once
     interval: 15s
     input_series:

@@ -30,6 +30,14 @@ groups:
           summary: "One more cut would break the promise, for {{ $value }} of the streams of {{ $labels.instance }}"
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="exposed"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
+      - alert: HawserPathsShareAnInterface
+        expr: hawser_troubled_streams{trouble="shared_interface"} > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "Several paths leave {{ $labels.instance }} by one interface, for {{ $value }} of its streams"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="shared_interface"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
+
       - alert: HawserClockClaimContradicted
         expr: hawser_troubled_streams{trouble="clock_claim"} > 0
         labels: { severity: warning }

@@ -59,6 +59,8 @@ pub struct Datagram<'a> {
 /// A run of datagrams that GRO coalesced. All but the last are `segment` bytes long. The kernel
 /// coalesces only datagrams whose ECN fields are equal.
 struct Run {
+    /// Where its bytes start in the inbox.
+    start: usize,
     len: usize,
     segment: usize,
     from: SocketAddr,
@@ -121,7 +123,8 @@ impl Inbox {
 
     /// The datagrams, in the order in which they came.
     pub fn iter(&self) -> impl Iterator<Item = Datagram<'_>> {
-        self.runs.iter().zip(self.bytes.chunks(SLOT)).flat_map(|(run, slot)| {
+        self.runs.iter().flat_map(|run| {
+            let slot = &self.bytes[run.start..];
             // An empty datagram is still a datagram.
             (0..run.len.max(1)).step_by(run.segment).map(move |start| Datagram {
                 bytes: &slot[start..run.len.min(start + run.segment)],
@@ -134,6 +137,41 @@ impl Inbox {
                 starts_run: start == 0,
             })
         })
+    }
+
+    /// Replaces the batch with copies of these datagrams, as if a socket had brought them. `drained`
+    /// becomes the value of [`is_drained`](Self::is_drained).
+    pub fn replace<'a>(
+        &mut self,
+        datagrams: impl IntoIterator<Item = Datagram<'a>>,
+        drained: bool,
+    ) {
+        self.runs.clear();
+        (self.read_at, self.dropped_after, self.drained) = (clock::now(), 0, drained);
+        let mut start = 0;
+        for Datagram { bytes, from, to, ecn, arrived, arrived_by, dropped_before, .. } in datagrams
+        {
+            let (len, segment) = (bytes.len(), SLOT);
+            self.bytes.resize(self.bytes.len().max(start + len), 0);
+            self.bytes[start..][..len].copy_from_slice(bytes);
+            self.runs.push(Run {
+                start,
+                len,
+                segment,
+                from,
+                to,
+                ecn,
+                arrived,
+                arrived_by,
+                dropped_before,
+            });
+            start += len;
+        }
+    }
+
+    /// Who sent the datagrams, once for each run.
+    pub fn senders(&self) -> impl Iterator<Item = SocketAddr> {
+        self.runs.iter().map(|run| run.from)
     }
 
     /// When the last datagram arrived.
@@ -203,6 +241,7 @@ impl Socket {
             // SAFETY: `recvmmsg` has just filled this header in.
             let messages = unsafe { ControlMessages::parse(&header.msg_hdr) };
             inbox.runs.push(Run {
+                start: inbox.runs.len() * SLOT,
                 len: header.msg_len as usize,
                 segment: messages.segment.filter(|&size| size > 0).unwrap_or(SLOT),
                 from: address.parse(),

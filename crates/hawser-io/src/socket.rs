@@ -42,6 +42,8 @@ pub struct Socket {
 pub struct Options {
     /// Use only this network interface.
     pub interface: Option<String>,
+    /// Bind although the host does not have the address now. The socket works whenever it does.
+    pub free_bind: bool,
     /// Mark what is sent with this DSCP, which is below 64.
     pub dscp: Option<u8>,
     /// The bytes to ask for in each of the kernel's two buffers. Without `CAP_NET_ADMIN`, the
@@ -67,6 +69,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             interface: None,
+            free_bind: false,
             dscp: None,
             buffer: 4 << 20,
             coalesce: true,
@@ -93,23 +96,41 @@ impl Socket {
         count: usize,
         key_offset: usize,
     ) -> io::Result<Vec<Self>> {
-        // Set `SO_REUSEPORT` only after the first bind. A second process with the same address then
-        // fails to bind, and cannot join the group and take its traffic.
-        let mut group = vec![Self::bind(address, options)?];
-        if count > 1 {
-            group[0].inner.set_reuse_port(true)?;
-            for _ in 1..count {
-                group.push(Self::open(group[0].local, options, true)?);
-            }
-            group[0].steer(count as u32, key_offset as u32)?;
-            group.iter().for_each(|socket| socket.steered.store(true, Relaxed));
+        let first = Self::bind(address, options)?;
+        let others = first.open_group(count, key_offset, 0)?;
+        Ok([first].into_iter().chain(others).collect())
+    }
+
+    /// Makes this socket the one with index `own` in a group as [`bind_group`](Self::bind_group)
+    /// opens it, and loses nothing meanwhile. Returns the others: those from `own + 1` on, and then those
+    /// from zero on.
+    pub fn open_group(&self, count: usize, key_offset: usize, own: usize) -> io::Result<Vec<Self>> {
+        if count == 1 {
+            return Ok(Vec::new());
         }
-        Ok(group)
+        // The kernel numbers the members as they join, so a socket that only sends must go first.
+        *lock(&self.sender) = None;
+        // `SO_REUSEPORT` is set only after the first bind. A second process with the same address then
+        // fails to bind, and cannot join the group and take its traffic.
+        self.inner.set_reuse_port(true)?;
+        let others = (1..count).map(|_| Self::open(self.local, &self.options, true));
+        let others = others.collect::<io::Result<Vec<_>>>()?;
+        self.steer(count as u32, key_offset as u32, own as u32)?;
+        others.iter().chain([self]).for_each(|socket| socket.steered.store(true, Relaxed));
+        Ok(others)
     }
 
     /// Where it is bound.
     pub fn local_addr(&self) -> SocketAddr {
         self.local
+    }
+
+    /// Whether the [interface](Options::interface) that it was bound to has been deleted or renamed.
+    /// One that is made again, as a modem's is when it resets, needs a new socket.
+    pub fn has_lost_its_interface(&self) -> bool {
+        let is_bound_to =
+            |name: &str| self.inner.device().ok().flatten().is_some_and(|it| it == name.as_bytes());
+        self.options.interface.as_deref().is_some_and(|name| !is_bound_to(name))
     }
 
     /// Turns on [`take_port_unreachable`](Self::take_port_unreachable), for a socket that only sends.
@@ -153,7 +174,7 @@ impl Socket {
             // The new socket is last in its group, so a program never picks it to receive. Linux
             // accepts a program only once the group has two members.
             if !self.steered.load(Relaxed) {
-                self.steer(1, 0)?;
+                self.steer(1, 0, 0)?;
                 self.steered.store(true, Relaxed);
             }
             if !self.dont_fragment.load(Relaxed) {
@@ -175,6 +196,10 @@ impl Socket {
         }
         if let Some(interface) = &options.interface {
             inner.bind_device(Some(interface.as_bytes()))?;
+        }
+        if options.free_bind {
+            // This covers IPv6 too.
+            inner.set_freebind_v4(true)?;
         }
         if let Some(dscp) = options.dscp {
             let class = c_int::from(dscp) << 2;
@@ -234,17 +259,25 @@ impl Socket {
         })
     }
 
-    /// Gives the group a classic BPF program, which needs no privilege.
-    fn steer(&self, count: u32, key_offset: u32) -> io::Result<()> {
+    /// Gives the group a classic BPF program, which needs no privilege. The kernel's first member gets
+    /// the datagrams of index `first`.
+    fn steer(&self, count: u32, key_offset: u32, first: u32) -> io::Result<()> {
         let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
         let mut steps = [
             step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, key_offset),
+            step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
+            step(libc::BPF_ALU | libc::BPF_ADD | libc::BPF_K, count - first),
             step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
             step(libc::BPF_RET | libc::BPF_A, 0),
         ];
         let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
         set_option(&self.inner, SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
     }
+}
+
+/// Whether a socket could not be opened because the host has no such [interface](Options::interface).
+pub fn is_missing_interface(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::ENODEV)
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -144,6 +144,8 @@ pub enum Obstacle {
     OldGeneration,
     /// The configured MTU is above what the path passes. See [`SendPathStats::mtu`].
     MtuTooHigh,
+    /// The peer is heard on this path, but reports that nothing of this end's arrives on it.
+    OneWay,
 }
 
 /// What arrives on one path.

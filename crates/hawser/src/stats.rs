@@ -1,7 +1,9 @@
 //! Snapshots of what an endpoint has done since it started.
 
+use std::net::IpAddr;
 use std::ops::AddAssign;
 
+pub use hawser_io::HostFault;
 use hawser_proto::{ConnectionId, Priority, Role, Time, TimeDelta};
 pub use hawser_proto::{
     ConnectionStats, Delays, DropReason, Drops, Obstacle, PathState, PathStats, RecvPathStats,
@@ -48,6 +50,8 @@ pub struct PeerSnapshot {
     pub tokens_expire: Option<u64>,
     /// The names of its paths, in the order of `connection.paths`.
     pub paths: Vec<String>,
+    /// Where each of those paths leaves this host.
+    pub uplinks: Vec<Uplink>,
     /// The protocol's figures.
     pub connection: ConnectionStats,
     /// Its streams, sorted by name.
@@ -59,6 +63,22 @@ impl PeerSnapshot {
     pub fn stream(&self, name: &str) -> Option<&StreamSnapshot> {
         self.streams.iter().find(|stream| stream.name == name)
     }
+}
+
+/// Where a path leaves this host, as the kernel routes it now.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Uplink {
+    /// The outgoing interface, if that is known.
+    pub interface: Option<String>,
+    /// The source address, before any NAT, if that is known.
+    pub source: Option<IpAddr>,
+    /// What is wrong with the host. Unusual networks can work in spite of some faults, so look at
+    /// this when the path does not work.
+    pub fault: Option<HostFault>,
+    /// Another path of the peer leaves by the same interface, and the settings do not say that this is
+    /// meant. One cut would take both.
+    pub is_shared: bool,
 }
 
 /// This end of one stream.

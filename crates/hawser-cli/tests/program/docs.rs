@@ -32,7 +32,7 @@ fn the_references_commands_make_what_its_files_need() {
     };
     fixture.write("endpoint.toml", endpoint);
     fixture.write("relay.toml", relay);
-    fixture.run("check endpoint.toml relay.toml");
+    fixture.run("check --other-host endpoint.toml relay.toml");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use crate::fixture::Fixture;
 use crate::load::Load;
-use crate::namespace::{rerun_in_namespaces, run, within};
+use crate::namespace::{rerun_in_namespaces, run, wire, within};
 use crate::test_network::{CONSOLE, CRANE, TestNetwork, changes, key};
 
 const LINKS: [&str; 3] = ["fibre", "radio", "microwave"];
@@ -20,12 +20,6 @@ const LINKS: [&str; 3] = ["fibre", "radio", "microwave"];
 /// The crane is 10.9.0.1 over the fibre and the radio alike, and left to itself the console would use
 /// only the fibre. The microwave link ends at a relay, where the console has two addresses.
 const NETWORK: &str = "
-    for host in console relay crane; do
-        ip netns add $host
-        ip -n $host link set lo up
-        ip netns exec $host sh -c 'for of in all default; do
-            echo 0 >/proc/sys/net/ipv4/conf/$of/rp_filter; done'
-    done
     link fibre 1 console crane
     link radio 2 console crane
     link microwave 3 console relay
@@ -34,17 +28,6 @@ const NETWORK: &str = "
     for n in 1 2; do ip -n console route add 10.9.0.1 via 10.$n.0.2 metric $n; done
     ip -n crane route add 10.3.0.2 via 10.4.0.1
     ip -n console address add 10.3.0.77/24 dev microwave";
-
-/// Runs a script in which `link NAME NUMBER HOST HOST` joins two hosts.
-fn wire(script: &str) {
-    let link = "link() {
-        ip link add name $1 netns $3 type veth peer name $1 netns $4
-        ip -n $3 address add 10.$2.0.1/24 dev $1
-        ip -n $4 address add 10.$2.0.2/24 dev $1
-        for host in $3 $4; do ip -n $host link set $1 up; done
-    }";
-    run(&format!("{link}\n{script}"));
-}
 
 fn end(fixture: &Fixture, role: Role, stream: &str, ways: [&str; 3]) -> String {
     let (own, peer, role) = (key(role).reveal(), key(role.peer()).public(), role.to_text());
@@ -83,7 +66,7 @@ fn assert_only(host: &str, link: &str, source: &str, dscp: u8) {
 #[test]
 fn each_path_keeps_to_its_interface_or_address_and_carries_its_dscp() {
     let Some(()) = rerun_in_namespaces() else { return };
-    wire(NETWORK);
+    wire(&["console", "relay", "crane"], NETWORK);
     let fixture = Fixture::new();
     fixture.run("keygen --pool secret");
     fixture.write(
@@ -150,7 +133,7 @@ fn a_path_waits_for_its_interface_and_follows_it_when_it_is_made_again() {
     ends.crane.wait_for_stderr(&["warning", "path[fibre].interface", "there is no `modem`"]);
     network.deploy(&ends, changes(0, 0, 0));
 
-    wire(plug_in);
+    wire(&[], plug_in);
     let relay = within("tower", || network.start_relay("a"));
     network.all_flow();
 
@@ -158,7 +141,7 @@ fn a_path_waits_for_its_interface_and_follows_it_when_it_is_made_again() {
     drop(relay);
     let signal_ends = |signal| [&ends.console, &ends.crane].map(|end| end.signal(signal));
     signal_ends(Signal::STOP);
-    wire(&format!("ip link delete modem; ip netns delete tower; {plug_in}"));
+    wire(&[], &format!("ip link delete modem; ip netns delete tower; {plug_in}"));
     let _relay = within("tower", || network.start_relay("a"));
     signal_ends(Signal::CONT);
     network.all_flow();

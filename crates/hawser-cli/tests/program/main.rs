@@ -10,6 +10,7 @@ mod lab;
 mod links;
 mod log;
 mod mistakes;
+mod modems;
 mod mtu;
 mod neighbours;
 mod operations;

@@ -26,7 +26,7 @@ fn the_keys_that_init_leaves_commented_out_are_good_too() {
         });
         fixture.write(file, &uncommented.collect::<Vec<_>>().join("\n"));
         assert_ne!(fixture.read(file).trim(), text.trim());
-        fixture.run(&format!("check {file}"));
+        fixture.run(&format!("check --other-host {file}"));
     }
 }
 

@@ -6,13 +6,14 @@ use std::process::ExitCode;
 use hawser::Direction;
 use hawser::config::{ConfigError, EndpointSettings, Settings};
 
-use crate::commands::service::warn;
+use crate::commands::service::{warn, warn_of_host};
 
 /// Check an endpoint's or a relay's configuration without running it
 ///
 /// This reads the secrets and looks up the names, as the service would, but opens no socket. It
 /// is stricter than the service, which runs without a path whose name is not found or whose token has
-/// expired.
+/// expired. It warns if this host lacks a path's interface, address or route, or if two paths would
+/// leave by one interface.
 #[derive(clap::Args)]
 pub struct Args {
     /// The files to check
@@ -21,6 +22,9 @@ pub struct Args {
     /// Like the service, only warn of a name that is not found or a token that has expired
     #[arg(long)]
     allow_outages: bool,
+    /// The files are for other hosts, so do not look at this one's interfaces and routes
+    #[arg(long)]
+    other_host: bool,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -42,6 +46,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             }
             Ok(Settings::Endpoint(endpoint)) => {
                 warn(&endpoint.warnings);
+                if !args.other_host {
+                    warn_of_host(file, &endpoint);
+                }
                 // A program that links the library needs no gateway, so this is no error yet.
                 warn(endpoint.require_gateways().map_err(|e| e.in_file(file)).err().as_slice());
                 println!("{}: ok, an endpoint ({})", file.display(), contents(&endpoint));

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+#[cfg(doc)]
+use hawser::stats::HostFault;
 use hawser_proto::Alarm;
 #[cfg(doc)]
 use hawser_proto::Obstacle;
@@ -39,18 +41,34 @@ faults! {
     DeadlineMissed = "deadline_missed",
     /// If one more path failed, over 0.1% would miss it.
     Exposed = "exposed",
+    /// Several of the peer's paths leave this host by one interface, so one cut would take them all.
+    SharedInterface = "shared_interface",
     /// A `min_delay`, `clock_error` or `same_host` has been contradicted, and is ignored.
     ClockClaim = "clock_claim",
     /// A path is not working.
     Degraded = "degraded",
 
     // The reasons why a path does not work, in order along the path.
+    /// See [`HostFault::NoInterface`].
+    NoInterface = "no_interface",
+    /// See [`HostFault::InterfaceDown`].
+    InterfaceDown = "interface_down",
+    /// See [`HostFault::NoLocalAddress`].
+    NoLocalAddress = "no_local_address",
+    /// See [`HostFault::NoRoute`].
+    NoRoute = "no_route",
+    /// See [`HostFault::NoRoutingRule`].
+    NoRoutingRule = "no_routing_rule",
+    /// See [`HostFault::ReversePathFilter`].
+    ReversePathFilter = "rp_filter",
     /// See [`Obstacle::NoAddress`].
     NoAddress = "no_address",
     /// See [`Obstacle::NoRelay`].
     NoRelay = "no_relay",
     /// See [`Obstacle::NoContact`].
     NoContact = "no_contact",
+    /// The path works in one direction only.
+    OneWay = "one_way",
     /// See [`Obstacle::NoRoom`].
     NoRoom = "no_room",
     /// See [`Obstacle::NoPeer`].
@@ -91,12 +109,13 @@ faults! {
 
 impl Fault {
     /// The faults that are states of a whole stream, worst first.
-    pub const OF_STREAMS: [Self; 7] = [
+    pub const OF_STREAMS: [Self; 8] = [
         Self::Unmatched,
         Self::Down,
         Self::NoListener,
         Self::DeadlineMissed,
         Self::Exposed,
+        Self::SharedInterface,
         Self::ClockClaim,
         Self::Degraded,
     ];

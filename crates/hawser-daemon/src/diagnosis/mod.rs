@@ -4,15 +4,17 @@
 
 mod clock;
 mod fault;
+mod host;
 
 use std::collections::BTreeMap;
 
 use hawser::Direction;
-use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot};
-use hawser_proto::{DropReason, MAX_PATHS, Obstacle};
+use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
+use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PathState};
 use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
+pub use host::host_warnings;
 
 /// One fault, for all of a process's peers or streams that have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,7 +43,8 @@ struct Affected<'a> {
     peer: &'a PeerSnapshot,
     stream: Option<&'a StreamSnapshot>,
     count: usize,
-    paths: Vec<String>,
+    /// Each path's name, with its uplink at the first peer that has it.
+    paths: Vec<(&'a String, &'a Uplink)>,
 }
 
 impl Diagnosis {
@@ -49,9 +52,9 @@ impl Diagnosis {
     pub fn of_peers(peers: &[PeerSnapshot]) -> Vec<Self> {
         let mut found = BTreeMap::new();
         for peer in peers {
-            let mut note = |cause, stream, paths: &[&String]| {
+            let mut note = |cause, stream, paths: &[usize]| {
                 let first = || Affected { peer, stream, count: 0, paths: Vec::new() };
-                found.entry(cause).or_insert_with(first).add(paths);
+                found.entry(cause).or_insert_with(first).add(peer, paths);
             };
             for (cause, paths) in path_causes(peer) {
                 note(cause, None, &paths);
@@ -81,12 +84,13 @@ impl Diagnosis {
     }
 }
 
-impl Affected<'_> {
-    fn add(&mut self, paths: &[&String]) {
+impl<'a> Affected<'a> {
+    fn add(&mut self, peer: &'a PeerSnapshot, paths: &[usize]) {
         self.count += 1;
-        for &path in paths {
-            if self.paths.len() < MAX_PATHS && !self.paths.contains(path) {
-                self.paths.push(path.clone());
+        for &index in paths {
+            let name = &peer.paths[index];
+            if self.paths.len() < MAX_PATHS && self.paths.iter().all(|(known, _)| *known != name) {
+                self.paths.push((name, &peer.uplinks[index]));
             }
         }
     }
@@ -101,29 +105,73 @@ impl Affected<'_> {
             message += &format!(" and {} more", count - 1);
         }
         if !paths.is_empty() {
-            message += &format!(", on {}", paths.join(", "));
+            let is_of_the_host = fault == Fault::SharedInterface
+                || (Fault::NoInterface..=Fault::ReversePathFilter).contains(&fault);
+            let describe = |&(name, uplink): &(&String, _)| match host::place(uplink) {
+                Some(place) if is_of_the_host => format!("{name} ({place})"),
+                _ => name.clone(),
+            };
+            message += &format!(", on {}", Vec::from_iter(paths.iter().map(describe)).join(", "));
         }
         let mut remedy = remedy.replace("{keys}", KEYS).replace("{order}", ORDER);
         if let Some(mtu) = peer.connection.paths.iter().filter_map(|path| path.send.mtu).min() {
             remedy = remedy.replace("{mtu}", &mtu.to_string());
         }
+        let paths = paths.into_iter().map(|(name, _)| name.clone()).collect();
         Diagnosis { fault, paths, message: format!("{message}: {remedy}") }
     }
 }
 
-/// Each fault of one peer's paths, with the names of the paths that have it.
-fn path_causes(peer: &PeerSnapshot) -> BTreeMap<Cause, Vec<&String>> {
+/// Each fault of one peer's paths, with the indices of the paths that have it.
+fn path_causes(peer: &PeerSnapshot) -> BTreeMap<Cause, Vec<usize>> {
     // The shortest deadline is the first that the clock bound can make a path miss.
     let receivers = peer.streams.iter().filter(|it| it.direction() == Direction::Receive);
     let settings = receivers.map(|stream| stream.clock).min_by_key(|clock| clock.deadline);
     let mut causes = BTreeMap::<_, Vec<_>>::new();
-    for (index, (name, path)) in peer.paths.iter().zip(&peer.connection.paths).enumerate() {
+    for (index, uplink) in peer.uplinks.iter().enumerate() {
         let uncertain = settings.filter(|&it| clock::is_too_uncertain(it, &peer.connection, index));
-        if let Some(cause) = uncertain.map(|_| CLOCK_UNCERTAIN).or(path.obstacle.map(explain)) {
-            causes.entry(cause).or_default().push(name);
+        let cause = uncertain.map(|_| CLOCK_UNCERTAIN).or_else(|| path_cause(peer, index));
+        for cause in cause.into_iter().chain(uplink.is_shared.then_some(host::SHARED_INTERFACE)) {
+            causes.entry(cause).or_default().push(index);
         }
     }
     causes
+}
+
+/// Why a path does not work. What the host or the peer's other paths can rule out is not suggested.
+fn path_cause(peer: &PeerSnapshot, index: usize) -> Option<Cause> {
+    use Obstacle::{NoContact, NoPeer, NoRelay, OneWay};
+    let (path, link_up) = (&peer.connection.paths[index], peer.connection.link_up);
+    let obstacle = path.obstacle?;
+    if let (NoRelay | NoContact | OneWay, Some(fault)) = (obstacle, peer.uplinks[index].fault) {
+        return Some(host::explain(fault));
+    }
+    let (fault, usual) = explain(obstacle);
+    let has_worked = path.recv.arrived > 0;
+    let remedy = match obstacle {
+        // The reports that say so come over another path.
+        NoRelay | NoContact if link_up && path.send.state == PathState::Active => {
+            return Some(NOTHING_COMES_BACK);
+        }
+        NoRelay if has_worked => {
+            "no relay answers any more. Check the link, that the relay runs, and that it still has \
+             the secret of the path's `token`"
+        }
+        NoContact | NoPeer if link_up && has_worked => {
+            "the path has stopped working, while the peer is heard on another. Check this path's \
+             links at both ends"
+        }
+        NoContact if link_up => {
+            "the peer is heard only on other paths. Check this path's links and addresses at both \
+             ends, and that both list their paths in the same order"
+        }
+        NoContact if peer.connection.paths.iter().any(|path| path.recv.arrived > 0) => {
+            "the peer is not heard any more. Check that it runs, that UDP gets there and back, and \
+             whether its file has changed"
+        }
+        _ => usual,
+    };
+    Some((fault, remedy))
 }
 
 fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
@@ -145,6 +193,12 @@ const NO_LISTENER: Cause = (
      correct the address",
 );
 
+const NOTHING_COMES_BACK: Cause = (
+    Fault::OneWay,
+    "the peer hears this end, but is not heard. Check the links, routes and firewalls from the peer \
+     to here",
+);
+
 const CLOCK_UNCERTAIN: Cause = (
     Fault::ClockUncertain,
     "the clocks are too uncertain to prove that this path meets the deadline, now or after a long \
@@ -158,7 +212,7 @@ fn explain(obstacle: Obstacle) -> Cause {
     match obstacle {
         Obstacle::NoAddress => (
             Fault::NoAddress,
-            "there is no address to connect to; `hawser check` says which name, interface or token is wrong",
+            "there is no address to connect to; `hawser check` says which name or token is wrong",
         ),
         Obstacle::NoRelay => (
             Fault::NoRelay,
@@ -169,6 +223,11 @@ fn explain(obstacle: Obstacle) -> Cause {
             Fault::NoContact,
             "the peer is not heard. Check that it runs, that UDP gets there and back, that \
              {order}, and that {keys}",
+        ),
+        Obstacle::OneWay => (
+            Fault::OneWay,
+            "the peer is heard, but does not hear this end. Check the links, routes and firewalls \
+             from here to the peer",
         ),
         Obstacle::NoRoom => (
             Fault::NoRoom,

@@ -123,7 +123,9 @@ impl<'a> Fleet<'a> {
     fn endpoint(&self, side: Side, cranes: impl Iterator<Item = u16>) -> EndpointFile {
         let peers = cranes.map(|crane| self.peer(side, crane)).collect();
         let (metrics, pools) = (self.inventory.metrics, self.pools[&side].clone());
-        EndpointFile { metrics, pools, peers, ..EndpointFile::default() }
+        // A centre may well reach all its pools through one switch. A crane must not.
+        let shared_interface = side == Side::Centre;
+        EndpointFile { metrics, shared_interface, pools, peers, ..EndpointFile::default() }
     }
 
     /// One side's end of a crane's connection. Nothing here depends on the other cranes.

@@ -140,7 +140,7 @@ pub enum Event {
         /// What is wrong and what to do.
         message: String,
     },
-    /// A name has a new address, or an interface has come or gone.
+    /// A name has a new address.
     Rerouted {
         /// How many peers' connections have followed.
         peers: usize,

@@ -3,8 +3,8 @@
 //! A *recent* figure is of the last five to ten seconds.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddr};
 
 use hawser::Direction;
 use hawser::config::text;
@@ -157,6 +157,13 @@ pub struct PathStatus {
     pub name: String,
     /// The relay or peer in use.
     pub next_hop: Option<SocketAddr>,
+    /// The interface by which it leaves this host, as the kernel routes it now.
+    pub interface: Option<String>,
+    /// Its source address, before any NAT.
+    pub source: Option<IpAddr>,
+    /// Whether another of the peer's paths has the same interface, although that is not meant.
+    #[serde(default)]
+    pub shares_interface: bool,
     /// Towards the peer.
     pub send: OneWay,
     /// From the peer.
@@ -182,6 +189,12 @@ pub struct PathSummary {
     /// Towards the peers, or from them.
     #[serde(with = "DirectionName")]
     pub direction: Direction,
+    /// The interfaces by which they leave this host; at most eight.
+    #[serde(default)]
+    pub interfaces: BTreeSet<String>,
+    /// Their source addresses; at most eight.
+    #[serde(default)]
+    pub sources: BTreeSet<IpAddr>,
     /// How many are in each state. The paths of peers that are not heard at all are left out.
     pub states: BTreeMap<PathState, usize>,
     /// What went over them.

@@ -121,6 +121,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         name: place.to_string(),
         bind: path.bind(role),
         interface: None,
+        shared_interface: false,
         dscp: None,
     };
     let direction = if role == Role::Initiator { Direction::Send } else { Direction::Receive };

@@ -35,6 +35,9 @@ pub struct Liveness {
     interval: TimeDelta,
     /// When an idle peer's answer to the wake-up request is due.
     answer_due: Option<Time>,
+    /// An idle peer that does not hear this end never answers, but its keep-alives still come. The link
+    /// is reported as up until this time, so that it does not flap between them.
+    deaf_until: Time,
 }
 
 impl Liveness {
@@ -48,6 +51,7 @@ impl Liveness {
             newest_arrived_at: now,
             interval: TICK,
             answer_due: None,
+            deaf_until: Time::default(),
         }
     }
 
@@ -65,7 +69,12 @@ impl Liveness {
         if self.is_newest(control) {
             (self.newest, self.newest_arrived_at) = (control.at, now);
             self.interval = control.interval.clamp(TICK, *KEEP_ALIVE_RANGE.end());
-            self.answer_due.take_if(|due| self.interval == TICK || *due <= self.alive_at);
+            if self.interval == TICK {
+                (self.answer_due, self.deaf_until) = (None, Time::default());
+            } else if self.answer_due.take_if(|due| *due <= self.alive_at).is_some() {
+                // One of its keep-alives may be lost.
+                self.deaf_until = self.alive_at + self.interval * 2 + OVERDUE_AFTER;
+            }
         }
     }
 
@@ -123,12 +132,14 @@ impl Liveness {
     }
 
     pub fn link_is_up(&self, now: Time) -> bool {
-        self.unheard_for(now) <= LINK_DOWN_AFTER
+        now < self.deaf_until || self.unheard_for(now) <= LINK_DOWN_AFTER
     }
 
     /// The same for one stream. Packets may be new enough for another stream, and too old for this.
     pub fn link_is_up_for(&self, now: Time, deadline: TimeDelta) -> bool {
-        self.link_is_up(now) && self.dead_for(now) <= deadline + LINK_DOWN_AFTER * 2
+        let is_fresh =
+            now < self.deaf_until || self.dead_for(now) <= deadline + LINK_DOWN_AFTER * 2;
+        self.link_is_up(now) && is_fresh
     }
 
     fn silence_since(&self, last: Time, now: Time) -> TimeDelta {
@@ -162,6 +173,21 @@ mod tests {
 
         liveness.handle_control(at(14_000), &control(70_040, TICK), Some(at(13_980)));
         assert!(liveness.is_alive(at(14_000)) && liveness.link_is_up(at(14_000)));
+    }
+
+    #[test]
+    fn the_link_to_an_idle_peer_that_is_heard_but_never_answers_goes_down_only_once() {
+        let (mut liveness, interval) = (Liveness::new(at(0)), TimeDelta::from_millis(250));
+        let is_up = |millis| {
+            if millis % 250 == 0 && millis < 5_000 {
+                liveness.handle_control(at(millis), &control(millis + 1, interval), None);
+            }
+            liveness.expect_answer(at(millis + 30));
+            liveness.link_is_up_for(at(millis), TimeDelta::from_millis(60))
+        };
+        let mut states = Vec::from_iter((0..6_000).map(is_up));
+        states.dedup();
+        assert_eq!(states, [true, false, true, false]);
     }
 
     #[test]

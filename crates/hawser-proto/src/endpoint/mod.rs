@@ -124,6 +124,11 @@ impl Endpoint {
         &self.slots[handle.0].connection
     }
 
+    /// The socket of each of a connection's paths.
+    pub fn sockets(&self, handle: ConnectionHandle) -> &[usize] {
+        &self.slots[handle.0].sockets
+    }
+
     /// A connection, to change. The next call of [`serve`](Self::serve) serves it.
     pub fn connection_mut(&mut self, handle: ConnectionHandle) -> &mut Connection {
         self.list(handle);

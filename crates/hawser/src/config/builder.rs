@@ -100,7 +100,8 @@ impl PeerBuilder {
     /// among the warnings.
     pub fn build_with_warnings(self) -> Result<(PeerSettings, Vec<ConfigError>), ConfigError> {
         let (host, pools) = (&System::beside(Path::new("")), &BTreeMap::new());
-        let mut resolver = Resolver { host, key: None, pools, warnings: Vec::new() };
+        let mut resolver =
+            Resolver { shared_interface: false, host, key: None, pools, warnings: Vec::new() };
         let peer = resolver.peer(&self.entry, self.streams)?;
         peer.validate()?;
         Ok((peer, resolver.warnings))
@@ -147,6 +148,11 @@ impl PathBuilder {
     /// The local address to send from.
     pub fn bind(self, address: IpAddr) -> Self {
         Self(PathEntry { bind: Some(address), ..self.0 })
+    }
+
+    /// Says that the path is meant to leave by the same interface as others that say so.
+    pub fn shared_interface(self) -> Self {
+        Self(PathEntry { shared_interface: Some(true), ..self.0 })
     }
 
     /// The network interface to send through.

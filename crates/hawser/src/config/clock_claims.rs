@@ -77,7 +77,7 @@ fn leaves_the_host(peer: &PeerSettings) -> bool {
     peer.config.paths.iter().zip(&peer.sockets).any(|(path, socket)| match &path.route {
         Route::Relays { pool, .. } => pool.iter().any(|relay| is_outside(relay.address)),
         &Route::Connect(address) => is_outside(address),
-        // Port zero marks a path that is waiting for its name or its interface.
+        // Port zero marks a path that is waiting for its name.
         Route::Listen => socket.bind.port() != 0 && is_outside(socket.bind),
     })
 }

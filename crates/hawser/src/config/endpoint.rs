@@ -31,8 +31,13 @@ impl EndpointFile {
             return Err(ConfigError::new("look_up_every", message));
         }
         let key = self.key.as_ref().map(|key| key.get(host, &Table::default(), "key"));
-        let mut resolver =
-            Resolver { host, key: key.transpose()?, pools: &self.pools, warnings: Vec::new() };
+        let mut resolver = Resolver {
+            host,
+            key: key.transpose()?,
+            shared_interface: self.shared_interface,
+            pools: &self.pools,
+            warnings: Vec::new(),
+        };
         host.prepare(&self.addresses());
         let peers = self.peers.iter().map(|entry| resolver.peer(entry, entry.streams()));
         let peers = peers.collect::<Result<Vec<_>, _>>()?;
@@ -151,29 +156,38 @@ fn streams(peers: &[PeerSettings]) -> impl Iterator<Item = (&str, &StreamSetting
     peers.iter().flat_map(|peer| peer.streams.iter().map(|stream| (&*peer.name, stream)))
 }
 
-/// Checks that no two sockets want one port.
+/// Checks that no two sockets want one port. Paths of different peers share one if they listen alike.
 fn check_ports(peers: &[PeerSettings]) -> Result<(), ConfigError> {
     let mut bound = HashMap::<u16, Vec<(SocketAddr, Table)>>::new();
-    let mut claim = |address: SocketAddr, table: Table, key| {
+    let mut claim = |address: SocketAddr, table: Table, key, remedy| {
         if address.port() == 0 {
             return Ok(());
         }
         let claims = bound.entry(address.port()).or_default();
         if let Some((_, other)) = claims.iter().find(|(taken, _)| overlap(*taken, address)) {
-            let message = format!("{address} is also used by `{other}`; choose another port");
+            let message =
+                format!("{address} is also used by `{other}`; choose another port{remedy}");
             return Err(table.error(key, message));
         }
         claims.push((address, table));
         Ok(())
     };
+    // The last peer that has each binding.
+    let mut listeners = HashMap::new();
     for peer in peers {
         let table = Table::of_peer(&peer.name);
         for socket in &peer.sockets {
-            claim(socket.bind, table.entry("path", &socket.name), "listen")?;
+            let earlier =
+                listeners.insert((socket.bind, &socket.interface, socket.dscp), &peer.name);
+            if earlier.is_none_or(|earlier| *earlier == peer.name) {
+                let remedy =
+                    ". Different peers can share one, with the same `interface` and `dscp`";
+                claim(socket.bind, table.entry("path", &socket.name), "listen", remedy)?;
+            }
         }
         for stream in &peer.streams {
             if let (Direction::Send, Some(gateway)) = (stream.direction, stream.gateway) {
-                claim(gateway.address, stream.table(&table), "gateway")?;
+                claim(gateway.address, stream.table(&table), "gateway", "")?;
             }
         }
     }

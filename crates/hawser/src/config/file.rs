@@ -40,6 +40,9 @@ pub struct EndpointFile {
     /// on loopback.
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
+    /// The default of [`PathEntry::shared_interface`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shared_interface: bool,
     /// Pools that paths refer to by name.
     #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, PoolEntry>,
@@ -207,6 +210,8 @@ pub struct PathEntry {
     pub bind: Option<IpAddr>,
     /// The network interface to send through.
     pub interface: Option<String>,
+    /// The path is meant to leave by the same interface as others that say so.
+    pub shared_interface: Option<bool>,
     /// The DSCP to mark datagrams with, 0 to 63.
     pub dscp: Option<u8>,
 }
@@ -227,6 +232,7 @@ impl PathEntry {
             listen: None,
             bind: None,
             interface: None,
+            shared_interface: None,
             dscp: None,
         }
     }

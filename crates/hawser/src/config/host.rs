@@ -21,11 +21,6 @@ pub trait Host {
     fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>>;
     /// Announces the names that will be looked up, so that the host can resolve them in parallel.
     fn prepare(&self, _names: &[&str]) {}
-    /// The [index](super::Interface::index) of a network interface, or none if paths are to do
-    /// without it for now. By default it is taken to be there.
-    fn interface_index(&self, _name: &str) -> Option<u32> {
-        Some(0)
-    }
     /// Seconds since 1970.
     fn unix_seconds(&self) -> u64;
 }

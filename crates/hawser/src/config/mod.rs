@@ -44,8 +44,8 @@ pub use hawser_proto::{
 };
 pub use host::{Host, Isolated, System};
 pub use settings::{
-    Direction, EndpointSettings, GatewaySettings, Interface, PathSocket, PeerSettings,
-    RelaySettings, StreamSettings,
+    Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
+    StreamSettings,
 };
 pub use source::EndpointSource;
 pub use validate::validate_relay;

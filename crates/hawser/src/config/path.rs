@@ -7,7 +7,7 @@ use hawser_proto::{PathConfig, RelayAddress, Route, Token};
 
 use super::error::Table;
 use super::resolver::Resolver;
-use super::settings::{Interface, PathSocket};
+use super::settings::PathSocket;
 use super::text::Text;
 use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, PeerEntry, RelayEntry};
 
@@ -30,25 +30,14 @@ impl<H: Host> Resolver<'_, H> {
         if path.interface.as_ref().is_some_and(|name| !(1..16).contains(&name.len())) {
             return Err(table.error("interface", "no interface's name; use one from `ip link`"));
         }
-        let (mut route, mut bind) = self.route(table, peer, path)?;
-        let mut interface = None;
-        if let Some(name) = &path.interface {
-            // A listening path cannot wait for its interface, because binding its port later would
-            // need a new epoch.
-            let index =
-                if path.listen.is_some() { Some(0) } else { self.host.interface_index(name) };
-            interface = index.map(|index| Interface { name: name.clone(), index });
-            if interface.is_none() {
-                let message = format!("there is no `{name}` now; use one from `ip link`");
-                self.warn(table.error("interface", message).outage());
-                (route, bind) = (IDLE, local(None, None));
-            }
-        }
+        let (route, bind) = self.route(table, peer, path)?;
+        let (name, interface) = (path.name.clone(), path.interface.clone());
+        let shared_interface = path.shared_interface.unwrap_or(self.shared_interface);
         let min_delay = path.min_delay.unwrap_or_default();
         let min_delay_back = path.min_delay_back.unwrap_or(min_delay);
         Ok((
             PathConfig { rate: path.rate, mtu, min_delay, min_delay_back, route },
-            PathSocket { name: path.name.clone(), bind, interface, dscp: path.dscp },
+            PathSocket { name, bind, interface, shared_interface, dscp: path.dscp },
         ))
     }
 

@@ -12,6 +12,8 @@ pub(super) struct Resolver<'a, H> {
     pub host: &'a H,
     /// The private key of every peer that has none of its own.
     pub key: Option<PrivateKey>,
+    /// The default of each path's key of this name.
+    pub shared_interface: bool,
     pub pools: &'a BTreeMap<String, PoolEntry>,
     pub warnings: Vec<ConfigError>,
 }

@@ -147,19 +147,11 @@ pub struct PathSocket {
     /// the path listens.
     pub bind: SocketAddr,
     /// The network interface to send through.
-    pub interface: Option<Interface>,
+    pub interface: Option<String>,
+    /// The path is meant to leave by the same interface as others that say so.
+    pub shared_interface: bool,
     /// The DSCP to mark datagrams with, below 64.
     pub dscp: Option<u8>,
-}
-
-/// A network interface.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Interface {
-    /// As `ip link` shows it.
-    pub name: String,
-    /// The kernel's number for it, or zero if that was not asked. One that is deleted and made again,
-    /// as a modem is when it resets, has a new number and needs a new socket.
-    pub index: u32,
 }
 
 /// A relay's file, checked and ready to run.

@@ -1,12 +1,11 @@
 //! An endpoint's file as it was when it was read, which can be resolved again as the DNS changes.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use hawser_io::interface_index;
 use hawser_proto::TimeDelta;
 use zeroize::Zeroizing;
 
@@ -17,7 +16,7 @@ use super::{
 
 /// An endpoint's file, and what has been learnt in resolving it.
 ///
-/// Each [`resolve`](Self::resolve) asks again for names, interfaces and the date, but not the disk: a file
+/// Each [`resolve`](Self::resolve) asks again for names and the date, but not the disk: a file
 /// that an operator is half way through changing has no effect until it is [read
 /// again](Self::read_again).
 pub struct EndpointSource {
@@ -25,9 +24,6 @@ pub struct EndpointSource {
     file: EndpointFile,
     secrets: RefCell<HashMap<PathBuf, Zeroizing<String>>>,
     last_found: Addresses,
-    /// Interfaces that a reload names for the first time. If one does not exist, it is more likely
-    /// misspelt than temporarily absent, so it must not replace one that works.
-    new_interfaces: HashSet<String>,
 }
 
 type Addresses = HashMap<String, Vec<SocketAddr>>;
@@ -37,7 +33,6 @@ struct Remembering<'a> {
     system: System,
     source: &'a EndpointSource,
     found: RefCell<Addresses>,
-    interfaces: RefCell<HashMap<String, Option<u32>>>,
     /// The names that use their last known addresses, each with the reason.
     stale: RefCell<BTreeSet<String>>,
 }
@@ -54,15 +49,13 @@ impl EndpointSource {
             document => endpoint_file(document, &text),
         };
         let file = parse().map_err(|error| error.in_file(&name))?;
-        let (secrets, last_found, new_interfaces) = Default::default();
-        Ok(Self { name, file, secrets, last_found, new_interfaces })
+        let (secrets, last_found) = Default::default();
+        Ok(Self { name, file, secrets, last_found })
     }
 
     /// The file as it is now. Where its names were last found is not forgotten.
     pub fn read_again(&self) -> Result<Self, ConfigError> {
-        let new = Self::read(&self.name)?;
-        let new_interfaces = &new.interfaces() - &self.interfaces();
-        Ok(Self { last_found: self.last_found.clone(), new_interfaces, ..new })
+        Ok(Self { last_found: self.last_found.clone(), ..Self::read(&self.name)? })
     }
 
     /// How often it asks to be resolved again.
@@ -74,21 +67,15 @@ impl EndpointSource {
     /// longer found keeps its last addresses, since it is more often the DNS that has gone than the
     /// relay.
     pub fn resolve(&mut self) -> Result<EndpointSettings, ConfigError> {
-        let (found, interfaces, stale) = Default::default();
+        let (found, stale) = Default::default();
         let system = System::beside(&self.name);
-        let host = Remembering { system, source: self, found, interfaces, stale };
+        let host = Remembering { system, source: self, found, stale };
         let mut settings = self.file.resolve(&host).map_err(|error| error.in_file(&self.name))?;
         let stale = host.stale.take().into_iter().map(|why| ConfigError::new("", why).outage());
         let warnings = settings.warnings.into_iter().chain(stale);
         settings.warnings = warnings.map(|warning| warning.in_file(&self.name)).collect();
         self.last_found = host.found.take();
-        self.new_interfaces.clear();
         Ok(settings)
-    }
-
-    fn interfaces(&self) -> HashSet<String> {
-        let paths = self.file.peers.iter().flat_map(|peer| &peer.paths);
-        paths.filter_map(|path| path.interface.clone()).collect()
     }
 }
 
@@ -117,13 +104,6 @@ impl Host for Remembering<'_> {
 
     fn prepare(&self, names: &[&str]) {
         self.system.prepare(names);
-    }
-
-    fn interface_index(&self, name: &str) -> Option<u32> {
-        let mut interfaces = self.interfaces.borrow_mut();
-        let index = interfaces.entry(name.to_owned()).or_insert_with(|| interface_index(name));
-        // Opening its socket will then fail, and the reload with it.
-        index.or(self.source.new_interfaces.contains(name).then_some(0))
     }
 
     fn unix_seconds(&self) -> u64 {

@@ -3,16 +3,18 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use hawser_io::HostNetwork;
 use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 
 use super::clock::now;
 use super::peer::Key;
 use super::pool::{WorkerHandle, owner};
+use super::uplinks::uplinks;
 use super::worker::Worker;
 use crate::Error;
 use crate::config::PeerSettings;
-use crate::stats::EndpointSnapshot;
+use crate::stats::{EndpointSnapshot, PeerSnapshot};
 
 /// Packets wait while a worker copies counters, so it copies those of only so many streams at once.
 const SNAPSHOTS_AT_ONCE: usize = 64;
@@ -50,7 +52,21 @@ impl EndpointControl {
             whole.peers.extend(parts.into_iter().flatten());
         }
         whole.peers.sort_unstable_by(|one, other| one.name.cmp(&other.name));
+        self.add_uplinks(&mut whole.peers);
         Ok(whole)
+    }
+
+    /// Asks the kernel on this thread, so that no packet waits for it. If it refuses, nothing is known.
+    fn add_uplinks(&self, peers: &mut [PeerSnapshot]) {
+        let Ok(mut network) = HostNetwork::read() else { return };
+        for peer in peers {
+            let paths = &peer.connection.paths;
+            if let Some(settings) = self.peers.lock().get(&peer.name)
+                && settings.sockets.len() == paths.len()
+            {
+                peer.uplinks = uplinks(&mut network, settings, |path| paths[path].next_hop);
+            }
+        }
     }
 
     /// The peers that are running, by name.

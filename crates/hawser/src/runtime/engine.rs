@@ -11,6 +11,7 @@ use super::control::EndpointControl;
 use super::peer::key;
 use super::pool::{OnPanic, WorkerPool, owner};
 use super::removal::Leaving;
+use super::sockets::Sockets;
 use super::worker::Worker;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings, check_peers, check_threads};
@@ -55,7 +56,8 @@ impl Engine {
         check_threads(threads)?;
         check_peers(&peers)?;
         let threads = threads.map_or_else(|| default_threads(&peers), NonZeroUsize::get);
-        let mut workers = (0..threads).map(|_| Worker::new()).collect::<Result<Vec<_>, _>>()?;
+        let mut workers =
+            Sockets::for_each(threads).map(Worker::new).collect::<Result<Vec<_>, _>>()?;
         for peer in &peers {
             workers[owner(peer.config.id, threads)].add_peer(peer, adapters(peer, &mut open)?)?;
         }

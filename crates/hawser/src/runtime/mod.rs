@@ -21,9 +21,11 @@ mod removal;
 mod reroute;
 mod sockets;
 mod stream;
+mod uplinks;
 mod worker;
 
 pub use adapter::{Adapter, Deliveries, EventSink, MessageSource, SendStream};
 pub use control::EndpointControl;
 pub use engine::{Changes, Engine};
-pub use sockets::open_socket;
+pub use sockets::try_socket;
+pub use uplinks::uplinks;

@@ -17,7 +17,7 @@ use super::removal::CloseGuard;
 use super::stream::{Dispatcher, Stream};
 use crate::Error;
 use crate::config::{ConfigError, PeerSettings, StreamSettings};
-use crate::stats::{ClockSettings, PeerSnapshot};
+use crate::stats::{ClockSettings, PeerSnapshot, Uplink};
 
 /// Identifies one end of a connection. Every datagram carries the key of the end that it is for.
 pub(super) type Key = (ConnectionId, Role);
@@ -213,6 +213,7 @@ impl Peer {
             opened: *opened,
             tokens_expire: expiries.iter().flatten().copied().min(),
             paths: paths.clone(),
+            uplinks: vec![Uplink::default(); paths.len()],
             connection,
             streams,
         }

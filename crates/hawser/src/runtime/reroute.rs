@@ -73,6 +73,7 @@ impl PeerSettings {
             if socket.name == new.name && new.bind.port() == 0 {
                 *socket = new.clone();
             }
+            socket.shared_interface = new.shared_interface;
         }
         rerouted.has_same_connection(new)
     }

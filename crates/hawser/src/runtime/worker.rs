@@ -18,7 +18,7 @@ use super::peer::{Key, Peer, key};
 use super::poll_key::{PollKey, SourceSlot};
 use super::pool::{AT_ONCE, Work};
 use super::removal::CloseGuard;
-use super::sockets::Sockets;
+use super::sockets::{Batch, Sockets};
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings};
 use crate::stats::{Datagrams, PeerSnapshot};
@@ -27,6 +27,8 @@ use crate::stats::{Datagrams, PeerSnapshot};
 const BATCHES: usize = 8;
 /// Half of the 100 ms within which a loss must be reported, since maintenance may find one.
 const MAINTAIN_EVERY: TimeDelta = TimeDelta::from_millis(50);
+/// A connection's paths are looked at in one of this many maintenances, to keep each of them short.
+const ROUNDS: usize = 10;
 /// The longest sleep. After a step of the wall clock, a gateway's message is dated to the start of
 /// the last wait that found its socket empty, so it looks up to twice this much older than it is.
 /// An idle connection's own timers are a keep-alive apart, which would make the message a loss.
@@ -45,6 +47,8 @@ pub(super) struct Worker {
     ready_sources: Vec<SourceSlot>,
     wall: WallClock,
     maintenance: Interval,
+    /// Counts the maintenances, up to [`ROUNDS`].
+    round: usize,
 }
 
 /// All that the endpoint calls back.
@@ -77,8 +81,8 @@ impl Work for Worker {
         // The paths first, so that after a pause a sender knows how they are before it uses them.
         let mut caught_up = true;
         for &token in ready {
-            if let PollKey::Socket(slot) = token.into() {
-                caught_up &= self.read(slot);
+            if let PollKey::Socket(key) = token.into() {
+                caught_up &= self.read(key);
             }
         }
         self.ready_sources.extend(ready.iter().filter_map(|&token| match token.into() {
@@ -87,6 +91,7 @@ impl Work for Worker {
         }));
         if self.maintenance.is_due(now()) {
             self.maintain();
+            self.maintain_sockets();
         }
         self.feed();
         self.endpoint.serve(&mut self.host);
@@ -99,8 +104,8 @@ impl Work for Worker {
 }
 
 impl Worker {
-    pub fn new() -> io::Result<Self> {
-        let (sockets, peers, deliveries) = Default::default();
+    pub fn new(sockets: Sockets) -> io::Result<Self> {
+        let (peers, deliveries) = Default::default();
         Ok(Self {
             endpoint: Endpoint::default(),
             host: Host { poller: Poller::new()?, sockets, peers, deliveries },
@@ -108,6 +113,7 @@ impl Worker {
             ready_sources: Vec::new(),
             wall: WallClock::new(),
             maintenance: Interval::new(MAINTAIN_EVERY),
+            round: 0,
         })
     }
 
@@ -223,9 +229,13 @@ impl Worker {
     }
 
     /// Returns whether it has emptied the socket.
-    fn read(&mut self, socket: usize) -> bool {
+    fn read(&mut self, key: usize) -> bool {
         for _ in 0..BATCHES {
-            let overloaded = self.host.sockets.recv(socket, &mut self.inbox);
+            let Some(Batch { slot: socket, overloaded }) =
+                self.host.sockets.recv(key, &mut self.inbox)
+            else {
+                return true;
+            };
             let (read_at, mut received, mut shed) = (Time::from_nanos(self.inbox.read_at()), 0, 0);
             let datagrams =
                 self.inbox.iter().filter_map(|Datagram { bytes, from, arrived, .. }| {
@@ -242,6 +252,19 @@ impl Worker {
             }
         }
         false
+    }
+
+    /// Tells the sockets how the paths of some of the connections are doing, and lets them act on it.
+    fn maintain_sockets(&mut self) {
+        let (now, Host { sockets, peers, poller, .. }) = (now(), &mut self.host);
+        self.round = (self.round + 1) % ROUNDS;
+        for (handle, _) in peers.iter().filter(|(handle, _)| handle.0 % ROUNDS == self.round) {
+            let paths = self.endpoint.connection(handle).stats().paths;
+            for (&slot, path) in self.endpoint.sockets(handle).iter().zip(&paths) {
+                sockets.note_path(now, slot, path);
+            }
+        }
+        sockets.maintain(now, poller);
     }
 
     /// Does the adapters' periodic work, which may make more sources ready.

@@ -28,8 +28,10 @@ pub fn rerun_in_namespaces() -> Option<()> {
     if is_permitted(shell(&format!("unshare {} {probe}", UNSHARE.join(" ")))) {
         let mut again = Command::new("unshare");
         again.args(UNSHARE).arg(env::current_exe().unwrap()).env(ALREADY_ISOLATED, "1");
-        let report = output(again.args(["--exact", thread::current().name().unwrap()]));
+        let report =
+            output(again.args(["--show-output", "--exact", thread::current().name().unwrap()]));
         assert!(report.contains("1 passed"), "{report}");
+        print!("{report}");
     }
     None
 }
@@ -59,6 +61,24 @@ pub fn shell(script: &str) -> Command {
 #[track_caller]
 pub fn run(script: &str) -> String {
     output(&mut shell(script))
+}
+
+/// Makes new `hosts`, and runs a script in which `link NAME NUMBER HOST HOST` joins two hosts. They get
+/// the addresses 10.NUMBER.0.1 and 10.NUMBER.0.2.
+#[track_caller]
+pub fn wire(hosts: &[&str], script: &str) {
+    let link = "link() {
+        ip link add name $1 netns $3 type veth peer name $1 netns $4
+        ip -n $3 address add 10.$2.0.1/24 dev $1
+        ip -n $4 address add 10.$2.0.2/24 dev $1
+        for host in $3 $4; do ip -n $host link set $1 up; done
+    }";
+    let add_host = "
+        ip netns add $host
+        ip -n $host link set lo up
+        ip netns exec $host sh -c 'for of in all default; do
+            echo 0 >/proc/sys/net/ipv4/conf/$of/rp_filter; done'";
+    run(&format!("{link}\nfor host in {}; do {add_host}; done\n{script}", hosts.join(" ")));
 }
 
 /// Does something in the network that `ip netns` knows by this name. Sockets and children stay there.

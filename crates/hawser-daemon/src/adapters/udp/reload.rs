@@ -1,10 +1,11 @@
 //! Bringing a running gateway into line with new settings, touching only what differs.
 
 use std::collections::{HashMap, HashSet};
+use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
 use hawser::config::{EndpointSettings, PathSocket, PeerSettings, StreamSettings};
-use hawser::runtime::open_socket;
+use hawser::runtime::try_socket;
 use hawser::{Direction, Error};
 
 use super::{Gateway, cannot_open, gateway_of, open};
@@ -62,10 +63,26 @@ fn try_sockets(old: &HashMap<String, PeerSettings>, wanted: &[PeerSettings]) -> 
             }
         }
         for path in peer.sockets.iter().filter(|&path| tried.insert(path)) {
-            open_socket(&peer.name, &PathSocket { bind: trial(path.bind), ..path.clone() })?;
+            match try_socket(&peer.name, &PathSocket { bind: trial(path.bind), ..path.clone() }) {
+                Err(Error::Bind { cause, .. }) if is_outage(&cause, path, old_paths()) => {}
+                outcome => outcome?,
+            }
         }
     }
     Ok(())
+}
+
+/// Whether `error` is about a missing interface or address that the old file names too. One that is named
+/// for the first time is more likely misspelt than absent, and must not replace one that works.
+fn is_outage<'a>(
+    error: &io::Error,
+    path: &PathSocket,
+    mut old: impl Iterator<Item = &'a PathSocket>,
+) -> bool {
+    if error.kind() == io::ErrorKind::AddrNotAvailable {
+        return old.any(|old| old.bind.ip() == path.bind.ip());
+    }
+    hawser_io::is_missing_interface(error) && old.any(|old| old.interface == path.interface)
 }
 
 /// Where a send stream takes its application's datagrams in.

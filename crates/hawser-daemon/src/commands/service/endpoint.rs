@@ -11,7 +11,7 @@ use hawser::config::{ConfigError, EndpointSource};
 use parking_lot::Mutex;
 
 use super::diagnose;
-use super::process::{self, Signals, warn};
+use super::process::{self, Signals, warn, warn_of_host};
 use crate::adapters::udp::Gateway;
 use crate::log::Changes;
 use crate::log::{Event, Logger, Output, trace};
@@ -38,6 +38,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     settings.require_gateways().map_err(|error| error.in_file(&config))?;
     let warnings = settings.warnings.clone();
     warn(&warnings);
+    warn_of_host(&config, &settings);
     let gateway =
         Gateway::start(settings, Output::stdout()).with_context(|| config.display().to_string())?;
     let (control, logger) = (gateway.control(), gateway.logger());
@@ -53,7 +54,7 @@ pub fn run(Args { config }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Keeps the gateway in line with its file, the DNS and the interfaces. It has a thread of its
+/// Keeps the gateway in line with its file and the DNS. It has a thread of its
 /// own, so that a slow DNS holds up neither a packet nor a stop.
 struct Reloader {
     config: PathBuf,
@@ -86,6 +87,7 @@ impl Reloader {
         let settings = source.resolve()?;
         let changes = self.with_gateway(|gateway| gateway.reload(&settings))?;
         warn(&settings.warnings);
+        warn_of_host(&self.config, &settings);
         (self.source, self.warnings) = (source, settings.warnings);
         Ok(changes)
     }

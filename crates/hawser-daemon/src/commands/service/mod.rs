@@ -5,4 +5,4 @@ pub mod endpoint;
 mod process;
 pub mod relay;
 
-pub use process::warn;
+pub use process::{warn, warn_of_host};

@@ -2,15 +2,17 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use hawser::config::ConfigError;
+use hawser::config::{ConfigError, EndpointSettings};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
+use crate::diagnosis::host_warnings;
 use crate::log::Changes;
 use crate::log::Event;
 
@@ -106,6 +108,11 @@ pub fn arrives_within<T>(signals: &mpsc::Receiver<T>, timeout: Duration) -> bool
 /// Shows a configuration's warnings.
 pub fn warn<'a>(warnings: impl IntoIterator<Item = &'a ConfigError>) {
     warnings.into_iter().for_each(|warning| print_to_stderr("warning", warning));
+}
+
+/// Warns of the paths that this host cannot use as it is now, or that share an interface.
+pub fn warn_of_host(file: &Path, settings: &EndpointSettings) {
+    warn(&Vec::from_iter(host_warnings(&settings.peers).into_iter().map(|it| it.in_file(file))));
 }
 
 /// Unlike `eprintln!`, it does not end the service if nobody is reading.

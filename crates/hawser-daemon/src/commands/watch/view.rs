@@ -1,6 +1,7 @@
 //! What is shown of some processes: themselves, their paths, and their peers with the streams beneath,
 //! each worst first.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use hawser_proto::MAX_PATHS;
@@ -85,7 +86,7 @@ fn relay_state(relay: &RelayStatus) -> Cell {
 }
 
 fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
-    let row = |pid, PathSummary { name, direction, states, figures }: &PathSummary| {
+    let row = |pid, PathSummary { name, direction, interfaces, sources, states, figures }: &PathSummary| {
         let active = states.get(&PathState::Active).copied().unwrap_or(0);
         let all: usize = states.values().sum();
         let tone = match active {
@@ -104,11 +105,14 @@ fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
             plain(amount(figures.bits_per_s)),
             maybe(figures.useful_share.map(|share| percent(share, 0))),
             maybe(figures.late_share.map(|share| percent(share, 0))),
+            first_of(interfaces),
+            first_of(sources),
         ]
     };
     let rows =
         endpoints.iter().flat_map(|&(pid, it)| it.paths.iter().map(move |path| row(pid, path)));
-    let headings = ">PID PATH DIRECTION >ACTIVE >LOSS >BURST >DELAY >BIT/S >USEFUL >LATE";
+    let headings =
+        ">PID PATH DIRECTION >ACTIVE >LOSS >BURST >DELAY >BIT/S >USEFUL >LATE INTERFACE SOURCE";
     Table::new(headings.split(' '), worst_first(rows))
 }
 
@@ -195,6 +199,11 @@ fn plain(text: impl Display) -> Cell {
 
 fn maybe(text: Option<impl Display>) -> Cell {
     text.map_or(plain("-"), plain)
+}
+
+fn first_of(values: &BTreeSet<impl Display + Ord>) -> Cell {
+    let more = if values.len() > 1 { ",..." } else { "" };
+    maybe(values.first().map(|first| format!("{first}{more}")))
 }
 
 fn counted(count: usize, noun: &str) -> String {

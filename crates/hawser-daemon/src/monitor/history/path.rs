@@ -1,6 +1,7 @@
 //! One path of one peer, in both directions.
 
 use hawser::Direction;
+use hawser::stats::Uplink;
 use hawser_proto::{PathStats, RecvPathStats, SendPathStats, Time};
 
 use super::recent::Recent;
@@ -32,6 +33,7 @@ impl PathHistory {
         &mut self,
         now: Time,
         stats: &PathStats,
+        uplink: &Uplink,
         totals: &mut PathSummaries,
     ) -> PathStatus {
         let sent = self.send.update(now, PathCounts::read(Source::Sender(&stats.send)));
@@ -41,6 +43,9 @@ impl PathHistory {
         PathStatus {
             name: self.name.clone(),
             next_hop: stats.next_hop,
+            interface: uplink.interface.clone(),
+            source: uplink.source,
+            shares_interface: uplink.is_shared,
             send: self.send.sending(now, &stats.send),
             receive: self.receive.receiving(now, &stats.recv),
         }

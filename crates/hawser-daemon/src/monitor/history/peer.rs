@@ -36,8 +36,10 @@ impl PeerHistory {
         self.counts.add(&increase);
         totals.connections.add(&increase);
 
-        let paths = self.paths.iter_mut().zip(&connection.paths);
-        let paths = Vec::from_iter(paths.map(|(path, it)| path.update(now, it, &mut totals.paths)));
+        let paths = self.paths.iter_mut().zip(&connection.paths).zip(&peer.uplinks);
+        let paths = Vec::from_iter(
+            paths.map(|((path, stats), uplink)| path.update(now, stats, uplink, &mut totals.paths)),
+        );
 
         let mut before = std::mem::take(&mut self.streams);
         let mut streams = Vec::with_capacity(peer.streams.len());

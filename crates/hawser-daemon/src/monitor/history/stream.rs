@@ -112,6 +112,7 @@ fn troubles(
         (Fault::NoListener, stream.handover.no_listener),
         (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
         (Fault::Exposed, up && !survives_a_cut),
+        (Fault::SharedInterface, paths.iter().any(|path| path.shares_interface)),
         (Fault::ClockClaim, clock_claim_dropped),
         (Fault::Degraded, up && active < paths.len()),
     ];

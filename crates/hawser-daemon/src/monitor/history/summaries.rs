@@ -1,5 +1,7 @@
 //! The paths of all peers, taken together by name and direction.
 
+use std::collections::BTreeSet;
+
 use hawser::Direction;
 
 use super::count_each;
@@ -8,6 +10,8 @@ use crate::monitor::status::{DIRECTIONS, OneWay, PathFigures, PathSummary, PeerS
 
 /// The most names that get a summary. A file may give every peer's paths names of their own.
 const MOST_NAMES: usize = 32;
+/// The most interfaces, and source addresses, that a summary lists.
+const MOST_UPLINKS: usize = 8;
 /// The summary that the rest go into. No path can have this name.
 const OTHER_PATHS: &str = "(other)";
 
@@ -24,16 +28,23 @@ impl PathSummaries {
     /// The totals, with the recent figures of `peers`. A peer that is not heard says nothing about
     /// any one path, and is left out.
     pub fn summarise(&mut self, peers: &[PeerStatus]) -> Vec<PathSummary> {
-        let paths = peers.iter().filter(|peer| peer.link_up).flat_map(|peer| &peer.paths);
-        let paths = Vec::from_iter(paths.map(|path| (self.index(&path.name), path)));
+        let paths =
+            peers.iter().flat_map(|peer| peer.paths.iter().map(|path| (path, peer.link_up)));
+        let paths =
+            Vec::from_iter(paths.map(|(path, is_up)| (self.index(&path.name), path, is_up)));
         let mut summaries = Vec::new();
         for (index, (name, totals)) in self.0.iter().enumerate() {
+            let named = || paths.iter().filter(|it| it.0 == index);
+            let interfaces = distinct(named().filter_map(|(_, path, _)| path.interface.as_ref()));
+            let sources = distinct(named().filter_map(|(_, path, _)| path.source.as_ref()));
             for (direction, counts) in DIRECTIONS.into_iter().zip(*totals) {
-                let group = paths.iter().filter(|it| it.0 == index);
-                let group = Vec::from_iter(group.map(|(_, path)| path.one_way(direction)));
+                let group = named().filter(|(_, _, is_up)| *is_up);
+                let group = Vec::from_iter(group.map(|(_, path, _)| path.one_way(direction)));
                 summaries.push(PathSummary {
                     name: name.clone(),
                     direction,
+                    interfaces: interfaces.clone(),
+                    sources: sources.clone(),
                     states: count_each(group.iter().map(|path| path.state)),
                     figures: combine(counts, &group),
                 });
@@ -52,6 +63,10 @@ impl PathSummaries {
         self.0.push((name.to_owned(), Default::default()));
         self.0.len() - 1
     }
+}
+
+fn distinct<'a, T: Ord + Clone + 'a>(values: impl Iterator<Item = &'a T>) -> BTreeSet<T> {
+    BTreeSet::from_iter(values).into_iter().take(MOST_UPLINKS).cloned().collect()
 }
 
 fn combine(counts: PathCounts, group: &[&OneWay]) -> PathFigures {

@@ -24,6 +24,7 @@ fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -
     let mut video = RecvStats { epoch: Some(Epoch(1)), ..Default::default() };
     change(&mut connection, &mut video);
     PeerSnapshot {
+        uplinks: vec![Default::default(); connection.paths.len()],
         name: name.to_owned(),
         id: ConnectionId(1),
         role: Role::Initiator,
@@ -169,7 +170,10 @@ fn peers_are_told_worst_first_and_one_trouble_does_not_hide_another() {
     let mut endpoint = History::default().update(at(1), &peers);
     let order = "off-1 off-2 off-3 lossier lossy last-path boastful cut lied-to well";
     assert_eq!(names(&endpoint).join(" "), order);
-    assert_eq!(Fault::OF_STREAMS.map(|trouble| endpoint.troubled(trouble)), [0, 3, 0, 2, 1, 1, 3]);
+    assert_eq!(
+        Fault::OF_STREAMS.map(|trouble| endpoint.troubled(trouble)),
+        [0, 3, 0, 2, 1, 0, 1, 3]
+    );
     assert_eq!(
         PathState::ALL.map(|it| received_on(&endpoint, "fibre").states.get(&it).copied()),
         [Some(4), None, None, Some(2), Some(1)]
@@ -197,6 +201,9 @@ fn an_obstacle_gives_one_diagnosis_however_many_peers_have_it() {
         peer(&format!("crane-{number}"), |it, _| {
             it.paths[0].obstacle = (number > 0).then_some(Obstacle::NoRelay);
             it.paths[2].obstacle = (number > 9).then_some(Obstacle::NoRelay);
+            for path in it.paths.iter_mut().filter(|path| path.obstacle.is_some()) {
+                path.send.state = hawser_proto::PathState::Down;
+            }
         })
     };
     let endpoint = History::default().update(at(1), &Vec::from_iter((0..4_000).map(crane)));

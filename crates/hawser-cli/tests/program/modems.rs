@@ -1,0 +1,371 @@
+//! The troubles of real modems, NATs and routing tables. Each host is a network namespace.
+//!
+//! The tests assert that a path comes back, and print how long that took.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::{Duration, Instant};
+
+use hawser::config::text::Text;
+use hawser_daemon::diagnosis::{Diagnosis, Fault};
+use hawser_daemon::log::Event;
+use hawser_daemon::monitor::{self, EndpointStatus, PathState, PathStatus, Target};
+use hawser_proto::Role;
+use hawser_testkit::eventually;
+
+use crate::fixture::{Fixture, Service, output};
+use crate::load::Load;
+use crate::namespace::{rerun_in_namespaces, run, wire, within};
+use crate::test_network::{CONSOLE, CRANE, key};
+
+/// The crane's best route is the fibre. Its modem leads to a router, which has no NAT yet. The centre
+/// is 10.9.0.1 from both, and has no route to the modem's own address.
+const NETWORK: &str = "
+    link fib0 1 crane centre
+    link wan 2 router centre
+    ip -n centre address add 10.9.0.1 dev lo
+    ip -n crane route add default via 10.1.0.2 metric 1
+    ip -n router route add default via 10.2.0.2
+    ip netns exec router sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'
+    ip netns exec router nft '
+        add table ip t
+        add chain ip t nat { type nat hook postrouting priority 100; }
+        add chain ip t firewall { type filter hook forward priority 0; }
+        add rule ip t firewall ct state new counter'";
+const PLUG_IN_MODEM: &str = "link wwan0 8 crane router";
+const MODEM_ROUTE: &str = "ip -n crane route replace default via 10.8.0.2 metric 2";
+const NAT: &str = "ip netns exec router nft add rule ip t nat oifname wan masquerade";
+
+/// The keys of a path at the crane, and at the centre.
+type Path<'a> = (&'a str, [&'a str; 2]);
+const FIBRE: Path =
+    ("fibre", ["connect = '10.9.0.1:7001'\ninterface = 'fib0'", "listen = '10.9.0.1:7001'"]);
+const MODEM: Path =
+    ("5g", ["connect = '10.9.0.1:7002'\ninterface = 'wwan0'", "listen = '10.9.0.1:7002'"]);
+
+/// A crane and its centre. The crane sends one stream to each of its peers there.
+struct Port {
+    crane: Service,
+    centre: Service,
+    loads: Vec<Load>,
+}
+
+fn network(scripts: &[&str]) -> Fixture {
+    wire(&["crane", "router", "centre"], &[&[NETWORK], scripts].concat().join("\n"));
+    Fixture::new()
+}
+
+/// Writes both ends' files, with a connection for each list of paths.
+fn write(fixture: &Fixture, preamble: &str, peers: &[&[Path]]) {
+    for (side, (file, role)) in
+        [("crane.toml", CRANE), ("centre.toml", CONSOLE)].into_iter().enumerate()
+    {
+        let mut text = format!("key = '{}'\n", key(role).reveal());
+        text += if role == CRANE { preamble } else { "shared_interface = true\nthreads = 4" };
+        for (number, paths) in (1..).zip(peers) {
+            text += &peer(number, role);
+            for (name, keys) in *paths {
+                text +=
+                    &format!("[[peer.path]]\nname = '{name}'\nrate = '9Mbit/s'\n{}\n", keys[side]);
+            }
+        }
+        fixture.write(file, &text);
+    }
+}
+
+fn peer(number: u16, role: Role) -> String {
+    // So that neighbours are on different threads of the centre.
+    let id = 33 * number;
+    let (list, framed) = if role == CRANE { ("send", "") } else { ("receive", "framed = true") };
+    let (public_key, role, port) = (key(role.peer()).public(), role.to_text(), 6000 + number);
+    // The deadline is longer than any stall of a busy machine, so only a fault can cost a message.
+    format!(
+        "\n[[peer]]\nname = 'p{number}'\nid = {id}\nrole = '{role}'\npublic_key = '{public_key}'\n\
+         clock_error = '1ms'\n[[peer.{list}]]\nname = 'status'\ndeadline = '2s'\n\
+         gateway = '127.0.0.1:{port}'\n{framed}\n"
+    )
+}
+
+impl Port {
+    fn start(fixture: &Fixture, preamble: &str, peers: &[&[Path]]) -> Self {
+        write(fixture, preamble, peers);
+        let load = |number| {
+            let address = SocketAddr::from(([127, 0, 0, 1], 6000 + number));
+            let source = within("crane", || UdpSocket::bind("127.0.0.1:0").unwrap());
+            Load::start(
+                source,
+                address,
+                within("centre", || UdpSocket::bind(address).unwrap()),
+                100,
+            )
+        };
+        let loads = (1..=peers.len() as u16).map(load).collect();
+        let centre = within("centre", || fixture.start("endpoint centre.toml"));
+        Self { crane: within("crane", || fixture.start("endpoint crane.toml")), centre, loads }
+    }
+
+    /// Checks that every stream is in its first epoch, and has missed nothing.
+    #[track_caller]
+    fn assert_undisturbed(&self) {
+        for load in &self.loads {
+            load.flows_in(1);
+            assert_eq!(load.received().missed, 0);
+        }
+    }
+}
+
+fn status(host: &str) -> EndpointStatus {
+    let target: Target = "127.0.0.1:9740".parse().unwrap();
+    match within(host, || target.status(10).unwrap().service) {
+        monitor::Service::Endpoint(endpoint) => *endpoint,
+        relay => panic!("{relay:?}"),
+    }
+}
+
+fn path(host: &str, peer: u32, name: &str) -> PathStatus {
+    let peer = status(host).peers.into_iter().find(|it| it.name == format!("p{peer}")).unwrap();
+    peer.paths.into_iter().find(|path| path.name == name).unwrap()
+}
+
+/// Waits until the first peer's modem path works in both directions, or until it does not.
+#[track_caller]
+fn wait_for_modem(works: bool) {
+    let began = Instant::now();
+    eventually(if works { "the modem works" } else { "the modem fails" }, || {
+        let PathStatus { send, receive, .. } = path("crane", 1, "5g");
+        works == (send.state.max(receive.state) == PathState::Active)
+    });
+    let test = std::thread::current().name().unwrap().to_owned();
+    eprintln!("{test}: works = {works} after {:.2?}", began.elapsed());
+}
+
+/// Waits until this is the crane's only fault, and gives its message.
+#[track_caller]
+fn wait_for_fault(fault: Fault, path: &str) -> String {
+    let mut found = String::new();
+    eventually(fault.name(), || match &status("crane").diagnoses[..] {
+        [Diagnosis { fault: only, paths, message }] if *only == fault && paths == &[path] => {
+            found = message.clone();
+            true
+        }
+        _ => false,
+    });
+    assert!(!found.contains("key"), "{found}");
+    found
+}
+
+/// What `hawser check` warns of on the crane.
+fn check(fixture: &Fixture, options: &str) -> String {
+    let mut command = fixture.command(&format!("check {options} crane.toml"));
+    let outcome = within("crane", || command.output().unwrap());
+    assert!(outcome.status.success(), "{outcome:?}");
+    String::from_utf8(outcome.stderr).unwrap()
+}
+
+fn firewall(rule: &str) {
+    run(&format!("ip netns exec router nft add rule ip t firewall {rule}"));
+}
+
+#[test]
+fn a_path_leaves_a_nat_entry_that_was_made_before_the_nat_had_its_rule() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE]);
+    let port = Port::start(&fixture, "", &[&[FIBRE, MODEM]]);
+    port.assert_undisturbed();
+    wait_for_fault(Fault::NoContact, "5g");
+    run(NAT);
+    wait_for_modem(true);
+    port.assert_undisturbed();
+}
+
+#[test]
+fn only_the_flow_whose_port_is_dropped_moves_to_another() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    // The second peer has only the modem, and shares the first one's socket there.
+    let other =
+        ("5g", ["connect = '10.9.0.1:7003'\ninterface = 'wwan0'", "listen = '10.9.0.1:7003'"]);
+    let port = Port::start(&fixture, "threads = 1", &[&[MODEM, FIBRE], &[other]]);
+    port.assert_undisturbed();
+    wait_for_modem(true);
+    let seen_as = |peer| path("centre", peer, "5g").next_hop.unwrap();
+    let first = seen_as(1);
+    assert_eq!(seen_as(2), first);
+
+    // First in both directions. Then only towards the centre, so that the crane still hears it.
+    firewall(&format!("udp sport 7002 udp dport {} drop", first.port()));
+    for _ in 0..2 {
+        firewall(&format!("udp sport {} udp dport 7002 drop", seen_as(1).port()));
+        wait_for_modem(false);
+        wait_for_modem(true);
+    }
+    assert_eq!(seen_as(2), first);
+    port.assert_undisturbed();
+}
+
+#[test]
+fn a_modem_that_resets_is_used_again_although_the_name_server_is_silent() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    fixture.write("hosts", "10.9.0.1 centre.example\n");
+    fixture.write("resolv.conf", "nameserver 10.2.0.99\noptions timeout:30 attempts:5\n");
+    for file in ["hosts", "resolv.conf"] {
+        run(&format!("mount --bind {} /etc/{file}", fixture.path(file).display()));
+    }
+    let modem = ("5g", ["connect = 'centre.example:7002'\ninterface = 'wwan0'", MODEM.1[1]]);
+    let port = Port::start(&fixture, "look_up_every = '100ms'", &[&[FIBRE, modem]]);
+    wait_for_modem(true);
+
+    // The centre does not forward, so each look-up now takes longer than this test waits.
+    fixture.write("hosts", "");
+    for _ in 0..3 {
+        run("ip -n crane link delete wwan0");
+        wait_for_fault(Fault::NoInterface, "5g");
+        wire(&[], &format!("{PLUG_IN_MODEM}\n{MODEM_ROUTE}"));
+        wait_for_modem(true);
+    }
+    port.assert_undisturbed();
+}
+
+#[test]
+fn a_path_waits_for_its_address_or_its_interface_whether_it_connects_or_listens() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&["ip -n centre route add 10.8.0.0/24 via 10.2.0.1"]);
+    let rule = "ip -n crane rule add from 10.8.0.1 table 8
+        ip -n crane route add default via 10.8.0.2 table 8";
+    for (keys, warning) in [
+        (["connect = '10.9.0.1:7002'\nbind = '10.8.0.1'", MODEM.1[1]], "path[5g].bind"),
+        (["listen = '10.8.0.1:7002'", "connect = '10.8.0.1:7002'"], "path[5g].listen"),
+        (
+            ["listen = '10.8.0.1:7002'\ninterface = 'wwan0'", "connect = '10.8.0.1:7002'"],
+            "no `wwan0`",
+        ),
+    ] {
+        let port = Port::start(&fixture, "", &[&[FIBRE, ("5g", keys)]]);
+        port.crane.wait_for_stderr(&["warning", warning]);
+        port.assert_undisturbed();
+        // A reload is no reason to refuse what the service has been waiting for.
+        fixture.edit("crane.toml", "name = '5g'", "name = '5g'\nshared_interface = true");
+        assert!(port.crane.reload().is_ok());
+        wire(&[], &format!("{PLUG_IN_MODEM}\n{rule}"));
+        wait_for_modem(true);
+        port.assert_undisturbed();
+        run("ip -n crane link delete wwan0; ip -n crane rule delete table 8");
+    }
+}
+
+#[test]
+fn a_fault_of_the_host_is_named_and_not_blamed_on_the_keys() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    let port = Port::start(&fixture, "", &[&[FIBRE, MODEM]]);
+    let rp_filter = |to| {
+        format!("ip netns exec crane sh -c 'echo {to} >/proc/sys/net/ipv4/conf/wwan0/rp_filter'")
+    };
+    let [link, far_end] = ["crane", "router"].map(|host| format!("ip -n {host} link set wwan0"));
+    let address = |verb| format!("ip -n crane address {verb} 10.8.0.1/24 dev wwan0");
+    for (fault, words, damage, repair) in [
+        (Fault::InterfaceDown, "is down", format!("{link} down"), format!("{link} up")),
+        (Fault::InterfaceDown, "carrier", format!("{far_end} down"), format!("{far_end} up")),
+        (Fault::NoLocalAddress, "`ip address`", address("delete"), address("add")),
+        (Fault::NoRoute, "no route", "ip -n crane route delete default metric 2".into(), "".into()),
+        (Fault::ReversePathFilter, "rp_filter", rp_filter(1), rp_filter(2)),
+    ] {
+        wait_for_modem(true);
+        assert_eq!(check(&fixture, ""), "");
+        run(&damage);
+        let message = wait_for_fault(fault, "5g");
+        assert!(message.contains("5g (wwan0") && message.contains(words), "{message}");
+        assert!(check(&fixture, "").contains(words));
+        assert_eq!(check(&fixture, "--other-host"), "");
+        run(&format!("{repair}\n{MODEM_ROUTE}"));
+    }
+    wait_for_modem(true);
+    firewall("oifname wwan0 drop");
+    assert!(wait_for_fault(Fault::OneWay, "5g").contains("hears this end, but is not heard"));
+    run("ip netns exec router nft flush chain ip t firewall");
+    wait_for_modem(true);
+    firewall("iifname wwan0 drop");
+    assert!(wait_for_fault(Fault::OneWay, "5g").contains("is heard, but does not hear"));
+    firewall("drop");
+    assert!(wait_for_fault(Fault::NoContact, "5g").contains("has stopped working"));
+
+    fixture.edit("crane.toml", "interface = 'wwan0'", "bind = '10.8.0.1'\nshared_interface = true");
+    fixture.edit("crane.toml", "interface = 'fib0'", "interface = 'fib0'\nshared_interface = true");
+    port.crane.reload().unwrap();
+    assert!(wait_for_fault(Fault::NoRoutingRule, "5g").contains("5g (fib0, 10.8.0.1)"));
+    port.assert_undisturbed();
+}
+
+#[test]
+fn the_only_path_does_not_flap_while_it_works_one_way() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    let port = Port::start(&fixture, "", &[&[MODEM]]);
+    port.assert_undisturbed();
+    firewall("iifname wwan0 drop");
+    // By then the centre has stopped searching for the crane, and sends only keep-alives.
+    std::thread::sleep(Duration::from_secs(14));
+    wait_for_fault(Fault::OneWay, "5g");
+    port.crane.signal(rustix::process::Signal::HUP);
+    let is_news = |it: &Event| matches!(it, Event::LinkDown | Event::Reloaded(_));
+    let downs = (0..).take_while(|_| port.crane.wait_for(is_news) == Event::LinkDown).count();
+    // A busy machine may stall the centre a few times. Flapping gives four a second.
+    assert!(downs < 8, "the link went down {downs} times");
+}
+
+#[test]
+fn paths_on_one_cable_do_not_look_healthy_unless_that_is_meant() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    let unbound = ("5g", ["connect = '10.9.0.1:7002'", MODEM.1[1]]);
+    let port = Port::start(&fixture, "", &[&[FIBRE, unbound]]);
+    let table = || within("crane", || output(&mut fixture.command("status 127.0.0.1:9740")));
+    let has_row = |words: [&str; 3]| {
+        table().lines().any(|row| words.iter().all(|it| row.split(' ').any(|word| word == *it)))
+    };
+    wait_for_modem(true);
+    assert!(check(&fixture, "").contains("path[5g].interface: fib0, 10.1.0.1: several paths"));
+    assert!(has_row(["5g", "fib0", "10.1.0.1"]), "{}", table());
+    assert_eq!(status("crane").troubled(Fault::SharedInterface), 1);
+    port.crane
+        .wait_for(|it| matches!(it, Event::Obstacle(it) if it.fault == Fault::SharedInterface));
+
+    let is_healthy = || {
+        let status = status("crane");
+        status.troubled(Fault::SharedInterface) == 0 && status.diagnoses.is_empty()
+    };
+    for (preamble, modem) in [("shared_interface = true", unbound), ("", MODEM)] {
+        write(&fixture, preamble, &[&[FIBRE, modem]]);
+        port.crane.reload().unwrap();
+        assert_eq!(check(&fixture, ""), "");
+        eventually("nothing is wrong", is_healthy);
+    }
+    eventually("the modem is shown", || has_row(["5g", "wwan0", "10.8.0.1"]));
+    port.assert_undisturbed();
+}
+
+#[test]
+fn peers_on_different_threads_share_a_port_and_come_and_go_without_disturbing_each_other() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    // One socket sends for all of them, so its runs of datagrams are for several of the centre's threads.
+    let mut port = Port::start(&fixture, "threads = 1", &[&[MODEM][..]; 6]);
+    port.assert_undisturbed();
+
+    // The centre is left with one peer, whose datagrams still come in runs that others begin.
+    let all = fixture.read("centre.toml");
+    let (head, last) = (all.find("[[peer]]").unwrap(), all.rfind("[[peer]]").unwrap());
+    fixture.write("centre.toml", &[&all[..head], &all[last..]].concat());
+    assert_eq!(port.centre.reload().unwrap().stopped, 5);
+    let others = Vec::from_iter(port.loads.drain(..5));
+    port.assert_undisturbed();
+
+    fixture.write("centre.toml", &all);
+    assert_eq!(port.centre.reload().unwrap().started, 5);
+    others.iter().for_each(|load| load.flows_in(2));
+    port.assert_undisturbed();
+
+    fixture.write("centre.toml", &all.replace(":7002", ":7003"));
+    port.centre.reload().unwrap();
+    within("centre", || UdpSocket::bind("10.9.0.1:7002").expect("the port has been given up"));
+}

@@ -1,0 +1,98 @@
+//! What is wrong with this host: its interfaces, addresses and routes.
+
+use hawser::config::{ConfigError, PathSocket, PeerSettings};
+use hawser::runtime::uplinks;
+use hawser::stats::{HostFault, Uplink};
+use hawser_io::HostNetwork;
+
+use super::{Cause, Fault};
+
+pub(super) const SHARED_INTERFACE: Cause = (
+    Fault::SharedInterface,
+    "several paths leave by one interface, so one cut would take them all. Give each path its own \
+     `interface`, or set `shared_interface = true` if this is meant",
+);
+
+/// Warnings about the paths that this host cannot use as it is now, or that share an interface. There
+/// is one for each fault of each path's name, so that a thousand peers give only a few.
+pub fn host_warnings(peers: &[PeerSettings]) -> Vec<ConfigError> {
+    const MOST: usize = 20;
+    let Ok(mut network) = HostNetwork::read() else { return Vec::new() };
+    let (mut seen, mut warnings) = (Vec::new(), Vec::new());
+    for peer in peers {
+        for (path, uplink) in peer.sockets.iter().zip(uplinks(&mut network, peer, |_| None)) {
+            let shared = uplink.is_shared.then_some(SHARED_INTERFACE);
+            for (fault, text) in uplink.fault.map(explain).into_iter().chain(shared) {
+                if seen.len() < MOST && !seen.contains(&(fault, &path.name)) {
+                    seen.push((fault, &path.name));
+                    let key =
+                        format!("peer[{}].path[{}].{}", peer.name, path.name, key(fault, path));
+                    warnings.push(ConfigError::new(key, warning(fault, text, &uplink)));
+                }
+            }
+        }
+    }
+    warnings
+}
+
+/// The key of the path's table that has the most to do with the fault.
+fn key(fault: Fault, path: &PathSocket) -> &'static str {
+    let is_bound = !path.bind.ip().is_unspecified();
+    match fault {
+        Fault::NoLocalAddress | Fault::NoRoutingRule if is_bound && path.bind.port() != 0 => {
+            "listen"
+        }
+        Fault::NoLocalAddress | Fault::NoRoutingRule if is_bound => "bind",
+        _ => "interface",
+    }
+}
+
+fn warning(fault: Fault, text: &str, uplink: &Uplink) -> String {
+    match (fault, &uplink.interface, place(uplink)) {
+        (Fault::NoInterface, Some(name), _) => {
+            format!("there is no `{name}` now; the path waits for it. `ip link` lists the names")
+        }
+        (_, _, Some(place)) => format!("{place}: {text}"),
+        _ => text.to_owned(),
+    }
+}
+
+/// The interface and the source address, as far as they are known.
+pub(super) fn place(Uplink { interface, source, .. }: &Uplink) -> Option<String> {
+    let parts =
+        Vec::from_iter(interface.clone().into_iter().chain(source.map(|it| it.to_string())));
+    (!parts.is_empty()).then(|| parts.join(", "))
+}
+
+pub(super) fn explain(fault: HostFault) -> Cause {
+    match fault {
+        HostFault::NoInterface => (
+            Fault::NoInterface,
+            "this host has no such interface now, and the path waits for it. `ip link` lists the names",
+        ),
+        HostFault::InterfaceDown => (
+            Fault::InterfaceDown,
+            "the interface is down or has no carrier. Check the cable or the modem, and `ip link`",
+        ),
+        HostFault::NoLocalAddress => (
+            Fault::NoLocalAddress,
+            "this host has no such address now, or the interface has none. The path waits for it; \
+             `ip address` lists what there is",
+        ),
+        HostFault::NoRoute => (
+            Fault::NoRoute,
+            "this host has no route for the path. Each `interface` needs a route of its own, at any \
+             metric; see `ip route`",
+        ),
+        HostFault::NoRoutingRule => (
+            Fault::NoRoutingRule,
+            "the route leaves by another interface than the one that has the `bind` address. Give \
+             the path an `interface`, or add a rule with `ip rule add from ADDRESS`",
+        ),
+        HostFault::ReversePathFilter => (
+            Fault::ReversePathFilter,
+            "the kernel's reverse path filter drops the answers. Set the sysctl \
+             `net.ipv4.conf.INTERFACE.rp_filter` to 2",
+        ),
+    }
+}

@@ -1,0 +1,287 @@
+//! The sockets of a worker's paths.
+//!
+//! The protocol knows a socket by its *slot*, which stays while a path uses it. The kernel's sockets
+//! behind a slot come and go: when an interface is made again, or a NAT entry has died. To the
+//! protocol that is only an outage, or a new address. Paths that connect use [`ports`], and paths
+//! that listen use [`listeners`].
+
+mod listeners;
+mod ports;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hawser_io::{Inbox, Options, Outgoing, Poller, Socket};
+use hawser_proto::{Obstacle, Outbox, PathState, PathStats, Time, TimeDelta};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use self::listeners::{Listener, Listeners};
+use self::ports::{MOST_PORTS, Ports};
+use super::poll_key::PollKey;
+use crate::Error;
+use crate::config::{PathSocket, PeerSettings};
+use crate::stats::Datagrams;
+
+/// A socket that has not been emptied for this long is overloaded: datagrams arrive faster than the
+/// thread can handle them.
+const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
+
+/// Connections share a socket wherever their paths are bound alike, so that one call serves many.
+pub(super) struct Sockets {
+    slots: Slab<Slot>,
+    by_key: FxHashMap<SlotKey, usize>,
+    listeners: Listeners,
+    /// The slots that have something in the outbox.
+    loaded: Vec<usize>,
+    pub counts: Datagrams,
+}
+
+/// What a path asks of the kernel's socket.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Binding {
+    address: SocketAddr,
+    interface: Option<String>,
+    dscp: Option<u8>,
+}
+
+/// A binding, and the index of the paths that connect from it. The paths of one connection never
+/// share, so that a flood or a stalled link fills the buffers of only one of them.
+type SlotKey = (Binding, Option<usize>);
+
+struct Slot {
+    key: SlotKey,
+    kind: Kind,
+    users: usize,
+    /// The indices of its datagrams in the outbox.
+    waiting: Vec<usize>,
+    /// Since when every read has left more to read.
+    backlog_since: Option<Time>,
+}
+
+enum Kind {
+    Connecting(Box<Ports>),
+    Listening(Arc<Listener>),
+}
+
+/// What a [`PollKey::Socket`] stands for.
+#[derive(Clone, Copy)]
+enum Readable {
+    Port {
+        slot: usize,
+        port: usize,
+    },
+    /// This worker's socket of the listener with this id.
+    Listener(usize),
+    /// What other workers have passed on from that listener.
+    Passed(usize),
+}
+
+/// Where the datagrams in the inbox are from.
+pub(super) struct Batch {
+    pub slot: usize,
+    pub overloaded: bool,
+}
+
+impl Sockets {
+    /// The sockets of each of `workers`, which can share the ports that they listen on.
+    pub fn for_each(workers: usize) -> impl Iterator<Item = Self> {
+        Listeners::for_each(workers).map(|listeners| {
+            let (slots, by_key, loaded, counts) = Default::default();
+            Self { slots, by_key, listeners, loaded, counts }
+        })
+    }
+
+    /// Finds or opens the socket for the path with this index in a connection, and returns its slot.
+    pub fn acquire(
+        &mut self,
+        peer: &PeerSettings,
+        path: usize,
+        poller: &Poller,
+    ) -> Result<usize, Error> {
+        let of = &peer.sockets[path];
+        let listens = of.bind.port() != 0;
+        let key = (Binding::of(of), (!listens).then_some(path));
+        if let Some(&slot) = self.by_key.get(&key) {
+            self.slots[slot].users += 1;
+            return Ok(slot);
+        }
+        let slot = self.slots.vacant_key();
+        let kind = match listens {
+            true => self.listeners.join(&key.0, slot, poller).map(Kind::Listening),
+            false => Ports::open(key.0.clone(), slot, poller).map(|it| Kind::Connecting(it.into())),
+        };
+        let kind = kind.map_err(|cause| cannot_open(&peer.name, of, cause))?;
+        self.by_key.insert(key.clone(), slot);
+        Ok(self.slots.insert(Slot {
+            key,
+            kind,
+            users: 1,
+            waiting: Vec::new(),
+            backlog_since: None,
+        }))
+    }
+
+    /// The same for all the paths of a connection. After an error it holds none of them.
+    pub fn acquire_all(
+        &mut self,
+        peer: &PeerSettings,
+        poller: &Poller,
+    ) -> Result<Vec<usize>, Error> {
+        let mut slots = Vec::new();
+        for path in 0..peer.sockets.len() {
+            slots.push(self.acquire(peer, path, poller).inspect_err(|_| self.release(&slots))?);
+        }
+        Ok(slots)
+    }
+
+    /// Gives up a connection's sockets, and closes those that no other uses.
+    pub fn release(&mut self, slots: &[usize]) {
+        for &slot in slots {
+            self.slots[slot].users -= 1;
+            if self.slots[slot].users == 0 {
+                let Slot { key, kind, .. } = self.slots.remove(slot);
+                self.by_key.remove(&key);
+                if let Kind::Listening(listener) = kind {
+                    self.listeners.leave(&listener);
+                }
+            }
+        }
+    }
+
+    /// Reads a batch from what the poller calls `PollKey::Socket(key)`. Returns none if that has
+    /// nothing for this worker's connections.
+    pub fn recv(&mut self, key: usize, inbox: &mut Inbox) -> Option<Batch> {
+        let slot = match Readable::from(key) {
+            Readable::Port { slot, port } => {
+                let Kind::Connecting(ports) = &mut self.slots.get_mut(slot)?.kind else {
+                    return None;
+                };
+                ports.recv(port, inbox, &mut self.counts)?;
+                slot
+            }
+            Readable::Listener(id) => self.listeners.recv(id, inbox, &mut self.counts)?,
+            Readable::Passed(id) => {
+                return Some(Batch {
+                    slot: self.listeners.take_passed(id, inbox)?,
+                    overloaded: false,
+                });
+            }
+        };
+        let (now, since) = (Time::from_nanos(inbox.read_at()), &mut self.slots[slot].backlog_since);
+        *since = (!inbox.is_drained()).then(|| since.unwrap_or(now));
+        Some(Batch { slot, overloaded: since.is_some_and(|since| now - since > OVERLOADED_AFTER) })
+    }
+
+    /// Sends the datagrams, with one call for each socket.
+    pub fn send(&mut self, outbox: &Outbox) {
+        let (transmits, bytes) = (outbox.transmits(), outbox.bytes());
+        for (place, transmit) in transmits.iter().enumerate() {
+            let waiting = &mut self.slots[transmit.socket].waiting;
+            if waiting.is_empty() {
+                self.loaded.push(transmit.socket);
+            }
+            waiting.push(place);
+        }
+        let datagram = |&place: &usize| {
+            let transmit = &transmits[place];
+            Outgoing { from: transmit.from, ..(transmit.to, &bytes[transmit.range.clone()]).into() }
+        };
+        for slot in self.loaded.drain(..) {
+            let Slot { kind, waiting, .. } = &mut self.slots[slot];
+            let datagrams = waiting.iter().map(datagram);
+            let sent = match kind {
+                Kind::Connecting(ports) => ports.send(datagrams),
+                Kind::Listening(listener) => self.listeners.send(listener, datagrams),
+            };
+            self.counts.note_sent(waiting.len(), waiting.len() - sent);
+            waiting.clear();
+        }
+    }
+
+    /// Takes note of how a path is doing that uses `slot`. Call it twice a second for each path.
+    pub fn note_path(&mut self, now: Time, slot: usize, path: &PathStats) {
+        let (Kind::Connecting(ports), Some(remote)) = (&mut self.slots[slot].kind, path.next_hop)
+        else {
+            return;
+        };
+        if path.obstacle == Some(Obstacle::OneWay) {
+            ports.note_one_way(now, remote);
+        } else if path.send.state == PathState::Active {
+            ports.note_working(now, remote);
+        }
+    }
+
+    /// Follows the interfaces, and tries new ports. Call it many times a second.
+    pub fn maintain(&mut self, now: Time, poller: &Poller) {
+        for (_, slot) in &mut self.slots {
+            match &mut slot.kind {
+                Kind::Connecting(ports) => ports.maintain(now, poller),
+                Kind::Listening(listener) => self.listeners.follow_interface(listener),
+            }
+        }
+        self.listeners.poll_new_sockets(poller);
+    }
+}
+
+impl Binding {
+    fn of(path: &PathSocket) -> Self {
+        Self { address: path.bind, interface: path.interface.clone(), dscp: path.dscp }
+    }
+
+    fn options(&self) -> Options {
+        let Self { address, interface, dscp } = self.clone();
+        // A socket that listens on all addresses must answer from the one that was called.
+        let destinations = address.port() != 0 && address.ip().is_unspecified();
+        Options { interface, dscp, destinations, many_peers: true, ..Options::default() }
+    }
+
+    /// Opens a socket, or none while the interface is missing. A missing address is no error either:
+    /// both are outages of one path, as when a modem has not started yet.
+    fn open(&self) -> io::Result<Option<Socket>> {
+        match Socket::bind(self.address, &Options { free_bind: true, ..self.options() }) {
+            Err(error) if hawser_io::is_missing_interface(&error) => Ok(None),
+            outcome => outcome.map(Some),
+        }
+    }
+}
+
+impl Readable {
+    fn token(self) -> u64 {
+        let (index, kind) = match self {
+            Self::Port { slot, port } => (slot * MOST_PORTS + port, 0),
+            Self::Listener(id) => (id, 1),
+            Self::Passed(id) => (id, 2),
+        };
+        PollKey::Socket(index * 3 + kind).into()
+    }
+}
+
+impl From<usize> for Readable {
+    fn from(key: usize) -> Self {
+        match (key / 3, key % 3) {
+            (index, 0) => Self::Port { slot: index / MOST_PORTS, port: index % MOST_PORTS },
+            (id, 1) => Self::Listener(id),
+            (id, _) => Self::Passed(id),
+        }
+    }
+}
+
+/// Reads a batch from one of the kernel's sockets.
+fn read(socket: &mut Socket, inbox: &mut Inbox, counts: &mut Datagrams) {
+    // After an error the inbox is empty, and to the protocol that is a silent path.
+    socket.recv(inbox).ok();
+    counts.overflowed += inbox.dropped();
+}
+
+/// Opens and closes the socket of a path. Unlike a running path, this fails if the host lacks the
+/// interface or the address.
+pub fn try_socket(peer: &str, path: &PathSocket) -> Result<(), Error> {
+    let opened = Socket::bind(path.bind, &Binding::of(path).options());
+    opened.map(drop).map_err(|cause| cannot_open(peer, path, cause))
+}
+
+fn cannot_open(peer: &str, path: &PathSocket, cause: io::Error) -> Error {
+    Error::Bind { place: format!("peer `{peer}`, path `{}`", path.name), address: path.bind, cause }
+}

@@ -1,0 +1,218 @@
+//! The source ports of paths that connect.
+//!
+//! A NAT or a firewall keeps an entry for each *flow*: one local port talking to one remote address.
+//! An entry can be dead, for example if it was made before the NAT had its rules, and our retries
+//! then keep it alive for ever. So a flow that gets no answer moves to a new port. Flows that work stay
+//! where they are.
+
+use std::io;
+use std::net::SocketAddr;
+
+use hawser_io::{Inbox, Outgoing, Poller, Socket};
+use hawser_proto::{Time, TimeDelta};
+use rustc_hash::FxHashMap;
+
+use super::{Binding, Readable, read};
+use crate::stats::Datagrams;
+
+/// With this many ports open, a failing flow tries the others in turn.
+pub(super) const MOST_PORTS: usize = 8;
+/// How long a flow has failed before it moves. It is also the least time between two new ports, so a
+/// flow moves within twice this time.
+const MOVE_AFTER: TimeDelta = TimeDelta::from_secs(2);
+/// A silence counts only after this many datagrams. With a long keep-alive interval, a working relay
+/// may answer only every fifth.
+const UNANSWERED: u32 = 7;
+/// A flow that has sent nothing for this long is forgotten. NATs forget sooner.
+const FORGET_AFTER: TimeDelta = TimeDelta::from_secs(300);
+
+pub(super) struct Ports {
+    binding: Binding,
+    slot: usize,
+    /// New flows start on the first. All are closed while the interface is missing.
+    sockets: [Option<Socket>; MOST_PORTS],
+    flows: FxHashMap<SocketAddr, Flow>,
+    /// The time of the last maintenance, which is exact enough here.
+    now: Time,
+    /// No flow moves before this.
+    next_move: Time,
+    /// When a datagram last came from an address that nothing is sent to. It may be the answer of a
+    /// server that has several addresses, so silence then proves nothing.
+    stranger_at: Option<Time>,
+}
+
+#[derive(Default)]
+struct Flow {
+    /// The port that it sends from.
+    port: usize,
+    /// The port on which it was last heard. That stays open, since one direction may still work.
+    heard_on: usize,
+    sent_at: Time,
+    /// The time of the first datagram since it was last heard, and how many there have been.
+    unanswered: Option<(Time, u32)>,
+    /// Since when the remote end is heard, but hears nothing of this flow.
+    one_way_since: Option<Time>,
+    /// It has moved for that reason, so to be heard on the old port is no reason to go back.
+    left_one_way_port: bool,
+    /// When a path last worked over it.
+    worked_at: Time,
+}
+
+impl Ports {
+    pub fn open(binding: Binding, slot: usize, poller: &Poller) -> io::Result<Self> {
+        let (sockets, flows, next_move) = Default::default();
+        let mut ports =
+            Self { binding, slot, sockets, flows, now: crate::now(), next_move, stranger_at: None };
+        ports.open_port(0, poller)?;
+        Ok(ports)
+    }
+
+    /// Returns none if that port has been closed.
+    pub fn recv(&mut self, port: usize, inbox: &mut Inbox, counts: &mut Datagrams) -> Option<()> {
+        read(self.sockets[port].as_mut()?, inbox, counts);
+        for remote in inbox.senders() {
+            match self.flows.get_mut(&remote) {
+                Some(flow) => flow.heard(port),
+                None => self.stranger_at = Some(self.now),
+            }
+        }
+        Some(())
+    }
+
+    /// Returns how many the kernel took.
+    pub fn send<'a>(&mut self, datagrams: impl Iterator<Item = Outgoing<'a>> + Clone) -> usize {
+        let mut counts = [0; MOST_PORTS];
+        for datagram in datagrams.clone() {
+            let flow = self.flows.entry(datagram.to).or_default();
+            flow.sent(self.now);
+            counts[flow.port] += 1;
+        }
+        let all: usize = counts.iter().sum();
+        let mut sent = 0;
+        for (port, count) in counts.into_iter().enumerate().filter(|&(_, count)| count > 0) {
+            let is_here = |it: &Outgoing<'_>| count == all || self.flows[&it.to].port == port;
+            if let Some(socket) = &self.sockets[port] {
+                sent += count - socket.send_each(datagrams.clone().filter(is_here));
+            }
+        }
+        sent
+    }
+
+    /// Notes that a path hears its peer through `remote`, but that the peer does not hear it.
+    pub fn note_one_way(&mut self, now: Time, remote: SocketAddr) {
+        // If another connection works over the same flow, the fault is further away.
+        if let Some(flow) =
+            self.flows.get_mut(&remote).filter(|it| now - it.worked_at > MOVE_AFTER / 2)
+        {
+            flow.one_way_since.get_or_insert(now);
+        }
+    }
+
+    /// Notes that a path through `remote` delivers.
+    pub fn note_working(&mut self, now: Time, remote: SocketAddr) {
+        if let Some(flow) = self.flows.get_mut(&remote) {
+            (flow.one_way_since, flow.worked_at) = (None, now);
+        }
+    }
+
+    /// A socket that cannot be opened now is tried again at the next call.
+    pub fn maintain(&mut self, now: Time, poller: &Poller) {
+        self.now = now;
+        if self.sockets[0].as_ref().is_none_or(Socket::has_lost_its_interface) {
+            self.sockets = Default::default();
+            self.flows.clear();
+            self.open_port(0, poller).ok();
+            return;
+        }
+        self.flows.retain(|_, flow| now - flow.sent_at < FORGET_AFTER);
+        let trusts_silence = self.stranger_at.is_none_or(|at| now - at > MOVE_AFTER);
+        let fails = |flow: &Flow| flow.is_one_way(now) || (trusts_silence && flow.is_silent(now));
+        if now >= self.next_move && self.flows.values().any(fails) {
+            self.next_move = now + MOVE_AFTER;
+            let free = self.sockets.iter().position(Option::is_none);
+            let new = free.filter(|&port| self.open_port(port, poller).unwrap_or(false));
+            for (remote, flow) in self.flows.iter_mut().filter(|(_, flow)| fails(flow)) {
+                let mut others = (1..=MOST_PORTS).map(|step| (flow.port + step) % MOST_PORTS);
+                let port = new.or_else(|| others.find(|&port| self.sockets[port].is_some()));
+                flow.move_to(now, port.unwrap_or(0));
+                tracing::debug!(%remote, port = flow.port, "trying another source port");
+            }
+        }
+        for (port, socket) in self.sockets.iter_mut().enumerate().skip(1) {
+            socket
+                .take_if(|_| self.flows.values().all(|it| it.port != port && it.heard_on != port));
+        }
+    }
+
+    /// Returns false if the interface is missing.
+    fn open_port(&mut self, port: usize, poller: &Poller) -> io::Result<bool> {
+        let Some(socket) = self.binding.open()? else { return Ok(false) };
+        poller.add(&socket, Readable::Port { slot: self.slot, port }.token())?;
+        self.sockets[port] = Some(socket);
+        Ok(true)
+    }
+}
+
+impl Flow {
+    fn sent(&mut self, now: Time) {
+        self.sent_at = now;
+        let (_, count) = self.unanswered.get_or_insert((now, 0));
+        *count = count.saturating_add(1);
+    }
+
+    /// After an outage the remote end may go on with the old port, whose entry was not dead after all.
+    fn heard(&mut self, port: usize) {
+        (self.heard_on, self.unanswered) = (port, None);
+        self.left_one_way_port &= port != self.port;
+        if !self.left_one_way_port {
+            self.port = port;
+        }
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        self.unanswered
+            .is_some_and(|(since, count)| now - since >= MOVE_AFTER && count >= UNANSWERED)
+    }
+
+    /// It takes the protocol a second to find this, so it needs less waiting here.
+    fn is_one_way(&self, now: Time) -> bool {
+        self.one_way_since.is_some_and(|since| now - since >= MOVE_AFTER / 2)
+    }
+
+    fn move_to(&mut self, now: Time, port: usize) {
+        self.left_one_way_port = self.is_one_way(now);
+        (self.port, self.unanswered, self.one_way_since) = (port, None, None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each of 30 flows is answered from a time of its own. The clock is virtual.
+    #[test]
+    fn a_silent_flow_moves_at_least_every_four_seconds_and_an_answered_one_never() {
+        let binding = Binding { address: ([127, 0, 0, 1], 0).into(), interface: None, dscp: None };
+        let poller = Poller::new().unwrap();
+        let mut ports = Ports::open(binding, 0, &poller).unwrap();
+        let start = ports.now;
+        let mut flows = [(); 30].map(|()| (hawser_testkit::reserve_address(), 0, start));
+        for step in 0..2_000 {
+            let now = start + TimeDelta::from_millis(50) * step;
+            ports.maintain(now, &poller);
+            for (index, (remote, port, moved_at)) in (0..).zip(&mut flows) {
+                assert_eq!(ports.send([(*remote, &b"hello"[..]).into()].into_iter()), 1);
+                let flow = ports.flows.get_mut(remote).unwrap();
+                let has_moved = std::mem::replace(port, flow.port) != flow.port;
+                if now > start + TimeDelta::from_secs(3) * index + TimeDelta::from_millis(10) {
+                    assert!(!has_moved, "flow {index} at step {step}");
+                    flow.heard(*port);
+                } else if has_moved {
+                    *moved_at = now;
+                } else {
+                    assert!(now - *moved_at <= TimeDelta::from_secs(4), "flow {index}");
+                }
+            }
+        }
+    }
+}
