@@ -28,6 +28,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [congestion-control](congestion-control.md) | A standing queue is the only signal. One limit for all data, and a quicker one for repairs. |
 | [urgency](urgency.md) | Each deadline judges a path for itself, and the queue follows the most urgent stream. Not every delay is a queue. |
 | [connection](connection.md) | One symmetric connection, a code for each stream, and an announced idle interval. |
+| [idle-streams](idle-streams.md) | A poll visits only live streams, and the receiver's tally lets a silent one stop marking. |
 | [wake-ups](wake-ups.md) | A busy worker takes turns, and the ingress does not coalesce. |
 | [endpoint-speed](endpoint-speed.md) | Where a crane's processor time goes, and what reduced it. |
 | [relay-speed](relay-speed.md) | The same for a relay. |

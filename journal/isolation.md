@@ -66,6 +66,30 @@ The fullest bucket reached 25% of its depth. In 5,000 runs of the swarm nothing 
 Three drafts failed this check. The relay's first budget, half the present one, was too small for 20,000 small messages a second at 15% loss.
 Counting all coefficients twice dropped 92 rows of the stream with the largest frames, and a limit of 320 µs for one call still dropped 57.
 
+### An honest upload did reach one
+
+At e54722b, 48 Mbit/s with a deadline of 500 ms missed 18%, and took the commands of its connection with it. There were three causes.
+
+1. **Repairs overtook the sources.** A source could wait half its deadline for its planned path. The fibre's queue filled to 230 ms while the stream's rate was
+   being measured, and never drained. Dense repairs on the radios then arrived first, and the receiver decoded symbols that were not lost. 0.1.0 did the
+   same for 40% of the messages, but had no budget.
+2. **The budget dropped sources**, and each then had to be decoded. The drops also counted as loss on the path.
+3. **The budget was the connection's.**
+
+`long-deadline-exhausts-the-work-budget`, on seeds 1 to 3 where there is a range:
+
+| | missed | work of one receiver in 15 s | decoded | dropped by the budget |
+| --- | --- | --- | --- | --- |
+| e54722b | 17.7% | | 27% | 85,700 |
+| the budget by urgency, and drops not counted as loss | 12.5% | 1.9 s | 15% | 57,900 |
+| and repairs dropped before sources | 0.005 to 0.007% | 1.8 s | 28% | 31,000 |
+| and a source waits at most 25 ms | 0.001 to 0.003% | 0.49 s | 5% | 100 to 230 |
+| or at most 15 ms | 0.001 to 0.003% | 0.23 s | 1.5% | 0 |
+| **or only until a dense repair would overtake it** | 0, 0 and 0.04% | 0.24 s | 1.9% | 0 |
+
+The last rule needs no constant, and leaves a `lean` stream on its one path. It was measured after the changes of [urgency](urgency.md). Its 0.04% are lost only when
+the traffic stops at that moment, probably because dense repairs stop with it. Nine scenarios with a deadline of 60 ms missed the same or less with the rule.
+
 ## Dead cranes
 
 **The cause** was as guessed. With 64 dead cranes on a relay's link, `ss -m` showed 8,390,365 bytes charged to a send buffer of 8,388,608,
@@ -102,6 +126,18 @@ At 9e46716, the neighbour missed nothing in all 18 attacks, and gained at most 0
 Four of the six runs miss the bar of 1 ms. With 20 messages a second the thread is full. In the simulator, such a stream wakes its sender 12 times for each
 message, where 0.1.0 woke it 11 times, and each control packet is longer. Most of those are the extra control packets after a message, every 5 ms. They go on
 although the peer is dead, because it may be only the reports that are cut. Sending fewer of them after a long silence is the next thing to try. No profile has been taken.
+
+### Backing off
+
+An end now calls a missing peer at every tick for 500 ms, and then every 60 ms. Its extra control packets go only after a message, as they do to a live peer. Messages and
+marks are not held back, because a peer whose reports are cut looks the same. Datagrams a second from the console on one relayed path, 1 to 6 s after the death:
+
+| | e54722b | 563eb66 | to a live crane |
+| --- | --- | --- | --- |
+| no messages | 120 | 39 | |
+| 20 messages a second | 331 | 226 | 189 |
+
+Of 30,000 swarm runs from seed 5,100,000, three failed, and those fail at e54722b too.
 
 ## What it costs
 

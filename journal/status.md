@@ -19,7 +19,13 @@ Findings 1, 2, 3, 5, 11 and 14, the delay step and two suspicions are fixed, eac
 
 ### Connections and the work budget
 
-Not begun.
+Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took turns are fixed. Each has a test in `hawser-sim/tests` that fails at e54722b.
+
+- `bulk-starves-commands` and `long-deadline-exhausts-the-work-budget` pass unchanged in `sim`, with nothing over budget: see [isolation](isolation.md#an-honest-upload-did-reach-one).
+- An end [backs off](isolation.md#backing-off) from a dead peer.
+- Left: a stream that has only dense repairs is poorly protected in its last milliseconds before a silence.
+- Left: an end that dials a direct path finds a peer that was dead for over 10 s only at its next keep-alive.
+- Left: the checker still excuses a receiver's epoch that an Open has ended (`abandon_epoch`), which hid finding 8.
 
 ### The runtime
 
@@ -33,6 +39,10 @@ Not begun.
 ## Issue 21: the endpoint and the wire format
 
 Not begun.
+
+### Idle streams
+
+An idle connection with six streams takes 1.08 times the instructions of one with one, at a631b10. The bar is 1.2, and e54722b took 1.93: see [idle-streams](idle-streams.md).
 
 ## Issue 14: forty cranes a core
 

@@ -43,10 +43,9 @@ impl WorkBudget {
         self.full_at - self.depth <= now
     }
 
-    /// The earliest time at which work may start, if it may also draw on a `reserve` beyond the
-    /// bucket. That is given as a share of the bucket's depth.
-    pub fn room_at(&self, reserve: f64) -> Time {
-        self.full_at - self.depth.scaled(1.0 + reserve)
+    /// The earliest time for work that may use only this `share` of the bucket.
+    pub fn room_at(&self, share: f64) -> Time {
+        self.full_at - self.depth.scaled(share)
     }
 
     pub fn charge(&mut self, now: Time, work: Work) {

@@ -23,17 +23,23 @@ const WORK_PER_POLL: Work = Work::from_micros(150);
 /// The delay before polling continues. It is not zero, so that simulated time always advances.
 const POLL_GAP: TimeDelta = TimeDelta::from_micros(1);
 
-/// The most urgent stream's reserve, as a share of a budget's depth.
-const MAX_RESERVE: f64 = 0.5;
+/// The least urgent work may use this share of a budget's depth.
+const LEAST_DEPTH: f64 = 2.0 / 3.0;
 
-/// How much deeper a stream may draw on a budget than the least urgent one.
+/// The share of a budget's depth that one stream may use.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct WorkReserve(f64);
+pub struct Depth {
+    /// Repairs stop first. A dropped source would have to be decoded, which is more work still.
+    repairs: f64,
+    other: f64,
+}
 
-impl WorkReserve {
+impl Depth {
     /// For a stream that is more urgent than `above` levels of urgency, of `levels` in all.
     pub fn new(above: usize, levels: usize) -> Self {
-        Self(MAX_RESERVE * above as f64 / (levels - 1).max(1) as f64)
+        let step = (1.0 - LEAST_DEPTH) / (2 * levels - 1) as f64;
+        let repairs = LEAST_DEPTH + step * (2 * above) as f64;
+        Self { repairs, other: repairs + step }
     }
 }
 
@@ -69,13 +75,17 @@ impl Budgets {
         }
     }
 
-    /// Whether to handle a source or a repair.
-    pub fn admits_data(&self, now: Time, reserve: WorkReserve) -> bool {
-        self.sender.room_at(reserve.0) <= now
+    pub fn admits_data(&self, now: Time, depth: Depth) -> bool {
+        self.sender.room_at(depth.other) <= now
     }
 
-    pub fn admits_recoded(&self, now: Time, path: usize, reserve: WorkReserve) -> bool {
-        self.relays[path].room_at(reserve.0) <= now
+    /// When a stream may next handle a repair.
+    pub fn repairs_at(&self, depth: Depth) -> Time {
+        self.sender.room_at(depth.repairs)
+    }
+
+    pub fn admits_recoded(&self, now: Time, path: usize, depth: Depth) -> bool {
+        self.relays[path].room_at(depth.other) <= now
     }
 
     pub fn charge_data(&mut self, now: Time, work: Work) {
@@ -95,8 +105,9 @@ impl Budgets {
     }
 
     /// When polling may take its next step for a stream, if that is not now.
-    pub fn poll_blocked_until(&mut self, now: Time, reserve: WorkReserve) -> Option<Time> {
-        let (room_at, is_over) = (self.sender.room_at(reserve.0), self.this_poll >= WORK_PER_POLL);
+    pub fn poll_blocked_until(&mut self, now: Time, depth: Depth) -> Option<Time> {
+        let (room_at, is_over) =
+            (self.sender.room_at(depth.other), self.this_poll >= WORK_PER_POLL);
         self.stopped_early |= is_over && room_at <= now;
         (is_over || room_at > now).then(|| room_at.max(now + POLL_GAP))
     }

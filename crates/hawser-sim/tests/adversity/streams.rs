@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use hawser_proto::ConnectionEvent;
+use hawser_proto::{ConnectionEvent, Policy};
 
 use crate::rig::{Direction::*, Priority::*, *};
 
@@ -145,24 +145,27 @@ fn control_frames_ride_with_data_when_there_is_any() {
 }
 
 /// The marks of the streams with long deadlines fill three control packets. The path is cut when a
-/// command is sent, and comes back just in time for one tick's marks, since a loss is declared at its
-/// mark's deadline.
+/// command is sent, and three times more, but in between it is clear for a whole tick.
 #[test]
 fn a_loss_is_reported_within_100_ms_beside_31_other_streams() {
     let mut setup = (1..32).fold(Setup::one_clean_path(6), |it, _| it.also(Forward, Normal));
     setup.scenario.streams[0].also.iter_mut().for_each(|also| also.deadline_ms = Some(500.0));
     setup.traffic = Traffic { per_second: 100, lengths: 64..=64 };
+    setup.scenario.transport.policy = Some(Policy::Copies);
     let mut rig = setup.build();
     rig.traffic[MAIN].per_second = 1;
     let mut rig = rig.open();
-    for round in 0..20 {
-        rig.run(SECOND + round * MS);
-        rig.cut_at_cranes(FIBRE, true);
+    for round in 0..60 {
+        rig.run(300 * MS + round * MS);
+        rig.set_cut(CONSOLE, FIBRE, [true, false]);
         rig.send(MAIN, 64);
         let sent = rig.connection(CONSOLE).stats().senders[MAIN].sent;
-        rig.run(75 * MS);
-        rig.cut_at_cranes(FIBRE, false);
-        rig.run(85 * MS);
+        for (cut_ms, clear_ms) in [(10, 20), (12, 8), (12, 8), (12, 78)] {
+            rig.set_cut(CONSOLE, FIBRE, [true, false]);
+            rig.run(cut_ms * MS);
+            rig.set_cut(CONSOLE, FIBRE, [false; 2]);
+            rig.run(clear_ms * MS);
+        }
         let stats = rig.connection(CRANE).stats();
         let told = &stats.receivers[MAIN];
         assert!(told.received + told.repaired + told.lost >= sent, "round {round}");

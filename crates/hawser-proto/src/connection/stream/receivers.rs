@@ -3,7 +3,7 @@
 use super::reassembler::Step;
 use super::recv::RecvStream;
 use super::set::StreamSet;
-use crate::connection::budgets::{Budgets, WorkReserve};
+use crate::connection::budgets::{Budgets, Depth};
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
 use crate::protection::StreamParameters;
@@ -48,7 +48,7 @@ struct Receiver {
     stream: Option<Box<RecvStream>>,
     /// What the sender said of this epoch.
     priority: Priority,
-    reserve: WorkReserve,
+    depth: Depth,
     /// The messages lost in this epoch, and the earliest time to tell the sender again.
     lost: u64,
     tally_at: Time,
@@ -91,7 +91,7 @@ impl Receivers {
             delivery: config.delivery,
             stream: None,
             priority: Priority::default(),
-            reserve: WorkReserve::default(),
+            depth: Depth::default(),
             lost: 0,
             tally_at: Time::default(),
             confirmed: false,
@@ -122,13 +122,13 @@ impl Receivers {
         }
     }
 
-    /// Puts the streams in order, and gives the more urgent ones a deeper reserve of work.
+    /// Puts the streams in order, and gives the more urgent ones more of the work budgets.
     fn sort_by_urgency(&mut self) {
         self.receivers.sort_by_key(Receiver::urgency);
         let same = |a: &Receiver, b: &Receiver| a.urgency() == b.urgency();
         let levels = self.receivers.chunk_by(same).count();
         for (above, level) in self.receivers.chunk_by_mut(same).rev().enumerate() {
-            level.iter_mut().for_each(|it| it.reserve = WorkReserve::new(above, levels));
+            level.iter_mut().for_each(|it| it.depth = Depth::new(above, levels));
         }
         let all = StreamSet::all(self.receivers.len());
         (self.ready, self.waiting, self.awake) = (all, StreamSet::default(), all);
@@ -139,12 +139,12 @@ impl Receivers {
     }
 
     /// The open stream whose data packets carry this byte. The next poll will visit it.
-    pub fn by_tag(&mut self, tag: u8) -> Option<(&mut RecvStream, WorkReserve)> {
+    pub fn by_tag(&mut self, tag: u8) -> Option<(&mut RecvStream, Depth)> {
         let has_tag = |it: &Receiver| it.number().is_some_and(|number| number.tag() == tag);
         let index = self.receivers.iter().position(has_tag)?;
         self.ready.insert(index);
-        let Receiver { stream, reserve, .. } = &mut self.receivers[index];
-        Some((stream.as_deref_mut()?, *reserve))
+        let Receiver { stream, depth, .. } = &mut self.receivers[index];
+        Some((stream.as_deref_mut()?, *depth))
     }
 
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
@@ -343,7 +343,7 @@ impl Receivers {
         let mut next_poll = None;
         let mut poll_at = |at: Time| next_poll = Some(next_poll.map_or(at, |it: Time| it.min(at)));
         for index in self.ready.union(self.waiting).iter() {
-            let Receiver { stream: Some(stream), reserve, .. } = &mut self.receivers[index] else {
+            let Receiver { stream: Some(stream), depth, .. } = &mut self.receivers[index] else {
                 self.ready.remove(index);
                 self.waiting.remove(index);
                 continue;
@@ -352,11 +352,12 @@ impl Receivers {
                 self.ready.insert(index);
             }
             while self.ready.contains(index) {
-                if let Some(until) = budgets.poll_blocked_until(now, *reserve) {
+                if let Some(until) = budgets.poll_blocked_until(now, *depth) {
                     poll_at(until);
                     break;
                 }
                 self.awake.insert(index);
+                stream.repairs_at = budgets.repairs_at(*depth);
                 let step = stream.step(now, &session.clock);
                 budgets.charge_poll(now, stream.take_work());
                 stream.take_verdict().apply(now, &mut session.paths, events);
