@@ -10,18 +10,18 @@ int main(void) {
     hawser_status status = hawser_open("receiver.toml", &endpoint);
     if (status == HAWSER_OK) status = hawser_receiver_take(endpoint, "crane", "video", &video);
 
-    hawser_event event;
-    while (status == HAWSER_OK && (status = hawser_recv(video, &event, -1)) == HAWSER_OK) {
-        if (event.kind == HAWSER_MESSAGE) {
-            printf("%" PRIu64 ": %.*s\n", event.seq, (int)event.len, (const char *)event.data);
-            hawser_release(video);
-        } else if (event.kind == HAWSER_LOST) {
-            printf("lost %" PRIu64 " from %" PRIu64 "\n", event.count, event.seq);
-        } else if (event.kind == HAWSER_LATE) {
-            printf("%" PRIu64 " may have been late\n", event.seq);
-        } else if (event.kind == HAWSER_EPOCH_ENDED) {
-            break;
+    hawser_event *event;
+    bool ended = false;
+    while (!ended && status == HAWSER_OK && (status = hawser_recv(video, &event, -1)) == HAWSER_OK) {
+        if (event->kind == HAWSER_MESSAGE) {
+            printf("%" PRIu64 ": %.*s\n", event->seq, (int)event->len, (const char *)event->data);
+        } else if (event->kind == HAWSER_LOST) {
+            printf("lost %" PRIu64 " from %" PRIu64 "\n", event->count, event->seq);
+        } else if (event->kind == HAWSER_LATE) {
+            printf("%" PRIu64 " from %" PRIu64 " may have been late\n", event->count, event->seq);
         }
+        ended = event->kind == HAWSER_EPOCH_ENDED;
+        hawser_event_free(event);
     }
 
     if (status != HAWSER_OK) fprintf(stderr, "%s\n", hawser_error());

@@ -5,6 +5,9 @@
 // Every pointer must be null or valid for what the function does with it, and every handle one
 // that has not been freed. A null where none is allowed gives HAWSER_INVALID. No function unwinds
 // or keeps a pointer that it is given.
+//
+// A structure that starts with `size` may grow in later versions. Set `size` to its `sizeof`, and
+// every field that you do not use to zero. The program then works with older and newer libraries.
 
 #ifndef HAWSER_H
 #define HAWSER_H
@@ -16,7 +19,14 @@
 // The longest message, in bytes.
 #define HAWSER_MAX_MESSAGE 65536
 
+// The bytes of a key as text, with its final zero.
+#define HAWSER_KEY_SIZE 45
+
+// The bytes of a name, with its final zero, rounded up.
+#define HAWSER_NAME_SIZE 72
+
 // How a call went. After any but HAWSER_OK and HAWSER_EMPTY, `hawser_error` has the reason in words.
+// Later versions may add failures.
 typedef enum hawser_status {
   // It worked.
   HAWSER_OK = 0,
@@ -32,42 +42,59 @@ typedef enum hawser_status {
   HAWSER_CLOSED = 5,
   // A setting is wrong, there is no such peer or stream, or the system refused something.
   HAWSER_FAILED = 6,
-  // A pointer is null, or a string is not UTF-8.
+  // A pointer is null, a string is not UTF-8, or a structure's `size` is wrong.
   HAWSER_INVALID = 7,
   // Hawser has a bug. Free the handle; nothing else can be asked of it.
   HAWSER_PANICKED = 8,
+  // The peer has no receive stream of this name, so nothing can be sent yet.
+  HAWSER_REFUSED = 9,
 } hawser_status;
 
-// What an event says. Within an epoch, messages and losses cover every number once, ascending.
+// What an event says. Later versions may add kinds, which a program can ignore.
+//
+// At a receiver, the messages and losses of an epoch cover every number exactly once. They come in
+// ascending order, unless the stream is unordered.
 typedef enum hawser_event_kind {
-  // Message `seq`, intact and in time: `len` bytes at `data`, good until `valid_until_ns`.
+  // At a receiver: message `seq` of `epoch`, intact and in time. It is `len` bytes at `data`, was
+  // sent at most `age_ns` ago, and is good until `valid_until_ns`.
   HAWSER_MESSAGE = 1,
-  // The `count` messages from `seq` on missed their deadline, and will never be delivered.
+  // At a receiver: the `count` messages from `seq` on missed their deadline, and will never be delivered.
   HAWSER_LOST = 2,
-  // Message `seq`, which came just before, was released after its time, so it may have been seen
-  // late.
+  // At a receiver: the `count` messages of `epoch` from `seq` on were freed after their time, so
+  // the program may have seen them late.
   HAWSER_LATE = 3,
   // `epoch` begins. Numbering starts from zero, and nothing of an earlier epoch follows.
   HAWSER_NEW_EPOCH = 4,
-  // `epoch` is over. A receiver has accounted for all before `seq`; a sender has sent them. If it
-  // is `clean`, the sender sent no more; otherwise the rest is unknown.
+  // `epoch` is over. A receiver has accounted for all before `seq`; a sender has sent nothing from
+  // `seq` on. If it is `clean`, the sender closed the stream; otherwise the rest is unknown.
   HAWSER_EPOCH_ENDED = 5,
   // The other end is not heard on any path. Losses are numbered when it is.
   HAWSER_LINK_DOWN = 6,
   // The other end is heard again.
   HAWSER_LINK_UP = 7,
-  // An operator should read `text`.
+  // An operator should read `text`. Each of the peer's streams gets it.
   HAWSER_ALARM = 8,
   // Over a thousand events were waiting, so `count` were dropped: changes of the link, alarms,
   // and whole epochs of which nothing had been read.
   HAWSER_SKIPPED = 9,
+  // At a sender: `count` of the `span` messages from `seq` on were taken, but no path could have
+  // delivered them in time, so they were never sent. Send less. The two numbers differ only if over a
+  // thousand events were left unread.
+  HAWSER_SHED = 10,
+  // At a sender: the peer has no receive stream of this name. The sender goes on asking.
+  HAWSER_STREAM_REFUSED = 11,
+  // This end of the stream has been closed.
+  HAWSER_STREAM_CLOSED = 12,
+  // At the receiver of an unordered stream: `count` of the `span` messages from `seq` on were lost. It
+  // takes the place of HAWSER_LOST only if over a thousand separate losses were left unread.
+  HAWSER_LOST_AMONG = 13,
 } hawser_event_kind;
 
-// Connections to any number of peers, carried by threads of its own. It is for one thread at
-// a time, and does not survive a `fork`.
+// Connections to any number of peers, carried by threads of its own. Threads may share it. It does
+// not survive a `fork`.
 typedef struct hawser_endpoint hawser_endpoint;
 
-// Yields a stream's events in order. It is for one thread at a time.
+// Yields events. Those of one stream keep their order. It is for one thread at a time.
 typedef struct hawser_receiver hawser_receiver;
 
 // Sends a stream's messages. Threads may share it.
@@ -75,9 +102,11 @@ typedef struct hawser_sender hawser_sender;
 
 // One path. It has exactly one of `relays`, `connect` and `listen`.
 typedef struct hawser_path_config {
+  // Set this to `sizeof (hawser_path_config)`.
+  size_t size;
   // What this endpoint calls the path.
   const char *name;
-  // What the connection may send on this end's hop, in bits a second.
+  // The most that the connection may send on this end's hop, in bits per second.
   uint64_t rate_bps;
   // Go through one of these relays, each "host:port".
   const char *const *relays;
@@ -95,23 +124,31 @@ typedef struct hawser_path_config {
   uint32_t min_delay_us;
   // The same from responder to initiator; by default `min_delay_us`.
   uint32_t min_delay_back_us;
+  // The DSCP to mark datagrams with, below 64.
+  uint8_t dscp;
+  // The path is meant to leave by the same interface as others that say so.
+  bool shared_interface;
   // The local IP address to send from.
   const char *bind;
   // The network interface to send through.
   const char *interface;
-  // The DSCP to mark datagrams with, below 64.
-  uint8_t dscp;
 } hawser_path_config;
 
-// This end of one stream. The fields after `deadline_us` are only for a send stream.
+// This end of one stream.
 typedef struct hawser_stream_config {
+  // Set this to `sizeof (hawser_stream_config)`.
+  size_t size;
   // The same at both ends.
   const char *name;
   // "send" or "receive".
   const char *direction;
-  // From send to delivery, in microseconds.
+  // From send to delivery, in microseconds. The default is 60 ms.
   uint32_t deadline_us;
-  // "high", "normal" or "low".
+  // For a receive stream: hold each message until it is this many microseconds old, as a jitter buffer does.
+  uint32_t steady_latency_us;
+  // For a receive stream: hand over each message as soon as it has arrived, in any order.
+  bool unordered;
+  // This and the rest are for a send stream. "high", "normal" or "low".
   const char *priority;
   // "proportional", "copies" or "lean".
   const char *policy;
@@ -124,13 +161,15 @@ typedef struct hawser_stream_config {
 // The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
 // Here and in its paths and streams, a field that is zero or null has its default.
 typedef struct hawser_peer_config {
+  // Set this to `sizeof (hawser_peer_config)`.
+  size_t size;
   // What this endpoint calls the peer.
   const char *name;
   // "initiator" at one end, and "responder" at the other.
   const char *role;
   // The same at both ends.
   uint32_t id;
-  // This end's private key, as `hawser keygen` writes it.
+  // This end's private key, from `hawser_generate_key` or `hawser keygen`.
   const char *key;
   // The peer's public key.
   const char *public_key;
@@ -152,29 +191,40 @@ typedef struct hawser_peer_config {
   size_t stream_count;
 } hawser_peer_config;
 
-// What a stream tells its application. The fields that its kind does not name are zero.
+// What a stream tells its application. The fields that its kind does not name are zero. It and all
+// that it points to last until `hawser_event_free`.
 typedef struct hawser_event {
+  // The size of this structure in the library's version. Later versions add fields at the end.
+  size_t size;
   // What it says.
   enum hawser_event_kind kind;
   // Whether the sender closed the epoch.
   bool clean;
+  // What this endpoint calls the peer. Every event has it.
+  char peer[HAWSER_NAME_SIZE];
+  // The stream's name. Every event has it.
+  char stream[HAWSER_NAME_SIZE];
   // The same at both ends. Epochs have no order.
   uint64_t epoch;
   // A message's number.
   uint64_t seq;
-  // How many.
+  // How many messages.
   uint64_t count;
+  // How many numbers they are among.
+  uint64_t span;
+  // The message's bytes. No zero follows them.
+  const void *data;
+  // Their length.
+  size_t len;
+  // An upper limit on the message's age when it was returned.
+  uint64_t age_ns;
   // Until `hawser_now_ns` reaches this, the message is provably within its deadline.
   uint64_t valid_until_ns;
-  // The message, until it is released.
-  const void *data;
-  // Its length.
-  size_t len;
-  // What is wrong and what to do. It lasts until the handle's next event.
+  // What is wrong and what to do.
   const char *text;
 } hawser_event;
 
-// What the receiver will know a message as, whether it is delivered or lost.
+// What the receiver will know a message as, whether it is delivered or lost. It will not grow.
 typedef struct hawser_sent {
   // Its epoch.
   uint64_t epoch;
@@ -182,101 +232,203 @@ typedef struct hawser_sent {
   uint64_t seq;
 } hawser_sent;
 
+// The state of the connection to one peer.
+typedef struct hawser_peer_stats {
+  // Set this to `sizeof (hawser_peer_stats)`.
+  size_t size;
+  // Whether a handshake is complete.
+  bool connected;
+  // Whether recent packets from the peer are arriving.
+  bool link_up;
+  // Whether what this end sends would still arrive in time if any one working path failed.
+  bool survives_a_cut;
+  // How many paths it has.
+  uint32_t path_count;
+  // How much a message's age may be overestimated, or UINT64_MAX until that is known.
+  uint64_t clock_uncertainty_ns;
+} hawser_peer_stats;
+
+// The state of one path.
+typedef struct hawser_path_stats {
+  // Set this to `sizeof (hawser_path_stats)`.
+  size_t size;
+  // What this endpoint calls it.
+  char name[HAWSER_NAME_SIZE];
+  // Why it does not work, such as "no_contact", or "". docs/monitoring.md explains the names.
+  char obstacle[HAWSER_NAME_SIZE];
+  // Whether the peer is heard on it, and it delivers what this end sends in time.
+  bool works;
+  // The one-way delay from this end, as an upper limit.
+  uint64_t delay_ns;
+  // The share of this end's recent packets that it lost, before FEC.
+  double loss;
+  // What its congestion controller lets this end send, in bits per second.
+  uint64_t rate_bps;
+  // Bytes of every kind that this end has sent on it, with IP and UDP headers.
+  uint64_t bytes_sent;
+  // The same for what has arrived.
+  uint64_t bytes_received;
+} hawser_path_stats;
+
+// The counters of this end of one stream. They continue across epochs. Those of the other direction
+// are zero.
+typedef struct hawser_stream_stats {
+  // Set this to `sizeof (hawser_stream_stats)`.
+  size_t size;
+  // At a sender: messages that got a number.
+  uint64_t sent;
+  // Those of them that were shed.
+  uint64_t shed;
+  // At a sender: sends that failed, and got no number.
+  uint64_t failed;
+  // At a receiver: messages that arrived in time.
+  uint64_t received;
+  // Those of them that FEC recovered.
+  uint64_t repaired;
+  // Those of them that then became losses, because the program did not read them in time.
+  uint64_t expired;
+  // Those of them that were reported as late.
+  uint64_t late;
+  // At a receiver: messages that did not arrive in time.
+  uint64_t lost;
+} hawser_stream_stats;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
-
-// Starts the connections of the endpoint's file at `path`, and sets `*endpoint`. It does not wait
-// for the peers.
-enum hawser_status hawser_open(const char *path, struct hawser_endpoint **endpoint);
 
 // Starts an endpoint with no file and no peers, and sets `*endpoint`. It has `threads` worker
 // threads, or one if that is zero.
 enum hawser_status hawser_new(size_t threads, struct hawser_endpoint **endpoint);
 
+// Starts the connections of the endpoint's file at `path`, and sets `*endpoint`. It does not wait
+// for the peers.
+enum hawser_status hawser_open(const char *path, struct hawser_endpoint **endpoint);
+
+// Reads the file of `hawser_open` again, and changes only what differs. New relays, tokens or
+// addresses end no epoch. A stream with any other change is closed, and needs new handles.
+enum hawser_status hawser_reload(const struct hawser_endpoint *endpoint);
+
+// Writes to `buffer` what the last `hawser_open`, `hawser_reload` or `hawser_add_peer` accepted, but an
+// operator should look at, such as a DNS name that was not found. There is a line for each warning.
+// The text is cut to fit `size` bytes, with its final zero.
+enum hawser_status hawser_warnings(const struct hawser_endpoint *endpoint,
+                                   char *buffer,
+                                   size_t size);
+
 // Starts a connection to one more peer, without disturbing the others. It blocks while DNS names
 // are looked up. A wrong setting gives HAWSER_FAILED, and `hawser_error` names it.
-enum hawser_status hawser_add_peer(struct hawser_endpoint *endpoint,
+enum hawser_status hawser_add_peer(const struct hawser_endpoint *endpoint,
                                    const struct hawser_peer_config *config);
 
 // Starts one more stream on the connection to `peer`, without disturbing the others.
-enum hawser_status hawser_add_stream(struct hawser_endpoint *endpoint,
+enum hawser_status hawser_add_stream(const struct hawser_endpoint *endpoint,
                                      const char *peer,
                                      const struct hawser_stream_config *config);
 
 // Closes one stream, and waits until it has gone. A send stream first ends its epoch with its last
-// number, which takes at most its deadline and half a second. Its handle must still be freed.
-enum hawser_status hawser_remove_stream(struct hawser_endpoint *endpoint,
+// number, which takes at most its deadline and half a second. Its handles must still be freed.
+enum hawser_status hawser_remove_stream(const struct hawser_endpoint *endpoint,
                                         const char *peer,
                                         const char *stream);
 
 // Closes each stream of `peer` as `hawser_remove_stream` does, and then the connection.
-enum hawser_status hawser_remove_peer(struct hawser_endpoint *endpoint, const char *peer);
+enum hawser_status hawser_remove_peer(const struct hawser_endpoint *endpoint, const char *peer);
 
 // Sends what has been taken, ends each sender's epoch with its last number, and frees the endpoint,
-// which may be null. That takes at most the longest deadline and half a second. The streams' handles
-// then give HAWSER_CLOSED, even to a thread that is waiting, and must still be freed.
+// which may be null. That takes at most the longest deadline and half a second. Its senders and
+// receivers then give HAWSER_CLOSED, even to a thread that is waiting, and must still be freed.
 void hawser_close(struct hawser_endpoint *endpoint);
 
-// The time in nanoseconds of CLOCK_MONOTONIC, which is the clock of `valid_until_ns`.
+// The time in nanoseconds of CLOCK_MONOTONIC, which is the clock of every time in this library.
 uint64_t hawser_now_ns(void);
 
 // Why this thread's last failed call failed. The string lasts until another of its calls fails.
 const char *hawser_error(void);
 
-// Sets `*receiver` to the handle of a stream from `peer`. Each can be taken once.
-enum hawser_status hawser_receiver_take(struct hawser_endpoint *endpoint,
+// Frees an event, which may be null. Any thread may do so, also after its receiver has been freed.
+//
+// Free a message as soon as it has been acted on. The clock is read again here, since only that can
+// prove that the thread was not stopped on the way. If the message's time has passed, its stream
+// reports HAWSER_LATE.
+void hawser_event_free(struct hawser_event *event);
+
+// Makes a private key, and writes it and its public key as text. Each needs HAWSER_KEY_SIZE bytes.
+// Give the public key to the other end.
+enum hawser_status hawser_generate_key(char *key, char *public_key);
+
+// Writes the public key of the private key `key` as text. It needs HAWSER_KEY_SIZE bytes.
+enum hawser_status hawser_public_key(const char *key, char *public_key);
+
+// Sets `*receiver` to a handle that gets events: those of one stream in either direction, or with a
+// null `stream` those of all streams of `peer`, or with a null `peer` too those of the whole endpoint.
+//
+// An event goes to the narrowest of these that exists. Each can be taken again once it has been freed.
+enum hawser_status hawser_receiver_take(const struct hawser_endpoint *endpoint,
                                         const char *peer,
                                         const char *stream,
                                         struct hawser_receiver **receiver);
 
-// Releases the last message, and sets `*event` to the next event, or gives HAWSER_EMPTY after
-// `timeout_ms`. A timeout of zero does not wait, and a negative one never ends. Signals do not
-// interrupt it.
+// Sets `*event` to the next event, which must be freed with `hawser_event_free`. On failure it is set
+// to null. The call gives HAWSER_EMPTY after `timeout_ms`, and HAWSER_CLOSED if no event will ever
+// come. A timeout of zero does not wait, and a negative one never ends. Signals do not interrupt it.
 enum hawser_status hawser_recv(struct hawser_receiver *receiver,
-                               struct hawser_event *event,
+                               struct hawser_event **event,
                                int timeout_ms);
 
-// Says that the last message has been acted on or copied; its `data` is then gone. The clock is
-// read again, since only that can prove that the thread was not stopped on the way. If the
-// message's time has passed, the next event is HAWSER_LATE.
-void hawser_release(struct hawser_receiver *receiver);
-
-// A descriptor that is readable when there may be an event, or -1 for null. Poll it, and then call
-// `hawser_recv` with a timeout of zero until that gives HAWSER_EMPTY. Do not read or close it.
+// A descriptor for your own event loop, or -1 on failure. When it is readable, call `hawser_recv` with
+// a timeout of zero until that fails. Do not read or close it. The first call opens it.
 int hawser_receiver_fd(const struct hawser_receiver *receiver);
 
-// Frees the handle, which may be null.
+// Frees the handle, which may be null. Its streams go on, and keep their unread events.
 void hawser_receiver_free(struct hawser_receiver *receiver);
 
-// Sets `*sender` to the handle of a stream to `peer`. Each can be taken once.
-enum hawser_status hawser_sender_take(struct hawser_endpoint *endpoint,
+// Sets `*sender` to a handle of a stream to `peer`. Any number may be taken. The stream's events, such
+// as HAWSER_SHED, come through `hawser_receiver_take`.
+enum hawser_status hawser_sender_take(const struct hawser_endpoint *endpoint,
                                       const char *peer,
                                       const char *stream,
                                       struct hawser_sender **sender);
 
-// Waits until messages can be sent, or gives HAWSER_NO_EPOCH after `timeout_ms`. A negative
-// timeout never ends.
-enum hawser_status hawser_wait_for_epoch(const struct hawser_sender *sender, int timeout_ms);
+// Waits until messages can be sent. After `timeout_ms` it gives the status that a send would give. A
+// negative timeout never ends.
+enum hawser_status hawser_wait_for_epoch(const struct hawser_sender *sender,
+                                         int timeout_ms);
 
 // Sends a copy of the `len` bytes at `data`, and sets `*sent` unless that is null. It never blocks.
-// The deadline runs from the start of this call. A message that is refused gets no number.
+// The deadline runs from the start of this call. A message that is not taken gets no number.
 enum hawser_status hawser_send(const struct hawser_sender *sender,
                                const void *data,
                                size_t len,
                                struct hawser_sent *sent);
 
-// Sets `*event` to the next change of epoch or link, or alarm. It gives HAWSER_EMPTY at once if
-// none is waiting. Only one thread at a time should ask.
-enum hawser_status hawser_sender_event(const struct hawser_sender *sender,
-                                       struct hawser_event *event);
-
-// A descriptor that is readable when `hawser_sender_event` has something to say, or -1 for null.
-// Poll it, but do not read or close it.
-int hawser_sender_fd(const struct hawser_sender *sender);
+// The same for a message whose deadline has run since `made_at_ns`, on the clock of `hawser_now_ns`.
+enum hawser_status hawser_send_at(const struct hawser_sender *sender,
+                                  const void *data,
+                                  size_t len,
+                                  uint64_t made_at_ns,
+                                  struct hawser_sent *sent);
 
 // Frees the handle, which may be null. The stream lasts until it is removed, or its endpoint closed.
 void hawser_sender_free(struct hawser_sender *sender);
+
+// Fills in `*stats`, whose `size` must be set. This and the two calls below wait for the peer's
+// thread, for about a millisecond at most.
+enum hawser_status hawser_get_peer_stats(const struct hawser_endpoint *endpoint,
+                                         const char *peer,
+                                         struct hawser_peer_stats *stats);
+
+// The same for one of the peer's paths, counted from zero in the order of its settings.
+enum hawser_status hawser_get_path_stats(const struct hawser_endpoint *endpoint,
+                                         const char *peer,
+                                         size_t index,
+                                         struct hawser_path_stats *stats);
+
+// The same for one of the peer's streams.
+enum hawser_status hawser_get_stream_stats(const struct hawser_endpoint *endpoint,
+                                           const char *peer,
+                                           const char *stream,
+                                           struct hawser_stream_stats *stats);
 
 #ifdef __cplusplus
 }  // extern "C"

@@ -5,16 +5,20 @@ use std::any::Any;
 use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::fmt::Display;
 use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::str::FromStr;
 use std::time::Duration;
 use std::{ptr, slice};
 
 use hawser::{RecvError, SendError};
 
 use self::hawser_status::*;
+use crate::HAWSER_NAME_SIZE;
 
 /// How a call went. After any but HAWSER_OK and HAWSER_EMPTY, `hawser_error` has the reason in words.
+/// Later versions may add failures.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum hawser_status {
@@ -32,10 +36,12 @@ pub enum hawser_status {
     HAWSER_CLOSED = 5,
     /// A setting is wrong, there is no such peer or stream, or the system refused something.
     HAWSER_FAILED = 6,
-    /// A pointer is null, or a string is not UTF-8.
+    /// A pointer is null, a string is not UTF-8, or a structure's `size` is wrong.
     HAWSER_INVALID = 7,
     /// Hawser has a bug. Free the handle; nothing else can be asked of it.
     HAWSER_PANICKED = 8,
+    /// The peer has no receive stream of this name, so nothing can be sent yet.
+    HAWSER_REFUSED = 9,
 }
 
 /// A status other than `HAWSER_OK`, and its reason.
@@ -84,7 +90,7 @@ pub(crate) fn free<T>(handle: T) {
 }
 
 pub(crate) fn given<T>(argument: Option<T>, name: &str) -> Result<T> {
-    argument.ok_or_else(|| Failure(HAWSER_INVALID, format!("`{name}` is null").into()))
+    argument.ok_or_else(|| invalid(format!("`{name}` is null")))
 }
 
 /// # Safety
@@ -99,7 +105,7 @@ pub(crate) unsafe fn place<'a, T>(pointer: *mut T, name: &str) -> Result<&'a mut
 pub(crate) unsafe fn text<'a>(pointer: *const c_char, name: &str) -> Result<&'a str> {
     // SAFETY: it is not null, so it is a string.
     let text = given((!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }), name)?;
-    text.to_str().map_err(|_| Failure(HAWSER_INVALID, format!("`{name}` is not UTF-8").into()))
+    text.to_str().map_err(|_| invalid(format!("`{name}` is not UTF-8")))
 }
 
 /// # Safety
@@ -113,8 +119,56 @@ pub(crate) unsafe fn array<'a, T>(pointer: *const T, len: usize, name: &str) -> 
 }
 
 /// A timeout as `poll` takes it: a negative one never ends.
-pub(crate) fn timeout(millis: c_int) -> Option<Duration> {
-    millis.try_into().ok().map(Duration::from_millis)
+pub(crate) fn timeout(millis: c_int) -> Duration {
+    millis.try_into().map_or(Duration::MAX, Duration::from_millis)
+}
+
+pub(crate) fn nanos(duration: Duration) -> u64 {
+    duration.as_nanos().try_into().unwrap_or(u64::MAX)
+}
+
+/// A value that is written as in a file. No error quotes a key or a token.
+///
+/// # Safety
+/// `pointer` is null, or a C string.
+pub(crate) unsafe fn parse<T: FromStr<Err: Display>>(
+    pointer: *const c_char,
+    name: &str,
+) -> Result<T> {
+    // SAFETY: as the caller says.
+    unsafe { text(pointer, name) }?.parse().map_err(|why| failed(format!("{name}: {why}")))
+}
+
+/// Writes a C string, cut to fit.
+///
+/// # Safety
+/// `pointer` is null, or `size` bytes may be written there.
+pub(crate) unsafe fn write_text(
+    text: &str,
+    pointer: *mut c_char,
+    size: usize,
+    name: &str,
+) -> Result<()> {
+    given(Some(()).filter(|()| !pointer.is_null()), name)?;
+    let Some(room) = size.checked_sub(1) else { return Ok(()) };
+    let len = text.floor_char_boundary(room);
+    // SAFETY: `len` is less than `size`.
+    unsafe {
+        ptr::copy_nonoverlapping(text.as_ptr().cast(), pointer, len);
+        pointer.add(len).write(0);
+    }
+    Ok(())
+}
+
+/// A name has at most 64 bytes, so it always fits.
+pub(crate) fn name(name: &str) -> [c_char; HAWSER_NAME_SIZE] {
+    let mut field = [0; HAWSER_NAME_SIZE];
+    field[..HAWSER_NAME_SIZE - 1].iter_mut().zip(name.bytes()).for_each(|(to, it)| *to = it as _);
+    field
+}
+
+pub(crate) fn invalid(reason: String) -> Failure {
+    Failure(HAWSER_INVALID, reason.into())
 }
 
 pub(crate) fn c_string(text: &str) -> CString {
@@ -138,7 +192,8 @@ impl From<SendError> for Failure {
             SendError::TooLong => HAWSER_TOO_LONG,
             SendError::TooFast => HAWSER_TOO_FAST,
             SendError::Closed => HAWSER_CLOSED,
-            _ => unreachable!("{error:?} has no C status"),
+            SendError::Refused => HAWSER_REFUSED,
+            _ => HAWSER_FAILED,
         };
         Self(status, error.to_string().into())
     }

@@ -2,24 +2,29 @@
 //! and so get the same checks as a file.
 
 use std::ffi::c_char;
+use std::fmt::Display;
+use std::mem::offset_of;
+use std::str::FromStr;
+use std::time::Duration;
 
-use hawser::TimeDelta;
-use hawser::config::text::Text;
-use hawser::config::{PathBuilder, PeerBuilder, Rate, StreamBuilder};
+use hawser::{PathBuilder, PeerBuilder, Role, StreamBuilder};
 
-use crate::boundary::{Result, array, failed, text};
+use crate::boundary::{Result, array, failed, parse, text};
+use crate::sized::{self, Extensible};
 
 /// The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
 /// Here and in its paths and streams, a field that is zero or null has its default.
 #[repr(C)]
 pub struct hawser_peer_config {
+    /// Set this to `sizeof (hawser_peer_config)`.
+    pub size: usize,
     /// What this endpoint calls the peer.
     pub name: *const c_char,
     /// "initiator" at one end, and "responder" at the other.
     pub role: *const c_char,
     /// The same at both ends.
     pub id: u32,
-    /// This end's private key, as `hawser keygen` writes it.
+    /// This end's private key, from `hawser_generate_key` or `hawser keygen`.
     pub key: *const c_char,
     /// The peer's public key.
     pub public_key: *const c_char,
@@ -44,9 +49,11 @@ pub struct hawser_peer_config {
 /// One path. It has exactly one of `relays`, `connect` and `listen`.
 #[repr(C)]
 pub struct hawser_path_config {
+    /// Set this to `sizeof (hawser_path_config)`.
+    pub size: usize,
     /// What this endpoint calls the path.
     pub name: *const c_char,
-    /// What the connection may send on this end's hop, in bits a second.
+    /// The most that the connection may send on this end's hop, in bits per second.
     pub rate_bps: u64,
     /// Go through one of these relays, each "host:port".
     pub relays: *const *const c_char,
@@ -64,24 +71,32 @@ pub struct hawser_path_config {
     pub min_delay_us: u32,
     /// The same from responder to initiator; by default `min_delay_us`.
     pub min_delay_back_us: u32,
+    /// The DSCP to mark datagrams with, below 64.
+    pub dscp: u8,
+    /// The path is meant to leave by the same interface as others that say so.
+    pub shared_interface: bool,
     /// The local IP address to send from.
     pub bind: *const c_char,
     /// The network interface to send through.
     pub interface: *const c_char,
-    /// The DSCP to mark datagrams with, below 64.
-    pub dscp: u8,
 }
 
-/// This end of one stream. The fields after `deadline_us` are only for a send stream.
+/// This end of one stream.
 #[repr(C)]
 pub struct hawser_stream_config {
+    /// Set this to `sizeof (hawser_stream_config)`.
+    pub size: usize,
     /// The same at both ends.
     pub name: *const c_char,
     /// "send" or "receive".
     pub direction: *const c_char,
-    /// From send to delivery, in microseconds.
+    /// From send to delivery, in microseconds. The default is 60 ms.
     pub deadline_us: u32,
-    /// "high", "normal" or "low".
+    /// For a receive stream: hold each message until it is this many microseconds old, as a jitter buffer does.
+    pub steady_latency_us: u32,
+    /// For a receive stream: hand over each message as soon as it has arrived, in any order.
+    pub unordered: bool,
+    /// This and the rest are for a send stream. "high", "normal" or "low".
     pub priority: *const c_char,
     /// "proportional", "copies" or "lean".
     pub policy: *const c_char,
@@ -91,24 +106,42 @@ pub struct hawser_stream_config {
     pub budget: f64,
 }
 
+// SAFETY: each has only numbers and pointers, and ends with a field of the greatest alignment.
+unsafe impl Extensible for hawser_peer_config {
+    const FIRST_SIZE: usize = offset_of!(Self, stream_count) + size_of::<usize>();
+}
+// SAFETY: as above.
+unsafe impl Extensible for hawser_path_config {
+    const FIRST_SIZE: usize = offset_of!(Self, interface) + size_of::<usize>();
+}
+// SAFETY: as above.
+unsafe impl Extensible for hawser_stream_config {
+    const FIRST_SIZE: usize = offset_of!(Self, budget) + size_of::<f64>();
+}
+
 impl hawser_peer_config {
     /// # Safety
     /// Each pointer in it is null or valid.
     pub(crate) unsafe fn builder(&self) -> Result<PeerBuilder> {
         // SAFETY: each is a string or an array of the stated length, or null.
         unsafe {
-            let (name, role) = (text(self.name, "name")?, value(self.role, "role")?);
+            let name = text(self.name, "name")?;
+            let role = match text(self.role, "role")? {
+                "initiator" => Role::Initiator,
+                "responder" => Role::Responder,
+                _ => return Err(failed("role: expected \"initiator\" or \"responder\"")),
+            };
             let (key, public_key) =
-                (value(self.key, "key")?, value(self.public_key, "public_key")?);
-            let mut peer = PeerBuilder::new(name, role, self.id, key, public_key)
+                (parse(self.key, "key")?, parse(self.public_key, "public_key")?);
+            let mut peer = PeerBuilder::new(name, role, self.id, &key, public_key)
                 .generation(self.generation)
                 .with(micros(self.keep_alive_us), PeerBuilder::keep_alive)
                 .with(micros(self.clock_error_us), PeerBuilder::clock_error)
                 .with(self.same_host.then_some(()), |peer, ()| peer.same_host());
-            for path in array(self.paths, self.path_count, "paths")? {
+            for path in sized::read_all(self.paths, self.path_count, "paths")? {
                 peer = peer.path(path.builder()?);
             }
-            for stream in array(self.streams, self.stream_count, "streams")? {
+            for stream in sized::read_all(self.streams, self.stream_count, "streams")? {
                 peer = peer.stream(stream.builder()?);
             }
             Ok(peer)
@@ -122,20 +155,16 @@ impl hawser_path_config {
     unsafe fn builder(&self) -> Result<PathBuilder> {
         // SAFETY: each is a string or an array of the stated length, or null.
         unsafe {
-            let (name, rate) = (text(self.name, "name")?, Rate(self.rate_bps));
+            let name = text(self.name, "name")?;
             let relays = array(self.relays, self.relay_count, "relays")?;
             let path = match (!relays.is_empty(), !self.connect.is_null(), !self.listen.is_null()) {
                 (true, false, false) => {
                     let relays = relays.iter().map(|&relay| text(relay, "relays"));
                     let relays = relays.collect::<Result<Vec<_>>>()?;
-                    PathBuilder::relays(name, rate, relays, value(self.token, "token")?)
+                    PathBuilder::relays(name, relays, parse(self.token, "token")?)
                 }
-                (false, true, false) => {
-                    PathBuilder::connect(name, rate, text(self.connect, "connect")?)
-                }
-                (false, false, true) => {
-                    PathBuilder::listen(name, rate, value(self.listen, "listen")?)
-                }
+                (false, true, false) => PathBuilder::connect(name, text(self.connect, "connect")?),
+                (false, false, true) => PathBuilder::listen(name, text(self.listen, "listen")?),
                 _ => {
                     let remedy = "give exactly one of `relays`, `connect` and `listen`";
                     return Err(failed(format!("path `{name}`: {remedy}")));
@@ -143,11 +172,13 @@ impl hawser_path_config {
             };
             let interface = (!self.interface.is_null()).then(|| text(self.interface, "interface"));
             Ok(path
+                .with(nonzero(self.rate_bps), PathBuilder::rate)
                 .with(nonzero(self.mtu), PathBuilder::mtu)
                 .with(micros(self.min_delay_us), PathBuilder::min_delay)
                 .with(micros(self.min_delay_back_us), PathBuilder::min_delay_back)
                 .with(optional(self.bind, "bind")?, PathBuilder::bind)
                 .with(interface.transpose()?, PathBuilder::interface)
+                .with(self.shared_interface.then_some(()), |path, ()| path.shared_interface())
                 .with(nonzero(self.dscp), PathBuilder::dscp))
         }
     }
@@ -165,7 +196,12 @@ impl hawser_stream_config {
                 "receive" => StreamBuilder::receive(name),
                 _ => return Err(failed("direction: expected \"send\" or \"receive\"")),
             };
+            if self.unordered && self.steady_latency_us > 0 {
+                return Err(failed("give at most one of `unordered` and `steady_latency_us`"));
+            }
             Ok(stream
+                .with(self.unordered.then_some(()), |stream, ()| stream.unordered())
+                .with(micros(self.steady_latency_us), StreamBuilder::steady_latency)
                 .with(micros(self.deadline_us), StreamBuilder::deadline)
                 .with(optional(self.priority, "priority")?, StreamBuilder::priority)
                 .with(optional(self.policy, "policy")?, StreamBuilder::policy)
@@ -191,22 +227,16 @@ fn nonzero<T: Default + PartialEq>(number: T) -> Option<T> {
     (number != T::default()).then_some(number)
 }
 
-fn micros(number: u32) -> Option<TimeDelta> {
-    nonzero(number.into()).map(TimeDelta::from_micros)
-}
-
-/// A value that is written as in a file. The error does not quote the text, which may be a secret.
-///
-/// # Safety
-/// `pointer` is null, or a C string.
-unsafe fn value<T: Text>(pointer: *const c_char, name: &str) -> Result<T> {
-    // SAFETY: as the caller says.
-    T::parse(unsafe { text(pointer, name) }?).map_err(|why| failed(format!("{name}: {why}")))
+fn micros(number: u32) -> Option<Duration> {
+    nonzero(number.into()).map(Duration::from_micros)
 }
 
 /// # Safety
 /// `pointer` is null, or a C string.
-unsafe fn optional<T: Text>(pointer: *const c_char, name: &str) -> Result<Option<T>> {
+unsafe fn optional<T: FromStr<Err: Display>>(
+    pointer: *const c_char,
+    name: &str,
+) -> Result<Option<T>> {
     // SAFETY: it is not null, so it is a string.
-    (!pointer.is_null()).then(|| unsafe { value(pointer, name) }).transpose()
+    (!pointer.is_null()).then(|| unsafe { parse(pointer, name) }).transpose()
 }

@@ -1,92 +1,99 @@
-//! The receiving end of a stream.
-//!
-//! In Rust, a message borrows its receiver, and dropping it reads the clock a second time. Here the
-//! handle holds the message on the application's behalf, and a release drops it.
+//! Takes the events of one stream, of one peer, or of a whole endpoint.
 
-use std::ffi::{CString, c_char, c_int};
-use std::os::fd::{AsFd, AsRawFd};
+use std::ffi::{c_char, c_int};
+use std::os::fd::AsRawFd;
+use std::time::Duration;
 
-use hawser::{Event, Receiver, RecvError};
+use hawser::{Events, Receiver};
 
 use crate::boundary::*;
-use crate::{hawser_endpoint, hawser_event};
+use crate::event::Owned;
+use crate::{find_peer, find_stream, hawser_endpoint, hawser_event};
 
-/// Yields a stream's events in order. It is for one thread at a time.
-pub struct hawser_receiver {
-    /// From a box. It is not touched while `held` borrows it.
-    receiver: *mut Receiver,
-    held: Option<Event<'static>>,
-    fd: c_int,
-    /// The words of the last alarm.
-    text: CString,
+/// Yields events. Those of one stream keep their order. It is for one thread at a time.
+pub struct hawser_receiver(Source);
+
+enum Source {
+    One(Receiver),
+    Many(Events),
 }
 
-impl Drop for hawser_receiver {
-    fn drop(&mut self) {
-        self.held = None;
-        // SAFETY: it came from a box, and nothing borrows it now.
-        drop(unsafe { Box::from_raw(self.receiver) });
-    }
-}
-
-/// Sets `*receiver` to the handle of a stream from `peer`. Each can be taken once.
+/// Sets `*receiver` to a handle that gets events: those of one stream in either direction, or with a
+/// null `stream` those of all streams of `peer`, or with a null `peer` too those of the whole endpoint.
+///
+/// An event goes to the narrowest of these that exists. Each can be taken again once it has been freed.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_receiver_take(
-    endpoint: Option<&mut hawser_endpoint>,
+    endpoint: Option<&hawser_endpoint>,
     peer: *const c_char,
     stream: *const c_char,
     receiver: *mut *mut hawser_receiver,
 ) -> hawser_status {
     // SAFETY: the caller gives two strings and a place to write, or nulls.
-    let (peer, stream, place) =
-        unsafe { (text(peer, "peer"), text(stream, "stream"), place(receiver, "receiver")) };
-    create(place, || {
-        let receiver = given(endpoint, "endpoint")?.0.receiver(peer?, stream?).map_err(failed)?;
-        let (fd, receiver) = (receiver.as_fd().as_raw_fd(), Box::into_raw(Box::new(receiver)));
-        Ok(hawser_receiver { receiver, held: None, fd, text: CString::default() })
-    })
+    unsafe {
+        create(place(receiver, "receiver"), || {
+            let source = match (peer.is_null(), stream.is_null()) {
+                (true, true) => given(endpoint, "endpoint")?.0.events().map(Source::Many),
+                (false, true) => find_peer(endpoint, peer)?.events().map(Source::Many),
+                (_, false) => find_stream(endpoint, peer, stream)?.events().map(Source::One),
+            };
+            source.map(hawser_receiver).map_err(failed)
+        })
+    }
 }
 
-/// Releases the last message, and sets `*event` to the next event, or gives HAWSER_EMPTY after
-/// `timeout_ms`. A timeout of zero does not wait, and a negative one never ends. Signals do not
-/// interrupt it.
+/// Sets `*event` to the next event, which must be freed with `hawser_event_free`. On failure it is set
+/// to null. The call gives HAWSER_EMPTY after `timeout_ms`, and HAWSER_CLOSED if no event will ever
+/// come. A timeout of zero does not wait, and a negative one never ends. Signals do not interrupt it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_recv(
     receiver: Option<&mut hawser_receiver>,
-    event: *mut hawser_event,
+    event: *mut *mut hawser_event,
     timeout_ms: c_int,
 ) -> hawser_status {
-    guard(|| {
-        // SAFETY: the caller gives a place to write, or null.
-        let (handle, place) = (given(receiver, "receiver")?, unsafe { place(event, "event") }?);
-        handle.held = None;
-        // SAFETY: nothing borrows it now, and the new borrow ends before it is next touched.
-        let receiver = unsafe { &mut *handle.receiver };
-        let event = match timeout(timeout_ms) {
-            Some(timeout) => receiver.recv_timeout(timeout)?,
-            None => receiver.recv().ok_or(RecvError::Closed)?,
-        };
-        place.write(hawser_event::new(handle.held.insert(event), &mut handle.text));
-        Ok(())
+    // SAFETY: the caller gives a place to write, or null. An `Owned` starts with its `hawser_event`.
+    create(unsafe { place(event.cast::<*mut Owned>(), "event") }, || {
+        let (source, timeout) = (&mut given(receiver, "receiver")?.0, timeout(timeout_ms));
+        loop {
+            if let Some(event) = source.next(timeout)? {
+                return Ok(event);
+            }
+        }
     })
 }
 
-/// Says that the last message has been acted on or copied; its `data` is then gone. The clock is
-/// read again, since only that can prove that the thread was not stopped on the way. If the
-/// message's time has passed, the next event is HAWSER_LATE.
-#[unsafe(no_mangle)]
-pub extern "C" fn hawser_release(receiver: Option<&mut hawser_receiver>) {
-    free(receiver.and_then(|handle| handle.held.take()));
+impl Source {
+    fn next(&mut self, timeout: Duration) -> Result<Option<Owned>> {
+        Ok(match self {
+            Self::One(receiver) => {
+                let event = receiver.recv_timeout(timeout)?;
+                Owned::new(receiver.stream(), event)
+            }
+            Self::Many(events) => {
+                let (stream, event) = events.recv_timeout(timeout)?;
+                Owned::new(&stream, event)
+            }
+        })
+    }
 }
 
-/// A descriptor that is readable when there may be an event, or -1 for null. Poll it, and then call
-/// `hawser_recv` with a timeout of zero until that gives HAWSER_EMPTY. Do not read or close it.
+/// A descriptor for your own event loop, or -1 on failure. When it is readable, call `hawser_recv` with
+/// a timeout of zero until that fails. Do not read or close it. The first call opens it.
 #[unsafe(no_mangle)]
 pub extern "C" fn hawser_receiver_fd(receiver: Option<&hawser_receiver>) -> c_int {
-    receiver.map_or(-1, |handle| handle.fd)
+    let mut number = -1;
+    guard(|| {
+        let descriptor = match &given(receiver, "receiver")?.0 {
+            Source::One(receiver) => receiver.descriptor(),
+            Source::Many(events) => events.descriptor(),
+        };
+        number = descriptor.map_err(failed)?.as_raw_fd();
+        Ok(())
+    });
+    number
 }
 
-/// Frees the handle, which may be null.
+/// Frees the handle, which may be null. Its streams go on, and keep their unread events.
 #[unsafe(no_mangle)]
 pub extern "C" fn hawser_receiver_free(receiver: Option<Box<hawser_receiver>>) {
     free(receiver);

@@ -1,23 +1,17 @@
 //! The sending end of a stream.
 
-use std::ffi::{CString, c_char, c_int, c_void};
-use std::os::fd::{AsFd, AsRawFd};
-use std::sync::{Mutex, PoisonError};
-use std::time::Duration;
+use std::ffi::{c_char, c_int, c_void};
+use std::time::{Duration, Instant};
 
-use hawser::{Event, RecvError, SendError, Sender};
+use hawser::Sender;
 
 use crate::boundary::*;
-use crate::{hawser_endpoint, hawser_event};
+use crate::{find_stream, hawser_endpoint, hawser_now_ns};
 
 /// Sends a stream's messages. Threads may share it.
-pub struct hawser_sender {
-    sender: Sender,
-    /// The words of the last alarm.
-    text: Mutex<CString>,
-}
+pub struct hawser_sender(Sender);
 
-/// What the receiver will know a message as, whether it is delivered or lost.
+/// What the receiver will know a message as, whether it is delivered or lost. It will not grow.
 #[repr(C)]
 pub struct hawser_sent {
     /// Its epoch.
@@ -26,39 +20,35 @@ pub struct hawser_sent {
     pub seq: u64,
 }
 
-/// Sets `*sender` to the handle of a stream to `peer`. Each can be taken once.
+/// Sets `*sender` to a handle of a stream to `peer`. Any number may be taken. The stream's events, such
+/// as HAWSER_SHED, come through `hawser_receiver_take`.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_sender_take(
-    endpoint: Option<&mut hawser_endpoint>,
+    endpoint: Option<&hawser_endpoint>,
     peer: *const c_char,
     stream: *const c_char,
     sender: *mut *mut hawser_sender,
 ) -> hawser_status {
     // SAFETY: the caller gives two strings and a place to write, or nulls.
-    let (peer, stream, place) =
-        unsafe { (text(peer, "peer"), text(stream, "stream"), place(sender, "sender")) };
-    create(place, || {
-        let sender = given(endpoint, "endpoint")?.0.sender(peer?, stream?).map_err(failed)?;
-        Ok(hawser_sender { sender, text: Mutex::default() })
-    })
+    unsafe {
+        create(place(sender, "sender"), || {
+            find_stream(endpoint, peer, stream)?.sender().map(hawser_sender).map_err(failed)
+        })
+    }
 }
 
-/// Waits until messages can be sent, or gives HAWSER_NO_EPOCH after `timeout_ms`. A negative
-/// timeout never ends.
+/// Waits until messages can be sent. After `timeout_ms` it gives the status that a send would give. A
+/// negative timeout never ends.
 #[unsafe(no_mangle)]
 pub extern "C" fn hawser_wait_for_epoch(
     sender: Option<&hawser_sender>,
     timeout_ms: c_int,
 ) -> hawser_status {
-    guard(|| {
-        let timeout = timeout(timeout_ms).unwrap_or(Duration::MAX);
-        given(sender, "sender")?.sender.wait_for_epoch(timeout)?;
-        Ok(())
-    })
+    guard(|| Ok(given(sender, "sender")?.0.wait_for_epoch(timeout(timeout_ms)).map(drop)?))
 }
 
 /// Sends a copy of the `len` bytes at `data`, and sets `*sent` unless that is null. It never blocks.
-/// The deadline runs from the start of this call. A message that is refused gets no number.
+/// The deadline runs from the start of this call. A message that is not taken gets no number.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_send(
     sender: Option<&hawser_sender>,
@@ -66,43 +56,48 @@ pub unsafe extern "C" fn hawser_send(
     len: usize,
     sent: *mut hawser_sent,
 ) -> hawser_status {
+    // SAFETY: the caller's promises are the same.
+    unsafe { send(sender, data, len, None, sent) }
+}
+
+/// The same for a message whose deadline has run since `made_at_ns`, on the clock of `hawser_now_ns`.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hawser_send_at(
+    sender: Option<&hawser_sender>,
+    data: *const c_void,
+    len: usize,
+    made_at_ns: u64,
+    sent: *mut hawser_sent,
+) -> hawser_status {
+    // In this order, a pause between the two readings can only make the message look older.
+    let (present, age) = (Instant::now(), hawser_now_ns().saturating_sub(made_at_ns));
+    // SAFETY: the caller's promises are the same.
+    unsafe { send(sender, data, len, Some(present - Duration::from_nanos(age)), sent) }
+}
+
+/// # Safety
+/// `data` is null or has `len` bytes, and `sent` is null or may be written.
+unsafe fn send(
+    sender: Option<&hawser_sender>,
+    data: *const c_void,
+    len: usize,
+    made_at: Option<Instant>,
+    sent: *mut hawser_sent,
+) -> hawser_status {
     guard(|| {
-        // SAFETY: the caller gives `len` bytes, or null.
-        let message = unsafe { array(data.cast(), len, "data") }?;
-        let taken = given(sender, "sender")?.sender.send(message)?;
+        // SAFETY: as the caller says.
+        let (sender, message) =
+            (given(sender, "sender")?, unsafe { array(data.cast(), len, "data") }?);
+        let taken = match made_at {
+            Some(made_at) => sender.0.send_at(message, made_at)?,
+            None => sender.0.send(message)?,
+        };
         if !sent.is_null() {
             // SAFETY: it is not null, so it may be written.
-            unsafe { sent.write(hawser_sent { epoch: taken.epoch.0, seq: taken.seq.0 }) };
+            unsafe { sent.write(hawser_sent { epoch: taken.epoch.0, seq: taken.seq }) };
         }
         Ok(())
     })
-}
-
-/// Sets `*event` to the next change of epoch or link, or alarm. It gives HAWSER_EMPTY at once if
-/// none is waiting. Only one thread at a time should ask.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn hawser_sender_event(
-    sender: Option<&hawser_sender>,
-    event: *mut hawser_event,
-) -> hawser_status {
-    guard(|| {
-        // SAFETY: the caller gives a place to write, or null.
-        let place = unsafe { place(event, "event") }?;
-        let hawser_sender { sender, text } = given(sender, "sender")?;
-        let closed = sender.wait_for_epoch(Duration::ZERO) == Err(SendError::Closed);
-        let none = if closed { RecvError::Closed } else { RecvError::Empty };
-        let next = Event::Connection(sender.try_event().ok_or(none)?);
-        let text = &mut text.lock().unwrap_or_else(PoisonError::into_inner);
-        place.write(hawser_event::new(&next, text));
-        Ok(())
-    })
-}
-
-/// A descriptor that is readable when `hawser_sender_event` has something to say, or -1 for null.
-/// Poll it, but do not read or close it.
-#[unsafe(no_mangle)]
-pub extern "C" fn hawser_sender_fd(sender: Option<&hawser_sender>) -> c_int {
-    sender.map_or(-1, |handle| handle.sender.as_fd().as_raw_fd())
 }
 
 /// Frees the handle, which may be null. The stream lasts until it is removed, or its endpoint closed.

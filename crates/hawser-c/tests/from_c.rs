@@ -3,22 +3,17 @@
 use std::process::Command;
 use std::{env, fs};
 
-use hawser_proto::PrivateKey;
 use tempfile::TempDir;
 
 const HERE: &str = env!("CARGO_MANIFEST_DIR");
 /// Long, so that no message misses it on however busy a machine.
 const DEADLINE_MS: u32 = 1500;
 
-fn keys() -> [PrivateKey; 2] {
-    [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]))
-}
-
 /// Runs a script where the library is installed, beside the files of a stream's two ends.
 fn run(script: &str) -> String {
     let directory = TempDir::new().unwrap();
     let address = hawser_testkit::reserve_address();
-    let [sender, receiver] = keys();
+    let [sender, receiver] = [(); 2].map(|()| hawser::generate_key().unwrap());
     for (file, name, role, direction, key, peer, route) in [
         ("sender.toml", "console", "initiator", "send", &sender, &receiver, "connect"),
         ("receiver.toml", "crane", "responder", "receive", &receiver, &sender, "listen"),
@@ -65,6 +60,18 @@ fn the_examples_carry_a_stream() {
 }
 
 #[test]
+fn the_two_way_example_runs_with_no_file() {
+    let address = hawser_testkit::reserve_address();
+    let printed = run(&format!(
+        r#"sed 's/127.0.0.1:7417/{address}/' "$HERE/examples/two_way.c" >two_way.c
+        cc -std=c99 $STRICT two_way.c $(pkg-config --cflags --libs hawser)
+        timeout 60 ./a.out"#
+    ));
+    // It has the default deadline, which a busy machine may miss.
+    assert!(printed.lines().count() == 3 && printed.contains("done: "), "{printed}");
+}
+
+#[test]
 fn misuse_lateness_and_closing_are_all_reported() {
     run(&format!(
         r#"c++ -std=c++11 -pthread $STRICT -DDEADLINE_MS={DEADLINE_MS} "$HERE/tests/edges.cpp" \
@@ -75,12 +82,11 @@ fn misuse_lateness_and_closing_are_all_reported() {
 
 #[test]
 fn a_program_with_no_file_adds_and_removes_peers_and_streams() {
-    let [one, other] = keys().map(|key| format!("{} {}", key.reveal(), key.public()));
     let address = hawser_testkit::reserve_address();
     run(&format!(
         r#"cc -std=c99 $STRICT -DDEADLINE_MS={DEADLINE_MS} "$HERE/tests/no_file.c" \
             $(pkg-config --cflags --libs hawser)
-        timeout 60 ./a.out {address} {one} {other}"#
+        timeout 60 ./a.out {address}"#
     ));
 }
 

@@ -1,6 +1,7 @@
 //! Hawser's services and the commands that operate them.
 //!
-//! - [`adapters`] carry the traffic of applications that do not link Hawser (`hawser endpoint`).
+//! - [`gateway`] carries the traffic of applications that do not link Hawser (`hawser endpoint`).
+//! - [`adapters`] are its ways to reach them.
 //! - [`relay`] forwards and recodes (`hawser relay`).
 //! - [`monitor`] serves their status and metrics, or those of any [`hawser::Endpoint`].
 //! - [`diagnosis`] names what is wrong with them.
@@ -10,6 +11,7 @@
 pub mod adapters;
 pub mod commands;
 pub mod diagnosis;
+pub mod gateway;
 pub mod log;
 pub mod monitor;
 pub mod relay;

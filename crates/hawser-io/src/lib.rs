@@ -45,6 +45,6 @@ pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};
 pub use send::Outgoing;
 pub use socket::{Options, Socket, is_missing_interface};
-pub use sys::{raise_file_limit, reserve_heap};
+pub use sys::{raise_file_limit, reserve_descriptors, reserve_heap};
 pub use tempo::Tempo;
 pub use uplink::{HostFault, HostNetwork, Uplink};

@@ -17,6 +17,18 @@ pub fn raise_file_limit() -> io::Result<()> {
     check(unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &limit) }).map(drop)
 }
 
+/// Grows the process's table of descriptors to 65,536 entries, or to the limit on open files. Once a
+/// process has threads, each growth stops the thread that opens a descriptor for milliseconds.
+pub fn reserve_descriptors() {
+    let Ok(any) = std::fs::File::open("/") else { return };
+    for size in (10..=16).rev().map(|bits| 1 << bits) {
+        // SAFETY: the call returns a new descriptor or an error.
+        if unsafe { own(libc::fcntl(any.as_raw_fd(), libc::F_DUPFD_CLOEXEC, size - 1)) }.is_ok() {
+            return;
+        }
+    }
+}
+
 /// Turns a system call's result into a count or the error.
 pub(crate) fn check(result: c_int) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())

@@ -44,6 +44,20 @@ pub enum HostFault {
     ReversePathFilter,
 }
 
+impl HostFault {
+    /// A fixed name for programs to match on.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NoInterface => "no_interface",
+            Self::InterfaceDown => "interface_down",
+            Self::NoLocalAddress => "no_local_address",
+            Self::NoRoute => "no_route",
+            Self::NoRoutingRule => "no_routing_rule",
+            Self::ReversePathFilter => "rp_filter",
+        }
+    }
+}
+
 /// The host's interfaces and addresses at one moment. It remembers its answers, so read a new one for
 /// each round of questions.
 pub struct HostNetwork {

@@ -108,6 +108,33 @@ pub enum Alarm {
     PeerTaken,
 }
 
+impl Alarm {
+    /// A fixed name for programs to match on.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::MinDelayContradicted { .. } => "min_delay_contradicted",
+            Self::ClockClaimContradicted => "clock_claim_contradicted",
+            Self::DriftExceeded => "drift_exceeded",
+            Self::RelayQuarantined { .. } => "relay_quarantined",
+            Self::PeerTaken => "peer_taken",
+        }
+    }
+
+    /// The index of its path, if it is about one.
+    pub fn path(self) -> Option<usize> {
+        match self {
+            Self::MinDelayContradicted { path } | Self::RelayQuarantined { path } => Some(path),
+            Self::ClockClaimContradicted | Self::DriftExceeded | Self::PeerTaken => None,
+        }
+    }
+
+    /// What `Display` says, with the name of its path in place of the index.
+    pub fn describe(self, path_name: Option<&str>) -> String {
+        let Some((index, name)) = self.path().zip(path_name) else { return self.to_string() };
+        self.to_string().replace(&format!("path {index}"), &format!("path {name}"))
+    }
+}
+
 /// Why a stream was not added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StreamError {

@@ -148,6 +148,26 @@ pub enum Obstacle {
     OneWay,
 }
 
+impl Obstacle {
+    /// A fixed name for programs to match on.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NoAddress => "no_address",
+            Self::NoRelay => "no_relay",
+            Self::NoContact => "no_contact",
+            Self::NoRoom => "no_room",
+            Self::NoPeer => "no_peer",
+            Self::Taken => "taken",
+            Self::NoHandshake => "no_handshake",
+            Self::BadHandshake => "bad_handshake",
+            Self::OneWay => "one_way",
+            Self::TooSlow => "too_slow",
+            Self::OldGeneration => "old_generation",
+            Self::MtuTooHigh => "mtu_too_high",
+        }
+    }
+}
+
 /// What arrives on one path.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RecvPathStats {

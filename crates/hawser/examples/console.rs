@@ -1,10 +1,10 @@
 //! Prints what the crane sends.
 
-use hawser::{Endpoint, Event, config::EndpointSettings};
+use hawser::{Endpoint, Event};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
-    let mut endpoint = Endpoint::open(EndpointSettings::load("receiver.toml")?)?;
-    let mut video = endpoint.receiver("crane", "video")?;
+    let endpoint = Endpoint::open("receiver.toml")?;
+    let mut video = endpoint.peer("crane")?.receiver("video")?;
     while let Some(event) = video.recv() {
         match event {
             Event::Message(message) => println!("{}", String::from_utf8_lossy(&message)),

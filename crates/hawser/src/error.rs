@@ -1,11 +1,11 @@
-//! Why a service could not start, or could not carry out a request.
+//! Why an endpoint or a relay could not start, or could not carry out a request.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 
 use crate::config::{ConfigError, Direction};
 
-/// Why a service could not start, or could not carry out a request.
+/// Why an endpoint could not start, or could not carry out a request.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -29,6 +29,7 @@ pub enum Error {
     #[error(
         "peer `{peer}`, stream `{stream}` has no `gateway`; give the application's UDP address"
     )]
+    #[doc(hidden)]
     NoGateway {
         /// The peer's name.
         peer: String,
@@ -43,6 +44,7 @@ pub enum Error {
     NoPeer(String),
     /// The peer has no stream of this name.
     #[error("peer `{peer}` has no stream `{stream}`")]
+    #[non_exhaustive]
     NoStream {
         /// The peer's name.
         peer: String,
@@ -51,10 +53,12 @@ pub enum Error {
     },
     /// The peer has no path of this name.
     #[error("the peer has no path `{0}`")]
+    #[doc(hidden)]
     NoPath(String),
-    /// No such stream has a handle left to give.
-    #[error("peer `{peer}` has no {direction} stream `{stream}`, or its handle has been taken")]
-    NoHandle {
+    /// The stream goes the other way.
+    #[error("peer `{peer}` has no {direction} stream `{stream}`; that stream goes the other way")]
+    #[non_exhaustive]
+    WrongDirection {
         /// The peer asked for.
         peer: String,
         /// The stream asked for.
@@ -62,10 +66,17 @@ pub enum Error {
         /// The direction asked for.
         direction: Direction,
     },
+    /// Another handle gets the events of this stream, peer or endpoint.
+    #[error("another handle gets the events of {0}; drop that one first")]
+    Taken(String),
+    /// The endpoint has no file to read again.
+    #[error("the endpoint was not opened from a file; use `set_peers`")]
+    NoFile,
     /// A reload asked for a change that only a restart can make.
     #[error("`{0}` cannot change while the service runs; put it back, or restart the service")]
+    #[doc(hidden)]
     NeedsRestart(&'static str),
-    /// The service has been shut down.
+    /// The endpoint has been shut down.
     #[error("the service has stopped")]
     Stopped,
 }

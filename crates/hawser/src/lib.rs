@@ -1,37 +1,45 @@
 //! Ordered, low-delay streams over several lossy paths.
 //!
 //! Every message is handed over intact, in order and within its deadline, or is reported lost by
-//! number. An [`Endpoint`] runs the protocol of [`hawser_proto`] on sockets and threads of its own.
-//! It has one connection to each peer, which carries streams in both directions. It starts from a
-//! [`config`], read from a file or built in code, and stops when it is dropped. The UDP gateway, the
-//! relay and the metrics server are in the crate `hawser-daemon`.
+//! number. `docs/library.md` is the guide.
 //!
-//! The feature `tokio` adds the module `tokio`, whose handles can be awaited.
+//! An [`Endpoint`] runs the protocol on sockets and threads of its own. It has one connection to each
+//! [`Peer`], which carries [`Stream`]s in both directions. A [`Sender`] takes a stream's messages. A
+//! [`Receiver`] yields the [`Event`]s of one stream, and [`Events`] those of many. The settings come
+//! from a [file](Endpoint::open), or from a [`PeerBuilder`].
 //!
-//! A crane, which sends:
+//! Each call that waits also has a form for async runtimes. With the feature `tokio`, those take part in
+//! tokio's cooperative scheduling, so that a busy stream cannot starve other tasks.
 //!
-//! ```no_run
-#![doc = include_str!("../examples/crane.rs")]
-//! ```
-//!
-//! And its console, which receives:
+//! Both ends of a connection, in one program with no file:
 //!
 //! ```no_run
-#![doc = include_str!("../examples/console.rs")]
+#![doc = include_str!("../examples/two_way.rs")]
 //! ```
 
+// These are for Hawser's own services and tests. They may change with any version.
+#[doc(hidden)]
 pub mod config;
+#[doc(hidden)]
 pub mod runtime;
+#[doc(hidden)]
 pub mod stats;
+#[doc(hidden)]
+pub use runtime::clock::now;
 
 mod endpoint;
 mod error;
 
-pub use config::Direction;
-#[cfg(feature = "tokio")]
-pub use endpoint::tokio;
-pub use endpoint::{Endpoint, Event, Message, Receiver, RecvError, SendError, Sender, Sent};
+#[doc(inline)]
+pub use config::{ConfigError, Direction, PathBuilder, PeerBuilder, StreamBuilder};
+pub use endpoint::{
+    Alarm, Endpoint, Event, Events, Message, PathStats, Peer, PeerStats, Receiver, RecvError,
+    SendError, Sender, Sent, Stream, StreamStats, generate_key,
+};
 pub use error::Error;
-pub use hawser_proto::{Alarm, ConnectionEvent, Epoch, MAX_MESSAGE, Route, Seq, Time, TimeDelta};
-pub use runtime::clock::now;
-pub use runtime::{Changes, EndpointControl};
+#[doc(inline)]
+pub use hawser_proto::{
+    BadKey, Epoch, MAX_MESSAGE, Policy, Priority, PrivateKey, PublicKey, Role, Token,
+};
+#[doc(inline)]
+pub use runtime::Changes;

@@ -95,7 +95,7 @@ pub struct StreamSnapshot {
     /// The protocol's figures.
     pub protocol: ProtocolStats,
     /// What went wrong between the protocol and the application.
-    pub handover: Handover,
+    pub failures: Failures,
 }
 
 impl StreamSnapshot {
@@ -142,7 +142,7 @@ pub enum ProtocolStats {
 
 /// Messages that failed between the protocol and the application.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Handover {
+pub struct Failures {
     /// A sender would not take them, and they got no numbers.
     pub refused: u64,
     /// They became numbered losses: a gateway's socket overflowed or could not send, or the

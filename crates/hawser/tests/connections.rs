@@ -1,31 +1,28 @@
 //! Two endpoints on loopback, built with no file: many streams on one connection, and changes to
 //! them while the others run.
 
-use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::net::UdpSocket;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hawser::config::{
-    DEFAULT_DEADLINE, EndpointSettings, MAX_STREAMS, PathBuilder, PeerBuilder, PeerSettings,
-    Priority, PrivateKey, Rate, Role, StreamBuilder, StreamSettings,
-};
+use hawser::config::{DEFAULT_DEADLINE, MAX_STREAMS, PeerSettings, StreamSettings};
 use hawser::runtime::pool::OnPanic;
-use hawser::runtime::{Adapter, Engine, MessageSource, SendStream};
-use hawser::stats::{Handover, ProtocolStats};
+use hawser::runtime::{Adapter, Engine, SendStream, StreamKey, Watcher};
+use hawser::stats::Failures;
 use hawser::{
-    Changes, ConnectionEvent, Direction, Endpoint, Epoch, Error, Event, Receiver, SendError,
-    Sender, Sent, Seq, Time, TimeDelta, now,
+    Changes, Endpoint, Epoch, Error, Event, PathBuilder, Peer, PeerBuilder, Priority, PrivateKey,
+    Receiver, RecvError, Role, SendError, Sender, StreamBuilder, now,
 };
-use hawser_io::{Inbox, Waker};
+use hawser_io::Waker;
+use hawser_proto::TimeDelta;
 use hawser_testkit::{Author, TIMEOUT, eventually, poll_every, reserve_address};
 
 /// Long, so that no message misses it on however busy a machine.
-const DEADLINE: TimeDelta = TimeDelta::from_secs(10);
-const LONG_KEEP_ALIVE: TimeDelta = TimeDelta::from_secs(5);
-const RATE: Rate = Rate(50_000_000);
+const DEADLINE: Duration = Duration::from_secs(10);
+const LONG_KEEP_ALIVE: Duration = Duration::from_secs(5);
+const RATE: u64 = 50_000_000;
 
 fn send(name: &str) -> StreamBuilder {
     StreamBuilder::send(name).deadline(DEADLINE)
@@ -37,21 +34,27 @@ fn receive(name: &str) -> StreamBuilder {
 
 /// The two ends of connection `id`, with two direct paths and no streams.
 fn ends(id: u32, crane_name: &str) -> (PeerBuilder, PeerBuilder) {
+    ends_over(id, crane_name, &["fibre", "5g"], RATE)
+}
+
+fn ends_over(id: u32, crane_name: &str, paths: &[&str], rate: u64) -> (PeerBuilder, PeerBuilder) {
     let [crane_key, centre_key] = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
     let (crane_public, centre_public) = (crane_key.public(), centre_key.public());
-    let mut at_crane = PeerBuilder::new("centre", Role::Initiator, id, crane_key, centre_public);
-    let mut at_centre = PeerBuilder::new(crane_name, Role::Responder, id, centre_key, crane_public);
-    for name in ["fibre", "5g"] {
+    let mut at_crane = PeerBuilder::new("centre", Role::Initiator, id, &crane_key, centre_public);
+    let mut at_centre =
+        PeerBuilder::new(crane_name, Role::Responder, id, &centre_key, crane_public);
+    for name in paths {
         let address = reserve_address();
-        at_crane = at_crane.path(PathBuilder::connect(name, RATE, address));
-        at_centre = at_centre.path(PathBuilder::listen(name, RATE, address));
+        at_crane = at_crane.path(PathBuilder::connect(name, address).rate(rate));
+        at_centre = at_centre.path(PathBuilder::listen(name, address).rate(rate));
     }
     (at_crane, at_centre)
 }
 
 fn open(peer: PeerBuilder) -> Endpoint {
-    let peers = vec![peer.build().unwrap()];
-    Endpoint::open(EndpointSettings { peers, ..EndpointSettings::default() }).unwrap()
+    let endpoint = Endpoint::new().unwrap();
+    endpoint.add_peer(peer).unwrap();
+    endpoint
 }
 
 /// A crane and its centre, which calls it "crane".
@@ -71,17 +74,25 @@ impl Pair {
         Self { centre, crane: open(at_crane.stream(send("video")).stream(receive("commands"))) }
     }
 
-    fn up(&mut self, name: &str) -> Stream {
-        Stream::new(self.crane.sender("centre", name), self.centre.receiver("crane", name))
+    fn at_crane(&self) -> Peer {
+        self.crane.peer("centre").unwrap()
     }
 
-    fn down(&mut self, name: &str) -> Stream {
-        Stream::new(self.centre.sender("crane", name), self.crane.receiver("centre", name))
+    fn at_centre(&self) -> Peer {
+        self.centre.peer("crane").unwrap()
+    }
+
+    fn up(&self, name: &str) -> Stream {
+        Stream::new(self.at_crane().sender(name), self.at_centre().receiver(name))
+    }
+
+    fn down(&self, name: &str) -> Stream {
+        Stream::new(self.at_centre().sender(name), self.at_crane().receiver(name))
     }
 
     /// Runs `change` while "video" and "commands" carry messages. Each must keep its epoch and lose
     /// nothing.
-    fn undisturbed_by(&mut self, change: impl FnOnce(&mut Self)) {
+    fn undisturbed_by(&self, change: impl FnOnce(&Self)) {
         let (streams, done) = ([self.up("video"), self.down("commands")], &AtomicBool::new(false));
         thread::scope(|scope| {
             for mut stream in streams {
@@ -126,13 +137,13 @@ impl Stream {
     fn new(sender: Result<Sender, Error>, receiver: Result<Receiver, Error>) -> Self {
         let (sender, mut receiver) = (sender.unwrap(), receiver.unwrap());
         let epoch = sender.wait_for_epoch(TIMEOUT).unwrap();
-        assert_eq!(next_change(&mut receiver), ConnectionEvent::NewEpoch(epoch));
+        assert_eq!(next_change(&mut receiver), Event::NewEpoch(epoch));
         Self { sender, receiver, author: Author::new(), epoch, sent: 0, received: 0 }
     }
 
     fn send(&mut self) {
         let outcome = self.sender.send(&self.author.message(self.sent, length(self.sent)));
-        assert_eq!(outcome, Ok(Sent { epoch: self.epoch, seq: Seq(self.sent) }));
+        assert_eq!(outcome.map(|sent| (sent.epoch, sent.seq)), Ok((self.epoch, self.sent)));
         self.sent += 1;
     }
 
@@ -141,11 +152,11 @@ impl Stream {
         while self.received < self.sent {
             match self.receiver.recv_timeout(TIMEOUT).unwrap() {
                 Event::Message(message) => {
-                    assert_eq!(message.seq(), Seq(self.received));
+                    assert_eq!(message.seq(), self.received);
                     assert_eq!(self.author.verify(&message, length), Ok(self.received));
                     self.received += 1;
                 }
-                Event::Connection(ConnectionEvent::LinkDown | ConnectionEvent::LinkUp) => {}
+                Event::LinkDown | Event::LinkUp => {}
                 other => panic!("{other:?} in place of message {}", self.received),
             }
         }
@@ -160,19 +171,19 @@ impl Stream {
     fn assert_ended_cleanly(&mut self) {
         assert_eq!(self.sender.send(b"more"), Err(SendError::Closed));
         self.receive();
-        let end =
-            ConnectionEvent::EpochEnded { epoch: self.epoch, next: Seq(self.sent), clean: true };
-        assert_eq!(next_change(&mut self.receiver), end);
+        let Event::EpochEnded { epoch, next, clean, .. } = next_change(&mut self.receiver) else {
+            panic!("the epoch goes on")
+        };
+        assert_eq!((epoch, next, clean), (self.epoch, self.sent, true));
     }
 }
 
 /// The next event but for changes of the link, which a busy machine may cause at any time.
-fn next_change(receiver: &mut Receiver) -> ConnectionEvent {
+fn next_change(receiver: &mut Receiver) -> Event {
     loop {
         match receiver.recv_timeout(TIMEOUT).unwrap() {
-            Event::Connection(ConnectionEvent::LinkDown | ConnectionEvent::LinkUp) => {}
-            Event::Connection(event) => return event,
-            other => panic!("unexpected {other:?}"),
+            Event::LinkDown | Event::LinkUp => {}
+            event => return event,
         }
     }
 }
@@ -185,7 +196,7 @@ fn streams_of_every_priority_go_both_ways_on_one_connection() {
         at_crane = at_crane.stream(send(&up).priority(priority)).stream(receive(&down));
         at_centre = at_centre.stream(receive(&up)).stream(send(&down).priority(priority));
     }
-    let mut pair = Pair { centre: open(at_centre), crane: open(at_crane) };
+    let pair = Pair { centre: open(at_centre), crane: open(at_crane) };
     let both =
         |priority| [pair.up(&format!("{priority}-up")), pair.down(&format!("{priority}-down"))];
     let mut streams: Vec<_> = Priority::ALL.into_iter().flat_map(both).collect();
@@ -194,15 +205,16 @@ fn streams_of_every_priority_go_both_ways_on_one_connection() {
         streams.iter_mut().for_each(Stream::receive);
     }
 
-    let snapshot = pair.crane.control().snapshot().unwrap();
-    assert_eq!((snapshot.peers.len(), snapshot.peers[0].streams.len()), (1, 6));
+    let (snapshot, stats) =
+        (pair.crane.control().snapshot().unwrap(), pair.at_crane().stats().unwrap());
+    assert_eq!((pair.crane.peers().len(), stats.streams.len()), (1, 6));
+    assert!(stats.connected && stats.paths.iter().map(|path| &path.name).eq(["fibre", "5g"]));
     for priority in Priority::ALL {
-        let up = snapshot.stream("centre", &format!("{priority}-up")).unwrap();
-        assert_eq!(up.priority, priority);
-        assert!(matches!(&up.protocol, ProtocolStats::Sender(it) if it.sent == 100), "{up:?}");
-        let down = snapshot.stream("centre", &format!("{priority}-down")).unwrap();
-        let has_all = matches!(&down.protocol, ProtocolStats::Receiver(it) if it.lost == 0);
-        assert!(has_all, "{down:?}");
+        let (up, down) = (format!("{priority}-up"), format!("{priority}-down"));
+        assert_eq!(snapshot.stream("centre", &up).unwrap().priority, priority);
+        let [up, down] = [up, down].map(|it| pair.at_crane().stream(&it).unwrap().stats().unwrap());
+        assert_eq!((up.sent, up.received), (100, 0));
+        assert_eq!((down.sent, down.received, down.lost), (0, 100, 0));
     }
 }
 
@@ -211,18 +223,18 @@ fn a_stream_is_added_and_removed_without_disturbing_the_others() {
     Pair::new().undisturbed_by(|pair| {
         let mut epochs = Vec::new();
         for _ in 0..3 {
-            pair.crane.add_stream("centre", send("status").build().unwrap()).unwrap();
-            pair.centre.add_stream("crane", receive("status").build().unwrap()).unwrap();
+            pair.at_crane().add_stream(send("status")).unwrap();
+            pair.at_centre().add_stream(receive("status")).unwrap();
             let mut status = pair.up("status");
             assert!(!epochs.contains(&status.epoch));
             epochs.push(status.epoch);
             status.carry(10);
 
             status.send();
-            pair.crane.control().remove_stream("centre", "status").unwrap();
+            pair.at_crane().stream("status").unwrap().close();
             status.assert_ended_cleanly();
-            pair.centre.control().remove_stream("crane", "status").unwrap();
-            assert!(pair.centre.control().snapshot().unwrap().stream("crane", "status").is_none());
+            pair.at_centre().stream("status").unwrap().close();
+            assert_eq!(pair.at_centre().stats().unwrap().streams.len(), 2);
         }
     });
 }
@@ -230,16 +242,21 @@ fn a_stream_is_added_and_removed_without_disturbing_the_others() {
 #[test]
 fn a_sender_gets_a_new_epoch_when_its_receive_stream_is_replaced() {
     Pair::new().undisturbed_by(|pair| {
-        pair.crane.add_stream("centre", send("status").build().unwrap()).unwrap();
-        pair.centre.add_stream("crane", receive("status").build().unwrap()).unwrap();
+        pair.at_crane().add_stream(send("status")).unwrap();
+        pair.at_centre().add_stream(receive("status")).unwrap();
         let mut old = pair.up("status");
         old.carry(10);
 
-        pair.centre.control().remove_stream("crane", "status").unwrap();
-        let has_no_epoch = || old.sender.wait_for_epoch(Duration::ZERO) == Err(SendError::NoEpoch);
+        pair.at_centre().stream("status").unwrap().close();
+        let has_no_epoch = || {
+            matches!(
+                old.sender.wait_for_epoch(Duration::ZERO),
+                Err(SendError::NoEpoch | SendError::Refused)
+            )
+        };
         eventually("the sender's epoch ends", has_no_epoch);
-        pair.centre.add_stream("crane", receive("status").build().unwrap()).unwrap();
-        let mut new = Stream::new(Ok(old.sender), pair.centre.receiver("crane", "status"));
+        pair.at_centre().add_stream(receive("status")).unwrap();
+        let mut new = Stream::new(Ok(old.sender), pair.at_centre().receiver("status"));
         assert_ne!(new.epoch, old.epoch);
         new.carry(10);
     });
@@ -247,31 +264,29 @@ fn a_sender_gets_a_new_epoch_when_its_receive_stream_is_replaced() {
 
 #[test]
 fn a_reload_touches_only_the_streams_that_differ() {
-    let with = |endpoint: &Endpoint, stream: Option<StreamBuilder>| -> Vec<PeerSettings> {
-        let mut peers = Vec::from_iter(endpoint.control().running().into_values());
-        peers[0].streams.retain(|stream| stream.name != "status");
-        peers[0].streams.extend(stream.map(|stream| stream.build().unwrap()));
-        peers
-    };
-    let reload = |endpoint: &mut Endpoint, stream| {
-        let Changes { started, stopped, rerouted } =
-            endpoint.reload(&with(endpoint, stream)).unwrap();
+    let ends = ends(7, "crane");
+    let at_crane = ends.0.clone().stream(send("video")).stream(receive("commands"));
+    let at_centre = ends.1.clone().stream(receive("video")).stream(send("commands"));
+    let reload = |endpoint: &Endpoint, stream: Option<StreamBuilder>| {
+        let peer = if endpoint.peer("centre").is_ok() { &at_crane } else { &at_centre };
+        let peer = stream.into_iter().fold(peer.clone(), PeerBuilder::stream);
+        let Changes { started, stopped, rerouted, .. } = endpoint.set_peers([peer]).unwrap();
         [started, stopped, rerouted]
     };
-    Pair::new().undisturbed_by(|pair| {
-        assert_eq!(reload(&mut pair.crane, None), [0, 0, 0]);
-        assert_eq!(reload(&mut pair.crane, Some(send("status"))), [1, 0, 0]);
-        assert_eq!(reload(&mut pair.centre, Some(receive("status"))), [1, 0, 0]);
+    Pair::with(ends).undisturbed_by(|pair| {
+        assert_eq!(reload(&pair.crane, None), [0, 0, 0]);
+        assert_eq!(reload(&pair.crane, Some(send("status"))), [1, 0, 0]);
+        assert_eq!(reload(&pair.centre, Some(receive("status"))), [1, 0, 0]);
         let mut status = pair.up("status");
         status.carry(10);
 
         let urgent = send("status").priority(Priority::High);
-        assert_eq!(reload(&mut pair.crane, Some(urgent)), [1, 1, 0]);
+        assert_eq!(reload(&pair.crane, Some(urgent)), [1, 1, 0]);
         status.assert_ended_cleanly();
-        let mut status = Stream::new(pair.crane.sender("centre", "status"), Ok(status.receiver));
+        let mut status = Stream::new(pair.at_crane().sender("status"), Ok(status.receiver));
         status.carry(10);
 
-        assert_eq!(reload(&mut pair.crane, None), [0, 1, 0]);
+        assert_eq!(reload(&pair.crane, None), [0, 1, 0]);
         status.assert_ended_cleanly();
     });
 }
@@ -280,39 +295,121 @@ fn a_reload_touches_only_the_streams_that_differ() {
 fn peers_come_and_go_with_streams_of_the_same_name() {
     Pair::new().undisturbed_by(|pair| {
         let (at_crane, at_centre) = ends(8, "second");
-        pair.centre.add_peer(at_centre.stream(send("commands")).build().unwrap()).unwrap();
-        let mut second = open(at_crane.stream(receive("commands")));
-        let sender = pair.centre.sender("second", "commands");
-        let mut commands = Stream::new(sender, second.receiver("centre", "commands"));
+        let peer = pair.centre.add_peer(at_centre.clone().stream(send("commands"))).unwrap();
+        let second = open(at_crane.stream(receive("commands")));
+        let receiver = second.peer("centre").unwrap().receiver("commands");
+        let mut commands = Stream::new(peer.sender("commands"), receiver);
         commands.carry(10);
 
-        pair.centre.control().remove_peer("second").unwrap();
+        peer.close();
         commands.assert_ended_cleanly();
-        assert_eq!(Vec::from_iter(pair.centre.control().running().into_keys()), ["crane"]);
+        assert_eq!(pair.centre.peers(), [pair.at_centre()]);
+
+        // The old handle does not reach a new peer of the same name.
+        let successor = pair.centre.add_peer(at_centre).unwrap();
+        peer.close();
+        assert!(matches!(peer.stats(), Err(Error::NoPeer(_))) && successor.stats().is_ok());
     });
 }
 
 #[test]
 fn a_stream_that_the_peer_lacks_is_refused_until_the_peer_adds_it() {
     Pair::new().undisturbed_by(|pair| {
-        pair.crane.add_stream("centre", send("status").build().unwrap()).unwrap();
-        let sender = pair.crane.sender("centre", "status").unwrap();
-        eventually("the refusal", || {
-            let snapshot = pair.crane.control().snapshot().unwrap();
-            let status = snapshot.stream("centre", "status").unwrap();
-            matches!(&status.protocol, ProtocolStats::Sender(stats) if stats.refused)
-        });
-        assert_eq!(sender.send(b"early"), Err(SendError::NoEpoch));
+        let sender = pair.at_crane().add_stream(send("status")).unwrap().sender().unwrap();
+        assert_eq!(next_change(&mut sender.events().unwrap()), Event::Refused);
+        assert_eq!(sender.send(b"early"), Err(SendError::Refused));
 
-        pair.centre.add_stream("crane", receive("status").build().unwrap()).unwrap();
-        Stream::new(Ok(sender), pair.centre.receiver("crane", "status")).carry(10);
+        pair.at_centre().add_stream(receive("status")).unwrap();
+        Stream::new(Ok(sender), pair.at_centre().receiver("status")).carry(10);
     });
+}
+
+#[test]
+fn a_sender_is_told_the_numbers_that_a_thin_path_made_it_shed() {
+    const COUNT: u64 = 4_000;
+    let (at_crane, at_centre) = ends_over(7, "crane", &["thin"], 5_000_000);
+    let (crane, centre) = (
+        open(at_crane.stream(StreamBuilder::send("video").deadline(Duration::from_millis(300)))),
+        open(at_centre.stream(receive("video"))),
+    );
+    let sender = crane.peer("centre").unwrap().sender("video").unwrap();
+    let mut receiver = centre.peer("crane").unwrap().receiver("video").unwrap();
+    sender.wait_for_epoch(TIMEOUT).unwrap();
+    let reader = thread::spawn(move || {
+        let mut is_lost = Vec::new();
+        while is_lost.len() < COUNT as usize {
+            match receiver.recv_timeout(TIMEOUT).unwrap() {
+                Event::Message(_) => is_lost.push(false),
+                Event::Lost(numbers) => is_lost.extend(numbers.map(|_| true)),
+                _ => {}
+            }
+        }
+        is_lost
+    });
+    let (mut events, mut shed) = (crane.events().unwrap(), Vec::new());
+    let mut note_shed = || {
+        while let Ok((_, event)) = events.try_recv() {
+            if let Event::Shed { among, count, .. } = event {
+                assert_eq!(among.end - among.start, count);
+                shed.extend(among);
+            }
+        }
+    };
+    // Forty times what the path carries, unless the machine is busy.
+    for seq in 0..COUNT {
+        poll_every(Duration::from_millis(1), "a send", || sender.send(&[7; 1_200]).is_ok());
+        if seq % 20 == 0 {
+            thread::sleep(Duration::from_millis(1));
+            note_shed();
+        }
+    }
+    let is_lost = reader.join().unwrap();
+    note_shed();
+    assert!(!shed.is_empty() && shed.is_sorted() && shed.iter().all(|&seq| is_lost[seq as usize]));
+    assert_eq!(sender.stream().stats().unwrap().shed, shed.len() as u64);
+}
+
+#[test]
+fn a_message_is_as_old_as_its_sender_says() {
+    let pair = Pair::new();
+    let Stream { sender, receiver, .. } = &mut pair.up("video");
+    let (before, age) = (Instant::now(), Duration::from_secs(2));
+    sender.send_at(b"frame", before - age).unwrap();
+    let Event::Message(frame) = next_change(receiver) else { panic!("no message") };
+    assert!(frame.age() >= age && frame.valid_until() <= before - age + DEADLINE);
+}
+
+#[test]
+fn one_queue_has_the_events_of_every_stream_and_ends_with_its_endpoint() {
+    let Pair { crane, centre } = Pair::new();
+    let mut events = centre.events().unwrap();
+    let (at_crane, at_centre) = ends(8, "second");
+    centre.add_peer(at_centre.stream(receive("video"))).unwrap();
+    let second = open(at_crane.stream(send("video")));
+    for (endpoint, name) in [(&crane, "crane"), (&second, "second")] {
+        let sender = endpoint.peer("centre").unwrap().sender("video").unwrap();
+        sender.wait_for_epoch(TIMEOUT).unwrap();
+        sender.send(name.as_bytes()).unwrap();
+        let (stream, message) = loop {
+            if let (stream, Event::Message(message)) = events.recv_timeout(TIMEOUT).unwrap() {
+                break (stream, message);
+            }
+        };
+        assert_eq!(
+            (stream.peer().name(), stream.name(), &*message),
+            (name, "video", name.as_bytes())
+        );
+    }
+    centre.shutdown();
+    let rest = std::iter::from_fn(|| events.recv());
+    assert_eq!(rest.filter(|(_, event)| *event == Event::Closed).count(), 3);
+    assert_eq!(events.try_recv().unwrap_err(), RecvError::Closed);
 }
 
 #[test]
 fn an_idle_connection_carries_the_next_message() {
     let (at_crane, at_centre) = ends(7, "crane");
-    let mut pair =
+    let pair =
         Pair::with((at_crane.keep_alive(LONG_KEEP_ALIVE), at_centre.keep_alive(LONG_KEEP_ALIVE)));
     for mut stream in [pair.up("video"), pair.down("commands")] {
         eventually("both ends are idle", || {
@@ -324,34 +421,36 @@ fn an_idle_connection_carries_the_next_message() {
     }
 }
 
-/// A source with no messages. When woken, it reports how old a message would seem after a step of
+/// An adapter with no messages. When woken, it reports how old a message would seem after a step of
 /// the wall clock.
 struct Probe {
     waker: Arc<Waker>,
     ages: mpsc::Sender<TimeDelta>,
-    empty_at: Time,
 }
 
-impl MessageSource for Probe {
-    fn was_empty_at(&mut self, time: Time) {
-        self.empty_at = time;
+impl Adapter for Probe {
+    fn add_stream(
+        &mut self,
+        key: StreamKey,
+        _: &PeerSettings,
+        _: &StreamSettings,
+        watcher: Watcher<'_>,
+    ) -> Result<(), Error> {
+        Ok(watcher.watch_stream(&self.waker, key)?)
     }
 
-    fn feed(&mut self, _: &mut SendStream<'_>, _: &mut Inbox) {
+    fn feed(&mut self, stream: &mut SendStream<'_>) {
         self.waker.clear();
-        self.ages.send(now() - self.empty_at).ok();
+        self.ages.send(now() - stream.empty_at.unwrap_or_default()).ok();
     }
 
-    fn notify(&mut self, _: ConnectionEvent) {}
+    fn close_stream(&mut self, _: &mut SendStream<'_>, _: Watcher<'_>) {}
+    fn remove_stream(&mut self, _: StreamKey, _: Watcher<'_>) {}
+    fn handle_event(&mut self, _: StreamKey, _: hawser_proto::Event<'_>) {}
+    fn flush(&mut self) {}
 
-    fn counts(&self) -> Handover {
-        Handover::default()
-    }
-}
-
-impl AsFd for Probe {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.waker.as_fd()
+    fn failures(&self, _: StreamKey) -> Failures {
+        Failures::default()
     }
 }
 
@@ -362,9 +461,8 @@ fn an_idle_worker_can_date_a_message_well_within_the_default_deadline() {
         open(at_centre.keep_alive(LONG_KEEP_ALIVE).stream(StreamBuilder::receive("video")));
     let peer = at_crane.keep_alive(LONG_KEEP_ALIVE).stream(StreamBuilder::send("video")).build();
     let (waker, (ages, reported)) = (Arc::new(Waker::new().unwrap()), mpsc::channel());
-    let crane = Engine::start(None, vec![peer.unwrap()], OnPanic::Unwind, |_, _| {
-        let probe = Probe { waker: waker.clone(), ages: ages.clone(), empty_at: Time::default() };
-        Ok(Adapter::Source(Box::new(probe)))
+    let crane = Engine::start(None, vec![peer.unwrap()], OnPanic::Unwind, || {
+        Ok(vec![Box::new(Probe { waker: waker.clone(), ages: ages.clone() })])
     });
     let crane = crane.unwrap();
     eventually("it is idle", || crane.control.snapshot().unwrap().peers[0].connection.idle);
@@ -381,60 +479,57 @@ fn an_idle_worker_can_date_a_message_well_within_the_default_deadline() {
 
 #[test]
 fn wrong_changes_are_refused_and_disturb_nothing() {
-    let key_at_fault = |outcome: Result<(), Error>| match outcome {
-        Err(Error::Invalid(error)) => error.key().to_owned(),
-        other => panic!("{other:?}"),
-    };
-    Pair::new().undisturbed_by(|Pair { crane, centre }| {
-        let mut add = |stream| key_at_fault(crane.add_stream("centre", stream));
-        let plain = StreamSettings::new("extra", Direction::Receive);
-        assert_eq!(add(receive("video").build().unwrap()), "peer[centre].receive[video].name");
-        let urgent = StreamSettings { priority: Priority::High, ..plain.clone() };
-        assert_eq!(add(urgent), "peer[centre].receive[extra].priority");
-        let instant = StreamSettings { deadline: TimeDelta::ZERO, ..plain.clone() };
-        assert_eq!(add(instant), "peer[centre].receive[extra].deadline");
-        assert!(matches!(crane.add_stream("nobody", plain), Err(Error::NoPeer(_))));
-        assert!(matches!(crane.sender("centre", "commands"), Err(Error::NoHandle { .. })));
-        let removed = crane.control().remove_stream("centre", "extra");
-        assert!(matches!(removed, Err(Error::NoStream { .. })));
+    Pair::new().undisturbed_by(|pair| {
+        let add = |stream| key_at_fault(pair.at_crane().add_stream(stream));
+        assert_eq!(add(receive("video")), "peer[centre].receive[video].name");
+        assert_eq!(add(send("a b")), "peer[centre].send[a b].name");
+        let extra = || receive("extra");
+        assert_eq!(add(extra().priority(Priority::High)), "peer[centre].receive[extra].priority");
+        assert_eq!(add(extra().target_miss(0.1)), "peer[centre].receive[extra].target_miss");
+        assert_eq!(add(extra().deadline(Duration::ZERO)), "peer[centre].receive[extra].deadline");
+        assert_eq!(add(extra().steady_latency(DEADLINE)), "peer[centre].receive[extra].delivery");
+        assert_eq!(add(send("extra").unordered()), "peer[centre].send[extra].delivery");
+        assert!(matches!(pair.crane.peer("nobody"), Err(Error::NoPeer(_))));
+        assert!(matches!(pair.at_crane().sender("commands"), Err(Error::WrongDirection { .. })));
+        assert!(matches!(pair.at_crane().receiver("video"), Err(Error::WrongDirection { .. })));
+        assert!(matches!(pair.at_crane().stream("extra"), Err(Error::NoStream { .. })));
 
-        let mut add =
-            |index| crane.add_stream("centre", send(&format!("s{index}")).build().unwrap());
-        (1..MAX_STREAMS).for_each(|index| add(index).unwrap());
+        let add = |index| pair.at_crane().add_stream(send(&format!("s{index}")));
+        (1..MAX_STREAMS).for_each(|index| drop(add(index).unwrap()));
         assert_eq!(key_at_fault(add(MAX_STREAMS)), "peer[centre].send");
 
-        let mut add = |id, name, edit: &dyn Fn(&mut PeerSettings)| {
-            let mut peer = ends(id, name).1.stream(receive("audio")).build().unwrap();
-            edit(&mut peer);
-            centre.add_peer(peer)
-        };
-        assert!(matches!(add(7, "second", &|_| ()), Err(Error::DuplicatePeer(_))));
-        assert!(matches!(add(8, "crane", &|_| ()), Err(Error::DuplicatePeer(_))));
-        let hasty = add(8, "second", &|peer| peer.config.keep_alive = TimeDelta::ZERO);
-        assert_eq!(key_at_fault(hasty), "peer[second].keep_alive");
-        let taken: SocketAddr = reserve_address();
-        let _holder = UdpSocket::bind(taken).unwrap();
-        let blocked = add(8, "second", &|peer| peer.sockets[1].bind = taken);
-        assert!(matches!(blocked, Err(Error::Bind { .. })));
-        assert!(matches!(centre.receiver("second", "audio"), Err(Error::NoHandle { .. })));
-        centre.add_peer(ends(8, "second").1.build().unwrap()).unwrap();
+        let peer = |id, name| ends(id, name).1.stream(receive("audio"));
+        let add = |peer| pair.centre.add_peer(peer);
+        assert!(matches!(add(peer(7, "second")), Err(Error::DuplicatePeer(_))));
+        assert!(matches!(add(peer(8, "crane")), Err(Error::DuplicatePeer(_))));
+        let hasty = peer(8, "second").keep_alive(Duration::ZERO);
+        assert_eq!(key_at_fault(add(hasty)), "peer[second].keep_alive");
+        let holder = UdpSocket::bind(reserve_address()).unwrap();
+        let blocked = PathBuilder::listen("third", holder.local_addr().unwrap());
+        assert!(matches!(add(peer(8, "second").path(blocked)), Err(Error::Bind { .. })));
+        assert!(matches!(pair.centre.peer("second"), Err(Error::NoPeer(_))));
+        add(peer(8, "second")).unwrap();
     });
+}
+
+fn key_at_fault(outcome: Result<impl std::fmt::Debug, Error>) -> String {
+    match outcome {
+        Err(Error::Invalid(error)) => error.key().to_owned(),
+        other => panic!("{other:?}"),
+    }
 }
 
 #[test]
 fn builders_name_the_setting_at_fault() {
-    let fault = |peer: PeerBuilder| peer.build().unwrap_err().key().to_owned();
+    let fault = |peer| key_at_fault(Endpoint::new().unwrap().add_peer(peer));
     let (good, _) = ends(7, "crane");
-    let path = || PathBuilder::connect("third", RATE, "127.0.0.1:7400");
-    assert_eq!(fault(good.clone().keep_alive(TimeDelta::from_secs(6))), "peer[centre].keep_alive");
+    let path = || PathBuilder::connect("third", "127.0.0.1:7400");
+    assert_eq!(fault(good.clone().keep_alive(Duration::from_secs(6))), "peer[centre].keep_alive");
     assert_eq!(fault(good.clone().path(path().mtu(100))), "peer[centre].path[third].mtu");
     assert_eq!(fault(good.clone().path(path().dscp(64))), "peer[centre].path[third].dscp");
-    let portless = PathBuilder::connect("third", RATE, "127.0.0.1");
+    let portless = PathBuilder::connect("third", "127.0.0.1");
     assert_eq!(fault(good.clone().path(portless)), "peer[centre].path[third].connect");
+    let portless = PathBuilder::listen("third", "127.0.0.1");
+    assert_eq!(fault(good.clone().path(portless)), "peer[centre].path[third].listen");
     assert_eq!(fault(good.stream(send("video").budget(0.5))), "peer[centre].send[video].budget");
-    assert_eq!(send("a b").build().unwrap_err().key(), "send[a b].name");
-    assert_eq!(
-        receive("video").target_miss(0.1).build().unwrap_err().key(),
-        "receive[video].target_miss"
-    );
 }

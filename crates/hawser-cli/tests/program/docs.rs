@@ -55,12 +55,14 @@ fn the_readmes_programs_are_the_examples_that_are_compiled() {
 
 #[test]
 fn the_library_pages_programs_are_the_examples_that_are_compiled() {
-    for (language, example) in [
-        ("rust", include_str!("../../../hawser/examples/echo.rs")),
-        ("c", include_str!("../../../hawser-c/examples/console.c")),
-    ] {
-        assert_eq!(blocks(LIBRARY, language), [example.split_once("\n\n").unwrap().1]);
-    }
+    let without_heading = |example: &'static str| example.split_once("\n\n").unwrap().1;
+    let rust = [
+        include_str!("../../../hawser/examples/two_way.rs"),
+        include_str!("../../../hawser/examples/centre.rs"),
+    ];
+    assert_eq!(blocks(LIBRARY, "rust"), rust.map(without_heading));
+    let c = [include_str!("../../../hawser-c/examples/two_way.c")];
+    assert_eq!(blocks(LIBRARY, "c"), c.map(without_heading));
 }
 
 #[test]

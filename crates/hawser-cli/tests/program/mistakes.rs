@@ -168,7 +168,7 @@ fn a_gateway_at_which_nothing_listens_is_counted_and_named_until_the_application
     expect_obstacle(&receiver, "no_listener", &[], "nothing listens at its `gateway`");
     eventually("all count as missed", || quickstart.status(RECEIVER).contains(" 100.00%"));
     let metrics = quickstart.target(RECEIVER).get("/metrics").unwrap();
-    let count = metrics.split_once("hawser_handover_failures_total{reason=\"unreachable\"} ");
+    let count = metrics.split_once("hawser_delivery_failures_total{reason=\"unreachable\"} ");
     assert!(!count.unwrap().1.starts_with('0'));
 
     let application = UdpSocket::bind(quickstart.address(RECEIVER)).unwrap();

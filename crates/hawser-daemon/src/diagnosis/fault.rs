@@ -120,14 +120,14 @@ impl Fault {
         Self::Degraded,
     ];
 
-    /// The fault that an alarm reports, and the index of its path if it has one.
-    pub(crate) fn of_alarm(alarm: Alarm) -> (Self, Option<usize>) {
+    /// The fault that an alarm reports.
+    pub(crate) fn of_alarm(alarm: Alarm) -> Self {
         match alarm {
-            Alarm::MinDelayContradicted { path } => (Self::MinDelayContradicted, Some(path)),
-            Alarm::ClockClaimContradicted => (Self::ClockClaimContradicted, None),
-            Alarm::DriftExceeded => (Self::DriftExceeded, None),
-            Alarm::RelayQuarantined { path } => (Self::RelayQuarantined, Some(path)),
-            Alarm::PeerTaken => (Self::PeerTaken, None),
+            Alarm::MinDelayContradicted { .. } => Self::MinDelayContradicted,
+            Alarm::ClockClaimContradicted => Self::ClockClaimContradicted,
+            Alarm::DriftExceeded => Self::DriftExceeded,
+            Alarm::RelayQuarantined { .. } => Self::RelayQuarantined,
+            Alarm::PeerTaken => Self::PeerTaken,
         }
     }
 }

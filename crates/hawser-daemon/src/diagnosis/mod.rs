@@ -177,7 +177,7 @@ fn path_cause(peer: &PeerSnapshot, index: usize) -> Option<Cause> {
 fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
     match &stream.protocol {
         ProtocolStats::Sender(stats) => stats.refused.then_some(UNMATCHED),
-        ProtocolStats::Receiver(_) => stream.handover.no_listener.then_some(NO_LISTENER),
+        ProtocolStats::Receiver(_) => stream.failures.no_listener.then_some(NO_LISTENER),
     }
 }
 

@@ -100,6 +100,15 @@ pub enum Event {
     },
     /// These messages were handed over, but perhaps after their deadline.
     Late(Numbers),
+    /// A sender gave these messages their numbers, but could not send some of them in time. The receiver
+    /// reports those as lost.
+    Shed {
+        /// From the first that was shed to the last.
+        #[serde(flatten)]
+        among: Numbers,
+        /// How many of them.
+        shed: u64,
+    },
     /// A sender's gateway took datagrams in that it could not send. They got no numbers.
     Refused {
         /// How many since the last such line.
@@ -265,6 +274,9 @@ impl Event {
                 all if all.count == count => Self::Lost(all),
                 among => Self::LostAmong { among, lost: count },
             },
+            StreamEvent::Shed { among, count } => {
+                Self::Shed { among: Numbers::new(epoch, among), shed: count }
+            }
             StreamEvent::Late(range) => Self::Late(Numbers::new(epoch, range)),
             StreamEvent::Connection(event) => Self::of_connection(event, paths),
             StreamEvent::Refused { count, why } => Self::Refused { count, reason: why.to_string() },
@@ -283,15 +295,9 @@ impl Event {
             ConnectionEvent::LinkDown => Self::LinkDown,
             ConnectionEvent::LinkUp => Self::LinkUp,
             ConnectionEvent::Alarm(alarm) => {
-                let (fault, index) = Fault::of_alarm(alarm);
-                let path =
-                    index.and_then(|index| paths.get(index)).map(|it| it.as_ref().to_owned());
-                let mut message = alarm.to_string();
-                // The protocol knows a path only by its index.
-                if let (Some(index), Some(name)) = (index, &path) {
-                    message = message.replace(&format!("path {index}"), &format!("path {name}"));
-                }
-                Self::Alarm { alarm: fault, path, message }
+                let path = alarm.path().and_then(|index| paths.get(index)).map(AsRef::as_ref);
+                let (message, path) = (alarm.describe(path), path.map(str::to_owned));
+                Self::Alarm { alarm: Fault::of_alarm(alarm), path, message }
             }
         }
     }

@@ -4,7 +4,7 @@
 //! [`Kind`] reads it. The struct, its sums and its Prometheus samples follow from that.
 
 use hawser::Direction;
-use hawser::stats::Handover;
+use hawser::stats::Failures;
 use hawser_proto::{ConnectionStats, RecvPathStats, RecvStats, SendPathStats, SendStats};
 use serde::{Deserialize, Serialize};
 
@@ -87,8 +87,8 @@ macro_rules! counters {
 counters! {
     /// What became of a stream's messages. Once the last one's deadline has passed, a sender's `sent`
     /// equals its receiver's `received + repaired + lost`.
-    pub struct Messages from (stats, handover) =>
-        Source<(&SendStats, Handover), (&RecvStats, Handover)>;
+    pub struct Messages from (stats, failures) =>
+        Source<(&SendStats, Failures), (&RecvStats, Failures)>;
 
     /// Messages that the sender accepted and numbered.
     sent as "sent_messages_total" { Sender: stats.sent }
@@ -97,7 +97,7 @@ counters! {
     /// Numbered messages that were not sent, being too old or more than the paths carry.
     shed as "shed_messages_total" { Sender: stats.shed }
     /// Messages that the sender did not accept, and so did not number.
-    refused as "refused_messages_total" { Sender: handover.refused }
+    refused as "refused_messages_total" { Sender: failures.refused }
 
     /// Messages that arrived in time as source symbols.
     received as "messages_total" ["outcome" = "received"] { Receiver: stats.received }
@@ -107,12 +107,12 @@ counters! {
     lost as "messages_total" ["outcome" = "lost"] { Receiver: stats.lost }
 
     /// Messages that arrived in time, but could not be given to the application.
-    undelivered as "handover_failures_total" ["reason" = "undelivered"] { Receiver: handover.lost }
+    undelivered as "delivery_failures_total" ["reason" = "undelivered"] { Receiver: failures.lost }
     /// Messages that were given to the application, and then reported late.
-    late as "handover_failures_total" ["reason" = "late"] { Receiver: handover.late }
+    late as "delivery_failures_total" ["reason" = "late"] { Receiver: failures.late }
     /// Messages that were sent to a gateway address at which nothing listens.
-    unreachable as "handover_failures_total" ["reason" = "unreachable"]
-        { Receiver: handover.unreachable }
+    unreachable as "delivery_failures_total" ["reason" = "unreachable"]
+        { Receiver: failures.unreachable }
 }
 
 counters! {

@@ -18,7 +18,8 @@ mod timed_socket;
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener};
 
-use hawser::{EndpointControl, Error};
+use hawser::runtime::EndpointControl;
+use hawser::{Endpoint, Error};
 
 use self::sampler::{Sampler, Subject};
 use self::server::Server;
@@ -44,13 +45,10 @@ pub struct Monitor {
 pub(crate) struct Listener(TcpListener);
 
 impl Monitor {
-    /// Monitors an endpoint, such as that of a program that links the library. Without an `address`,
+    /// Monitors the endpoint of a program that links the library. Without an `address`,
     /// it uses [`DEFAULT_ADDRESS`] or else any free port.
-    pub fn of_endpoint(
-        control: EndpointControl,
-        address: Option<SocketAddr>,
-    ) -> Result<Self, Error> {
-        Listener::bind(address)?.serve_endpoint(control)
+    pub fn of_endpoint(endpoint: &Endpoint, address: Option<SocketAddr>) -> Result<Self, Error> {
+        Listener::bind(address)?.serve_endpoint(endpoint.control())
     }
 
     /// Monitors a relay, at the `metrics` address of its settings.

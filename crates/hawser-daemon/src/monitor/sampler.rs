@@ -10,8 +10,9 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use hawser::runtime::EndpointControl;
 use hawser::runtime::clock::Interval;
-use hawser::{EndpointControl, Error, now};
+use hawser::{Error, now};
 use hawser_proto::{Time, TimeDelta};
 
 use super::counters::{RelayCounts, Source};

@@ -4,14 +4,15 @@ use std::io::{BufRead, BufReader};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::sync::mpsc;
 
+use hawser::Direction;
 use hawser::config::{EndpointSettings, GatewaySettings, StreamSettings};
-use hawser::stats::Handover;
-use hawser::{Direction, Seq};
-use hawser_daemon::adapters::udp::Gateway;
+use hawser::stats::Failures;
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_daemon::gateway::Gateway;
 use hawser_daemon::log::{Changes, Event, Line};
 use hawser_io::{Inbox, Options, Socket};
 use hawser_proto::Role::{self, Initiator, Responder};
+use hawser_proto::Seq;
 
 use crate::test_network::{Checker, Path, TIMEOUT, V4, V6};
 use crate::test_network::{
@@ -53,8 +54,8 @@ impl End {
         self.gateway.reload(&settings).unwrap()
     }
 
-    fn handover(&self) -> Handover {
-        self.gateway.control().snapshot().unwrap().peers[0].streams[0].handover
+    fn failures(&self) -> Failures {
+        self.gateway.control().snapshot().unwrap().peers[0].streams[0].failures
     }
 }
 
@@ -149,7 +150,7 @@ fn what_overflows_the_ingress_is_lost_by_number_and_in_its_place() {
             }
         });
         pair.sent += 2_000;
-        pair.console.handover().lost > 0
+        pair.console.failures().lost > 0
     });
     let before = settle(&mut pair);
     // These are checked against their numbers, so they show that none was skipped or added.
@@ -169,7 +170,7 @@ fn datagrams_that_come_with_no_epoch_are_reported_refused() {
     );
     UdpSocket::bind(reserve_address_on(V4)).unwrap().send_to(b"anyone?", console.address).unwrap();
     console.wait_for(|event| matches!(event, Event::Refused { count: 1, .. }));
-    assert_eq!(console.handover().refused, 1);
+    assert_eq!(console.failures().refused, 1);
 }
 
 #[test]

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use hawser::config::PeerSettings;
-use hawser::{ConnectionEvent, Endpoint, Error, Event, RecvError, SendError, Seq, TimeDelta};
+use hawser::{Endpoint, Error, Event, RecvError, SendError};
 use hawser_proto::Role::{Initiator, Responder};
+use hawser_proto::TimeDelta;
 
 use crate::test_network::*;
 
@@ -15,8 +16,8 @@ fn a_stream_flows_relayed_and_direct_over_ipv4_and_ipv6() {
     let [direct_4, direct_6] = [V4, V6].map(|ip| Path::Direct(reserve_address_on(ip)));
     let all = [relayed_4, relayed_6, direct_4, direct_6];
     for paths in all.chunks(1).chain([&all[..]]) {
-        let (mut crane, mut console) = (open(Responder, paths), open(Initiator, paths));
-        exercise(&mut [Line::new(1, &mut console, &mut crane)]);
+        let (crane, console) = (open(Responder, paths), open(Initiator, paths));
+        exercise(&mut [Line::new(1, &console, &crane)]);
     }
 }
 
@@ -29,7 +30,7 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
         if id.is_multiple_of(3) == is_crane { Responder } else { Initiator }
     };
     let open = |is_crane| {
-        Endpoint::open(settings(
+        Endpoint::with_settings(settings(
             2,
             (0..24).map(|id| {
                 let mut peer = peer(id, role(id, is_crane), &paths);
@@ -38,11 +39,11 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
             }),
         ))
     };
-    let (mut centre, mut cranes) = (open(false).unwrap(), open(true).unwrap());
+    let (centre, cranes) = (open(false).unwrap(), open(true).unwrap());
     let lines = |id| {
         let (from, to) = match role(id, true) {
-            Initiator => (&mut cranes, &mut centre),
-            Responder => (&mut centre, &mut cranes),
+            Initiator => (&cranes, &centre),
+            Responder => (&centre, &cranes),
         };
         [Line::new(id, from, to), Line::named(id, "back", to, from)]
     };
@@ -52,8 +53,8 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
 
 #[test]
 fn a_send_with_no_epoch_fails_visibly() {
-    let mut console = open(Initiator, &[Path::Direct(reserve_address_on(V4))]);
-    let sender = console.sender(&name(1), STREAM).unwrap();
+    let console = open(Initiator, &[Path::Direct(reserve_address_on(V4))]);
+    let sender = console.peer(&name(1)).unwrap().sender(STREAM).unwrap();
     assert_eq!(sender.wait_for_epoch(Duration::from_millis(50)), Err(SendError::NoEpoch));
     assert_eq!(sender.send(b"anyone?"), Err(SendError::NoEpoch));
     console.shutdown();
@@ -63,8 +64,8 @@ fn a_send_with_no_epoch_fails_visibly() {
 #[test]
 fn a_reader_that_stops_gets_numbered_losses_and_then_messages_again() {
     let paths = [Path::Direct(reserve_address_on(V4))];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut line = Line::new(1, &mut console, &mut crane);
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut line = Line::new(1, &console, &crane);
     line.send(50);
     std::thread::sleep(DEADLINE.into());
     eventually("every number is accounted for", || line.read());
@@ -76,27 +77,27 @@ fn a_reader_that_stops_gets_numbered_losses_and_then_messages_again() {
 fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another() {
     let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut line = Line::new(1, &mut console, &mut crane);
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut line = Line::new(1, &console, &crane);
     let epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
-    assert_eq!(line.sender.try_event(), Some(ConnectionEvent::NewEpoch(epoch)));
+    assert_eq!(line.sender.events().unwrap().try_recv(), Ok(Event::NewEpoch(epoch)));
     line.send(20);
     console.shutdown();
-    let ended = ConnectionEvent::EpochEnded { epoch, next: Seq(20), clean: true };
-    eventually("the epoch ends", || line.read() && line.events.contains(&ended));
-    assert_eq!(line.events[0], ConnectionEvent::NewEpoch(epoch));
+    let is_end = |event: &Event| matches!(*event, Event::EpochEnded { epoch: it, next: 20, clean: true, .. } if it == epoch);
+    eventually("the epoch ends", || line.read() && line.events.iter().any(is_end));
+    assert_eq!(line.events[0], Event::NewEpoch(epoch));
 
-    let mut console = open(Initiator, &paths);
-    line.sender = console.sender(&name(1), STREAM).unwrap();
+    let console = open(Initiator, &paths);
+    line.sender = console.peer(&name(1)).unwrap().sender(STREAM).unwrap();
     let next_epoch = line.sender.wait_for_epoch(TIMEOUT).unwrap();
     assert_ne!(next_epoch, epoch);
     (line.sent, line.checker) = Default::default();
     exercise(std::slice::from_mut(&mut line));
-    assert!(line.events.contains(&ConnectionEvent::NewEpoch(next_epoch)));
+    assert!(line.events.contains(&Event::NewEpoch(next_epoch)));
 
     crane.shutdown();
     while let Some(event) = line.receiver.recv() {
-        assert!(matches!(event, Event::Connection(_)));
+        assert!(!matches!(event, Event::Message(_) | Event::Lost(_) | Event::Late { .. }));
     }
     assert_eq!(line.receiver.try_recv().unwrap_err(), RecvError::Closed);
 }
@@ -105,11 +106,14 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
 fn peers_are_added_rerouted_and_removed_while_the_others_go_on() {
     let (old, new) = (start_relay(V4, 1), start_relay(V4, 1));
     let paths = [Path::through(&old)];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    console.add_peer(peer(2, Initiator, &paths)).unwrap();
-    crane.add_peer(peer(2, Responder, &paths)).unwrap();
-    assert!(matches!(crane.add_peer(peer(2, Responder, &paths)), Err(Error::DuplicatePeer(_))));
-    let mut lines = [1, 2].map(|id| Line::new(id, &mut console, &mut crane));
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    console.control().add_peer(peer(2, Initiator, &paths)).unwrap();
+    crane.control().add_peer(peer(2, Responder, &paths)).unwrap();
+    assert!(matches!(
+        crane.control().add_peer(peer(2, Responder, &paths)),
+        Err(Error::DuplicatePeer(_))
+    ));
+    let mut lines = [1, 2].map(|id| Line::new(id, &console, &crane));
     exercise(&mut lines);
 
     for (endpoint, role) in [(&console, Initiator), (&crane, Responder)] {
@@ -119,8 +123,7 @@ fn peers_are_added_rerouted_and_removed_while_the_others_go_on() {
     old.shutdown();
     assert_eq!(lines[1].sender.send(b"gone"), Err(SendError::Closed));
     exercise(&mut lines[..1]);
-    let epochs =
-        lines[0].events.iter().filter(|event| matches!(event, ConnectionEvent::NewEpoch(_)));
+    let epochs = lines[0].events.iter().filter(|event| matches!(event, Event::NewEpoch(_)));
     assert_eq!(epochs.count(), 1);
 }
 
@@ -128,7 +131,7 @@ fn peers_are_added_rerouted_and_removed_while_the_others_go_on() {
 fn a_port_that_is_taken_is_named() {
     let taken = start_relay(V4, 2);
     let peers = [peer(1, Responder, &[Path::Direct(taken.local_addr())])];
-    let error = Endpoint::open(settings(1, peers)).err().unwrap().to_string();
+    let error = Endpoint::with_settings(settings(1, peers)).err().unwrap().to_string();
     assert!(
         error.contains("peer `crane-1`, path `0`") && error.contains("another port"),
         "{error}"
@@ -157,22 +160,23 @@ fn invalid_settings_are_an_error_and_leave_the_other_streams_running() {
     ];
     let relay = start_relay(V4, 1);
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut lines = [Line::new(1, &mut console, &mut crane)];
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut lines = [Line::new(1, &console, &crane)];
     for (key, mistake) in mistakes {
         for role in [Initiator, Responder] {
             let mut bad = peer(2, role, &paths);
             mistake(&mut bad);
-            for error in
-                [console.add_peer(bad.clone()).err(), Endpoint::open(settings(1, [bad])).err()]
-            {
+            for error in [
+                console.control().add_peer(bad.clone()).err(),
+                Endpoint::with_settings(settings(1, [bad])).err(),
+            ] {
                 let names_key =
                     matches!(&error, Some(Error::Invalid(it)) if it.key().ends_with(key));
                 assert!(names_key, "{key}: {error:?}");
             }
         }
     }
-    let error = Endpoint::open(settings(1_000_000, [peer(2, Initiator, &paths)])).err();
+    let error = Endpoint::with_settings(settings(1_000_000, [peer(2, Initiator, &paths)])).err();
     assert!(matches!(error, Some(Error::Invalid(_))));
     exercise(&mut lines);
 }
@@ -187,14 +191,14 @@ fn settings_at_the_ends_of_their_ranges_stop_no_worker() {
         (576, u64::MAX, TimeDelta::from_nanos(1), longest),
     ] {
         let paths = [Path::Direct(reserve_address_on(V4)), Path::through(&relay)];
-        let [crane, mut console] = [Responder, Initiator].map(|role| {
+        let [crane, console] = [Responder, Initiator].map(|role| {
             let mut end = peer(1, role, &paths);
             (end.config.paths[0].mtu, end.config.paths[0].rate.0) = (mtu, rate);
             (end.streams[0].deadline, end.config.clock_error) = (deadline, Some(clock_error));
             end.config.paths[0].min_delay_back = longest;
-            Endpoint::open(settings(1, [end])).unwrap()
+            Endpoint::with_settings(settings(1, [end])).unwrap()
         });
-        let sender = console.sender(&name(1), STREAM).unwrap();
+        let sender = console.peer(&name(1)).unwrap().sender(STREAM).unwrap();
         sender.wait_for_epoch(hawser_testkit::TIMEOUT).unwrap();
         for len in [0, 1_000, hawser::MAX_MESSAGE] {
             sender.send(&vec![7; len]).unwrap();

@@ -12,8 +12,8 @@ use crate::test_network::*;
 fn a_stream_outlives_a_restart_of_its_only_relay() {
     let relay = start_relay(V4, 2);
     let (address, paths) = (relay.local_addr(), [Path::through(&relay)]);
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut lines = [Line::new(1, &mut console, &mut crane)];
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut lines = [Line::new(1, &console, &crane)];
     exercise(&mut lines);
     relay.shutdown();
     lines[0].send(10);
@@ -25,8 +25,8 @@ fn a_stream_outlives_a_restart_of_its_only_relay() {
 fn a_draining_relay_is_left_for_its_spare() {
     let relays = [(); 2].map(|()| start_relay(V4, 2));
     let paths = [Path::Pool(relays.iter().map(hawser_daemon::relay::Relay::local_addr).collect())];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut lines = [Line::new(1, &mut console, &mut crane)];
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut lines = [Line::new(1, &console, &crane)];
     exercise(&mut lines);
 
     let stats = |relay: &hawser_daemon::relay::Relay| relay.control().snapshot().unwrap().protocol;
@@ -44,8 +44,8 @@ fn a_relay_takes_a_new_configuration_as_it_runs() {
     assert!(matches!(configure(Recode::All { window: 0 }), Err(hawser::Error::Invalid(_))));
     configure(Recode::Off).unwrap();
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut lines = [Line::new(1, &mut console, &mut crane)];
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut lines = [Line::new(1, &console, &crane)];
     exercise(&mut lines);
     assert_eq!(recoded(), 0);
 
@@ -60,8 +60,8 @@ fn a_relay_that_recodes_everything_delivers_a_slow_stream() {
     let config = RelayConfig { recode: Recode::All { window: 64 }, ..relay_config() };
     relay.control().reconfigure(&config).unwrap();
     let paths = [Path::through(&relay)];
-    let (mut crane, mut console) = (open(Responder, &paths), open(Initiator, &paths));
-    let mut line = Line::new(1, &mut console, &mut crane);
+    let (crane, console) = (open(Responder, &paths), open(Initiator, &paths));
+    let mut line = Line::new(1, &console, &crane);
     // At 20 messages a second, a window of 64 is far longer than the receiver remembers.
     hawser_testkit::poll_every(Duration::from_millis(50), "messages get through", || {
         line.send(1);
@@ -110,9 +110,9 @@ fn a_relay_on_a_wildcard_answers_each_end_from_the_address_that_it_called() {
             std::thread::spawn(move || translate(&inside, &outside));
             [path]
         };
-        let mut crane = open(Responder, &through_nat(2));
-        let mut console = open(Initiator, &through_nat(3));
-        exercise(&mut [Line::new(1, &mut console, &mut crane)]);
+        let crane = open(Responder, &through_nat(2));
+        let console = open(Initiator, &through_nat(3));
+        exercise(&mut [Line::new(1, &console, &crane)]);
     }
 }
 

@@ -6,11 +6,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hawser::config::{EndpointSettings, PathSocket, PeerSettings, RelaySettings, StreamSettings};
-use hawser::{Direction, Endpoint, Event, Receiver, Sender, Seq};
+use hawser::{Direction, Endpoint, Event, Receiver, Sender};
 use hawser_daemon::relay::Relay;
 use hawser_proto::{
     ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, PathConfig, PoolSecret, PrivateKey, Rate,
-    Recode, RelayAddress, RelayConfig, Role, Route, TimeDelta, TokenClaims,
+    Recode, RelayAddress, RelayConfig, Role, Route, Seq, TimeDelta, TokenClaims,
 };
 use hawser_testkit::Author;
 pub use hawser_testkit::{TIMEOUT, reserve_address_on};
@@ -150,7 +150,7 @@ pub fn settings(threads: usize, peers: impl IntoIterator<Item = PeerSettings>) -
 
 /// An endpoint with one end of connection 1.
 pub fn open(role: Role, paths: &[Path]) -> Endpoint {
-    Endpoint::open(settings(1, [peer(1, role, paths)])).unwrap()
+    Endpoint::with_settings(settings(1, [peer(1, role, paths)])).unwrap()
 }
 
 /// The message of this stream and number. Most are small; a few are empty or span datagrams.
@@ -198,17 +198,17 @@ pub struct Line {
     pub receiver: Receiver,
     pub sent: u64,
     pub checker: Checker,
-    pub events: Vec<hawser::ConnectionEvent>,
+    pub events: Vec<Event>,
 }
 
 impl Line {
-    pub fn new(id: u32, console: &mut Endpoint, crane: &mut Endpoint) -> Self {
+    pub fn new(id: u32, console: &Endpoint, crane: &Endpoint) -> Self {
         Self::named(id, STREAM, console, crane)
     }
 
-    pub fn named(id: u32, stream: &str, from: &mut Endpoint, to: &mut Endpoint) -> Self {
-        let sender = from.sender(&name(id), stream).unwrap();
-        let receiver = to.receiver(&name(id), stream).unwrap();
+    pub fn named(id: u32, stream: &str, from: &Endpoint, to: &Endpoint) -> Self {
+        let sender = from.peer(&name(id)).unwrap().sender(stream).unwrap();
+        let receiver = to.peer(&name(id)).unwrap().receiver(stream).unwrap();
         sender.wait_for_epoch(TIMEOUT).unwrap();
         Self { id, sender, receiver, sent: 0, checker: Checker::default(), events: Vec::new() }
     }
@@ -216,7 +216,7 @@ impl Line {
     pub fn send(&mut self, count: usize) {
         for _ in 0..count {
             let sent = self.sender.send(&message(self.id, Seq(self.sent))).unwrap();
-            assert_eq!(sent.seq.0, self.sent);
+            assert_eq!(sent.seq, self.sent);
             self.sent += 1;
         }
     }
@@ -225,10 +225,18 @@ impl Line {
     pub fn read(&mut self) -> bool {
         while let Ok(event) = self.receiver.try_recv() {
             match event {
-                Event::Message(message) => self.checker.message(self.id, message.seq(), &message),
-                Event::Lost(range) => self.checker.lost(range),
-                Event::Late(seq) => assert_eq!(seq.0 + 1, self.checker.next),
-                Event::Connection(event) => self.events.push(event),
+                Event::Message(message) => {
+                    self.checker.message(self.id, Seq(message.seq()), &message)
+                }
+                Event::Lost(range) => self.checker.lost(Seq(range.start)..Seq(range.end)),
+                Event::Late { numbers, .. } => {
+                    assert_eq!(numbers, self.checker.next - 1..self.checker.next)
+                }
+                Event::NewEpoch(_)
+                | Event::EpochEnded { .. }
+                | Event::LinkDown
+                | Event::LinkUp
+                | Event::Alarm(_) => self.events.push(event),
                 other => panic!("unexpected: {other:?}"),
             }
         }

@@ -40,9 +40,9 @@ use crate::handshake::Agreement;
 use crate::hop::FirstHop;
 use crate::wire::control::StreamFrame;
 use crate::{
-    Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Epoch, Event, MAX_MESSAGE,
-    RecvConfig, Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time,
-    TimeDelta, WallOffset, Work,
+    Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, RecvConfig,
+    Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta,
+    WallOffset, Work,
 };
 
 /// How long it stays busy after a change that the peer or a relay has to answer.
@@ -173,11 +173,6 @@ impl Connection {
         self.note_message(now, stream);
         let session = self.session.as_ref().ok_or(SendError::NoEpoch)?;
         self.senders.send(now, stream, sent_at.min(now), message, &session.paths)
-    }
-
-    /// The present epoch of a stream that this end sends. Its event may still be queued.
-    pub fn send_epoch(&self, stream: StreamId) -> Option<Epoch> {
-        self.senders.epoch(stream)
     }
 
     /// Numbers `count` messages that were lost before they got here, as when a socket overflows.

@@ -1,43 +1,56 @@
 //! Settings that a program states in code. They get the same checks and errors as a file's.
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::path::Path;
+use std::time::Duration;
 
-use hawser_proto::{Policy, Priority, PrivateKey, PublicKey, Rate, Role, TimeDelta, Token};
+use hawser_proto::{Delivery, Policy, Priority, PrivateKey, PublicKey, Rate, Role, Token};
 
 use super::error::{ConfigError, Table};
 use super::file::{PathEntry, PeerEntry, RelayEntry, Secret};
-use super::host::System;
+use super::host::{Host, System};
 use super::resolver::Resolver;
 use super::settings::{Direction, PeerSettings, StreamSettings};
 
+/// The rate of a path with no relay, unless it is given.
+const DEFAULT_RATE: Rate = Rate(100_000_000);
+
 /// Builds the settings of the connection to one peer. Each method is a key of a `[[peer]]` table in
-/// `docs/configuration.md`.
+/// `docs/configuration.md`. The values are checked by [`add_peer`](crate::Endpoint::add_peer).
 ///
-/// ```
-/// use hawser::config::{PathBuilder, PeerBuilder, Priority, PrivateKey, Rate, Role, StreamBuilder};
+/// ```no_run
+/// use hawser::{Endpoint, PathBuilder, PeerBuilder, Priority, Role, StreamBuilder};
 ///
-/// # let (key, centre) = (PrivateKey::from_bytes([1; 32]), PrivateKey::from_bytes([2; 32]).public());
-/// let peer = PeerBuilder::new("centre", Role::Initiator, 7, key, centre)
-///     .path(PathBuilder::connect("fibre", Rate(45_000_000), "10.1.0.1:7500"))
-///     .stream(StreamBuilder::send("video"))
-///     .stream(StreamBuilder::send("status").priority(Priority::High))
-///     .stream(StreamBuilder::receive("commands"))
-///     .build()?;
-/// # Ok::<(), hawser::config::ConfigError>(())
+/// let key = std::fs::read_to_string("crane.key")?.parse()?;
+/// let public_key = std::fs::read_to_string("centre.public")?.parse()?;
+/// let endpoint = Endpoint::new()?;
+/// let centre = endpoint.add_peer(
+///     PeerBuilder::new("centre", Role::Initiator, 7, &key, public_key)
+///         .path(PathBuilder::connect("fibre", "10.1.0.1:7500"))
+///         .path(PathBuilder::connect("5g", "10.2.0.1:7500").rate(20_000_000))
+///         .stream(StreamBuilder::send("video"))
+///         .stream(StreamBuilder::send("status").priority(Priority::High))
+///         .stream(StreamBuilder::receive("commands")),
+/// )?;
+/// # Ok::<(), Box<dyn std::error::Error>>(())
 /// ```
 #[derive(Clone, Debug)]
 #[must_use]
 pub struct PeerBuilder {
     entry: PeerEntry,
+    paths: Vec<PathBuilder>,
     streams: Vec<StreamSettings>,
 }
 
-/// Builds one path of a [`PeerBuilder`], whose `build` checks it.
+/// Builds one path of a [`PeerBuilder`].
 #[derive(Clone, Debug)]
 #[must_use]
-pub struct PathBuilder(PathEntry);
+pub struct PathBuilder {
+    entry: PathEntry,
+    /// As it was given. It may be a DNS name.
+    listen: Option<String>,
+}
 
 /// Builds the settings of one stream.
 #[derive(Clone, Debug)]
@@ -45,17 +58,17 @@ pub struct PathBuilder(PathEntry);
 pub struct StreamBuilder(StreamSettings);
 
 impl PeerBuilder {
-    /// A peer with no paths and no streams. `key` is this end's, and `public_key` is the peer's. The
+    /// A peer with no paths and no streams. `name` is only used at this end. `key` is this end's, and `public_key` is the peer's. The
     /// two ends have the same `id` and different roles.
-    pub fn new(name: &str, role: Role, id: u32, key: PrivateKey, public_key: PublicKey) -> Self {
-        let key = Some(Secret::Inline(key));
+    pub fn new(name: &str, role: Role, id: u32, key: &PrivateKey, public_key: PublicKey) -> Self {
+        let key = Some(Secret::Inline(key.clone()));
         let entry = PeerEntry { key, ..PeerEntry::new(name, role, id, public_key) };
-        Self { entry, streams: Vec::new() }
+        Self { entry, paths: Vec::new(), streams: Vec::new() }
     }
 
     /// The interval between packets on an idle connection.
-    pub fn keep_alive(mut self, interval: TimeDelta) -> Self {
-        self.entry.keep_alive = Some(interval);
+    pub fn keep_alive(mut self, interval: Duration) -> Self {
+        self.entry.keep_alive = Some(interval.into());
         self
     }
 
@@ -66,8 +79,8 @@ impl PeerBuilder {
     }
 
     /// Claims that this host's wall clock is within this much of true time.
-    pub fn clock_error(mut self, error: TimeDelta) -> Self {
-        self.entry.clock_error = Some(error);
+    pub fn clock_error(mut self, error: Duration) -> Self {
+        self.entry.clock_error = Some(error.into());
         self
     }
 
@@ -79,7 +92,7 @@ impl PeerBuilder {
 
     /// Adds a path. Both ends add theirs in the same order.
     pub fn path(mut self, path: PathBuilder) -> Self {
-        self.entry.paths.push(path.0);
+        self.paths.push(path);
         self
     }
 
@@ -89,17 +102,20 @@ impl PeerBuilder {
         self
     }
 
-    /// Looks up the names and checks every value. This blocks for as long as the DNS takes. An
-    /// [outage](ConfigError::is_outage) is an error here, and other warnings are dropped.
+    #[doc(hidden)]
     pub fn build(self) -> Result<PeerSettings, ConfigError> {
-        let (peer, warnings) = self.build_with_warnings()?;
-        warnings.into_iter().find(ConfigError::is_outage).map_or(Ok(peer), Err)
+        self.build_with_warnings().map(|(peer, _)| peer)
     }
 
-    /// Builds as a file is resolved: a relay or a path that cannot be used today is left out, and is
-    /// among the warnings.
-    pub fn build_with_warnings(self) -> Result<(PeerSettings, Vec<ConfigError>), ConfigError> {
+    /// Looks up the names and checks every value, as for a file: a relay or a path that cannot be used
+    /// today is left out, and is among the warnings. This blocks for as long as the DNS takes.
+    pub(crate) fn build_with_warnings(
+        mut self,
+    ) -> Result<(PeerSettings, Vec<ConfigError>), ConfigError> {
         let (host, pools) = (&System::beside(Path::new("")), &BTreeMap::new());
+        let table = Table::of_peer(&self.entry.name);
+        let paths = self.paths.into_iter().map(|path| path.resolve(host, &table));
+        self.entry.paths = paths.collect::<Result<_, _>>()?;
         let mut resolver =
             Resolver { shared_interface: false, host, key: None, pools, warnings: Vec::new() };
         let peer = resolver.peer(&self.entry, self.streams)?;
@@ -109,60 +125,98 @@ impl PeerBuilder {
 }
 
 impl PathBuilder {
-    /// A path through one of a pool's relays, each given as `"host:port"`.
-    pub fn relays(
-        name: &str,
-        rate: Rate,
-        relays: impl IntoIterator<Item: Into<RelayEntry>>,
-        token: Token,
-    ) -> Self {
-        let relays = Some(relays.into_iter().map(Into::into).collect());
-        Self(PathEntry { relays, token: Some(Secret::Inline(token)), ..PathEntry::new(name, rate) })
+    /// A path through one of a pool's relays, each given as `"host:port"`. Both ends list the same relays,
+    /// written alike. The token is from `hawser token`.
+    pub fn relays(name: &str, relays: impl IntoIterator<Item: ToString>, token: Token) -> Self {
+        let relays =
+            relays.into_iter().map(|it| RelayEntry { name: None, address: it.to_string() });
+        let mut path = Self::new(name, token.claims().rate);
+        path.entry.relays = Some(relays.collect());
+        path.entry.token = Some(Secret::Inline(token));
+        path
+    }
+
+    /// Adds a relay with a name to a path of [`relays`](Self::relays). The two ends can then reach it at
+    /// different addresses.
+    pub fn named_relay(mut self, name: &str, address: impl ToString) -> Self {
+        let relay = RelayEntry { name: Some(name.to_owned()), address: address.to_string() };
+        self.entry.relays.get_or_insert_default().push(relay);
+        self
     }
 
     /// A path with no relay, to a peer that listens at `"host:port"`.
-    pub fn connect(name: &str, rate: Rate, address: impl ToString) -> Self {
-        Self(PathEntry { connect: Some(address.to_string()), ..PathEntry::new(name, rate) })
+    pub fn connect(name: &str, address: impl ToString) -> Self {
+        let mut path = Self::new(name, DEFAULT_RATE);
+        path.entry.connect = Some(address.to_string());
+        path
     }
 
-    /// A path with no relay, on which the peer connects to `address`.
-    pub fn listen(name: &str, rate: Rate, address: SocketAddr) -> Self {
-        Self(PathEntry { listen: Some(address), ..PathEntry::new(name, rate) })
+    /// A path with no relay, on which the peer connects to this host at `"address:port"`.
+    pub fn listen(name: &str, address: impl ToString) -> Self {
+        Self { listen: Some(address.to_string()), ..Self::new(name, DEFAULT_RATE) }
+    }
+
+    /// The most that the connection may send on this end's hop, in bits per second.
+    pub fn rate(mut self, bits_per_second: u64) -> Self {
+        self.entry.rate = Rate(bits_per_second);
+        self
     }
 
     /// The MTU of this end's hop.
-    pub fn mtu(self, mtu: u16) -> Self {
-        Self(PathEntry { mtu: Some(mtu), ..self.0 })
+    pub fn mtu(mut self, mtu: u16) -> Self {
+        self.entry.mtu = Some(mtu);
+        self
     }
 
     /// Claims the minimum one-way delay from initiator to responder, and by default also back.
-    pub fn min_delay(self, delay: TimeDelta) -> Self {
-        Self(PathEntry { min_delay: Some(delay), ..self.0 })
+    pub fn min_delay(mut self, delay: Duration) -> Self {
+        self.entry.min_delay = Some(delay.into());
+        self
     }
 
     /// Claims the minimum one-way delay from responder to initiator.
-    pub fn min_delay_back(self, delay: TimeDelta) -> Self {
-        Self(PathEntry { min_delay_back: Some(delay), ..self.0 })
+    pub fn min_delay_back(mut self, delay: Duration) -> Self {
+        self.entry.min_delay_back = Some(delay.into());
+        self
     }
 
     /// The local address to send from.
-    pub fn bind(self, address: IpAddr) -> Self {
-        Self(PathEntry { bind: Some(address), ..self.0 })
+    pub fn bind(mut self, address: IpAddr) -> Self {
+        self.entry.bind = Some(address);
+        self
     }
 
     /// Says that the path is meant to leave by the same interface as others that say so.
-    pub fn shared_interface(self) -> Self {
-        Self(PathEntry { shared_interface: Some(true), ..self.0 })
+    pub fn shared_interface(mut self) -> Self {
+        self.entry.shared_interface = Some(true);
+        self
     }
 
     /// The network interface to send through.
-    pub fn interface(self, name: &str) -> Self {
-        Self(PathEntry { interface: Some(name.to_owned()), ..self.0 })
+    pub fn interface(mut self, name: &str) -> Self {
+        self.entry.interface = Some(name.to_owned());
+        self
     }
 
     /// The DSCP to mark datagrams with, 0 to 63.
-    pub fn dscp(self, dscp: u8) -> Self {
-        Self(PathEntry { dscp: Some(dscp), ..self.0 })
+    pub fn dscp(mut self, dscp: u8) -> Self {
+        self.entry.dscp = Some(dscp);
+        self
+    }
+
+    fn new(name: &str, rate: Rate) -> Self {
+        Self { entry: PathEntry::new(name, rate), listen: None }
+    }
+
+    fn resolve(self, host: &impl Host, peer: &Table) -> Result<PathEntry, ConfigError> {
+        let Some(text) = self.listen else { return Ok(self.entry) };
+        // The least, as at the end that connects.
+        let found = host.look_up(&text).ok().and_then(|addresses| addresses.into_iter().min());
+        let message =
+            format!("`{text}` is no address; write \"address:port\", as in \"0.0.0.0:7400\"");
+        let listen =
+            found.ok_or_else(|| peer.entry("path", &self.entry.name).error("listen", message))?;
+        Ok(PathEntry { listen: Some(listen), ..self.entry })
     }
 }
 
@@ -177,9 +231,21 @@ impl StreamBuilder {
         Self(StreamSettings::new(name, Direction::Receive))
     }
 
-    /// The latency limit, from send to delivery.
-    pub fn deadline(self, deadline: TimeDelta) -> Self {
-        Self(StreamSettings { deadline, ..self.0 })
+    /// The latency limit, from send to delivery. The default is 60 ms. If the ends differ, the shorter holds.
+    pub fn deadline(self, deadline: Duration) -> Self {
+        Self(StreamSettings { deadline: deadline.into(), ..self.0 })
+    }
+
+    /// Makes a receive stream hand over each message as soon as it has arrived, so that a lost message
+    /// holds up no other. Each number is still delivered in time or reported as lost, exactly once.
+    pub fn unordered(self) -> Self {
+        Self(StreamSettings { delivery: Delivery::Unordered, ..self.0 })
+    }
+
+    /// Makes a receive stream hold each message until it has this [age](crate::Message::age), as a jitter
+    /// buffer does. It must be at least 2 ms below the deadline. The stream is then ordered.
+    pub fn steady_latency(self, latency: Duration) -> Self {
+        Self(StreamSettings { delivery: Delivery::Steady(latency.into()), ..self.0 })
     }
 
     /// Which send streams go first when the paths are full.
@@ -205,9 +271,8 @@ impl StreamBuilder {
         self
     }
 
-    /// Checks every value, for a stream that is [added](crate::Endpoint::add_stream) later.
-    pub fn build(self) -> Result<StreamSettings, ConfigError> {
-        self.0.check(&Table::default())?;
-        Ok(self.0)
+    #[doc(hidden)]
+    pub fn settings(self) -> StreamSettings {
+        self.0
     }
 }

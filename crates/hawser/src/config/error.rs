@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-/// A mistake in a configuration file, or a warning about one. It never holds a secret.
+/// A mistake in a configuration file or a builder, or a warning about one. It never holds a secret.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ConfigError {
     file: Option<PathBuf>,
@@ -16,12 +16,14 @@ pub struct ConfigError {
 impl ConfigError {
     /// `message` says what is wrong with `key` and, after a semicolon, the remedy. The key is empty
     /// if the fault is the whole file's.
+    #[doc(hidden)]
     pub fn new(key: impl fmt::Display, message: impl AsRef<str>) -> Self {
         let (key, message) = (redact(&key.to_string()), redact(message.as_ref()));
         Self { file: None, line: None, key, message, outage: false }
     }
 
     /// Names the file.
+    #[doc(hidden)]
     pub fn in_file(self, file: impl AsRef<Path>) -> Self {
         Self { file: Some(file.as_ref().to_owned()), ..self }
     }

@@ -108,6 +108,7 @@ impl Direction {
     }
 
     /// The other direction.
+    #[doc(hidden)]
     pub fn reverse(self) -> Self {
         match self {
             Self::Send => Self::Receive,

@@ -238,26 +238,25 @@ fn a_file_of_version_0_1_is_told_how_to_convert() {
 fn a_builder_gives_what_the_same_file_gives() {
     let text = edited(endpoint_text(), "gateway = \"127.0.0.1:7000\"", "");
     let text = text.replace("both.example", "10.0.0.2").replace("six.example", "[fd00::6]");
-    let second = RelayEntry { name: Some("second".into()), address: "10.0.0.2:7400".into() };
-    let (relays, token) = (["10.0.0.1:7400".into(), second], pool_secret().issue(CLAIMS));
-    let fibre = PathBuilder::relays("fibre", CLAIMS.rate, relays, token);
-    let radio = PathBuilder::connect("5g", Rate(1_500_000), "[fd00::6]:7400").mtu(1280);
-    let video = StreamBuilder::send("video").deadline(millis(80)).priority(Priority::Low);
-    let built = PeerBuilder::new("centre", Role::Initiator, 7, key(4), key(2).public())
-        .keep_alive(millis(100))
-        .path(fibre.min_delay(TimeDelta::from_micros(7_500)).dscp(46))
-        .path(radio.min_delay(millis(25)).min_delay_back(millis(20)))
+    let fibre = PathBuilder::relays("fibre", ["10.0.0.1:7400"], pool_secret().issue(CLAIMS));
+    let fibre = fibre.named_relay("second", "10.0.0.2:7400");
+    let radio = PathBuilder::connect("5g", "[fd00::6]:7400").rate(1_500_000).mtu(1280);
+    let video = StreamBuilder::send("video").deadline(millis(80).into()).priority(Priority::Low);
+    let built = PeerBuilder::new("centre", Role::Initiator, 7, &key(4), key(2).public())
+        .keep_alive(millis(100).into())
+        .path(fibre.min_delay(TimeDelta::from_micros(7_500).into()).dscp(46))
+        .path(radio.min_delay(millis(25).into()).min_delay_back(millis(20).into()))
         .stream(video.policy(Policy::Lean).budget(2.5));
     assert_eq!(built.build().as_ref(), Ok(&endpoint(&text).peers[0]));
 }
 
 #[test]
 fn a_streams_delays_and_claims_are_those_of_its_own_direction() {
-    let path = |name| PathBuilder::connect(name, Rate(1_000_000), "10.0.0.1:7400");
+    let path = |name| PathBuilder::connect(name, "10.0.0.1:7400");
     let build = |role, stream: StreamBuilder| {
-        PeerBuilder::new("other", role, 7, key(1), key(2).public())
-            .path(path("one").min_delay_back(millis(50)))
-            .path(path("two").min_delay_back(millis(50)))
+        PeerBuilder::new("other", role, 7, &key(1), key(2).public())
+            .path(path("one").min_delay_back(millis(50).into()))
+            .path(path("two").min_delay_back(millis(50).into()))
             .stream(stream)
             .build_with_warnings()
     };
@@ -265,13 +264,15 @@ fn a_streams_delays_and_claims_are_those_of_its_own_direction() {
         (Role::Initiator, StreamBuilder::send("s"), StreamBuilder::receive("s")),
         (Role::Responder, StreamBuilder::receive("s"), StreamBuilder::send("s")),
     ] {
-        assert_eq!(build(role, forward.deadline(millis(40))).unwrap().1, []);
+        assert_eq!(build(role, forward.deadline(millis(40).into())).unwrap().1, []);
         let (_, warnings) = build(role, back.clone()).unwrap();
         assert_eq!(
             Vec::from_iter(warnings.iter().map(ConfigError::key)),
             ["peer[other].path.min_delay"]
         );
-        assert!(build(role, back.deadline(millis(40))).unwrap_err().key().ends_with("deadline"));
+        assert!(
+            build(role, back.deadline(millis(40).into())).unwrap_err().key().ends_with("deadline")
+        );
     }
 }
 

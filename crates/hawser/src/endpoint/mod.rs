@@ -1,76 +1,174 @@
-//! The endpoint that an application links.
+//! The endpoint that an application links, and the handles that it gives out.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | [`peer`], [`stream`], [`sender`] | the handles, and the state that each shares with a worker |
+//! | [`unread`] | one stream's events, until the application takes them |
+//! | [`events`] | the queues through which it takes them |
+//! | [`adapter`] | a worker's side of all this |
+//!
+//! Locks are taken in this order: a peer, one of its streams, a queue.
 
-mod receive_queue;
-mod receiver;
+mod adapter;
+mod event;
+mod events;
+mod instant;
+mod peer;
 mod sender;
-#[cfg(feature = "tokio")]
-pub mod tokio;
+mod stats;
+mod stream;
+#[cfg(test)]
+mod tests;
+mod unread;
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+use std::{fmt, io};
 
+use hawser_proto::PrivateKey;
+use parking_lot::Mutex;
+
+use self::adapter::LibraryAdapter;
+pub use self::event::{Alarm, Event, Message};
+use self::events::Queue;
+pub use self::events::{Events, Receiver, RecvError};
+pub use self::peer::Peer;
+pub use self::sender::{SendError, Sender, Sent};
+pub use self::stats::{PathStats, PeerStats, StreamStats};
+pub use self::stream::Stream;
 use crate::Error;
-use crate::config::{Direction, EndpointSettings, PeerSettings, StreamSettings};
+use crate::config::{ConfigError, EndpointSettings, EndpointSource, PeerBuilder, PeerSettings};
+use crate::runtime::clock::entropy;
 use crate::runtime::pool::OnPanic;
 use crate::runtime::{Adapter, Changes, EndpointControl, Engine};
-pub use receiver::{Event, Message, Receiver, RecvError};
-pub use sender::{SendError, Sender, Sent};
 
 /// Connections to any number of peers, carried by threads of its own.
 ///
-/// A stream is named by its peer and its own name. Each has one handle, a [`Sender`] or a
-/// [`Receiver`], which may go to any thread. Dropping the endpoint is the same as
-/// [`shutdown`](Self::shutdown).
+/// Threads may share it. Dropping it is the same as [`shutdown`](Self::shutdown), so keep it for as
+/// long as its handles are used.
 pub struct Endpoint {
     engine: Engine,
-    handles: Handles,
+    registry: Arc<Registry>,
+    /// It is locked during each change of the peers, so that changes do not overlap.
+    origin: Mutex<Origin>,
 }
 
-/// The handles that have not been taken, by the names of the peer and the stream.
+/// Where the settings came from.
 #[derive(Default)]
-struct Handles {
-    senders: HashMap<(String, String), Sender>,
-    receivers: HashMap<(String, String), Receiver>,
+struct Origin {
+    file: Option<EndpointSource>,
+    warnings: Vec<ConfigError>,
+}
+
+/// What an endpoint shares with its workers and its handles.
+#[derive(Default)]
+struct Registry {
+    peers: Mutex<BTreeMap<String, Peer>>,
+    /// The endpoint's own queue of events, while the application holds it.
+    queue: Mutex<Option<Arc<Queue>>>,
+    /// It is set before any handle is given out.
+    control: OnceLock<EndpointControl>,
 }
 
 impl Endpoint {
-    /// Opens the sockets and starts every connection. It does not wait for the peers.
+    /// Starts an endpoint with no peers and one worker thread.
+    pub fn new() -> Result<Self, Error> {
+        Self::with_threads(1)
+    }
+
+    /// Starts an endpoint with no peers and this many worker threads, or one if that is zero. A
+    /// connection stays on one thread, so more threads help only with many peers.
+    pub fn with_threads(threads: usize) -> Result<Self, Error> {
+        let threads = NonZeroUsize::new(threads);
+        Self::with_settings(EndpointSettings { threads, ..EndpointSettings::default() })
+    }
+
+    /// Starts the peers of a file, as `hawser endpoint` does. The file's `gateway` and `metrics` keys
+    /// are ignored. It blocks while DNS names are looked up, but does not wait for the peers.
+    pub fn open(file: impl AsRef<Path>) -> Result<Self, Error> {
+        let mut source = EndpointSource::read(file)?;
+        let endpoint = Self::with_settings(source.resolve()?)?;
+        endpoint.origin.lock().file = Some(source);
+        Ok(endpoint)
+    }
+
+    #[doc(hidden)]
+    pub fn with_settings(settings: EndpointSettings) -> Result<Self, Error> {
+        let EndpointSettings { threads, peers, warnings, .. } = settings;
+        let registry = Arc::<Registry>::default();
+        let adapters = || Ok(vec![Box::new(LibraryAdapter::new(&registry)?) as Box<dyn Adapter>]);
+        let engine = Engine::start(threads, peers, OnPanic::Unwind, adapters)?;
+        registry.control.get_or_init(|| engine.control.clone());
+        Ok(Self { engine, registry, origin: Mutex::new(Origin { file: None, warnings }) })
+    }
+
+    /// Starts a connection to one more peer, without disturbing the others. It blocks while DNS names
+    /// are looked up, but does not wait for the peer.
+    pub fn add_peer(&self, peer: PeerBuilder) -> Result<Peer, Error> {
+        let (peer, warnings) = peer.build_with_warnings()?;
+        let (name, mut origin) = (peer.name.clone(), self.origin.lock());
+        self.engine.control.add_peer(peer)?;
+        origin.warnings = warnings;
+        self.peer(&name)
+    }
+
+    /// The peer of this name.
+    pub fn peer(&self, name: &str) -> Result<Peer, Error> {
+        self.registry.peers.lock().get(name).cloned().ok_or_else(|| Error::NoPeer(name.to_owned()))
+    }
+
+    /// Every peer, sorted by name.
+    pub fn peers(&self) -> Vec<Peer> {
+        self.registry.peers()
+    }
+
+    /// One queue for the events of all streams, present and future. It leaves out the streams that
+    /// have a [`Receiver`], and the peers that have [a queue of their own](Peer::events).
     ///
-    /// The library serves no metrics. For those, give [`control`](Self::control) to the monitor of
-    /// `hawser-daemon`.
-    pub fn open(settings: EndpointSettings) -> Result<Self, Error> {
-        let (EndpointSettings { threads, peers, .. }, mut handles) = (settings, Handles::default());
-        let engine = Engine::start(threads, peers, OnPanic::Unwind, handles.opener())?;
-        Ok(Self { engine, handles })
+    /// There is one such queue at a time. It ends when the endpoint has shut down.
+    pub fn events(&self) -> Result<Events, Error> {
+        Events::of_endpoint(&self.registry)
     }
 
-    /// Takes the handle of a stream to `peer`.
-    pub fn sender(&mut self, peer: &str, stream: &str) -> Result<Sender, Error> {
-        take(&mut self.handles.senders, peer, stream, Direction::Send)
+    /// Starts, stops and reroutes peers and streams until they are exactly those of `peers`. What has
+    /// not changed is not disturbed, and new relays, tokens or addresses end no epoch.
+    ///
+    /// A stream or a peer with any other change is closed and started again, so it needs new handles.
+    /// A wrong setting changes nothing. After any other error, the changes already made stay.
+    pub fn set_peers(
+        &self,
+        peers: impl IntoIterator<Item = PeerBuilder>,
+    ) -> Result<Changes, Error> {
+        let (mut wanted, mut warnings) = (Vec::<PeerSettings>::new(), Vec::new());
+        for peer in peers {
+            let (peer, more) = peer.build_with_warnings()?;
+            wanted.push(peer);
+            warnings.extend(more);
+        }
+        let mut origin = self.origin.lock();
+        origin.warnings = warnings;
+        self.engine.control.reload(&wanted)
     }
 
-    /// Takes the handle of a stream from `peer`.
-    pub fn receiver(&mut self, peer: &str, stream: &str) -> Result<Receiver, Error> {
-        take(&mut self.handles.receivers, peer, stream, Direction::Receive)
+    /// Reads the file of [`open`](Self::open) again, looks up its DNS names again, and applies it as
+    /// [`set_peers`](Self::set_peers) does. The number of threads does not change.
+    pub fn reload(&self) -> Result<Changes, Error> {
+        let mut origin = self.origin.lock();
+        let mut source = origin.file.as_ref().ok_or(Error::NoFile)?.read_again()?;
+        let EndpointSettings { peers, warnings, .. } = source.resolve()?;
+        *origin = Origin { file: Some(source), warnings };
+        self.engine.control.reload(&peers)
     }
 
-    /// Starts a connection to one more peer, without disturbing the others.
-    pub fn add_peer(&mut self, peer: PeerSettings) -> Result<(), Error> {
-        self.change(|engine, handles| engine.add_peer(peer, handles.opener()))
+    /// What the last `open`, `add_peer`, `set_peers` or `reload` accepted, but an operator should look
+    /// at, such as a token that is about to expire. The library itself prints nothing.
+    pub fn warnings(&self) -> Vec<ConfigError> {
+        self.origin.lock().warnings.clone()
     }
 
-    /// Starts one more stream on the connection to `peer`, without disturbing the others.
-    pub fn add_stream(&mut self, peer: &str, stream: StreamSettings) -> Result<(), Error> {
-        self.change(|engine, handles| engine.add_stream(peer, stream, handles.opener()))
-    }
-
-    /// Starts, stops and reroutes peers and streams until they are those of `wanted`. What has not
-    /// changed is not disturbed. A stream that has changed is closed, and has a new handle to take.
-    /// After an error, the changes that were already made stay.
-    pub fn reload(&mut self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
-        self.change(|engine, handles| engine.reload(wanted, handles.opener()))
-    }
-
-    /// A handle for watching, rerouting and removing peers and streams.
+    #[doc(hidden)]
     pub fn control(&self) -> EndpointControl {
         self.engine.control.clone()
     }
@@ -78,43 +176,30 @@ impl Endpoint {
     /// Sends what has been taken, ends each sender's epoch with its last number, and stops. This
     /// takes at most the longest deadline and half a second.
     pub fn shutdown(self) {}
+}
 
-    /// Makes a change, and then drops the handles of the streams that have stopped or did not start.
-    fn change<T>(&mut self, change: impl FnOnce(&Engine, &mut Handles) -> T) -> T {
-        let outcome = change(&self.engine, &mut self.handles);
-        self.handles.senders.retain(|_, sender| !sender.events.is_closed());
-        self.handles.receivers.retain(|_, receiver| !receiver.is_closed());
-        outcome
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        self.engine.control.drain();
+        self.registry.queue.lock().iter().for_each(|queue| queue.remove_source());
     }
 }
 
-impl Handles {
-    /// Makes a stream's handle, and returns the worker's side of it.
-    fn opener(&mut self) -> impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error> {
-        |peer, stream| {
-            let names = (peer.name.clone(), stream.name.clone());
-            Ok(match stream.direction {
-                Direction::Send => {
-                    let (sender, source) = Sender::new()?;
-                    self.senders.insert(names, sender);
-                    Adapter::Source(Box::new(source))
-                }
-                Direction::Receive => {
-                    let (receiver, sink) = Receiver::new()?;
-                    self.receivers.insert(names, receiver);
-                    Adapter::Sink(Box::new(sink))
-                }
-            })
-        }
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Endpoint").field("peers", &self.peers()).finish()
     }
 }
 
-fn take<T>(
-    handles: &mut HashMap<(String, String), T>,
-    peer: &str,
-    stream: &str,
-    direction: Direction,
-) -> Result<T, Error> {
-    let names = (peer.to_owned(), stream.to_owned());
-    handles.remove(&names).ok_or(Error::NoHandle { peer: names.0, stream: names.1, direction })
+impl Registry {
+    fn peers(&self) -> Vec<Peer> {
+        self.peers.lock().values().cloned().collect()
+    }
+}
+
+/// Makes a private key from the operating system's random numbers. Give its
+/// [`public`](PrivateKey::public) key to the other end, and keep what [`reveal`](PrivateKey::reveal)
+/// returns in a file that only its owner can read.
+pub fn generate_key() -> io::Result<PrivateKey> {
+    entropy().map(PrivateKey::from_bytes)
 }

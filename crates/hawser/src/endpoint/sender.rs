@@ -1,212 +1,198 @@
-//! The application's end of a sending stream.
+//! The application's end of a send stream.
 //!
 //! The application's thread numbers a message and queues it; the worker seals and sends it. So a
 //! send never waits for the coding, nor the worker's other streams for the application.
 
-use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hawser_io::Inbox;
-use hawser_proto::{ConnectionEvent, Epoch, MAX_MESSAGE, Seq, Time};
-use parking_lot::{Condvar, Mutex};
+use event_listener::{Listener, listener};
+use hawser_proto::{ConnectionEvent, Epoch, MAX_MESSAGE, Time};
+use parking_lot::Mutex;
 
-use super::receiver::{QueueSink, Receiver};
-use crate::now;
+use super::instant::to_time;
+use super::{Receiver, Stream};
+use crate::runtime::StreamKey;
 use crate::runtime::packed::{BatchQueue, Packed};
-use crate::runtime::{MessageSource, SendStream};
-use crate::stats::Handover;
+use crate::{Error, now};
 
-/// The bytes that may wait for the worker: over 150 ms of a stream at 50 Mbit/s.
+/// The bytes of one stream that may wait for the worker: over 150 ms at 50 Mbit/s.
 const CAPACITY: usize = 1 << 20;
 
-/// Sends a stream's messages. It never blocks, and threads may share it.
+/// Sends a stream's messages. It never blocks.
 ///
-/// Its descriptor is readable when [`try_event`](Self::try_event) has something to say.
-#[derive(Debug)]
-pub struct Sender {
-    shared: Arc<Shared>,
-    pub(super) events: Receiver,
-}
+/// Clones are cheap, and send on the same stream. Dropping one does not close the stream.
+#[derive(Clone, Debug)]
+pub struct Sender(pub(super) Stream);
 
 /// What the receiver will know a message as, whether it is delivered or lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Sent {
     /// Its epoch.
     pub epoch: Epoch,
     /// Its number.
-    pub seq: Seq,
+    pub seq: u64,
 }
 
 /// Why a message was not taken. It got no number, and the receiver will not hear of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum SendError {
-    /// The handshake has not finished, or the peer has no receive stream of this name.
+    /// The peer has not answered yet, or has restarted or removed the stream. If this lasts, each
+    /// path's [`obstacle`](crate::PathStats::obstacle) says why.
     #[error("there is no epoch: the receiver has not answered")]
     NoEpoch,
+    /// The peer answered that it has no receive stream of this name. The sender goes on asking.
+    #[error("the peer has no receive stream of this name; add one there, or correct the name")]
+    Refused,
     /// The message is longer than [`MAX_MESSAGE`].
     #[error("the message is longer than {MAX_MESSAGE} bytes")]
     TooLong,
-    /// The endpoint's thread has not kept up. Messages that it takes but the paths have no room for
-    /// are numbered losses.
+    /// The endpoint's thread has not kept up. If it is the paths that are full, the message is taken
+    /// and then [shed](crate::Event::Shed).
     #[error("{CAPACITY} bytes are waiting to be sent already; send more slowly")]
     TooFast,
-    /// The stream has been removed, or its endpoint shut down.
+    /// The stream or its peer has been closed, or its endpoint shut down.
     #[error("the stream is closed")]
     Closed,
 }
 
-#[derive(Debug)]
-struct Shared {
-    state: Mutex<State>,
-    changed: Condvar,
-    /// Each message with the time of its send. It is added to only under the lock of `state`.
-    queue: BatchQueue<(Sent, Time)>,
+impl Sender {
+    /// Sends a copy of `message`. Its deadline runs from the start of this call.
+    pub fn send(&self, message: &[u8]) -> Result<Sent, SendError> {
+        self.outgoing().push(now(), message)
+    }
+
+    /// Sends a message whose deadline has run since `made_at`, such as the time at which a camera
+    /// captured it. Its [age](crate::Message::age) at the receiver counts from then too.
+    pub fn send_at(&self, message: &[u8], made_at: Instant) -> Result<Sent, SendError> {
+        self.outgoing().push(to_time(made_at), message)
+    }
+
+    /// Waits until there is an epoch, and so messages can be sent. After `timeout`, it gives the error
+    /// that a send would give.
+    pub fn wait_for_epoch(&self, timeout: Duration) -> Result<Epoch, SendError> {
+        let until = Instant::now().checked_add(timeout);
+        loop {
+            listener!(self.outgoing().changed => change);
+            match (self.outgoing().epoch(), until) {
+                (epoch, _) if !may_change(epoch) => return epoch,
+                (_, Some(until)) if Instant::now() < until => _ = change.wait_deadline(until),
+                (epoch, Some(_)) => return epoch,
+                (_, None) => change.wait(),
+            }
+        }
+    }
+
+    /// Waits until there is an epoch, on any async runtime. It fails only if the stream is closed.
+    pub async fn wait_for_epoch_async(&self) -> Result<Epoch, SendError> {
+        loop {
+            let (change, epoch) = (self.outgoing().changed.listen(), self.outgoing().epoch());
+            if !may_change(epoch) {
+                return epoch;
+            }
+            change.await;
+        }
+    }
+
+    /// A handle that gets this stream's events, such as [`Shed`](crate::Event::Shed). Without one,
+    /// they go to the queue of the peer or of the endpoint. There is one at a time.
+    pub fn events(&self) -> Result<Receiver, Error> {
+        self.0.events()
+    }
+
+    /// Its stream.
+    pub fn stream(&self) -> &Stream {
+        &self.0
+    }
+
+    fn outgoing(&self) -> &Outgoing {
+        self.0.outgoing().expect("a sender is made only for a send stream")
+    }
 }
 
-#[derive(Debug)]
+/// Whether waiting could bring an epoch.
+fn may_change(epoch: Result<Epoch, SendError>) -> bool {
+    matches!(epoch, Err(SendError::NoEpoch | SendError::Refused))
+}
+
+/// Messages, each with its number and the time of its send.
+pub(super) type Batch = Packed<(Sent, Time)>;
+
+/// A send stream's numbering, and its messages on their way to the worker.
+pub(super) struct Outgoing {
+    state: Mutex<State>,
+    changed: event_listener::Event,
+    key: StreamKey,
+    /// The worker's list of the streams that have messages.
+    waiting_streams: Arc<BatchQueue<StreamKey>>,
+}
+
 struct State {
     next: Result<Sent, SendError>,
+    messages: Batch,
     refused: u64,
 }
 
-/// The worker's side of a [`Sender`].
-pub(super) struct QueueSource {
-    shared: Arc<Shared>,
-    batch: Packed<(Sent, Time)>,
-    epoch: Option<Epoch>,
-    events: QueueSink,
-}
-
-impl Sender {
-    pub(super) fn new() -> io::Result<(Self, QueueSource)> {
-        let state = Mutex::new(State { next: Err(SendError::NoEpoch), refused: 0 });
-        let shared =
-            Arc::new(Shared { state, changed: Condvar::new(), queue: BatchQueue::new(CAPACITY)? });
-        let (events, sink) = Receiver::new()?;
-        let batch = Packed::default();
-        let source = QueueSource { shared: shared.clone(), batch, epoch: None, events: sink };
-        Ok((Self { shared, events }, source))
+impl Outgoing {
+    pub fn new(key: StreamKey, waiting_streams: Arc<BatchQueue<StreamKey>>) -> Self {
+        let state = State { next: Err(SendError::NoEpoch), messages: Batch::default(), refused: 0 };
+        Self { state: Mutex::new(state), changed: Default::default(), key, waiting_streams }
     }
 
-    /// Sends a message. Its deadline runs from the start of this call.
-    pub fn send(&self, message: &[u8]) -> Result<Sent, SendError> {
-        let sent_at = now();
-        let mut state = self.shared.state.lock();
+    fn push(&self, sent_at: Time, message: &[u8]) -> Result<Sent, SendError> {
+        let mut state = self.state.lock();
         let outcome = match state.next {
             _ if message.len() > MAX_MESSAGE => Err(SendError::TooLong),
-            Ok(sent) if !self.shared.queue.push((sent, sent_at), message) => {
-                Err(SendError::TooFast)
-            }
-            outcome => outcome,
+            Ok(_) if state.messages.size() >= CAPACITY => Err(SendError::TooFast),
+            next => next,
         };
-        match outcome {
-            Ok(sent) => state.next = Ok(Sent { seq: Seq(sent.seq.0 + 1), ..sent }),
-            Err(_) => state.refused += 1,
+        let sent = outcome.inspect_err(|_| state.refused += 1)?;
+        let is_first = state.messages.is_empty();
+        state.messages.push((sent, sent_at), |bytes| bytes.extend_from_slice(message));
+        state.next = Ok(Sent { seq: sent.seq + 1, ..sent });
+        drop(state);
+        if is_first {
+            let is_listed = self.waiting_streams.push(self.key, &[]);
+            debug_assert!(is_listed, "the list has no limit, since it has each stream only once");
         }
-        outcome
+        Ok(sent)
     }
 
-    /// Waits until there is an epoch, and so messages can be sent, for at most `timeout`. If there
-    /// is none, each path's obstacle in a [snapshot](crate::EndpointControl::snapshot) says why.
-    pub fn wait_for_epoch(&self, timeout: Duration) -> Result<Epoch, SendError> {
-        let mut state = self.shared.state.lock();
-        let waiting = |state: &mut State| state.next == Err(SendError::NoEpoch);
-        self.shared.changed.wait_while_for(&mut state, waiting, timeout);
-        state.next.map(|sent| sent.epoch)
+    fn epoch(&self) -> Result<Epoch, SendError> {
+        self.state.lock().next.map(|next| next.epoch)
     }
 
-    /// The next connection event, if one is waiting. If over a thousand are left unread, the oldest and the
-    /// newest are kept.
-    pub fn try_event(&self) -> Option<ConnectionEvent> {
-        self.events.pop_connection_event().ok()
+    /// Replaces the contents of `batch` with the messages that are waiting.
+    pub fn take(&self, batch: &mut Batch) {
+        batch.clear();
+        std::mem::swap(&mut self.state.lock().messages, batch);
     }
-}
 
-impl AsFd for Sender {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.events.as_fd()
-    }
-}
-
-impl MessageSource for QueueSource {
-    fn feed(&mut self, stream: &mut SendStream<'_>, _: &mut Inbox) {
-        self.shared.queue.take(&mut self.batch);
-        let now = now();
-        // Messages that were numbered in an epoch that has ended are dropped. Their outcome is
-        // unknown, like the rest of that epoch.
-        let live = self.batch.iter().filter(|((sent, _), _)| Some(sent.epoch) == self.epoch);
-        for ((sent, sent_at), message) in live {
-            assert_eq!(stream.send(now, sent_at, message), Ok(sent.seq), "the numbering slipped");
+    pub fn handle_event(&self, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::NewEpoch(epoch) => self.set_next(Ok(Sent { epoch, seq: 0 })),
+            ConnectionEvent::EpochEnded { .. } => self.set_next(Err(SendError::NoEpoch)),
+            ConnectionEvent::Refused => self.set_next(Err(SendError::Refused)),
+            _ => {}
         }
     }
 
-    fn notify(&mut self, event: ConnectionEvent) {
-        // Under one lock, so that whoever sees the connection event or its effect sees the other too.
-        let mut state = self.shared.state.lock();
-        if event != ConnectionEvent::Refused {
-            self.events.push_and_wake(event);
-        }
-        self.epoch = match event {
-            ConnectionEvent::NewEpoch(epoch) => Some(epoch),
-            ConnectionEvent::EpochEnded { .. } => None,
-            _ => {
-                return;
-            }
-        };
+    pub fn close(&self) {
+        self.set_next(Err(SendError::Closed));
+    }
+
+    pub fn refused(&self) -> u64 {
+        self.state.lock().refused
+    }
+
+    fn set_next(&self, next: Result<Sent, SendError>) {
+        let mut state = self.state.lock();
         if state.next != Err(SendError::Closed) {
-            let first = self.epoch.map(|epoch| Sent { epoch, seq: Seq(0) });
-            state.next = first.ok_or(SendError::NoEpoch);
-            self.shared.changed.notify_all();
+            state.next = next;
         }
-    }
-
-    fn close(&mut self) {
-        self.shared.state.lock().next = Err(SendError::Closed);
-        self.shared.changed.notify_all();
-    }
-
-    fn counts(&self) -> Handover {
-        Handover { refused: self.shared.state.lock().refused, ..Handover::default() }
-    }
-}
-
-impl AsFd for QueueSource {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.shared.queue.as_fd()
-    }
-}
-
-impl Drop for QueueSource {
-    fn drop(&mut self) {
-        self.close();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_send_that_is_not_taken_says_why_and_uses_no_number() {
-        let (sender, mut source) = Sender::new().unwrap();
-        let sent = |seq| Ok(Sent { epoch: Epoch(7), seq: Seq(seq) });
-        assert_eq!(sender.send(b"early"), Err(SendError::NoEpoch));
-
-        source.notify(ConnectionEvent::NewEpoch(Epoch(7)));
-        assert_eq!(sender.send(&[0; MAX_MESSAGE + 1]), Err(SendError::TooLong));
-        let fit = (CAPACITY / MAX_MESSAGE) as u64;
-        for seq in 0..fit {
-            assert_eq!(sender.send(&[0; MAX_MESSAGE]), sent(seq));
-        }
-        assert_eq!(sender.send(b"more"), Err(SendError::TooFast));
-        source.shared.queue.take(&mut source.batch);
-        assert_eq!(sender.send(b"more"), sent(fit));
-        assert_eq!(source.counts().refused, 3);
-
-        drop(source);
-        assert_eq!(sender.send(b"after"), Err(SendError::Closed));
+        drop(state);
+        self.changed.notify(usize::MAX);
     }
 }

@@ -1,81 +1,159 @@
 //! How messages enter and leave a worker. The library's handles and the daemon's UDP gateway are
-//! both adapters. Every method runs on the worker's thread, so none may block.
+//! both adapters.
 
+use std::io;
 use std::os::fd::AsFd;
 
-use hawser_io::Inbox;
-use hawser_proto::{Connection, ConnectionEvent, Event, SendError, Seq, StreamId, Time};
+use hawser_io::{Inbox, Poller};
+use hawser_proto::{Accepted, Connection, Event, SendError, Seq, StreamId, Time};
 
-use super::packed::Packed;
-use crate::stats::Handover;
+use super::poll_key::PollKey;
+use crate::Error;
+use crate::config::{PeerSettings, StreamSettings};
+use crate::stats::Failures;
 
-/// The application's side of one stream. It gets that stream's events, and the connection's alarms.
-pub enum Adapter {
-    /// For a sending stream.
-    Source(Box<dyn MessageSource>),
-    /// For a receiving stream.
-    Sink(Box<dyn EventSink>),
-}
-
-/// Supplies a sender's messages. Its descriptor is readable while messages are waiting.
-pub trait MessageSource: AsFd + Send {
-    /// Gives the waiting messages to `stream`, or a bounded number of them. `inbox` is the worker's
-    /// receive buffer, for sources that read a socket.
-    fn feed(&mut self, stream: &mut SendStream<'_>, inbox: &mut Inbox);
-
-    /// Says that every waiting message arrived after `time`. It may be called before `feed`.
-    fn was_empty_at(&mut self, _time: Time) {}
-
-    /// Takes a connection event. Each one arrives here before the next call of `feed`.
-    fn notify(&mut self, event: ConnectionEvent);
-
-    /// Does periodic work. Returns whether to call `feed` although the descriptor is not readable.
-    fn maintain(&mut self) -> bool {
-        false
+/// Joins streams to their application. Each worker has one adapter of each kind, for all its peers.
+/// Every method runs on the worker's thread, so none may block.
+///
+/// Messages enter in two steps. First the worker learns which streams have messages waiting: from a
+/// stream's own descriptor, or from [`read`](Self::read). Then it calls [`feed`](Self::feed) for each
+/// of them, one connection after another. So a connection has the messages of all its streams before
+/// it transmits any, and priority decides their order.
+pub trait Adapter: Send {
+    /// Registers the descriptors that belong to no single stream.
+    fn start(&mut self, _watcher: Watcher<'_>) -> io::Result<()> {
+        Ok(())
     }
 
-    /// Announces that the sender is closing. The next `feed` is the last one that can send.
-    fn close(&mut self) {}
+    /// Whether a stream is this adapter's. A stream goes to the first adapter that says so.
+    fn carries(&self, _stream: &StreamSettings) -> bool {
+        true
+    }
 
-    /// Follows the last `feed`. The descriptor is not used again, so another stream may have it. The
-    /// stream's events go on until it has closed.
-    fn release(&mut self) {}
+    /// Takes note of a new peer, before any of its streams. After an error, the peer is removed.
+    fn add_peer(
+        &mut self,
+        _key: PeerKey,
+        _peer: &PeerSettings,
+        _watcher: Watcher<'_>,
+    ) -> Result<(), Error> {
+        Ok(())
+    }
 
-    /// The messages that failed between the application and the sender.
-    fn counts(&self) -> Handover;
+    /// Takes note that a peer has gone, after all its streams.
+    fn remove_peer(&mut self, _key: PeerKey) {}
+
+    /// Starts a stream. `key` names it until it is [removed](Self::remove_stream).
+    fn add_stream(
+        &mut self,
+        key: StreamKey,
+        peer: &PeerSettings,
+        stream: &StreamSettings,
+        watcher: Watcher<'_>,
+    ) -> Result<(), Error>;
+
+    /// Gives a send stream its last messages, and lets go of the application at once, so that another
+    /// stream can take its place. The stream's events go on until it is removed.
+    fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>);
+
+    /// Forgets a stream, whether it was closed first or not. Its key may be used again, so no descriptor
+    /// may stay watched for it.
+    fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>);
+
+    /// Reads the [shared descriptor](Watcher::watch_shared) with this number, and adds to `waiting`
+    /// each send stream that now has messages. Each of them is fed in this turn.
+    fn read(&mut self, _descriptor: u32, _waiting: &mut Vec<StreamKey>) {}
+
+    /// Gives a send stream its waiting messages, or a bounded number of them. All earlier events of
+    /// the stream have been handled.
+    fn feed(&mut self, stream: &mut SendStream<'_>);
+
+    /// Takes one event of a stream. Each stream also gets its connection's alarms. Messages may wait
+    /// in the adapter until the next `flush`.
+    fn handle_event(&mut self, key: StreamKey, event: Event<'_>);
+
+    /// Follows each run of one connection's events.
+    fn flush(&mut self);
+
+    /// Does periodic work, about every 50 ms. It may add streams to `waiting`, as `read` does.
+    fn maintain(&mut self, _waiting: &mut Vec<StreamKey>) {}
+
+    /// A stream's messages that failed between the protocol and the application.
+    fn failures(&self, key: StreamKey) -> Failures;
 }
 
-/// One send stream of a connection, lent to its [`MessageSource`].
+/// Names one peer among those of a worker. It may be used again after the peer has gone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerKey(pub(crate) u32);
+
+/// Names one stream among all those of a worker. Keys sort by peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamKey {
+    /// The peer's slot in the worker, and the stream's slot in the peer.
+    pub(crate) peer: u32,
+    pub(crate) stream: u32,
+}
+
+impl StreamKey {
+    /// The stream's peer.
+    pub fn peer(self) -> PeerKey {
+        PeerKey(self.peer)
+    }
+}
+
+/// Adds an adapter's descriptors to those that its worker waits for. A descriptor leaves the set when
+/// it is closed.
+#[derive(Clone, Copy)]
+pub struct Watcher<'a> {
+    pub(super) poller: &'a Poller,
+    pub(super) adapter: usize,
+}
+
+impl Watcher<'_> {
+    /// While `descriptor` is readable, the send stream `key` is [fed](Adapter::feed).
+    pub fn watch_stream(self, descriptor: &impl AsFd, key: StreamKey) -> io::Result<()> {
+        self.poller.add(descriptor, PollKey::Stream(key).into())
+    }
+
+    /// While `descriptor` is readable, [`Adapter::read`] is called with `number`.
+    pub fn watch_shared(self, descriptor: &impl AsFd, number: u32) -> io::Result<()> {
+        self.poller.add(descriptor, PollKey::Shared { adapter: self.adapter, number }.into())
+    }
+
+    /// Stops watching a descriptor that stays open.
+    pub fn unwatch(self, descriptor: &impl AsFd) {
+        self.poller.remove(descriptor).expect("it was being watched");
+    }
+}
+
+/// One send stream of a connection, lent to its adapter.
 pub struct SendStream<'a> {
+    /// Which stream it is.
+    pub key: StreamKey,
+    /// If it is known: everything that waits at the stream's [own descriptor](Watcher::watch_stream)
+    /// arrived after this time. It means nothing for a stream that has none.
+    pub empty_at: Option<Time>,
+    /// The worker's receive buffer, for an adapter that reads a socket.
+    pub inbox: &'a mut Inbox,
+    /// Where the messages go.
+    pub sink: Sink<'a>,
+}
+
+/// Takes the messages of one send stream.
+pub struct Sink<'a> {
     pub(super) connection: &'a mut Connection,
     pub(super) id: StreamId,
 }
 
-impl SendStream<'_> {
-    /// Takes a message whose deadline runs from `sent_at`, and returns its number.
-    pub fn send(&mut self, now: Time, sent_at: Time, message: &[u8]) -> Result<Seq, SendError> {
-        self.connection.send(now, self.id, sent_at, message).map(|accepted| accepted.seq)
+impl Sink<'_> {
+    /// Takes a message whose deadline runs from `sent_at`.
+    pub fn send(&mut self, now: Time, sent_at: Time, bytes: &[u8]) -> Result<Accepted, SendError> {
+        self.connection.send(now, self.id, sent_at, bytes)
     }
 
     /// Uses `count` numbers for messages that were dropped on their way here, so that the receiver
-    /// reports them lost.
-    pub fn skip(&mut self, now: Time, count: u64) -> Result<(), SendError> {
-        self.connection.skip(now, self.id, count).map(drop)
+    /// reports them lost. Returns the first number.
+    pub fn skip(&mut self, now: Time, count: u64) -> Result<Seq, SendError> {
+        self.connection.skip(now, self.id, count)
     }
 }
-
-/// Takes a receiver's messages, losses and connection events.
-pub trait EventSink: Send {
-    /// Takes one event. Messages may stay in `batch` until the next `flush`.
-    fn put(&mut self, event: Event<'_>, batch: &mut Deliveries);
-
-    /// Empties `batch`. The worker calls this after each run of events, and also periodically.
-    fn flush(&mut self, batch: &mut Deliveries);
-
-    /// The messages that failed between the receiver and the application.
-    fn counts(&self) -> Handover;
-}
-
-/// Messages that wait for a flush, each with its number and `valid_until`. All streams of a worker
-/// share one buffer, so that it stays in the cache.
-pub type Deliveries = Packed<(Seq, Time)>;

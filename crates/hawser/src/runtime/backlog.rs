@@ -35,6 +35,14 @@ pub enum StreamEvent {
         /// How many were lost.
         count: u64,
     },
+    /// `count` of these messages got their numbers, but were not sent. That is all of them, unless the
+    /// backlog was full.
+    Shed {
+        /// From the first shed message to the last.
+        among: Range<Seq>,
+        /// How many were shed.
+        count: u64,
+    },
     /// These messages may have been handed over late.
     Late(Range<Seq>),
     /// The connection changed state.
@@ -130,10 +138,16 @@ impl StreamEvent {
         Self::Lost { count: range.end.0 - range.start.0, among: range }
     }
 
+    /// The shedding of `count` messages from `first` on.
+    pub fn shed(first: Seq, count: u64) -> Self {
+        Self::Shed { among: first..Seq(first.0 + count), count }
+    }
+
     /// Whether `next` can be merged into this with no loss of detail.
     fn adjoins(&self, next: &Self) -> bool {
         match (self, next) {
             (Self::Lost { among: one, .. }, Self::Lost { among: other, .. })
+            | (Self::Shed { among: one, .. }, Self::Shed { among: other, .. })
             | (Self::Late(one), Self::Late(other)) => one.end == other.start,
             (Self::Refused { why: one, .. }, Self::Refused { why: other, .. }) => one == other,
             _ => false,
@@ -143,7 +157,8 @@ impl StreamEvent {
     /// Extends this to cover `next` too. Returns false if one record cannot express both.
     pub fn merge(&mut self, next: &Self) -> bool {
         match (self, next) {
-            (Self::Lost { among, count }, Self::Lost { among: more, count: added }) => {
+            (Self::Lost { among, count }, Self::Lost { among: more, count: added })
+            | (Self::Shed { among, count }, Self::Shed { among: more, count: added }) => {
                 *among = span(among, more);
                 *count += added;
             }

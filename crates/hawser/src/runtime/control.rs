@@ -8,7 +8,7 @@ use hawser_proto::TimeDelta;
 use parking_lot::Mutex;
 
 use super::clock::now;
-use super::peer::Key;
+use super::peer::{Key, key};
 use super::pool::{WorkerHandle, owner};
 use super::uplinks::uplinks;
 use super::worker::Worker;
@@ -67,6 +67,15 @@ impl EndpointControl {
                 peer.uplinks = uplinks(&mut network, settings, |path| paths[path].next_hop);
             }
         }
+    }
+
+    /// What one connection has done.
+    pub fn peer_snapshot(&self, name: &str) -> Result<PeerSnapshot, Error> {
+        let no_peer = || Error::NoPeer(name.to_owned());
+        let key = self.peers.lock().get(name).map(key).ok_or_else(no_peer)?;
+        let mut peer = self.worker(key).call(move |it| it.snapshot(key))?.ok_or_else(no_peer)?;
+        self.add_uplinks(std::slice::from_mut(&mut peer));
+        Ok(peer)
     }
 
     /// The peers that are running, by name.

@@ -1,6 +1,7 @@
 //! Starts an endpoint's connections and streams, on a pool of workers.
 
 use std::collections::HashMap;
+use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -24,17 +25,15 @@ const STREAMS_PER_THREAD: usize = 8;
 const LEAVE_WITHIN: TimeDelta = TimeDelta::from_secs(1);
 
 /// Running connections. Dropping it closes them.
-///
-/// Each method that starts streams takes a function `open`. That is called on the caller's thread,
-/// once for each stream, after the settings have been checked. It gives the stream's adapter.
 pub struct Engine {
-    /// Inspects, reroutes and removes what is running.
+    /// Inspects and changes what is running.
     pub control: EndpointControl,
     _pool: WorkerPool<Worker>,
 }
 
 /// What a reload did. A stream that has changed is both stopped and started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
 pub struct Changes {
     /// Streams that were started.
     pub started: usize,
@@ -46,59 +45,51 @@ pub struct Changes {
 
 impl Engine {
     /// Opens the sockets and starts the connections. Without `threads`, the number of streams
-    /// decides it.
+    /// decides it. `adapters` makes those of one worker.
     pub fn start(
         threads: Option<NonZeroUsize>,
         peers: Vec<PeerSettings>,
         on_panic: OnPanic,
-        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
+        mut adapters: impl FnMut() -> io::Result<Vec<Box<dyn Adapter>>>,
     ) -> Result<Self, Error> {
         check_threads(threads)?;
         check_peers(&peers)?;
         let threads = threads.map_or_else(|| default_threads(&peers), NonZeroUsize::get);
-        let mut workers =
-            Sockets::for_each(threads).map(Worker::new).collect::<Result<Vec<_>, _>>()?;
+        let workers = Sockets::for_each(threads).map(|sockets| Worker::new(sockets, adapters()?));
+        let mut workers = workers.collect::<io::Result<Vec<_>>>()?;
         for peer in &peers {
-            workers[owner(peer.config.id, threads)].add_peer(peer, adapters(peer, &mut open)?)?;
+            workers[owner(peer.config.id, threads)].add_peer(peer)?;
         }
         let running: HashMap<_, _> = peers.into_iter().map(|it| (it.name.clone(), it)).collect();
         let pool = WorkerPool::start("hawser", workers, on_panic)?;
         let control = EndpointControl { workers: pool.handles(), peers: Arc::new(running.into()) };
         Ok(Self { control, _pool: pool })
     }
+}
 
+impl EndpointControl {
     /// Starts a connection to one more peer, without disturbing the others.
-    pub fn add_peer(
-        &self,
-        peer: PeerSettings,
-        open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
-    ) -> Result<(), Error> {
+    pub fn add_peer(&self, peer: PeerSettings) -> Result<(), Error> {
         peer.validate()?;
-        let mut running = self.control.peers.lock();
+        let mut running = self.peers.lock();
         if running.contains_key(&peer.name) {
             return Err(Error::DuplicatePeer(peer.name));
         }
-        let (adapters, worker) = (adapters(&peer, open)?, self.control.worker(key(&peer)));
-        let peer = worker.call(move |worker| worker.add_peer(&peer, adapters).map(|()| peer))??;
+        let worker = self.worker(key(&peer));
+        let peer = worker.call(move |worker| worker.add_peer(&peer).map(|()| peer))??;
         running.insert(peer.name.clone(), peer);
         Ok(())
     }
 
     /// Starts one more stream on a running connection, without disturbing the others.
-    pub fn add_stream(
-        &self,
-        peer: &str,
-        stream: StreamSettings,
-        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
-    ) -> Result<(), Error> {
-        let mut peers = self.control.peers.lock();
+    pub fn add_stream(&self, peer: &str, stream: StreamSettings) -> Result<(), Error> {
+        let mut peers = self.peers.lock();
         let running = peers.get_mut(peer).ok_or_else(|| Error::NoPeer(peer.to_owned()))?;
         let mut new = running.clone();
         new.streams.push(stream.clone());
         new.validate()?;
-        let (adapter, worker) = (open(&new, &stream)?, self.control.worker(key(&new)));
-        *running = worker
-            .call(move |worker| worker.add_stream(&new, &stream, adapter).map(|()| new))??;
+        let worker = self.worker(key(&new));
+        *running = worker.call(move |worker| worker.add_stream(&new, &stream).map(|()| new))??;
         Ok(())
     }
 
@@ -106,41 +97,33 @@ impl Engine {
     /// only what differs. A send stream that stops goes on closing after this returns, unless its
     /// connection ends too; that gets at most a second. After an error, the changes that were already
     /// made stay.
-    pub fn reload(
-        &self,
-        wanted: &[PeerSettings],
-        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
-    ) -> Result<Changes, Error> {
+    pub fn reload(&self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
         check_peers(wanted)?;
-        let rerouted = self.control.reroute_all(wanted)?;
+        let rerouted = self.reroute_all(wanted)?;
         // Those that stop go first, as those that start may need their ports and ids.
         let (stopped, mut leaving) = self.stop_unwanted(wanted);
-        let kept: usize = self.control.peers.lock().values().map(|peer| peer.streams.len()).sum();
+        let kept: usize = self.peers.lock().values().map(|peer| peer.streams.len()).sum();
         let started = wanted.iter().map(|peer| peer.streams.len()).sum::<usize>() - kept;
 
         let (mut waiting, mut failed) = (Vec::from_iter(wanted), Vec::new());
         loop {
             let free = waiting.extract_if(.., |peer| !leaving.contains(peer.config.id));
-            failed.extend(free.filter(|peer| self.start_missing(peer, &mut open).is_err()));
+            failed.extend(free.filter(|peer| self.start_missing(peer).is_err()));
             if !leaving.remove_next() {
                 break;
             }
         }
         // The cause may have been a port of a connection that was still leaving.
-        failed.into_iter().try_for_each(|peer| self.start_missing(peer, &mut open))?;
+        failed.into_iter().try_for_each(|peer| self.start_missing(peer))?;
         Ok(Changes { started, stopped, rerouted })
     }
 
     /// Starts `peer`, or those of its streams that do not run yet.
-    fn start_missing(
-        &self,
-        peer: &PeerSettings,
-        mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
-    ) -> Result<(), Error> {
-        let running = self.control.peers.lock().get(&peer.name).map(|it| it.streams.clone());
-        let Some(running) = running else { return self.add_peer(peer.clone(), open) };
+    fn start_missing(&self, peer: &PeerSettings) -> Result<(), Error> {
+        let running = self.peers.lock().get(&peer.name).map(|it| it.streams.clone());
+        let Some(running) = running else { return self.add_peer(peer.clone()) };
         let mut missing = peer.streams.iter().filter(|stream| !running.contains(stream));
-        missing.try_for_each(|stream| self.add_stream(&peer.name, stream.clone(), &mut open))
+        missing.try_for_each(|stream| self.add_stream(&peer.name, stream.clone()))
     }
 
     /// Starts to close each peer and stream that is not in `wanted` as it is. Returns how many streams
@@ -157,11 +140,10 @@ impl Engine {
             streams.extend(unwanted.map(|stream| (key, stream.name)));
             false
         };
-        let peers =
-            Vec::from_iter(self.control.peers.lock().extract_if(goes).map(|(_, peer)| peer));
+        let peers = Vec::from_iter(self.peers.lock().extract_if(goes).map(|(_, peer)| peer));
         let count = streams.len() + peers.iter().map(|peer| peer.streams.len()).sum::<usize>();
-        self.control.close_streams(streams);
-        (count, Leaving::begin(&self.control, peers, Some(LEAVE_WITHIN)))
+        self.close_streams(streams);
+        (count, Leaving::begin(self, peers, Some(LEAVE_WITHIN)))
     }
 }
 
@@ -169,13 +151,6 @@ impl Drop for Engine {
     fn drop(&mut self) {
         self.control.drain();
     }
-}
-
-fn adapters(
-    peer: &PeerSettings,
-    mut open: impl FnMut(&PeerSettings, &StreamSettings) -> Result<Adapter, Error>,
-) -> Result<Vec<Adapter>, Error> {
-    peer.streams.iter().map(|stream| open(peer, stream)).collect()
 }
 
 /// A connection never spans threads, so there are no more threads than peers.

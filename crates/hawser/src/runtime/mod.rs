@@ -1,8 +1,7 @@
 //! The worker threads that run the protocol on sockets. `docs/runtime.md` describes them.
 //!
-//! An application needs only [`Endpoint`](crate::Endpoint). This module is for programs that bring
-//! their own [`Adapter`] or their own kind of worker, as `hawser-daemon` does. It may change with
-//! any minor version.
+//! An application needs only [`Endpoint`](crate::Endpoint). This module is for `hawser-daemon`, which
+//! brings its own [`Adapter`]s and its own kind of worker.
 //!
 //! A connection lives on one worker, with all its streams. Each worker has its own sockets, so the
 //! peer's datagrams arrive on the right thread.
@@ -24,7 +23,7 @@ mod stream;
 mod uplinks;
 mod worker;
 
-pub use adapter::{Adapter, Deliveries, EventSink, MessageSource, SendStream};
+pub use adapter::{Adapter, PeerKey, SendStream, Sink, StreamKey, Watcher};
 pub use control::EndpointControl;
 pub use engine::{Changes, Engine};
 pub use sockets::try_socket;

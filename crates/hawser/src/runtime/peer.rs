@@ -1,9 +1,6 @@
 //! The streams of one peer, joined to its connection, which the worker's endpoint owns.
 
-use std::io;
-use std::os::fd::BorrowedFd;
-
-use hawser_io::{Inbox, Poller};
+use hawser_io::Inbox;
 use hawser_proto::{
     Connection, ConnectionId, Event, RecvConfig, Role, Route, SendConfig, Time, TimeDelta,
     WallOffset,
@@ -11,12 +8,12 @@ use hawser_proto::{
 use slab::Slab;
 use tracing::Span;
 
-use super::adapter::{Adapter, Deliveries, MessageSource, SendStream};
+use super::adapter::{PeerKey, StreamKey};
 use super::clock::{boot_offset, now};
 use super::removal::CloseGuard;
-use super::stream::{Dispatcher, Stream};
+use super::stream::{Adapters, Dispatcher, Stream};
 use crate::Error;
-use crate::config::{ConfigError, PeerSettings, StreamSettings};
+use crate::config::{ConfigError, Direction, PeerSettings, StreamSettings};
 use crate::stats::{ClockSettings, PeerSnapshot, Uplink};
 
 /// Identifies one end of a connection. Every datagram carries the key of the end that it is for.
@@ -27,6 +24,8 @@ pub(super) fn key(peer: &PeerSettings) -> Key {
 }
 
 pub(super) struct Peer {
+    /// What the adapters know it by.
+    slot: PeerKey,
     streams: Slab<Stream>,
     /// Once the peer is to be removed, this is held until no stream is closing.
     leaving: Option<CloseGuard>,
@@ -47,8 +46,9 @@ struct Labels {
 
 impl Peer {
     /// A peer with no streams yet.
-    pub fn new(settings: &PeerSettings) -> Self {
+    pub fn new(slot: PeerKey, settings: &PeerSettings) -> Self {
         Self {
+            slot,
             streams: Slab::new(),
             leaving: None,
             same_host: settings.same_host,
@@ -63,36 +63,39 @@ impl Peer {
         }
     }
 
-    /// Starts a stream. `register` gets a send stream's slot, and the descriptor that calls for
-    /// [`feed`](Self::feed).
+    /// Starts a stream, on the first adapter that carries it.
     pub fn add_stream(
         &mut self,
         connection: &mut Connection,
+        adapters: &mut Adapters,
         peer: &PeerSettings,
         settings: &StreamSettings,
-        adapter: Adapter,
-        register: impl FnOnce(usize, BorrowedFd<'_>) -> io::Result<()>,
     ) -> Result<(), Error> {
         let _span = self.span().entered();
         let StreamSettings { name, direction, deadline, priority, redundancy, delivery, .. } =
             settings.clone();
-        let added = match adapter {
-            Adapter::Source(_) => {
-                let config = SendConfig { name: name.clone(), deadline, priority, redundancy };
-                connection.add_sender(now(), config)
+        let Some(adapter) = adapters.all.iter().position(|it| it.carries(settings)) else {
+            return Err(Error::NoGateway { peer: peer.name.clone(), stream: name });
+        };
+        let added = match (direction, name.clone()) {
+            (Direction::Send, name) => {
+                connection.add_sender(now(), SendConfig { name, deadline, priority, redundancy })
             }
-            Adapter::Sink(_) => connection
-                .add_receiver(now(), RecvConfig { name: name.clone(), deadline, delivery }),
+            (Direction::Receive, name) => {
+                connection.add_receiver(now(), RecvConfig { name, deadline, delivery })
+            }
         };
         // The settings have been checked, but streams that are still closing also count.
-        let key = || format!("peer[{}].{direction}[{name}]", peer.name);
-        let id = added.map_err(|error| ConfigError::new(key(), error.to_string()))?;
-        if let Adapter::Source(source) = &adapter {
-            register(self.streams.vacant_key(), source.as_fd())
-                .inspect_err(|_| connection.close_stream(now(), id))?;
-        }
-        let (clock, opened) = (ClockSettings::of(peer, settings), now());
-        self.streams.insert(Stream { id, name, adapter, priority, clock, opened, closing: None });
+        let place = || format!("peer[{}].{direction}[{name}]", peer.name);
+        let id = added.map_err(|error| ConfigError::new(place(), error.to_string()))?;
+
+        let key = StreamKey { peer: self.slot.0, stream: self.streams.vacant_key() as u32 };
+        let (carrier, watcher) = adapters.get(adapter);
+        let started = carrier.add_stream(key, peer, settings, watcher);
+        started.inspect_err(|_| connection.close_stream(now(), id))?;
+        let (clock, opened, closing) = (ClockSettings::of(peer, settings), now(), None);
+        let stream = Stream { id, key, adapter, name, direction, priority, clock, opened, closing };
+        self.streams.insert(stream);
         Ok(())
     }
 
@@ -100,23 +103,20 @@ impl Peer {
     pub fn close_stream(
         &mut self,
         connection: &mut Connection,
+        adapters: &mut Adapters,
+        inbox: &mut Inbox,
         name: &str,
         guard: CloseGuard,
-        poller: &Poller,
-        inbox: &mut Inbox,
-        batch: &mut Deliveries,
     ) {
         let _span = self.span().entered();
         tracing::debug!(stream = name, "closing");
-        self.dispatch_queued_events(connection, batch);
+        self.dispatch_queued_events(connection, adapters);
         let mut open = self.streams.iter_mut().filter(|(_, stream)| stream.closing.is_none());
         let Some((_, stream)) = open.find(|(_, stream)| stream.name == name) else { return };
         stream.closing = Some(guard);
-        if let Adapter::Source(source) = &mut stream.adapter {
-            source.close();
-            source.feed(&mut SendStream { connection, id: stream.id }, inbox);
-            deregister(&**source, poller);
-            source.release();
+        if stream.direction == Direction::Send {
+            let (adapter, watcher) = adapters.get(stream.adapter);
+            adapter.close_stream(&mut stream.lend(connection, inbox, None), watcher);
         }
         connection.close_stream(now(), stream.id);
     }
@@ -133,59 +133,43 @@ impl Peer {
     }
 
     /// Gives the streams that have finished closing their last events, and drops them.
-    pub fn remove_closed_streams(&mut self, connection: &mut Connection, batch: &mut Deliveries) {
+    pub fn remove_closed_streams(&mut self, connection: &mut Connection, adapters: &mut Adapters) {
         while let Some(slot) = self.closed_stream(connection) {
-            self.dispatch_queued_events(connection, batch);
-            self.streams.remove(slot);
+            self.dispatch_queued_events(connection, adapters);
+            // The adapter has its last word before the stream's guard tells anyone.
+            let stream = self.streams.remove(slot);
+            stream.remove(adapters);
         }
         self.leaving.take_if(|_| self.streams.iter().all(|(_, stream)| stream.closing.is_none()));
     }
 
-    /// Drops every stream, with no word to the peer.
-    pub fn remove_all_streams(&mut self, poller: &Poller) {
-        for stream in self.streams.drain().filter(|stream| stream.closing.is_none()) {
-            if let Adapter::Source(source) = &stream.adapter {
-                deregister(&**source, poller);
-            }
-        }
+    /// Drops every stream, with no word to the peer, and then itself.
+    pub fn remove(self, adapters: &mut Adapters) {
+        self.streams.iter().for_each(|(_, it)| it.remove(adapters));
+        adapters.all.iter_mut().for_each(|adapter| adapter.remove_peer(self.slot));
     }
 
-    /// Takes the application's messages for the send stream in `slot`. They all arrived after
-    /// `empty_at`.
+    /// Takes the application's messages for one send stream. They all arrived after `empty_at`.
     pub fn feed(
-        &mut self,
+        &self,
         connection: &mut Connection,
-        slot: usize,
-        empty_at: Option<Time>,
+        adapters: &mut Adapters,
         inbox: &mut Inbox,
-        batch: &mut Deliveries,
+        key: StreamKey,
+        empty_at: Option<Time>,
     ) {
         // A datagram of this very turn may have changed the epoch.
-        self.dispatch_queued_events(connection, batch);
-        if let Stream { adapter: Adapter::Source(source), id, .. } = &mut self.streams[slot] {
-            empty_at.into_iter().for_each(|time| source.was_empty_at(time));
-            source.feed(&mut SendStream { connection, id: *id }, inbox);
-        }
+        self.dispatch_queued_events(connection, adapters);
+        let stream = &self.streams[key.stream as usize];
+        adapters.all[stream.adapter].feed(&mut stream.lend(connection, inbox, empty_at));
     }
 
     /// Gives the adapters all that the connection has for them.
-    pub fn take_events(&mut self, connection: &mut Connection, batch: &mut Deliveries) {
-        let mut dispatcher = Dispatcher::new(&mut self.streams, batch);
+    pub fn take_events(&mut self, connection: &mut Connection, adapters: &mut Adapters) {
+        let mut dispatcher = Dispatcher::new(&self.streams, adapters);
         while let Some((scope, event)) = connection.poll_event(now()) {
             dispatcher.dispatch(scope, event);
         }
-    }
-
-    /// Does the adapters' periodic work. Returns the slots of the send streams that must be fed.
-    pub fn maintain(&mut self, batch: &mut Deliveries) -> Vec<usize> {
-        let mut to_feed = Vec::new();
-        for (slot, stream) in &mut self.streams {
-            match &mut stream.adapter {
-                Adapter::Source(source) => to_feed.extend(source.maintain().then_some(slot)),
-                Adapter::Sink(sink) => sink.flush(batch),
-            }
-        }
-        to_feed
     }
 
     /// The wall offset for its connection, given that of the wall clock.
@@ -199,11 +183,14 @@ impl Peer {
         self.labels.expiries[path] = expiry(route);
     }
 
-    pub fn snapshot(&self, connection: &Connection) -> PeerSnapshot {
+    pub fn snapshot(&self, connection: &Connection, adapters: &Adapters) -> PeerSnapshot {
         let Labels { name, key: (id, role), keep_alive, opened, paths, expiries } = &self.labels;
         let connection = connection.stats();
-        let mut streams: Vec<_> =
-            self.streams.iter().filter_map(|(_, stream)| stream.snapshot(&connection)).collect();
+        let mut streams: Vec<_> = self
+            .streams
+            .iter()
+            .filter_map(|(_, stream)| stream.snapshot(&connection, adapters))
+            .collect();
         streams.sort_unstable_by(|one, other| one.name.cmp(&other.name));
         PeerSnapshot {
             name: name.clone(),
@@ -225,8 +212,8 @@ impl Peer {
         closing.find(|(_, stream)| connection.is_closed(stream.id)).map(|(slot, _)| slot)
     }
 
-    fn dispatch_queued_events(&mut self, connection: &mut Connection, batch: &mut Deliveries) {
-        let mut dispatcher = Dispatcher::new(&mut self.streams, batch);
+    fn dispatch_queued_events(&self, connection: &mut Connection, adapters: &mut Adapters) {
+        let mut dispatcher = Dispatcher::new(&self.streams, adapters);
         while let Some((scope, event)) = connection.poll_queued_event() {
             dispatcher.dispatch(scope, Event::Connection(event));
         }
@@ -236,11 +223,6 @@ impl Peer {
     pub fn span(&self) -> Span {
         tracing::debug_span!(target: "hawser::span", "peer", name = self.labels.name)
     }
-}
-
-/// The descriptor may stay open, in the application's handle or in another stream.
-fn deregister(source: &dyn MessageSource, poller: &Poller) {
-    poller.remove(&source.as_fd()).expect("it was added with the stream");
 }
 
 fn expiry(route: &Route) -> Option<u64> {

@@ -1,38 +1,40 @@
 //! The keys under which a worker registers its descriptors with the poller.
 
+use super::adapter::StreamKey;
+
 /// What a readable descriptor belongs to.
 pub(super) enum PollKey {
     /// A path's socket, by its slot.
     Socket(usize),
-    /// A send stream's message source.
-    Source(SourceSlot),
+    /// One send stream.
+    Stream(StreamKey),
+    /// The adapter with this index, which has numbered its descriptors itself.
+    Shared { adapter: usize, number: u32 },
 }
 
-/// Where a send stream is: its peer's slot in the worker, and its own slot in the peer.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SourceSlot {
-    pub peer: usize,
-    pub stream: usize,
-}
-
-/// A key's upper half is a socket's or a peer's slot. Its lower half is a stream's slot, or this.
-const SOCKET: u32 = u32::MAX;
+/// A key is one byte for its kind, three for an index, and four for a number.
+const SOCKET: u64 = 0;
+const STREAM: u64 = 1;
+const SHARED: u64 = 2;
 
 impl From<PollKey> for u64 {
     fn from(key: PollKey) -> Self {
-        let (upper, lower) = match key {
-            PollKey::Socket(slot) => (slot, SOCKET),
-            PollKey::Source(SourceSlot { peer, stream }) => (peer, stream as u32),
+        let (kind, index, number) = match key {
+            PollKey::Socket(slot) => (SOCKET, 0, slot as u32),
+            PollKey::Stream(StreamKey { peer, stream }) => (STREAM, peer, stream),
+            PollKey::Shared { adapter, number } => (SHARED, adapter as u32, number),
         };
-        (upper as u64) << 32 | u64::from(lower)
+        kind << 56 | u64::from(index) << 32 | u64::from(number)
     }
 }
 
 impl From<u64> for PollKey {
-    fn from(number: u64) -> Self {
-        match ((number >> 32) as usize, number as u32) {
-            (slot, SOCKET) => Self::Socket(slot),
-            (peer, stream) => Self::Source(SourceSlot { peer, stream: stream as usize }),
+    fn from(key: u64) -> Self {
+        let (index, number) = ((key << 8 >> 40) as u32, key as u32);
+        match key >> 56 {
+            SOCKET => Self::Socket(number as usize),
+            STREAM => Self::Stream(StreamKey { peer: index, stream: number }),
+            _ => Self::Shared { adapter: index as usize, number },
         }
     }
 }

@@ -5,20 +5,20 @@
 
 use std::io;
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
 
 use hawser_io::{Datagram, Inbox, Poller};
 use hawser_proto::{
     Connection, ConnectionHandle, Driver, Endpoint, Outbox, Received, Time, TimeDelta,
 };
 
-use super::adapter::{Adapter, Deliveries};
+use super::adapter::{Adapter, PeerKey, StreamKey};
 use super::clock::{Interval, WallClock, entropy, now};
 use super::peer::{Key, Peer, key};
-use super::poll_key::{PollKey, SourceSlot};
+use super::poll_key::PollKey;
 use super::pool::{AT_ONCE, Work};
 use super::removal::CloseGuard;
 use super::sockets::{Batch, Sockets};
+use super::stream::Adapters;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings};
 use crate::stats::{Datagrams, PeerSnapshot};
@@ -43,8 +43,8 @@ pub(super) struct Worker {
     endpoint: Endpoint,
     host: Host,
     inbox: Inbox,
-    /// Empty between turns. It is kept for its capacity.
-    ready_sources: Vec<SourceSlot>,
+    /// The send streams that have messages. It is empty between turns, and kept for its capacity.
+    waiting: Vec<StreamKey>,
     wall: WallClock,
     maintenance: Interval,
     /// Counts the maintenances, up to [`ROUNDS`].
@@ -53,10 +53,9 @@ pub(super) struct Worker {
 
 /// All that the endpoint calls back.
 struct Host {
-    poller: Poller,
+    adapters: Adapters,
     sockets: Sockets,
     peers: Peers,
-    deliveries: Deliveries,
 }
 
 /// Each peer, at the index of its connection's handle.
@@ -67,7 +66,7 @@ impl Work for Worker {
     const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(1);
 
     fn poller(&mut self) -> &mut Poller {
-        &mut self.host.poller
+        &mut self.host.adapters.poller
     }
 
     fn turn(&mut self, ready: &[u64]) -> Time {
@@ -85,12 +84,18 @@ impl Work for Worker {
                 caught_up &= self.read(key);
             }
         }
-        self.ready_sources.extend(ready.iter().filter_map(|&token| match token.into() {
-            PollKey::Source(source) => Some(source),
-            PollKey::Socket(_) => None,
-        }));
+        let adapters = &mut self.host.adapters.all;
+        for &token in ready {
+            match token.into() {
+                PollKey::Stream(key) => self.waiting.push(key),
+                PollKey::Shared { adapter, number } => {
+                    adapters[adapter].read(number, &mut self.waiting);
+                }
+                PollKey::Socket(_) => {}
+            }
+        }
         if self.maintenance.is_due(now()) {
-            self.maintain();
+            adapters.iter_mut().for_each(|adapter| adapter.maintain(&mut self.waiting));
             self.maintain_sockets();
         }
         self.feed();
@@ -104,58 +109,69 @@ impl Work for Worker {
 }
 
 impl Worker {
-    pub fn new(sockets: Sockets) -> io::Result<Self> {
-        let (peers, deliveries) = Default::default();
+    pub fn new(sockets: Sockets, adapters: Vec<Box<dyn Adapter>>) -> io::Result<Self> {
+        let mut adapters = Adapters { all: adapters, poller: Poller::new()? };
+        for index in 0..adapters.all.len() {
+            let (adapter, watcher) = adapters.get(index);
+            adapter.start(watcher)?;
+        }
         Ok(Self {
             endpoint: Endpoint::default(),
-            host: Host { poller: Poller::new()?, sockets, peers, deliveries },
+            host: Host { adapters, sockets, peers: Peers::default() },
             inbox: Inbox::new()?,
-            ready_sources: Vec::new(),
+            waiting: Vec::new(),
             wall: WallClock::new(),
             maintenance: Interval::new(MAINTAIN_EVERY),
             round: 0,
         })
     }
 
-    /// Starts a connection, with one adapter for each of its streams.
-    pub fn add_peer(
-        &mut self,
-        settings: &PeerSettings,
-        adapters: Vec<Adapter>,
-    ) -> Result<(), Error> {
+    /// Starts a connection and its streams.
+    pub fn add_peer(&mut self, settings: &PeerSettings) -> Result<(), Error> {
         if self.find(key(settings)).is_some() {
             return Err(Error::DuplicatePeer(settings.name.clone()));
         }
-        let (peer, entropy) = (Peer::new(settings), entropy()?);
-        let sockets = self.host.sockets.acquire_all(settings, &self.host.poller)?;
+        let entropy = entropy()?;
+        let sockets = self.host.sockets.acquire_all(settings, &self.host.adapters.poller)?;
         let handle = self.endpoint.add(now(), settings.config.clone(), sockets, entropy);
+        let peer = Peer::new(PeerKey(handle.0 as u32), settings);
         self.endpoint.set_wall_offset(handle, peer.wall_offset(self.wall.offset()));
         *self.host.peers.place(handle) = Some(peer);
-        let mut streams = settings.streams.iter().zip(adapters);
-        let added = streams.try_for_each(|(it, adapter)| self.add_stream(settings, it, adapter));
-        added.inspect_err(|_| self.remove_peer(key(settings)))
+        self.start_streams(handle, settings).inspect_err(|_| self.remove_peer(key(settings)))
     }
 
-    /// Starts one more stream on the running connection of `settings`.
+    fn start_streams(
+        &mut self,
+        handle: ConnectionHandle,
+        peer: &PeerSettings,
+    ) -> Result<(), Error> {
+        for index in 0..self.host.adapters.all.len() {
+            let (adapter, watcher) = self.host.adapters.get(index);
+            adapter.add_peer(PeerKey(handle.0 as u32), peer, watcher)?;
+        }
+        peer.streams.iter().try_for_each(|stream| self.add_stream(peer, stream))
+    }
+
+    /// Starts one more stream on the running connection of `peer`.
     pub fn add_stream(
         &mut self,
-        settings: &PeerSettings,
+        peer: &PeerSettings,
         stream: &StreamSettings,
-        adapter: Adapter,
     ) -> Result<(), Error> {
-        let handle = self.find(key(settings)).ok_or(Error::Stopped)?;
-        let register = |stream, source: BorrowedFd<'_>| {
-            let key = PollKey::Source(SourceSlot { peer: handle.0, stream });
-            self.host.poller.add(&source, key.into())
-        };
-        let connection = self.endpoint.connection_mut(handle);
-        self.host.peers.get_mut(handle).add_stream(connection, settings, stream, adapter, register)
+        let handle = self.find(key(peer)).ok_or(Error::Stopped)?;
+        let Host { adapters, peers, .. } = &mut self.host;
+        peers.get_mut(handle).add_stream(
+            self.endpoint.connection_mut(handle),
+            adapters,
+            peer,
+            stream,
+        )
     }
 
     /// Gives the path at index `index` the socket and the route that it has in `settings`.
     pub fn reroute(&mut self, settings: &PeerSettings, index: usize) -> Result<(), Error> {
         let handle = self.find(key(settings)).ok_or(Error::Stopped)?;
-        let socket = self.host.sockets.acquire(settings, index, &self.host.poller)?;
+        let socket = self.host.sockets.acquire(settings, index, &self.host.adapters.poller)?;
         let route = &settings.config.paths[index].route;
         self.host.peers.get_mut(handle).note_route(index, route);
         let old = self.endpoint.set_route(now(), handle, index, socket, route.clone());
@@ -168,14 +184,7 @@ impl Worker {
         let Some(handle) = self.find(key) else { return };
         let (peer, connection) =
             (self.host.peers.get_mut(handle), self.endpoint.connection_mut(handle));
-        peer.close_stream(
-            connection,
-            name,
-            guard,
-            &self.host.poller,
-            &mut self.inbox,
-            &mut self.host.deliveries,
-        );
+        peer.close_stream(connection, &mut self.host.adapters, &mut self.inbox, name, guard);
     }
 
     /// Keeps `guard` until a peer's closing streams have gone, and gives them at most `limit`.
@@ -187,8 +196,8 @@ impl Worker {
     /// Drops a connection at once, with any streams that it still has.
     pub fn remove_peer(&mut self, key: Key) {
         let Some(handle) = self.find(key) else { return };
-        self.host.peers.get_mut(handle).remove_all_streams(&self.host.poller);
-        *self.host.peers.place(handle) = None;
+        let peer = self.host.peers.place(handle).take();
+        peer.into_iter().for_each(|peer| peer.remove(&mut self.host.adapters));
         self.host.sockets.release(&self.endpoint.remove(handle));
     }
 
@@ -200,32 +209,40 @@ impl Worker {
     }
 
     pub fn snapshots(&self, slots: Range<usize>) -> Vec<PeerSnapshot> {
-        let peers = self.host.peers.iter().filter(|(handle, _)| slots.contains(&handle.0));
-        peers.map(|(handle, peer)| peer.snapshot(self.endpoint.connection(handle))).collect()
+        slots.filter_map(|slot| self.snapshot_at(ConnectionHandle(slot))).collect()
+    }
+
+    pub fn snapshot(&self, key: Key) -> Option<PeerSnapshot> {
+        self.snapshot_at(self.find(key)?)
+    }
+
+    fn snapshot_at(&self, handle: ConnectionHandle) -> Option<PeerSnapshot> {
+        let peer = self.host.peers.0.get(handle.0)?.as_ref()?;
+        Some(peer.snapshot(self.endpoint.connection(handle), &self.host.adapters))
     }
 
     fn find(&self, (id, role): Key) -> Option<ConnectionHandle> {
         self.endpoint.find(id, role)
     }
 
-    /// Takes the messages of the sources that are ready, and transmits them.
+    /// Takes the messages that are waiting, and transmits them.
     fn feed(&mut self) {
         // A connection gets the messages of all its streams before it transmits any. Otherwise a
         // stream of low priority could take the paths by coming first in the list.
-        self.ready_sources.sort_unstable();
-        self.ready_sources.dedup();
-        for sources in self.ready_sources.chunk_by(|one, other| one.peer == other.peer) {
-            let handle = ConnectionHandle(sources[0].peer);
+        self.waiting.sort_unstable();
+        self.waiting.dedup();
+        for streams in self.waiting.chunk_by(|one, other| one.peer == other.peer) {
+            let handle = ConnectionHandle(streams[0].peer as usize);
             self.endpoint.feed(&mut self.host, handle, |host, connection| {
-                let Host { poller, peers, deliveries, .. } = host;
-                for &source in sources {
-                    let empty_at = poller.empty_at(PollKey::Source(source).into());
-                    let (peer, empty_at) = (peers.get_mut(handle), empty_at.map(Time::from_nanos));
-                    peer.feed(connection, source.stream, empty_at, &mut self.inbox, deliveries);
+                let (peer, adapters) = (host.peers.get_mut(handle), &mut host.adapters);
+                for &key in streams {
+                    let empty_at = adapters.poller.empty_at(PollKey::Stream(key).into());
+                    let empty_at = empty_at.map(Time::from_nanos);
+                    peer.feed(connection, adapters, &mut self.inbox, key, empty_at);
                 }
             });
         }
-        self.ready_sources.clear();
+        self.waiting.clear();
     }
 
     /// Returns whether it has emptied the socket.
@@ -256,7 +273,7 @@ impl Worker {
 
     /// Tells the sockets how the paths of some of the connections are doing, and lets them act on it.
     fn maintain_sockets(&mut self) {
-        let (now, Host { sockets, peers, poller, .. }) = (now(), &mut self.host);
+        let (now, Host { sockets, peers, adapters }) = (now(), &mut self.host);
         self.round = (self.round + 1) % ROUNDS;
         for (handle, _) in peers.iter().filter(|(handle, _)| handle.0 % ROUNDS == self.round) {
             let paths = self.endpoint.connection(handle).stats().paths;
@@ -264,15 +281,7 @@ impl Worker {
                 sockets.note_path(now, slot, path);
             }
         }
-        sockets.maintain(now, poller);
-    }
-
-    /// Does the adapters' periodic work, which may make more sources ready.
-    fn maintain(&mut self) {
-        for (slot, peer) in self.host.peers.0.iter_mut().enumerate() {
-            let streams = peer.iter_mut().flat_map(|it| it.maintain(&mut self.host.deliveries));
-            self.ready_sources.extend(streams.map(|stream| SourceSlot { peer: slot, stream }));
-        }
+        sockets.maintain(now, &adapters.poller);
     }
 }
 
@@ -283,8 +292,8 @@ impl Driver for Host {
 
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let peer = self.peers.get_mut(handle);
-        peer.take_events(connection, &mut self.deliveries);
-        peer.remove_closed_streams(connection, &mut self.deliveries);
+        peer.take_events(connection, &mut self.adapters);
+        peer.remove_closed_streams(connection, &mut self.adapters);
     }
 
     fn send(&mut self, outbox: &Outbox) {

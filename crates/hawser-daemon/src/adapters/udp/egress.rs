@@ -11,10 +11,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use hawser::config::GatewaySettings;
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, StreamEvent, only};
-use hawser::runtime::{Deliveries, EventSink};
-use hawser::stats::Handover;
+use hawser::runtime::packed::Packed;
+use hawser::stats::Failures;
 use hawser_io::{Options, Socket};
-use hawser_proto::{ConnectionEvent, Epoch, Event, Time, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
 
 use super::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
 use crate::log::StreamLog;
@@ -26,15 +26,20 @@ const FLUSH_BYTES: usize = 32 << 10;
 /// another host (`net.ipv4.icmp_ratelimit`).
 const ICMP_INTERVAL: TimeDelta = TimeDelta::from_secs(2);
 
+/// Messages that wait for a flush, each with its number and `valid_until`.
+pub(super) type Deliveries = Packed<(Seq, Time)>;
+
 pub(super) struct Egress {
     gateway: GatewaySettings,
     socket: Socket,
     log: StreamLog,
     /// Frames that report events. They must be sent before the next message.
     pending: Backlog,
-    counts: Handover,
+    counts: Failures,
     /// When the kernel last said that nothing listens at the gateway.
     unreachable_at: Time,
+    /// The messages of the last batch, if the kernel has not been asked about them yet.
+    unchecked: usize,
 }
 
 impl Egress {
@@ -49,7 +54,7 @@ impl Egress {
         let socket = Socket::bind((from, 0).into(), &options)?;
         socket.watch_for_closed_ports()?;
         let (pending, counts, unreachable_at) = Default::default();
-        Ok(Self { gateway, socket, log, pending, counts, unreachable_at })
+        Ok(Self { gateway, socket, log, pending, counts, unreachable_at, unchecked: 0 })
     }
 
     fn report(&mut self, event: StreamEvent) {
@@ -62,8 +67,9 @@ impl Egress {
     /// Sends the pending frames, and returns whether the kernel took them all.
     fn send_pending(&mut self) -> bool {
         let mut bytes = Vec::new();
-        while let Some(record) = self.pending.front() {
+        while let Some(record) = self.pending.front().cloned() {
             if let Some(body) = body(&record.event) {
+                self.check_listener(now());
                 bytes.clear();
                 self.write_frame(record.epoch, body, &mut bytes);
                 if self.socket.send([(self.gateway.address, &bytes[..])]) > 0 {
@@ -77,13 +83,17 @@ impl Egress {
         true
     }
 
-    /// Counts the `sent` messages of a batch as unreachable if nothing listens. They are not reported
+    /// Counts the unchecked messages as unreachable if nothing listens. They are not reported
     /// as numbered losses: an ICMP error names no message, so some of them may have been delivered.
-    fn check_listener(&mut self, now: Time, sent: usize) {
+    fn check_listener(&mut self, now: Time) {
+        let sent = std::mem::take(&mut self.unchecked);
+        if sent == 0 {
+            return;
+        }
         if self.socket.take_port_unreachable() {
             self.counts.unreachable += sent as u64;
             (self.counts.no_listener, self.unreachable_at) = (true, now);
-        } else if sent > 0 && now - self.unreachable_at > ICMP_INTERVAL {
+        } else if now - self.unreachable_at > ICMP_INTERVAL {
             self.counts.no_listener = false;
         }
     }
@@ -95,10 +105,9 @@ impl Egress {
     fn longest_message(&self) -> usize {
         MAX_DATAGRAM - if self.gateway.framed { HEADER_LEN } else { 0 }
     }
-}
 
-impl EventSink for Egress {
-    fn put(&mut self, event: Event<'_>, batch: &mut Deliveries) {
+    /// Takes one event. Messages may stay in `batch` until the next `flush`.
+    pub fn put(&mut self, event: Event<'_>, batch: &mut Deliveries) {
         let event = match event {
             Event::Delivered { seq, payload, .. } if payload.len() > self.longest_message() => {
                 self.counts.lost += 1;
@@ -126,8 +135,7 @@ impl EventSink for Egress {
         self.report(event);
     }
 
-    fn flush(&mut self, batch: &mut Deliveries) {
-        self.log.poll();
+    pub fn flush(&mut self, batch: &mut Deliveries) {
         let caught_up = self.send_pending();
         if batch.is_empty() {
             return;
@@ -135,7 +143,14 @@ impl EventSink for Egress {
         let datagrams = || batch.iter().map(|(_, bytes)| (self.gateway.address, bytes));
         let sent = if caught_up { self.socket.send_until_refused(datagrams()) } else { 0 };
         let handed_over = now();
-        self.check_listener(handed_over, sent);
+        // A send that met no error shows that the batch before it found a listener. So in the usual
+        // case, only the last batch before a pause needs a system call to be checked.
+        if self.counts.no_listener || self.socket.met_port_unreachable() {
+            self.unchecked += sent;
+            self.check_listener(handed_over);
+        } else if sent > 0 {
+            self.unchecked = sent;
+        }
         for (index, ((seq, valid_until), _)) in batch.iter().enumerate() {
             if index >= sent {
                 self.counts.lost += 1;
@@ -149,7 +164,13 @@ impl EventSink for Egress {
         self.send_pending();
     }
 
-    fn counts(&self) -> Handover {
+    pub fn maintain(&mut self) {
+        self.log.poll();
+        self.check_listener(now());
+        self.send_pending();
+    }
+
+    pub fn failures(&self) -> Failures {
         self.counts
     }
 }
@@ -157,8 +178,11 @@ impl EventSink for Egress {
 /// The frame for this event, if it has one.
 fn body(event: &StreamEvent) -> Option<Body<'static>> {
     Some(match *event {
-        // No message goes while frames are pending, so their ranges have no gaps.
-        StreamEvent::Lost { ref among, .. } => Body::Lost(among.clone()),
+        // No message goes while frames are pending, so an ordered stream's ranges have no gaps. If an
+        // unordered one's have, only the log can say so.
+        StreamEvent::Lost { ref among, count } => {
+            (among.end.0 - among.start.0 == count).then(|| Body::Lost(among.clone()))?
+        }
         StreamEvent::Late(ref range) => Body::Late(range.clone()),
         StreamEvent::Connection(ConnectionEvent::NewEpoch(_)) => Body::NewEpoch,
         StreamEvent::Connection(ConnectionEvent::EpochEnded { next, clean, .. }) => {
@@ -167,6 +191,7 @@ fn body(event: &StreamEvent) -> Option<Body<'static>> {
         StreamEvent::Connection(ConnectionEvent::LinkDown) => Body::LinkDown,
         StreamEvent::Connection(ConnectionEvent::LinkUp) => Body::LinkUp,
         StreamEvent::Connection(ConnectionEvent::Alarm(_) | ConnectionEvent::Refused)
+        | StreamEvent::Shed { .. }
         | StreamEvent::Refused { .. }
         | StreamEvent::Dropped(_) => {
             return None;
@@ -178,8 +203,6 @@ fn body(event: &StreamEvent) -> Option<Body<'static>> {
 mod tests {
     use std::net::UdpSocket;
     use std::time::Duration;
-
-    use hawser_proto::Seq;
 
     use super::*;
     use crate::log::{Log, Losses, StreamName};
@@ -265,6 +288,6 @@ mod tests {
         fixture.egress.gateway.address = address;
         let last = fixture.deliver(5, b"last", far_off());
         fixture.expect(Epoch(5), [Body::Lost(Seq(2)..Seq(5)), last]);
-        assert_eq!(fixture.egress.counts(), Handover { lost: 4, late: 0, ..Handover::default() });
+        assert_eq!(fixture.egress.failures(), Failures { lost: 4, late: 0, ..Failures::default() });
     }
 }

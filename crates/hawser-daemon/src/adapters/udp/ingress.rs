@@ -6,13 +6,12 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
 use hawser::runtime::backlog::StreamEvent;
-use hawser::runtime::{MessageSource, SendStream};
-use hawser::stats::Handover;
-use hawser_io::{Inbox, Options, Socket};
+use hawser::runtime::{SendStream, Sink, StreamKey, Watcher};
+use hawser::stats::Failures;
+use hawser_io::{Options, Socket};
 use hawser_proto::{ConnectionEvent, SendError, Time};
 use parking_lot::Mutex;
 
@@ -27,7 +26,7 @@ pub(super) struct Ingress {
     address: SocketAddr,
     kept: KeptSockets,
     log: StreamLog,
-    counts: Handover,
+    counts: Failures,
     /// Refused messages that are not in the log yet. A line for each would flood it.
     unlogged: Option<(u64, SendError)>,
     /// Whether datagrams have arrived since the socket's drop counter was last read.
@@ -37,7 +36,7 @@ pub(super) struct Ingress {
 /// Passes sockets from the streams that a reload stops to those that it starts at the same address.
 /// The application's datagrams wait in the socket meanwhile, so each is sent or counted as refused.
 #[derive(Clone, Default)]
-pub(super) struct KeptSockets(Arc<Mutex<HashMap<SocketAddr, Option<Socket>>>>);
+pub(crate) struct KeptSockets(Arc<Mutex<HashMap<SocketAddr, Option<Socket>>>>);
 
 impl KeptSockets {
     /// Keeps the sockets at these addresses when their streams stop, and closes all others.
@@ -59,7 +58,7 @@ impl Ingress {
             socket: Some(socket),
             kept: kept.clone(),
             log,
-            counts: Handover::default(),
+            counts: Failures::default(),
             unlogged: None,
             unaudited: false,
         })
@@ -69,15 +68,22 @@ impl Ingress {
         self.address
     }
 
+    pub fn watch(&self, key: StreamKey, watcher: Watcher<'_>) -> io::Result<()> {
+        self.socket.iter().try_for_each(|socket| watcher.watch_stream(socket, key))
+    }
+
     /// Whether the socket has drops that no datagram has revealed. The next `feed` numbers them.
     fn audit_drops(&mut self) -> bool {
         self.socket.as_mut().is_some_and(|socket| socket.audit_drops().unwrap_or(false))
     }
 
-    fn skip(&mut self, stream: &mut SendStream<'_>, now: Time, dropped: u32) {
+    fn skip(&mut self, sink: &mut Sink<'_>, now: Time, dropped: u32) {
         if dropped > 0 {
-            match stream.skip(now, dropped.into()) {
-                Ok(()) => self.counts.lost += u64::from(dropped),
+            match sink.skip(now, dropped.into()) {
+                Ok(first) => {
+                    self.counts.lost += u64::from(dropped);
+                    self.log.write(StreamEvent::shed(first, dropped.into()));
+                }
                 Err(why) => self.refuse(dropped.into(), why),
             }
         }
@@ -94,72 +100,64 @@ impl Ingress {
             self.log.write(StreamEvent::Refused { count, why });
         }
     }
-}
 
-impl MessageSource for Ingress {
-    fn feed(&mut self, stream: &mut SendStream<'_>, inbox: &mut Inbox) {
+    pub fn feed(&mut self, SendStream { empty_at, inbox, sink, .. }: &mut SendStream<'_>) {
         self.unaudited = true;
         for _ in 0..BATCHES {
             let Some(socket) = &mut self.socket else { return };
+            empty_at.take().into_iter().for_each(|time| socket.was_empty_at(time.as_nanos()));
             // After an error the inbox is empty, and the datagrams wait for the next turn.
             socket.recv(inbox).ok();
             let now = Time::from_nanos(inbox.read_at());
             for datagram in inbox.iter() {
-                self.skip(stream, now, datagram.dropped_before);
-                if let Err(why) =
-                    stream.send(now, Time::from_nanos(datagram.arrived), datagram.bytes)
-                {
-                    self.refuse(1, why);
+                self.skip(sink, now, datagram.dropped_before);
+                match sink.send(now, Time::from_nanos(datagram.arrived), datagram.bytes) {
+                    Ok(sent) if sent.shed => _ = self.log.write(StreamEvent::shed(sent.seq, 1)),
+                    Ok(_) => {}
+                    Err(why) => self.refuse(1, why),
                 }
             }
-            self.skip(stream, now, inbox.dropped_after());
+            self.skip(sink, now, inbox.dropped_after());
             if inbox.is_drained() {
                 break;
             }
         }
     }
 
-    fn was_empty_at(&mut self, time: Time) {
-        self.socket.iter_mut().for_each(|socket| socket.was_empty_at(time.as_nanos()));
-    }
-
-    fn notify(&mut self, event: ConnectionEvent) {
+    pub fn notify(&mut self, event: ConnectionEvent) {
         self.log_refused();
         self.log.write(StreamEvent::Connection(event));
     }
 
-    fn maintain(&mut self) -> bool {
+    /// Returns whether to call `feed` although the socket is not readable.
+    pub fn maintain(&mut self) -> bool {
         self.log_refused();
         self.log.poll();
         std::mem::take(&mut self.unaudited) && self.audit_drops()
     }
 
-    fn close(&mut self) {
+    /// Takes the last datagrams, and gives up the socket.
+    pub fn close(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {
         self.audit_drops();
+        self.feed(stream);
+        self.release(watcher);
     }
 
-    fn release(&mut self) {
-        if let Some(socket) = self.socket.take()
+    pub fn release(&mut self, watcher: Watcher<'_>) {
+        if let Some(socket) = self.socket.take().inspect(|socket| watcher.unwatch(socket))
             && let Some(place) = self.kept.0.lock().get_mut(&self.address)
         {
             *place = Some(socket);
         }
     }
 
-    fn counts(&self) -> Handover {
+    pub fn failures(&self) -> Failures {
         self.counts
-    }
-}
-
-impl AsFd for Ingress {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.socket.as_ref().expect("it is not polled after its release").as_fd()
     }
 }
 
 impl Drop for Ingress {
     fn drop(&mut self) {
         self.log_refused();
-        self.release();
     }
 }

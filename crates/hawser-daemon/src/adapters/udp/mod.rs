@@ -5,110 +5,130 @@
 mod egress;
 pub mod frame;
 mod ingress;
-mod reload;
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
-use std::time::Duration;
 
-use hawser::config::{EndpointSettings, GatewaySettings, PeerSettings, StreamSettings};
-use hawser::runtime::pool::OnPanic;
-use hawser::runtime::{Adapter, Engine};
-use hawser::{Direction, EndpointControl, Error};
+use hawser::config::{GatewaySettings, PeerSettings, StreamSettings};
+use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
+use hawser::stats::Failures;
+use hawser::{Direction, Error};
+use rustc_hash::FxHashMap;
 
-use crate::log::{Event, Log, Logger, Losses, Output, StreamLog, StreamName};
-use crate::monitor::{Listener, Monitor};
-use egress::Egress;
-use ingress::{Ingress, KeptSockets};
+use self::egress::{Deliveries, Egress};
+use self::ingress::Ingress;
+pub(crate) use self::ingress::KeptSockets;
+use crate::log::{Event, Logger, Losses, StreamLog, StreamName};
 
-/// The longest that a stop waits for a peer. Every other peer is without service meanwhile, if the
-/// stop is part of a restart.
-const STOP_WITHIN: Duration = Duration::from_secs(1);
-
-/// Connections to any number of peers, with each of their streams joined to a UDP address.
-///
-/// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
-/// process, so that a supervisor starts it again.
-pub struct Gateway {
-    // Dropped in this order, so that the streams' last lines are written.
-    engine: Engine,
-    log: Log,
+/// One worker's streams that have a `gateway`. Each has a socket of its own.
+pub(crate) struct UdpAdapter {
+    logger: Logger,
     kept: KeptSockets,
-    threads: Option<NonZeroUsize>,
-    metrics: Option<SocketAddr>,
-    _monitor: Monitor,
+    senders: FxHashMap<StreamKey, Ingress>,
+    receivers: FxHashMap<StreamKey, Egress>,
+    /// All receivers share one batch, so that it stays in the cache.
+    batch: Deliveries,
+    /// The receiver that has had events since its last flush. What is in the batch is its own.
+    unflushed: Option<StreamKey>,
 }
 
-impl Gateway {
-    /// Opens the sockets and starts every stream. Each [line](crate::log::Line) goes to `out`
-    /// from a thread of its own, starting with a `ready` for each stream.
-    pub fn start(settings: EndpointSettings, out: impl Into<Output>) -> Result<Self, Error> {
-        // If this fails and it matters, opening a socket will say so.
-        hawser_io::raise_file_limit().ok();
-        let listener = Listener::bind(settings.metrics)?;
-        let ((log, writer), kept) = (Log::new(), KeptSockets::default());
-        // The `ready` lines come first, but are not written unless everything below succeeds.
-        let open = |peer: &_, stream: &_| open(peer, stream, &kept, &log.logger);
-        let engine = Engine::start(settings.threads, settings.peers, OnPanic::Abort, open)?;
-        let monitor = listener.serve_endpoint(engine.control.clone())?;
-        writer.start(out.into())?;
-        let (threads, metrics) = (settings.threads, settings.metrics);
-        Ok(Self { engine, log, kept, threads, metrics, _monitor: monitor })
+impl UdpAdapter {
+    pub fn new(logger: Logger, kept: KeptSockets) -> Self {
+        let (senders, receivers, batch) = Default::default();
+        Self { logger, kept, senders, receivers, batch, unflushed: None }
     }
 
-    /// A handle for adding lines to its log.
-    pub fn logger(&self) -> Logger {
-        self.log.logger.clone()
-    }
-
-    /// A handle for watching and changing the streams.
-    pub fn control(&self) -> EndpointControl {
-        self.engine.control.clone()
-    }
-
-    /// Ends each sender's epoch with its last number, writes the last lines, and stops. This takes
-    /// at most a second, and a second more if the output is blocked.
-    pub fn shutdown(self) {}
-}
-
-impl Drop for Gateway {
-    fn drop(&mut self) {
-        self.engine.control.drain_within(STOP_WITHIN);
+    fn sender(&mut self, key: StreamKey) -> &mut Ingress {
+        self.senders.get_mut(&key).expect("it is a send stream")
     }
 }
 
-/// Opens the application's side of a stream, and logs its address.
-fn open(
+impl Adapter for UdpAdapter {
+    fn carries(&self, stream: &StreamSettings) -> bool {
+        stream.gateway.is_some()
+    }
+
+    fn add_stream(
+        &mut self,
+        key: StreamKey,
+        peer: &PeerSettings,
+        stream: &StreamSettings,
+        watcher: Watcher<'_>,
+    ) -> Result<(), Error> {
+        let gateway = gateway_of(peer, stream)?;
+        let name = StreamName::new(&peer.name, &stream.name);
+        let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
+        let is_only_report = stream.direction == Direction::Receive && !gateway.framed;
+        let losses = if is_only_report { Losses::Exact } else { Losses::Summarised };
+        let log = StreamLog::new(&self.logger, name.clone(), paths, losses);
+        let failed = |cause| cannot_open(peer, stream, gateway.address, cause);
+        let address = match stream.direction {
+            Direction::Send => {
+                let ingress = Ingress::bind(gateway.address, &self.kept, log).map_err(failed)?;
+                ingress.watch(key, watcher)?;
+                self.senders.entry(key).or_insert(ingress).address()
+            }
+            Direction::Receive => {
+                self.receivers.insert(key, Egress::open(gateway, log).map_err(failed)?);
+                gateway.address
+            }
+        };
+        self.logger.write(Some(&name), Event::Ready { address });
+        Ok(())
+    }
+
+    fn close_stream(&mut self, stream: &mut SendStream<'_>, watcher: Watcher<'_>) {
+        self.sender(stream.key).close(stream, watcher);
+    }
+
+    fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
+        self.senders.remove(&key).iter_mut().for_each(|ingress| ingress.release(watcher));
+        self.receivers.remove(&key);
+    }
+
+    fn feed(&mut self, stream: &mut SendStream<'_>) {
+        self.sender(stream.key).feed(stream);
+    }
+
+    fn handle_event(&mut self, key: StreamKey, event: hawser_proto::Event<'_>) {
+        if self.unflushed != Some(key) {
+            self.flush();
+        }
+        match (self.receivers.get_mut(&key), event) {
+            (Some(egress), event) => {
+                egress.put(event, &mut self.batch);
+                self.unflushed = Some(key);
+            }
+            (None, hawser_proto::Event::Connection(event)) => self.sender(key).notify(event),
+            (None, event) => unreachable!("{event:?} is for a receive stream"),
+        }
+    }
+
+    fn flush(&mut self) {
+        if let Some(egress) = self.unflushed.take().and_then(|key| self.receivers.get_mut(&key)) {
+            egress.flush(&mut self.batch);
+        }
+    }
+
+    fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
+        let senders = self.senders.iter_mut();
+        waiting.extend(senders.filter_map(|(&key, ingress)| ingress.maintain().then_some(key)));
+        self.receivers.values_mut().for_each(Egress::maintain);
+    }
+
+    fn failures(&self, key: StreamKey) -> Failures {
+        self.senders.get(&key).map_or_else(|| self.receivers[&key].failures(), Ingress::failures)
+    }
+}
+
+pub(crate) fn gateway_of(
     peer: &PeerSettings,
     stream: &StreamSettings,
-    kept: &KeptSockets,
-    logger: &Logger,
-) -> Result<Adapter, Error> {
-    let gateway = gateway_of(peer, stream)?;
-    let name = StreamName::new(&peer.name, &stream.name);
-    let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
-    let losses = if gateway.framed { Losses::Summarised } else { Losses::Exact };
-    let log = StreamLog::new(logger, name.clone(), paths, losses);
-    let opened = match stream.direction {
-        Direction::Send => Ingress::bind(gateway.address, kept, log).map(|ingress| {
-            let address = ingress.address();
-            (Adapter::Source(Box::new(ingress)), address)
-        }),
-        Direction::Receive => Egress::open(gateway, log)
-            .map(|egress| (Adapter::Sink(Box::new(egress)), gateway.address)),
-    };
-    let (adapter, address) =
-        opened.map_err(|cause| cannot_open(peer, stream, gateway.address, cause))?;
-    logger.write(Some(&name), Event::Ready { address });
-    Ok(adapter)
-}
-
-fn gateway_of(peer: &PeerSettings, stream: &StreamSettings) -> Result<GatewaySettings, Error> {
+) -> Result<GatewaySettings, Error> {
     let missing = || Error::NoGateway { peer: peer.name.clone(), stream: stream.name.clone() };
     stream.gateway.ok_or_else(missing)
 }
 
-fn cannot_open(
+pub(crate) fn cannot_open(
     peer: &PeerSettings,
     stream: &StreamSettings,
     address: SocketAddr,

@@ -3,7 +3,8 @@
 use std::thread;
 use std::time::Duration;
 
-use hawser::{EndpointControl, Error};
+use hawser::Error;
+use hawser::runtime::EndpointControl;
 use hawser_proto::DropReason;
 
 use super::process::spawn;

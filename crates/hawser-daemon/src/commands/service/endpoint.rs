@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use super::diagnose;
 use super::process::{self, Signals, warn, warn_of_host};
-use crate::adapters::udp::Gateway;
+use crate::gateway::Gateway;
 use crate::log::Changes;
 use crate::log::{Event, Logger, Output, trace};
 

@@ -37,8 +37,8 @@ impl StreamHistory {
     /// Adds what is new in the snapshot to `totals`.
     pub fn update(&mut self, now: Time, stream: &StreamSnapshot, totals: &mut Totals) {
         let (source, delays) = match &stream.protocol {
-            ProtocolStats::Sender(it) => (Source::Sender((it, stream.handover)), Delays::default()),
-            ProtocolStats::Receiver(it) => (Source::Receiver((it, stream.handover)), it.delays),
+            ProtocolStats::Sender(it) => (Source::Sender((it, stream.failures)), Delays::default()),
+            ProtocolStats::Receiver(it) => (Source::Receiver((it, stream.failures)), it.delays),
         };
         let messages = Messages::read(source).since(&self.messages);
         self.messages.add(&messages);
@@ -109,7 +109,7 @@ fn troubles(
     let faults = [
         (Fault::Unmatched, unmatched),
         (Fault::Down, !up),
-        (Fault::NoListener, stream.handover.no_listener),
+        (Fault::NoListener, stream.failures.no_listener),
         (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
         (Fault::Exposed, up && !survives_a_cut),
         (Fault::SharedInterface, paths.iter().any(|path| path.shares_interface)),

@@ -1,7 +1,7 @@
 //! The history, on made-up snapshots in made-up time.
 
 use hawser::Direction;
-use hawser::stats::{ClockSettings, Handover, PeerSnapshot, ProtocolStats, StreamSnapshot};
+use hawser::stats::{ClockSettings, Failures, PeerSnapshot, ProtocolStats, StreamSnapshot};
 use hawser_proto::{
     ConnectionId, ConnectionStats, Epoch, Obstacle, PathStats, Priority, RecvStats, Role,
     SendStats, Time, TimeDelta,
@@ -45,7 +45,7 @@ fn stream(name: &str, protocol: ProtocolStats) -> StreamSnapshot {
         priority: Priority::Normal,
         clock: ClockSettings { deadline, has_min_delays: true, clock_error: None },
         protocol,
-        handover: Handover::default(),
+        failures: Failures::default(),
     }
 }
 
@@ -133,7 +133,7 @@ fn a_miss_is_remembered_for_a_minute_however_often_one_looks() {
 #[test]
 fn a_message_that_the_application_got_late_is_a_miss_too() {
     let mut crane = peer("a", |_, video| video.received = 1_000);
-    crane.streams[0].handover = Handover { lost: 3, late: 2, ..Handover::default() };
+    crane.streams[0].failures = Failures { lost: 3, late: 2, ..Failures::default() };
     assert_eq!(History::default().update(at(1), &[crane]).peers[0].streams[0].miss_ratio, 0.005);
 }
 

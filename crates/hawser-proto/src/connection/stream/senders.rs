@@ -15,8 +15,8 @@ use crate::wire::hop::HopReport;
 use crate::wire::packet::StreamNumber;
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    Accepted, ConnectionEvent, Epoch, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig,
-    SendError, SendStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
+    Accepted, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig, SendError,
+    SendStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
 };
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
@@ -183,10 +183,6 @@ impl Senders {
         stats.sent += 1;
         stats.message_bytes += message.len() as u64;
         Ok(Accepted { seq, shed })
-    }
-
-    pub fn epoch(&self, stream: StreamId) -> Option<Epoch> {
-        Some(self.senders[self.position(stream)?].stream()?.parameters.epoch)
     }
 
     /// For each path, the bytes of other streams that would go before a new message of one stream.

@@ -8,7 +8,8 @@ use hawser::config::{EndpointSettings, PathSocket, PeerSettings, StreamSettings}
 use hawser::runtime::try_socket;
 use hawser::{Direction, Error};
 
-use super::{Gateway, cannot_open, gateway_of, open};
+use super::Gateway;
+use crate::adapters::udp::{cannot_open, gateway_of};
 use crate::log::Changes;
 
 impl Gateway {
@@ -34,8 +35,8 @@ impl Gateway {
 
     fn change_to(&self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
         self.kept.keep_only(wanted.iter().flat_map(|peer| &peer.streams).filter_map(ingress));
-        let open = |peer: &_, stream: &_| open(peer, stream, &self.kept, &self.log.logger);
-        let hawser::Changes { started, stopped, rerouted } = self.engine.reload(wanted, open)?;
+        let hawser::Changes { started, stopped, rerouted, .. } =
+            self.engine.control.reload(wanted)?;
         Ok(Changes { started, stopped, rerouted })
     }
 }

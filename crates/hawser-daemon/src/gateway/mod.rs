@@ -1,0 +1,79 @@
+//! The service of `hawser endpoint`: connections, the [adapters](crate::adapters) that join their
+//! streams to applications, a log and a monitor.
+
+mod reload;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use hawser::Error;
+use hawser::config::EndpointSettings;
+use hawser::runtime::pool::OnPanic;
+use hawser::runtime::{Adapter, EndpointControl, Engine};
+
+use crate::adapters::udp::{KeptSockets, UdpAdapter};
+use crate::log::{Log, Logger, Output};
+use crate::monitor::{Listener, Monitor};
+
+/// The longest that a stop waits for a peer. Every other peer is without service meanwhile, if the
+/// stop is part of a restart.
+const STOP_WITHIN: Duration = Duration::from_secs(1);
+
+/// Connections to any number of peers, with each of their streams joined to an application.
+///
+/// Dropping it is the same as [`shutdown`](Self::shutdown). A panic on one of its threads aborts the
+/// process, so that a supervisor starts it again.
+pub struct Gateway {
+    // Dropped in this order, so that the streams' last lines are written.
+    engine: Engine,
+    log: Log,
+    kept: KeptSockets,
+    threads: Option<NonZeroUsize>,
+    metrics: Option<SocketAddr>,
+    _monitor: Monitor,
+}
+
+impl Gateway {
+    /// Opens the sockets and starts every stream. Each [line](crate::log::Line) goes to `out`
+    /// from a thread of its own, starting with a `ready` for each stream.
+    pub fn start(settings: EndpointSettings, out: impl Into<Output>) -> Result<Self, Error> {
+        // If this fails and it matters, opening a socket will say so.
+        hawser_io::raise_file_limit().ok();
+        hawser_io::reserve_descriptors();
+        let listener = Listener::bind(settings.metrics)?;
+        let ((log, writer), kept) = (Log::new(), KeptSockets::default());
+        // The `ready` lines come first, but are not written unless everything below succeeds.
+        let adapters = || Ok(adapters(&log.logger, &kept));
+        let engine = Engine::start(settings.threads, settings.peers, OnPanic::Abort, adapters)?;
+        let monitor = listener.serve_endpoint(engine.control.clone())?;
+        writer.start(out.into())?;
+        let (threads, metrics) = (settings.threads, settings.metrics);
+        Ok(Self { engine, log, kept, threads, metrics, _monitor: monitor })
+    }
+
+    /// A handle for adding lines to its log.
+    pub fn logger(&self) -> Logger {
+        self.log.logger.clone()
+    }
+
+    /// A handle for watching and changing the streams.
+    pub fn control(&self) -> EndpointControl {
+        self.engine.control.clone()
+    }
+
+    /// Ends each sender's epoch with its last number, writes the last lines, and stops. This takes
+    /// at most a second, and a second more if the output is blocked.
+    pub fn shutdown(self) {}
+}
+
+impl Drop for Gateway {
+    fn drop(&mut self) {
+        self.engine.control.drain_within(STOP_WITHIN);
+    }
+}
+
+/// The adapters of one worker.
+fn adapters(logger: &Logger, kept: &KeptSockets) -> Vec<Box<dyn Adapter>> {
+    vec![Box::new(UdpAdapter::new(logger.clone(), kept.clone()))]
+}

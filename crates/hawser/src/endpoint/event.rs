@@ -1,0 +1,226 @@
+//! What a stream tells its application.
+
+use std::fmt;
+use std::ops::{Deref, Range};
+use std::time::{Duration, Instant};
+
+use hawser_proto::{ConnectionEvent, Epoch, Seq};
+
+use super::instant::to_instant;
+use super::unread::{Header, Item, is_too_late};
+use super::{Peer, Stream};
+use crate::now;
+use crate::runtime::backlog::{Record, StreamEvent};
+
+/// What a stream tells its application. Later versions may add kinds, which a program can ignore.
+///
+/// At a receiver, the messages and losses of an epoch cover every number exactly once. They come in
+/// ascending order, unless the stream is [unordered](crate::StreamBuilder::unordered).
+#[derive(Debug, PartialEq)]
+#[non_exhaustive]
+pub enum Event {
+    /// At a receiver: a message, intact and in time.
+    Message(Message),
+    /// At a receiver: these messages missed their deadline, on the way or waiting to be read here.
+    Lost(Range<u64>),
+    /// At the receiver of an unordered stream: some of these messages were lost. It takes the place of
+    /// [`Lost`](Self::Lost) only if over a thousand separate losses were left unread.
+    #[non_exhaustive]
+    LostAmong {
+        /// From the first that was lost to the last.
+        among: Range<u64>,
+        /// How many of them.
+        count: u64,
+    },
+    /// At a receiver: these messages had passed their [`valid_until`](Message::valid_until) when they
+    /// were dropped, so the program may have seen them late.
+    #[non_exhaustive]
+    Late {
+        /// Their epoch, which may have ended.
+        epoch: Epoch,
+        /// Their numbers.
+        numbers: Range<u64>,
+    },
+    /// At a sender: `send` took these messages, but no path could have delivered them in time, so they
+    /// were never sent. The receiver reports them as lost. Send less.
+    #[non_exhaustive]
+    Shed {
+        /// From the first that was shed to the last.
+        among: Range<u64>,
+        /// How many of them. It is all, unless over a thousand events were left unread.
+        count: u64,
+    },
+    /// A new epoch began. Numbers start from zero, and no message of an earlier epoch follows.
+    NewEpoch(Epoch),
+    /// The epoch is over.
+    #[non_exhaustive]
+    EpochEnded {
+        /// The epoch that ended.
+        epoch: Epoch,
+        /// At a receiver, every number before this one was delivered or reported as lost. At a sender,
+        /// no message from this number on was sent.
+        next: u64,
+        /// The sender closed the stream, and sent nothing from `next` on. Otherwise an end restarted,
+        /// and the fate of the other messages is unknown.
+        clean: bool,
+    },
+    /// At a sender: the peer has no receive stream of this name. The sender goes on asking, and gets an
+    /// epoch if the peer adds one.
+    Refused,
+    /// Nothing arrives from the other end on any path. The epoch continues, and the losses are reported
+    /// by number when packets arrive again.
+    LinkDown,
+    /// Packets from the other end arrive again.
+    LinkUp,
+    /// A problem of the connection that needs an operator. Each of the peer's streams gets it.
+    Alarm(Alarm),
+    /// Over a thousand events were waiting, so this many were dropped: changes of the link, alarms,
+    /// and whole epochs of which nothing had been read.
+    Skipped(u64),
+    /// This end of the stream has been closed.
+    Closed,
+}
+
+/// A message, which derefs to its bytes. It can be kept, and sent to another thread.
+///
+/// The clock was read just before it was returned, and is read again when it is dropped. Only that
+/// second reading can prove that the thread was not stopped in between. If its time has passed by then,
+/// the stream reports it as [`Event::Late`]. So drop it once it has been acted on.
+#[derive(PartialEq)]
+pub struct Message {
+    header: Header,
+    bytes: Vec<u8>,
+    stream: Stream,
+}
+
+/// A problem that needs an operator. `Display` says what is wrong and what to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Alarm {
+    cause: hawser_proto::Alarm,
+    peer: Peer,
+}
+
+impl Event {
+    /// Nothing may wait between this and the return to the application.
+    pub(super) fn new(item: Item, stream: &Stream) -> Self {
+        match item {
+            // The last check, after the lock and the copy.
+            Item::Message(Header { seq, valid_until, .. }, _)
+                if is_too_late(now(), valid_until) =>
+            {
+                stream.note_expired();
+                Self::Lost(seq.0..seq.0 + 1)
+            }
+            Item::Message(header, bytes) => {
+                Self::Message(Message { header, bytes, stream: stream.clone() })
+            }
+            Item::Record(record) => Self::of_record(record, stream),
+            Item::Closed => Self::Closed,
+        }
+    }
+
+    fn of_record(Record { epoch, event, .. }: Record, stream: &Stream) -> Self {
+        let numbers = |range: Range<Seq>| range.start.0..range.end.0;
+        match event {
+            StreamEvent::Lost { among, count } => match numbers(among) {
+                all if all.end - all.start == count => Self::Lost(all),
+                among => Self::LostAmong { among, count },
+            },
+            StreamEvent::Late(range) => Self::Late { epoch, numbers: numbers(range) },
+            StreamEvent::Shed { among, count } => Self::Shed { among: numbers(among), count },
+            StreamEvent::Dropped(count) => Self::Skipped(count),
+            StreamEvent::Refused { .. } => unreachable!("only a gateway has this event"),
+            StreamEvent::Connection(event) => match event {
+                ConnectionEvent::NewEpoch(epoch) => Self::NewEpoch(epoch),
+                ConnectionEvent::EpochEnded { epoch, next, clean } => {
+                    Self::EpochEnded { epoch, next: next.0, clean }
+                }
+                ConnectionEvent::Refused => Self::Refused,
+                ConnectionEvent::LinkDown => Self::LinkDown,
+                ConnectionEvent::LinkUp => Self::LinkUp,
+                ConnectionEvent::Alarm(cause) => {
+                    Self::Alarm(Alarm { cause, peer: stream.peer().clone() })
+                }
+            },
+        }
+    }
+}
+
+impl Message {
+    /// Its epoch.
+    pub fn epoch(&self) -> Epoch {
+        self.header.epoch
+    }
+
+    /// Its number within the epoch.
+    pub fn seq(&self) -> u64 {
+        self.header.seq.0
+    }
+
+    /// How long ago it was sent. The two clocks need not be synchronised, so this is an upper limit. It
+    /// is too high by at most the peer's [`clock_uncertainty`](crate::PeerStats::clock_uncertainty).
+    pub fn age(&self) -> Duration {
+        (now() - self.header.sent_at).into()
+    }
+
+    /// Until this time, it is provably within its deadline.
+    pub fn valid_until(&self) -> Instant {
+        to_instant(self.header.valid_until)
+    }
+
+    /// The same time, in nanoseconds of `CLOCK_MONOTONIC`.
+    pub fn valid_until_nanos(&self) -> u64 {
+        self.header.valid_until.as_nanos()
+    }
+
+    /// Its bytes, with no copy. The clock is read now, as if the message were dropped.
+    pub fn into_bytes(mut self) -> Vec<u8> {
+        std::mem::take(&mut self.bytes)
+    }
+}
+
+impl Deref for Message {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl AsRef<[u8]> for Message {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Drop for Message {
+    fn drop(&mut self) {
+        if now() > self.header.valid_until {
+            self.stream.note_late(self.header.epoch, self.header.seq);
+        }
+    }
+}
+
+impl fmt::Debug for Message {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "message {} of {} bytes", self.seq(), self.len())
+    }
+}
+
+impl Alarm {
+    /// A fixed name for programs to match on, as in the service's log: `relay_quarantined`, for one.
+    pub fn name(&self) -> &'static str {
+        self.cause.name()
+    }
+
+    /// The name of the path, if it is about one.
+    pub fn path(&self) -> Option<&str> {
+        self.cause.path().map(|index| self.peer.path_name(index))
+    }
+}
+
+impl fmt::Display for Alarm {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.cause.describe(self.path()))
+    }
+}

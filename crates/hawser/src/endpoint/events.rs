@@ -1,0 +1,301 @@
+//! The queues through which an application takes its events.
+//!
+//! The events themselves wait in their [`Stream`]. A queue lists the streams that have any, and serves
+//! them in turn. So a stream that floods its reader costs the others nothing but their turn.
+
+use std::collections::VecDeque;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+use std::{fmt, io};
+
+use event_listener::{Listener, listener};
+use hawser_io::Waker;
+use parking_lot::Mutex;
+
+use super::{Event, Peer, Registry, Stream};
+use crate::Error;
+
+/// Yields the events of many streams, each with its stream. The events of one stream keep their order.
+///
+/// It comes from [`Endpoint::events`](crate::Endpoint::events) or [`Peer::events`]. When it is dropped,
+/// the events that it has not yielded stay with their streams, for the next reader.
+pub struct Events {
+    queue: Arc<Queue>,
+    /// The peers whose own queue it is.
+    peers: Vec<Peer>,
+    /// The endpoint whose own queue it is.
+    endpoint: Option<Arc<Registry>>,
+}
+
+/// Yields the events of one stream, in order.
+///
+/// It comes from [`Peer::receiver`], or for a send stream from [`Sender::events`](crate::Sender::events).
+/// Dropping it does not close the stream.
+pub struct Receiver {
+    queue: Arc<Queue>,
+    stream: Stream,
+}
+
+/// Why there is no event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecvError {
+    /// None has come yet.
+    #[error("no event is waiting")]
+    Empty,
+    /// None will ever come.
+    #[error("the stream is closed")]
+    Closed,
+}
+
+impl Events {
+    /// Waits for the next event. There is none once the queue has ended.
+    pub fn recv(&mut self) -> Option<(Stream, Event)> {
+        self.queue.wait(None).ok()
+    }
+
+    /// Waits for the next event, for at most `timeout`.
+    pub fn recv_timeout(&mut self, timeout: Duration) -> Result<(Stream, Event), RecvError> {
+        self.queue.wait(Instant::now().checked_add(timeout))
+    }
+
+    /// The next event, if one is waiting.
+    pub fn try_recv(&mut self) -> Result<(Stream, Event), RecvError> {
+        self.queue.pop()
+    }
+
+    /// As [`Receiver::recv_async`].
+    pub async fn recv_async(&mut self) -> Option<(Stream, Event)> {
+        self.queue.wait_async().await
+    }
+
+    /// As [`Receiver::descriptor`].
+    pub fn descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        self.queue.descriptor()
+    }
+
+    /// Makes this the queue of one more peer, as if it had come from that peer's
+    /// [`events`](Peer::events). A program can so share its peers among a few threads.
+    pub fn add_peer(&mut self, peer: &Peer) -> Result<(), Error> {
+        peer.take_queue(&self.queue)?;
+        if self.peers.len() == self.peers.capacity() {
+            self.peers.retain(|peer| !peer.is_closed());
+        }
+        self.peers.push(peer.clone());
+        Ok(())
+    }
+
+    pub(super) fn of_peer(peer: &Peer) -> Result<Self, Error> {
+        let mut events = Self { queue: Arc::default(), peers: Vec::new(), endpoint: None };
+        events.add_peer(peer).map(|()| events)
+    }
+
+    pub(super) fn of_endpoint(registry: &Arc<Registry>) -> Result<Self, Error> {
+        let queue = Arc::new(Queue::default());
+        queue.add_source();
+        match &mut *registry.queue.lock() {
+            Some(_) => return Err(Error::Taken("the endpoint".into())),
+            place => *place = Some(queue.clone()),
+        }
+        registry.peers().iter().for_each(Peer::update_queue);
+        Ok(Self { queue, peers: Vec::new(), endpoint: Some(registry.clone()) })
+    }
+}
+
+impl Drop for Events {
+    fn drop(&mut self) {
+        self.queue.abandon();
+        self.peers.iter().for_each(Peer::release_queue);
+        if let Some(registry) = &self.endpoint {
+            *registry.queue.lock() = None;
+            registry.peers().iter().for_each(Peer::update_queue);
+        }
+    }
+}
+
+impl fmt::Debug for Events {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Events").finish_non_exhaustive()
+    }
+}
+
+impl Receiver {
+    /// Waits for the next event. There is none once the stream is closed.
+    pub fn recv(&mut self) -> Option<Event> {
+        self.queue.wait(None).ok().map(|(_, event)| event)
+    }
+
+    /// Waits for the next event, for at most `timeout`.
+    pub fn recv_timeout(&mut self, timeout: Duration) -> Result<Event, RecvError> {
+        self.queue.wait(Instant::now().checked_add(timeout)).map(|(_, event)| event)
+    }
+
+    /// The next event, if one is waiting.
+    pub fn try_recv(&mut self) -> Result<Event, RecvError> {
+        self.queue.pop().map(|(_, event)| event)
+    }
+
+    /// Waits for the next event, on any async runtime.
+    ///
+    /// A message is taken and checked against the clock in the very poll that returns it. So a task
+    /// that is woken too late gets a loss, and cancelling this loses nothing.
+    pub async fn recv_async(&mut self) -> Option<Event> {
+        self.queue.wait_async().await.map(|(_, event)| event)
+    }
+
+    /// A descriptor for your own event loop. When it is readable, call `try_recv` until that fails. Do
+    /// not read it. The first call opens it, and nothing else in the library needs one.
+    pub fn descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        self.queue.descriptor()
+    }
+
+    /// Its stream.
+    pub fn stream(&self) -> &Stream {
+        &self.stream
+    }
+
+    pub(super) fn new(stream: Stream, queue: Arc<Queue>) -> Self {
+        Self { queue, stream }
+    }
+}
+
+impl Drop for Receiver {
+    fn drop(&mut self) {
+        self.stream.release_receiver();
+    }
+}
+
+impl fmt::Debug for Receiver {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Receiver").field(&self.stream).finish()
+    }
+}
+
+/// The streams that have events for one reader. Each is listed at most once.
+#[derive(Default)]
+pub(super) struct Queue {
+    state: Mutex<State>,
+    changed: event_listener::Event,
+    descriptor: OnceLock<Waker>,
+}
+
+#[derive(Default)]
+struct State {
+    streams: VecDeque<Stream>,
+    /// How many endpoints, peers or streams may still have events for it.
+    sources: usize,
+    /// The reader has been woken since it last found nothing.
+    is_woken: bool,
+    /// The reader has gone.
+    is_abandoned: bool,
+}
+
+impl Queue {
+    pub fn list(&self, stream: Stream) {
+        let mut state = self.state.lock();
+        if !state.is_abandoned {
+            state.streams.push_back(stream);
+            self.wake(&mut state);
+        }
+    }
+
+    pub fn unlist(&self, stream: &Stream) {
+        self.state.lock().streams.retain(|listed| listed != stream);
+    }
+
+    pub fn add_source(&self) {
+        self.state.lock().sources += 1;
+    }
+
+    pub fn remove_source(&self) {
+        let mut state = self.state.lock();
+        state.sources -= 1;
+        if state.sources == 0 {
+            self.wake(&mut state);
+        }
+    }
+
+    /// A listed stream refers to its queue, so neither would ever be freed without this.
+    fn abandon(&self) {
+        let mut state = self.state.lock();
+        state.is_abandoned = true;
+        state.streams.clear();
+    }
+
+    fn wake(&self, state: &mut State) {
+        if !std::mem::replace(&mut state.is_woken, true) {
+            self.descriptor.get().into_iter().for_each(Waker::wake);
+            self.changed.notify(usize::MAX);
+        }
+    }
+
+    fn descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        let state = self.state.lock();
+        if let Some(waker) = self.descriptor.get() {
+            return Ok(waker.as_fd());
+        }
+        let waker = Waker::new()?;
+        if state.is_woken {
+            waker.wake();
+        }
+        Ok(self.descriptor.get_or_init(|| waker).as_fd())
+    }
+
+    fn pop(self: &Arc<Self>) -> Result<(Stream, Event), RecvError> {
+        loop {
+            let stream = self.next_stream()?;
+            if let Some(event) = stream.pop(self) {
+                return Ok((stream, event));
+            }
+        }
+    }
+
+    fn next_stream(&self) -> Result<Stream, RecvError> {
+        let mut state = self.state.lock();
+        match state.streams.pop_front() {
+            Some(stream) => Ok(stream),
+            None if state.sources == 0 => Err(RecvError::Closed),
+            None => {
+                if std::mem::take(&mut state.is_woken) {
+                    self.descriptor.get().into_iter().for_each(Waker::clear);
+                }
+                Err(RecvError::Empty)
+            }
+        }
+    }
+
+    fn is_woken(&self) -> bool {
+        self.state.lock().is_woken
+    }
+
+    fn wait(self: &Arc<Self>, until: Option<Instant>) -> Result<(Stream, Event), RecvError> {
+        loop {
+            match self.pop() {
+                Err(RecvError::Empty) if until.is_none_or(|until| Instant::now() < until) => {}
+                outcome => return outcome,
+            }
+            listener!(self.changed => change);
+            match until {
+                _ if self.is_woken() => {}
+                Some(until) => _ = change.wait_deadline(until),
+                None => change.wait(),
+            }
+        }
+    }
+
+    async fn wait_async(self: &Arc<Self>) -> Option<(Stream, Event)> {
+        // A stream that always has something must not starve the runtime's other tasks.
+        #[cfg(feature = "tokio")]
+        tokio::task::coop::consume_budget().await;
+        loop {
+            match self.pop() {
+                Err(RecvError::Empty) => {}
+                outcome => return outcome.ok(),
+            }
+            let change = self.changed.listen();
+            if !self.is_woken() {
+                change.await;
+            }
+        }
+    }
+}

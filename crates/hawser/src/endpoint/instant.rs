@@ -1,0 +1,22 @@
+//! Converts between [`Instant`] and the protocol's [`Time`].
+//!
+//! Both are readings of `CLOCK_MONOTONIC`, but an `Instant` hides its value. So each conversion reads
+//! the clock in both ways, in the order that can only make the result earlier. That is the safe
+//! direction for a deadline and for a send time.
+
+use std::time::{Duration, Instant};
+
+use hawser_proto::{Time, TimeDelta};
+
+use crate::now;
+
+pub fn to_instant(time: Time) -> Instant {
+    let (instant, present) = (Instant::now(), now());
+    instant + Duration::from(time - present) - Duration::from(present - time)
+}
+
+/// A time in the future gives the present.
+pub fn to_time(instant: Instant) -> Time {
+    let present = now();
+    present - TimeDelta::from(instant.elapsed())
+}

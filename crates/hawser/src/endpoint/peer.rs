@@ -1,0 +1,196 @@
+//! The handle of the connection to one peer.
+
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::events::Queue;
+use super::{Events, PeerStats, Receiver, Registry, Sender, Stream};
+use crate::Error;
+use crate::config::{Direction, PeerSettings, StreamBuilder};
+use crate::runtime::EndpointControl;
+
+/// The connection to one peer, and its streams.
+///
+/// Clones are cheap, and name the same connection. Dropping one does not [close](Self::close) it.
+#[derive(Clone)]
+pub struct Peer(Arc<Shared>);
+
+struct Shared {
+    name: String,
+    id: u32,
+    paths: Vec<String>,
+    registry: Arc<Registry>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Those that are closing too.
+    streams: Vec<Stream>,
+    /// Its own queue of events, while the application holds one.
+    queue: Option<Arc<Queue>>,
+    closed: bool,
+}
+
+impl Peer {
+    /// What this endpoint calls the peer.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// The connection id, which is the same at both ends.
+    pub fn id(&self) -> u32 {
+        self.0.id
+    }
+
+    /// A handle that sends on the stream of this name. Any number may be taken.
+    pub fn sender(&self, stream: &str) -> Result<Sender, Error> {
+        self.stream(stream)?.sender()
+    }
+
+    /// A handle that gets the messages and the other events of the receive stream of this name. There
+    /// is one at a time.
+    pub fn receiver(&self, stream: &str) -> Result<Receiver, Error> {
+        let stream = self.stream(stream)?;
+        stream.require(Direction::Receive)?;
+        stream.events()
+    }
+
+    /// The stream of this name, in either direction.
+    pub fn stream(&self, name: &str) -> Result<Stream, Error> {
+        let found = self.streams().into_iter().rfind(|stream| stream.name() == name);
+        found.ok_or_else(|| Error::NoStream { peer: self.name().into(), stream: name.into() })
+    }
+
+    /// Its streams in both directions, in the order in which they were added.
+    pub fn streams(&self) -> Vec<Stream> {
+        self.0.state.lock().streams.iter().filter(|stream| stream.is_open()).cloned().collect()
+    }
+
+    /// Starts one more stream, without disturbing the others.
+    pub fn add_stream(&self, stream: StreamBuilder) -> Result<Stream, Error> {
+        let settings = stream.settings();
+        let name = settings.name.clone();
+        self.control()?.add_stream(self.name(), settings)?;
+        self.stream(&name)
+    }
+
+    /// One queue for the events of all its streams, but for those that have a [`Receiver`]. More peers
+    /// can be [added](Events::add_peer) to it.
+    ///
+    /// A peer has one such queue at a time. It ends when all its peers have closed.
+    pub fn events(&self) -> Result<Events, Error> {
+        Events::of_peer(self)
+    }
+
+    /// Its counters and estimates. This waits for the peer's thread, for about a millisecond at most.
+    pub fn stats(&self) -> Result<PeerStats, Error> {
+        self.control()?.peer_snapshot(self.name()).map(PeerStats::new)
+    }
+
+    /// Closes each stream as [`Stream::close`] does, and then the connection. It does nothing if the
+    /// peer is closed already.
+    pub fn close(&self) {
+        // The only errors say that it has gone.
+        self.control().and_then(|control| control.remove_peer(self.name())).ok();
+    }
+
+    /// The control knows a peer by its name, which a new peer may have taken since this one closed.
+    pub(super) fn control(&self) -> Result<&EndpointControl, Error> {
+        let Registry { peers, control, .. } = &*self.0.registry;
+        let control = control.get().filter(|_| peers.lock().get(self.name()) == Some(self));
+        control.ok_or_else(|| Error::NoPeer(self.name().into()))
+    }
+
+    pub(super) fn path_name(&self, index: usize) -> &str {
+        &self.0.paths[index]
+    }
+
+    /// Sends its events to `queue`.
+    pub(super) fn take_queue(&self, queue: &Arc<Queue>) -> Result<(), Error> {
+        let mut state = self.0.state.lock();
+        if state.closed {
+            return Err(Error::NoPeer(self.name().into()));
+        }
+        if state.queue.is_some() {
+            return Err(Error::Taken(format!("peer `{}`", self.name())));
+        }
+        queue.add_source();
+        state.queue = Some(queue.clone());
+        self.assign_queue(&state);
+        Ok(())
+    }
+
+    /// Sends its events to the endpoint's queue again.
+    pub(super) fn release_queue(&self) {
+        self.0.state.lock().queue = None;
+        self.update_queue();
+    }
+
+    /// Tells its streams where their events now go, unless they have a receiver.
+    pub(super) fn update_queue(&self) {
+        self.assign_queue(&self.0.state.lock());
+    }
+
+    fn assign_queue(&self, state: &State) {
+        let queue = state.queue.clone().or_else(|| self.0.registry.queue.lock().clone());
+        state.streams.iter().for_each(|stream| stream.inherit_queue(queue.clone()));
+    }
+
+    pub(super) fn is_closed(&self) -> bool {
+        self.0.state.lock().closed
+    }
+}
+
+/// What the peer's worker calls.
+impl Peer {
+    pub(super) fn register(registry: &Arc<Registry>, settings: &PeerSettings) -> Self {
+        let peer = Self(Arc::new(Shared {
+            name: settings.name.clone(),
+            id: settings.config.id.0,
+            paths: settings.sockets.iter().map(|path| path.name.clone()).collect(),
+            registry: registry.clone(),
+            state: Mutex::default(),
+        }));
+        registry.peers.lock().insert(settings.name.clone(), peer.clone());
+        peer
+    }
+
+    pub(super) fn note_stream_added(&self, stream: Stream) {
+        let mut state = self.0.state.lock();
+        state.streams.push(stream);
+        self.assign_queue(&state);
+    }
+
+    pub(super) fn note_stream_removed(&self, stream: &Stream) {
+        self.0.state.lock().streams.retain(|other| other != stream);
+    }
+
+    pub(super) fn unregister(&self) {
+        let mut peers = self.0.registry.peers.lock();
+        // A new peer of this name may have started on another worker while this one was closing.
+        if peers.get(self.name()) == Some(self) {
+            peers.remove(self.name());
+        }
+        drop(peers);
+        let mut state = self.0.state.lock();
+        state.closed = true;
+        state.queue.take().into_iter().for_each(|queue| queue.remove_source());
+    }
+}
+
+impl PartialEq for Peer {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Peer {}
+
+impl fmt::Debug for Peer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Peer").field(&self.name()).finish()
+    }
+}

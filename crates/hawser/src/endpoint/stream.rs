@@ -1,0 +1,264 @@
+//! The handle of one stream, and the way of its events from the worker to a queue.
+
+use std::fmt;
+use std::sync::Arc;
+
+use hawser_proto::{ConnectionEvent, Epoch, Seq};
+use parking_lot::{Mutex, MutexGuard};
+
+use super::events::Queue;
+use super::sender::Outgoing;
+use super::unread::Unread;
+use super::{Event, Peer, Receiver, Sender, StreamStats};
+use crate::config::{Direction, StreamSettings};
+use crate::runtime::backlog::StreamEvent;
+use crate::stats::Failures;
+use crate::{Error, now};
+
+/// One stream of one peer, in either direction. An [`Events`](crate::Events) queue gives one with each
+/// event.
+///
+/// Clones are cheap, and are equal. Dropping one does not [close](Self::close) the stream.
+#[derive(Clone)]
+pub struct Stream(Arc<Shared>);
+
+struct Shared {
+    name: String,
+    peer: Peer,
+    /// Only a send stream has this.
+    outgoing: Option<Outgoing>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    unread: Unread,
+    /// Where the application reads its events, if anywhere.
+    queue: Option<Arc<Queue>>,
+    /// That is the queue of a [`Receiver`], and not its peer's or its endpoint's.
+    has_receiver: bool,
+    /// It is on the queue's list of streams that have events.
+    is_listed: bool,
+    /// It has begun to close, so another stream may have its name.
+    is_closing: bool,
+}
+
+impl Stream {
+    /// What both ends call the stream.
+    pub fn name(&self) -> &str {
+        &self.0.name
+    }
+
+    /// The peer at its other end.
+    pub fn peer(&self) -> &Peer {
+        &self.0.peer
+    }
+
+    /// Whether this end sends or receives it.
+    pub fn direction(&self) -> Direction {
+        if self.0.outgoing.is_some() { Direction::Send } else { Direction::Receive }
+    }
+
+    /// A handle that sends on it, if it is a send stream. Any number may be taken.
+    pub fn sender(&self) -> Result<Sender, Error> {
+        self.require(Direction::Send).map(|()| Sender(self.clone()))
+    }
+
+    /// A handle that gets this stream's events and no others, in either direction. There is one at a
+    /// time. While it exists, no other queue gets them.
+    pub fn events(&self) -> Result<Receiver, Error> {
+        let (mut state, queue) = (self.lock(), Arc::new(Queue::default()));
+        if std::mem::replace(&mut state.has_receiver, true) {
+            return Err(Error::Taken(self.to_string()));
+        }
+        queue.add_source();
+        self.set_queue(&mut state, Some(queue.clone()));
+        if state.unread.is_closed() {
+            queue.remove_source();
+        }
+        Ok(Receiver::new(self.clone(), queue))
+    }
+
+    /// Its counters. This waits for the peer's thread, for about a millisecond at most.
+    pub fn stats(&self) -> Result<StreamStats, Error> {
+        let streams = self.peer().stats()?.streams;
+        let own = streams.into_iter().find(|it| it.name == self.name() && self.is_open());
+        let (peer, stream) = (self.peer().name().into(), self.name().into());
+        own.ok_or(Error::NoStream { peer, stream })
+    }
+
+    /// Closes the stream, and waits until it has gone. A send stream first sends what it has taken and
+    /// ends its epoch with its last number, which takes at most its deadline and half a second. It does
+    /// nothing if the stream is closed already.
+    pub fn close(&self) {
+        if let Some(control) = self.peer().control().ok().filter(|_| self.is_open()) {
+            // The only errors say that it has gone.
+            control.remove_stream(self.peer().name(), self.name()).ok();
+        }
+    }
+
+    pub(super) fn require(&self, direction: Direction) -> Result<(), Error> {
+        let (peer, stream) = (self.peer().name(), self.name());
+        let wrong =
+            || Error::WrongDirection { peer: peer.into(), stream: stream.into(), direction };
+        (self.direction() == direction).then_some(()).ok_or_else(wrong)
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        !self.lock().is_closing
+    }
+
+    pub(super) fn outgoing(&self) -> Option<&Outgoing> {
+        self.0.outgoing.as_ref()
+    }
+
+    /// Sends its events to the queue of its peer or its endpoint, unless it has a receiver.
+    pub(super) fn inherit_queue(&self, queue: Option<Arc<Queue>>) {
+        let mut state = self.lock();
+        if !state.has_receiver {
+            self.set_queue(&mut state, queue);
+        }
+    }
+
+    pub(super) fn release_receiver(&self) {
+        let mut state = self.lock();
+        state.has_receiver = false;
+        self.set_queue(&mut state, None);
+        drop(state);
+        self.peer().update_queue();
+    }
+
+    /// Takes its next event for `queue`, which has just taken it off its list.
+    pub(super) fn pop(&self, queue: &Arc<Queue>) -> Option<Event> {
+        let mut state = self.lock();
+        if !is_same(&state.queue, queue) {
+            return None;
+        }
+        let item = state.unread.pop(now());
+        state.is_listed = false;
+        self.list(&mut state);
+        drop(state);
+        Some(Event::new(item?, self))
+    }
+
+    /// Takes note of a message that the last check before the return found too old.
+    pub(super) fn note_expired(&self) {
+        self.lock().unread.failures.lost += 1;
+    }
+
+    pub(super) fn note_late(&self, epoch: Epoch, seq: Seq) {
+        let mut state = self.lock();
+        state.unread.push_late(now(), epoch, seq);
+        self.list(&mut state);
+    }
+
+    fn set_queue(&self, state: &mut State, queue: Option<Arc<Queue>>) {
+        if queue.as_ref().is_some_and(|queue| is_same(&state.queue, queue)) {
+            return;
+        }
+        let old = std::mem::replace(&mut state.queue, queue);
+        if let Some(old) = old.filter(|_| std::mem::take(&mut state.is_listed)) {
+            old.unlist(self);
+        }
+        self.list(state);
+    }
+
+    /// Puts it on its queue's list, if it has events and is not there yet.
+    fn list(&self, state: &mut State) {
+        if let Some(queue) = state.queue.as_ref().filter(|_| !state.is_listed)
+            && !state.unread.is_empty()
+        {
+            queue.list(self.clone());
+            state.is_listed = true;
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.0.state.lock()
+    }
+}
+
+/// What the stream's worker calls.
+impl Stream {
+    pub(super) fn register(
+        peer: &Peer,
+        settings: &StreamSettings,
+        outgoing: Option<Outgoing>,
+    ) -> Self {
+        let (name, state) = (settings.name.clone(), Mutex::default());
+        let stream = Self(Arc::new(Shared { name, peer: peer.clone(), outgoing, state }));
+        peer.note_stream_added(stream.clone());
+        stream
+    }
+
+    /// Queues an event. The application is not woken for a message or a loss until the next
+    /// [`announce`](Self::announce).
+    pub(super) fn push(&self, event: hawser_proto::Event<'_>) {
+        match event {
+            hawser_proto::Event::Connection(event) => self.push_change(event),
+            event => self.lock().unread.push(now(), event),
+        }
+    }
+
+    fn push_change(&self, event: ConnectionEvent) {
+        // Under one lock, so that whoever sees the event or its effect on a send sees the other too.
+        let mut state = self.lock();
+        state.unread.push_event(now(), StreamEvent::Connection(event));
+        self.list(&mut state);
+        self.outgoing().into_iter().for_each(|outgoing| outgoing.handle_event(event));
+    }
+
+    pub(super) fn push_shed(&self, seq: Seq) {
+        self.lock().unread.push_event(now(), StreamEvent::shed(seq, 1));
+    }
+
+    pub(super) fn announce(&self) {
+        self.list(&mut self.lock());
+    }
+
+    pub(super) fn failures(&self) -> Failures {
+        let refused = self.outgoing().map_or(0, Outgoing::refused);
+        Failures { refused, ..self.lock().unread.failures }
+    }
+
+    pub(super) fn begin_closing(&self) {
+        self.lock().is_closing = true;
+        self.outgoing().into_iter().for_each(Outgoing::close);
+    }
+
+    pub(super) fn unregister(&self) {
+        self.begin_closing();
+        let mut state = self.lock();
+        state.unread.close();
+        self.list(&mut state);
+        if let Some(queue) = state.queue.as_ref().filter(|_| state.has_receiver) {
+            queue.remove_source();
+        }
+        drop(state);
+        self.peer().note_stream_removed(self);
+    }
+}
+
+fn is_same(one: &Option<Arc<Queue>>, other: &Arc<Queue>) -> bool {
+    one.as_ref().is_some_and(|one| Arc::ptr_eq(one, other))
+}
+
+impl PartialEq for Stream {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for Stream {}
+
+impl fmt::Display for Stream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "peer `{}`, stream `{}`", self.peer().name(), self.name())
+    }
+}
+
+impl fmt::Debug for Stream {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Stream").field(&self.peer().name()).field(&self.name()).finish()
+    }
+}

@@ -1,0 +1,244 @@
+//! A stream's events, waiting for the application. A message that waits too long becomes a loss, so
+//! an application that stops reading comes back to one range of numbers and not to old data.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
+
+use crate::runtime::backlog::{Backlog, Record, StreamEvent, only};
+use crate::stats::Failures;
+
+/// A message is handed over only with this much time left, for the return to the application.
+const RETURN_MARGIN: TimeDelta = TimeDelta::from_micros(50);
+/// With this many bytes waiting, the oldest message is given up early. At the usual deadline that
+/// takes over 500 Mbit/s.
+const CAPACITY: usize = 4 << 20;
+
+/// Events in the order of these fields.
+#[derive(Debug, Default)]
+pub(super) struct Unread {
+    /// Reports about messages that the application already has.
+    late: Backlog,
+    /// What came before the oldest message that can still be delivered.
+    backlog: Backlog,
+    /// The losses at the end of that: the first number of each range, and one past its last. An
+    /// unordered stream's ranges join here as the gaps between them are filled. Only numbers within one
+    /// deadline of a message can be gaps, which bounds the ranges.
+    lost: BTreeMap<Seq, Seq>,
+    live: VecDeque<Entry>,
+    /// Once the stream is closed, whether the application has yet to be told.
+    closed: Option<bool>,
+    /// The payloads of the messages in `live`.
+    bytes: VecDeque<u8>,
+    /// The epoch of the newest event, and that of `lost`.
+    epoch: u64,
+    lost_epoch: u64,
+    pub failures: Failures,
+}
+
+#[derive(Debug)]
+enum Entry {
+    Message(Header, usize),
+    Record(Record),
+}
+
+/// All of a message but its bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Header {
+    pub epoch: Epoch,
+    pub seq: Seq,
+    pub sent_at: Time,
+    pub valid_until: Time,
+}
+
+/// What the application gets next.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Item {
+    Message(Header, Vec<u8>),
+    Record(Record),
+    Closed,
+}
+
+impl Unread {
+    pub fn push(&mut self, now: Time, event: Event<'_>) {
+        match event {
+            Event::Delivered { seq, payload, sent_at, valid_until } => {
+                let header = Header { epoch: Epoch(self.epoch), seq, sent_at, valid_until };
+                self.bytes.extend(payload);
+                self.live.push_back(Entry::Message(header, payload.len()));
+                self.expire(now);
+            }
+            Event::Lost(range) => self.push_event(now, StreamEvent::lost(range)),
+            Event::Connection(event) => self.push_event(now, StreamEvent::Connection(event)),
+        }
+    }
+
+    pub fn push_event(&mut self, now: Time, event: StreamEvent) {
+        if let StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) = event {
+            self.epoch = epoch.0;
+        }
+        self.live.push_back(Entry::Record(Record { at: now, epoch: Epoch(self.epoch), event }));
+        self.expire(now);
+    }
+
+    pub fn push_late(&mut self, now: Time, epoch: Epoch, seq: Seq) {
+        self.failures.late += 1;
+        self.late.push(Record { at: now, epoch, event: StreamEvent::Late(only(seq)) });
+    }
+
+    pub fn close(&mut self) {
+        self.closed = Some(true);
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.is_some()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let no_reports = self.late.front().or(self.backlog.front()).is_none();
+        no_reports && self.lost.is_empty() && self.live.is_empty() && self.closed != Some(true)
+    }
+
+    /// Takes the oldest event.
+    pub fn pop(&mut self, now: Time) -> Option<Item> {
+        self.expire(now);
+        if let Some(record) = self.late.pop().or_else(|| self.backlog.pop()) {
+            return Some(Item::Record(record));
+        }
+        if let Some(record) = self.pop_lost(now) {
+            return Some(Item::Record(record));
+        }
+        match self.live.pop_front() {
+            Some(Entry::Message(header, len)) => Some(Item::Message(header, self.take_bytes(len))),
+            Some(Entry::Record(record)) => Some(Item::Record(record)),
+            None => std::mem::take(self.closed.as_mut()?).then_some(Item::Closed),
+        }
+    }
+
+    fn take_bytes(&mut self, len: usize) -> Vec<u8> {
+        let (front, back) = self.bytes.as_slices();
+        let in_front = len.min(front.len());
+        let bytes = [&front[..in_front], &back[..len - in_front]].concat();
+        self.bytes.drain(..len);
+        bytes
+    }
+
+    /// Takes entries out of `live` until it starts with a message that can be delivered.
+    fn expire(&mut self, now: Time) {
+        loop {
+            let full = self.bytes.len() + self.live.len() * size_of::<Entry>() > CAPACITY;
+            let is_done = |entry: &mut Entry| match entry {
+                Entry::Message(header, _) => full || is_too_late(now, header.valid_until),
+                Entry::Record(_) => true,
+            };
+            match self.live.pop_front_if(is_done) {
+                None => return,
+                Some(Entry::Message(header, len)) => {
+                    self.bytes.drain(..len);
+                    self.failures.lost += 1;
+                    self.add_lost(header.epoch, only(header.seq));
+                }
+                Some(Entry::Record(Record {
+                    epoch,
+                    event: StreamEvent::Lost { among, .. },
+                    ..
+                })) => self.add_lost(epoch, among),
+                Some(Entry::Record(record)) => {
+                    while let Some(lost) = self.pop_lost(now) {
+                        self.backlog.push(lost);
+                    }
+                    self.backlog.push(record);
+                }
+            }
+        }
+    }
+
+    fn add_lost(&mut self, epoch: Epoch, range: Range<Seq>) {
+        self.lost_epoch = epoch.0;
+        let end = self.lost.remove(&range.end).unwrap_or(range.end);
+        match self.lost.range_mut(..range.start).next_back() {
+            Some((_, before)) if *before == range.start => *before = end,
+            _ => _ = self.lost.insert(range.start, end),
+        }
+    }
+
+    fn pop_lost(&mut self, now: Time) -> Option<Record> {
+        let (start, end) = self.lost.pop_first()?;
+        Some(Record {
+            at: now,
+            epoch: Epoch(self.lost_epoch),
+            event: StreamEvent::lost(start..end),
+        })
+    }
+}
+
+/// Whether a message can no longer be returned to the application in time.
+pub(super) fn is_too_late(now: Time, valid_until: Time) -> bool {
+    now + RETURN_MARGIN > valid_until
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time::default() + TimeDelta::from_millis(millis)
+    }
+
+    fn message(seq: u64, payload: &[u8], valid_until: Time) -> Event<'_> {
+        Event::Delivered { seq: Seq(seq), payload, sent_at: at(0), valid_until }
+    }
+
+    fn loss(now: Time, numbers: Range<u64>) -> Option<Item> {
+        let event = StreamEvent::lost(Seq(numbers.start)..Seq(numbers.end));
+        Some(Item::Record(Record { at: now, epoch: Epoch(0), event }))
+    }
+
+    #[test]
+    fn a_reader_who_comes_back_finds_one_loss_and_then_what_is_still_good() {
+        let mut unread = Unread::default();
+        let bytes = |number: u64| number.to_be_bytes().repeat(number as usize % 150);
+        for number in 0..10_000u64 {
+            unread.push(at(number), message(number, &bytes(number), at(number + 50)));
+            assert!(unread.bytes.len() <= 50 * 1_200);
+        }
+        assert_eq!(unread.pop(at(10_000)), loss(at(10_000), 0..9_951));
+        for number in 9_951..10_000u64 {
+            let Some(Item::Message(header, payload)) = unread.pop(at(10_000)) else { panic!() };
+            assert_eq!((header.seq.0, payload), (number, bytes(number)));
+        }
+        assert!(unread.is_empty() && unread.pop(at(10_000)).is_none());
+    }
+
+    #[test]
+    fn a_long_deadline_cannot_lift_the_bound() {
+        let mut unread = Unread::default();
+        for number in 0..200 {
+            unread.push(at(0), message(number, &[7; 60_000], at(1_000_000)));
+        }
+        let kept = (CAPACITY / 60_000) as u64;
+        assert_eq!(unread.pop(at(1)), loss(at(1), 0..200 - kept));
+    }
+
+    #[test]
+    fn the_reader_of_an_unordered_stream_comes_back_to_exactly_what_it_has_not_read() {
+        let (mut unread, mut rng) = (Unread::default(), fastrand::Rng::with_seed(1));
+        unread.push(at(0), message(7, b"early", at(50)));
+        assert!(matches!(unread.pop(at(0)), Some(Item::Message(..))));
+
+        let mut numbers = Vec::from_iter((0..100_000).filter(|&number| number != 7));
+        numbers.sort_by_cached_key(|number| number + rng.u64(..100));
+        for (time, number) in (0..).zip(numbers) {
+            let lost = Event::Lost(only(Seq(number)));
+            unread.push(
+                at(time),
+                if rng.bool() { message(number, b"", at(time + 50)) } else { lost },
+            );
+            assert!(unread.lost.len() <= 100);
+        }
+        let end = at(200_000);
+        assert_eq!([unread.pop(end), unread.pop(end)], [loss(end, 0..7), loss(end, 8..100_000)]);
+        assert!(unread.is_empty());
+    }
+}
