@@ -90,6 +90,9 @@ At e54722b, 48 Mbit/s with a deadline of 500 ms missed 18%, and took the command
 The last rule needs no constant, and leaves a `lean` stream on its one path. It was measured after the changes of [urgency](urgency.md). Its 0.04% are lost only when
 the traffic stops at that moment, probably because dense repairs stop with it. Nine scenarios with a deadline of 60 ms missed the same or less with the rule.
 
+**What we got wrong.** Spending by urgency could starve a less urgent stream's polls, and its losses were then reported seconds late. A stream that waits for the
+budget now still reports the messages whose marks have expired. `found/losses-wait-for-the-work-budget.toml` fails at 0c247eb.
+
 ## Dead cranes
 
 **The cause** was as guessed. With 64 dead cranes on a relay's link, `ss -m` showed 8,390,365 bytes charged to a send buffer of 8,388,608,

@@ -106,10 +106,14 @@ impl Budgets {
 
     /// When polling may take its next step for a stream, if that is not now.
     pub fn poll_blocked_until(&mut self, now: Time, depth: Depth) -> Option<Time> {
-        let (room_at, is_over) =
-            (self.sender.room_at(depth.other), self.this_poll >= WORK_PER_POLL);
+        let (room_at, is_over) = (self.sender.room_at(depth.other), self.round_is_over());
         self.stopped_early |= is_over && room_at <= now;
         (is_over || room_at > now).then(|| room_at.max(now + POLL_GAP))
+    }
+
+    /// Whether this round of polling has done all that one may.
+    pub fn round_is_over(&self) -> bool {
+        self.this_poll >= WORK_PER_POLL
     }
 
     /// Records that a round of polling has ended.

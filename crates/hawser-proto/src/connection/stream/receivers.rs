@@ -352,19 +352,24 @@ impl Receivers {
                 self.ready.insert(index);
             }
             while self.ready.contains(index) {
-                if let Some(until) = budgets.poll_blocked_until(now, *depth) {
-                    poll_at(until);
-                    break;
-                }
+                let blocked_until = budgets.poll_blocked_until(now, *depth);
                 self.awake.insert(index);
                 stream.repairs_at = budgets.repairs_at(*depth);
-                let step = stream.step(now, &session.clock);
+                let step = match blocked_until {
+                    None => stream.step(now, &session.clock),
+                    Some(_) if budgets.round_is_over() => Step::Wait,
+                    Some(_) => stream.report_expired(now, &session.clock),
+                };
                 budgets.charge_poll(now, stream.take_work());
                 stream.take_verdict().apply(now, &mut session.paths, events);
-                match step {
-                    Step::Continue => {}
-                    Step::Wait => self.ready.remove(index),
-                    result => return Some((index, result)),
+                match (step, blocked_until) {
+                    (Step::Continue, _) => {}
+                    (Step::Wait, None) => self.ready.remove(index),
+                    (Step::Wait, Some(until)) => {
+                        poll_at(until);
+                        break;
+                    }
+                    (result, _) => return Some((index, result)),
                 }
             }
             match stream.gives_up_at().filter(|_| !self.ready.contains(index)) {

@@ -229,6 +229,11 @@ impl RecvStream {
         Step::Continue
     }
 
+    /// See [`Reassembler::report_expired`].
+    pub fn report_expired(&mut self, now: Time, clock: &ClockBound) -> Step {
+        self.reassembler.report_expired(now, clock)
+    }
+
     /// Returns the work done since this was last called.
     pub fn take_work(&mut self) -> Work {
         self.decoder.take_work() + self.reassembler.take_work()

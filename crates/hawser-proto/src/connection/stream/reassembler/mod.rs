@@ -22,7 +22,7 @@ use crate::protection::StreamParameters;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::HighWaterMark;
 use crate::wire::symbol::{Label, Sealed};
-use crate::{Delivery, GUARD, MAX_MESSAGE, Seq, Time, TimeDelta};
+use crate::{Delivery, GUARD, MAX_MESSAGE, Seq, TICK, Time, TimeDelta};
 
 /// Time reserved for handing a message to the application. A message with less of its deadline left
 /// is reported as lost.
@@ -61,6 +61,10 @@ pub struct Reassembler {
     head: u64,
     /// Missing symbols before this one are not waited for.
     abandoned: u64,
+    /// Symbols before this one are past their deadline, and are not decrypted.
+    expired: u64,
+    /// The earliest time for [`Self::report_expired`] to look at the marks again.
+    expire_at: Time,
     /// The next message number to report to the application.
     next: Seq,
     /// Messages from `next` up to this one are lost, but for those that were delivered early.
@@ -118,6 +122,8 @@ impl Reassembler {
             deadline: parameters.deadline,
             head: FIRST_NUMBER,
             abandoned: 0,
+            expired: 0,
+            expire_at: Time::default(),
             next: Seq(0),
             lost_until: Seq(0),
             opened: Opened::default(),
@@ -252,6 +258,24 @@ impl Reassembler {
         }
     }
 
+    /// Takes the place of [`Self::step`] while the work budget is empty. It reads no symbol, and
+    /// reports the messages whose mark is past its deadline. So losses do not wait for the budget.
+    pub fn report_expired(&mut self, now: Time, clock: &ClockBound) -> Step {
+        if now >= self.expire_at {
+            self.expire_at = now + TICK / 2;
+            let has_expired = |mark: &HighWaterMark| {
+                clock.valid_until(now, mark.at, self.deadline).is_some_and(|until| until < now)
+            };
+            let newest = self.marks.partition_point(has_expired).checked_sub(1);
+            if let Some(mark) = newest.map(|index| self.marks[index]).filter(has_expired) {
+                self.ready.take_if(|ready| ready.label.seq < mark.seq);
+                self.lost_until = self.lost_until.max(mark.seq);
+                self.expired = mark.symbol;
+            }
+        }
+        if self.next < self.lost_until { self.report_losses() } else { Step::Wait }
+    }
+
     /// Until when a message is within its deadline, if it can still be handed over.
     fn in_time(&self, now: Time, label: Label, clock: &ClockBound) -> Option<Time> {
         let until = clock.valid_until(now, label.sent_at, self.deadline)?;
@@ -364,6 +388,7 @@ impl Reassembler {
         self.head += 1;
         match self.early.as_mut().and_then(|early| early.pass_symbol(number)) {
             Some(until) => self.lost_until = self.lost_until.max(until),
+            None if number < self.expired => {}
             None => {
                 let Self { keys, latest, decoded, work, opened, .. } = self;
                 Opener { decoder, keys, latest: *latest, decoded, work }.open(number, opened);
