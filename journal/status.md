@@ -34,11 +34,18 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 
 ### The swarm and the tests
 
-Not begun.
+- The tests play `congestion/` and `crane/`. `crates/hawser-sim/tests/known-failures.txt` lists what fails, and the two excuses for late loss reports.
+- A second reader found the [halved limit](swarm.md#a-limit-that-was-halved) sound: the old one was impossible.
+- The swarm draws [unlike streams](swarm.md#unlike-streams). Its new demand fails 15 of 1,000 runs at e54722b.
+- 200,000 fresh runs: not tried yet.
 
 ## Issue 21: the endpoint and the wire format
 
 Not begun.
+
+### Processor time in the simulator
+
+Done at 7cb231b. With the livelock put back, 46 cranes on one simulated thread miss 1 to 7%, against 0.01%: see [processor-time](processor-time.md). Relays take no time yet.
 
 ### Idle streams
 

@@ -273,3 +273,55 @@ With late sources dropped while others wait, each flood gets 13 Mbit/s.
 
 The new tests were tried against planted bugs: no priority in the queue, an idle peer taken for dead, and frames that never ride with
 data. Each failed the tests that were written for it.
+
+# Unlike streams
+
+## The problem
+The swarm passed a million runs at e54722b, in which an upload could lock a crane's commands out for good. Its streams were alike, and none filled
+a path. Nothing compared a stream with what it would get alone.
+
+Three runs in ten now have commands of high priority beside a bulk stream, a log with a deadline of up to a minute, or long silences. Whether a seed
+is one of them is drawn apart, so the other seeds keep their scenarios. The tests play 600 seeds in place of 400, to keep as many of those.
+
+## "It keeps its 99.9% whenever it would alone"
+| option | why not, or why |
+| --- | --- |
+| Demand 99.9% wherever the paths seem good enough | The swarm would need a model of what the code can repair, and each doubt would remove the demand |
+| One run with the other streams, and one without | A run has a few hundred commands, so one burst decides it |
+| The sign test of `recovers_fully`, worse in 24 pairs of 24 | A stream that misses 0.3% misses nothing in most short runs |
+| **A sequential sign test, in which a tie counts for neither side** (`as_if_alone`) | It found 99.84% against 99.98%. A run that keeps its share costs nothing more |
+
+Only the last was built. The checker also became stricter: a path now counts as fast enough for a stream if it has room for the streams of that
+priority and above. Before, it needed room for all, so a bulk stream would have excused every stall.
+
+The demand was wrong once. With `target_miss = 0.014`, seed 815 had 99.55% on time, and 99.98% alone, where its loss estimate is more cautious. The operator
+had asked for 98.6%. Such a run is now held to what its `target_miss` leaves.
+
+## It catches the bugs of e54722b
+With the protocol of e54722b, 16 of seeds 0 to 999 fail the new demand. The old swarm passes all 1,000. One of the 16 is that seed 815. Of the others, 13
+have a bulk stream, and the commands mostly get 75 to 95% on time. The other two have a log, beside which a stream gets almost nothing. After the fixes of d61cd67 and 0c247eb,
+none of these seeds fails. Given the key, the two reported files with an upload fail at e54722b too: 51% and 90% on time, against 100% alone.
+
+**What it does not catch.** The demand compares a stream with itself, so it cannot see a bug that strikes a stream alone, such as the collapse after a
+jittery silence. And the path that the swarm counts on never carries less than its configured rate outside a fault. There the sender fills a queue at the
+start, before any report: `bulk-locks-out-commands` loses 2% of its commands in that way if its first seconds count.
+
+## Two faults of the swarm itself
+- **A false clock claim** (seed 91877333). The claim was sized for a first estimate of the run's length. A deep queue then made the run 31 s long, in which 100 ppm is 3.1 ms,
+  against a claim of 2.3. The claim is now sized last.
+- **Shrinking had no bound.** Each step can cost 48 runs. No step now begins after a minute.
+
+A run is also listed under each of its reasons now. Before, a late report on the main stream could hide a breach on another.
+
+## A limit that was halved
+75cde8c moved a failing case to `found/draining-queue-taken-for-a-route.toml`, and lowered its `on_time` from 0.1 to 0.05, without saying so. A second reader, who did not
+write that commit, has checked it. **The old limit was impossible, and the new one is sound.**
+
+- The link carries 2 Mbit/s, and the stream offers 2,000 messages of 1,200 bytes a second. A message takes 1,289 bytes on the wire. So at most 194 a second fit, which is 9.7%, with no control
+  packet and no queue. To reach 10%, the protocol could add only 26 bytes to a message, and it adds 61.
+- A sender that is told the true rate gets 8.8%. This one is told 40 Mbit/s, and loses the first two seconds to its queue.
+- The file still tells the bug from its fix. On seeds 1 to 5, the commit before gets 0.5 to 3.2%, and 75cde8c gets 6.85 to 6.96%.
+- The new limit is 73% of what is reached. The limit that stayed in `deep-queue-taken-for-a-route.toml`, where the link has 4 Mbit/s, is 67% of it.
+
+The same commit gave that second file a fault that changes nothing, and so excuses its late loss reports. That is not sound. It is one of the two excuses in
+`crates/hawser-sim/tests/known-failures.txt`, each with a file that fails without it.

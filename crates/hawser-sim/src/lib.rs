@@ -14,6 +14,7 @@ pub mod checker;
 pub mod histogram;
 pub mod link;
 pub mod payload;
+mod priority;
 mod recovery;
 pub mod report;
 mod run;

@@ -21,9 +21,12 @@ pub(crate) fn excess_misses(
 ) -> Option<[f64; 2]> {
     let healed = scenario.healed_at();
     let missed = |verdict: &Verdict| {
-        let also = scenario.also_tables().map(|also| scenario.also_recovered_at(also));
-        let parts = verdict.parts().zip([scenario.recovered_at()].into_iter().chain(also));
-        parts.map(|(part, from)| part.since(scenario, from).1).sum()
+        // A bulk stream misses so much that it would hide the others.
+        let also =
+            scenario.also_tables().zip(&verdict.also).filter(|(it, _)| it.expect.heal_ms.is_some());
+        let also =
+            also.map(|(also, part)| part.since(scenario, scenario.also_recovered_at(also)).1);
+        verdict.since(scenario, scenario.recovered_at()).1 + also.sum::<u64>()
     };
     let (mut faulty, mut control) = (scenario.clone(), without_faults(scenario));
     let mut sums = [0; 2];

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
+use crate::priority::harm_by_others;
 use crate::recovery::excess_misses;
 use crate::report::Report;
 use crate::scenario::{DRIVER_TIMEOUT, Scenario};
@@ -54,6 +55,15 @@ pub fn run(scenario: &Scenario) -> Outcome {
         report.fail(format!(
             "more was missed after healing than without the faults (on average {with:.1} against {without:.1})"
         ));
+    }
+    for (table, also) in scenario.also_tables().enumerate() {
+        let harm = harm_by_others(scenario, table, &sum.verdict, |it| play(it).verdict);
+        if let Some([with, without]) = harm {
+            report.fail(format!(
+                "also.{}: the other streams cost it its share (outside faults, {with:.6} on time against {without:.6} alone)",
+                also.name
+            ));
+        }
     }
     let sim_cpu_us_per_packet = sum.cpu_time.as_secs_f64() * 1e6 / report.sent.max(1) as f64;
     Outcome { report, diagnostics: sum.diagnostics, sim_cpu_us_per_packet }

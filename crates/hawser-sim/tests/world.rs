@@ -202,6 +202,39 @@ fn a_run_that_has_not_recovered_fails_and_bursty_losses_alone_do_not() {
     (1..=20).for_each(|seed| assert_eq!(failures(seed, 2_500.0), [""; 0], "seed {seed}"));
 }
 
+/// Streams of one priority share a path evenly, so a flood of high priority does hurt the other.
+#[test]
+fn a_stream_that_the_others_hurt_fails_unless_it_would_miss_alone_or_a_fault_excuses_it() {
+    let failures = |flood: &str, loss, faults: &str| {
+        let mut scenario = common::with_also("priority = 'high', expect = { as_if_alone = 0.999 }");
+        let mut other =
+            common::with_also(&format!("priority = '{flood}'")).streams[0].also[0].clone();
+        (other.name, other.traffic.pps) = ("flood".into(), 2_000.0);
+        scenario.streams[0].also.push(other);
+        scenario.streams[0].also[0].traffic.pps = 1_000.0;
+        (scenario.paths[0].rate_mbit, scenario.paths[0].far.loss) = (2.5, Some(loss));
+        scenario.faults = common::one_path("", faults).faults;
+        hawser_sim::run(&Scenario { seconds: 1.0, ..scenario }).report.failures.concat()
+    };
+    assert!(failures("high", 0.0, "").starts_with("also.x: the other streams cost it its share"));
+    assert_eq!(failures("low", 0.0, ""), "");
+    assert!(!failures("high", 0.5, "").contains("the other streams"));
+    let cut = "[[faults]]\ndo = 'cut'\npath = 'only'\nat_s = 0\nfor_s = 0.01";
+    assert_eq!(failures("high", 0.0, cut), "");
+}
+
+#[test]
+fn the_swarms_claims_of_synchronised_clocks_are_true_to_the_end() {
+    for scenario in (0..3_000).chain([91_877_333]).map(swarm::draw) {
+        let seconds = scenario.end() as f64 / 1e9 + 20.0;
+        for clock in [scenario.sender_clock, scenario.receiver_clock] {
+            let drift_ms = clock.drift_ppm.unwrap().abs() * 1e-3 * seconds;
+            let error_ms = clock.wall_ahead_ms.unwrap().abs() + drift_ms;
+            assert!(clock.claimed_error_ms.is_none_or(|claim| claim >= error_ms), "{scenario}");
+        }
+    }
+}
+
 #[test]
 fn forgeries_on_a_direct_path_do_not_fill_its_second_hop() {
     let flood = "[[faults]]\ndo = 'garbage'\npath = 'only'\nhop = 'near'\nat_s = 0\npps = 2000";
@@ -248,7 +281,7 @@ fn heartbeats_get_through_on_many_seeds() {
 
 #[test]
 fn a_swarm_passes() {
-    let swarm = swarm::run(0..400, || ());
+    let swarm = swarm::run(0..600, || ());
     assert!(swarm.pass, "{swarm}");
     assert!(swarm.on_time > swarm.sent / 2, "{swarm}");
 }
@@ -264,7 +297,7 @@ fn the_swarm_draws_everything_and_its_files_replay() {
     let drawn = "cut degrade replay garbage kill_relay pause_relay kill_sender pause_sender \
         kill_receiver pause_receiver step_clock change_address claimed_error_ms fade_group ipv6 \
         back_delay_ms reorder min_bytes 65536 copies lean streams.also \"back\" \"high\" \"low\" \
-        hold real_mtu rival relay_sharers radio lie sender_listens";
+        \"bulk\" \"log\" \"commands\" as_if_alone hold real_mtu rival relay_sharers radio lie sender_listens";
     for word in drawn.split(' ').chain(["relays = 0", "start_s = 429"]) {
         assert!(all.contains(word), "{word}");
     }

@@ -181,6 +181,7 @@ fn check_also(table: &Table, also: &Also) -> Checked {
     table.within("on_time", expect.on_time, SHARE)?;
     table.within("worst_stream_on_time", expect.worst_stream_on_time, SHARE)?;
     table.within("healed_on_time", expect.healed_on_time, SHARE)?;
+    table.within("as_if_alone", expect.as_if_alone, SHARE)?;
     table.within("p99_ms", expect.p99_ms, MILLIS)?;
     table.within("longest_gap_ms", expect.longest_gap_ms, MILLIS)?;
     table.within("heal_ms", expect.heal_ms, MILLIS)?;

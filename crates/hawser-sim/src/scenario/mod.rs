@@ -283,6 +283,7 @@ impl Scenario {
             ("min_bytes", traffic.any(|keys| keys.min_bytes.is_some())),
             ("blaming_alarms", self.expect.blaming_alarms.is_some()),
             ("recovers_fully", self.expect.recovers_fully),
+            ("as_if_alone", self.also_tables().any(|also| also.expect.as_if_alone.is_some())),
             ("ipv6", self.paths.iter().any(|path| path.ipv6)),
         ];
         keys.into_iter().filter_map(|(key, used)| used.then_some(key)).chain(faults).next()

@@ -1,8 +1,8 @@
 //! What a scenario's paths can physically do, whatever the transport is.
 
 use super::{
-    Action, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path, Scenario, StreamRef,
-    TrafficKeys,
+    Action, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path, Priority, Scenario,
+    StreamRef, TrafficKeys,
 };
 use crate::time::{self, Nanos};
 
@@ -16,7 +16,6 @@ impl TrafficKeys {
     /// The rate at which a path carries one stream three times over, and sends its longest message
     /// or its largest frame in a tenth of the deadline.
     pub(crate) fn ample_mbit(&self, deadline_ms: f64) -> f64 {
-        let on_the_wire = |bytes: f64| (bytes * 1.25 + 150.0) * 8e-6;
         let frames = self.cameras.zip(self.fps).map(|(cameras, fps)| cameras as f64 * fps);
         let bunch = frames.map_or(1.0, |frames| (1.5 * self.pps / frames).max(1.0));
         let steady = 3.0 * self.pps * on_the_wire(self.mean_bytes());
@@ -24,13 +23,28 @@ impl TrafficKeys {
     }
 }
 
+/// The megabits that a message of so many bytes takes on the wire, or a little more.
+fn on_the_wire(bytes: f64) -> f64 {
+    (bytes * 1.25 + 150.0) * 8e-6
+}
+
 impl Group {
-    /// The rate that is [ample](TrafficKeys::ample_mbit) for all streams of one connection that go
-    /// in `direction`. Any of them may wait behind another, so the shortest deadline counts for all.
-    pub(crate) fn ample_mbit(&self, direction: Direction, deadline_ms: f64) -> f64 {
+    /// The rate that is [ample](TrafficKeys::ample_mbit) for the streams of one connection that go
+    /// in `direction` with at least this `priority`. Any of them may wait behind another, so the
+    /// shortest deadline counts for all. A stream of lower priority can be one message ahead of them.
+    pub(crate) fn ample_mbit(
+        &self,
+        direction: Direction,
+        priority: Priority,
+        deadline_ms: f64,
+    ) -> f64 {
         let specs = self.specs(deadline_ms).filter(|spec| spec.direction == direction);
-        let shortest_ms = specs.clone().map(|spec| spec.deadline_ms).fold(f64::MAX, f64::min);
-        specs.map(|spec| spec.traffic.ample_mbit(shortest_ms)).sum()
+        let urgent = specs.clone().filter(|spec| spec.priority <= priority);
+        let shortest_ms = urgent.clone().map(|spec| spec.deadline_ms).fold(f64::MAX, f64::min);
+        let ahead =
+            specs.filter(|spec| spec.priority > priority).map(|spec| spec.traffic.bytes).max();
+        let ahead = ahead.map_or(0.0, |bytes| on_the_wire(bytes as f64) / (shortest_ms / 1e4));
+        ahead + urgent.map(|spec| spec.traffic.ample_mbit(shortest_ms)).sum::<f64>()
     }
 }
 
@@ -75,7 +89,8 @@ impl Scenario {
         let back = spec.direction.reversed();
         let claimed = if keys.unknown_delay { 0 } else { self.least_delay(path, back) };
         let age_ms = time::as_millis(keys.longest_round_trip() - claimed);
-        let ample_mbit = self.group(stream.main).ample_mbit(spec.direction, self.deadline_ms);
+        let ample_mbit =
+            self.group(stream.main).ample_mbit(spec.direction, spec.priority, self.deadline_ms);
         let ample = |hop| self.rate(stream.main, path, hop) >= ample_mbit * 1e6;
         age_ms + 3.0 <= 0.7 * spec.deadline_ms
             && keys.radio.is_none()

@@ -73,6 +73,27 @@ pub struct TrafficKeys {
     pub off_s: Option<f64>,
 }
 
+impl TrafficKeys {
+    /// As little as a scenario can ask for: one short message in a thousand seconds.
+    pub(crate) const SILENT: Self = Self::steady(1e-3, 32);
+
+    /// Evenly spaced messages of one size, with no silences.
+    pub(crate) const fn steady(pps: f64, bytes: usize) -> Self {
+        Self {
+            shape: Shape::Steady,
+            pps,
+            bytes,
+            min_bytes: None,
+            cameras: None,
+            fps: None,
+            keyframe_every_s: None,
+            keyframe_times: None,
+            on_s: None,
+            off_s: None,
+        }
+    }
+}
+
 /// The shape of a stream's traffic.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -83,8 +104,8 @@ pub enum Shape {
     Console,
 }
 
-/// Which streams of a connection go first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Which streams of a connection go first. They sort in that order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[expect(missing_docs, reason = "the variants say what they are")]
 pub enum Priority {
@@ -106,6 +127,9 @@ pub struct AlsoExpect {
     pub heal_ms: Option<f64>,
     pub healed_on_time: Option<f64>,
     pub stall_ms: Option<f64>,
+    /// The least share on time outside faults, if the stream reaches it with no other stream on its
+    /// connection.
+    pub as_if_alone: Option<f64>,
 }
 
 /// Names one stream of a scenario. A plain number converts to the main stream of that number.

@@ -3,11 +3,15 @@
 use hawser_proto::Policy;
 
 use super::dice::round;
-use crate::scenario::{Action, AlsoExpect, Expect, Hop, HopKeys, Scenario, TrafficKeys};
+use super::mix::{BULK, LOG};
+use crate::scenario::{Action, AlsoExpect, DRIVER_TIMEOUT, Expect, Hop, HopKeys, Priority};
+use crate::scenario::{Scenario, TrafficKeys};
 use crate::time;
 
 /// Promise 6. It applies to every outage, whatever caused it.
 const RESUME_MS: f64 = 500.0;
+/// Promise 4. A stream of high priority keeps it beside any others, if it keeps it alone.
+const ON_TIME: f64 = 0.999;
 /// The time after the last fault in which a stream may be worse than usual. A relay that returns
 /// may take this long to carry all its streams again.
 const HEAL_MS: f64 = 1_000.0;
@@ -29,8 +33,15 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
             ..AlsoExpect::default()
         }
     };
+    // An operator who allows more misses gets less redundancy.
+    let on_time = ON_TIME.min(1.0 - scenario.transport.target_miss.unwrap_or(0.0));
     for also in &mut scenario.streams[0].also {
-        also.expect = demands(&also.traffic, also.deadline_ms.unwrap_or(scenario.deadline_ms));
+        // A bulk stream may find no room, and a log sends too seldom to show anything.
+        also.expect = match also.name.as_str() {
+            BULK | LOG => AlsoExpect::default(),
+            _ => demands(&also.traffic, also.deadline_ms.unwrap_or(scenario.deadline_ms)),
+        };
+        also.expect.as_if_alone = (also.priority == Priority::High).then_some(on_time);
     }
     let traffic = &scenario.streams[0].traffic;
     let AlsoExpect { stall_ms, heal_ms, healed_on_time, .. } =
@@ -47,6 +58,19 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
     let recovered = scenario.also_tables().map(|also| scenario.also_recovered_at(also));
     let seconds = time::as_seconds(recovered.fold(scenario.recovered_at(), u64::max)) + HEALED_S;
     scenario.seconds = round(seconds.max(least_seconds));
+    keep_clock_claims_true(scenario);
+}
+
+/// Widens each claim of a synchronised clock until it holds for the whole run. The clock drifts while
+/// the streams come up, and while the last losses are numbered, too.
+fn keep_clock_claims_true(scenario: &mut Scenario) {
+    let seconds = time::as_seconds(scenario.end() + 2 * DRIVER_TIMEOUT);
+    for clock in [&mut scenario.sender_clock, &mut scenario.receiver_clock] {
+        let [ahead_ms, drift_ppm] =
+            [clock.wall_ahead_ms, clock.drift_ppm].map(|it| it.unwrap_or(0.0).abs());
+        let error_ms = round((ahead_ms + drift_ppm * 1e-3 * seconds) * 1.01);
+        clock.claimed_error_ms = clock.claimed_error_ms.map(|claim| claim.max(error_ms));
+    }
 }
 
 /// A busy stream sends enough for a share to mean something.
@@ -63,7 +87,7 @@ fn only_ends_fail(scenario: &Scenario) -> bool {
         && scenario.deadline_ms <= 60.0
 }
 
-/// Whether some path is fit to carry all streams at once while nothing is broken, even by the cautious bound
+/// Whether some path is fit to carry all streams but a bulk stream at once while nothing is broken, even by the cautious bound
 /// on a message's age that its return trip gives.
 pub(super) fn is_viable(scenario: &Scenario) -> bool {
     // Without repairs, a long message needs every one of its pieces to come.
@@ -82,8 +106,9 @@ pub(super) fn is_viable(scenario: &Scenario) -> bool {
         time::as_millis(path.longest_round_trip()) <= 160.0
             && Hop::BOTH.into_iter().all(|hop| mild(path.hop(hop)))
             && (0..scenario.stream_count()).all(|main| {
-                scenario.streams_of(main).all(|stream| scenario.is_fast_enough(stream, index))
-                    && scenario.rivals_reach(main, index)
+                scenario.streams_of(main).all(|stream| {
+                    scenario.stream(stream).name == BULK || scenario.is_fast_enough(stream, index)
+                }) && scenario.rivals_reach(main, index)
             })
     })
 }

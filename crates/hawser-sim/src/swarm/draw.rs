@@ -9,9 +9,10 @@ use hawser_proto::Policy;
 use super::demands::{HEALED_S, is_viable, set_demands};
 use super::dice::{Dice, round};
 use super::faults::draw_faults;
+use super::mix::{Mix, is_affordable};
 use super::streams;
 use crate::scenario::{BurstShape, ClockKeys, Direction, Expect, Group, HopKeys};
-use crate::scenario::{Hop, Path, Radio, Scenario, Stalls, Swing};
+use crate::scenario::{Hop, Path, Priority, Radio, Scenario, Stalls, Swing};
 use crate::seed::Seed;
 use crate::transport::Options;
 
@@ -23,11 +24,12 @@ pub fn draw(seed: u64) -> Scenario {
     let mut dice = Dice(Seed(seed).named("swarm").rng());
     // Fewer candidates with many streams are viable, so their number is drawn first.
     let also = streams::also_count(&mut dice);
-    let mut candidates = std::iter::repeat_with(|| candidate(seed, also, &mut dice));
-    candidates.find(is_viable).expect("the candidates never run out")
+    let mix = Mix::draw(&mut Dice(Seed(seed).named("mix").rng()));
+    let mut candidates = std::iter::repeat_with(|| candidate(seed, also, mix, &mut dice));
+    candidates.find(|it| is_viable(it) && is_affordable(it)).expect("the candidates never run out")
 }
 
-fn candidate(seed: u64, also: usize, dice: &mut Dice) -> Scenario {
+fn candidate(seed: u64, also: usize, mix: Option<Mix>, dice: &mut Dice) -> Scenario {
     let deadline_ms = streams::deadline_ms(dice).unwrap_or(60.0);
     let faults_s = match dice.0.u32(..10_000) {
         // Hop keys are renewed after ten minutes.
@@ -39,11 +41,16 @@ fn candidate(seed: u64, also: usize, dice: &mut Dice) -> Scenario {
     let off_s = streams::silence_s(dice);
     // An estimate. The faults decide the true length.
     let seconds = faults_s + 1.0 + deadline_ms / 500.0 + off_s.unwrap_or(0.0) + HEALED_S;
-    let group = streams::group(dice, also, seconds, off_s);
+    let mut group = streams::group(dice, also, seconds, off_s);
+    mix.iter().for_each(|mix| mix.add_streams(dice, &mut group));
+    let after_faults_s = mix.map_or(0.0, |mix| mix.seconds_after_faults(&group));
+    let [forward, back] =
+        Direction::BOTH.map(|direction| group.ample_mbit(direction, Priority::Low, deadline_ms));
+    let ample_mbit = forward.max(back).max(mix.map_or(0.0, |mix| mix.least_mbit(dice)));
     let count = dice.pick(&[1, 1, 1, 2, 2, 2, 3, 3, 3, 3, 3, 4, 5, 8]);
     let good = dice.0.usize(..count);
     let mut paths: Vec<_> =
-        (0..count).map(|n| path(dice, n, &group, deadline_ms, n == good)).collect();
+        (0..count).map(|n| path(dice, n, &group, ample_mbit, deadline_ms, n == good)).collect();
     if dice.chance(0.1) {
         let (loss, burst_ms) = (Some(dice.scale(0.01, 0.2)), Some(dice.scale(2.0, 100.0)));
         for path in paths.iter_mut().enumerate().filter(|(n, _)| *n != good).map(|(_, path)| path) {
@@ -75,15 +82,22 @@ fn candidate(seed: u64, also: usize, dice: &mut Dice) -> Scenario {
         reseed: None,
         expect: Expect::default(),
     };
+    mix.iter().for_each(|mix| mix.add_bulk(dice, &mut scenario));
     scenario.faults = draw_faults(dice, &scenario, faults_s);
-    set_demands(&mut scenario, faults_s);
+    set_demands(&mut scenario, faults_s + after_faults_s);
     scenario
 }
 
-fn path(dice: &mut Dice, number: usize, group: &Group, deadline_ms: f64, good: bool) -> Path {
+fn path(
+    dice: &mut Dice,
+    number: usize,
+    group: &Group,
+    ample_mbit: f64,
+    deadline_ms: f64,
+    good: bool,
+) -> Path {
     let good = good || dice.chance(0.4);
-    let [forward, back] = Direction::BOTH.map(|direction| group.ample_mbit(direction, deadline_ms));
-    let rate_mbit = round(forward.max(back) * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
+    let rate_mbit = round(ample_mbit * dice.scale(if good { 1.01 } else { 0.05 }, 3.0));
     let deadline_ms = group.specs(deadline_ms).map(|it| it.deadline_ms).fold(f64::MAX, f64::min);
     let mut hop = || {
         let most_ms = if good { deadline_ms.min(200.0) * 0.2 } else { deadline_ms * 0.6 };
@@ -184,12 +198,11 @@ fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {
     let drift_ppm = dice.pick(&[-MOST_DRIFT_PPM, MOST_DRIFT_PPM, within_the_limit]);
     let wall_ahead_ms =
         dice.pick(&[-1.0, 1.0]) * dice.scale(0.001, if synchronised { 1.0 } else { 1e8 });
-    // The claim must hold to the end, which may be some seconds after the traffic's.
-    let error_ms = wall_ahead_ms.abs() + drift_ppm.abs() * 1e-3 * (seconds + 20.0);
     ClockKeys {
         start_s: Some(dice.pick(&[0.0, before_a_wrap, before_a_wrap, anywhere])),
         drift_ppm: Some(drift_ppm),
         wall_ahead_ms: Some(wall_ahead_ms),
-        claimed_error_ms: synchronised.then(|| round(error_ms * 1.01)),
+        // `set_demands` widens it, once it knows the run's length.
+        claimed_error_ms: synchronised.then_some(0.0),
     }
 }

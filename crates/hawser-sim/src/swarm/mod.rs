@@ -5,6 +5,7 @@ mod demands;
 mod dice;
 mod draw;
 mod faults;
+mod mix;
 mod networks;
 mod shrink;
 mod streams;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::panic::catch_unwind;
+use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::Serialize;
@@ -21,6 +23,9 @@ pub use self::against_copies::{Comparison, Worse, against_copies};
 pub use self::draw::draw;
 pub use self::networks::draw_network;
 use crate::scenario::Scenario;
+
+/// The time after which one failing scenario is shrunk no further.
+const SHRINK_TIME: Duration = Duration::from_secs(60);
 
 /// The results of a swarm.
 #[derive(Clone, Debug, Serialize)]
@@ -35,7 +40,7 @@ pub struct Swarm {
     pub on_time: u64,
     /// How many runs failed.
     pub failed: u64,
-    /// The seeds of those, by the first reason that each gave.
+    /// The seeds of those, by reason. A run with several reasons is listed under each.
     pub failed_seeds: BTreeMap<String, Vec<u64>>,
     /// The one with the lowest seed, shrunk, as a scenario file.
     pub replay: Option<String>,
@@ -72,17 +77,21 @@ impl Trial {
         }
     }
 
-    /// The first reason for failing, without its figures, its stream's name, or what follows a bracket.
-    fn kind(&self) -> Option<String> {
-        let reason = self.failures.first()?.split(" (").next()?;
-        let words = reason.split_whitespace();
-        let words = words.map(|word| match word {
-            _ if word.starts_with("also.") => "also:",
-            _ if word.contains(|c: char| c.is_ascii_digit()) => "N",
-            _ => word,
-        });
-        Some(words.collect::<Vec<_>>().join(" "))
+    /// The different reasons for failing. One must not hide another, which may be a breach.
+    fn kinds(&self) -> BTreeSet<String> {
+        self.failures.iter().map(|reason| kind(reason)).collect()
     }
+}
+
+/// A reason for failing, without its figures, its stream's name, or what follows a bracket.
+fn kind(reason: &str) -> String {
+    let words = reason.split_whitespace().take_while(|word| !word.starts_with('('));
+    let words = words.map(|word| match word {
+        _ if word.starts_with("also.") => "also:",
+        _ if word.contains(|c: char| c.is_ascii_digit()) => "N",
+        _ => word,
+    });
+    words.collect::<Vec<_>>().join(" ")
 }
 
 /// Draws a scenario from each of `seeds`, and plays it. `progress` is called after each.
@@ -90,7 +99,11 @@ pub fn run(seeds: Range<u64>, progress: impl Fn() + Sync) -> Swarm {
     let play = |seed| {
         let trial = Trial::of(&draw(seed));
         progress();
-        (trial.sent, trial.on_time, Vec::from_iter(trial.kind().map(|kind| (seed, kind))))
+        (
+            trial.sent,
+            trial.on_time,
+            Vec::from_iter(trial.kinds().into_iter().map(|kind| (seed, kind))),
+        )
     };
     let runs = seeds.end - seeds.start;
     // Runs differ a thousandfold in cost, so threads take few at a time.
@@ -107,7 +120,7 @@ pub fn run(seeds: Range<u64>, progress: impl Fn() + Sync) -> Swarm {
         runs,
         sent,
         on_time,
-        failed: failures.len() as u64,
+        failed: failures.chunk_by(|a, b| a.0 == b.0).count() as u64,
         failed_seeds,
         replay: failures.first().map(|(seed, kind)| Shrunk::new(*seed, kind).file),
     }
@@ -126,8 +139,8 @@ impl Swarm {
 
 impl Shrunk {
     fn new(seed: u64, kind: &str) -> Self {
-        let fails_alike = |scenario: &Scenario| Trial::of(scenario).kind().as_deref() == Some(kind);
-        let scenario = shrink::shrink(draw(seed), fails_alike);
+        let fails_alike = |scenario: &Scenario| Trial::of(scenario).kinds().contains(kind);
+        let scenario = shrink::shrink(draw(seed), SHRINK_TIME, fails_alike);
         let text = scenario.to_string();
         let faults: BTreeSet<_> =
             text.lines().filter_map(|line| line.strip_prefix("do = ")).collect();

@@ -1,5 +1,7 @@
 //! Takes out of a failing scenario whatever it does not need in order to fail.
 
+use std::time::{Duration, Instant};
+
 use super::demands::{is_viable, set_demands};
 use crate::scenario::{Action, ClockKeys, Direction, HopKeys, Priority, Scenario, TrafficKeys};
 
@@ -40,10 +42,17 @@ const OF_THE_WHOLE: [Simplification; 5] = [
     |s, _| small(&mut s.streams[0].traffic),
 ];
 
-/// The simplest scenario that could be made of `scenario`, step by step, that still `fails`.
-pub(super) fn shrink(mut scenario: Scenario, fails: impl Fn(&Scenario) -> bool) -> Scenario {
+/// The simplest scenario that could be made of `scenario`, step by step, that still `fails`. No step
+/// begins after `time`, because a step may cost a hundred runs and a long run takes seconds.
+pub(super) fn shrink(
+    mut scenario: Scenario,
+    time: Duration,
+    fails: impl Fn(&Scenario) -> bool,
+) -> Scenario {
+    let began = Instant::now();
     loop {
-        let Some(simpler) = simplifications(&scenario).find(&fails) else {
+        let in_time = |_: &Scenario| began.elapsed() < time;
+        let Some(simpler) = simplifications(&scenario).take_while(in_time).find(&fails) else {
             return scenario;
         };
         scenario = simpler;
@@ -61,15 +70,18 @@ fn simplifications(scenario: &Scenario) -> impl Iterator<Item = Scenario> {
     let steps = places.into_iter().flat_map(|(ways, count)| {
         ways.iter().flat_map(move |simplify| (0..count).map(move |place| (simplify, place)))
     });
-    steps.filter_map(|(simplify, place)| {
+    let simpler = steps.filter_map(|(simplify, place)| {
         let mut simpler = scenario.clone();
         simplify(&mut simpler, place);
         if simpler == *scenario || simpler.check().is_err() || !is_viable(&simpler) {
             return None;
         }
-        set_demands(&mut simpler, 0.0);
+        set_demands(&mut simpler, scenario.seconds);
         Some(simpler)
-    })
+    });
+    let mut shortest = scenario.clone();
+    set_demands(&mut shortest, 0.0);
+    Some(shortest).filter(|it| it.seconds < scenario.seconds).into_iter().chain(simpler)
 }
 
 fn remove_path(scenario: &mut Scenario, path: usize) {
@@ -93,4 +105,17 @@ fn small(traffic: &mut TrafficKeys) {
 fn bare(hop: HopKeys) -> HopKeys {
     let HopKeys { delay_ms, back_delay_ms, rate_mbit, .. } = hop;
     HopKeys { delay_ms, back_delay_ms, rate_mbit, ..HopKeys::default() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::swarm::draw;
+
+    #[test]
+    fn shrinking_stops_when_its_time_is_up() {
+        let scenario = (0..).map(draw).find(|it| it.faults.len() > 2).unwrap();
+        assert!(shrink(scenario.clone(), Duration::MAX, |_| true).faults.is_empty());
+        assert_eq!(shrink(scenario.clone(), Duration::ZERO, |_| true), scenario);
+    }
 }

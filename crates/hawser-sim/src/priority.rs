@@ -1,0 +1,125 @@
+//! Decides whether the other streams of a connection cost a stream a share that it keeps alone.
+//!
+//! Only the messages that no fault can have touched count. The scenario is played in pairs, with the
+//! other streams and without them, and each pair has fresh losses. Misses come in bursts, so as in
+//! [`recovery`](crate::recovery) the pairs are compared by a sign test. But this one must also find
+//! harm that shows in only some pairs. So it is sequential, and a tie counts for neither side.
+
+use std::cmp::Ordering;
+
+use crate::checker::Verdict;
+use crate::scenario::{Priority, Reseed, Scenario, TrafficKeys};
+use crate::time::{self, Nanos, SECOND};
+
+/// How long a stream may be worse than usual after a fault and its queue, besides two deadlines.
+const AFTERMATH: Nanos = SECOND;
+/// The most pairs that are played.
+const MOST_PAIRS: u64 = 200;
+/// The test is a likelihood ratio. If the other streams do harm, it expects this share of the
+/// unequal pairs to be worse with them. If they do none, at most a half are.
+const WORSE_SHARE: f64 = 0.9;
+/// The ratio at which the run fails, which takes at least 24 pairs. By Ville's inequality, a false
+/// alarm has a chance of at most its inverse.
+const PROOF: f64 = 1e6;
+
+/// If the streams of the `also` table at `table` miss their `as_if_alone` share only because of the
+/// other streams, returns their shares on time with those and without.
+/// `verdict` is that of `scenario`, and `play` gives that of any other.
+pub(crate) fn harm_by_others(
+    scenario: &Scenario,
+    table: usize,
+    verdict: &Verdict,
+    play: impl Fn(&Scenario) -> Verdict,
+) -> Option<[f64; 2]> {
+    let also = scenario.also_tables().nth(table)?;
+    let least = also.expect.as_if_alone?;
+    let deadline = time::millis(also.deadline_ms.unwrap_or(scenario.deadline_ms));
+    let count = |verdict: &Verdict| Count::outside_faults(scenario, deadline, verdict, table);
+    let (mut shared, mut alone) = (scenario.clone(), alone(scenario, table));
+    let ([mut with_sum, mut without_sum], mut ratio) = ([Count::default(); 2], 1.0);
+    for pair in 0..MOST_PAIRS {
+        let reseed = (pair > 0).then_some(Reseed { at: 0, number: pair });
+        (shared.reseed, alone.reseed) = (reseed, reseed);
+        let with = if pair == 0 { count(verdict) } else { count(&play(&shared)) };
+        with_sum.add(with);
+        if with_sum.on_time() >= least {
+            return None;
+        }
+        let without = count(&play(&alone));
+        without_sum.add(without);
+        if without_sum.on_time() < least {
+            return None;
+        }
+        ratio *= match with.missed.cmp(&without.missed) {
+            Ordering::Greater => 2.0 * WORSE_SHARE,
+            Ordering::Equal => 1.0,
+            Ordering::Less => 2.0 * (1.0 - WORSE_SHARE),
+        };
+        if ratio >= PROOF {
+            return Some([with_sum.on_time(), without_sum.on_time()]);
+        }
+    }
+    None
+}
+
+/// Some messages, and how many of them were missed.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    sent: u64,
+    missed: u64,
+}
+
+impl Count {
+    /// The messages of one `also` table, in the slots of the timeline that no fault touched.
+    fn outside_faults(scenario: &Scenario, deadline: Nanos, all: &Verdict, table: usize) -> Self {
+        let timeline = all.also.get(table).map_or(&[][..], |verdict| &verdict.timeline);
+        let mut sum = Self::default();
+        for (start, slot) in (0..).map(|n| n * scenario.slot()).zip(timeline) {
+            let touched = scenario.faults.iter().any(|fault| {
+                let aftermath = scenario.drain_time(fault) + AFTERMATH + 2 * deadline;
+                let times = start.saturating_sub(aftermath)..start + scenario.slot() + deadline;
+                scenario
+                    .active_times(fault)
+                    .last_before(times.end)
+                    .is_some_and(|active| active.end > times.start)
+            });
+            if !touched {
+                sum.add(Self { sent: slot.sent, missed: slot.missed });
+            }
+        }
+        sum
+    }
+
+    fn add(&mut self, other: Self) {
+        self.sent += other.sent;
+        self.missed += other.missed;
+    }
+
+    fn on_time(self) -> f64 {
+        1.0 - self.missed as f64 / self.sent.max(1) as f64
+    }
+}
+
+/// The scenario in which the streams of `table` are alone on their connections.
+///
+/// Every connection has a main stream, and a stream's traffic is drawn from its place in the list.
+/// So the streams before it stay, but they are silent, have its deadline, and do not outrank it.
+fn alone(scenario: &Scenario, table: usize) -> Scenario {
+    let mut alone = scenario.clone();
+    let mut place = table;
+    for group in &mut alone.streams {
+        if place >= group.also.len() {
+            place -= group.also.len();
+            continue;
+        }
+        group.also.truncate(place + 1);
+        alone.deadline_ms = group.also[place].deadline_ms.unwrap_or(scenario.deadline_ms);
+        group.traffic = TrafficKeys::SILENT;
+        for also in &mut group.also[..place] {
+            (also.traffic, also.deadline_ms, also.priority) =
+                (TrafficKeys::SILENT, None, Priority::Low);
+        }
+        break;
+    }
+    alone
+}
