@@ -146,7 +146,7 @@ impl<'a> Host<'a> {
         let mut processes = self.prepare(&mut cranes)?;
         // An application does half of the work of a proxy, or less.
         let [near, far] = End::BOTH.map(|end| plan.work(layout.streams(end)));
-        let threads = Settings::lab_threads(near.max(far) / 2.0);
+        let threads = Settings::lab_threads(near.max(far) / 2.0, false);
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
         let listeners = run_state::round_robin(cranes.into_values().collect(), threads);
         let listeners = Vec::from_iter(listeners.into_iter().map(listen));

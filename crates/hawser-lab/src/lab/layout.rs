@@ -88,8 +88,8 @@ impl Layout {
                 }
             }
         }
-        let near_threads = Settings::lab_threads(plan.work(&streams[0]));
-        let far_threads = Settings::lab_threads(plan.work(&streams[1]));
+        let near_threads = Settings::lab_threads(plan.work(&streams[0]), true);
+        let far_threads = Settings::lab_threads(plan.work(&streams[1]), true);
         let counts = [near_threads, relays.len(), far_threads];
         let tunnels = placement.map(|it| own_tunnels(it, counts, settings)).transpose()?;
         Ok(Self { home, namespaces, streams, sources, successors, sinks, relays, pools, tunnels })

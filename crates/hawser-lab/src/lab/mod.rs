@@ -70,8 +70,10 @@ impl Settings {
     const PPS_PER_THREAD: RangeInclusive<f64> = 16_000.0..=50_000.0;
     /// A centre on shared hops has few, full threads, since each has trunks of its own: 50 consoles.
     const PPS_PER_FULL_THREAD: f64 = 100_000.0;
-    /// The lab's own threads then use under half of a core each.
+    /// The lab's own threads then use under two thirds of a core each.
     const PPS_PER_LAB_THREAD: f64 = 64_000.0;
+    /// The same for those that also pack and unpack bundles, with room for a slower machine.
+    const PPS_PER_TUNNEL_THREAD: f64 = 24_000.0;
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {
@@ -91,8 +93,9 @@ impl Settings {
 
     /// The threads for a proxy that carries `pps` messages a second. On a large machine it gets at
     /// most a quarter of the cores: a busier thread takes longer turns, which cost less.
-    fn lab_threads(pps: f64) -> usize {
-        threads_for(pps / Self::PPS_PER_LAB_THREAD).get().min(cores().get().max(16) / 4)
+    fn lab_threads(pps: f64, tunnels: bool) -> usize {
+        let each = if tunnels { Self::PPS_PER_TUNNEL_THREAD } else { Self::PPS_PER_LAB_THREAD };
+        threads_for(pps / each).get().min(cores().get().max(16) / 4)
     }
 }
 

@@ -90,7 +90,7 @@ pub fn relay_proxy(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<
         home: layout.home,
         aliases: namespaces::aliases(layout.home, Hop::Near),
         tunnels,
-        threads: Settings::lab_threads(work_of_all(plan) * share),
+        threads: Settings::lab_threads(work_of_all(plan) * share, true),
         task: Task::Relays(layout.relays.iter().map(|&(.., address)| address).collect()),
     };
     tunnels.map(|_| Proxy::start(&settings.program, &setup)).transpose()
@@ -98,14 +98,14 @@ pub fn relay_proxy(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<
 
 /// Starts the proxy that emulates the hops beside this end of the streams of `layout`.
 pub fn hop_proxy(plan: &Plan, layout: &Layout, settings: &Settings, end: End) -> Result<Proxy> {
-    let hop = Hop::beside(end);
+    let (hop, tunnels) = (Hop::beside(end), layout.tunnels(Role::of(end)));
     let processes = process_groups(plan, layout, end).into_iter().map(|group| group.streams);
     let setup = Setup {
         scenario: plan.scenario.clone(),
         home: layout.home,
         aliases: namespaces::aliases(layout.home, hop),
-        tunnels: layout.tunnels(Role::of(end)),
-        threads: Settings::lab_threads(plan.work(layout.streams(end))),
+        tunnels,
+        threads: Settings::lab_threads(plan.work(layout.streams(end)), tunnels.is_some()),
         task: Task::Hops(Hops { hop, processes: processes.collect(), pools: layout.pools.clone() }),
     };
     let start = || Proxy::start(&settings.program, &setup);

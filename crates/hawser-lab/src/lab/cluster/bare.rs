@@ -130,7 +130,7 @@ fn exchange(
             tunnel.flush(time);
         }
         tunnel.receive(&mut inbox, &period)?;
-        tunnel.release(Nanos::MAX - 1, |it| it.flow, |_| ());
+        tunnel.release(Nanos::MAX - 1, |_, _| ());
         timer.wait(Some(time + TURN))?;
     }
     Ok((tunnel.stats().clone(), ticks.since()))
@@ -164,6 +164,6 @@ impl fmt::Display for BareReport {
         if !self.silent.is_empty() {
             write!(f, "; not heard: {}", self.silent.join(","))?;
         }
-        writeln!(f)
+        Ok(())
     }
 }

@@ -44,27 +44,28 @@ impl Header {
         bundle[..Self::LEN].copy_from_slice(words.as_flattened());
     }
 
-    /// Reads a bundle's header, and its items up to the first that is cut short.
-    pub fn parse(bundle: &[u8]) -> Option<(Self, impl Iterator<Item = Item<'_>>)> {
-        let (header, mut rest) = bundle.split_first_chunk::<{ Self::LEN }>()?;
+    /// Splits a bundle into its header and its items.
+    pub fn parse(bundle: &[u8]) -> Option<(Self, &[u8])> {
+        let (header, items) = bundle.split_first_chunk::<{ Self::LEN }>()?;
         let words = <[[u8; 8]; 4]>::try_from(header.as_chunks().0).ok()?;
         let [run, numbers, return_delay, sent] = words.map(u64::from_be_bytes);
         let (host, number) = ((numbers >> 32) as u32, numbers as u32);
-        let items = std::iter::from_fn(move || {
-            let (&time, after) = rest.split_first_chunk()?;
-            let (&flow, after) = after.split_first_chunk()?;
-            let (&len, after) = after.split_first_chunk()?;
-            let bytes;
-            (bytes, rest) = after.split_at_checked(u16::from_be_bytes(len).into())?;
-            Some(Item { time: u64::from_be_bytes(time), flow: u32::from_be_bytes(flow), bytes })
-        });
         Some((Self { run, host, number, return_delay, sent }, items))
     }
 }
 
-impl Item<'_> {
+impl<'a> Item<'a> {
     /// What it adds to a bundle, beside its payload.
     pub const OVERHEAD: usize = 14;
+
+    /// Splits the first of `items` from the rest.
+    pub fn parse(items: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (&time, rest) = items.split_first_chunk()?;
+        let (&flow, rest) = rest.split_first_chunk()?;
+        let (&len, rest) = rest.split_first_chunk()?;
+        let (bytes, rest) = rest.split_at_checked(u16::from_be_bytes(len).into())?;
+        Some((Self { time: u64::from_be_bytes(time), flow: u32::from_be_bytes(flow), bytes }, rest))
+    }
 
     /// Appends it to `bundle`.
     pub fn write(self, bundle: &mut Vec<u8>) {

@@ -5,8 +5,7 @@
 //! carries a time, and the receiving side holds it until then. It is late only if the real journey
 //! took longer than the emulated hop, and never early.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 
@@ -17,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::bundle::{Header, Item};
 use super::probe::DRIFT;
 use crate::lab::layout::anywhere;
-use crate::lab::proxy::BUFFER;
+use crate::lab::proxy::{BUFFER, MOST_READS};
 use crate::lab::stalls::{Stalls, seconds_struck};
 use hawser_sim::histogram::Histogram;
 use hawser_sim::time::{MILLI, Nanos};
@@ -47,24 +46,8 @@ pub struct Tunnel {
     socket: Socket,
     common: Tunnels,
     peers: BTreeMap<SocketAddr, Peer>,
-    released: Vec<Arrival>,
     spare: Vec<Vec<u8>>,
     stats: TunnelStats,
-}
-
-/// A datagram that has come out of a tunnel.
-#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Arrival {
-    /// The time that it carried. When it is released, that is on this host's clock.
-    pub at: Nanos,
-    /// Keeps the order of datagrams with the same time.
-    serial: u64,
-    /// The tunnel that sent it.
-    pub from: SocketAddr,
-    /// The router's alias for the end.
-    pub flow: u32,
-    /// Its payload.
-    pub bytes: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -81,9 +64,11 @@ struct Peer {
     sent: u32,
     expected: u32,
     offset: Option<Offset>,
-    /// In the order of their times, which are still on the peer's clock.
-    held: BinaryHeap<Reverse<Arrival>>,
-    serial: u64,
+    /// The items of its bundles. Their times are in order to within one turn of the sending
+    /// thread, so each waits for those before it.
+    held: VecDeque<Vec<u8>>,
+    /// How many bytes of the first have been released.
+    released: usize,
 }
 
 /// The most that this host's clock can be ahead of a peer's. A bundle cannot arrive before it is
@@ -127,8 +112,8 @@ impl Tunnels {
         let address = anywhere(self.first_port + index as u16);
         let socket = Socket::bind(address, &Options { buffer: BUFFER, ..Options::default() })
             .with_context(|| format!("cannot open {address} for a tunnel"))?;
-        let (peers, released, spare, stats) = Default::default();
-        Ok(Tunnel { socket, common: *self, peers, released, spare, stats })
+        let (peers, spare, stats) = Default::default();
+        Ok(Tunnel { socket, common: *self, peers, spare, stats })
     }
 
     fn new_peer(&self, address: SocketAddr) -> Peer {
@@ -181,33 +166,32 @@ impl Tunnel {
 
     /// Takes in the bundles that are waiting, and counts those that come within `period`.
     pub fn receive(&mut self, inbox: &mut Inbox, period: &Range<Nanos>) -> Result<()> {
-        loop {
+        for _ in 0..MOST_READS {
             self.socket.recv(inbox)?;
             inbox.iter().for_each(|bundle| self.unpack(bundle, period));
             if inbox.is_drained() {
-                return Ok(());
+                break;
             }
         }
+        Ok(())
     }
 
-    /// Hands `take` the datagrams that have been held for long enough, sorted by `key`. Those of one
-    /// peer that have the same key stay in the order of their times.
-    pub fn release<K: Ord>(
-        &mut self,
-        now: Nanos,
-        key: impl FnMut(&Arrival) -> K,
-        take: impl FnMut(&Arrival),
-    ) {
-        for peer in self.peers.values_mut() {
-            while peer.next_release() <= now
-                && let Some(Reverse(arrival)) = peer.held.pop()
+    /// Hands `take` the datagrams that have been held for long enough, each with the tunnel that
+    /// sent it. Their times are on this host's clock.
+    pub fn release(&mut self, now: Nanos, mut take: impl FnMut(SocketAddr, Item<'_>)) {
+        for (&from, peer) in &mut self.peers {
+            while let Some((item, rest)) = peer.next_item()
+                && peer.release_time(item) <= now
             {
-                self.released.push(Arrival { at: peer.local(arrival.at), ..arrival });
+                take(from, Item { time: peer.local(item.time), ..item });
+                if Item::parse(rest).is_some() {
+                    peer.released = peer.held[0].len() - rest.len();
+                } else {
+                    self.spare.extend(peer.held.pop_front());
+                    peer.released = 0;
+                }
             }
         }
-        self.released.sort_by_key(key);
-        self.released.iter().for_each(take);
-        self.spare.extend(self.released.drain(..).map(|arrival| arrival.bytes));
     }
 
     /// What it has received.
@@ -219,6 +203,7 @@ impl Tunnel {
         let Datagram { from, arrived_by: arrived, .. } = bundle;
         let parsed = Header::parse(bundle.bytes);
         let Some((header, items)) = parsed.filter(|it| it.0.run == self.common.run) else { return };
+        let Some((first, _)) = Item::parse(items) else { return };
         let new = || Peer { delay: header.return_delay, ..self.common.new_peer(from) };
         let peer = self.peers.entry(from).or_insert_with(new);
         let delay = peer.compare_clocks(header.sent, arrived);
@@ -227,16 +212,11 @@ impl Tunnel {
             peer.expected = header.number.wrapping_add(1);
         }
 
-        let mut earliest = Nanos::MAX;
-        for Item { time, flow, bytes: payload } in items {
-            let mut bytes = self.spare.pop().unwrap_or_default();
-            payload.clone_into(&mut bytes);
-            peer.serial += 1;
-            peer.held.push(Reverse(Arrival { at: time, serial: peer.serial, from, flow, bytes }));
-            earliest = earliest.min(time);
-        }
+        let mut copy = self.spare.pop().unwrap_or_default();
+        items.clone_into(&mut copy);
+        peer.held.push_back(copy);
         if period.contains(&arrived) {
-            let late = arrived.saturating_sub(peer.local(earliest).saturating_add(peer.hold));
+            let late = arrived.saturating_sub(peer.release_time(first));
             let lost = lost.max(0) as u64;
             let seen = Seen { bytes: bundle.bytes.len(), delay, late, lost };
             self.stats.count(header.host as usize, arrived - period.start, seen);
@@ -272,7 +252,15 @@ impl Peer {
     }
 
     fn next_release(&self) -> Nanos {
-        self.held.peek().map_or(Nanos::MAX, |first| self.local(first.0.at) + self.hold)
+        self.next_item().map_or(Nanos::MAX, |(item, _)| self.release_time(item))
+    }
+
+    fn release_time(&self, item: Item<'_>) -> Nanos {
+        self.local(item.time).saturating_add(self.hold)
+    }
+
+    fn next_item(&self) -> Option<(Item<'_>, &[u8])> {
+        Item::parse(&self.held.front()?[self.released..])
     }
 }
 
@@ -343,7 +331,7 @@ mod tests {
             near.flush(now());
             far.receive(&mut inbox, &(0..Nanos::MAX)).unwrap();
             let now = now();
-            far.release(now, |it| it.flow, |it| got.push((now, it.flow, it.bytes.clone())));
+            far.release(now, |_, it| got.push((now, it.flow, it.bytes.to_vec())));
             got.len() == 70
         });
         for (n, (at, flow, bytes)) in (0..).zip(got) {

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use self::hop::EmulatedHop;
 pub use self::hop::MOST_ADDRESSES;
-pub use self::port::{Aliases, BUFFER};
+pub use self::port::{Aliases, BUFFER, MOST_READS};
 use self::relay_side::RelaySide;
 use self::router::Router;
 use self::stats::Meter;
@@ -39,6 +39,8 @@ use hawser_sim::time::Nanos;
 /// A thread takes a turn at most this often, so that it works in batches. Datagrams leave up to
 /// this much late, and never early.
 const SLOT: Nanos = 250_000;
+/// The same when the lab spans machines. There a proxy shares few cores with every other role.
+const TUNNEL_SLOT: Nanos = 500_000;
 /// The same for a busy thread. Otherwise the proxies use more CPU than the processes under test.
 const BUSY_SLOT: Nanos = 1_250_000;
 
@@ -206,12 +208,12 @@ fn run(
     mut commands: impl BufRead,
 ) -> Result<()> {
     json_lines::write(io::stdout(), &places)?;
-    let (run_state, end) = (&RunState::default(), setup.scenario.end());
+    let run_state = &RunState::default();
     let thread_stats = thread::scope(|scope| {
         let stop_guard = run_state.stop_guard();
         let groups = run_state::round_robin(carriers, setup.threads).into_iter();
         let threads: Vec<_> =
-            groups.map(|group| scope.spawn(move || carry(group, run_state, end))).collect();
+            groups.map(|group| scope.spawn(move || carry(group, setup, run_state))).collect();
         while let ProxyCommand::Start(origin) = json_lines::read(&mut commands)? {
             run_state.origin.get_or_init(|| origin);
         }
@@ -225,14 +227,19 @@ fn run(
 
 /// One thread's loop. It never waits on a socket. The kernel timestamps each datagram, so it only
 /// has to be read before it is due, and a sender never pays the cost of waking the proxy.
-fn carry(mut carriers: Vec<impl Carrier>, run_state: &RunState, end: Nanos) -> Result<ProxyStats> {
+fn carry(
+    mut carriers: Vec<impl Carrier>,
+    setup: &Setup,
+    run_state: &RunState,
+) -> Result<ProxyStats> {
+    let slot = if setup.tunnels.is_some() { TUNNEL_SLOT } else { SLOT };
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
-    let (mut meter, mut tempo) = (Meter::default(), Tempo::new(SLOT..=BUSY_SLOT));
+    let (mut meter, mut tempo) = (Meter::default(), Tempo::new(slot..=BUSY_SLOT));
     let mut planned = now();
     while !run_state.is_over() {
         if let Some(&origin) = run_state.origin.get().filter(|_| meter.period.is_empty()) {
             carriers.iter_mut().for_each(|carrier| carrier.start(origin));
-            meter.period = origin..origin + end;
+            meter.period = origin..origin + setup.scenario.end();
         }
         let (began, mut next) = (now(), Nanos::MAX);
         for carrier in &mut carriers {

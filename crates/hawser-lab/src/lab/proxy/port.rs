@@ -21,7 +21,7 @@ pub const BUFFER: usize = 64 << 20;
 /// Once this many bytes are waiting they are sent, while they are still in the cache.
 const FLUSH_BYTES: usize = 256 << 10;
 /// The most batches that one turn reads from a socket, so that an overloaded thread still sends.
-const MOST_READS: usize = 32;
+pub const MOST_READS: usize = 32;
 
 /// A range of aliases, by its first address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -49,18 +49,19 @@ impl Carrier for RelaySide {
             }
         })?;
         tunnel.receive(inbox, &meter.period)?;
-        // In the order of their flows, so that they leave in runs.
-        tunnel.release(
-            hawser_io::now(),
-            |it| (it.from, it.flow),
-            |it| {
-                let alias = *aliases.entry((it.from, it.flow)).or_insert_with(|| {
-                    flows.push((it.from, it.flow));
+        let mut last = None;
+        tunnel.release(hawser_io::now(), |router, item| {
+            let flow = (router, item.flow);
+            let alias = last.filter(|&alias| flows[alias as usize] == flow).unwrap_or_else(|| {
+                *aliases.entry(flow).or_insert_with(|| {
+                    flows.push(flow);
                     flows.len() as u32 - 1
-                });
-                port.push(it.at, alias, *relay, &it.bytes);
-            },
-        );
+                })
+            });
+            last = Some(alias);
+            port.push(item.time, alias, *relay, item.bytes);
+            port.flush_if_full(meter);
+        });
         port.flush(meter);
         Ok(tunnel.flush(now).min(now + READ_INTERVAL))
     }

@@ -115,12 +115,7 @@ impl<'a> Router<'a> {
             }),
             Outside::Tunnel(tunnel) => {
                 tunnel.receive(inbox, &meter.period)?;
-                // The links take datagrams in the order in which the relays sent them.
-                tunnel.release(
-                    now,
-                    |it| it.at,
-                    |it| from_relay(it.at, it.from, it.flow, &it.bytes),
-                );
+                tunnel.release(now, |from, it| from_relay(it.time, from, it.flow, it.bytes));
                 Ok(())
             }
         }
