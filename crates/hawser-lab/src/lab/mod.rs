@@ -73,7 +73,7 @@ impl Settings {
     /// The lab's own threads then use under two thirds of a core each.
     const PPS_PER_LAB_THREAD: f64 = 64_000.0;
     /// The same for those that also pack and unpack bundles, with room for a slower machine.
-    const PPS_PER_TUNNEL_THREAD: f64 = 24_000.0;
+    const PPS_PER_TUNNEL_THREAD: f64 = 32_000.0;
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {

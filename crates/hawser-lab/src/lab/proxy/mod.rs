@@ -40,7 +40,7 @@ use hawser_sim::time::Nanos;
 /// this much late, and never early.
 const SLOT: Nanos = 250_000;
 /// The same when the lab spans machines. There a proxy shares few cores with every other role.
-const TUNNEL_SLOT: Nanos = 500_000;
+const TUNNEL_SLOT: Nanos = 1_000_000;
 /// The same for a busy thread. Otherwise the proxies use more CPU than the processes under test.
 const BUSY_SLOT: Nanos = 1_250_000;
 

@@ -17,7 +17,7 @@ use crate::lab::usage::Job;
 use hawser_sim::time::{MILLI, Nanos};
 
 /// The longest interval between reads of the sockets.
-const READ_INTERVAL: Nanos = MILLI / 2;
+const READ_INTERVAL: Nanos = MILLI;
 
 /// A router's address, and its alias for an end.
 type Flow = (SocketAddr, u32);
