@@ -33,6 +33,12 @@ for command in $("$hawser" --help | sed -n '/^Commands:/,/^$/s/^  \([a-z][a-z]*\
 done
 test -n "$command"
 
+# The README's links and pictures are there too.
+for link in $(grep -o '](\(docs\|journal\|scenarios\)/[^)#]*' unpacked/usr/share/doc/hawser/README.md | cut -c 3-); do
+    test -e "unpacked/usr/share/doc/hawser/$link"
+done
+test -n "$link"
+
 completed=$(bash -c ". $share/bash-completion/completions/hawser
     COMP_WORDS=(hawser endp) COMP_CWORD=1
     _hawser hawser endp hawser

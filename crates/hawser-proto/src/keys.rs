@@ -63,6 +63,15 @@ impl FromStr for PrivateKey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PublicKey(pub(crate) [u8; 32]);
 
+impl PublicKey {
+    /// Whether any private key has this public key. Of 32 random bytes, such as a private key that was
+    /// pasted in its place, only one in 32 does.
+    pub fn has_a_private_key(&self) -> bool {
+        let point = MontgomeryPoint(self.0).to_edwards(0);
+        self.0[31] < 0x80 && point.is_some_and(|point| point.is_torsion_free())
+    }
+}
+
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&BASE64.encode(self.0))

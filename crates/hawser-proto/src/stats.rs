@@ -84,6 +84,8 @@ pub struct PathStats {
 pub struct SendPathStats {
     /// The path's state.
     pub state: PathState,
+    /// For how long it has been failing, or zero.
+    pub failing_for: TimeDelta,
     /// Bytes of every kind, with IP and UDP headers.
     pub bytes: u64,
     /// Sources sent.

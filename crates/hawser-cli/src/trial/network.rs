@@ -25,7 +25,7 @@ pub struct Args {
     /// The scenario file
     scenario: PathBuf,
     /// A stream from the near side to the far; give this once for each
-    #[arg(long, value_name = "NAME=IN:OUT", default_value = "stream=7400:7401")]
+    #[arg(long, value_name = "NAME=IN:OUT", default_value = "stream=7300:7301")]
     #[arg(value_parser = |text: &str| user_stream(text, Direction::Forward))]
     forward: Vec<UserStream>,
     /// A stream the other way, on the same connection
@@ -84,5 +84,5 @@ fn user_stream(text: &str, direction: Direction) -> Result<UserStream, &'static 
             exit: address(exit)?,
         })
     });
-    user_stream.ok_or("give a name and two ports, as in video=7400:7401")
+    user_stream.ok_or("give a name and two ports, as in video=7300:7301")
 }

@@ -187,12 +187,12 @@ fn a_bad_inventory_is_named_and_changes_nothing() {
         ("b = ", "\"../b\" = ", ["centre.north.hosts[../b]", "not a name"]),
         ("framed =", "id_base = 1\nframed =", ["stream.id_base", "version 0.1"]),
         ("\"high\"", "\"urgent\"", ["stream[1].priority", "low"]),
-        ("0.1:7402", "0.1:7400", ["peer[centre].send[status].gateway", "another port"]),
+        ("0.1:7302", "0.1:7300", ["peer[centre].send[status].gateway", "another port"]),
         (":20000", ":65533", ["stream[commands].centre_gateway_base", "lower"]),
         ("2100-01-01", "2020-01-01", ["tokens_expire", "later"]),
         ("\"60ms\"", "\"6ms\"", ["peer[centre].send[video].deadline", "raise it"]),
         ("10.1.0.{n}", "10.1.0.1", ["pool[fibre].relays", "list a relay once"]),
-        ("10.1.0.{n}:7400", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
+        ("10.1.0.{n}:7300", "10.1.0.{n}", ["pool[fibre].relays", "host:port"]),
         ("mtu =", "mut =", ["pool[0].mut", "`mtu`"]),
     ] {
         fixture.write("inventory.toml", &good);

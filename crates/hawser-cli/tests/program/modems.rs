@@ -287,7 +287,7 @@ fn a_fault_of_the_host_is_named_and_not_blamed_on_the_keys() {
     firewall("iifname wwan0 drop");
     assert!(wait_for_fault(Fault::OneWay, "5g").contains("is heard, but does not hear"));
     firewall("drop");
-    assert!(wait_for_fault(Fault::NoContact, "5g").contains("has stopped working"));
+    assert!(wait_for_fault(Fault::NoContact, "5g").contains("s ago, while the peer is heard"));
 
     fixture.edit("crane.toml", "interface = 'wwan0'", "bind = '10.8.0.1'\nshared_interface = true");
     fixture.edit("crane.toml", "interface = 'fib0'", "interface = 'fib0'\nshared_interface = true");

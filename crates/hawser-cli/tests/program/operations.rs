@@ -79,7 +79,7 @@ fn the_operations_guide_does_what_it_says() {
         |host: &str| fs::read_to_string(fixture.path(&format!("hosts/{host}/journal"))).unwrap();
     let socket = |host, address| within(host, || UdpSocket::bind(address).unwrap());
     let (levers, winch) =
-        (socket("north-1", "127.0.0.1:0"), socket("crane-0001", "127.0.0.1:7401"));
+        (socket("north-1", "127.0.0.1:0"), socket("crane-0001", "127.0.0.1:7301"));
     let load = Load::start(levers, "127.0.0.1:20001".parse().unwrap(), winch, 200);
     let mut operator = Operator::new(&fixture);
 

@@ -3,7 +3,11 @@
 use std::fs;
 use std::net::UdpSocket;
 
-use crate::fixture::Fixture;
+use hawser::config::text::Text;
+use hawser_proto::{PrivateKey, PublicKey};
+
+use crate::fixture::{Fixture, output};
+use crate::namespace::shell;
 use crate::quickstart::Quickstart;
 
 #[test]
@@ -87,6 +91,12 @@ fn a_mistake_in_a_file_is_named_with_its_key_and_its_remedy() {
     for (from, to, words) in [
         ("deadline =", "dead_line =", ["dead_line", "`deadline`"]),
         ("\"60ms\"", "60", ["deadline", "\"60ms\""]),
+        (
+            "gateway = \"127.0.0.1",
+            "gateway = \"localhost",
+            ["gateway", "A name, such as localhost"],
+        ),
+        ("#priority =", "target_miss = '0.1%' #", ["target_miss", "0.001 for 0.1%"]),
         ("id = 1", "id = 2", ["path[fibre].token", "hawser token"]),
         ("sender-5g.pass", "receiver-5g.pass", ["path[5g].token", "--role initiator"]),
         ("sender.key", "sender-5g.pass", ["sender.toml: key", "hawser keygen"]),
@@ -127,4 +137,45 @@ fn a_port_that_is_taken_is_named() {
         let _taken = UdpSocket::bind(("127.0.0.1", port)).unwrap();
         fixture.refuses(&format!("{command} {file}"), &[file, &format!("127.0.0.1:{port}")]);
     }
+}
+
+#[test]
+fn check_warns_of_what_works_but_is_seldom_meant() {
+    let warnings = |damage: &str| {
+        let fixture = Fixture::new();
+        fixture.run("init");
+        output(shell(damage).current_dir(fixture.path("")));
+        let outcome = fixture.command("check sender.toml relay-5g.toml").output().unwrap();
+        assert!(outcome.status.success(), "{outcome:?}");
+        String::from_utf8(outcome.stderr).unwrap()
+    };
+    let inline = "sed -i \"s|^key = .*|key = '$(cat keys/sender.key)'|\" sender.toml";
+    for (damage, words) in [
+        ("chmod 644 keys/sender.key", "every user may read the secret in keys/sender.key"),
+        ("chmod 644 keys/5g.secret", "relay-5g.toml: every user may read"),
+        ("chmod 2750 keys", "the service cannot read keys/sender.key; run `chmod 640`"),
+        (&format!("{inline}; chmod 755 .; chmod 644 sender.toml"), "it holds a secret"),
+        ("sed -i '/^gateway/s/127.0.0.1/0.0.0.0/' sender.toml", "gateway: anyone who reaches"),
+        ("sed -i 's/^#priority.*/target_miss = 0.1/' sender.toml", "10% of the messages"),
+    ] {
+        assert!(warnings(damage).contains(words), "{damage}: {}", warnings(damage));
+    }
+    assert_eq!(warnings(&format!("{inline}; chmod 755 .; chmod 640 sender.toml")), "");
+}
+
+#[test]
+fn an_inventory_and_a_private_key_are_recognised_where_they_do_not_belong() {
+    let fixture = Fixture::new();
+    fixture.write("port.toml", include_str!("../../../../examples/kestrel.toml"));
+    fixture.refuses("check port.toml", &["inventory", "`hawser fleet`"]);
+
+    let keys = (0..=255).map(|byte| {
+        let mut rng = fastrand::Rng::with_seed(byte);
+        PrivateKey::from_bytes(std::array::from_fn(|_| rng.u8(..)))
+    });
+    let keys = Vec::from_iter(keys);
+    assert!(keys.iter().all(|key| PublicKey::parse(&key.public().to_text()).is_ok()));
+    let refusals =
+        Vec::from_iter(keys.iter().filter_map(|it| PublicKey::parse(&it.reveal()).err()));
+    assert!(refusals.len() > 235 && refusals[0].contains("is the private key"), "{refusals:?}");
 }

@@ -42,7 +42,7 @@ fn what_init_writes_carries_datagrams_and_stops_cleanly() {
 #[test]
 fn no_secret_is_ever_printed_not_even_one_that_is_damaged_or_in_the_wrong_place() {
     let (fixture, port) = (Fixture::new(), reserve_ports());
-    let mut printed = fixture.run(&format!("init --port {port}"));
+    let mut printed = fixture.run(&format!("init --port {port} --metrics-port {port}"));
     let files = fs::read_dir(fixture.path("keys")).unwrap().map(|file| file.unwrap().path());
     let secrets = Vec::from_iter(files.map(|file| fs::read_to_string(file).unwrap()));
 

@@ -28,7 +28,7 @@ fn every_frame_arrives_intact_while_the_fibre_is_cut() {
     let network = LabNetwork::start(readme("--forward video"), &[LONG_DEADLINE], &[CUT_FIBRE]);
     let screen = readme("ffplay").strip_prefix("ffplay -fflags nobuffer ").unwrap();
     let mut screen = network.spawn(&checksums(&screen.replace("udp:", "-i udp:"), "received"));
-    network.await_listener(7401);
+    network.await_listener(7301);
     let sending = network.spawn(&camera());
     screen.finish();
     drop(sending);
@@ -69,7 +69,7 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
         socket.set_nonblocking(true).unwrap();
         socket
     });
-    let _camera = network.spawn(&camera().replace("7400", "7404"));
+    let _camera = network.spawn(&camera().replace("7300", "7304"));
 
     // The tap passes the video on, and a command goes back for each datagram of it.
     let mut streams = [Stream::new("video", screen), Stream::new("commands", crane)];
@@ -106,8 +106,8 @@ fn with_commands_coming_back_what_is_missing_is_exactly_what_is_reported() {
 #[test]
 fn the_readmes_stop_reaches_the_crane() {
     let network = LabNetwork::start(readme("--back"), &[LONG_DEADLINE], &[]);
-    let _crane = network.spawn(&format!("{} >heard", readme("udp-recv:7403")));
-    network.await_listener(7403);
+    let _crane = network.spawn(&format!("{} >heard", readme("udp-recv:7303")));
+    network.await_listener(7303);
     network.spawn(&format!("sh -c '{}'", readme("echo stop"))).finish();
     eventually("it is heard", || network.fixture.read("heard") == "stop\n");
 }

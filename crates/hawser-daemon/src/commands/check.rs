@@ -7,13 +7,14 @@ use hawser::Direction;
 use hawser::config::{ConfigError, EndpointSettings, Settings};
 
 use crate::commands::service::{warn, warn_of_host};
+use crate::diagnosis::permission_warnings;
 
 /// Check an endpoint's or a relay's configuration without running it
 ///
 /// This reads the secrets and looks up the names, as the service would, but opens no socket. It
 /// is stricter than the service, which runs without a path whose name is not found or whose token has
 /// expired. It warns if this host lacks a path's interface, address or route, or if two paths would
-/// leave by one interface.
+/// leave by one interface, and if the mode of a secret's file is too open or too strict.
 #[derive(clap::Args)]
 pub struct Args {
     /// The files to check
@@ -30,6 +31,8 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut outcome = ExitCode::SUCCESS;
     for file in &args.config {
+        let modes = permission_warnings(file).into_iter().map(|warning| warning.in_file(file));
+        warn(&Vec::from_iter(modes));
         match Settings::load(file) {
             Ok(Settings::Relay(relay)) => {
                 warn(&relay.warnings);

@@ -47,17 +47,20 @@ pub struct Args {
     /// Where to write them; no file is ever overwritten
     #[arg(default_value = ".")]
     directory: PathBuf,
-    /// The first of five ports: in at the sender, out at the receiver, and the relays'. Each serves
-    /// its metrics on the TCP port of the same number
-    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=65531))]
+    /// The first of five UDP ports: in at the sender, out at the receiver, and the relays'
+    // Not from 7400 up, which DDS and ROS 2 use.
+    #[arg(long, default_value_t = 7300, value_parser = clap::value_parser!(u16).range(1..=65481))]
     port: u16,
+    /// The first of five TCP ports, on which they serve their metrics; by default 50 above --port
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65531))]
+    metrics_port: Option<u16>,
 }
 
 /// A file's name within the directory, its text and its mode.
 type File = (String, String, u32);
 
-pub fn run(Args { directory, port }: Args) -> anyhow::Result<ExitCode> {
-    let files = plan(port)?;
+pub fn run(Args { directory, port, metrics_port }: Args) -> anyhow::Result<ExitCode> {
+    let files = plan(port, metrics_port.unwrap_or(port + 50))?;
     // Check first, so that a failure does not leave a mix of new and old files.
     if let Some(file) = files.iter().map(|(name, ..)| directory.join(name)).find(|f| f.exists()) {
         return Err(secrets::exists(&file));
@@ -80,13 +83,14 @@ pub fn run(Args { directory, port }: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn plan(port: u16) -> anyhow::Result<Vec<File>> {
+fn plan(port: u16, metrics_port: u16) -> anyhow::Result<Vec<File>> {
     let mut files = Vec::new();
     let mut pools = Vec::new();
+    let metrics = |own: u16| own - port + metrics_port;
     for ((path, ..), port) in PATHS.into_iter().zip(port + 2..=port + 4) {
         let secret = PoolSecret::from_bytes(secrets::random()?);
         files.push((format!("keys/{path}.secret"), secrets::line(&secret), PRIVATE));
-        files.push((format!("relay-{path}.toml"), relay_text(path, port), PUBLIC));
+        files.push((format!("relay-{path}.toml"), relay_text(path, port, metrics(port)), PUBLIC));
         pools.push((secret, port));
     }
 
@@ -97,7 +101,7 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
         (SENDER, &sender, receiver.public(), port),
         (RECEIVER, &receiver, sender.public(), port + 1),
     ] {
-        let mut text = peer_text(&end, public_key, gateway);
+        let mut text = peer_text(&end, public_key, gateway, metrics(gateway));
         let End { name: end, role, .. } = end;
         for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
             let token =
@@ -111,7 +115,7 @@ fn plan(port: u16) -> anyhow::Result<Vec<File>> {
     Ok(files)
 }
 
-fn relay_text(path: &str, port: u16) -> String {
+fn relay_text(path: &str, port: u16, metrics: u16) -> String {
     format!(
         r#"# A relay of the path "{path}". Run it with `hawser relay`.
 # It knows nothing of any connection: whichever end shows a token is served.
@@ -120,7 +124,7 @@ fn relay_text(path: &str, port: u16) -> String {
 listen = "127.0.0.1:{port}"
 
 # For Prometheus and health checks, over TCP.
-metrics = "127.0.0.1:{port}"
+metrics = "127.0.0.1:{metrics}"
 
 # Every relay of the pool has the same secret. List the old and the new while you change it.
 secrets = [{{ file = "keys/{path}.secret" }}]
@@ -134,7 +138,7 @@ secrets = [{{ file = "keys/{path}.secret" }}]
     )
 }
 
-fn peer_text(end: &End, public_key: PublicKey, port: u16) -> String {
+fn peer_text(end: &End, public_key: PublicKey, port: u16, metrics: u16) -> String {
     let (name, peer, role) = (end.name, end.peer, end.role.to_text());
     let stream = stream_text(end.direction, port);
     format!(
@@ -142,7 +146,7 @@ fn peer_text(end: &End, public_key: PublicKey, port: u16) -> String {
 # File names start from this directory.
 
 # For Prometheus and health checks, over TCP.
-metrics = "127.0.0.1:{port}"
+metrics = "127.0.0.1:{metrics}"
 
 # This end's private key.
 key = {{ file = "keys/{name}.key" }}

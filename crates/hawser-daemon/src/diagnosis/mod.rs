@@ -5,8 +5,10 @@
 mod clock;
 mod fault;
 mod host;
+mod permissions;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hawser::Direction;
 use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
@@ -15,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
 pub use host::host_warnings;
+pub use permissions::permission_warnings;
 
 /// One fault, for all of a process's peers or streams that have it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +32,8 @@ pub struct Diagnosis {
 }
 
 /// A fault and its remedy. In the text, `{keys}` stands for
-/// [`KEYS`], `{order}` for [`ORDER`], and `{mtu}` for the lowest MTU that was discovered.
+/// [`KEYS`], `{order}` for [`ORDER`], `{mtu}` for the lowest MTU that was discovered, and
+/// `{seconds}` for how long the first path has been failing.
 type Cause = (Fault, &'static str);
 
 const KEYS: &str =
@@ -117,6 +121,11 @@ impl<'a> Affected<'a> {
         if let Some(mtu) = peer.connection.paths.iter().filter_map(|path| path.send.mtu).min() {
             remedy = remedy.replace("{mtu}", &mtu.to_string());
         }
+        if let Some(index) = peer.paths.iter().position(|name| paths.iter().any(|it| it.0 == name))
+        {
+            let failing_for = Duration::from(peer.connection.paths[index].send.failing_for);
+            remedy = remedy.replace("{seconds}", &failing_for.as_secs().max(1).to_string());
+        }
         let paths = paths.into_iter().map(|(name, _)| name.clone()).collect();
         Diagnosis { fault, paths, message: format!("{message}: {remedy}") }
     }
@@ -154,11 +163,11 @@ fn path_cause(peer: &PeerSnapshot, index: usize) -> Option<Cause> {
             return Some(NOTHING_COMES_BACK);
         }
         NoRelay if has_worked => {
-            "no relay answers any more. Check the link, that the relay runs, and that it still has \
+            "no relay has answered for {seconds} s. Check the link, that the relay runs, and that it still has \
              the secret of the path's `token`"
         }
         NoContact | NoPeer if link_up && has_worked => {
-            "the path has stopped working, while the peer is heard on another. Check this path's \
+            "the path stopped working {seconds} s ago, while the peer is heard on another. Check this path's \
              links at both ends"
         }
         NoContact if link_up => {

@@ -99,6 +99,7 @@ pub struct Stream {
     pub deadline: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
+    #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
     pub budget: Option<f64>,
 }

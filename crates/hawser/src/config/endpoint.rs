@@ -114,7 +114,33 @@ impl<H: Host> Resolver<'_, H> {
         };
         let peer = PeerSettings { name: entry.name.clone(), config, same_host, sockets, streams };
         clock_claims::warnings(entry, &peer).into_iter().for_each(|warning| self.warn(warning));
+        for stream in &peer.streams {
+            stream.doubts(&table).for_each(|warning| self.warn(warning));
+        }
         Ok(peer)
+    }
+}
+
+impl StreamSettings {
+    /// Warnings about what works, but is seldom meant.
+    fn doubts(&self, peer: &Table) -> impl Iterator<Item = ConfigError> {
+        let table = self.table(peer);
+        let is_open = |it: &GatewaySettings| {
+            self.direction == Direction::Send && it.address.ip().is_unspecified()
+        };
+        let open = self.gateway.filter(is_open).map(|_| {
+            let problem = "anyone who reaches this host can send into the stream, with no key";
+            table.error(
+                "gateway",
+                format!("{problem}; use 127.0.0.1, or an address on a network that you trust"),
+            )
+        });
+        let lax = self.redundancy.target_miss.filter(|&share| share > 0.01).map(|share| {
+            let (percent, meant) = (share * 100.0, share / 100.0);
+            let problem = format!("this lets {percent:.0}% of the messages miss the deadline");
+            table.error("target_miss", format!("{problem}; for {share}%, write {meant:.4}"))
+        });
+        open.into_iter().chain(lax)
     }
 }
 

@@ -137,6 +137,7 @@ pub struct SendEntry {
     #[serde(default, with = "text::optional")]
     pub policy: Option<Policy>,
     /// The share of messages that may miss the deadline with one path cut.
+    #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
     /// The most bytes on the wire for each byte of messages.
     pub budget: Option<f64>,

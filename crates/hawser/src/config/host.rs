@@ -113,7 +113,12 @@ impl<T: Text + Clone> Secret<T> {
         };
         let name = file.display();
         let text = host.read(file).map_err(|error| {
-            let remedy = "name a readable file, starting from this one's directory";
+            let remedy = match error.kind() {
+                io::ErrorKind::PermissionDenied => {
+                    "give it the service's group, and let that read it with `chmod 640`"
+                }
+                _ => "name a readable file, starting from this one's directory",
+            };
             table.error(key, format!("cannot read {name}: {error}; {remedy}"))
         })?;
         T::parse(&text).map_err(|expected| table.error(key, format!("in {name}, {expected}")))

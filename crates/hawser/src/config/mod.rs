@@ -138,6 +138,11 @@ fn endpoint_file(document: Document<'_>, text: &str) -> Result<EndpointFile, Con
             in docs/configuration.md";
         return Err(ConfigError::new("stream", message));
     }
+    if document.get_ref().contains_key("centre") {
+        let message =
+            "this is a fleet's inventory; `hawser fleet` checks it, and writes each host's file";
+        return Err(ConfigError::new("", message));
+    }
     deserialize(document, text)
 }
 

@@ -28,8 +28,8 @@ impl Host for TestHost {
 
     fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>> {
         match name {
-            "both.example:7400" => Ok(vec![address("[fd00::2]:7400"), address("10.0.0.2:7400")]),
-            "six.example:7400" => Ok(vec![address("[fd00::6]:7400")]),
+            "both.example:7300" => Ok(vec![address("[fd00::2]:7300"), address("10.0.0.2:7300")]),
+            "six.example:7300" => Ok(vec![address("[fd00::6]:7300")]),
             _ => Err(io::Error::other("no such name")),
         }
     }
@@ -72,7 +72,7 @@ fn endpoint_text() -> String {
         r#"key = {{ file = "our.key" }}
 threads = 2
 [pool.fibre]
-relays = ["10.0.0.1:7400", {{ name = "second", address = "both.example:7400" }}]
+relays = ["10.0.0.1:7300", {{ name = "second", address = "both.example:7300" }}]
 
 [[peer]]
 name = "centre"
@@ -104,7 +104,7 @@ rate = "1.5Mbit/s"
 mtu = 1280
 min_delay = "25ms"
 min_delay_back = "20ms"
-connect = "six.example:7400"
+connect = "six.example:7300"
 
 [[peer]]
 name = "cab"
@@ -127,7 +127,7 @@ listen = "0.0.0.0:7002"
 
 fn relay_text() -> String {
     let secret = pool_secret().reveal();
-    format!("listen = \"[::]:7400\"\nsecrets = [\"{secret}\"]\nrecode = {{ all = 64 }}\n")
+    format!("listen = \"[::]:7300\"\nsecrets = [\"{secret}\"]\nrecode = {{ all = 64 }}\n")
 }
 
 fn edited(text: String, from: &str, to: &str) -> String {
@@ -164,8 +164,8 @@ fn an_endpoint_resolves_to_what_its_file_says() {
     assert_eq!((radio.rate, radio.min_delay_back), (Rate(1_500_000), millis(20)));
     let Route::Relays { pool, .. } = &fibre.route else { panic!("{fibre:?}") };
     let pool: Vec<_> = pool.iter().map(|relay| (&*relay.name, relay.address)).collect();
-    let (first, second) = (address("10.0.0.1:7400"), address("10.0.0.2:7400"));
-    assert_eq!(pool, [("10.0.0.1:7400", first), ("second", second)]);
+    let (first, second) = (address("10.0.0.1:7300"), address("10.0.0.2:7300"));
+    assert_eq!(pool, [("10.0.0.1:7300", first), ("second", second)]);
     let sockets: Vec<_> = centre.sockets.iter().map(|socket| (socket.bind, socket.dscp)).collect();
     assert_eq!(sockets, [(address("0.0.0.0:0"), Some(46)), (address("[::]:0"), None)]);
 
@@ -203,7 +203,7 @@ fn a_crane_with_six_streams_and_three_pools_takes_at_most_50_lines() {
         peer.receive.push(ReceiveEntry { gateway, deadline, ..ReceiveEntry::new(name) });
     }
     for name in ["fibre", "mobile", "microwave"] {
-        file.pools.insert(name.into(), PoolEntry { relays: vec!["10.0.0.1:7400".into()] });
+        file.pools.insert(name.into(), PoolEntry { relays: vec!["10.0.0.1:7300".into()] });
         peer.paths.push(PathEntry {
             min_delay: Some(millis(8)),
             pool: Some(name.into()),
@@ -238,9 +238,9 @@ fn a_file_of_version_0_1_is_told_how_to_convert() {
 fn a_builder_gives_what_the_same_file_gives() {
     let text = edited(endpoint_text(), "gateway = \"127.0.0.1:7000\"", "");
     let text = text.replace("both.example", "10.0.0.2").replace("six.example", "[fd00::6]");
-    let fibre = PathBuilder::relays("fibre", ["10.0.0.1:7400"], pool_secret().issue(CLAIMS));
-    let fibre = fibre.named_relay("second", "10.0.0.2:7400");
-    let radio = PathBuilder::connect("5g", "[fd00::6]:7400").rate(1_500_000).mtu(1280);
+    let fibre = PathBuilder::relays("fibre", ["10.0.0.1:7300"], pool_secret().issue(CLAIMS));
+    let fibre = fibre.named_relay("second", "10.0.0.2:7300");
+    let radio = PathBuilder::connect("5g", "[fd00::6]:7300").rate(1_500_000).mtu(1280);
     let video = StreamBuilder::send("video").deadline(millis(80).into()).priority(Priority::Low);
     let built = PeerBuilder::new("centre", Role::Initiator, 7, &key(4), key(2).public())
         .keep_alive(millis(100).into())
@@ -252,7 +252,7 @@ fn a_builder_gives_what_the_same_file_gives() {
 
 #[test]
 fn a_streams_delays_and_claims_are_those_of_its_own_direction() {
-    let path = |name| PathBuilder::connect(name, "10.0.0.1:7400");
+    let path = |name| PathBuilder::connect(name, "10.0.0.1:7300");
     let build = |role, stream: StreamBuilder| {
         PeerBuilder::new("other", role, 7, &key(1), key(2).public())
             .path(path("one").min_delay_back(millis(50).into()))
@@ -327,7 +327,7 @@ fn a_bad_value_is_named_with_its_line() {
     assert_refused(
         relay_text,
         &[
-            ("listen = \"[::]:7400\"", "", "", "missing field `listen`"),
+            ("listen = \"[::]:7300\"", "", "", "missing field `listen`"),
             ("all = 64", "all = 0", "recode.all", "use 1 to"),
             (&format!("\"{}\"", pool_secret().reveal()), "", "secrets", "hawser keygen --pool"),
         ],
@@ -382,7 +382,7 @@ fn paths_that_cannot_work_are_refused() {
             ("dscp = 46", "bind = \"fd00::9\"", "pool[fibre].relays", "all IPv4"),
             ("both.example", "[fd00::1]", "pool[fibre].relays", "all IPv4 or all IPv6"),
             ("both.example", "10.0.0.1", "pool[fibre].relays", "list a relay once"),
-            ("10.0.0.1:7400", "10.0.0.1", "pool[fibre].relays", "has no port"),
+            ("10.0.0.1:7300", "10.0.0.1", "pool[fibre].relays", "has no port"),
         ],
     );
 }
@@ -427,7 +427,7 @@ fn what_is_out_of_service_today_is_an_outage_and_spoils_nothing_else() {
             "--id 7 --role initiator --rate 45Mbit/s",
         ),
         ("both.example", "retired.example", "pool[fibre].relays", "cannot look up"),
-        ("10.0.0.1", "10.0.0.2", "pool[fibre].relays", "both at 10.0.0.2:7400"),
+        ("10.0.0.1", "10.0.0.2", "pool[fibre].relays", "both at 10.0.0.2:7300"),
         ("six.example", "gone.example", "peer[centre].path[5g].connect", "cannot look up"),
         ("mtu = 1280", "bind = \"10.0.0.9\"", "peer[centre].path[5g].connect", "all IPv4"),
     ] {

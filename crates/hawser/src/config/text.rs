@@ -125,6 +125,19 @@ impl Text for Epoch {
     }
 }
 
+impl Text for PublicKey {
+    const EXPECTED: &str = "the other end's public key, as `hawser keygen --public` prints it. The \
+        text in a key's file is the private key, and must stay on its own host";
+
+    fn from_text(text: &str) -> Option<Self> {
+        text.parse().ok().filter(Self::has_a_private_key)
+    }
+
+    fn to_text(&self) -> String {
+        self.to_string()
+    }
+}
+
 macro_rules! text_by_from_str {
     ($($type:ty, $to_text:ident, $expected:literal;)*) => {$(
         impl Text for $type {
@@ -142,11 +155,10 @@ macro_rules! text_by_from_str {
 }
 
 text_by_from_str! {
-    SocketAddr, to_string, "an address and a port, such as \"127.0.0.1:7400\" or \"[::1]:7400\"";
+    SocketAddr, to_string, "an address and a port, such as \"127.0.0.1:7300\" or \"[::1]:7300\". A name, such as localhost, is not taken here";
     IpAddr, to_string, "an IP address, such as \"10.0.0.1\" or \"fd00::1\"";
     Policy, to_string, "\"proportional\", \"copies\" or \"lean\"";
     Priority, to_string, "\"high\", \"normal\" or \"low\"";
-    PublicKey, to_string, "the other end's public key, as `hawser keygen` prints it";
     PrivateKey, reveal, "a private key, as `hawser keygen` writes it";
     PoolSecret, reveal, "a pool's secret, as `hawser keygen --pool` writes it";
     Token, reveal, "a token, as `hawser token` prints it";
@@ -185,7 +197,16 @@ pub fn deserialize<'de, T: Text, D: Deserializer<'de>>(deserializer: D) -> Resul
     deserializer.deserialize_str(Visitor(PhantomData))
 }
 
-/// The same for a key that may be left out; use it with `#[serde(default)]`.
+/// Reads a share that may be left out. It is a plain number, but people also try `"0.1%"`.
+pub fn share<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<f64>, D::Error> {
+    serde_untagged::UntaggedEnumVisitor::new()
+        .expecting("a share as a number, such as 0.001 for 0.1%")
+        .f64(|share| Ok(Some(share)))
+        .i64(|share| Ok(Some(share as f64)))
+        .deserialize(deserializer)
+}
+
+/// Like [`serialize`] and [`deserialize`], for a key that may be left out; use it with `#[serde(default)]`.
 pub mod optional {
     use super::{Deserializer, Serializer, Text};
 

@@ -31,7 +31,7 @@ pub struct Services {
 impl Quickstart {
     pub fn new() -> Self {
         let (fixture, port) = (Fixture::new(), reserve_ports());
-        fixture.run(&format!("init --port {port}"));
+        fixture.run(&format!("init --port {port} --metrics-port {port}"));
         Self { fixture, port }
     }
 

@@ -40,7 +40,7 @@ impl Prometheus {
         let example = GUIDE.split("```yaml\n").nth(1).unwrap().split("```").next().unwrap();
         let config = (0..5).fold(example.replace("15s", "500ms"), |config, offset| {
             config.replace(
-                &format!("127.0.0.1:{}", 7400 + offset),
+                &format!("127.0.0.1:{}", 7350 + offset),
                 &quickstart.address(offset).to_string(),
             )
         });

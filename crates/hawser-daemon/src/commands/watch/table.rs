@@ -83,14 +83,19 @@ pub fn stack(tables: &[Table], room: usize) -> Vec<Line<'static>> {
     shown.map(|table| table.lines(room)).collect::<Vec<_>>().join(&Line::default())
 }
 
-/// Leaves rows out until the stack is at most `height` lines. The last table keeps the most.
-pub fn fit(tables: &mut [Table], height: usize) {
-    const LAST_TABLES_SHARE: usize = 3;
+/// The lines of their [`stack`].
+pub fn height(tables: &[Table]) -> usize {
     let lines = |table: &Table| match table.whole {
         0 => 0,
         whole => table.rows.len() + 2 + usize::from(whole > table.rows.len()),
     };
-    while tables.iter().map(lines).sum::<usize>() > height + 1 {
+    tables.iter().map(lines).sum::<usize>().saturating_sub(1)
+}
+
+/// Leaves rows out until the stack is at most `height` lines. The last table keeps the most.
+pub fn fit(tables: &mut [Table], height: usize) {
+    const LAST_TABLES_SHARE: usize = 3;
+    while self::height(tables) > height {
         let last = tables.len() - 1;
         let excess = |(index, table): &(usize, &mut Table)| {
             table.rows.len() * if *index == last { 1 } else { LAST_TABLES_SHARE }
@@ -100,4 +105,19 @@ pub fn fit(tables: &mut [Table], height: usize) {
             return;
         }
     }
+}
+
+/// Shortens a line to `room` columns by whole words, so that no number is shown in part.
+pub fn cut(line: &mut Line<'static>, room: usize) {
+    let text = line.to_string();
+    if text.trim_end().chars().count() <= room {
+        return;
+    }
+    let fitting = Vec::from_iter(text.chars().take(room.saturating_sub(3)));
+    let mut left = fitting.iter().rposition(|&it| it == ' ').map_or(0, |space| space + 1);
+    for span in &mut line.spans {
+        span.content = String::from_iter(span.content.chars().take(left)).into();
+        left -= span.content.chars().count();
+    }
+    line.push_span("...");
 }

@@ -89,11 +89,15 @@ impl Poll {
 fn draw(frame: &mut Frame, answers: &[Answer]) {
     let (area, mut tables) = (frame.area(), view::tables(answers));
     let height = usize::from(area.height).saturating_sub(1);
+    if table::height(&tables) > height {
+        tables[1] = view::brief_paths(answers);
+    }
     table::fit(&mut tables, height);
     let mut lines = table::stack(&tables, area.width.into());
     if answers.is_empty() {
         lines.push("Waiting for an endpoint or a relay.".into());
     }
+    lines.iter_mut().for_each(|line| table::cut(line, area.width.into()));
     lines.resize_with(height, Default::default);
     lines.push(match view::diagnoses(answers).next() {
         Some(_) => "q leaves. A path is blocked: `hawser status` says why.".yellow().into(),

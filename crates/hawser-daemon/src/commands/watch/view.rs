@@ -16,7 +16,19 @@ use crate::monitor::{
 
 pub fn tables(answers: &[Answer]) -> [Table; 3] {
     let endpoints: Vec<_> = endpoints(answers).collect();
-    [processes(answers), paths(&endpoints), peers(&endpoints)]
+    let all_paths =
+        endpoints.iter().flat_map(|&(pid, it)| it.paths.iter().map(move |path| (pid, path)));
+    [processes(answers), paths(all_paths), peers(&endpoints)]
+}
+
+/// The second of the [`tables`] in half the rows: each path in its worse direction, or else its busier.
+pub fn brief_paths(answers: &[Answer]) -> Table {
+    let rank = |it: &&PathSummary| (it.states.keys().max().copied(), it.figures.bits_per_s as u64);
+    let of_each = endpoints(answers).flat_map(|(pid, endpoint)| {
+        let pairs = endpoint.paths.chunk_by(|one, other| one.name == other.name);
+        pairs.filter_map(move |pair| Some((pid, pair.iter().max_by_key(rank)?)))
+    });
+    paths(of_each)
 }
 
 /// What to do about each fault. These are sentences, and too long for a table.
@@ -82,10 +94,10 @@ fn relay_state(relay: &RelayStatus) -> Cell {
         false => ("carrying", Tone::Good),
     };
     let (count, listen, rate) = (relay.active_connections, relay.listen, amount(relay.bits_per_s));
-    Cell::new(format!("{verb} {count} on {listen}, {rate}bit/s"), tone)
+    Cell::new(format!("{verb} {count}, {rate}bit/s, on {listen}"), tone)
 }
 
-fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
+fn paths<'a>(paths: impl Iterator<Item = (u32, &'a PathSummary)>) -> Table {
     let row = |pid, PathSummary { name, direction, interfaces, sources, states, figures }: &PathSummary| {
         let active = states.get(&PathState::Active).copied().unwrap_or(0);
         let all: usize = states.values().sum();
@@ -109,8 +121,7 @@ fn paths(endpoints: &[(u32, &EndpointStatus)]) -> Table {
             first_of(sources),
         ]
     };
-    let rows =
-        endpoints.iter().flat_map(|&(pid, it)| it.paths.iter().map(move |path| row(pid, path)));
+    let rows = paths.map(|(pid, path)| row(pid, path));
     let headings =
         ">PID PATH DIRECTION >ACTIVE >LOSS >BURST >DELAY >BIT/S >USEFUL >LATE INTERFACE SOURCE";
     Table::new(headings.split(' '), worst_first(rows))
