@@ -82,7 +82,11 @@ Not begun.
 
 ## Issue 15: all of a crane's traffic
 
-Not begun.
+### A new user's stumbles, and the container
+
+- Mended, each with a test: the ports that clashed with DDS, `init`'s metrics ports, a cut that was blamed on keys, `top` on a small screen, the package's missing pages, and every
+  mistake graded B to D. A private key given as `public_key` is recognised 31 times in 32. The prose of the documents is left to the release.
+- The container image and the manifests are built, validated and run from their files by `program/container.rs`. No container engine or cluster has run them.
 
 ## Issue 24: the release
 

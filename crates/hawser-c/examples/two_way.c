@@ -47,8 +47,8 @@ int main(void) {
     check(hawser_generate_key(crane_key, crane_public));
     check(hawser_generate_key(console_key, console_public));
 
-    hawser_path_config waits = {.size = sizeof waits, .name = "direct", .listen = "127.0.0.1:7417"};
-    hawser_path_config calls = {.size = sizeof calls, .name = "direct", .connect = "127.0.0.1:7417"};
+    hawser_path_config waits = {.size = sizeof waits, .name = "direct", .listen = "127.0.0.1:7317"};
+    hawser_path_config calls = {.size = sizeof calls, .name = "direct", .connect = "127.0.0.1:7317"};
     hawser_endpoint *crane = start("console", "responder", crane_key, console_public, waits, "answers", "commands");
     hawser_endpoint *console = start("crane", "initiator", console_key, crane_public, calls, "commands", "answers");
 

@@ -63,7 +63,7 @@ fn the_examples_carry_a_stream() {
 fn the_two_way_example_runs_with_no_file() {
     let address = hawser_testkit::reserve_address();
     let printed = run(&format!(
-        r#"sed 's/127.0.0.1:7417/{address}/' "$HERE/examples/two_way.c" >two_way.c
+        r#"sed 's/127.0.0.1:7317/{address}/' "$HERE/examples/two_way.c" >two_way.c
         cc -std=c99 $STRICT two_way.c $(pkg-config --cflags --libs hawser)
         timeout 60 ./a.out"#
     ));

@@ -12,14 +12,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let crane = Endpoint::new()?;
     let to_console = crane.add_peer(
         PeerBuilder::new("console", Role::Responder, 17, &crane_key, console_key.public())
-            .path(PathBuilder::listen("direct", "127.0.0.1:7417"))
+            .path(PathBuilder::listen("direct", "127.0.0.1:7317"))
             .stream(StreamBuilder::receive("commands"))
             .stream(StreamBuilder::send("answers")),
     )?;
     let console = Endpoint::new()?;
     let to_crane = console.add_peer(
         PeerBuilder::new("crane", Role::Initiator, 17, &console_key, crane_key.public())
-            .path(PathBuilder::connect("direct", "127.0.0.1:7417"))
+            .path(PathBuilder::connect("direct", "127.0.0.1:7317"))
             .stream(StreamBuilder::send("commands"))
             .stream(StreamBuilder::receive("answers")),
     )?;

@@ -3,6 +3,7 @@
 mod bench;
 mod clocks;
 mod connections;
+mod container;
 mod docs;
 mod fleet;
 mod generations;

@@ -130,6 +130,11 @@ fn is_a_relays(document: &Document<'_>) -> bool {
 }
 
 fn endpoint_file(document: Document<'_>, text: &str) -> Result<EndpointFile, ConfigError> {
+    if document.get_ref().contains_key("centre") {
+        let message =
+            "this is a fleet's inventory; `hawser fleet` checks it, and writes each host's file";
+        return Err(ConfigError::new("", message));
+    }
     if document.get_ref().contains_key("stream") {
         let message = "this file is for version 0.1; write one [[peer]] table for each other end, \
             with `name`, `id`, `key`, `public_key` (was `peer`) and `role` (\"initiator\" at one \
@@ -137,11 +142,6 @@ fn endpoint_file(document: Document<'_>, text: &str) -> Result<EndpointFile, Con
             `pass`, and list the streams under `send` and `receive`. See \"Converting a 0.1 file\" \
             in docs/configuration.md";
         return Err(ConfigError::new("stream", message));
-    }
-    if document.get_ref().contains_key("centre") {
-        let message =
-            "this is a fleet's inventory; `hawser fleet` checks it, and writes each host's file";
-        return Err(ConfigError::new("", message));
     }
     deserialize(document, text)
 }

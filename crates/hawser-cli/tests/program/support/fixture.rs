@@ -35,6 +35,8 @@ impl Fixture {
 
     pub fn write(&self, name: &str, text: &str) {
         fs::write(self.path(name), text).unwrap();
+        // It may hold a secret.
+        fs::set_permissions(self.path(name), fs::Permissions::from_mode(0o640)).unwrap();
     }
 
     pub fn edit(&self, name: &str, from: &str, to: &str) {

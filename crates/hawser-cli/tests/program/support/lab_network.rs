@@ -18,7 +18,7 @@ pub const LONG_DEADLINE: [&str; 2] = ["deadline_ms = 60", "deadline_ms = 2000"];
 /// A running network.
 pub struct LabNetwork {
     pub fixture: Fixture,
-    /// Stands for the README's 7400.
+    /// Stands for the README's 7300.
     pub port: u16,
     lab: Program,
 }
@@ -62,7 +62,7 @@ impl LabNetwork {
 
     /// Waits until something listens at the port that stands for the README's `port`.
     pub fn await_listener(&self, port: u16) {
-        let port = format!(":{:04X} 00000000:0000", self.port + port - 7400);
+        let port = format!(":{:04X} 00000000:0000", self.port + port - 7300);
         eventually("it listens", || {
             fs::read_to_string("/proc/thread-self/net/udp").unwrap().contains(&port)
         });
@@ -89,7 +89,7 @@ impl LabNetwork {
 }
 
 fn moved(command: &str, port: u16) -> String {
-    let mut pieces = command.split("740");
+    let mut pieces = command.split("730");
     let start = pieces.next().unwrap().to_owned();
     // `port` is a multiple of ten, so each keeps its last digit.
     pieces.fold(start, |command, piece| format!("{command}{}{piece}", port / 10))
