@@ -116,6 +116,13 @@ impl Poller {
     }
 }
 
+/// It is readable while any descriptor of the set is, so one poller can be added to another.
+impl AsFd for Poller {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.epoll.as_fd()
+    }
+}
+
 /// A descriptor that any thread can make readable, to end another's wait.
 #[derive(Debug)]
 pub struct Waker(File);

@@ -24,6 +24,7 @@ mod setup;
 mod streams;
 mod supervisor;
 mod support;
+mod two_way;
 mod video;
 mod watch;
 mod wireshark;

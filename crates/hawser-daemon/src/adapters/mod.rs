@@ -1,3 +1,46 @@
 //! Adapters: the ways in which an application that does not link Hawser reaches its streams.
 
+mod intake;
+pub(crate) mod two_way;
 pub mod udp;
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use hawser::Error;
+use hawser::config::{GatewaySettings, PeerSettings, StreamSettings};
+
+use crate::log::{Event, Logger, StreamName};
+
+pub(crate) fn gateway_of(
+    peer: &PeerSettings,
+    stream: &StreamSettings,
+) -> Result<GatewaySettings, Error> {
+    let missing = || Error::NoGateway { peer: peer.name.clone(), stream: stream.name.clone() };
+    stream.gateway.ok_or_else(missing)
+}
+
+pub(crate) fn cannot_open(
+    peer: &PeerSettings,
+    stream: &StreamSettings,
+    address: SocketAddr,
+    cause: std::io::Error,
+) -> Error {
+    let place = format!("peer `{}`, stream `{}`, gateway", peer.name, stream.name);
+    Error::Bind { place, address, cause }
+}
+
+fn log_ready(logger: &Logger, peer: &PeerSettings, stream: &StreamSettings, address: SocketAddr) {
+    logger.write(Some(&StreamName::new(&peer.name, &stream.name)), Event::Ready { address });
+}
+
+/// Where to bind a socket that sends to an application. If that is on loopback, no other host can
+/// reach the socket.
+fn source_for(application: SocketAddr) -> SocketAddr {
+    let address: IpAddr = match application.ip() {
+        IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
+        IpAddr::V6(ip) if ip.is_loopback() => Ipv6Addr::LOCALHOST.into(),
+        IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    };
+    (address, 0).into()
+}

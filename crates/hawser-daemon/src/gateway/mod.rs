@@ -12,6 +12,7 @@ use hawser::config::EndpointSettings;
 use hawser::runtime::pool::OnPanic;
 use hawser::runtime::{Adapter, EndpointControl, Engine};
 
+use crate::adapters::two_way::TwoWayAdapter;
 use crate::adapters::udp::{KeptSockets, UdpAdapter};
 use crate::log::{Log, Logger, Output};
 use crate::monitor::{Listener, Monitor};
@@ -75,5 +76,8 @@ impl Drop for Gateway {
 
 /// The adapters of one worker.
 fn adapters(logger: &Logger, kept: &KeptSockets) -> Vec<Box<dyn Adapter>> {
-    vec![Box::new(UdpAdapter::new(logger.clone(), kept.clone()))]
+    vec![
+        Box::new(UdpAdapter::new(logger.clone(), kept.clone())),
+        Box::new(TwoWayAdapter::new(logger.clone())),
+    ]
 }

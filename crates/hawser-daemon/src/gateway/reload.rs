@@ -4,12 +4,12 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
+use hawser::Error;
 use hawser::config::{EndpointSettings, PathSocket, PeerSettings, StreamSettings};
 use hawser::runtime::try_socket;
-use hawser::{Direction, Error};
 
 use super::Gateway;
-use crate::adapters::udp::{cannot_open, gateway_of};
+use crate::adapters::{cannot_open, gateway_of};
 use crate::log::Changes;
 
 impl Gateway {
@@ -34,7 +34,9 @@ impl Gateway {
     }
 
     fn change_to(&self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
-        self.kept.keep_only(wanted.iter().flat_map(|peer| &peer.streams).filter_map(ingress));
+        let streams = wanted.iter().flat_map(|peer| &peer.streams);
+        let one_way = streams.filter(|it| it.gateway.is_some_and(|it| it.two_way.is_none()));
+        self.kept.keep_only(one_way.filter_map(StreamSettings::listens_at));
         let hawser::Changes { started, stopped, rerouted, .. } =
             self.engine.control.reload(wanted)?;
         Ok(Changes { started, stopped, rerouted })
@@ -45,7 +47,8 @@ impl Gateway {
 /// misspelt is found before any stream has been touched.
 fn try_sockets(old: &HashMap<String, PeerSettings>, wanted: &[PeerSettings]) -> Result<(), Error> {
     let old_paths = || old.values().flat_map(|peer| &peer.sockets);
-    let gateways = old.values().flat_map(|peer| &peer.streams).filter_map(ingress);
+    let gateways =
+        old.values().flat_map(|peer| &peer.streams).filter_map(StreamSettings::listens_at);
     let ours = old_paths().map(|path| path.bind).chain(gateways);
     let ours: HashSet<_> = ours.map(|address| address.port()).collect();
     // A port that is ours will have been given up by then, so only its address can be tried.
@@ -58,7 +61,7 @@ fn try_sockets(old: &HashMap<String, PeerSettings>, wanted: &[PeerSettings]) -> 
         peer.validate()?;
         for stream in &peer.streams {
             gateway_of(peer, stream)?;
-            if let Some(address) = ingress(stream) {
+            if let Some(address) = stream.listens_at() {
                 UdpSocket::bind(trial(address))
                     .map_err(|cause| cannot_open(peer, stream, address, cause))?;
             }
@@ -84,9 +87,4 @@ fn is_outage<'a>(
         return old.any(|old| old.bind.ip() == path.bind.ip());
     }
     hawser_io::is_missing_interface(error) && old.any(|old| old.interface == path.interface)
-}
-
-/// Where a send stream takes its application's datagrams in.
-fn ingress(stream: &StreamSettings) -> Option<SocketAddr> {
-    stream.gateway.filter(|_| stream.direction == Direction::Send).map(|gateway| gateway.address)
 }

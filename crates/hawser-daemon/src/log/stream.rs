@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use hawser::config::{PeerSettings, StreamSettings};
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent};
 use hawser_proto::{ConnectionEvent, Epoch, TimeDelta};
@@ -61,6 +62,16 @@ impl StreamLog {
             held: Backlog::summary(),
             holds_messages: false,
         }
+    }
+
+    pub fn of_stream(
+        logger: &Logger,
+        peer: &PeerSettings,
+        stream: &StreamSettings,
+        losses: Losses,
+    ) -> Self {
+        let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
+        Self::new(logger, StreamName::new(&peer.name, &stream.name), paths, losses)
     }
 
     /// The stream's latest epoch, or zero before the first.

@@ -1,7 +1,9 @@
 //! The host at one end of a connection.
 
 use fastrand::Rng;
-use hawser_proto::{Connection, ConnectionConfig, ConnectionEvent, DropReason, Epoch, Event};
+use hawser_proto::{
+    Connection, ConnectionConfig, ConnectionEvent, Delivery, DropReason, Epoch, Event,
+};
 use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox, Received};
 use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
 
@@ -102,6 +104,15 @@ impl StreamEnd {
 }
 
 impl EndHost {
+    /// Sets when its receive streams hand a message over, from its next start.
+    pub fn set_delivery(&mut self, delivery: Delivery) {
+        for stream in &mut self.streams {
+            if let StreamConfig::Recv(config) = &mut stream.config {
+                config.delivery = delivery;
+            }
+        }
+    }
+
     pub(super) fn new(
         scenario: &Scenario,
         connection: usize,

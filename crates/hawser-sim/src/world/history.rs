@@ -43,6 +43,8 @@ pub struct SentMessage {
     pub len: usize,
     /// The epoch in which it was delivered, if it was.
     pub delivered_in: Option<Epoch>,
+    /// When that was.
+    pub delivered_at: Option<Nanos>,
 }
 
 impl History {
@@ -66,6 +68,7 @@ impl History {
                 let key = stream.zip(epoch).map(|(stream, epoch)| (stream, epoch, seq));
                 if let Some(place) = key.and_then(|key| self.numbered.remove(&key)) {
                     self.messages[place].delivered_in = epoch;
+                    self.messages[place].delivered_at = Some(at);
                 }
             }
             Event::Lost(_) => {}

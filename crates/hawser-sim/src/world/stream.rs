@@ -72,7 +72,13 @@ impl Stream {
         let message = Unsent { index: self.checker.sent(now.elapsed(), len), at: now.at, len };
         if let Some(history) = &mut history {
             let stream = self.index;
-            history.messages.push(SentMessage { stream, at: now.at, len, delivered_in: None });
+            history.messages.push(SentMessage {
+                stream,
+                at: now.at,
+                len,
+                delivered_in: None,
+                delivered_at: None,
+            });
         }
         let (mut taken, mut refused) = (false, false);
         for &sender in senders {

@@ -13,5 +13,6 @@ mod relays;
 mod rig;
 mod rivals;
 mod shapes;
+mod steady;
 mod streams;
 mod urgency;

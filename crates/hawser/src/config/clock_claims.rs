@@ -18,7 +18,7 @@ impl PeerEntry {
     /// Whether the cut of one path could make the other paths useless, because the entry states
     /// neither its clocks' error nor the minimum delay of at least two paths.
     pub fn lacks_clock_claim(&self) -> bool {
-        !self.claims_clock() && self.lacks_min_delays(&self.streams())
+        !self.claims_clock() && self.lacks_min_delays(&self.streams().unwrap_or_default())
     }
 
     fn claims_clock(&self) -> bool {

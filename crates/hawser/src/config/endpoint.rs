@@ -39,7 +39,7 @@ impl EndpointFile {
             warnings: Vec::new(),
         };
         host.prepare(&self.addresses());
-        let peers = self.peers.iter().map(|entry| resolver.peer(entry, entry.streams()));
+        let peers = self.peers.iter().map(|entry| resolver.peer(entry, entry.streams()?));
         let peers = peers.collect::<Result<Vec<_>, _>>()?;
         check_peers(&peers)?;
         check_ports(&peers)?;
@@ -145,10 +145,13 @@ impl StreamSettings {
 }
 
 impl PeerEntry {
-    /// The settings of its send streams, and then of its receive streams.
-    pub(super) fn streams(&self) -> Vec<StreamSettings> {
+    /// The settings of its send streams, of its receive streams, and then of its two-way pairs.
+    pub(super) fn streams(&self) -> Result<Vec<StreamSettings>, ConfigError> {
         let send = self.send.iter().map(|stream| stream.settings(self.id));
-        send.chain(self.receive.iter().map(|stream| stream.settings(self.id))).collect()
+        let receive = self.receive.iter().map(|stream| stream.settings(self.id));
+        let pairs = self.two_way.iter().map(|entry| entry.streams(&Table::of_peer(&self.name)));
+        let pairs = pairs.collect::<Result<Vec<_>, _>>()?;
+        Ok(send.chain(receive).chain(pairs.into_iter().flatten()).collect())
     }
 }
 
@@ -159,7 +162,12 @@ impl SendEntry {
             deadline: deadline.unwrap_or(DEFAULT_DEADLINE),
             priority: priority.unwrap_or_default(),
             redundancy: Redundancy { policy: policy.unwrap_or_default(), target_miss, budget },
-            gateway: gateway.map(|address| GatewaySettings { address, framed: false, frame_id }),
+            gateway: gateway.map(|address| GatewaySettings {
+                address,
+                framed: false,
+                frame_id,
+                two_way: None,
+            }),
             ..StreamSettings::new(&self.name, Direction::Send)
         }
     }
@@ -171,7 +179,12 @@ impl ReceiveEntry {
         StreamSettings {
             deadline: self.deadline.unwrap_or(DEFAULT_DEADLINE),
             delivery: self.delivery.unwrap_or_default(),
-            gateway: self.gateway.map(|address| GatewaySettings { address, framed, frame_id }),
+            gateway: self.gateway.map(|address| GatewaySettings {
+                address,
+                framed,
+                frame_id,
+                two_way: None,
+            }),
             ..StreamSettings::new(&self.name, Direction::Receive)
         }
     }
@@ -212,8 +225,8 @@ fn check_ports(peers: &[PeerSettings]) -> Result<(), ConfigError> {
             }
         }
         for stream in &peer.streams {
-            if let (Direction::Send, Some(gateway)) = (stream.direction, stream.gateway) {
-                claim(gateway.address, stream.table(&table), "gateway", "")?;
+            if let Some(address) = stream.listens_at() {
+                claim(address, stream.table(&table), stream.address_key(), "")?;
             }
         }
     }
@@ -230,7 +243,10 @@ fn overlap(a: SocketAddr, b: SocketAddr) -> bool {
 fn check_outputs(peers: &[PeerSettings]) -> Result<(), ConfigError> {
     let (mut by_address, mut by_frame_id) = (HashMap::new(), HashMap::new());
     for (peer, stream) in streams(peers).filter(|(_, it)| it.direction == Direction::Receive) {
-        let Some(GatewaySettings { address, framed, frame_id }) = stream.gateway else { continue };
+        let Some(GatewaySettings { address, framed, frame_id, two_way: None }) = stream.gateway
+        else {
+            continue;
+        };
         let table = stream.table(&Table::of_peer(peer));
         if address.port() == 0 {
             let message = "nothing can be sent to port 0; give the port that the application reads";

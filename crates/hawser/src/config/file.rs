@@ -93,6 +93,9 @@ pub struct PeerEntry {
     /// The streams from the peer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub receive: Vec<ReceiveEntry>,
+    /// UDP requests and their replies, each carried by a pair of streams.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub two_way: Vec<TwoWayEntry>,
     /// In the same order at both ends.
     #[serde(default, rename = "path", skip_serializing_if = "Vec::is_empty")]
     pub paths: Vec<PathEntry>,
@@ -113,6 +116,7 @@ impl PeerEntry {
             same_host: false,
             send: Vec::new(),
             receive: Vec::new(),
+            two_way: Vec::new(),
             paths: Vec::new(),
         }
     }
@@ -177,6 +181,32 @@ impl ReceiveEntry {
     pub fn new(name: &str) -> Self {
         Self { name: name.to_owned(), ..Self::default() }
     }
+}
+
+/// One entry of a peer's `two_way` list. It has exactly one of `listen` and `forward_to`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TwoWayEntry {
+    /// The same at both ends.
+    pub name: String,
+    /// Where clients send their requests.
+    #[serde(default, with = "text::optional")]
+    pub listen: Option<SocketAddr>,
+    /// The server that gets them.
+    #[serde(default, with = "text::optional")]
+    pub forward_to: Option<SocketAddr>,
+    /// In each direction; by default [`DEFAULT_DEADLINE`].
+    #[serde(default, with = "text::optional")]
+    pub deadline: Option<TimeDelta>,
+    /// Of what this end sends; by default normal.
+    #[serde(default, with = "text::optional")]
+    pub priority: Option<Priority>,
+    /// Of what this end sends.
+    #[serde(default, with = "text::optional")]
+    pub policy: Option<Policy>,
+    /// Of what this end receives; by default in order.
+    #[serde(default, with = "text::optional")]
+    pub delivery: Option<Delivery>,
 }
 
 /// A `[[peer.path]]` table. It has exactly one of `pool`, `relays`, `connect` and `listen`.

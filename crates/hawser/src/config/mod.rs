@@ -21,6 +21,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 pub mod text;
+mod two_way;
 mod validate;
 mod write;
 
@@ -35,7 +36,7 @@ pub use error::ConfigError;
 pub use file::{
     DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_CONNECTIONS, DEFAULT_MTU,
     EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry, RecodeEntry, RelayEntry,
-    RelayFile, Secret, SendEntry,
+    RelayFile, Secret, SendEntry, TwoWayEntry,
 };
 pub use hawser_proto::{
     ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Delivery, KEEP_ALIVE_RANGE, MAX_PATHS,
@@ -45,7 +46,7 @@ pub use hawser_proto::{
 pub use host::{Host, Isolated, System};
 pub use settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
-    StreamSettings,
+    StreamSettings, TwoWayEnd,
 };
 pub use source::EndpointSource;
 pub use validate::validate_relay;

@@ -87,6 +87,12 @@ impl StreamSettings {
             gateway: None,
         }
     }
+
+    /// Where its gateway takes the application's datagrams in, if it has a port of its own for that.
+    pub fn listens_at(&self) -> Option<SocketAddr> {
+        let GatewaySettings { address, two_way, .. } = self.gateway?;
+        (self.direction == Direction::Send && two_way != Some(TwoWayEnd::Server)).then_some(address)
+    }
 }
 
 /// Which way a stream goes, as seen from this end.
@@ -137,6 +143,18 @@ pub struct GatewaySettings {
     pub framed: bool,
     /// The number that names the stream in its frames.
     pub frame_id: u32,
+    /// If the stream is one of a two-way pair, which end of that this is. Both streams then have the
+    /// same address: where the clients send, or where the server is.
+    pub two_way: Option<TwoWayEnd>,
+}
+
+/// One end of a pair of streams that carries UDP requests and their replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TwoWayEnd {
+    /// It takes the clients' requests.
+    Clients,
+    /// It passes them on to the server.
+    Server,
 }
 
 /// What a path needs of its socket.

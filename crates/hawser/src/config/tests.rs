@@ -174,7 +174,12 @@ fn an_endpoint_resolves_to_what_its_file_says() {
     assert_eq!(cab.config.keep_alive, DEFAULT_KEEP_ALIVE);
     assert_eq!(cab.sockets[0].bind, address("0.0.0.0:7002"));
     assert_eq!((commands.direction, commands.deadline), (Direction::Receive, DEFAULT_DEADLINE));
-    let gateway = GatewaySettings { address: address("127.0.0.1:7001"), framed: true, frame_id: 8 };
+    let gateway = GatewaySettings {
+        address: address("127.0.0.1:7001"),
+        framed: true,
+        frame_id: 8,
+        two_way: None,
+    };
     assert_eq!(commands.gateway, Some(gateway));
 }
 

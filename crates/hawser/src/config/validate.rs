@@ -10,7 +10,7 @@ use hawser_proto::{
 };
 
 use super::error::{ConfigError, Table};
-use super::settings::{Direction, PeerSettings, RelaySettings, StreamSettings};
+use super::settings::{Direction, PeerSettings, RelaySettings, StreamSettings, TwoWayEnd};
 use super::text::Text;
 
 /// A stream keeps its messages for its deadline, and may wait as long to stop. A longer delay or
@@ -93,7 +93,19 @@ impl PeerSettings {
 impl StreamSettings {
     /// The stream's place in its peer's table.
     pub(super) fn table(&self, peer: &Table) -> Table {
-        peer.entry(self.direction.name(), &self.name)
+        match self.two_way_entry() {
+            Some(name) => peer.entry("two_way", name),
+            None => peer.entry(self.direction.name(), &self.name),
+        }
+    }
+
+    /// The key in that table that has its gateway's address.
+    pub(super) fn address_key(&self) -> &'static str {
+        match self.gateway.and_then(|gateway| gateway.two_way) {
+            Some(TwoWayEnd::Clients) => "listen",
+            Some(TwoWayEnd::Server) => "forward_to",
+            None => "gateway",
+        }
     }
 
     /// Checks what does not depend on the paths.

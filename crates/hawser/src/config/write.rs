@@ -24,6 +24,7 @@ impl EndpointFile {
         for mut peer in peers {
             let streams = list("send", &take(&mut peer.send))?;
             let streams = streams + &list("receive", &take(&mut peer.receive))?;
+            let streams = streams + &list("two_way", &take(&mut peer.two_way))?;
             let paths = take(&mut peer.paths);
             text += &format!("\n[[peer]]\n{}{streams}", lines(&peer)?);
             for path in &paths {

@@ -6,7 +6,6 @@
 //! in framed mode they show as a gap in the numbers.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use hawser::config::GatewaySettings;
 use hawser::now;
@@ -17,6 +16,7 @@ use hawser_io::{Options, Socket};
 use hawser_proto::{ConnectionEvent, Epoch, Event, Seq, Time, TimeDelta};
 
 use super::frame::{Body, Frame, HEADER_LEN, MAX_DATAGRAM};
+use crate::adapters::source_for;
 use crate::log::StreamLog;
 
 /// Once this many bytes are waiting they are sent. It keeps the time from the receiver's check to
@@ -44,14 +44,8 @@ pub(super) struct Egress {
 
 impl Egress {
     pub fn open(gateway: GatewaySettings, log: StreamLog) -> io::Result<Self> {
-        let from: IpAddr = match gateway.address.ip() {
-            IpAddr::V4(ip) if ip.is_loopback() => Ipv4Addr::LOCALHOST.into(),
-            IpAddr::V6(ip) if ip.is_loopback() => Ipv6Addr::LOCALHOST.into(),
-            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        };
         let options = Options { buffer: 256 << 10, ..Options::default() };
-        let socket = Socket::bind((from, 0).into(), &options)?;
+        let socket = Socket::bind(source_for(gateway.address), &options)?;
         socket.watch_for_closed_ports()?;
         let (pending, counts, unreachable_at) = Default::default();
         Ok(Self { gateway, socket, log, pending, counts, unreachable_at, unchecked: 0 })
@@ -221,6 +215,7 @@ mod tests {
                 address: application.local_addr().unwrap(),
                 framed: true,
                 frame_id: 1,
+                two_way: None,
             };
             let log = StreamLog::new(
                 &Log::new().0.logger,

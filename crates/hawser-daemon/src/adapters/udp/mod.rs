@@ -6,18 +6,18 @@ mod egress;
 pub mod frame;
 mod ingress;
 
-use std::net::SocketAddr;
-
-use hawser::config::{GatewaySettings, PeerSettings, StreamSettings};
+use hawser::config::{PeerSettings, StreamSettings};
 use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
+use hawser_proto::Event;
 use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
 use self::ingress::Ingress;
 pub(crate) use self::ingress::KeptSockets;
-use crate::log::{Event, Logger, Losses, StreamLog, StreamName};
+use super::{cannot_open, gateway_of, log_ready};
+use crate::log::{Logger, Losses, StreamLog};
 
 /// One worker's streams that have a `gateway`. Each has a socket of its own.
 pub(crate) struct UdpAdapter {
@@ -44,7 +44,7 @@ impl UdpAdapter {
 
 impl Adapter for UdpAdapter {
     fn carries(&self, stream: &StreamSettings) -> bool {
-        stream.gateway.is_some()
+        stream.gateway.is_some_and(|gateway| gateway.two_way.is_none())
     }
 
     fn add_stream(
@@ -55,11 +55,9 @@ impl Adapter for UdpAdapter {
         watcher: Watcher<'_>,
     ) -> Result<(), Error> {
         let gateway = gateway_of(peer, stream)?;
-        let name = StreamName::new(&peer.name, &stream.name);
-        let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
         let is_only_report = stream.direction == Direction::Receive && !gateway.framed;
         let losses = if is_only_report { Losses::Exact } else { Losses::Summarised };
-        let log = StreamLog::new(&self.logger, name.clone(), paths, losses);
+        let log = StreamLog::of_stream(&self.logger, peer, stream, losses);
         let failed = |cause| cannot_open(peer, stream, gateway.address, cause);
         let address = match stream.direction {
             Direction::Send => {
@@ -72,7 +70,7 @@ impl Adapter for UdpAdapter {
                 gateway.address
             }
         };
-        self.logger.write(Some(&name), Event::Ready { address });
+        log_ready(&self.logger, peer, stream, address);
         Ok(())
     }
 
@@ -89,7 +87,7 @@ impl Adapter for UdpAdapter {
         self.sender(stream.key).feed(stream);
     }
 
-    fn handle_event(&mut self, key: StreamKey, event: hawser_proto::Event<'_>) {
+    fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
         if self.unflushed != Some(key) {
             self.flush();
         }
@@ -98,7 +96,7 @@ impl Adapter for UdpAdapter {
                 egress.put(event, &mut self.batch);
                 self.unflushed = Some(key);
             }
-            (None, hawser_proto::Event::Connection(event)) => self.sender(key).notify(event),
+            (None, Event::Connection(event)) => self.sender(key).intake.notify(event),
             (None, event) => unreachable!("{event:?} is for a receive stream"),
         }
     }
@@ -116,24 +114,8 @@ impl Adapter for UdpAdapter {
     }
 
     fn failures(&self, key: StreamKey) -> Failures {
-        self.senders.get(&key).map_or_else(|| self.receivers[&key].failures(), Ingress::failures)
+        self.senders
+            .get(&key)
+            .map_or_else(|| self.receivers[&key].failures(), |it| it.intake.failures)
     }
-}
-
-pub(crate) fn gateway_of(
-    peer: &PeerSettings,
-    stream: &StreamSettings,
-) -> Result<GatewaySettings, Error> {
-    let missing = || Error::NoGateway { peer: peer.name.clone(), stream: stream.name.clone() };
-    stream.gateway.ok_or_else(missing)
-}
-
-pub(crate) fn cannot_open(
-    peer: &PeerSettings,
-    stream: &StreamSettings,
-    address: SocketAddr,
-    cause: std::io::Error,
-) -> Error {
-    let place = format!("peer `{}`, stream `{}`, gateway", peer.name, stream.name);
-    Error::Bind { place, address, cause }
 }

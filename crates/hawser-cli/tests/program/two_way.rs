@@ -1,0 +1,159 @@
+//! Requests and replies between UDP clients and a server, through two gateways and three relays.
+
+use std::collections::HashSet;
+use std::net::{SocketAddr, UdpSocket};
+use std::process::Command;
+use std::time::Duration;
+
+use hawser_daemon::log::Event;
+use hawser_testkit::{Author, TIMEOUT, eventually};
+
+use crate::fixture::{Program, output};
+use crate::quickstart::Quickstart;
+
+/// The offsets of the port that the clients send to, and of the server's.
+const FRONT: u16 = 5;
+const SERVER: u16 = 6;
+
+/// The files of `hawser init`, with an entry that listens on all addresses at the sender.
+fn prepare() -> Quickstart {
+    let quickstart = Quickstart::new();
+    let listen = format!("listen = \"0.0.0.0:{}\"", quickstart.port + FRONT);
+    let forward = format!("forward_to = \"{}\"", quickstart.address(SERVER));
+    for (end, address) in [("sender.toml", listen), ("receiver.toml", forward)] {
+        let entry = format!("\n[[peer.two_way]]\nname = \"plc\"\ndeadline = \"2s\"\n{address}\n");
+        quickstart.fixture.write(end, &(quickstart.fixture.read(end) + &entry));
+    }
+    quickstart
+}
+
+fn socket(address: impl Into<SocketAddr>) -> UdpSocket {
+    let socket = UdpSocket::bind(address.into()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    socket
+}
+
+/// It is connected, so it takes only what comes from the very address that it sends to.
+fn client(quickstart: &Quickstart, host: u8) -> UdpSocket {
+    let client = socket(([127, 0, 0, 1], 0));
+    client.connect(SocketAddr::from(([127, 0, 0, host], quickstart.port + FRONT))).unwrap();
+    client
+}
+
+fn receive(socket: &UdpSocket) -> Option<(Vec<u8>, SocketAddr)> {
+    let mut buffer = vec![0; 65_536];
+    socket.recv_from(&mut buffer).ok().map(|(len, from)| (buffer[..len].to_vec(), from))
+}
+
+/// Sends `request` until the server has it, and returns the address that it saw it come from.
+fn ask(client: &UdpSocket, server: &UdpSocket, request: &[u8]) -> SocketAddr {
+    let mut from = None;
+    eventually("the request arrives", || {
+        client.send(request).ok();
+        let mut waiting = std::iter::from_fn(|| receive(server));
+        from = waiting.find(|(bytes, _)| bytes == request).map(|(_, from)| from);
+        from.is_some()
+    });
+    from.unwrap()
+}
+
+fn next_reply(client: &UdpSocket) -> Vec<u8> {
+    client.set_read_timeout(Some(TIMEOUT)).unwrap();
+    receive(client).expect("a reply").0
+}
+
+#[test]
+fn each_of_many_clients_gets_its_own_replies_and_a_relay_may_die_meanwhile() {
+    let quickstart = prepare();
+    let (server, author) = (socket(quickstart.address(SERVER)), Author::new());
+    let mut services = quickstart.start();
+    let clients = Vec::from_iter((1..=20).map(|host| client(&quickstart, host)));
+    let length = |index: u64| Author::HEADER + index as usize * 997 % 9_000;
+    let mut flows = HashSet::new();
+    for round in 0..4 {
+        if round == 2 {
+            drop(services.relays.remove(0));
+        }
+        // All are asked first and answered in the other order, twice each.
+        let asked = Vec::from_iter(clients.iter().zip(round * 100..).map(|(client, index)| {
+            (client, index, ask(client, &server, &author.message(index, length(index))))
+        }));
+        for &(_, index, from) in asked.iter().rev() {
+            flows.insert(from);
+            for reply in [index + 1_000, index + 2_000] {
+                server.send_to(&author.message(reply, length(reply)), from).unwrap();
+            }
+        }
+        for (client, index, _) in asked {
+            let replies = [(); 2].map(|()| author.verify(&next_reply(client), length));
+            assert_eq!(replies, [Ok(index + 1_000), Ok(index + 2_000)]);
+        }
+    }
+    assert_eq!(flows.len(), clients.len());
+}
+
+#[test]
+fn nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restart() {
+    let quickstart = prepare();
+    let server = socket(quickstart.address(SERVER));
+    let _relays = quickstart.start_relays();
+    let [front, _back] = quickstart.start_ends();
+    let old_flow = ask(&client(&quickstart, 1), &server, b"old");
+
+    drop(front);
+    let front = quickstart.start_end("sender");
+    let client = client(&quickstart, 1);
+    let flow = ask(&client, &server, b"new");
+    eventually("replies can be sent", || {
+        server.send_to(b"hello", flow).unwrap();
+        receive(&client).is_some()
+    });
+    server.send_to(b"for the old client", old_flow).unwrap();
+    front.wait_for(|event| matches!(event, Event::Lost(_)));
+    socket(([127, 0, 0, 1], 0)).send_to(b"from a stranger", flow).unwrap();
+    server.send_to(b"", flow).unwrap();
+    let mut replies = std::iter::repeat_with(|| next_reply(&client));
+    assert_eq!(replies.find(|reply| reply != b"hello").unwrap(), b"");
+}
+
+#[test]
+fn a_reload_changes_the_entry_and_a_wrong_one_is_named() {
+    let quickstart = prepare();
+    let (server, fixture) = (socket(quickstart.address(SERVER)), &quickstart.fixture);
+    let _relays = quickstart.start_relays();
+    let ends = quickstart.start_ends();
+    for (end, file) in ends.iter().zip(["sender.toml", "receiver.toml"]) {
+        fixture.edit(file, "name = \"plc\"", "name = \"plc\"\npriority = \"high\"");
+        assert_eq!(end.reload().map(|it| (it.started, it.stopped)), Ok((1, 1)));
+        let client = client(&quickstart, 1);
+        let flow = ask(&client, &server, file.as_bytes());
+        eventually("a reply arrives", || {
+            server.send_to(b"reply", flow).unwrap();
+            receive(&client).is_some()
+        });
+    }
+
+    fixture.edit("sender.toml", "listen = \"0.0.0.0", "forward_to = \"0.0.0.0");
+    fixture.refuses("check sender.toml", &["two_way[plc].forward_to", "the server's own address"]);
+    fixture.edit("receiver.toml", "forward_to =", "#");
+    fixture.refuses("check receiver.toml", &["two_way[plc].listen", "`forward_to`"]);
+}
+
+#[test]
+fn dig_asks_dnsmasq() {
+    let quickstart = prepare();
+    let mut dnsmasq = Command::new("dnsmasq");
+    dnsmasq.args(["--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts"]);
+    dnsmasq.args(["--listen-address=127.0.0.1", "--bind-interfaces", "--log-facility=/dev/null"]);
+    dnsmasq.args([
+        "--host-record=plc.crane,192.0.2.17",
+        "-p",
+        &(quickstart.port + SERVER).to_string(),
+    ]);
+    let (_dnsmasq, _services) = (Program(dnsmasq.spawn().unwrap()), quickstart.start());
+
+    let port = (quickstart.port + FRONT).to_string();
+    let options = ["+short", "+notcp", "+timeout=2", "+tries=15", "@127.0.0.1", "-p", &port];
+    let answer = output(Command::new("dig").args(options).arg("plc.crane"));
+    assert_eq!(answer.lines().last(), Some("192.0.2.17"), "{answer}");
+}

@@ -1,0 +1,116 @@
+//! From a UDP socket's datagrams to a send stream.
+//!
+//! A message's deadline runs from when the kernel got it, so time spent in the socket counts.
+//! Datagrams that overflow the socket are numbered in their order too, and so are reported lost.
+
+use hawser::runtime::backlog::StreamEvent;
+use hawser::runtime::{SendStream, Sink};
+use hawser::stats::Failures;
+use hawser_io::{Datagram, Options, Socket};
+use hawser_proto::{ConnectionEvent, SendError, Time};
+
+use crate::log::StreamLog;
+
+/// The most batches that one turn takes from a socket, so that a fast application cannot starve the others.
+const BATCHES: usize = 8;
+
+/// Sends one stream's messages, and counts and logs those that fail.
+pub(super) struct Intake {
+    log: StreamLog,
+    pub failures: Failures,
+    /// Refused messages that are not in the log yet. A line for each would flood it.
+    unlogged: Option<(u64, SendError)>,
+}
+
+/// Sends the message that stands for one datagram.
+pub(super) struct Submit<'a, 'b> {
+    intake: &'a mut Intake,
+    sink: &'a mut Sink<'b>,
+    now: Time,
+    arrived: Time,
+}
+
+impl Intake {
+    pub fn new(log: StreamLog) -> Self {
+        Self { log, failures: Failures::default(), unlogged: None }
+    }
+
+    /// With GRO the kernel counts a dropped run as one, and the rest would be silently missing.
+    pub fn socket_options() -> Options {
+        Options { coalesce: false, ..Options::default() }
+    }
+
+    /// Gives `take` each datagram that waits in `socket`, or a bounded number of them.
+    pub fn read(
+        &mut self,
+        socket: &mut Socket,
+        SendStream { empty_at, inbox, sink, .. }: &mut SendStream<'_>,
+        mut take: impl FnMut(Datagram<'_>, Submit<'_, '_>),
+    ) {
+        empty_at.iter().for_each(|time| socket.was_empty_at(time.as_nanos()));
+        for _ in 0..BATCHES {
+            // After an error the inbox is empty, and the datagrams wait for the next turn.
+            socket.recv(inbox).ok();
+            let now = Time::from_nanos(inbox.read_at());
+            for datagram in inbox.iter() {
+                self.skip(sink, now, datagram.dropped_before);
+                let arrived = Time::from_nanos(datagram.arrived);
+                take(datagram, Submit { intake: self, sink, now, arrived });
+            }
+            self.skip(sink, now, inbox.dropped_after());
+            if inbox.is_drained() {
+                break;
+            }
+        }
+    }
+
+    pub fn notify(&mut self, event: ConnectionEvent) {
+        self.log_refused();
+        self.log.write(StreamEvent::Connection(event));
+    }
+
+    pub fn maintain(&mut self) {
+        self.log_refused();
+        self.log.poll();
+    }
+
+    fn skip(&mut self, sink: &mut Sink<'_>, now: Time, dropped: u32) {
+        if dropped > 0 {
+            match sink.skip(now, dropped.into()) {
+                Ok(first) => {
+                    self.failures.lost += u64::from(dropped);
+                    self.log.write(StreamEvent::shed(first, dropped.into()));
+                }
+                Err(why) => self.refuse(dropped.into(), why),
+            }
+        }
+    }
+
+    fn refuse(&mut self, count: u64, why: SendError) {
+        self.failures.refused += count;
+        // No UDP datagram is too long for a message, so the reason does not vary.
+        self.unlogged.get_or_insert((0, why)).0 += count;
+    }
+
+    fn log_refused(&mut self) {
+        if let Some((count, why)) = self.unlogged.take() {
+            self.log.write(StreamEvent::Refused { count, why });
+        }
+    }
+}
+
+impl Submit<'_, '_> {
+    pub fn send(self, message: &[u8]) {
+        match self.sink.send(self.now, self.arrived, message) {
+            Ok(sent) if sent.shed => _ = self.intake.log.write(StreamEvent::shed(sent.seq, 1)),
+            Ok(_) => {}
+            Err(why) => self.intake.refuse(1, why),
+        }
+    }
+}
+
+impl Drop for Intake {
+    fn drop(&mut self) {
+        self.log_refused();
+    }
+}

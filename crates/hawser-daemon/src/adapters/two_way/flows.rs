@@ -1,0 +1,227 @@
+//! The flows of one two-way entry at one end, and their sockets.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
+
+use hawser::now;
+use hawser::runtime::SendStream;
+use hawser::runtime::clock::entropy;
+use hawser_io::{Options, Outgoing, Poller, Socket};
+use hawser_proto::{Time, TimeDelta};
+
+use crate::adapters::intake::{Intake, Submit};
+use crate::adapters::source_for;
+
+/// Beyond this many, a new flow replaces the one that has been idle longest. It bounds the sockets
+/// that a peer can make this host open.
+const MAX_FLOWS: usize = 256;
+/// A flow is forgotten after this long with no datagram. RFC 4787, REQ-5, asks this of a NAT.
+const IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(120);
+/// The receive buffer of each socket towards the server, in bytes.
+const REPLY_BUFFER: usize = 256 << 10;
+
+/// Its descriptor is readable while any of its sockets is.
+pub(super) struct Flows {
+    end: End,
+    /// Each socket is registered under its flow's id. The clients' socket has zero.
+    poller: Poller,
+    /// The keys of the sockets to read next, and of those whose drop counters are to be checked.
+    to_read: Vec<u64>,
+    unaudited: Vec<u64>,
+    message: Vec<u8>,
+}
+
+enum End {
+    Clients {
+        socket: Box<Socket>,
+        flows: Table<Client>,
+        /// Ids count up from a random number. So after a restart of this end, a reply for an old flow
+        /// cannot reach another client.
+        next_id: u64,
+    },
+    Server {
+        address: SocketAddr,
+        /// Each flow has a socket of its own, so that the server sees each client as another port.
+        flows: Table<Socket>,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Client {
+    address: SocketAddr,
+    /// The address of this host that it sent to, which is where it expects the reply from.
+    called: Option<IpAddr>,
+}
+
+impl Flows {
+    pub fn listen(address: SocketAddr) -> io::Result<Self> {
+        let options = Options { destinations: true, ..Intake::socket_options() };
+        let (socket, poller) = (Box::new(Socket::bind(address, &options)?), Poller::new()?);
+        poller.add(&socket, 0)?;
+        let next_id = u64::from_be_bytes(*entropy()?.first_chunk().expect("it is longer"));
+        Ok(Self::new(End::Clients { socket, flows: Table(Vec::new()), next_id }, poller))
+    }
+
+    pub fn forward_to(address: SocketAddr) -> io::Result<Self> {
+        Ok(Self::new(End::Server { address, flows: Table(Vec::new()) }, Poller::new()?))
+    }
+
+    fn new(end: End, poller: Poller) -> Self {
+        Self { end, poller, to_read: Vec::new(), unaudited: Vec::new(), message: Vec::new() }
+    }
+
+    /// Where the clients send, or where the server is.
+    pub fn address(&self) -> SocketAddr {
+        match &self.end {
+            End::Clients { socket, .. } => socket.local_addr(),
+            End::Server { address, .. } => *address,
+        }
+    }
+
+    /// Sends each waiting datagram on `stream`, after its flow's id.
+    pub fn read(&mut self, intake: &mut Intake, stream: &mut SendStream<'_>) {
+        self.to_read.extend(self.poller.wait(Some(0)).unwrap_or_default());
+        let mut send = |id: u64, datagram: &[u8], submit: Submit<'_, '_>| {
+            self.message.clear();
+            self.message.extend(id.to_be_bytes());
+            self.message.extend_from_slice(datagram);
+            submit.send(&self.message);
+        };
+        for key in self.to_read.drain(..) {
+            match &mut self.end {
+                End::Clients { socket, flows, next_id } => {
+                    intake.read(socket, stream, |datagram, submit| {
+                        let client = Client { address: datagram.from, called: datagram.to };
+                        let known = flows.touch(|flow| flow.end == client).map(|flow| flow.id);
+                        let id = known.unwrap_or_else(|| {
+                            *next_id = next_id.wrapping_add(1);
+                            flows.insert(*next_id, client).id
+                        });
+                        send(id, datagram.bytes, submit);
+                    });
+                }
+                End::Server { address, flows } => {
+                    let Some(flow) = flows.touch(|flow| flow.id == key) else { continue };
+                    intake.read(&mut flow.end, stream, |datagram, submit| {
+                        if (datagram.from.ip(), datagram.from.port())
+                            == (address.ip(), address.port())
+                        {
+                            send(key, datagram.bytes, submit);
+                        }
+                    });
+                }
+            }
+            if !self.unaudited.contains(&key) {
+                self.unaudited.push(key);
+            }
+        }
+    }
+
+    /// Sends a message's datagram to its flow's client, or to the server. Returns false if it could not.
+    pub fn deliver(&mut self, message: &[u8], valid_until: Time) -> bool {
+        let Some((id, bytes)) = message.split_first_chunk() else { return false };
+        let id = u64::from_be_bytes(*id);
+        match &mut self.end {
+            End::Clients { socket, flows, .. } => {
+                flows.touch(|it| it.id == id).is_some_and(|flow| {
+                    let Client { address, called } = flow.end;
+                    socket.send_each([Outgoing { from: called, ..(address, bytes).into() }]) == 0
+                })
+            }
+            End::Server { address, flows } => {
+                let flow = match flows.touch(|flow| flow.id == id) {
+                    Some(flow) => flow,
+                    None => match open_towards(*address, id, &self.poller) {
+                        Ok(socket) => flows.insert(id, socket),
+                        Err(_) => return false,
+                    },
+                };
+                // Opening a socket takes time, and the receiver's own check came before it.
+                now() <= valid_until && flow.end.send([(*address, bytes)]) == 0
+            }
+        }
+    }
+
+    /// Forgets idle flows. Returns whether a socket has drops that no datagram has revealed, so that
+    /// `read` must be called to number them.
+    pub fn maintain(&mut self) -> bool {
+        match &mut self.end {
+            End::Clients { flows, .. } => flows.expire(now()),
+            End::Server { flows, .. } => flows.expire(now()),
+        }
+        for key in self.unaudited.drain(..) {
+            let socket = match &mut self.end {
+                End::Clients { socket, .. } => Some(&mut **socket),
+                End::Server { flows, .. } => {
+                    flows.0.iter_mut().find(|flow| flow.id == key).map(|flow| &mut flow.end)
+                }
+            };
+            if socket.is_some_and(|socket| socket.audit_drops().unwrap_or(false)) {
+                self.to_read.push(key);
+            }
+        }
+        !self.to_read.is_empty()
+    }
+}
+
+impl AsFd for Flows {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.poller.as_fd()
+    }
+}
+
+fn open_towards(server: SocketAddr, id: u64, poller: &Poller) -> io::Result<Socket> {
+    let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
+    let socket = Socket::bind(source_for(server), &options)?;
+    poller.add(&socket, id).map(|()| socket)
+}
+
+/// At most [`MAX_FLOWS`] flows. There are usually so few that a search is quicker than a hash.
+struct Table<T>(Vec<Flow<T>>);
+
+struct Flow<T> {
+    id: u64,
+    /// Whom this host talks to for it, or through what.
+    end: T,
+    used_at: Time,
+}
+
+impl<T> Table<T> {
+    /// Finds a flow, and notes that it is in use.
+    fn touch(&mut self, is_wanted: impl Fn(&Flow<T>) -> bool) -> Option<&mut Flow<T>> {
+        let flow = self.0.iter_mut().find(|flow| is_wanted(flow))?;
+        flow.used_at = now();
+        Some(flow)
+    }
+
+    fn insert(&mut self, id: u64, end: T) -> &mut Flow<T> {
+        if self.0.len() == MAX_FLOWS {
+            let idlest = (0..MAX_FLOWS).min_by_key(|&index| self.0[index].used_at);
+            self.0.swap_remove(idlest.unwrap_or_default());
+        }
+        self.0.push_mut(Flow { id, end, used_at: now() })
+    }
+
+    fn expire(&mut self, now: Time) {
+        self.0.retain(|flow| now - flow.used_at < IDLE_TIMEOUT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_table_gives_up_its_idlest_flow_and_time_takes_the_rest() {
+        let mut table = Table(Vec::new());
+        for id in 0..10 * MAX_FLOWS as u64 {
+            table.insert(id, ());
+            assert!(table.touch(|flow| flow.id == 0).is_some() && table.0.len() <= MAX_FLOWS);
+        }
+        table.expire(now() + IDLE_TIMEOUT / 2);
+        assert_eq!(table.0.len(), MAX_FLOWS);
+        table.expire(now() + IDLE_TIMEOUT);
+        assert!(table.0.is_empty());
+    }
+}

@@ -1,0 +1,163 @@
+//! Two-way UDP: a reply to a forwarded datagram goes back to whoever sent it.
+//!
+//! A `two_way` entry is a pair of streams, one for requests and one for replies. At one end clients
+//! send to a port, and at the other their datagrams go on to a server. Each client is a *flow*, as in
+//! a NAT. A message is its flow's id, 8 bytes in big-endian order, and then the datagram.
+
+mod flows;
+
+use hawser::config::{PeerSettings, StreamSettings};
+use hawser::runtime::backlog::{StreamEvent, only};
+use hawser::runtime::{Adapter, PeerKey, SendStream, StreamKey, Watcher};
+use hawser::stats::Failures;
+use hawser::{Direction, Error, now};
+use hawser_proto::{Event, Seq, Time};
+use rustc_hash::FxHashMap;
+
+use self::flows::Flows;
+use super::intake::Intake;
+use super::{cannot_open, gateway_of, log_ready};
+use crate::log::{Logger, Losses, StreamLog};
+
+/// Names a pair of streams: their peer, and their entry's name.
+type Pair = (PeerKey, String);
+
+/// One worker's two-way streams.
+pub(crate) struct TwoWayAdapter {
+    logger: Logger,
+    /// A pair's sockets and flows come and go with its send stream, which reads them.
+    flows: FxHashMap<Pair, Flows>,
+    senders: FxHashMap<StreamKey, Sender>,
+    receivers: FxHashMap<StreamKey, Receiver>,
+}
+
+struct Sender {
+    /// There is none once it is closing, since a new stream may then have the pair's name.
+    pair: Option<Pair>,
+    intake: Intake,
+}
+
+struct Receiver {
+    pair: Pair,
+    log: StreamLog,
+    failures: Failures,
+}
+
+impl TwoWayAdapter {
+    pub fn new(logger: Logger) -> Self {
+        let (flows, senders, receivers) = Default::default();
+        Self { logger, flows, senders, receivers }
+    }
+
+    /// Closes the sockets of a send stream's pair.
+    fn release(&mut self, key: StreamKey) {
+        if let Some(pair) = self.senders.get_mut(&key).and_then(|sender| sender.pair.take()) {
+            self.flows.remove(&pair);
+        }
+    }
+}
+
+impl Adapter for TwoWayAdapter {
+    fn carries(&self, stream: &StreamSettings) -> bool {
+        stream.two_way_entry().is_some()
+    }
+
+    fn add_stream(
+        &mut self,
+        key: StreamKey,
+        peer: &PeerSettings,
+        stream: &StreamSettings,
+        watcher: Watcher<'_>,
+    ) -> Result<(), Error> {
+        let mut address = gateway_of(peer, stream)?.address;
+        let pair = (key.peer(), stream.two_way_entry().unwrap_or_default().to_owned());
+        let log = StreamLog::of_stream(&self.logger, peer, stream, Losses::Summarised);
+        match stream.direction {
+            Direction::Send => {
+                let opened = match stream.listens_at() {
+                    Some(address) => Flows::listen(address),
+                    None => Flows::forward_to(address),
+                };
+                let flows = opened.map_err(|cause| cannot_open(peer, stream, address, cause))?;
+                watcher.watch_stream(&flows, key)?;
+                address = flows.address();
+                self.flows.insert(pair.clone(), flows);
+                self.senders.insert(key, Sender { pair: Some(pair), intake: Intake::new(log) });
+            }
+            Direction::Receive => {
+                self.receivers.insert(key, Receiver { pair, log, failures: Failures::default() });
+            }
+        }
+        log_ready(&self.logger, peer, stream, address);
+        Ok(())
+    }
+
+    fn close_stream(&mut self, stream: &mut SendStream<'_>, _: Watcher<'_>) {
+        self.feed(stream);
+        self.release(stream.key);
+    }
+
+    fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
+        self.release(key);
+        self.senders.remove(&key);
+        self.receivers.remove(&key);
+    }
+
+    fn feed(&mut self, stream: &mut SendStream<'_>) {
+        if let Some(Sender { pair: Some(pair), intake }) = self.senders.get_mut(&stream.key)
+            && let Some(flows) = self.flows.get_mut(pair)
+        {
+            flows.read(intake, stream);
+        }
+    }
+
+    fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
+        let Some(receiver) = self.receivers.get_mut(&key) else {
+            let (Some(sender), Event::Connection(event)) = (self.senders.get_mut(&key), event)
+            else {
+                unreachable!("a send stream has only connection events")
+            };
+            return sender.intake.notify(event);
+        };
+        match event {
+            Event::Delivered { seq, payload, valid_until, .. } => {
+                let flows = self.flows.get_mut(&receiver.pair);
+                let is_sent = flows.is_some_and(|flows| flows.deliver(payload, valid_until));
+                receiver.note_delivery(seq, is_sent, valid_until);
+            }
+            Event::Lost(range) => _ = receiver.log.write(StreamEvent::lost(range)),
+            Event::Connection(event) => _ = receiver.log.write(StreamEvent::Connection(event)),
+        }
+    }
+
+    fn flush(&mut self) {}
+
+    fn maintain(&mut self, waiting: &mut Vec<StreamKey>) {
+        self.receivers.values_mut().for_each(|receiver| receiver.log.poll());
+        for (&key, Sender { pair, intake }) in &mut self.senders {
+            intake.maintain();
+            if pair.as_ref().and_then(|pair| self.flows.get_mut(pair)).is_some_and(Flows::maintain)
+            {
+                waiting.push(key);
+            }
+        }
+    }
+
+    fn failures(&self, key: StreamKey) -> Failures {
+        let sender = self.senders.get(&key);
+        sender.map_or_else(|| self.receivers[&key].failures, |sender| sender.intake.failures)
+    }
+}
+
+impl Receiver {
+    /// The clock is read again after the hand-over, in case the thread was stopped before it.
+    fn note_delivery(&mut self, seq: Seq, is_sent: bool, valid_until: Time) {
+        if !is_sent {
+            self.failures.lost += 1;
+            self.log.write(StreamEvent::lost(only(seq)));
+        } else if now() > valid_until {
+            self.failures.late += 1;
+            self.log.write(StreamEvent::Late(only(seq)));
+        }
+    }
+}
