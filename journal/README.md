@@ -38,6 +38,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [fleet-keys](fleet-keys.md) | A fleet's keys are derived, not stored. |
 | [clock-claims](clock-claims.md) | `init` writes the one claim that the ends can verify. |
 | [settings-by-peer](settings-by-peer.md) | A stream is named by its peer, builders share the file's checks, and an idle worker still polls. |
+| [library](library.md) | One adapter for each worker, events that stay with their stream, and C structures that can grow. Unordered, steady and two-way delivery. |
 | [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
 | [modems](modems.md) | The sockets mend themselves below the protocol, and the kernel is asked what is wrong. |
 | [arm64](arm64.md) | What has run on ARM64, and what a processor without AES instructions would cost. |

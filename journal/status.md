@@ -78,9 +78,22 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 
 ### The library
 
-Not begun.
+[The entry](library.md) has the reasons and the figures. Measured at da166e0.
+
+- One adapter for each worker. 4,000 peers of six streams share a port in one process, with under 100 descriptors (bar: 1,024).
+- The gateways' time for each message is unchanged at the sender, and about 1% less at the receiver, which is within the noise.
+- A sender is told the numbers that it shed, and that its stream was refused.
+- `Peer`, owned messages with their age, `Duration`, `generate_key`, and C structures with a size. `config`, `runtime` and `stats` are hidden from the reference, but the
+  compiler does not keep a program from using them.
+- Unordered delivery has tests of the reassembler. The simulator's checker and the fuzzers know only ordered streams.
+- A program by a reader who has not seen the code: not tried yet.
 
 ## Issue 15: all of a crane's traffic
+
+### Two-way UDP, steady latency and the bindings
+
+- Two-way UDP: `program/two_way.rs`, with `dig` and `dnsmasq`. `hawser fleet` and `hawser init` cannot write a `two_way` entry. It sends one datagram with each system call, and its cost was not measured.
+- Steady latency: 0.16 ms of jitter at p99 through a fibre cut in virtual time, and 0.9 ms with no `min_delay` (bar: 2 ms).
 
 ### A new user's stumbles, and the container
 
