@@ -48,6 +48,23 @@ tests:
               summary: Nothing gets through, on 1 of the streams of north
               streams: "Among them: crane-3/video"
 
+  - name: An encoder gets half a minute to come down to its target rate
+    interval: 15s
+    input_series:
+      - series: 'hawser_troubled_streams{instance="crane-1", trouble="over_target"}'
+        values: 1 1 0 1 1 1
+      - series: 'hawser_stream_trouble{instance="crane-1", peer="centre", stream="video", trouble="over_target"}'
+        values: 1x5
+    alert_rule_test:
+      - { eval_time: 1m, alertname: HawserRemainingPathsTooSlow }
+      - eval_time: 75s
+        alertname: HawserRemainingPathsTooSlow
+        exp_alerts:
+          - exp_labels: { instance: crane-1, trouble: over_target, severity: warning }
+            exp_annotations:
+              summary: The remaining paths could not carry 1 of the streams of crane-1
+              streams: "Among them: centre/video"
+
   - name: A fade is not exposure, but a cut is
     interval: 15s
     input_series:

@@ -22,6 +22,14 @@ groups:
           summary: "Nothing gets through, on {{ $value }} of the streams of {{ $labels.instance }}"
           streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="down"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
 
+      - alert: HawserRemainingPathsTooSlow
+        expr: hawser_troubled_streams{trouble="over_target"} > 0
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The remaining paths could not carry {{ $value }} of the streams of {{ $labels.instance }}"
+          streams: 'Among them:{{ range printf `hawser_stream_trouble{instance="%s",trouble="over_target"}` $labels.instance | query | sortByLabel "stream" | sortByLabel "peer" }} {{ .Labels.peer }}/{{ .Labels.stream }}{{ end }}'
+
       - alert: HawserOneCutFromFailure
         expr: hawser_troubled_streams{trouble="exposed"} > 0
         for: 30s

@@ -88,6 +88,9 @@ typedef enum hawser_event_kind {
   // At the receiver of an unordered stream: `count` of the `span` messages from `seq` on were lost. It
   // takes the place of HAWSER_LOST only if over a thousand separate losses were left unread.
   HAWSER_LOST_AMONG = 13,
+  // At a sender: send at most `rate_bps` from now on. See also `survives_a_cut` and `missed`. The
+  // first comes soon after each new epoch.
+  HAWSER_TARGET_RATE = 14,
 } hawser_event_kind;
 
 // Connections to any number of peers, carried by threads of its own. Threads may share it. It does
@@ -222,6 +225,13 @@ typedef struct hawser_event {
   uint64_t valid_until_ns;
   // What is wrong and what to do.
   const char *text;
+  // The target rate in bits per second, counting only the bytes of messages.
+  uint64_t rate_bps;
+  // At that rate the stream keeps its deadline even if one more path is cut. Otherwise the rate is
+  // only what the working paths can carry.
+  bool survives_a_cut;
+  // The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
+  double missed;
 } hawser_event;
 
 // What the receiver will know a message as, whether it is delivered or lost. It will not grow.

@@ -50,6 +50,9 @@ pub enum hawser_event_kind {
     /// At the receiver of an unordered stream: `count` of the `span` messages from `seq` on were lost. It
     /// takes the place of HAWSER_LOST only if over a thousand separate losses were left unread.
     HAWSER_LOST_AMONG = 13,
+    /// At a sender: send at most `rate_bps` from now on. See also `survives_a_cut` and `missed`. The
+    /// first comes soon after each new epoch.
+    HAWSER_TARGET_RATE = 14,
 }
 
 /// What a stream tells its application. The fields that its kind does not name are zero. It and all
@@ -85,6 +88,13 @@ pub struct hawser_event {
     pub valid_until_ns: u64,
     /// What is wrong and what to do.
     pub text: *const c_char,
+    /// The target rate in bits per second, counting only the bytes of messages.
+    pub rate_bps: u64,
+    /// At that rate the stream keeps its deadline even if one more path is cut. Otherwise the rate is
+    /// only what the working paths can carry.
+    pub survives_a_cut: bool,
+    /// The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
+    pub missed: f64,
 }
 
 /// An event as C sees it, followed by what that points into.
@@ -126,6 +136,12 @@ impl Owned {
             &Event::EpochEnded { epoch, next, clean, .. } => {
                 hawser_event { epoch: epoch.0, seq: next, clean, ..of(HAWSER_EPOCH_ENDED) }
             }
+            Event::TargetRate(target) => hawser_event {
+                rate_bps: target.bits_per_second,
+                survives_a_cut: target.survives_a_cut,
+                missed: target.missed,
+                ..of(HAWSER_TARGET_RATE)
+            },
             Event::Refused => of(HAWSER_STREAM_REFUSED),
             Event::LinkDown => of(HAWSER_LINK_DOWN),
             Event::LinkUp => of(HAWSER_LINK_UP),
@@ -158,6 +174,9 @@ impl hawser_event {
             age_ns: 0,
             valid_until_ns: 0,
             text: ptr::null(),
+            rate_bps: 0,
+            survives_a_cut: false,
+            missed: 0.0,
         }
     }
 }

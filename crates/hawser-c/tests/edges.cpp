@@ -99,7 +99,8 @@ int main() {
     // A message that is past its deadline when it is sent is shed, and both ends are told.
     assert(hawser_send_at(sender, "x", 1, hawser_now_ns() - DEADLINE_MS * 2000000ull, &sent) == HAWSER_OK);
     for (auto end : {at_sender, receiver}) {
-        event = next(end);
+        do event = next(end);
+        while (end == at_sender && event->kind == HAWSER_TARGET_RATE);
         assert(event->kind == (end == receiver ? HAWSER_LOST : HAWSER_SHED));
         assert(event->seq == 4 && event->count == 1);
     }

@@ -14,7 +14,8 @@ static hawser_event *next_of_kind(hawser_receiver *receiver, hawser_event_kind k
         assert(hawser_recv(receiver, &event, 30000) == HAWSER_OK);
         if (event->kind == kind) return event;
         assert(event->kind == HAWSER_NEW_EPOCH || event->kind == HAWSER_STREAM_REFUSED ||
-               event->kind == HAWSER_LINK_DOWN || event->kind == HAWSER_LINK_UP);
+               event->kind == HAWSER_LINK_DOWN || event->kind == HAWSER_LINK_UP ||
+               (event->kind == HAWSER_TARGET_RATE && event->rate_bps > 0));
     }
 }
 

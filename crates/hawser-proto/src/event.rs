@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use crate::{MAX_MESSAGE, MAX_STREAMS, StreamId, Time};
+use crate::{MAX_MESSAGE, MAX_STREAMS, Rate, StreamId, Time};
 
 /// A message's number within its epoch, from zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -71,6 +71,9 @@ pub enum ConnectionEvent {
     /// At the sender: the peer has no receive stream of this name. The sender goes on asking, and
     /// gets an epoch if the peer adds one.
     Refused,
+    /// At the sender: the rate to send at has changed, or the share that the receiver missed. The first
+    /// comes soon after each new epoch.
+    TargetRate(TargetRate),
     /// Nothing arrives from the other end on any path. The epoch continues, and the losses are
     /// reported by number when packets arrive again.
     LinkDown,
@@ -78,6 +81,25 @@ pub enum ConnectionEvent {
     LinkUp,
     /// A problem that needs an operator's attention.
     Alarm(Alarm),
+}
+
+/// What a stream's application should send, such as the bit rate for a video encoder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TargetRate {
+    /// The most that it should send, counting only the bytes of messages.
+    pub rate: Rate,
+    /// At that rate the stream keeps its deadline even if one more path is cut. Otherwise the rate is
+    /// only what the working paths can carry.
+    pub survives_a_cut: bool,
+    /// The share of about the last second's messages that the receiver reported as lost, in millionths.
+    pub missed_ppm: u32,
+}
+
+impl TargetRate {
+    /// The same share, from 0 to 1.
+    pub fn missed_share(self) -> f64 {
+        f64::from(self.missed_ppm) / 1e6
+    }
 }
 
 /// A problem that needs an operator's attention. A path is given by its index in the configuration.

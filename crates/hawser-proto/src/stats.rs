@@ -46,6 +46,8 @@ pub struct SendStats {
     pub message_bytes: u64,
     /// The peer receives no stream of this name.
     pub refused: bool,
+    /// What its application was last told, in this epoch.
+    pub target: Option<crate::TargetRate>,
 }
 
 /// The counters of a stream that this end receives. Every message number that it has reported is

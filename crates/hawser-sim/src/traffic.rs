@@ -1,13 +1,18 @@
 //! When each stream's application sends, and how much.
 
+use std::collections::VecDeque;
+
 use fastrand::Rng;
 
 use crate::scenario::{Scenario, Shape, StreamRef, TrafficKeys};
-use crate::time::{self, Nanos};
+use crate::time::{self, MILLI, Nanos};
 
 const CONTROL_SHARE: f64 = 0.1;
 const CONTROL_BYTES: usize = 96;
 const SHORTEST_VIDEO_BYTES: usize = 32;
+/// How long an encoder takes to follow a target rate, and the least share of its full rate.
+const ENCODER_DELAY: Nanos = 100 * MILLI;
+const LEAST_FRAME_SHARE: f64 = 0.1;
 
 /// One message that an application is to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +33,8 @@ pub struct Traffic {
     tick_bytes: (usize, usize),
     video: Option<Video>,
     cycle: Option<OnOffCycle>,
+    /// The next message, if it has been drawn.
+    peeked: Option<Message>,
 }
 
 impl Traffic {
@@ -48,7 +55,32 @@ impl Traffic {
             OnOffCycle { on: time::seconds(on), period, phase: rng.u64(..period) }
         });
         let ticks = Ticker::new(pps, &mut rng);
-        Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, cycle }
+        Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, cycle, peeked: None }
+    }
+
+    /// The next message, which stays the next.
+    pub fn peek(&mut self) -> Option<Message> {
+        self.peeked = self.next();
+        self.peeked
+    }
+
+    /// Takes the next message, if it is due by `time`.
+    pub fn next_by(&mut self, time: Nanos) -> Option<Message> {
+        self.peek().filter(|message| message.at <= time).and_then(|_| self.peeked.take())
+    }
+
+    /// Whether it follows a target rate.
+    pub fn adapts(&self) -> bool {
+        self.video.as_ref().is_some_and(|video| video.adapts)
+    }
+
+    /// The transport gave this target at the time `at`. Only a stream that `adapts` follows it.
+    pub fn set_target(&mut self, at: Nanos, bits_per_second: u64) {
+        let control_rate = CONTROL_BYTES as f64 * 8e9 / self.ticks.interval;
+        if let Some(video) = self.video.as_mut().filter(|video| video.adapts) {
+            let share = (bits_per_second as f64 - control_rate) / video.full_rate();
+            video.next_shares.push_back((at + ENCODER_DELAY, share.clamp(LEAST_FRAME_SHARE, 1.0)));
+        }
     }
 
     fn next_if_always_on(&mut self) -> Message {
@@ -78,6 +110,9 @@ impl Iterator for Traffic {
     type Item = Message;
 
     fn next(&mut self) -> Option<Message> {
+        if self.peeked.is_some() {
+            return self.peeked.take();
+        }
         loop {
             let message = self.next_if_always_on();
             if message.at >= self.end {
@@ -133,6 +168,10 @@ struct Video {
     keyframe_times: f64,
     frame_at: Nanos,
     left_in_frame: u64,
+    adapts: bool,
+    /// The frames' size as a share of the full size, and the shares to come, with their times.
+    share: f64,
+    next_shares: VecDeque<(Nanos, f64)>,
 }
 
 impl Video {
@@ -148,7 +187,18 @@ impl Video {
             bytes: keys.bytes,
             frame_at: 0,
             left_in_frame: 0,
+            adapts: keys.adapts,
+            share: 1.0,
+            next_shares: VecDeque::new(),
         }
+    }
+
+    /// In bits a second, with keyframes. A frame's last message is counted as a full one, so that the
+    /// frames shrink in proportion to the target.
+    fn full_rate(&self) -> f64 {
+        let keyframes: f64 = self.keyframes.iter().map(|it| 1e9 / it.interval).sum();
+        let frames = 1e9 / self.frames.interval + keyframes * (self.keyframe_times - 1.0);
+        frames * self.mean_messages * self.bytes as f64 * 8.0
     }
 
     /// The next message, unless it comes after `limit`.
@@ -167,7 +217,11 @@ impl Video {
     fn start_frame(&mut self, rng: &mut Rng) {
         let camera = self.frames.beats as usize % self.keyframes.len().max(1);
         self.frame_at = self.frames.take();
-        let mut messages = self.mean_messages * (0.5 + rng.f64());
+        while let Some((_, share)) = self.next_shares.pop_front_if(|(at, _)| *at <= self.frame_at) {
+            self.share = share;
+        }
+        let mean_messages = self.mean_messages * self.share;
+        let mut messages = mean_messages * (0.5 + rng.f64());
         if let Some(keyframes) = self.keyframes.get_mut(camera)
             && keyframes.peek() <= self.frame_at
         {
@@ -175,7 +229,7 @@ impl Video {
             messages *= self.keyframe_times;
         }
         // Rounding to the nearest would bias the rate of very small frames.
-        let rounding = if self.mean_messages < 4.0 { rng.f64() } else { 0.5 };
+        let rounding = if mean_messages < 4.0 { rng.f64() } else { 0.5 };
         self.left_in_frame = (messages + rounding) as u64;
     }
 }

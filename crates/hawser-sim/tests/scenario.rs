@@ -20,10 +20,7 @@ fn every_shipped_scenario_is_written_as_it_was_read() {
     for folder in ["promises", "faults", "frontier", "scale", "congestion", "crane"] {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(folder);
         for file in folder.read_dir().unwrap() {
-            let scenario = match Scenario::load(&file.unwrap().path()) {
-                Err(error) if error.to_string().contains("is not supported yet") => continue,
-                loaded => loaded.unwrap(),
-            };
+            let scenario = Scenario::load(&file.unwrap().path()).unwrap();
             assert_eq!(scenario.to_string().parse::<Scenario>().unwrap(), scenario);
             count += 1;
         }
@@ -45,7 +42,7 @@ fn an_error_names_the_key_and_the_remedy() {
         ("", "[expect]\nontime = 1", "unknown field `ontime`"),
         ("", "[expect]\nfrom_s = 10", "`expect.from_s` must be less than `seconds`"),
         ("", "[expect]\ntcp_share = 0.5", "needs a `radio` with `tcp`"),
-        ("", "[expect]\nrate_share = 0.5", "`expect.rate_share` is not supported yet"),
+        ("", "[expect]\nrate_share = 0.5", "`expect.rate_share` needs a stream with `adapts`"),
         (
             "",
             "[[faults]]\ndo = 'degrade'\npath = 'only'\nat_s = 1\nset = { shared = true }",
@@ -57,7 +54,7 @@ fn an_error_names_the_key_and_the_remedy() {
     }
     for (file, expected) in [
         (with_also_text("count = 2"), "unknown field `count`"),
-        (with_also_text("adapts = true"), "`streams.also.adapts` is not supported yet"),
+        (with_also_text("adapts = true"), "`streams[0].also[0].adapts` is for console"),
         (with_also_text("expect = { resume_ms = 1 }"), "unknown field `resume_ms`"),
         (with_also_text("on_s = 1"), "`streams[0].also[0].on_s` and `off_s` go together"),
         (with_also_text("").replace("'x'", "'main'"), "`streams[0].also[0].name` is the main"),

@@ -34,7 +34,7 @@ mod error;
 pub use config::{ConfigError, Direction, PathBuilder, PeerBuilder, StreamBuilder};
 pub use endpoint::{
     Alarm, Endpoint, Event, Events, Message, PathStats, Peer, PeerStats, Receiver, RecvError,
-    SendError, Sender, Sent, Stream, StreamStats, generate_key,
+    SendError, Sender, Sent, Stream, StreamStats, TargetRate, generate_key,
 };
 pub use error::Error;
 #[doc(inline)]

@@ -533,3 +533,17 @@ fn builders_name_the_setting_at_fault() {
     assert_eq!(fault(good.clone().path(portless)), "peer[centre].path[third].listen");
     assert_eq!(fault(good.stream(send("video").budget(0.5))), "peer[centre].send[video].budget");
 }
+
+#[test]
+fn a_sender_is_told_its_target_rate() {
+    let pair = Pair::new();
+    let sender = pair.at_crane().sender("video").unwrap();
+    let mut events = sender.events().unwrap();
+    let target = loop {
+        if let Event::TargetRate(target) = events.recv_timeout(TIMEOUT).unwrap() {
+            break target;
+        }
+    };
+    assert!((1..RATE).contains(&target.bits_per_second) && target.missed == 0.0, "{target:?}");
+    assert!(sender.target_rate().is_some() && sender.stream().stats().unwrap().target.is_some());
+}

@@ -39,6 +39,8 @@ faults! {
     NoListener = "no_listener",
     /// Over 0.1% of the last minute's messages missed the deadline.
     DeadlineMissed = "deadline_missed",
+    /// It sends more than its target rate, so the paths that would remain after a cut could not carry it.
+    OverTarget = "over_target",
     /// If one more path failed, over 0.1% would miss it.
     Exposed = "exposed",
     /// Several of the peer's paths leave this host by one interface, so one cut would take them all.
@@ -109,11 +111,12 @@ faults! {
 
 impl Fault {
     /// The faults that are states of a whole stream, worst first.
-    pub const OF_STREAMS: [Self; 8] = [
+    pub const OF_STREAMS: [Self; 9] = [
         Self::Unmatched,
         Self::Down,
         Self::NoListener,
         Self::DeadlineMissed,
+        Self::OverTarget,
         Self::Exposed,
         Self::SharedInterface,
         Self::ClockClaim,

@@ -102,6 +102,8 @@ pub struct Stream {
     #[serde(default, deserialize_with = "text::share")]
     pub target_miss: Option<f64>,
     pub budget: Option<f64>,
+    #[serde(default)]
+    pub feedback: bool,
 }
 
 /// Where an end of a connection is.

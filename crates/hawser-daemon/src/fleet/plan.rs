@@ -177,7 +177,16 @@ impl Stream {
     fn send_entry(&self, side: Side, crane: u16) -> SendEntry {
         let &Self { deadline, priority, policy, target_miss, budget, .. } = self;
         let (name, gateway) = (self.name.clone(), Some(self.gateway(side, crane)));
-        SendEntry { name, gateway, deadline, priority, policy, target_miss, budget }
+        SendEntry {
+            name,
+            gateway,
+            deadline,
+            priority,
+            policy,
+            target_miss,
+            budget,
+            feedback: self.feedback,
+        }
     }
 
     fn receive_entry(&self, side: Side, crane: u16) -> ReceiveEntry {

@@ -116,6 +116,15 @@ pub enum Event {
         /// Why.
         reason: String,
     },
+    /// The rate that a sender's application should keep to has changed much.
+    TargetRate {
+        /// The most to send, counting only the bytes of messages.
+        bits_per_s: u64,
+        /// Whether that keeps the deadline even if one more path is cut.
+        survives_a_cut: bool,
+        /// The share of the last second's messages that the receiver missed, in millionths.
+        missed_ppm: u32,
+    },
     /// The peer has no receive stream of this name. The sender goes on asking.
     StreamRefused,
     /// The other end is not heard on any path.
@@ -257,6 +266,7 @@ impl Event {
             | Self::NewEpoch { .. }
             | Self::EpochEnded { clean: true, .. }
             | Self::LinkUp
+            | Self::TargetRate { .. }
             | Self::ObstacleGone { .. }
             | Self::Reloaded(_)
             | Self::Rerouted { .. }
@@ -291,6 +301,11 @@ impl Event {
             ConnectionEvent::EpochEnded { epoch, next, clean } => {
                 Self::EpochEnded { epoch, next: next.0, clean }
             }
+            ConnectionEvent::TargetRate(hawser_proto::TargetRate {
+                rate,
+                survives_a_cut,
+                missed_ppm,
+            }) => Self::TargetRate { bits_per_s: rate.0, survives_a_cut, missed_ppm },
             ConnectionEvent::Refused => Self::StreamRefused,
             ConnectionEvent::LinkDown => Self::LinkDown,
             ConnectionEvent::LinkUp => Self::LinkUp,

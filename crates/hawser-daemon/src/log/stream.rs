@@ -10,7 +10,7 @@ use std::sync::Arc;
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent};
-use hawser_proto::{ConnectionEvent, Epoch, TimeDelta};
+use hawser_proto::{ConnectionEvent, Epoch, TargetRate, TimeDelta};
 
 use super::line::StreamName;
 use super::rate_limit::RateLimit;
@@ -24,12 +24,18 @@ const MESSAGES: (u64, TimeDelta) = (200, TimeDelta::from_secs(1));
 const EXACT_LOSSES: (u64, TimeDelta) = (10_000, TimeDelta::from_millis(1));
 /// The same for epochs, link changes and alarms.
 const CHANGES: (u64, TimeDelta) = (50, TimeDelta::from_secs(1));
+/// A target rate gets a line when it has changed by this factor, or its missed share has crossed
+/// this many millionths. The application hears of much smaller changes.
+const TARGET_CHANGE: f64 = 1.25;
+const PROMISED_MISSED_PPM: u32 = 1_000;
 
 /// Writes one stream's events to the log.
 pub(crate) struct StreamLog {
     logger: Logger,
     queue: Arc<StreamQueue>,
     epoch: Epoch,
+    /// The last target rate of this epoch that got a line.
+    target: Option<TargetRate>,
     /// The limits of lines about messages and about changes. A flood of one kind does not delay the
     /// other.
     messages: RateLimit,
@@ -57,6 +63,7 @@ impl StreamLog {
             logger: logger.clone(),
             queue: queue.into(),
             epoch: Epoch(0),
+            target: None,
             messages: limit(if losses == Losses::Exact { EXACT_LOSSES } else { MESSAGES }),
             changes: limit(CHANGES),
             held: Backlog::summary(),
@@ -82,9 +89,15 @@ impl StreamLog {
     /// Logs an event, and returns it with its time and epoch.
     pub fn write(&mut self, event: StreamEvent) -> Record {
         if let StreamEvent::Connection(ConnectionEvent::NewEpoch(epoch)) = event {
-            self.epoch = epoch;
+            (self.epoch, self.target) = (epoch, None);
         }
         let record = Record { at: now(), epoch: self.epoch, event };
+        if let StreamEvent::Connection(ConnectionEvent::TargetRate(target)) = record.event {
+            if self.target.is_some_and(|logged| is_much_the_same(logged, target)) {
+                return record;
+            }
+            self.target = Some(target);
+        }
         let is_change = matches!(record.event, StreamEvent::Connection(_));
         self.held.push(record.clone());
         self.holds_messages |= !is_change;
@@ -109,6 +122,12 @@ impl StreamLog {
             self.logger.write_record(&self.queue, record);
         }
     }
+}
+
+fn is_much_the_same(one: TargetRate, other: TargetRate) -> bool {
+    let state = |it: TargetRate| (it.survives_a_cut, it.missed_ppm > PROMISED_MISSED_PPM);
+    state(one) == state(other)
+        && one.rate.max(other.rate).0 as f64 <= one.rate.min(other.rate).0 as f64 * TARGET_CHANGE
 }
 
 impl Drop for StreamLog {

@@ -120,6 +120,11 @@ impl Page<'_> {
         self.counters(stream.direction.into(), &stream.messages.samples());
         let help = "The share of the last minute's messages that missed the deadline.";
         self.put("miss_ratio", help, stream.miss_ratio);
+        let help =
+            "The most that its application should send, counting only the bytes of messages.";
+        self.maybe("target_bytes_per_second", help, stream.target_bits_per_s.map(|bits| bits / 8));
+        let help = "At a sender, the share of the last second's messages that the receiver missed.";
+        self.maybe("receiver_miss_ratio", help, stream.receiver_miss_ratio);
         for trouble in &stream.troubles {
             self.with("trouble", trouble.name()).put(
                 "trouble",

@@ -146,6 +146,10 @@ pub struct StreamStatus {
     pub messages_per_s: f64,
     /// The share of the last minute's messages that this end knows to have missed the deadline.
     pub miss_ratio: f64,
+    /// Sender: the target rate, counting only the bytes of messages.
+    pub target_bits_per_s: Option<u64>,
+    /// Sender: the share of the last second's messages that the receiver reported as lost.
+    pub receiver_miss_ratio: Option<f64>,
     /// Receiver: an age that 99% of recent messages were within, to the histogram's resolution.
     pub delay_p99_ms: Option<f64>,
 }

@@ -121,6 +121,26 @@ fn plain_datagrams_come_out_unchanged_and_the_lines_name_the_rest() {
 }
 
 #[test]
+fn an_application_that_asks_is_told_its_target_rate_again_and_again() {
+    let paths = [Path::Direct(reserve_address_on(V4))];
+    let _crane = End::start(Responder, &paths, reserve_address_on(V4), false);
+    let console = End::start(Initiator, &paths, reserve_address_on(V4), true);
+    console.wait_for(|event| matches!(event, Event::TargetRate { survives_a_cut: false, .. }));
+
+    let application = UdpSocket::bind(reserve_address_on(V4)).unwrap();
+    application.set_read_timeout(Some(TIMEOUT)).unwrap();
+    application.send_to(&message(1, Seq(0)), console.address).unwrap();
+    for _ in 0..3 {
+        let mut datagram = [0; 100];
+        let (len, from) = application.recv_from(&mut datagram).unwrap();
+        let Body::TargetRate(target) = Frame::parse(&datagram[..len]).unwrap().body else {
+            panic!()
+        };
+        assert!(from == console.address && target.rate.0 > 0 && !target.survives_a_cut);
+    }
+}
+
+#[test]
 fn what_overflows_the_ingress_is_lost_by_number_and_in_its_place() {
     let relay = start_relay(V4, 1);
     let mut pair = Pair::start(V4, &[Path::through(&relay)], true);

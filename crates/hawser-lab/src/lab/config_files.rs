@@ -124,6 +124,7 @@ impl ConfigWriter<'_> {
             policy: Some(policy),
             target_miss,
             budget,
+            feedback: self.0.scenario.stream(stream).traffic.adapts,
             ..SendEntry::new(name)
         }
     }

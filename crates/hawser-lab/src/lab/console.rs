@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::iter::Peekable;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 
 use anyhow::Result;
-use hawser_io::{Options, Poller, Socket, now};
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_io::{Inbox, Options, Poller, Socket, now};
 use serde::{Deserialize, Serialize};
 
 use super::cluster::stamp::Stamp;
@@ -29,7 +29,7 @@ pub struct Console<'a, 'peers> {
     gateway: SocketAddr,
     /// The time of a hand-over, and the gateway from then on.
     successor: Option<(Nanos, SocketAddr)>,
-    traffic: Peekable<Traffic>,
+    traffic: Traffic,
     payloads: Payloads,
     sent: u64,
     /// The stream's checker, if it is on this host. If not, each message carries `stamp`.
@@ -68,7 +68,9 @@ pub fn play(
     origin: Nanos,
     run_state: &RunState,
 ) -> Result<Load> {
-    let socket = Socket::bind((home, 0).into(), &Options::default())?;
+    let mut socket = Socket::bind((home, 0).into(), &Options::default())?;
+    let adapts = consoles.iter().any(|console| console.traffic.adapts());
+    let mut inbox = adapts.then(Inbox::new).transpose()?;
     let (mut timer, mut burst, mut load) = (Poller::new()?, Burst::default(), Load::default());
     let turn =
         |position, console: &mut Console| Some(Reverse((console.traffic.peek()?.at, position)));
@@ -80,6 +82,10 @@ pub fn play(
         if time < origin + planned {
             timer.wait(Some((origin + planned).max(woke + SLOT).min(time + LONGEST_SLEEP)))?;
             woke = now();
+            if let Some(inbox) = &mut inbox {
+                socket.recv(inbox)?;
+                follow_targets(&mut consoles, inbox, origin);
+            }
             continue;
         }
         turns.pop();
@@ -92,6 +98,17 @@ pub fn play(
     Ok(load)
 }
 
+/// Gives each console the target rates that its gateway has sent.
+fn follow_targets(consoles: &mut [Console<'_, '_>], inbox: &Inbox, origin: Nanos) {
+    for datagram in inbox.iter() {
+        if let Ok(Frame { body: Body::TargetRate(target), .. }) = Frame::parse(datagram.bytes)
+            && let Some(console) = consoles.iter_mut().find(|it| it.gateway == datagram.from)
+        {
+            console.traffic.set_target(datagram.arrived.saturating_sub(origin), target.rate.0);
+        }
+    }
+}
+
 impl<'a, 'peers> Console<'a, 'peers> {
     /// The console of `stream`.
     pub fn new(
@@ -101,7 +118,7 @@ impl<'a, 'peers> Console<'a, 'peers> {
         successor: Option<(Nanos, SocketAddr)>,
         checker: Option<&'a SharedChecker<'peers>>,
     ) -> Self {
-        let traffic = Traffic::new(scenario, stream).peekable();
+        let traffic = Traffic::new(scenario, stream);
         let payloads = Payloads::new(scenario, stream);
         Self { gateway, successor, traffic, payloads, sent: 0, checker, stamp: Stamp::default() }
     }
@@ -109,7 +126,7 @@ impl<'a, 'peers> Console<'a, 'peers> {
     /// Writes the messages that are planned for this time.
     fn prepare(&mut self, planned: Nanos, burst: &mut Burst) {
         burst.positions.clear();
-        while let Some(message) = self.traffic.next_if(|message| message.at == planned) {
+        while let Some(message) = self.traffic.next_by(planned) {
             let start = burst.positions.last().map_or(0, |position| position.end);
             let position = start..start + message.len;
             burst.bytes.resize(burst.bytes.len().max(position.end), 0);

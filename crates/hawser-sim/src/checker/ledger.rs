@@ -39,6 +39,7 @@ pub(super) struct Ledger {
     deadline: Nanos,
     /// Shares, delays and gaps leave out the messages that were sent before this time.
     measured_from: Nanos,
+    adapts: bool,
     slot: Nanos,
     availability: Availability,
     stalls: Stalls,
@@ -95,6 +96,7 @@ impl Ledger {
             outranked: false,
             stream: stream.main,
             deadline: scenario.stream(stream).deadline(),
+            adapts: scenario.stream(stream).traffic.adapts,
             measured_from: scenario.measured_from(),
             slot: scenario.slot(),
             availability: Availability::new(scenario, stream),
@@ -116,6 +118,7 @@ impl Ledger {
         self.last_send = at;
         if at >= self.measured_from {
             self.awaited_since.get_or_insert(at);
+            self.verdict.adapted_bytes += if self.adapts { len as u64 } else { 0 };
         }
         if matches!(self.healing, Healing::FaultsUntil(healed) if at >= healed) {
             self.healing = Healing::FirstSentAt(at);

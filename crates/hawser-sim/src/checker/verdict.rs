@@ -85,6 +85,8 @@ pub struct Verdict {
     pub sent: u64,
     /// Their bytes.
     pub bytes: u64,
+    /// The bytes that streams with `adapts` sent from `from_s` on.
+    pub adapted_bytes: u64,
     /// Those that are left out of the shares, for being sent before `from_s`, or around a kill or
     /// pause of an end.
     pub left_out: u64,
@@ -141,6 +143,7 @@ impl Verdict {
     pub fn merge(&mut self, other: &Self) {
         self.sent += other.sent;
         self.bytes += other.bytes;
+        self.adapted_bytes += other.adapted_bytes;
         self.left_out += other.left_out;
         self.missed += other.missed;
         self.lost += other.lost;

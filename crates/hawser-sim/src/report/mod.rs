@@ -17,6 +17,7 @@ use crate::checker::{Offence, Verdict};
 use crate::link::{Flow, Wire};
 use crate::scenario::{Direction, Hop, Scenario};
 use crate::time::{as_millis, as_seconds};
+use crate::traffic::Traffic;
 
 /// A run fails if more than this share of its messages is handed over late, even if reported.
 const MOST_LATE: f64 = 1e-5;
@@ -71,6 +72,9 @@ pub struct Report {
     /// The least share of a bottleneck's capacity that its TCP flows got, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tcp_share: Option<f64>,
+    /// What the streams with `adapts` sent, as a share of their full rate, if there are any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rate_share: Option<f64>,
     /// The median delay from send to delivery.
     pub p50_ms: f64,
     /// The 99th percentile.
@@ -187,6 +191,7 @@ impl Report {
             wire_ratio: paths.iter().map(|path| path.wire_ratio).sum(),
             sender_ratio: senders_bytes(scenario, wire) as f64 / forward_bytes,
             tcp_share: wire.tcp_share(),
+            rate_share: scenario.adapts().then(|| rate_share(scenario, verdict)),
             p50_ms: as_millis(verdict.delays.quantile(0.5)),
             p99_ms: as_millis(verdict.delays.quantile(0.99)),
             p999_ms: as_millis(verdict.delays.quantile(0.999)),
@@ -241,6 +246,7 @@ impl Report {
             ("worst_stream_on_time", self.worst_stream_on_time, expect.worst_stream_on_time),
             ("healed_on_time", healed_on_time, expect.healed_on_time),
             ("tcp_share", self.tcp_share.unwrap_or(0.0), expect.tcp_share),
+            ("rate_share", self.rate_share.unwrap_or(0.0), expect.rate_share),
         ];
         let upper_limits = [
             ("wire_ratio", self.wire_ratio, expect.wire_ratio),
@@ -271,6 +277,18 @@ impl Report {
 
 /// A key of `expect`, the run's figure, and the limit if the scenario gives one.
 type Limit = (&'static str, f64, Option<f64>);
+
+/// The full rate is that of the same traffic when it is given no target.
+fn rate_share(scenario: &Scenario, verdict: &Verdict) -> f64 {
+    let streams = (0..scenario.stream_count()).flat_map(|main| scenario.streams_of(main));
+    let full = streams
+        .filter(|&stream| scenario.stream(stream).traffic.adapts)
+        .flat_map(|stream| Traffic::new(scenario, stream))
+        .filter(|message| message.at >= scenario.measured_from())
+        .map(|message| message.len as u64);
+    let sent: u64 = verdict.parts().map(|part| part.adapted_bytes).sum();
+    sent as f64 / full.sum::<u64>().max(1) as f64
+}
 
 /// The bytes of the messages of all streams that go forward.
 fn forward_bytes(scenario: &Scenario, verdict: &Verdict) -> u64 {
@@ -359,6 +377,9 @@ impl Report {
         }
         if self.stall_ms > 0.0 {
             writeln!(f, "  stalled       {:.1} ms while a path worked", self.stall_ms)?;
+        }
+        if let Some(share) = self.rate_share {
+            writeln!(f, "  rate          {:.1}% of the full rate", share * 100.0)?;
         }
         if let Some(share) = self.tcp_share {
             writeln!(f, "  TCP's share   {:.1}% of the bottleneck", share * 100.0)?;

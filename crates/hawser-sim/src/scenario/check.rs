@@ -83,6 +83,9 @@ impl Scenario {
         let remedy = "needs a `radio` with `tcp`";
         table.require("tcp_share", has_tcp || expect.tcp_share.is_none(), remedy)?;
         table.within("tcp_share", expect.tcp_share, SHARE)?;
+        let remedy = "needs a stream with `adapts`";
+        table.require("rate_share", self.adapts() || expect.rate_share.is_none(), remedy)?;
+        table.within("rate_share", expect.rate_share, SHARE)?;
         table.within("on_time", expect.on_time, SHARE)?;
         table.within("worst_stream_on_time", expect.worst_stream_on_time, SHARE)?;
         table.within("healed_on_time", expect.healed_on_time, SHARE)?;
@@ -193,6 +196,7 @@ fn check_traffic(table: &Table, keys: &TrafficKeys) -> Checked {
     table.within("bytes", keys.bytes as f64, keys.min_bytes.unwrap_or(32) as f64..=65536.0)?;
     let steady = keys.shape == Shape::Steady;
     table.require("min_bytes", steady || keys.min_bytes.is_none(), "is for steady traffic only")?;
+    table.require("adapts", !(steady && keys.adapts), "is for console traffic only")?;
     for (key, value, range) in [
         ("cameras", keys.cameras.map(|cameras| cameras as f64), 1.0..=1e3),
         ("fps", keys.fps, 1e-3..=1e4),

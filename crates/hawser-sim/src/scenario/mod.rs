@@ -11,7 +11,6 @@ mod schedule;
 mod stream;
 mod thread;
 mod trace;
-mod unsupported;
 
 use std::str::FromStr;
 use std::{fmt, fs, io};
@@ -117,6 +116,8 @@ pub struct Expect {
     pub sender_ratio: Option<f64>,
     /// The least share of a bottleneck's capacity that its TCP flows get.
     pub tcp_share: Option<f64>,
+    /// The least bytes that the streams with `adapts` send, as a share of their full rate.
+    pub rate_share: Option<f64>,
     /// The most time without a delivery, for a stream that is sending.
     pub longest_gap_ms: Option<f64>,
     /// The most median delay.
@@ -191,8 +192,7 @@ impl Scenario {
 
     /// Parses and checks `text`. The names of trace files start from `folder`.
     fn parse(text: &str, folder: &std::path::Path) -> Result<Self, ScenarioError> {
-        let mut scenario: Self = toml::from_str(text)
-            .map_err(|error| unsupported::find(text).unwrap_or(ScenarioError::Syntax(error)))?;
+        let mut scenario: Self = toml::from_str(text).map_err(ScenarioError::Syntax)?;
         for radio in scenario.paths.iter_mut().filter_map(|path| path.radio.as_mut()) {
             radio.capacity.iter_mut().chain(&mut radio.delays).for_each(|f| f.resolve(folder));
         }

@@ -71,6 +71,9 @@ pub struct TrafficKeys {
     pub on_s: Option<f64>,
     /// How long each silence lasts.
     pub off_s: Option<f64>,
+    /// A console's frames follow the transport's target rate.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub adapts: bool,
 }
 
 impl TrafficKeys {
@@ -90,6 +93,7 @@ impl TrafficKeys {
             keyframe_times: None,
             on_s: None,
             off_s: None,
+            adapts: false,
         }
     }
 }
@@ -227,6 +231,12 @@ impl Scenario {
         let StreamRef { main, also } = stream.into();
         let group = self.group(main);
         group.spec(also.map(|place| &group.also[place]), self.deadline_ms)
+    }
+
+    /// Whether any stream follows its target rate.
+    pub fn adapts(&self) -> bool {
+        let mut specs = self.streams.iter().flat_map(|group| group.specs(self.deadline_ms));
+        specs.any(|spec| spec.traffic.adapts)
     }
 
     /// Every `[[streams.also]]` table, in the order of the file.

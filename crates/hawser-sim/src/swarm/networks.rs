@@ -57,6 +57,7 @@ fn group(dice: &mut Dice) -> Group {
             keyframe_times: None,
             on_s: off_s.map(|_| dice.scale(0.5, 3.0)),
             off_s,
+            adapts: false,
         },
         rate_times: None,
         also: Vec::new(),

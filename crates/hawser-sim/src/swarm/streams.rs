@@ -66,6 +66,7 @@ fn traffic(dice: &mut Dice, work_rate: f64, off_s: Option<f64>, may_be_large: bo
         keyframe_times: None,
         on_s: off_s.map(|_| dice.scale(0.2, 1.0)),
         off_s,
+        adapts: false,
     };
     let most_pps = (work_rate / (keys.mean_bytes() / 1e3).max(1.0)).max(LEAST_PPS);
     keys.pps = dice.scale((most_pps / 10.0).max(LEAST_PPS), most_pps);

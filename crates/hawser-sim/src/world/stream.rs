@@ -1,7 +1,5 @@
 //! The two applications of one stream: one sends the traffic, and the other feeds the checker.
 
-use std::iter::Peekable;
-
 use hawser_proto::{Accepted, Connection, ConnectionEvent, Epoch, Event, SendError};
 
 use super::Now;
@@ -26,7 +24,7 @@ pub(super) struct Stream {
     /// The end that sends it.
     pub(super) source: End,
     pub(super) checker: Checker,
-    traffic: Peekable<Traffic>,
+    traffic: Traffic,
     payloads: Payloads,
     buffer: Vec<u8>,
 }
@@ -44,7 +42,7 @@ impl Stream {
             place: stream.also.map_or(0, |also| 1 + also),
             source: scenario.stream(stream).source(),
             checker: Checker::new(scenario, stream),
-            traffic: Traffic::new(scenario, stream).peekable(),
+            traffic: Traffic::new(scenario, stream),
             payloads: Payloads::new(scenario, stream),
             buffer: Vec::new(),
         }
@@ -57,7 +55,7 @@ impl Stream {
 
     /// The length of the next message, if it is due.
     pub(super) fn take_due(&mut self, elapsed: Nanos) -> Option<usize> {
-        self.traffic.next_if(|message| message.at <= elapsed).map(|message| message.len)
+        self.traffic.next_by(elapsed).map(|message| message.len)
     }
 
     /// Sends one message of `len` bytes to each of the `senders` among `ends`. It is refused only if none takes it.
@@ -177,6 +175,9 @@ impl Stream {
                 }
                 ConnectionEvent::LinkDown => Seen::LinkDown,
                 ConnectionEvent::LinkUp => Seen::LinkUp,
+                ConnectionEvent::TargetRate(target) => {
+                    return self.traffic.set_target(now.elapsed(), target.rate.0);
+                }
                 ConnectionEvent::Alarm(_) | ConnectionEvent::Refused => return,
             },
         };

@@ -15,4 +15,5 @@ mod rivals;
 mod shapes;
 mod steady;
 mod streams;
+mod target_rate;
 mod urgency;

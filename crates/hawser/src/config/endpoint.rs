@@ -164,7 +164,7 @@ impl SendEntry {
             redundancy: Redundancy { policy: policy.unwrap_or_default(), target_miss, budget },
             gateway: gateway.map(|address| GatewaySettings {
                 address,
-                framed: false,
+                framed: self.feedback,
                 frame_id,
                 two_way: None,
             }),

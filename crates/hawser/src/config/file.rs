@@ -145,6 +145,9 @@ pub struct SendEntry {
     pub target_miss: Option<f64>,
     /// The most bytes on the wire for each byte of messages.
     pub budget: Option<f64>,
+    /// The gateway tells the application its target rate, in frames.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub feedback: bool,
 }
 
 impl SendEntry {

@@ -139,7 +139,7 @@ impl fmt::Display for Direction {
 pub struct GatewaySettings {
     /// A send stream listens here; a receive stream sends here.
     pub address: SocketAddr,
-    /// A receive stream sends frames, not bare messages.
+    /// The application reads frames: a receive stream's messages, or a send stream's target rate.
     pub framed: bool,
     /// The number that names the stream in its frames.
     pub frame_id: u32,

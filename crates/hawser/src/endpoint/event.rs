@@ -50,6 +50,9 @@ pub enum Event {
         /// How many of them. It is all, unless over a thousand events were left unread.
         count: u64,
     },
+    /// At a sender: what to send from now on. The first comes soon after each new epoch. One that has not
+    /// been read yet may be replaced by the next.
+    TargetRate(TargetRate),
     /// A new epoch began. Numbers start from zero, and no message of an earlier epoch follows.
     NewEpoch(Epoch),
     /// The epoch is over.
@@ -91,6 +94,26 @@ pub struct Message {
     header: Header,
     bytes: Vec<u8>,
     stream: Stream,
+}
+
+/// The rate that a stream's paths can carry in time, such as the bit rate for a video encoder.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[non_exhaustive]
+pub struct TargetRate {
+    /// The most to send, counting only the bytes of messages.
+    pub bits_per_second: u64,
+    /// At that rate the stream keeps its deadline even if one more path is cut. Otherwise the rate is
+    /// only what the working paths can carry.
+    pub survives_a_cut: bool,
+    /// The share of about the last second's messages that the receiver reported as lost, from 0 to 1.
+    pub missed: f64,
+}
+
+impl TargetRate {
+    pub(super) fn new(target: hawser_proto::TargetRate) -> Self {
+        let hawser_proto::TargetRate { rate, survives_a_cut, .. } = target;
+        Self { bits_per_second: rate.0, survives_a_cut, missed: target.missed_share() }
+    }
 }
 
 /// A problem that needs an operator. `Display` says what is wrong and what to do.
@@ -135,6 +158,7 @@ impl Event {
                 ConnectionEvent::EpochEnded { epoch, next, clean } => {
                     Self::EpochEnded { epoch, next: next.0, clean }
                 }
+                ConnectionEvent::TargetRate(target) => Self::TargetRate(TargetRate::new(target)),
                 ConnectionEvent::Refused => Self::Refused,
                 ConnectionEvent::LinkDown => Self::LinkDown,
                 ConnectionEvent::LinkUp => Self::LinkUp,

@@ -11,7 +11,7 @@ use hawser_proto::{ConnectionEvent, Epoch, MAX_MESSAGE, Time};
 use parking_lot::Mutex;
 
 use super::instant::to_time;
-use super::{Receiver, Stream};
+use super::{Receiver, Stream, TargetRate};
 use crate::runtime::StreamKey;
 use crate::runtime::packed::{BatchQueue, Packed};
 use crate::{Error, now};
@@ -96,6 +96,12 @@ impl Sender {
         }
     }
 
+    /// The latest [target rate](crate::Event::TargetRate) of this epoch. It is cheap enough to ask before
+    /// each frame.
+    pub fn target_rate(&self) -> Option<TargetRate> {
+        self.outgoing().state.lock().target
+    }
+
     /// A handle that gets this stream's events, such as [`Shed`](crate::Event::Shed). Without one,
     /// they go to the queue of the peer or of the endpoint. There is one at a time.
     pub fn events(&self) -> Result<Receiver, Error> {
@@ -133,11 +139,17 @@ struct State {
     next: Result<Sent, SendError>,
     messages: Batch,
     refused: u64,
+    target: Option<TargetRate>,
 }
 
 impl Outgoing {
     pub fn new(key: StreamKey, waiting_streams: Arc<BatchQueue<StreamKey>>) -> Self {
-        let state = State { next: Err(SendError::NoEpoch), messages: Batch::default(), refused: 0 };
+        let state = State {
+            next: Err(SendError::NoEpoch),
+            messages: Batch::default(),
+            refused: 0,
+            target: None,
+        };
         Self { state: Mutex::new(state), changed: Default::default(), key, waiting_streams }
     }
 
@@ -175,6 +187,7 @@ impl Outgoing {
             ConnectionEvent::NewEpoch(epoch) => self.set_next(Ok(Sent { epoch, seq: 0 })),
             ConnectionEvent::EpochEnded { .. } => self.set_next(Err(SendError::NoEpoch)),
             ConnectionEvent::Refused => self.set_next(Err(SendError::Refused)),
+            ConnectionEvent::TargetRate(it) => self.state.lock().target = Some(TargetRate::new(it)),
             _ => {}
         }
     }
@@ -190,7 +203,7 @@ impl Outgoing {
     fn set_next(&self, next: Result<Sent, SendError>) {
         let mut state = self.state.lock();
         if state.next != Err(SendError::Closed) {
-            state.next = next;
+            (state.next, state.target) = (next, None);
         }
         drop(state);
         self.changed.notify(usize::MAX);

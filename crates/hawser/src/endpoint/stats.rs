@@ -6,6 +6,7 @@ use std::time::Duration;
 use hawser_io::HostFault;
 use hawser_proto::{Epoch, Obstacle, PathState};
 
+use super::TargetRate;
 use crate::config::Direction;
 use crate::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
 
@@ -66,6 +67,8 @@ pub struct StreamStats {
     pub shed: u64,
     /// At a sender: sends that failed, and got no number.
     pub failed: u64,
+    /// At a sender: the latest target rate of this epoch.
+    pub target: Option<TargetRate>,
     /// At a receiver: messages that arrived in time.
     pub received: u64,
     /// Those of them that FEC recovered.
@@ -124,6 +127,7 @@ impl StreamStats {
             epoch: send.epoch.or(recv.epoch),
             sent: send.sent,
             shed: send.shed,
+            target: send.target.map(TargetRate::new),
             failed: stream.failures.refused,
             received: recv.received + recv.repaired,
             repaired: recv.repaired,

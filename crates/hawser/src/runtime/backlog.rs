@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::mem::discriminant;
 use std::ops::Range;
 
+use hawser_proto::ConnectionEvent::TargetRate;
 use hawser_proto::{ConnectionEvent, Epoch, SendError, Seq, Time};
 
 /// The records kept in full. Beyond these, an epoch gets one more record of each kind, and of the
@@ -150,6 +151,8 @@ impl StreamEvent {
             | (Self::Shed { among: one, .. }, Self::Shed { among: other, .. })
             | (Self::Late(one), Self::Late(other)) => one.end == other.start,
             (Self::Refused { why: one, .. }, Self::Refused { why: other, .. }) => one == other,
+            // Only the latest target is of any use.
+            (Self::Connection(TargetRate(_)), Self::Connection(TargetRate(_))) => true,
             _ => false,
         }
     }
@@ -165,6 +168,7 @@ impl StreamEvent {
             (Self::Late(range), Self::Late(more)) => *range = span(range, more),
             (Self::Refused { count, .. }, Self::Refused { count: added, .. })
             | (Self::Dropped(count), Self::Dropped(added)) => *count += added,
+            (Self::Connection(TargetRate(old)), Self::Connection(TargetRate(new))) => *old = *new,
             _ => return false,
         }
         true

@@ -184,7 +184,9 @@ fn body(event: &StreamEvent) -> Option<Body<'static>> {
         }
         StreamEvent::Connection(ConnectionEvent::LinkDown) => Body::LinkDown,
         StreamEvent::Connection(ConnectionEvent::LinkUp) => Body::LinkUp,
-        StreamEvent::Connection(ConnectionEvent::Alarm(_) | ConnectionEvent::Refused)
+        StreamEvent::Connection(
+            ConnectionEvent::Alarm(_) | ConnectionEvent::Refused | ConnectionEvent::TargetRate(_),
+        )
         | StreamEvent::Shed { .. }
         | StreamEvent::Refused { .. }
         | StreamEvent::Dropped(_) => {

@@ -1,4 +1,5 @@
-//! The framed mode of a receiver's gateway: messages, losses and epochs in band and in order.
+//! The framed mode of a receiver's gateway: messages, losses and epochs in band and in order. A sender's
+//! gateway answers with the same frames, if it is asked for feedback.
 //!
 //! Each datagram is one [`Frame`]: a header of [`HEADER_LEN`] bytes, big-endian, and for a message
 //! its payload.
@@ -22,10 +23,11 @@
 //! | 5 epoch ended | the first not accounted for | 1 if the sender closed it, otherwise 0 |
 //! | 6 link down | zero | zero |
 //! | 7 link up | zero | zero |
+//! | 8 target rate | bits per second | four bytes: 1 if it survives a cut; four bytes: millionths missed |
 
 use std::ops::Range;
 
-use hawser_proto::{Epoch, Seq, Time};
+use hawser_proto::{Epoch, Rate, Seq, TargetRate, Time};
 
 /// The length of every frame's header.
 pub const HEADER_LEN: usize = 32;
@@ -42,6 +44,7 @@ const NEW_EPOCH: u8 = 4;
 const EPOCH_ENDED: u8 = 5;
 const LINK_DOWN: u8 = 6;
 const LINK_UP: u8 = 7;
+const TARGET_RATE: u8 = 8;
 
 /// One datagram from a framed gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,6 +87,8 @@ pub enum Body<'a> {
     LinkDown,
     /// The sender is heard again.
     LinkUp,
+    /// From a sender's gateway: what to send from now on.
+    TargetRate(TargetRate),
 }
 
 /// Why a datagram is not a frame.
@@ -116,6 +121,9 @@ impl<'a> Frame<'a> {
             Body::EpochEnded { next, clean } => (EPOCH_ENDED, next.0, u64::from(*clean)),
             Body::LinkDown => (LINK_DOWN, 0, 0),
             Body::LinkUp => (LINK_UP, 0, 0),
+            Body::TargetRate(TargetRate { rate, survives_a_cut, missed_ppm }) => {
+                (TARGET_RATE, rate.0, u64::from(*survives_a_cut) << 32 | u64::from(*missed_ppm))
+            }
         };
         out.extend([VERSION, kind, 0, 0]);
         out.extend(self.id.to_be_bytes());
@@ -148,6 +156,11 @@ impl<'a> Frame<'a> {
             EPOCH_ENDED => Body::EpochEnded { next: seq, clean: value != 0 },
             LINK_DOWN => Body::LinkDown,
             LINK_UP => Body::LinkUp,
+            TARGET_RATE => Body::TargetRate(TargetRate {
+                rate: Rate(number),
+                survives_a_cut: value >> 32 != 0,
+                missed_ppm: value as u32,
+            }),
             _ => return Err(BadFrame::Kind(kind)),
         };
         Ok(Self { id: u32::from_be_bytes(id), epoch: Epoch(epoch), body })
@@ -188,6 +201,7 @@ mod tests {
             Body::EpochEnded { next: Seq(24), clean: true },
             Body::LinkDown,
             Body::LinkUp,
+            Body::TargetRate(TargetRate { rate: Rate(9), survives_a_cut: true, missed_ppm: 70 }),
         ];
         for (body, kind) in bodies.into_iter().zip(1..) {
             let bytes = bytes_of(body.clone());
@@ -206,7 +220,7 @@ mod tests {
         };
         assert_eq!(Frame::parse(&good[..HEADER_LEN - 1]), Err(BadFrame::Truncated));
         assert_eq!(with(0, 2), BadFrame::Version(2));
-        assert_eq!(with(1, 8), BadFrame::Kind(8));
+        assert_eq!(with(1, 9), BadFrame::Kind(9));
         assert_eq!(with(31, 2), BadFrame::Overflow);
     }
 }

@@ -5,15 +5,19 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use hawser::config::GatewaySettings;
 use hawser::runtime::{SendStream, StreamKey, Watcher};
 use hawser_io::Socket;
+use hawser_proto::ConnectionEvent;
 use parking_lot::Mutex;
 
+use super::feedback::Feedback;
 use crate::adapters::intake::Intake;
 use crate::log::StreamLog;
 
 pub(super) struct Ingress {
     pub intake: Intake,
+    feedback: Option<Feedback>,
     /// There is none once the stream is closing.
     socket: Option<Socket>,
     address: SocketAddr,
@@ -37,11 +41,13 @@ impl KeptSockets {
 }
 
 impl Ingress {
-    pub fn bind(address: SocketAddr, kept: &KeptSockets, log: StreamLog) -> io::Result<Self> {
+    pub fn bind(gateway: GatewaySettings, kept: &KeptSockets, log: StreamLog) -> io::Result<Self> {
+        let GatewaySettings { address, framed, frame_id, .. } = gateway;
         let socket = kept.0.lock().get_mut(&address).and_then(Option::take);
         let socket = socket.map_or_else(|| Socket::bind(address, &Intake::socket_options()), Ok)?;
         Ok(Self {
             intake: Intake::new(log),
+            feedback: framed.then(|| Feedback::new(frame_id)),
             address: socket.local_addr(),
             socket: Some(socket),
             kept: kept.clone(),
@@ -60,13 +66,29 @@ impl Ingress {
     pub fn feed(&mut self, stream: &mut SendStream<'_>) {
         self.unaudited = true;
         if let Some(socket) = &mut self.socket {
-            self.intake.read(socket, stream, |datagram, submit| submit.send(datagram.bytes));
+            self.intake.read(socket, stream, |datagram, submit| {
+                self.feedback.iter_mut().for_each(|it| it.set_application(datagram.from));
+                submit.send(datagram.bytes);
+            });
+        }
+    }
+
+    pub fn notify(&mut self, event: ConnectionEvent) {
+        self.intake.notify(event);
+        self.feedback.iter_mut().for_each(|feedback| feedback.handle_event(event));
+        self.send_feedback();
+    }
+
+    fn send_feedback(&mut self) {
+        if let (Some(feedback), Some(socket)) = (&mut self.feedback, &self.socket) {
+            feedback.poll(hawser::now(), socket);
         }
     }
 
     /// Returns whether to call `feed` although the socket is not readable.
     pub fn maintain(&mut self) -> bool {
         self.intake.maintain();
+        self.send_feedback();
         std::mem::take(&mut self.unaudited) && self.audit_drops()
     }
 

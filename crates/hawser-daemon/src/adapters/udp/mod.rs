@@ -3,6 +3,7 @@
 //! [frames](frame).
 
 mod egress;
+mod feedback;
 pub mod frame;
 mod ingress;
 
@@ -61,7 +62,7 @@ impl Adapter for UdpAdapter {
         let failed = |cause| cannot_open(peer, stream, gateway.address, cause);
         let address = match stream.direction {
             Direction::Send => {
-                let ingress = Ingress::bind(gateway.address, &self.kept, log).map_err(failed)?;
+                let ingress = Ingress::bind(gateway, &self.kept, log).map_err(failed)?;
                 ingress.watch(key, watcher)?;
                 self.senders.entry(key).or_insert(ingress).address()
             }
@@ -96,7 +97,7 @@ impl Adapter for UdpAdapter {
                 egress.put(event, &mut self.batch);
                 self.unflushed = Some(key);
             }
-            (None, Event::Connection(event)) => self.sender(key).intake.notify(event),
+            (None, Event::Connection(event)) => self.sender(key).notify(event),
             (None, event) => unreachable!("{event:?} is for a receive stream"),
         }
     }

@@ -142,7 +142,7 @@ fn peers(endpoints: &[(u32, &EndpointStatus)]) -> Table {
         rows.push(peer_row(peer, &columns));
         rows.extend(peer.streams.iter().map(|stream| stream_row(stream, &columns)));
     }
-    let headings = "PEER/STREAM DIRECTION STATE >MSG/S >MISSED >P99 >CLOCK".split(' ');
+    let headings = "PEER/STREAM DIRECTION STATE >MSG/S >TARGET >MISSED >P99 >CLOCK".split(' ');
     let mut table = Table::new(headings.chain(columns), rows);
     table.whole = endpoints.iter().map(|(_, it)| it.connections + it.senders + it.receivers).sum();
     table
@@ -155,7 +155,8 @@ fn peer_row(peer: &PeerStatus, columns: &[&str]) -> Vec<Cell> {
         (true, false) => Cell::new("up", Tone::Good),
     };
     let clock = maybe(peer.clock_uncertainty_ms.map(millis));
-    let mut row = vec![plain(&peer.name), plain(""), state, plain(""), plain(""), plain(""), clock];
+    let mut row = vec![plain(&peer.name), plain(""), state];
+    row.extend(["", "", "", ""].map(plain).into_iter().chain([clock]));
     let named = |name| peer.paths.iter().find(|path| path.name == name);
     row.extend(columns.iter().map(|&name| named(name).map_or(plain(""), path_health)));
     row
@@ -171,6 +172,7 @@ fn stream_row(stream: &StreamStatus, columns: &[&str]) -> Vec<Cell> {
         plain(stream.direction),
         state,
         plain(amount(stream.messages_per_s)),
+        maybe(stream.target_bits_per_s.map(|rate| amount(rate as f64))),
         plain(percent(stream.miss_ratio, 2)),
         maybe(stream.delay_p99_ms.map(millis)),
         plain(""),

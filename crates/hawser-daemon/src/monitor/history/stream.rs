@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use hawser::stats::{ProtocolStats, StreamSnapshot};
-use hawser_proto::{ConnectionStats, Delays, Epoch, Time};
+use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time};
 
 use super::recent::Recent;
 use super::{Totals, millis, share};
@@ -16,6 +16,8 @@ use crate::monitor::status::{PathState, PathStatus, StreamStatus};
 const MISS_CHECKPOINTS: usize = 12;
 /// The share of messages that the promise allows to miss.
 const ALLOWED_MISS: f64 = 0.001;
+/// An application that follows its target rate is sometimes over it by this factor.
+const TARGET_TOLERANCE: f64 = 1.1;
 
 pub struct StreamHistory {
     /// Distinguishes this stream from an earlier one of the same name.
@@ -67,14 +69,19 @@ impl StreamHistory {
         let miss_ratio =
             share(self.messages.missed() - missed, self.messages.numbered() - numbered);
         let miss_ratio = miss_ratio.unwrap_or(0.0).min(1.0);
+        let (recent, target) = (self.messages.since(messages), target(stream));
+        let bits_per_s = recent.sent_bytes as f64 * 8.0 / seconds;
+        let over_target = target.is_some_and(|it| bits_per_s > it.rate.0 as f64 * TARGET_TOLERANCE);
         StreamStatus {
             name: stream.name.clone(),
             direction: stream.direction(),
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
-            troubles: troubles(stream, connection, paths, miss_ratio),
+            troubles: troubles(stream, connection, paths, miss_ratio, over_target),
             messages: self.messages,
-            messages_per_s: self.messages.since(messages).numbered() as f64 / seconds,
+            messages_per_s: recent.numbered() as f64 / seconds,
             miss_ratio,
+            target_bits_per_s: target.map(|target| target.rate.0),
+            receiver_miss_ratio: target.map(TargetRate::missed_share),
             delay_p99_ms: self.delays.since(delays).quantile(0.99).map(millis),
         }
     }
@@ -87,12 +94,17 @@ fn epoch(stream: &StreamSnapshot) -> Option<Epoch> {
     }
 }
 
+fn target(stream: &StreamSnapshot) -> Option<TargetRate> {
+    if let ProtocolStats::Sender(stats) = &stream.protocol { stats.target } else { None }
+}
+
 /// A stream is judged by the paths in its own direction. To be idle is no trouble.
 fn troubles(
     stream: &StreamSnapshot,
     connection: &ConnectionStats,
     paths: &[PathStatus],
     miss_ratio: f64,
+    over_target: bool,
 ) -> Vec<Fault> {
     let states = paths.iter().map(|path| path.one_way(stream.direction()).state);
     let active = states.filter(|&state| state == PathState::Active).count();
@@ -111,6 +123,7 @@ fn troubles(
         (Fault::Down, !up),
         (Fault::NoListener, stream.failures.no_listener),
         (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
+        (Fault::OverTarget, up && over_target),
         (Fault::Exposed, up && !survives_a_cut),
         (Fault::SharedInterface, paths.iter().any(|path| path.shares_interface)),
         (Fault::ClockClaim, clock_claim_dropped),

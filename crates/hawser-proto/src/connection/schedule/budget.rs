@@ -11,6 +11,8 @@ const REPAY_SECONDS: f64 = 2.0;
 const OVERDRAWN_SECONDS: f64 = 0.4;
 /// ...and a debt beyond this is forgotten.
 const MAX_DEBT_SECONDS: f64 = 1.0;
+/// The share of a source packet that is message, for a message of 1,200 bytes.
+const FULL_EFFICIENCY: f64 = 0.93;
 
 #[derive(Debug, Default)]
 pub struct Budget {
@@ -79,6 +81,15 @@ impl Budget {
     /// What one copy of the stream takes on the wire, in bits a second.
     pub fn stream_rate(&self) -> f64 {
         (self.source_rate * 8.0).max(1.0)
+    }
+
+    /// The share of [`Self::stream_rate`] that is messages. With none to measure, they count as full ones.
+    pub fn efficiency(&self) -> f64 {
+        if self.source_rate > 1.0 {
+            (self.message_rate / self.source_rate).min(1.0)
+        } else {
+            FULL_EFFICIENCY
+        }
     }
 
     pub fn allowance(&self) -> Allowance {

@@ -21,6 +21,7 @@ mod send;
 mod senders;
 mod set;
 mod sharing;
+mod target;
 
 pub use reassembler::DELIVERY_MARGIN;
 pub use receivers::Receivers;

@@ -347,9 +347,12 @@ impl Senders {
         }
         for index in self.awake.iter() {
             let sender = &mut self.senders[index];
-            let is_closing = sender.closing_until.is_some();
+            let (id, is_closing) = (sender.stats.stream, sender.closing_until.is_some());
             let Some(stream) = sender.stream_mut() else { continue };
             stream.tick(now);
+            if let Some(target) = stream.target.poll(now) {
+                events.push(id, ConnectionEvent::TargetRate(target));
+            }
             if stream.is_idle() && !is_closing {
                 self.awake.remove(index);
             }
@@ -491,8 +494,15 @@ impl Senders {
     }
 
     pub fn stats(&self) -> Vec<SendStats> {
-        let epoch = |sender: &Sender| sender.stream().map(|stream| stream.parameters.epoch);
-        self.senders.iter().map(|it| SendStats { epoch: epoch(it), ..it.stats }).collect()
+        let stats = |sender: &Sender| match sender.stream() {
+            Some(stream) => SendStats {
+                epoch: Some(stream.parameters.epoch),
+                target: stream.target.told(),
+                ..sender.stats
+            },
+            None => sender.stats.clone(),
+        };
+        self.senders.iter().map(stats).collect()
     }
 }
 
