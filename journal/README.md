@@ -43,3 +43,4 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [modems](modems.md) | The sockets mend themselves below the protocol, and the kernel is asked what is wrong. |
 | [arm64](arm64.md) | What has run on ARM64, and what a processor without AES instructions would cost. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |
+| [version-3-attack](version-3-attack.md) | An attack on the draft of version 3, and what was done about each finding. |

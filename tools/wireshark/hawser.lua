@@ -1,26 +1,23 @@
--- A Wireshark dissector for Hawser, version 2. docs/protocol.md and docs/coding.md name the fields.
+-- A Wireshark dissector for Hawser, version 3. docs/protocol.md and docs/coding.md name the fields.
 --
 -- It shows the fields that are not encrypted, and needs no keys. Messages and control frames are encrypted.
 
 local hawser = Proto("hawser", "Hawser")
 
-local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED =
-    0, 1, 2, 3, 4, 5, 6, 7, 8, 9
-local SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES = 10, 11
+local INITIAL, COOKIE_REPLY, INITIAL_WITH_COOKIE, TRUNK, WRONG_VERSION = 0, 1, 2, 14, 15
+local TYPES = { [0] = "Initial", "CookieReply", "InitialWithCookie", [TRUNK] = "Trunk", [WRONG_VERSION] = "WrongVersion" }
+local ATTACH, STATUS, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED = 1, 3, 4, 5, 6, 7, 8, 9
 local KINDS = {
-    [0] = "Initial", "CookieReply", "InitialWithCookie", "Status", "Initiation", "Response",
-    "Control", "Source", "Repair", "Recoded", "SourceWithFrames", "RepairWithFrames",
+    [ATTACH] = "Attach", [STATUS] = "Status", [INITIATION] = "Initiation", [RESPONSE] = "Response",
+    [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
 local ROLES = { [0] = "initiator", "responder" }
-local VERSION = 2
+local VERSION, GROUP_SIZE, RECODING_REQUEST = 3, 32, 1
 
-local HEADER, PACKET_NUMBER, TAG, MAC = 5, 3, 8, 16
-local INITIAL_LEN, INITIAL_WITH_COOKIE_LEN, RELAY_STATUS_LEN, HOP_REPORT_LEN, SHORTEST_CONTROL = 59, 106, 17, 39, 53
-local COOKIE_REPLY_LEN, TAKEN_LEN, SHORTEST_SOURCE = 45, 21, 61
--- Each recoding request makes a hop report longer.
-local REQUEST_LEN, MAX_REQUESTS = 6, 4
--- The offset of what follows a data packet's packet number.
-local CONTENT_AT = HEADER + PACKET_NUMBER + 5
+local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
+local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
+local FIXED_LENGTHS = { [INITIAL] = 83, [COOKIE_REPLY] = 45, [WRONG_VERSION] = 22 }
+local SHORTEST_INITIAL_WITH_COOKIE, SHORTEST_HOP_REPORT, SHORTEST_CONTROL, SHORTEST_SOURCE = 130, 23, 37, 45
 
 local fields, widths = {}, {}
 
@@ -37,25 +34,39 @@ local function flag(name, mask, label)
     fields[name] = ProtoField.bool("hawser." .. name, label, 8, nil, mask)
 end
 
-number("kind", 1, "Kind", base.DEC, KINDS, 0xf0)
+number("type", 1, "Type", base.DEC, TYPES, 0xf0)
 number("towards", 1, "Towards", base.DEC, ROLES, 0x08)
 number("path", 1, "Path", base.DEC, nil, 0x07)
-number("connection", 4, "Connection")
+number("opener", 4, "Opener")
 
 number("version", 1, "Version")
 number("token.connection", 4, "Token: connection")
-number("token.role", 1, "Token: role", base.DEC, ROLES)
+number("token.console", 1, "Token: console", base.DEC, nil, 0x0e)
+number("token.role", 1, "Token: role", base.DEC, ROLES, 0x01)
 number("token.rate", 8, "Token: rate, bit/s")
 number("token.expires", 8, "Token: expires, s since 1970")
-bytes("nonce", 8, "Nonce")
-number("hop.session", 8, "Hop session to keep, ns")
+bytes("client_key", 32, "Client key")
+number("trunk.keep", 8, "Trunk to keep, ns")
 number("issued", 8, "Issued, ns")
 bytes("cookie", 16, "Cookie")
 bytes("instance", 8, "Instance")
 bytes("mac", MAC, "MAC")
+bytes("echo", MAC, "Echo")
 
-number("hop.packet_number", PACKET_NUMBER, "Hop packet number")
-bytes("hop.tag", TAG, "Hop tag")
+number("trunk.packet_number", PACKET_NUMBER, "Trunk packet number")
+bytes("trunk.padding", nil, "Padding")
+bytes("trunk.tag", TAG, "Trunk tag")
+fields.record = ProtoField.none("hawser.record", "Record")
+number("kind", 1, "Kind", base.DEC, KINDS, 0xf0)
+flag("congested", 2, "Congested")
+flag("alone", 1, "Alone")
+number("console", 1, "Console", base.DEC, nil, 0xe0)
+number("member", 1, "Member", base.DEC, nil, 0x1f)
+number("connection", 4, "Connection")
+number("length", 2, "Length")
+bytes("unknown", nil, "Unknown, and skipped")
+
+bytes("proof", MAC, "Proof")
 number("generation", 4, "Generation")
 flag("hop.hears_peer", 1, "Hears peer")
 flag("hop.migrating", 2, "Migrating")
@@ -71,6 +82,7 @@ flag("status.peer_present", 1, "Peer present")
 flag("status.refusing", 2, "Refusing")
 flag("status.carrying", 4, "Carrying")
 flag("status.wake", 8, "Wake")
+flag("status.taken", 16, "Taken")
 
 number("current", 8, "Current session", base.HEX)
 bytes("id", 8, "Initiation id")
@@ -80,7 +92,6 @@ number("session", 2, "Session tag", base.HEX)
 number("stream", 1, "Stream byte")
 number("control.packet_number", 8, "Packet number")
 number("packet_number", 2, "Packet number, low bits")
-number("frames.length", 2, "Control frames' length")
 bytes("frames", nil, "Control frames, encrypted")
 bytes("tag", TAG, "Path tag")
 number("symbol", 4, "Symbol, low bits")
@@ -145,9 +156,38 @@ local function bits(value, shift, count)
     return math.floor(value / 2 ^ shift) % math.floor(2 ^ count)
 end
 
-local function initial(r)
-    r:fields("version", "token.connection", "token.role", "token.rate", "token.expires", "nonce")
+function Reader:varint()
+    local first = self:take(1):uint()
+    local value = bits(first, 0, 6)
+    for _ = 2, math.floor(2 ^ bits(first, 6, 2)) do value = value * 256 + self:take(1):uint() end
+    return value
 end
+
+-- Reads `body` from the next `length` bytes, into `tree`. What it leaves is from a later version.
+function Reader:within(length, tree, body)
+    if length > self:left() then error("truncated", 0) end
+    local inner = setmetatable({ tvb = self.tvb, tree = tree, at = self.at, stop = self.at + length }, Reader)
+    self.at = inner.stop
+    local summary = body and body(inner)
+    if inner:left() > 0 then inner:field("unknown", inner:left()) end
+    return summary
+end
+
+local function claims(r)
+    r:field("token.connection")
+    r:flags("token.console", "token.role")
+    r:fields("token.rate", "token.expires")
+end
+
+local function initial(r)
+    r:field("version")
+    claims(r)
+    r:field("client_key")
+end
+
+local HOP_REPORT_FIELDS = {
+    [RECODING_REQUEST] = function(r) r:fields("recode.stream", "recode.ratio", "recode.horizon") end,
+}
 
 local function hop_report(r)
     r:field("generation")
@@ -155,16 +195,17 @@ local function hop_report(r)
     r:fields("hop.rate", "hop.mtu", "hop.horizon")
     local loss = r:field("hop.loss"):uint()
     local tick = r:field("hop.tick"):uint()
-    for _ = 1, MAX_REQUESTS do
-        if r:left() > 0 then r:fields("recode.stream", "recode.ratio", "recode.horizon") end
+    while r:left() > 0 do
+        local body = HOP_REPORT_FIELDS[r:take(1):uint()]
+        r:within(r:varint(), r.tree, body)
     end
     return ("hop report, loss %.1f%%, tick %d ms"):format(loss / 655.35, tick)
 end
 
 local function relay_status(r)
-    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake")
+    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken")
     local words = { "relay status" }
-    for index, word in ipairs { "peer present", "refusing", "carrying", "wake" } do
+    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     return table.concat(words, ", ")
@@ -227,34 +268,24 @@ local function symbol(r)
 end
 
 -- Returns a reader of a source or a repair, whose `content` is a symbol or an equation.
-local function data(content, has_frames)
+local function data(content)
     return function(r)
         r:field("session")
         local stream = r:field("stream"):uint()
         r:field("packet_number")
-        if has_frames then r:field("frames", r:field("frames.length"):uint()) end
         return ("stream %d, %s"):format(stream, r:before("tag", content))
     end
 end
 
--- Each reads what lies between the header or the hop's packet number and the last MAC or tag, and may
--- return a summary.
+-- Each reads a record's body, and may return a summary.
 local BODIES = {
-    [INITIAL] = function(r)
-        initial(r)
-        r:field("hop.session")
-    end,
-    [COOKIE_REPLY] = function(r)
-        if r:left() == 0 then return "taken" end
-        r:fields("issued", "cookie")
-    end,
-    [INITIAL_WITH_COOKIE] = function(r)
-        initial(r)
-        r:fields("issued", "cookie", "instance")
+    [ATTACH] = function(r)
+        claims(r)
+        r:fields("instance", "proof")
         hop_report(r)
     end,
     [STATUS] = function(r)
-        return r:left() == 1 and relay_status(r) or hop_report(r)
+        return r:left() < SHORTEST_HOP_REPORT and relay_status(r) or hop_report(r)
     end,
     [INITIATION] = function(r)
         r:fields("generation", "current")
@@ -272,83 +303,99 @@ local BODIES = {
         r:fields("session", "control.packet_number")
         r:field("frames", r:left())
     end,
-    [SOURCE] = data(symbol, false),
-    [REPAIR] = data(equation, false),
+    [SOURCE] = data(symbol),
+    [REPAIR] = data(equation),
     [RECODED] = function(r)
         r:field("session")
         local stream = r:field("stream"):uint()
         return ("stream %d, %s"):format(stream, equation(r))
     end,
-    [SOURCE_WITH_FRAMES] = data(symbol, true),
-    [REPAIR_WITH_FRAMES] = data(equation, true),
 }
 
--- Returns its summary.
-local function datagram(r)
-    local first = r:flags("kind", "towards", "path")
-    local kind, connection = bits(first, 4, 4), r:field("connection"):uint()
-    if not KINDS[kind] then error("unknown kind", 0) end
-    if kind >= STATUS then r:field("hop.packet_number") end
-    local summary = r:before(kind >= STATUS and "hop.tag" or "mac", BODIES[kind])
-    local words = ("%s, connection %.0f, path %d"):format(KINDS[kind], connection, bits(first, 0, 3))
+local function describe(name, connection, path, summary)
+    local words = ("%s, connection %.0f, path %d"):format(name, connection, path)
     return summary and words .. ": " .. summary or words
 end
 
--- Whether `length` is `shortest` plus a whole number of recoding requests.
-local function fits_requests(length, shortest)
-    return length >= shortest and length <= shortest + MAX_REQUESTS * REQUEST_LEN and (length - shortest) % REQUEST_LEN == 0
+-- Returns its summary.
+local function record(r, opener, path)
+    local head = r:take(RECORD_HEAD)
+    local kind, length = bits(head(0, 1):uint(), 4, 4), head(2, 2):uint()
+    local tree = r.tree:add(fields.record, r.tvb(r.at - RECORD_HEAD, RECORD_HEAD + math.min(length, r:left())))
+    for _, name in ipairs { "kind", "congested", "alone" } do tree:add(fields[name], head(0, 1)) end
+    for _, name in ipairs { "console", "member" } do tree:add(fields[name], head(1, 1)) end
+    local connection = opener - opener % GROUP_SIZE + head(1, 1):uint() % GROUP_SIZE
+    tree:add(fields.connection, head(1, 1), connection):set_generated()
+    tree:add(fields.length, head(2, 2))
+    local summary = describe(KINDS[kind] or "Unknown", connection, path, r:within(length, tree, BODIES[kind]))
+    tree:append_text(": " .. summary)
+    return summary
 end
 
--- The length of the source packet at `start`, by the length of its symbol.
-local function source_length(tvb, start, kind)
-    local function number_at(offset)
-        return start + offset + 2 <= tvb:len() and tvb(start + offset, 2):uint() or 0
+-- Each reads what follows the header of a datagram that is not in a trunk.
+local OPENINGS = {
+    [INITIAL] = function(r)
+        initial(r)
+        r:fields("trunk.keep", "mac")
+    end,
+    [COOKIE_REPLY] = function(r) r:fields("issued", "cookie", "mac") end,
+    [INITIAL_WITH_COOKIE] = function(r)
+        initial(r)
+        r:fields("issued", "cookie", "instance")
+        r:before("mac", hop_report)
+    end,
+    [WRONG_VERSION] = function(r) r:fields("version", "echo") end,
+}
+
+-- Adds a summary of each record, or of the whole datagram, to `summaries`.
+local function datagram(r, summaries)
+    local first = r:flags("type", "towards", "path")
+    local type, path, opener = bits(first, 4, 4), bits(first, 0, 3), r:field("opener")
+    if not TYPES[type] then error("unknown type", 0) end
+    if type ~= TRUNK then
+        r.tree:add(fields.connection, opener):set_generated()
+        OPENINGS[type](r)
+        return table.insert(summaries, describe(TYPES[type], opener:uint(), path))
     end
-    local symbol_at = CONTENT_AT + (kind == SOURCE_WITH_FRAMES and 2 + number_at(CONTENT_AT) or 0) + 4
-    return symbol_at + number_at(symbol_at) + 2 * TAG
-end
-
--- The length of the datagram at `start`, if its own fields tell.
-local function length_of(tvb, start)
-    local kind = bits(tvb(start, 1):uint(), 4, 4)
-    if kind == INITIAL then return INITIAL_LEN end
-    if kind == INITIAL_WITH_COOKIE then
-        -- The next datagram of the same connection repeats its id.
-        for requests = 0, MAX_REQUESTS do
-            local stop = start + INITIAL_WITH_COOKIE_LEN + requests * REQUEST_LEN
-            if stop + HEADER <= tvb:len() and tvb:raw(stop + 1, 4) == tvb:raw(start + 1, 4) then return stop - start end
+    r:field("trunk.packet_number")
+    r:before("trunk.tag", function()
+        while r:left() > 0 and r.tvb(r.at, 1):uint() >= 16 do
+            table.insert(summaries, record(r, opener:uint(), path))
         end
-        return fits_requests(tvb:len() - start, INITIAL_WITH_COOKIE_LEN) and tvb:len() - start or INITIAL_WITH_COOKIE_LEN
-    end
-    if kind == COOKIE_REPLY then
-        -- The next "taken" would repeat the header, where a cookie has random bytes.
-        local is_taken = tvb:len() - start >= 2 * TAKEN_LEN and tvb:raw(start, HEADER) == tvb:raw(start + TAKEN_LEN, HEADER)
-        return is_taken and TAKEN_LEN or COOKIE_REPLY_LEN
-    end
-    if kind == STATUS and tvb:len() - start < HOP_REPORT_LEN then return RELAY_STATUS_LEN end
-    if kind == SOURCE or kind == SOURCE_WITH_FRAMES then return source_length(tvb, start, kind) end
+        if r:left() > 0 then r:field("trunk.padding", r:left()) end
+    end)
+end
+
+local function is_initial(tvb, at)
+    local type, length = bits(tvb(at, 1):uint(), 4, 4), tvb:len() - at
+    local fits = (type == INITIAL and length % FIXED_LENGTHS[INITIAL] == 0) or (type == INITIAL_WITH_COOKIE and length >= SHORTEST_INITIAL_WITH_COOKIE)
+    return fits and tvb(at + HEADER, 1):uint() == VERSION and tvb:raw(at + HEADER + 1, 4) == tvb:raw(at + 1, 4)
+end
+
+-- Whether a datagram may begin at `at`, where the opener of the one at `start` comes again.
+local function may_follow(tvb, start, at)
+    local first = tvb(at, 1):uint()
+    local type = bits(first, 4, 4)
+    if first % 16 ~= tvb(start, 1):uint() % 16 then return false end
+    if type == COOKIE_REPLY or type == WRONG_VERSION then return tvb:len() - at == FIXED_LENGTHS[type] end
+    if type ~= TRUNK then return is_initial(tvb, at) end
+    -- It has one of the next few packet numbers, or is one of the first in a new trunk.
+    local number = tvb(at + HEADER, PACKET_NUMBER):uint()
+    return number <= 64 or (number - tvb(start + HEADER, PACKET_NUMBER):uint()) % 2 ^ 24 <= 64
 end
 
 -- A host that offloads UDP segmentation captures a run of datagrams as one. A datagram of unknown length
--- ends where the next of its session begins, with one of the next few packet numbers.
+-- ends where the next one with the same opener begins.
 local function end_of(tvb, raw, start)
-    local prefix = HEADER + PACKET_NUMBER
-    if tvb:len() - start < 2 * RELAY_STATUS_LEN then return tvb:len() end
-    local length = length_of(tvb, start)
-    if length then return math.min(tvb:len(), start + length) end
-    local direction_and_path, connection = tvb(start, 1):uint() % 16, raw:sub(start + 2, start + HEADER)
-    local packet_number = tvb(start + HEADER, PACKET_NUMBER):uint()
-    local at = start + RELAY_STATUS_LEN - 1
+    local type = bits(tvb(start, 1):uint(), 4, 4)
+    if FIXED_LENGTHS[type] then return math.min(tvb:len(), start + FIXED_LENGTHS[type]) end
+    local opener, at = raw:sub(start + 2, start + HEADER), start + FIRST_RECORD_AT + TAG
     while true do
-        -- Lua counts from 1, so a datagram that starts at `at` has its connection id from at + 2.
-        local found = raw:find(connection, at + 3, true)
-        if not found or found - 2 + prefix > tvb:len() then return tvb:len() end
+        -- Lua counts from 1, so a datagram that starts at `at` has its opener from at + 2.
+        local found = raw:find(opener, at + 3, true)
+        if not found or found - 2 + FIRST_RECORD_AT + TAG > tvb:len() then return tvb:len() end
         at = found - 2
-        local first, ahead = tvb(at, 1):uint(), (tvb(at + HEADER, PACKET_NUMBER):uint() - packet_number) % 2 ^ 24
-        local kind = bits(first, 4, 4)
-        if first % 16 == direction_and_path and kind >= STATUS and KINDS[kind] and ahead >= 1 and ahead <= 64 then
-            return at
-        end
+        if may_follow(tvb, start, at) then return at end
     end
 end
 
@@ -357,13 +404,12 @@ function hawser.dissector(tvb, pinfo, root)
     while start < tvb:len() do
         local stop = end_of(tvb, raw, start)
         local tree = root:add(hawser, tvb(start, stop - start))
-        local fine, summary = pcall(datagram, setmetatable({ tvb = tvb, tree = tree, at = start, stop = stop }, Reader))
+        local reader = setmetatable({ tvb = tvb, tree = tree, at = start, stop = stop }, Reader)
+        local fine, problem = pcall(datagram, reader, summaries)
         if not fine then
-            summary = "Malformed: " .. summary
-            tree:add_proto_expert_info(malformed, summary)
+            table.insert(summaries, "Malformed: " .. problem)
+            tree:add_proto_expert_info(malformed, summaries[#summaries])
         end
-        tree:append_text(", " .. summary)
-        table.insert(summaries, summary)
         start = stop
     end
     pinfo.cols.protocol = "Hawser"
@@ -371,22 +417,24 @@ function hawser.dissector(tvb, pinfo, root)
     return tvb:len()
 end
 
--- Hawser has no port and no magic number, so this looks for packets with a repeated field or a fixed length.
+-- Hawser has no port and no magic number, so this looks for a repeated field or one with few possible values.
 local function is_hawser(tvb)
-    local length = tvb:len()
-    if length < RELAY_STATUS_LEN then return false end
-    local kind = bits(tvb(0, 1):uint(), 4, 4)
-    if (kind == INITIAL and length == INITIAL_LEN) or (kind == INITIAL_WITH_COOKIE and fits_requests(length, INITIAL_WITH_COOKIE_LEN)) then
-        return tvb(5, 1):uint() == VERSION and tvb(6, 4):uint() == tvb(1, 4):uint()
-    elseif kind == STATUS and fits_requests(length, HOP_REPORT_LEN) then
-        local flags, high_rate, mtu = tvb(12, 1):uint(), tvb(13, 2):uint(), tvb(21, 2):uint()
+    local length, body_at = tvb:len(), FIRST_RECORD_AT + RECORD_HEAD
+    if length < body_at + TAG then return false end
+    if bits(tvb(0, 1):uint(), 4, 4) ~= TRUNK then return is_initial(tvb, 0) end
+    local kind, size = bits(tvb(FIRST_RECORD_AT, 1):uint(), 4, 4), tvb(body_at - 2, 2):uint()
+    if body_at + size + TAG > length then return false end
+    local function value(offset, width) return tvb(body_at + offset, width):uint() end
+    if kind == STATUS and size >= SHORTEST_HOP_REPORT then
+        local flags, high_rate, mtu = value(4, 1), value(5, 2), value(13, 2)
         return flags < 4 and high_rate == 0 and mtu >= 576 and mtu <= 9000
-    elseif kind == CONTROL and length >= SHORTEST_CONTROL then
+    elseif kind == CONTROL and size >= SHORTEST_CONTROL then
         -- A path's packet number starts just below 2³², and takes years to reach 2⁴⁰.
-        local high, low = tvb(10, 4):uint(), tvb(14, 4):uint()
+        local high, low = value(2, 4), value(6, 4)
         return high < 256 and high * 2 ^ 32 + low >= 2 ^ 32 - 500
     end
-    return (kind == SOURCE or kind == SOURCE_WITH_FRAMES) and length >= SHORTEST_SOURCE and source_length(tvb, 0, kind) == length
+    -- A symbol starts with its own length.
+    return kind == SOURCE and size >= SHORTEST_SOURCE and 9 + value(9, 2) + TAG == size
 end
 
 hawser:register_heuristic("udp", function(tvb, pinfo, root)

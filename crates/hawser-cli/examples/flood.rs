@@ -16,7 +16,8 @@ use std::{env, fs, thread};
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use hawser::config::{EndpointSettings, RelaySettings};
-use hawser_proto::{Connection, Outbox, Role, Time};
+use hawser_proto::testing::{TestEnd, kind};
+use hawser_proto::{Outbox, Received, Role, Time};
 
 /// Long enough for the lab to start, and for the victim's memory to have settled.
 const WARM_UP: Duration = Duration::from_secs(5);
@@ -102,10 +103,8 @@ fn attack(args: &Args, lab: u32) -> Result<String> {
                 let settings = RelaySettings::load(file).ok()?;
                 let mut relay =
                     hawser_proto::Relay::new(settings.config, [0; 32], hawser_proto::WallOffset(0));
-                let now = Time::default();
-                relay
-                    .handle_datagram(now, now, settings.listen, initial, &mut Outbox::default())
-                    .ok()?;
+                let received = Received::new(settings.listen, Time::default(), initial);
+                relay.handle_datagram(Time::default(), received, &mut Outbox::default()).ok()?;
                 Some(vec![settings.listen])
             };
             services("\0relay\0")
@@ -147,17 +146,20 @@ fn initials(console: &EndpointSettings, path: usize) -> Vec<Vec<u8>> {
     let mut outbox = Outbox::default();
     for peer in &console.peers {
         let (config, now) = (peer.config.clone(), Time::from_nanos(1));
-        Connection::new(config, [1; 32], now).poll_transmit(now, &mut outbox);
+        TestEnd::new(config, [1; 32], now).poll_transmit(now, &mut outbox);
     }
-    outbox.iter().filter(|(it, _)| it.path == path).map(|(_, initial)| initial.to_vec()).collect()
+    outbox.iter().filter(|(it, _)| it.socket == path).map(|(_, initial)| initial.to_vec()).collect()
 }
 
 /// The headers come from real Initials, so that every forgery is for a live connection and path.
 fn forgeries(args: &Args, initials: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
-    const INITIAL: (u8, usize) = (0, 59);
-    const COOKIE_REPLY: (u8, usize) = (1, 45);
-    const INITIATION: (u8, usize) = (4, 131);
-    const SOURCE: (u8, usize) = (7, 1_260);
+    // The datagram's type, its length, and the kind of its one record if it is in a trunk.
+    const INITIAL: (u8, usize, Option<u8>) = (0, 83, None);
+    const COOKIE_REPLY: (u8, usize, Option<u8>) = (1, 45, None);
+    const INITIATION: (u8, usize, Option<u8>) = (14, 140, Some(kind::INITIATION));
+    const SOURCE: (u8, usize, Option<u8>) = (14, 1_265, Some(kind::SOURCE));
+    /// A trunk's header, packet number and tag, and a record's head.
+    const TRUNK_OVERHEAD: usize = 20;
     let shapes = match (args.flood, args.victim) {
         (Flood::None, _) => return Vec::new(),
         (Flood::Initials, _) => return initials,
@@ -166,7 +168,8 @@ fn forgeries(args: &Args, initials: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
         (Flood::Handshakes, _) => [COOKIE_REPLY, INITIATION],
     };
     let forge = |index: usize| {
-        let (initial, (kind, len)) = (&initials[index / 2 % initials.len()], shapes[index % 2]);
+        let (initial, (kind, len, record)) =
+            (&initials[index / 2 % initials.len()], shapes[index % 2]);
         let mut bytes = vec![0; len];
         fastrand::fill(&mut bytes);
         let kept = if kind == INITIAL.0 { len - 16 } else { 5 };
@@ -174,6 +177,10 @@ fn forgeries(args: &Args, initials: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
         bytes[0] = kind << 4 | initial[0] & if let Victim::Sender = args.victim { 7 } else { 15 };
         // A counter or a time that is not refused before the tag is checked.
         bytes[5] = if kind == INITIAL.0 { initial[5] } else { 0x3f };
+        if let Some(record) = record {
+            let [high, low] = ((len - TRUNK_OVERHEAD) as u16).to_be_bytes();
+            bytes[8..12].copy_from_slice(&[record << 4, initial[4] & 31, high, low]);
+        }
         bytes
     };
     (0..4_001).map(forge).collect()

@@ -9,7 +9,8 @@ test -z "$(dpkg --verify hawser | grep -v /usr/share/)"
 # The program has the services and no test code. The whole program shows that the search can succeed.
 test_code='hawser_lab|hawser_sim|hawser_proto::testing'
 nm --demangle "$HAWSER_BUILD/hawser" | grep -Eq "$test_code"
-nm --demangle "$HAWSER_BUILD/hawser-service" >symbols
+# The compiler merges equal destructors, and keeps the names of all their types.
+nm --demangle "$HAWSER_BUILD/hawser-service" | grep -v drop_in_place >symbols
 grep -q hawser_daemon::relay symbols
 if grep -E "$test_code" symbols; then exit 1; fi
 strip -o stripped "$HAWSER_BUILD/hawser-service"

@@ -4,7 +4,8 @@ use hawser::config::{
     Direction, EndpointFile, Isolated, PeerSettings, RelayFile, Settings, StreamSettings,
     from_toml, to_toml,
 };
-use hawser_proto::{Connection, Outbox, RecvConfig, Relay, SendConfig, WallOffset};
+use hawser_proto::testing::TestEnd;
+use hawser_proto::{Outbox, RecvConfig, Relay, SendConfig, WallOffset};
 
 use crate::fixture::START;
 
@@ -31,7 +32,7 @@ pub fn config(input: &[u8]) {
 }
 
 fn start(PeerSettings { config, streams, .. }: PeerSettings) {
-    let mut connection = Connection::new(config, [0; 32], START);
+    let mut connection = TestEnd::new(config, [0; 32], START);
     for StreamSettings { name, direction, deadline, priority, redundancy, delivery, .. } in streams
     {
         let added = match direction {

@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use hawser_proto::testing::{HopPayload, TestHops, direct_secret, sign_cookie_reply};
+use hawser_proto::testing::{HopPayload, TestEnd, TestHops, direct_secret, sign_cookie_reply};
 use hawser_proto::*;
 
-use crate::forge::{self, COOKIE_REPLY, INITIAL, INITIAL_WITH_COOKIE, KINDS, STATUS};
+use crate::forge::{self, COOKIE_REPLY, INITIAL, INITIAL_WITH_COOKIE, STATUS, WRONG_VERSION};
 use crate::tape::Tape;
 
 pub const CONNECTION: ConnectionId = ConnectionId(7);
@@ -14,8 +14,9 @@ pub const START: Time = Time::from_nanos(((1 << 32) - 100_000) * 1_000);
 /// Number of relays in a pool.
 const RELAYS: usize = 5;
 
+/// IPv6, whose headers leave the least of an MTU.
 pub fn address(host: usize) -> SocketAddr {
-    SocketAddr::from(([192, 0, 2, host as u8], 7400))
+    SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, host as u16], 7400))
 }
 
 /// An initiator's configuration, with every path listening. [`mirror`] gives its responder's.
@@ -56,7 +57,7 @@ pub fn routed(config: &ConnectionConfig, route: &Route) -> ConnectionConfig {
 }
 
 pub struct Fixture {
-    pub end: Connection,
+    pub end: TestEnd,
     pub now: Time,
     /// The packets that the end has sent on its hops, for the target to take.
     pub heard: Vec<HopPayload>,
@@ -68,6 +69,8 @@ pub struct Fixture {
     relay: usize,
     /// One bit for each relay that drops the end's packets.
     dropping: u8,
+    /// While it is set, each datagram comes twice, and the first copy has this byte changed.
+    spoiled: Option<usize>,
     token: Token,
     /// The last Initial, with or without a cookie, that the end sent.
     last_initial: Vec<u8>,
@@ -76,12 +79,7 @@ pub struct Fixture {
 impl Fixture {
     /// Starts an end that has no streams yet. The script picks its route.
     pub fn new(tape: &mut Tape<'_>, now: Time, ours: &ConnectionConfig) -> Self {
-        let claims = TokenClaims {
-            connection: CONNECTION,
-            role: ours.role,
-            rate: Rate(u64::MAX),
-            expires: u64::MAX,
-        };
+        let claims = TokenClaims::new(CONNECTION, ours.role, Rate(u64::MAX), u64::MAX);
         let token = direct_secret(ours).issue(claims);
         let (route, facing, relays) = match tape.below(4) {
             0 | 1 => (Route::Listen, Route::Connect(address(RELAYS)), 1),
@@ -93,10 +91,20 @@ impl Fixture {
         // Different for each start, as real entropy is.
         let entropy = std::array::from_fn(|index| now.as_nanos().to_le_bytes()[index % 8]);
         let (end, relays) =
-            (Connection::new(config.clone(), entropy, now), (0..relays).map(relay).collect());
+            (TestEnd::new(config.clone(), entropy, now), (0..relays).map(relay).collect());
         let (heard, last_initial) = (Vec::new(), Vec::new());
-        let mut fixture =
-            Self { end, now, heard, config, relays, relay: 0, dropping: 0, token, last_initial };
+        let mut fixture = Self {
+            end,
+            now,
+            heard,
+            config,
+            relays,
+            relay: 0,
+            dropping: 0,
+            spoiled: None,
+            token,
+            last_initial,
+        };
         (0..3).for_each(|_| fixture.wait(TimeDelta::ZERO));
         fixture
     }
@@ -107,7 +115,7 @@ impl Fixture {
         let mut outbox = Outbox::default();
         self.end.poll_transmit(self.now, &mut outbox);
         for (transmit, datagram) in outbox.iter() {
-            let mtu = self.config.paths[transmit.path].mtu;
+            let mtu = self.config.paths[transmit.socket].mtu;
             assert!(datagram.len() + 48 <= mtu.into(), "{} bytes at MTU {mtu}", datagram.len());
             if let INITIAL | INITIAL_WITH_COOKIE = datagram[0] >> 4 {
                 self.last_initial = datagram.to_vec();
@@ -115,10 +123,10 @@ impl Fixture {
             let relay =
                 (0..self.relays.len()).find(|&relay| address(relay) == transmit.to).unwrap_or(0);
             if self.dropping & 1 << relay == 0 {
-                let payload = self.relays[relay].receive(self.now, address(RELAYS), datagram);
+                let payloads = self.relays[relay].receive(self.now, address(RELAYS), datagram);
                 // Like a real end, the attacker answers through the relay that it last heard from.
-                self.relay = payload.as_ref().map_or(self.relay, |_| relay);
-                self.heard.extend(payload);
+                self.relay = if payloads.is_empty() { self.relay } else { relay };
+                self.heard.extend(payloads);
             }
         }
         for relay in 0..self.relays.len() {
@@ -127,15 +135,25 @@ impl Fixture {
     }
 
     pub fn send(&mut self, kind: u8, path: usize, body: Vec<u8>) {
-        self.through(self.relay, |hops, _, outbox| {
-            hops.send(&HopPayload { kind, path, body }, outbox)
-        });
+        self.send_together(&[HopPayload { kind, path, body }]);
+    }
+
+    /// Sends records that share a datagram if they fit.
+    pub fn send_together(&mut self, payloads: &[HopPayload]) {
+        self.through(self.relay, |hops, _, outbox| hops.send_together(payloads, false, outbox));
     }
 
     fn through(&mut self, relay: usize, act: impl FnOnce(&mut TestHops, Time, &mut Outbox)) {
         let mut outbox = Outbox::default();
         act(&mut self.relays[relay], self.now, &mut outbox);
-        outbox.iter().for_each(|(_, datagram)| self.hear(address(relay), datagram));
+        for (_, datagram) in outbox.iter() {
+            if let Some(place) = self.spoiled {
+                let mut copy = datagram.to_vec();
+                copy[place % datagram.len()] ^= 1;
+                self.hear(address(relay), &copy);
+            }
+            self.hear(address(relay), datagram);
+        }
     }
 
     fn hear(&mut self, from: SocketAddr, datagram: &[u8]) {
@@ -150,7 +168,7 @@ impl Fixture {
     pub fn attack_hop(&mut self, tape: &mut Tape<'_>) {
         let path = self.path(tape);
         match tape.below(8) {
-            0 => self.send(tape.below(KINDS) as u8, path, tape.bytes().to_vec()),
+            0 => self.attack_trunk(tape, path),
             1 => self.send(STATUS, path, forge::hop_report(tape)),
             2 => self.send(STATUS, path, vec![tape.byte()]),
             3 => self.hear(address(tape.below(RELAYS + 1)), tape.bytes()),
@@ -173,13 +191,43 @@ impl Fixture {
         }
     }
 
+    fn attack_trunk(&mut self, tape: &mut Tape<'_>, path: usize) {
+        match tape.below(8) {
+            0..6 => {
+                // A token of the attacker's own end, or of another member of its group.
+                let connection = ConnectionId(CONNECTION.0 + tape.pick(&[0, 0, 1]));
+                let claims = TokenClaims {
+                    connection,
+                    role: self.config.role.peer(),
+                    ..self.token.claims()
+                };
+                let token = direct_secret(&self.config).issue(claims);
+                let attach = self.relays[self.relay].attach(path, &token, tape.byte().into());
+                let records = forge::records(tape, CONNECTION, attach.map(|it| (connection, it)));
+                self.through(self.relay, |hops, _, outbox| {
+                    hops.send_records(path, &records, outbox)
+                });
+            }
+            6 => self.spoiled = tape.flag().then(|| tape.len(1_400)),
+            _ => {
+                let Some(mac) = self.last_initial.last_chunk::<16>() else { return };
+                let answer = [&self.answer_header(WRONG_VERSION)[..], &[tape.byte()], mac].concat();
+                self.hear(address(tape.below(self.relays.len())), &tape.corrupt(answer));
+            }
+        }
+    }
+
+    /// The header of an answer to the end's last Initial.
+    fn answer_header(&self, kind: u8) -> Vec<u8> {
+        [&[kind << 4 | (self.last_initial[0] & 15) ^ 8], &self.last_initial[1..5]].concat()
+    }
+
     /// Answers the end's last Initial with any content that the script gives.
     fn send_cookie_reply(&mut self, tape: &mut Tape<'_>) {
-        let Some(nonce) = self.last_initial.get(27..35) else { return };
-        let first = COOKIE_REPLY << 4 | (self.last_initial[0] & 15) ^ 8;
-        let signed = [&[first], &self.last_initial[1..5], tape.bytes()].concat();
+        let Some(client_key) = self.last_initial.get(27..59) else { return };
+        let signed = [&self.answer_header(COOKIE_REPLY), tape.bytes()].concat();
         let from = address(tape.below(self.relays.len()));
-        self.hear(from, &sign_cookie_reply(&self.token, nonce, &signed));
+        self.hear(from, &sign_cookie_reply(&self.token, client_key, &signed));
     }
 }
 

@@ -1,22 +1,18 @@
 //! Builds the wire formats of `docs/protocol.md`, with every field chosen by the fuzzer's input.
 
-use hawser_proto::ConnectionConfig;
+pub use hawser_proto::testing::kind::*;
+use hawser_proto::{ConnectionConfig, ConnectionId, Group};
 
 use crate::tape::Tape;
 
+/// The types of the datagrams.
 pub const INITIAL: u8 = 0;
 pub const COOKIE_REPLY: u8 = 1;
 pub const INITIAL_WITH_COOKIE: u8 = 2;
-pub const STATUS: u8 = 3;
-pub const INITIATION: u8 = 4;
-pub const RESPONSE: u8 = 5;
-pub const CONTROL: u8 = 6;
-pub const SOURCE: u8 = 7;
-pub const REPAIR: u8 = 8;
-pub const RECODED: u8 = 9;
-pub const SOURCE_WITH_FRAMES: u8 = 10;
-pub const REPAIR_WITH_FRAMES: u8 = 11;
-pub const KINDS: usize = 12;
+pub const WRONG_VERSION: u8 = 15;
+
+/// Every kind of record.
+pub const KINDS: [u8; 8] = [STATUS, ATTACH, INITIATION, RESPONSE, CONTROL, SOURCE, REPAIR, RECODED];
 
 /// The types of the control frames.
 pub mod frame {
@@ -29,6 +25,9 @@ pub mod frame {
     pub const STOP: u8 = 7;
     pub const MARK: u8 = 8;
 }
+
+/// More than any MTU allows.
+const LONGEST_RECORDS: usize = 9_100;
 
 /// In place of a field's size: a variable-length integer.
 pub const VARINT: usize = 0;
@@ -64,19 +63,52 @@ pub fn frame(tape: &mut Tape<'_>, kind: u8, value: &[(usize, u64)]) -> Vec<u8> {
 }
 
 pub fn offer(tape: &mut Tape<'_>, config: &ConnectionConfig) -> Vec<u8> {
-    let error = config.clock_error.map(|error| error.as_micros());
-    let mut offer = vec![(1, error.is_some().into()), (4, error.unwrap_or(0))];
+    let error = config.clock_error.map(|error| [(1, 1), (1, 4), (4, error.as_micros())]);
+    let mut offer = Vec::from_iter(error.into_iter().flatten());
     let paths = if tape.rarely() { tape.below(24) } else { config.paths.len() };
     for path in config.paths.iter().cycle().take(paths) {
-        offer.extend([(8, path.rate.0), (2, path.mtu.into())]);
+        offer.extend([(1, 2), (1, 10), (8, path.rate.0), (2, path.mtu.into())]);
     }
     fields(tape, &offer)
+}
+
+/// The number of bytes of these fields, with their honest values.
+pub fn size_of(value: &[(usize, u64)]) -> u64 {
+    fields(&mut Tape(&[]), value).len() as u64
+}
+
+/// The content of a trunk's datagram: records of any kind, with any flags, for any member and console,
+/// and then padding. `attach` is the start of an Attach with a valid proof, and its connection.
+pub fn records(
+    tape: &mut Tape<'_>,
+    own: ConnectionId,
+    attach: Option<(ConnectionId, Vec<u8>)>,
+) -> Vec<u8> {
+    let (attached, attach) = attach.unwrap_or((own, Vec::new()));
+    let mut bytes = Vec::new();
+    for _ in 0..=tape.below(6) {
+        let kind = if tape.rarely() { tape.below(16) as u8 } else { tape.pick(&KINDS) };
+        let body = match (kind, tape.rarely()) {
+            (ATTACH, false) => [attach.clone(), hop_report(tape)].concat(),
+            (STATUS, false) => hop_report(tape),
+            (REPAIR, false) => [vec![0; 5], equation(tape, FIRST), vec![0; 8]].concat(),
+            _ => tape.bytes().to_vec(),
+        };
+        // The flags are `alone`, `congested` and two that are unused.
+        let first = u64::from(kind << 4 | tape.pick(&[0, 0, 1, 2, 15]));
+        let member = tape.pick(&[attached, own]).0 % Group::SIZE;
+        let head = fields(tape, &[(1, first), (1, member.into()), (2, body.len() as u64)]);
+        let copies = if tape.rarely() { 1 + tape.len(340) } else { 1 };
+        bytes.extend([head, body].concat().repeat(copies));
+    }
+    bytes.resize((bytes.len() + tape.len(100)).min(LONGEST_RECORDS), 0);
+    bytes
 }
 
 /// A hop report that makes a relay recode four streams.
 pub fn hop_report(tape: &mut Tape<'_>) -> Vec<u8> {
     let report = [(4, 0), (1, 1), (8, 40_000_000), (2, 1_400), (4, 35_000), (2, 6_000), (2, 20)];
-    let requests = (0..4).flat_map(|stream| [(1, stream), (1, 4), (4, 35_000)]);
+    let requests = (0..4).flat_map(|stream| [(1, 1), (1, 6), (1, stream), (1, 4), (4, 35_000)]);
     fields(tape, &Vec::from_iter(report.into_iter().chain(requests)))
 }
 

@@ -46,7 +46,7 @@ struct End {
     application: Application,
     /// Every packet that the other end has sent to it.
     record: Vec<HopPayload>,
-    /// Each path's loss pattern towards it: one bit for each of eight datagrams.
+    /// Each path's loss pattern towards it: one bit for each of eight packets.
     losing: Vec<u8>,
 }
 
@@ -93,9 +93,8 @@ impl World {
         self.ends.iter_mut().for_each(|end| end.fixture.now += pause);
         for side in [1, 0] {
             self.ends[side].fixture.wait(TimeDelta::ZERO);
-            for payload in std::mem::take(&mut self.ends[side].fixture.heard) {
-                self.ends[1 - side].forward(payload);
-            }
+            let heard = std::mem::take(&mut self.ends[side].fixture.heard);
+            self.ends[1 - side].forward(heard);
         }
         for End { fixture, application, .. } in &mut self.ends {
             application.drain(fixture);
@@ -132,13 +131,14 @@ impl End {
         self.application = Application::new(&mut self.fixture, self.application.configs.clone());
     }
 
-    fn forward(&mut self, payload: HopPayload) {
-        let losing = &mut self.losing[payload.path];
-        *losing = losing.rotate_right(1);
-        if *losing & 1 == 0 {
-            self.fixture.send(payload.kind, payload.path, payload.body.clone());
-        }
-        self.record.push(payload);
+    fn forward(&mut self, payloads: Vec<HopPayload>) {
+        let survives = |payload: &&HopPayload| {
+            let losing = &mut self.losing[payload.path];
+            *losing = losing.rotate_right(1);
+            *losing & 1 == 0
+        };
+        self.fixture.send_together(&Vec::from_iter(payloads.iter().filter(survives).cloned()));
+        self.record.extend(payloads);
     }
 
     /// Sends combinations of recent sources and repairs, dropped or not, or false equations.
@@ -185,7 +185,7 @@ impl End {
             record[from..].iter().take(1 + tape.below(32)).cloned()
         {
             if corrupted {
-                let kind = if tape.rarely() { tape.below(KINDS) as u8 } else { kind };
+                let kind = if tape.rarely() { tape.pick(&KINDS) } else { kind };
                 let path = if tape.rarely() { fixture.path(tape) } else { path };
                 fixture.send(kind, path, tape.corrupt(body));
             } else {

@@ -3,17 +3,16 @@
 use std::net::SocketAddr;
 
 use hawser_codec::Equation;
-use hawser_proto::testing::{HopPayload, TestHops, sign_initial};
+use hawser_proto::testing::{HopPayload, TestHops, peek_records, sign_initial};
 use hawser_proto::*;
 
 use crate::fixture::{START, address, connection, routed};
 use crate::forge::{
-    self, COOKIE_REPLY, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR,
-    REPAIR_WITH_FRAMES, SOURCE, SOURCE_WITH_FRAMES, STATUS,
+    self, FIRST, INITIAL, INITIAL_WITH_COOKIE, KINDS, RECODED, REPAIR, SOURCE, STATUS,
 };
 use crate::tape::{Tape, assert_connects};
 
-/// Both ends of one connection, a rival for each, and both ends of another.
+/// Both ends of one connection, a rival for each, and both ends of another in the same group.
 const CLIENTS: [(u32, Role); 6] = [
     (1, Role::Initiator),
     (1, Role::Responder),
@@ -32,28 +31,27 @@ pub fn relay(input: &[u8]) {
     let mut ends = connection(tape);
     ends.paths.truncate(1);
     let clients = CLIENTS.map(|(id, role)| {
-        let claims = TokenClaims {
-            connection: ConnectionId(id),
-            role,
-            rate: ends.paths[0].rate,
-            expires: EXPIRY,
-        };
+        let claims = TokenClaims::new(ConnectionId(id), role, ends.paths[0].rate, EXPIRY);
         let (token, hops) = (secret(0).issue(claims), None);
-        Client { token, hops, from: 0, next: FIRST }
+        Client { token, hops, shown: vec![claims.connection], from: 0, next: FIRST }
     });
     let relay = Relay::new(config(tape), [0xee; 32], WallOffset(0));
-    let mut world = World { relay, now: START, ends, clients, last_initial: Vec::new() };
+    let (outbox, last_initial) = Default::default();
+    let mut world = World { relay, outbox, now: START, ends, clients, last_initial };
     for client in [0, 1] {
         world.start(tape, client);
         world.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO);
+        world.end_turn();
     }
     while !tape.is_over() {
         world.play(tape);
+        world.end_turn();
     }
+    world.catch_up();
     assert_connects(input, world.relay.stats().connections == 1);
     world.relay.sweep(world.now + TimeDelta::from_secs(3_600));
     let stats = world.relay.stats();
-    assert_eq!((stats.connections, stats.active_connections), (0, 0));
+    assert_eq!((stats.connections, stats.active_connections, stats.trunks), (0, 0, 0));
 }
 
 fn secret(number: u8) -> PoolSecret {
@@ -72,6 +70,7 @@ fn config(tape: &mut Tape<'_>) -> RelayConfig {
 
 struct World {
     relay: Relay,
+    outbox: Outbox,
     now: Time,
     /// What the configurations of all the clients have in common.
     ends: ConnectionConfig,
@@ -82,6 +81,8 @@ struct World {
 struct Client {
     token: Token,
     hops: Option<TestHops>,
+    /// The connections whose tokens it has shown.
+    shown: Vec<ConnectionId>,
     /// Which of its addresses it has now.
     from: usize,
     /// Its next symbol number.
@@ -94,9 +95,8 @@ impl World {
         match tape.below(24) {
             0..10 => self.data(tape, client),
             10 | 11 => self.say(client, STATUS, forge::hop_report(tape), TimeDelta::ZERO),
-            12 | 13 => {
-                self.say(client, tape.below(KINDS) as u8, tape.bytes().to_vec(), tape.pause())
-            }
+            12 => self.say(client, tape.pick(&KINDS), tape.bytes().to_vec(), tape.pause()),
+            13 => self.records(tape, client),
             14..17 => {
                 self.now += tape.pause();
                 let polled = tape.byte();
@@ -105,18 +105,13 @@ impl World {
             17 => self.relay.sweep(self.now),
             18 => self.start(tape, client),
             19 | 20 => self.replay_initial(tape, client),
-            21 => {
-                let (datagram, mut outbox) = (tape.bytes(), Outbox::default());
-                let (now, from) = (self.now, address(255));
-                assert!(self.relay.handle_datagram(now, now, from, datagram, &mut outbox).is_err());
-                assert_eq!(outbox.transmits(), []);
-            }
+            21 => self.hear_stranger(tape.bytes()),
             22 => self.clients[client].from = tape.below(3),
             _ => match tape.below(4) {
                 0 => self.relay.reconfigure(config(tape)),
                 1 => self.relay.set_draining(tape.flag()),
                 2 => self.relay.set_wall_offset(WallOffset(tape.number(0) as i64)),
-                _ => self.relay.shed_recoding(),
+                _ => self.relay.set_overloaded(tape.flag()),
             },
         }
     }
@@ -133,10 +128,16 @@ impl World {
 
     /// A run of sources or repairs. A relay cannot check their tags, so they have none.
     fn data(&mut self, tape: &mut Tape<'_>, client: usize) {
-        let kind =
-            tape.pick(&[SOURCE, REPAIR, SOURCE, REPAIR, SOURCE_WITH_FRAMES, REPAIR_WITH_FRAMES]);
-        let (is_repair, size) = (matches!(kind, REPAIR | REPAIR_WITH_FRAMES), tape.len(1_400));
-        let frames: &[u8] = if kind >= SOURCE_WITH_FRAMES { &[0, 1, 7] } else { &[] };
+        // The last two share each datagram with a control packet.
+        let (kind, with_control) = tape.pick(&[
+            (SOURCE, false),
+            (REPAIR, false),
+            (SOURCE, false),
+            (REPAIR, false),
+            (SOURCE, true),
+            (REPAIR, true),
+        ]);
+        let (is_repair, size) = (kind == REPAIR, tape.len(1_400));
         let stream = tape.pick(&[0, 0, 0, 1, 2, 3, 4, 255]);
         let (session, stride) = (u8::from(tape.rarely()), tape.number(1));
         let mut next = tape.number(self.clients[client].next);
@@ -145,20 +146,36 @@ impl World {
         for _ in 0..=tape.len(300) {
             let number = content.iter_mut().skip(if is_repair { 2 } else { 0 });
             number.zip((next as u32).to_be_bytes()).for_each(|(old, new)| *old = new);
-            let body = [&[session, 0, stream, 0, 0][..], frames, &content, &[0; 8]].concat();
-            self.say(
-                client,
-                kind,
-                if corrupted { tape.corrupt(body) } else { body },
-                TimeDelta::ZERO,
-            );
+            let body = [&[session, 0, stream, 0, 0][..], &content, &[0; 8]].concat();
+            let body = if corrupted { tape.corrupt(body) } else { body };
+            let control =
+                with_control.then(|| HopPayload { kind: forge::CONTROL, path: 0, body: vec![7] });
+            let payloads =
+                Vec::from_iter(control.into_iter().chain([HopPayload { kind, path: 0, body }]));
+            self.speak(client, TimeDelta::ZERO, |hops, _, outbox| {
+                hops.send_together(&payloads, false, outbox)
+            });
             next = next.wrapping_add(stride);
             self.now += TimeDelta::from_micros(100);
         }
         self.clients[client].next = next;
-        let mut outbox = Outbox::default();
-        self.relay.poll_recoded(self.now, &mut outbox);
-        self.deliver(&outbox);
+    }
+
+    /// One datagram with any records. They may attach any client's token, also as another console.
+    fn records(&mut self, tape: &mut Tape<'_>, client: usize) {
+        let claims =
+            self.clients[(client + tape.pick(&[4, 0, 2, 1])) % CLIENTS.len()].token.claims();
+        let console = Console::new(tape.pick(&[0, 0, 1, 7])).expect("a console");
+        let token = secret(0).issue(TokenClaims { console, ..claims });
+        let Client { hops: Some(hops), shown, token: own, .. } = &mut self.clients[client] else {
+            return;
+        };
+        let attach = tape.flag().then(|| hops.attach(0, &token, tape.byte().into())).flatten();
+        shown.extend(attach.as_ref().map(|_| claims.connection));
+        let attach = attach.map(|body| (claims.connection, body));
+        let records = forge::records(tape, own.claims().connection, attach);
+        let age = if tape.rarely() { tape.pause() } else { TimeDelta::ZERO };
+        self.speak(client, age, |hops, _, outbox| hops.send_records(0, &records, outbox));
     }
 
     /// Sends the last Initial again, altered and with a new MAC, perhaps with other claims.
@@ -167,16 +184,17 @@ impl World {
         else {
             return;
         };
-        let TokenClaims { connection, role, rate, expires } = self.clients[client].token.claims();
-        let claims = TokenClaims {
-            connection,
-            role,
-            rate: Rate(tape.number(rate.0)),
-            expires: tape.number(expires),
-        };
+        let TokenClaims { connection, role, rate, expires, .. } =
+            self.clients[client].token.claims();
+        let claims =
+            TokenClaims::new(connection, role, Rate(tape.number(rate.0)), tape.number(expires));
         let header = forge::fields(
             tape,
-            &[(1, self.last_initial[0].into()), (4, connection.0.into()), (1, 2)],
+            &[
+                (1, self.last_initial[0].into()),
+                (4, connection.0.into()),
+                (1, PROTOCOL_VERSION.into()),
+            ],
         );
         let (rate, expires) = (claims.rate.0.to_be_bytes(), claims.expires.to_be_bytes());
         let signed =
@@ -187,6 +205,7 @@ impl World {
 
     fn poll(&mut self, client: usize) {
         self.speak(client, TimeDelta::ZERO, |hops, now, outbox| hops.poll(now, outbox));
+        self.end_turn();
     }
 
     fn say(&mut self, client: usize, kind: u8, body: Vec<u8>, age: TimeDelta) {
@@ -213,39 +232,80 @@ impl World {
     }
 
     fn hear(&mut self, client: usize, datagram: &[u8], age: TimeDelta) {
-        let (from, mut outbox) = (self.address(client), Outbox::default());
-        _ = self.relay.handle_datagram(self.now, self.now - age, from, datagram, &mut outbox);
-        if let INITIAL | INITIAL_WITH_COOKIE = datagram[0] >> 4 {
-            assert!(outbox.bytes().len() < datagram.len(), "an Initial is amplified");
-            // An Initial with a cookie may also wake the ends of its own connection, and nobody else.
-            let may_wake = datagram[0] >> 4 == INITIAL_WITH_COOKIE;
-            for (answer, other) in outbox.iter().filter(|(answer, _)| answer.to != from) {
-                let is_wake = other[0] >> 4 == STATUS && other[8] & 8 != 0;
-                assert!(may_wake && is_wake && other[1..5] == datagram[1..5]);
-                let (connection, _) = addressee(other).expect("a header");
-                let mut ends = (0..CLIENTS.len()).filter(|&it| CLIENTS[it].0 == connection.0);
-                let has_used = |it| (0..3).any(|from| Self::address_of(it, from) == answer.to);
-                assert!(ends.any(has_used), "a stranger is woken");
-            }
+        let (from, kind) = (self.address(client), datagram.first().map(|first| first >> 4));
+        let received = Received::new(from, self.now - age, datagram);
+        if !matches!(kind, Some(INITIAL | INITIAL_WITH_COOKIE)) {
+            _ = self.relay.handle_datagram(self.now, received, &mut self.outbox);
+            return;
         }
-        self.deliver(&outbox);
+        _ = self.answer_alone(received);
+        let answered: usize = self.outbox.iter().map(|(_, answer)| answer.len()).sum();
+        assert!(answered < datagram.len(), "an Initial is amplified");
+        // An Initial with a cookie may also wake the ends of its own connection, and nobody else.
+        for (_, other) in self.outbox.iter().filter(|(answer, _)| answer.to != from) {
+            let wakes = |&(id, kind, body): &(ConnectionId, u8, &[u8])| {
+                kind == STATUS && body[0] & 8 != 0 && id.0.to_be_bytes() == datagram[1..5]
+            };
+            let records = peek_records(other);
+            assert!(
+                kind == Some(INITIAL_WITH_COOKIE)
+                    && !records.is_empty()
+                    && records.iter().all(wakes)
+            );
+        }
+        self.deliver();
     }
 
-    fn deliver(&mut self, outbox: &Outbox) {
-        for (transmit, datagram) in outbox.iter() {
-            let Some(client) = (0..CLIENTS.len()).find(|&it| self.address(it) == transmit.to)
-            else {
-                continue;
-            };
-            let (connection, _) = addressee(datagram).expect("a header");
-            assert!(
-                connection.0 == CLIENTS[client].0 || datagram[0] >> 4 == COOKIE_REPLY,
-                "connections are crossed"
-            );
-            let hops = self.clients[client].hops.as_mut();
-            let payload = hops.and_then(|hops| hops.receive(self.now, address(0), datagram));
-            if let Some(HopPayload { kind: RECODED, body, .. }) = payload {
-                Equation::parse(&body[3..], FIRST).expect("a recoded datagram holds an equation");
+    /// Someone with no token is answered only if it has another version, and then more briefly.
+    fn hear_stranger(&mut self, datagram: &[u8]) {
+        assert!(self.answer_alone(Received::new(address(255), self.now, datagram)).is_err());
+        let is_other_version = datagram.get(5).is_some_and(|&it| it != PROTOCOL_VERSION);
+        assert!(self.outbox.transmits().len() <= is_other_version.into());
+        for (transmit, answer) in self.outbox.iter() {
+            assert_eq!((transmit.to, answer[0] >> 4), (address(255), forge::WRONG_VERSION));
+            assert!(answer.len() < datagram.len());
+        }
+        self.outbox.clear();
+    }
+
+    /// Leaves in the outbox what the relay sends because of this datagram, and nothing else.
+    fn answer_alone(&mut self, received: Received<'_>) -> Result<(), DropReason> {
+        self.catch_up();
+        let outcome = self.relay.handle_datagram(self.now, received, &mut self.outbox);
+        self.relay.poll_transmit(self.now, &mut self.outbox);
+        outcome
+    }
+
+    fn catch_up(&mut self) {
+        self.end_turn();
+        while self.relay.is_behind() {
+            self.end_turn();
+        }
+    }
+
+    fn end_turn(&mut self) {
+        self.relay.end_turn(self.now, &mut self.outbox);
+        self.deliver();
+    }
+
+    fn deliver(&mut self) {
+        for (transmit, datagram) in std::mem::take(&mut self.outbox).iter() {
+            let has_used =
+                |&it: &usize| (0..3).any(|from| Self::address_of(it, from) == transmit.to);
+            let client = (0..CLIENTS.len()).find(has_used).expect("nothing goes to a stranger");
+            for (connection, kind, body) in peek_records(datagram) {
+                assert!(
+                    self.clients[client].shown.contains(&connection),
+                    "connections are crossed"
+                );
+                if kind == RECODED {
+                    Equation::parse(&body[3..], FIRST).expect("a recoded packet holds an equation");
+                }
+            }
+            if self.address(client) == transmit.to
+                && let Some(hops) = &mut self.clients[client].hops
+            {
+                hops.receive(self.now, address(0), datagram);
             }
         }
     }
@@ -256,8 +316,10 @@ impl World {
 
     fn address_of(client: usize, from: usize) -> SocketAddr {
         match from {
-            2 => SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, client as u16], 7400)),
-            from => address(1 + client + from * CLIENTS.len()),
+            2 => address(1 + client),
+            from => {
+                SocketAddr::from(([192, 0, 2, (1 + client + from * CLIENTS.len()) as u8], 7400))
+            }
         }
     }
 }

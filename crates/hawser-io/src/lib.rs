@@ -44,7 +44,7 @@ pub use ecn::Ecn;
 pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};
 pub use send::Outgoing;
-pub use socket::{Options, Socket, is_missing_interface};
+pub use socket::{Options, Socket, SteeringKey, is_missing_interface};
 pub use sys::{raise_file_limit, reserve_descriptors, reserve_heap};
 pub use tempo::Tempo;
 pub use uplink::{HostFault, HostNetwork, Uplink};

@@ -65,6 +65,15 @@ pub struct Options {
     pub many_peers: bool,
 }
 
+/// What picks a datagram's socket in a group: the big-endian `u32` at byte `offset` of its payload,
+/// divided by `divisor`.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "the sentence above has both")]
+pub struct SteeringKey {
+    pub offset: u32,
+    pub divisor: u32,
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {
@@ -87,24 +96,24 @@ impl Socket {
     }
 
     /// Opens `count` sockets at one address, with `SO_REUSEPORT`. A datagram goes to the socket
-    /// whose index is the big-endian `u32` at byte `key_offset` of its payload, modulo `count`. A
+    /// whose index is its `key` modulo `count`. A
     /// datagram that is too short goes to the first socket. A GRO run goes where its first datagram
     /// does.
     pub fn bind_group(
         address: SocketAddr,
         options: &Options,
         count: usize,
-        key_offset: usize,
+        key: SteeringKey,
     ) -> io::Result<Vec<Self>> {
         let first = Self::bind(address, options)?;
-        let others = first.open_group(count, key_offset, 0)?;
+        let others = first.open_group(count, key, 0)?;
         Ok([first].into_iter().chain(others).collect())
     }
 
     /// Makes this socket the one with index `own` in a group as [`bind_group`](Self::bind_group)
     /// opens it, and loses nothing meanwhile. Returns the others: those from `own + 1` on, and then those
     /// from zero on.
-    pub fn open_group(&self, count: usize, key_offset: usize, own: usize) -> io::Result<Vec<Self>> {
+    pub fn open_group(&self, count: usize, key: SteeringKey, own: usize) -> io::Result<Vec<Self>> {
         if count == 1 {
             return Ok(Vec::new());
         }
@@ -115,7 +124,7 @@ impl Socket {
         self.inner.set_reuse_port(true)?;
         let others = (1..count).map(|_| Self::open(self.local, &self.options, true));
         let others = others.collect::<io::Result<Vec<_>>>()?;
-        self.steer(count as u32, key_offset as u32, own as u32)?;
+        self.steer(count as u32, key, own as u32)?;
         others.iter().chain([self]).for_each(|socket| socket.steered.store(true, Relaxed));
         Ok(others)
     }
@@ -180,7 +189,7 @@ impl Socket {
             // The new socket is last in its group, so a program never picks it to receive. Linux
             // accepts a program only once the group has two members.
             if !self.steered.load(Relaxed) {
-                self.steer(1, 0, 0)?;
+                self.steer(1, SteeringKey { offset: 0, divisor: 1 }, 0)?;
                 self.steered.store(true, Relaxed);
             }
             if !self.dont_fragment.load(Relaxed) {
@@ -267,10 +276,11 @@ impl Socket {
 
     /// Gives the group a classic BPF program, which needs no privilege. The kernel's first member gets
     /// the datagrams of index `first`.
-    fn steer(&self, count: u32, key_offset: u32, first: u32) -> io::Result<()> {
+    fn steer(&self, count: u32, key: SteeringKey, first: u32) -> io::Result<()> {
         let step = |code: u32, k| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k };
         let mut steps = [
-            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, key_offset),
+            step(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, key.offset),
+            step(libc::BPF_ALU | libc::BPF_DIV | libc::BPF_K, key.divisor),
             step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
             step(libc::BPF_ALU | libc::BPF_ADD | libc::BPF_K, count - first),
             step(libc::BPF_ALU | libc::BPF_MOD | libc::BPF_K, count),
@@ -313,7 +323,13 @@ mod tests {
     fn after_a_new_send_buffer_a_socket_sends_and_receives_at_the_same_address() {
         let options = Options { many_peers: true, ..Options::default() };
         for count in [1, 3] {
-            let mut group = Socket::bind_group(reserve_address(), &options, count, 0).unwrap();
+            let mut group = Socket::bind_group(
+                reserve_address(),
+                &options,
+                count,
+                SteeringKey { offset: 0, divisor: 1 },
+            )
+            .unwrap();
             let (address, mut inbox) = (group[0].local_addr(), Inbox::new().unwrap());
             // Each peer has its own port, so the kernel's hash would spread them over all sockets.
             for key in 0..50u32 {

@@ -130,9 +130,14 @@ fn a_dual_stack_socket_speaks_plain_ipv4() {
 fn a_group_steers_by_key_and_admits_no_stranger() {
     hawser_testkit::isolate();
     let (any, options) = ("127.0.0.1:0".parse().unwrap(), Options::default());
-    let mut group = Socket::bind_group(any, &options, 3, 1).unwrap();
+    let mut group =
+        Socket::bind_group(any, &options, 3, hawser_io::SteeringKey { offset: 1, divisor: 1 })
+            .unwrap();
     let (to, sender) = (group[0].local_addr(), Socket::bind(any, &options).unwrap());
-    assert!(Socket::bind_group(to, &options, 3, 1).is_err());
+    assert!(
+        Socket::bind_group(to, &options, 3, hawser_io::SteeringKey { offset: 1, divisor: 1 })
+            .is_err()
+    );
 
     let datagram = |key: u32| [&[0xff][..], &key.to_be_bytes()].concat();
     for key in 0..30 {

@@ -6,8 +6,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser::config::{DEFAULT_DEADLINE, System};
 use hawser_lab::bench::neighbours::{Attack, Attacker, STREAM_NAME, Site, Target, ends, resolve};
+use hawser_proto::testing::TestEnd;
 use hawser_proto::{
-    Connection, DropReason, Outbox, RecvConfig, Relay, Time, TimeDelta, WallOffset, Work,
+    DropReason, Outbox, Received, RecvConfig, Relay, Time, TimeDelta, WallOffset, Work,
 };
 
 const DURATION: TimeDelta = TimeDelta::from_secs(2);
@@ -31,7 +32,7 @@ trait Victim {
     fn counters(&self) -> (Work, u64);
 }
 
-impl Victim for Connection {
+impl Victim for TestEnd {
     fn handle(
         &mut self,
         now: Time,
@@ -62,12 +63,12 @@ impl Victim for Relay {
         datagram: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        self.handle_datagram(now, now, from, datagram, outbox)
+        self.handle_datagram(now, Received::new(from, now, datagram), outbox)
     }
 
     fn poll(&mut self, now: Time, outbox: &mut Outbox) -> Time {
-        self.poll_recoded(now, outbox);
-        now + DURATION
+        self.end_turn(now, outbox);
+        now + if self.is_behind() { TimeDelta::from_micros(1) } else { DURATION }
     }
 
     fn counters(&self) -> (Work, u64) {
@@ -94,7 +95,7 @@ fn play(attack: Attack) -> Cost {
         let config = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
         Box::new(Relay::new(config, [3; 32], WallOffset(0)))
     } else {
-        let mut centre = Connection::new(other, [3; 32], start);
+        let mut centre = TestEnd::new(other, [3; 32], start);
         let stream = RecvConfig {
             name: STREAM_NAME.into(),
             deadline: DEFAULT_DEADLINE,
@@ -114,7 +115,7 @@ fn play(attack: Attack) -> Cost {
     while now < start + DURATION {
         let attacker_at = attacker.poll(now, &mut sent);
         for (transmit, datagram) in sent.iter() {
-            let from = addresses[transmit.path];
+            let from = addresses[transmit.socket];
             measure(&mut *victim, &mut |it| _ = it.handle(now, from, datagram, &mut answers));
         }
         sent.clear();

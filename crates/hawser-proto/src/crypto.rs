@@ -1,9 +1,10 @@
 //! Cryptographic primitives: keyed BLAKE3 for key derivation and for the MACs of handshake
-//! messages, and AES-128-GCM for all other packets.
+//! messages, X25519 for key exchange, and AES-128-GCM for all other packets.
 
 use std::fmt;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use curve25519_dalek::MontgomeryPoint;
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
@@ -86,6 +87,23 @@ impl Entropy {
     }
 }
 
+/// An X25519 key and its public half.
+pub struct KeyPair {
+    pub private: Secret,
+    pub public: [u8; 32],
+}
+
+impl KeyPair {
+    pub fn new(private: Secret) -> Self {
+        Self { public: MontgomeryPoint::mul_base_clamped(*private.bytes()).0, private }
+    }
+}
+
+/// The secret that the owners of two X25519 keys share.
+pub fn key_exchange(private: &Secret, public: &[u8; 32]) -> Secret {
+    Secret::new(MontgomeryPoint(*public).mul_clamped(*private.bytes()).0)
+}
+
 /// One AES-128-GCM key. The caller must never use the same `counter` twice: it is the nonce.
 pub struct Cipher(LessSafeKey);
 
@@ -124,10 +142,26 @@ impl Cipher {
         std::array::from_fn(|i| tag[i])
     }
 
-    pub fn verifies(&self, counter: u64, bytes: &[u8], tag: &[u8; SHORT_TAG_LEN]) -> bool {
-        let expected = u64::from_ne_bytes(self.short_tag(counter, bytes));
-        expected.ct_eq(&u64::from_ne_bytes(*tag)).into()
+    /// The same for `bytes` and eight `unsent` bytes that both sides know. Those are GCM's plaintext,
+    /// so that `bytes` need not be copied to join them.
+    pub fn short_tag_with(
+        &self,
+        counter: u64,
+        bytes: &[u8],
+        mut unsent: [u8; 8],
+    ) -> [u8; SHORT_TAG_LEN] {
+        let tag = self.seal(counter, bytes, &mut unsent);
+        std::array::from_fn(|i| tag[i])
     }
+
+    pub fn verifies(&self, counter: u64, bytes: &[u8], tag: &[u8; SHORT_TAG_LEN]) -> bool {
+        tags_are_equal(&self.short_tag(counter, bytes), tag)
+    }
+}
+
+/// Compares in constant time.
+pub fn tags_are_equal(one: &[u8; SHORT_TAG_LEN], other: &[u8; SHORT_TAG_LEN]) -> bool {
+    u64::from_ne_bytes(*one).ct_eq(&u64::from_ne_bytes(*other)).into()
 }
 
 fn nonce(counter: u64) -> Nonce {

@@ -233,11 +233,14 @@ pub enum DropReason {
     /// Its connection has used up its share of the thread's time, or it alone would take too long.
     #[error("over_budget")]
     OverBudget,
+    /// It is from a node with another version of the protocol.
+    #[error("wrong_version")]
+    WrongVersion,
 }
 
 impl DropReason {
     /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Malformed,
         Self::UnknownConnection,
         Self::Forged,
@@ -252,5 +255,6 @@ impl DropReason {
         Self::NoPeer,
         Self::NoRoom,
         Self::OverBudget,
+        Self::WrongVersion,
     ];
 }

@@ -12,7 +12,7 @@ use snow::{Builder, HandshakeState};
 use crate::crypto::Secret;
 use crate::wire::handshake::{Initiation, Offer, PathOffer, Response};
 use crate::wire::packet::{DATA_OVERHEAD, SessionId};
-use crate::wire::{MAX_IP_OVERHEAD, hop, split_tag};
+use crate::wire::{MAX_IP_OVERHEAD, split_tag, trunk};
 use crate::{ConnectionConfig, DropReason, MTU_RANGE};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
@@ -28,7 +28,7 @@ const EQUATION_ROOM: usize = 71;
 
 /// The largest symbol size whose repairs fit this MTU, also over IPv6.
 pub fn max_symbol(mtu: usize) -> usize {
-    mtu - MAX_IP_OVERHEAD - hop::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
+    mtu - MAX_IP_OVERHEAD - trunk::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
 }
 
 /// The result of a handshake, the same at both ends.
@@ -163,7 +163,7 @@ pub fn noise(
     ephemeral: Secret,
     build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
 ) -> HandshakeState {
-    let prologue = [b"hawser 2", &config.id.0.to_be_bytes()[..], initiation_head].concat();
+    let prologue = [b"hawser 3", &config.id.0.to_be_bytes()[..], initiation_head].concat();
     let params = NOISE.parse().expect("a Noise protocol name");
     Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
         .local_private_key(config.key.0.bytes())

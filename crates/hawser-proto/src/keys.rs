@@ -8,7 +8,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use curve25519_dalek::MontgomeryPoint;
 use zeroize::Zeroizing;
 
-use crate::crypto::Secret;
+use crate::crypto::{KeyPair, Secret, key_exchange};
 use crate::wire::Reader;
 use crate::{ConnectionId, TokenClaims};
 
@@ -37,7 +37,7 @@ impl PrivateKey {
 
     /// The public key, which the other end is configured with.
     pub fn public(&self) -> PublicKey {
-        PublicKey(MontgomeryPoint::mul_base_clamped(*self.0.bytes()).0)
+        PublicKey(KeyPair::new(self.0.clone()).public)
     }
 
     /// The key as text, for a file that only its owner can read.
@@ -47,8 +47,7 @@ impl PrivateKey {
 
     /// A secret that the two ends of a connection share before any handshake: static-static X25519.
     pub(crate) fn pair_secret(&self, peer: &PublicKey, connection: ConnectionId) -> Secret {
-        let shared = Secret::new(MontgomeryPoint(peer.0).mul_clamped(*self.0.bytes()).0);
-        shared.derive("pair", &[&connection.0.to_be_bytes()])
+        key_exchange(&self.0, &peer.0).derive("pair", &[&connection.0.to_be_bytes()])
     }
 }
 
@@ -97,9 +96,20 @@ impl PoolSecret {
 
     /// Issues a token with these claims.
     pub fn issue(&self, claims: TokenClaims) -> Token {
-        let mut bytes = Vec::with_capacity(TokenClaims::LEN);
-        claims.write(&mut bytes);
-        Token { claims, key: self.0.derive("pass", &[&bytes]) }
+        Token {
+            claims,
+            key: self.token_key(claims),
+            pool_key: KeyPair::new(self.private_key()).public,
+        }
+    }
+
+    pub(crate) fn token_key(&self, claims: TokenClaims) -> Secret {
+        self.0.derive("pass", &[&claims.bytes()])
+    }
+
+    /// The pool's X25519 key, from which the keys of its trunks are made.
+    pub(crate) fn private_key(&self) -> Secret {
+        self.0.derive("pool key", &[])
     }
 
     /// The secret as text, for a file that only its owner can read.
@@ -117,13 +127,24 @@ impl FromStr for PoolSecret {
 
 /// Admits one end of one connection to the relays of a pool. The claims are sent to the relay. The key
 /// is never sent: the relay derives it from the claims and the pool secret.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Token {
     claims: TokenClaims,
     pub(crate) key: Secret,
+    /// The pool's public key. With it in the token, the thief of a token cannot pose as a relay.
+    pub(crate) pool_key: [u8; 32],
+}
+
+impl std::fmt::Debug for Token {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut token = f.debug_struct("Token");
+        token.field("claims", &self.claims).field("key", &self.key).finish_non_exhaustive()
+    }
 }
 
 impl Token {
+    const LEN: usize = TokenClaims::LEN + 64;
+
     /// What the token allows.
     pub fn claims(&self) -> TokenClaims {
         self.claims
@@ -131,21 +152,22 @@ impl Token {
 
     /// The token as text, for a file that only its owner can read.
     pub fn reveal(&self) -> String {
-        let mut bytes = Zeroizing::new(Vec::with_capacity(TokenClaims::LEN + 32));
-        self.claims.write(&mut bytes);
-        bytes.extend(self.key.bytes());
-        BASE64.encode(&*bytes)
+        BASE64.encode(Zeroizing::new(
+            [&self.claims.bytes()[..], self.key.bytes(), &self.pool_key].concat(),
+        ))
     }
 }
 
 impl FromStr for Token {
     type Err = BadKey;
     fn from_str(text: &str) -> Result<Self, BadKey> {
-        const LEN: usize = TokenClaims::LEN + 32;
+        const LEN: usize = Token::LEN;
         let bytes = Zeroizing::new(from_base64::<LEN>(text, "a token")?);
         let mut reader = Reader::new(&*bytes);
         TokenClaims::read(&mut reader)
-            .and_then(|claims| Ok(Self { claims, key: Secret::new(reader.array()?) }))
+            .and_then(|claims| {
+                Ok(Self { claims, key: Secret::new(reader.array()?), pool_key: reader.array()? })
+            })
             .map_err(|_| BadKey { what: "a token", len: LEN })
     }
 }

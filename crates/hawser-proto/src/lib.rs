@@ -20,7 +20,7 @@
 //!
 //! | layer | between | proves |
 //! | --- | --- | --- |
-//! | hop | an end and its relay | the packet is from the holder of a token, and is not a replay |
+//! | trunk | one thread of an end, and its relay | the packet is from the holder of a token, and is not a replay |
 //! | path | the two ends, over one path | the other end wrote the packet, for this path |
 //! | symbol | the two ends, through any recoding | the messages, their numbers and their send time are the sender's |
 
@@ -44,7 +44,7 @@ mod protection;
 mod relay;
 mod replay;
 mod stats;
-#[cfg(feature = "testing")]
+#[cfg(any(test, feature = "testing"))]
 pub mod testing;
 mod time;
 mod types;
@@ -57,18 +57,20 @@ pub use clock::MAX_DRIFT_PPM;
 pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
-pub use endpoint::{ConnectionHandle, Driver, Endpoint, Received};
+pub use endpoint::{ConnectionHandle, Driver, Endpoint};
 pub use event::*;
-pub use fair_queue::{FairQueue, SLICE};
 pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;
-pub use relay::{Envelope, Relay};
+pub use relay::Relay;
 pub use stats::*;
 pub use time::*;
 pub use types::*;
+pub use wire::hop::VERSION as PROTOCOL_VERSION;
 pub use wire::token::TokenClaims;
 pub use wire::{CONNECTION_ID_OFFSET, addressee};
+
+use fair_queue::{FairQueue, SLICE};
 
 /// Period of the one timer for control packets and retransmitted handshakes. While a connection is
 /// idle, the timer has the keep-alive interval instead.

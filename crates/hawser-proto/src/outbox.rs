@@ -1,38 +1,74 @@
-//! The buffer in which the protocol leaves datagrams for the driver to send.
+//! The datagrams that pass between the protocol and its driver.
 
 use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
-/// Datagrams that wait to be sent. They are contiguous in one buffer, so that a run to one address
-/// can be sent in one call with UDP GSO. The driver owns the outbox, and clears it after sending.
+use crate::Time;
+use crate::hop::Layout;
+
+/// A datagram that has been read from a socket.
+#[derive(Clone, Copy, Debug)]
+pub struct Received<'a> {
+    /// Where it came from, and when.
+    pub envelope: Envelope,
+    /// The UDP payload.
+    pub bytes: &'a [u8],
+}
+
+/// What the kernel says about a datagram.
+#[derive(Clone, Copy, Debug)]
+pub struct Envelope {
+    /// The driver's number for the socket.
+    pub socket: usize,
+    /// The source address.
+    pub from: SocketAddr,
+    /// The destination address, if the socket listens on several. Answers are sent from it.
+    pub to: Option<IpAddr>,
+    /// The kernel's timestamp. The time in the socket is then not taken for a queue in the network.
+    pub arrived: Time,
+    /// It has the ECN mark CE, "congestion experienced" (RFC 3168).
+    pub congested: bool,
+}
+
+impl<'a> Received<'a> {
+    /// A datagram at socket 0, with no ECN mark.
+    pub fn new(from: SocketAddr, arrived: Time, bytes: &'a [u8]) -> Self {
+        Self { envelope: Envelope { socket: 0, from, to: None, arrived, congested: false }, bytes }
+    }
+}
+
+/// Datagrams that wait to be sent. Those of one trunk follow one another, and mostly have one size, so
+/// that they can be sent in one call with UDP GSO.
 #[derive(Debug, Default)]
 pub struct Outbox {
-    bytes: Vec<u8>,
-    transmits: Vec<Transmit>,
+    /// The datagrams, and records that are not in one yet.
+    pub(crate) bytes: Vec<u8>,
+    pub(crate) transmits: Vec<Transmit>,
+    /// These two are empty between calls, and are kept for their capacity.
+    pub(crate) layouts: Vec<Layout>,
+    pub(crate) scratch: Vec<u8>,
 }
 
 /// One datagram in an [`Outbox`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transmit {
-    /// The index of its path in the connection's configuration.
-    pub path: usize,
-    /// At an endpoint, the driver's number for that path's socket.
+    /// The driver's number for the socket.
     pub socket: usize,
     /// Where to send it.
     pub to: SocketAddr,
-    /// The source address to use. A relay sets it to the address that the client sent to.
+    /// The source address to use. A server sets it to the address that the client sent to.
     pub from: Option<IpAddr>,
     /// Its position in [`Outbox::bytes`].
     pub range: Range<usize>,
 }
 
 impl Outbox {
-    /// The datagrams, oldest first unless they have been sorted.
+    /// The datagrams, in the order in which to send them.
     pub fn transmits(&self) -> &[Transmit] {
         &self.transmits
     }
 
-    /// The buffer that holds the datagrams.
+    /// The buffer that holds the datagrams. There are gaps between them.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes
     }
@@ -42,46 +78,22 @@ impl Outbox {
         self.transmits.iter().map(|transmit| (transmit, &self.bytes[transmit.range.clone()]))
     }
 
-    /// Groups the datagrams by destination, to make longer GSO runs. The order for each destination
-    /// is kept.
-    pub fn sort_by_destination(&mut self) {
-        self.transmits.sort_unstable_by_key(|transmit| (transmit.to, transmit.range.start));
-    }
-
     /// Empties it, and keeps the memory.
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.transmits.clear();
     }
 
-    /// Adds the datagram that `write` appends to the buffer, and returns its length.
+    /// Adds a whole datagram.
     pub(crate) fn push(
         &mut self,
-        path: usize,
+        socket: usize,
         to: SocketAddr,
-        write: impl FnOnce(&mut Vec<u8>),
-    ) -> usize {
-        let start = self.bytes.len();
-        write(&mut self.bytes);
-        let range = start..self.bytes.len();
-        self.transmits.push(Transmit { path, socket: 0, to, from: None, range });
-        self.bytes.len() - start
-    }
-
-    /// Sets the source address of the datagrams from index `first` on.
-    pub(crate) fn set_from(&mut self, first: usize, from: Option<IpAddr>) {
-        self.transmits[first..].iter_mut().for_each(|transmit| transmit.from = from);
-    }
-
-    /// Gives the datagrams from index `first` on the sockets of their paths.
-    pub(crate) fn set_sockets(&mut self, first: usize, sockets: &[usize]) {
-        self.transmits[first..].iter_mut().for_each(|it| it.socket = sockets[it.path]);
-    }
-
-    /// Removes the last datagram.
-    pub(crate) fn take_back(&mut self) {
-        if let Some(transmit) = self.transmits.pop() {
-            self.bytes.truncate(transmit.range.start);
-        }
+        from: Option<IpAddr>,
+        bytes: &[u8],
+    ) {
+        let range = self.bytes.len()..self.bytes.len() + bytes.len();
+        self.bytes.extend_from_slice(bytes);
+        self.transmits.push(Transmit { socket, to, from, range });
     }
 }

@@ -4,14 +4,17 @@
 //! Control packets are encrypted. Source and repair packets only carry a tag, because their symbols
 //! are already encrypted. The tag makes a malicious relay no worse than a dead one: it cannot
 //! change the sender's equations, or make its path look better than it is.
+//!
+//! Of a source's symbol, the tag covers only the length and the symbol's own tag. So a source is
+//! accepted only after its symbol has been checked too.
 
 use hawser_codec::expand;
 
-use crate::crypto::{Keyring, Secret, TAG_LEN};
+use crate::crypto::{Cipher, Keyring, SHORT_TAG_LEN, Secret, TAG_LEN, tags_are_equal};
 use crate::handshake::Agreement;
 use crate::replay::ReplayWindow;
-use crate::wire::packet::{ControlPacket, DataPacket, SessionTag, StreamNumber};
-use crate::wire::{FIRST_NUMBER, Kind, split_tag};
+use crate::wire::packet::{ControlPacket, DATA_OVERHEAD, DataPacket, SessionTag, StreamNumber};
+use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{DropReason, Epoch, Role, TimeDelta};
 
 /// What both ends derive for one epoch of one stream.
@@ -98,10 +101,6 @@ impl PacketProtection {
         let packet_number = self.next_packet_number();
         out.extend(self.session.0);
         out.extend(packet_number.to_be_bytes());
-        self.seal_frames(packet_number, frames, out);
-    }
-
-    fn seal_frames(&mut self, packet_number: u64, frames: &[u8], out: &mut Vec<u8>) {
         let (start, nonce) = (out.len(), nonce(Kind::Control, packet_number));
         out.extend_from_slice(frames);
         let tag = self.outgoing.cipher(packet_number).seal(nonce, &[], &mut out[start..]);
@@ -111,49 +110,45 @@ impl PacketProtection {
     /// Decrypts a control packet's frames into `text`, if it is authentic and not a replay.
     pub fn open_control(&mut self, body: &[u8], text: &mut Vec<u8>) -> Result<(), DropReason> {
         let ControlPacket { session, packet_number, sealed } = ControlPacket::parse(body)?;
-        self.accept(session, packet_number, |keys| open_frames(keys, packet_number, sealed, text))
+        self.accept(session, packet_number, |cipher| {
+            cipher.open(nonce(Kind::Control, packet_number), &[], sealed, text)
+        })
     }
 
-    /// Appends a source or repair packet whose content `write` appends. `frames` are used only by
-    /// the kinds that have them.
+    /// Appends a source or repair packet whose content `write` appends.
     pub fn tag_data(
         &mut self,
         kind: Kind,
-        stream: u8,
-        frames: &[u8],
+        stream: StreamNumber,
         out: &mut Vec<u8>,
         write: impl FnOnce(&mut Vec<u8>),
     ) {
         let (packet_number, start) = (self.next_packet_number(), out.len());
         let ([a, b], [c, d]) = (self.session.0, (packet_number as u16).to_be_bytes());
-        out.extend([a, b, stream, c, d]);
-        if kind.has_frames() {
-            out.extend(((frames.len() + TAG_LEN) as u16).to_be_bytes());
-            self.seal_frames(packet_number, frames, out);
-        }
+        out.extend([a, b, stream.tag(), c, d]);
         write(out);
-        let nonce = nonce(kind, packet_number);
-        let tag = self.outgoing.cipher(packet_number).short_tag(nonce, &out[start..]);
+        let content = &out[start + DATA_OVERHEAD - SHORT_TAG_LEN..];
+        let tag =
+            data_tag(self.outgoing.cipher(packet_number), kind, stream, packet_number, content);
         out.extend(tag);
     }
 
-    /// Parses a source or repair packet that is authentic and not a replay. If it has control frames,
-    /// they are decrypted into `text`.
-    pub fn check_data<'a>(
+    /// Accepts a source or repair packet of this `stream`, if it is authentic and not a replay. `is_true`
+    /// is asked last, and must check a source's symbol.
+    pub fn check_data(
         &mut self,
         kind: Kind,
-        body: &'a [u8],
-        text: &mut Vec<u8>,
-    ) -> Result<DataPacket<'a>, DropReason> {
-        let (data, (tagged, tag)) = (DataPacket::parse(kind, body)?, split_tag(body)?);
+        stream: StreamNumber,
+        data: &DataPacket<'_>,
+        is_true: impl FnOnce() -> bool,
+    ) -> Result<(), DropReason> {
         // After a gap of over 2^15 packets this expansion is wrong, until a control packet brings
         // the full packet number.
         let number = expand(data.packet_number.into(), 16, self.replay_window.counters().next);
-        self.accept(data.session, number, |keys| {
-            keys.cipher(number).verifies(nonce(kind, number), tagged, tag)
-                && data.frames.is_none_or(|sealed| open_frames(keys, number, sealed, text))
-        })?;
-        Ok(data)
+        self.accept(data.session, number, |cipher| {
+            tags_are_equal(&data_tag(cipher, kind, stream, number, data.content), data.tag)
+                && is_true()
+        })
     }
 
     pub fn session(&self) -> SessionTag {
@@ -164,7 +159,7 @@ impl PacketProtection {
         &mut self,
         session: SessionTag,
         packet_number: u64,
-        authentic: impl FnOnce(&mut Keyring) -> bool,
+        authentic: impl FnOnce(&Cipher) -> bool,
     ) -> Result<(), DropReason> {
         if session != self.session {
             return Err(DropReason::WrongEpoch);
@@ -172,7 +167,7 @@ impl PacketProtection {
         if !self.replay_window.is_fresh(packet_number) {
             return Err(DropReason::Replayed);
         }
-        if !authentic(&mut self.incoming) {
+        if !authentic(self.incoming.cipher(packet_number)) {
             return Err(DropReason::Tampered);
         }
         self.replay_window.record(packet_number);
@@ -186,11 +181,31 @@ impl PacketProtection {
     }
 }
 
-fn open_frames(keys: &mut Keyring, packet_number: u64, sealed: &[u8], text: &mut Vec<u8>) -> bool {
-    keys.cipher(packet_number).open(nonce(Kind::Control, packet_number), &[], sealed, text)
+/// The tag of a source or a repair. The key stands for the session, and the nonce for the packet number and
+/// the kind. It covers the stream's whole number, since its byte is used again for later streams.
+fn data_tag(
+    cipher: &Cipher,
+    kind: Kind,
+    stream: StreamNumber,
+    packet_number: u64,
+    content: &[u8],
+) -> [u8; SHORT_TAG_LEN] {
+    let nonce = nonce(kind, packet_number);
+    let stream = stream.0.to_be_bytes();
+    match (kind, content.first_chunk::<4>(), content.last_chunk::<TAG_LEN>()) {
+        (Kind::Source, Some(number), Some(symbol_tag)) => {
+            let mut covered = [0; 30];
+            covered[..8].copy_from_slice(&stream);
+            covered[8..12].copy_from_slice(number);
+            covered[12..14].copy_from_slice(&(content.len() as u16).to_be_bytes());
+            covered[14..].copy_from_slice(symbol_tag);
+            cipher.short_tag(nonce, &covered)
+        }
+        _ => cipher.short_tag_with(nonce, content, stream),
+    }
 }
 
-/// The AEAD nonce. It includes the packet type, which is in the hop header where a relay could
+/// The AEAD nonce. It includes the packet type, which is in the record's head where a relay could
 /// change it. The top bits of the packet number are shifted out, but they have selected the key.
 fn nonce(kind: Kind, packet_number: u64) -> u64 {
     packet_number << 8 | kind as u64

@@ -3,11 +3,11 @@
 use crate::TimeDelta;
 
 /// A sliding window over the packet numbers from one peer (RFC 4303, section 3.4.3), stored as a
-/// ring of bits as in RFC 6479.
+/// ring of `WORDS` × 64 bits as in RFC 6479.
 #[derive(Clone, Debug)]
-pub struct ReplayWindow {
+pub struct ReplayWindow<const WORDS: usize = 16> {
     /// One bit for each of the last [`Self::WINDOW`] packet numbers.
-    seen: [u64; Self::WORDS],
+    seen: [u64; WORDS],
     /// A packet with a lower number is so late that it still counts as lost when it arrives.
     settled: u64,
     /// The value of `settled` after the next call to [`Self::settle`].
@@ -29,27 +29,31 @@ pub struct LossCounters {
     pub squares: u64,
 }
 
-impl ReplayWindow {
-    const WORDS: usize = 16;
-    const WINDOW: u64 = 64 * Self::WORDS as u64;
+impl<const WORDS: usize> ReplayWindow<WORDS> {
+    const WINDOW: u64 = 64 * WORDS as u64;
     /// A gap of more packets than this is an outage. It is left out of the loss rate, which
     /// describes the path while it works.
     const OUTAGE: u64 = 768;
 
     pub fn new(first: u64) -> Self {
         let counters = LossCounters { next: first, ..LossCounters::default() };
-        Self { seen: [0; Self::WORDS], settled: first, settling: first, counters }
+        Self { seen: [0; WORDS], settled: first, settling: first, counters }
     }
 
     pub fn counters(&self) -> LossCounters {
         self.counters
     }
 
+    /// Whether this packet number is too new to have left the window.
+    pub fn covers(&self, packet_number: u64) -> bool {
+        self.counters.next.saturating_sub(packet_number) <= Self::WINDOW
+    }
+
     /// Whether this packet number is new. The test is cheap, so make it before checking the tag.
     pub fn is_fresh(&self, packet_number: u64) -> bool {
         let (word, bit) = Self::bit_position(packet_number);
         packet_number >= self.counters.next
-            || (self.counters.next - packet_number <= Self::WINDOW && self.seen[word] & bit == 0)
+            || (self.covers(packet_number) && self.seen[word] & bit == 0)
     }
 
     /// Records a new packet number. Call this only after the packet is authenticated.
@@ -97,7 +101,7 @@ impl ReplayWindow {
     }
 
     fn bit_position(packet_number: u64) -> (usize, u64) {
-        ((packet_number / 64) as usize % Self::WORDS, 1 << (packet_number % 64))
+        ((packet_number / 64) as usize % WORDS, 1 << (packet_number % 64))
     }
 }
 
@@ -164,12 +168,12 @@ mod tests {
     fn a_packet_number_is_fresh_once_and_only_within_the_window() {
         let mut rng = fastrand::Rng::with_seed(1);
         let (mut replay_window, mut seen, mut next) =
-            (ReplayWindow::new(0), std::collections::HashSet::new(), 0u64);
+            (<ReplayWindow>::new(0), std::collections::HashSet::new(), 0u64);
         for _ in 0..100_000 {
             let reach = if rng.u8(..) == 0 { 3_000 } else { 40 };
             let packet_number = (next + rng.u64(..reach)).saturating_sub(reach * 3 / 4);
             let fresh =
-                !seen.contains(&packet_number) && packet_number + ReplayWindow::WINDOW >= next;
+                !seen.contains(&packet_number) && packet_number + <ReplayWindow>::WINDOW >= next;
             assert_eq!(
                 replay_window.is_fresh(packet_number),
                 fresh,
@@ -185,7 +189,7 @@ mod tests {
 
     #[test]
     fn a_reordered_packet_is_not_lost_until_it_has_settled() {
-        let mut replay_window = ReplayWindow::new(0);
+        let mut replay_window = <ReplayWindow>::new(0);
         [0, 3, 1].into_iter().for_each(|packet_number| replay_window.record(packet_number));
         replay_window.settle();
         replay_window.settle();

@@ -132,11 +132,13 @@ pub enum Obstacle {
     /// The path has no relay, and the other end does not answer. An end with the wrong keys does
     /// not answer either.
     NoContact,
+    /// The relay or the other end has another version of the protocol.
+    WrongVersion,
     /// Every relay that answers is full or draining.
     NoRoom,
-    /// A relay answers, but the other end has no session there for this connection and path.
+    /// A relay answers, but the other end is not attached there for this connection and path.
     NoPeer,
-    /// Another process holds this end's session.
+    /// Another process holds this end's attachment.
     Taken,
     /// Initiator: the peer is present, but does not answer the handshake.
     NoHandshake,
@@ -159,6 +161,7 @@ impl Obstacle {
             Self::NoAddress => "no_address",
             Self::NoRelay => "no_relay",
             Self::NoContact => "no_contact",
+            Self::WrongVersion => "wrong_version",
             Self::NoRoom => "no_room",
             Self::NoPeer => "no_peer",
             Self::Taken => "taken",
@@ -202,15 +205,17 @@ pub struct RecvPathStats {
 /// A relay's counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStats {
-    /// Connections with a session at this relay, active or standby.
+    /// Connections that are attached to this relay, active or standby.
     pub connections: usize,
     /// Connections whose initiator is using this relay.
     pub active_connections: usize,
+    /// Trunks, each of which carries one or more of those connections on one side.
+    pub trunks: usize,
     /// Whether the relay is asking its connections to migrate.
     pub draining: bool,
-    /// Datagrams forwarded, in both directions.
+    /// Packets forwarded, in both directions.
     pub forwarded: u64,
-    /// Recoded datagrams added.
+    /// Recoded packets added.
     pub recoded: u64,
     /// Bytes forwarded and added, with IP and UDP headers.
     pub bytes: u64,
@@ -220,7 +225,7 @@ pub struct RelayStats {
     pub over_budget: u64,
 }
 
-/// The packets that an endpoint has dropped.
+/// The packets that an endpoint or a relay has dropped.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Drops {
     /// Pushed out of a deferred connection's full queue.

@@ -17,6 +17,56 @@ pub const MTU_RANGE: std::ops::RangeInclusive<u16> = 576..=9000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u32);
 
+impl ConnectionId {
+    /// The group that it belongs to.
+    pub fn group(self) -> Group {
+        Group(self.0 / Group::SIZE)
+    }
+
+    /// Its number in its group.
+    pub(crate) fn member(self) -> u8 {
+        (self.0 % Group::SIZE) as u8
+    }
+}
+
+/// Connections with consecutive ids, which choose the same relays and threads so that they can share trunks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Group(pub u32);
+
+impl Group {
+    /// The ids in a group. `journal/trunks.md` has the reasons for this number.
+    pub const SIZE: u32 = 32;
+
+    pub(crate) fn connection(self, member: u8) -> ConnectionId {
+        ConnectionId(self.0 * Self::SIZE + u32::from(member))
+    }
+}
+
+/// Numbers the initiators that may control one responder, from 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Console(u8);
+
+impl Console {
+    /// The only one, unless the responder lists several.
+    pub const FIRST: Self = Self(0);
+    /// How many a connection may have.
+    pub const COUNT: u8 = 8;
+
+    /// `None` unless the number is below [`COUNT`](Self::COUNT).
+    pub fn new(number: u8) -> Option<Self> {
+        (number < Self::COUNT).then_some(Self(number))
+    }
+
+    pub(crate) fn from_bits(bits: u8) -> Self {
+        Self(bits % Self::COUNT)
+    }
+
+    /// Its number.
+    pub fn number(self) -> u8 {
+        self.0
+    }
+}
+
 impl fmt::Display for ConnectionId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)

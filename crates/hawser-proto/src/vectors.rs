@@ -1,35 +1,33 @@
 //! Checks the code against the test vectors of `docs/protocol.md`, which come from a separate
 //! implementation.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_codec::Encoder;
 
-use crate::crypto::{Entropy, Secret};
+use crate::crypto::{KeyPair, Secret, key_exchange};
 use crate::handshake::{Agreement, Initiator};
-use crate::hop::{Answer, FirstHop, HopServer, HopSession};
+use crate::hop::{Answer, Attached, Link, Opening, Request, TrunkServer, sort_relays};
 use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
+use crate::testing::TestEnd;
 use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame, Tally};
 use crate::wire::handshake::Initiation;
-use crate::wire::hop::{HopReport, RecodingRequest, RelayStatus};
+use crate::wire::hop::{Attach, Cookie, HopReport, RecodingRequest, RelayStatus};
 use crate::wire::packet::StreamNumber;
 use crate::wire::report::{Arrival, PathReport, Report};
 use crate::wire::symbol::{self, Label, Piece};
-use crate::wire::{FIRST_NUMBER, Kind};
+use crate::wire::trunk::{RecordHead, Records};
+use crate::wire::{FIRST_NUMBER, Header, Kind, Reader};
 use crate::*;
 
 const CONNECTION: ConnectionId = ConnectionId(4007);
 const STREAM: StreamNumber = StreamNumber(258);
 const PATH: usize = 1;
-const CLAIMS: TokenClaims = TokenClaims {
-    connection: CONNECTION,
-    role: Role::Initiator,
-    rate: Rate(40_000_000),
-    expires: 2_000_000_000,
-};
+const NEIGHBOUR: ConnectionId = ConnectionId(4031);
+const CLIENT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 7)), 5000);
 
 fn vector(name: &str) -> Vec<u8> {
     let (_, page) =
@@ -85,89 +83,167 @@ fn config(role: Role) -> ConnectionConfig {
     }
 }
 
-/// The server's answer to an Initial, and the bytes that it sends.
-fn send_initial(
-    now: Time,
-    datagram: &[u8],
-    session: Option<&HopSession>,
-) -> (Result<Answer, DropReason>, Vec<u8>) {
-    let secrets = vec![PoolSecret::from_bytes(key("pool-secret"))];
-    let (server, mut outbox) =
-        (HopServer::new(secrets, Secret::new(key("cookie-key"))), Outbox::default());
-    let answer = server.handle_initial(
-        now,
-        0,
-        ([192, 0, 2, 7], 5000).into(),
-        datagram,
-        session,
-        &mut outbox,
-    );
-    (answer, outbox.bytes().to_vec())
+fn token(connection: ConnectionId, console: u8) -> Token {
+    let claims = TokenClaims::new(connection, Role::Initiator, Rate(40_000_000), 2_000_000_000);
+    let claims = TokenClaims { console: Console::new(console).unwrap(), ..claims };
+    PoolSecret::from_bytes(key("pool-secret")).issue(claims)
 }
 
-#[test]
-fn a_hop() {
-    let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
-    assert_eq!(token.reveal(), BASE64.encode(vector("token")));
-    assert_eq!(send_initial(secs(5), &vector("initial"), None).1, vector("cookie-reply"));
+fn server(secret: &str) -> TrunkServer {
+    let secrets = vec![PoolSecret::from_bytes(key(secret))];
+    TrunkServer::new(secrets, Secret::new(key("cookie-key")), None)
+}
 
-    let (Ok(Answer::Admit(mut session)), _) =
-        send_initial(secs(5), &vector("initial-cookie"), None)
+fn datagrams(outbox: &Outbox) -> Vec<Vec<u8>> {
+    outbox.iter().map(|(_, bytes)| bytes.to_vec()).collect()
+}
+
+/// The server's answer to an Initial, and the datagrams that it sends.
+fn send_initial(
+    server: &mut TrunkServer,
+    datagram: &[u8],
+) -> (Result<Answer, DropReason>, Vec<Vec<u8>>) {
+    let (header, outbox) = (Header::parse(datagram).unwrap(), &mut Outbox::default());
+    let answer = server
+        .check_caller(secs(5), 0, header, Received::new(CLIENT, secs(5), datagram), outbox)
+        .and_then(|caller| server.answer(secs(5), &caller, None, outbox));
+    (answer, datagrams(outbox))
+}
+
+/// Both sides of the trunk, and its opener's request.
+fn open_trunk() -> (Link, TrunkServer, Request) {
+    let mut server = server("pool-secret");
+    let (Ok(Answer::Opened(request)), _) = send_initial(&mut server, &vector("initial-cookie"))
     else {
         panic!("the cookie is refused")
     };
-    let mut outbox = Outbox::default();
-    session.send_status(
-        secs(5),
-        RelayStatus { peer_present: true, refusing: false, carrying: true, wake: true },
-        &mut outbox,
-    );
-    assert_eq!(outbox.bytes(), vector("relay-status"));
+    let (token, own) = (token(CONNECTION, 2), KeyPair::new(Secret::new(key("client-private"))));
+    let opening = Opening {
+        shared: key_exchange(&own.private, &token.pool_key),
+        claims: token.claims(),
+        client_key: own.public,
+        cookie: Cookie::read(&mut Reader::after_header(&vector("cookie-reply")).unwrap()).unwrap(),
+        path: PATH,
+    };
+    (Link::of_client(&opening, CLIENT), server, request)
+}
 
+fn open_at_server<'a>(
+    server: &mut TrunkServer,
+    datagram: &'a [u8],
+) -> Result<Records<'a>, DropReason> {
+    let (header, received) = (Header::parse(datagram)?, Received::new(CLIENT, secs(5), datagram));
+    server.open(secs(5), header, received, &mut Vec::new()).map(|(_, records)| records)
+}
+
+fn hop_report() -> HopReport {
     let config = config(Role::Initiator);
     let report = HopReport::new(&config, &config.paths[PATH], true);
     let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30) };
-    let report =
-        HopReport { horizon: ms(33), recoding: [Some(request), None, None, None], ..report };
-    let report = written(|out| report.write(out));
-    assert_eq!(written(|out| session.report.write(out)), report);
-    assert_eq!(session.open(secs(5), &vector("hop-report")), Ok(&report[..]));
+    HopReport { horizon: ms(33), recoding: [Some(request), None, None, None], ..report }
 }
 
 #[test]
-fn a_taken_session() {
-    // The session is held by the same client with another instance id, from a moment earlier.
-    let earlier = secs(5) - ms(1);
-    let (mut with_cookie, cookie) =
-        (vector("initial-cookie"), send_initial(earlier, &vector("initial"), None).1);
-    with_cookie.splice(35..67, [&cookie[5..29], &[0; 8]].concat());
-    with_cookie.truncate(with_cookie.len() - 16);
-    let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
-    with_cookie.extend(token.key.mac("initial", &[&with_cookie]));
-    let (Ok(Answer::Admit(holder)), _) = send_initial(earlier, &with_cookie, None) else {
-        panic!("no holder")
-    };
+fn opening_a_trunk() {
+    assert_eq!(token(CONNECTION, 2).reveal(), BASE64.encode(vector("token")));
+    let mut initial = vector("initial");
+    assert_eq!(send_initial(&mut server("pool-secret"), &initial).1, [vector("cookie-reply")]);
+    initial[Header::LEN] = 2;
+    assert_eq!(send_initial(&mut server("pool-secret"), &initial).1, [vector("wrong-version")]);
 
-    assert_eq!(send_initial(secs(5), &vector("initial-cookie"), Some(&holder)).1, vector("taken"));
+    let (.., request) = open_trunk();
+    assert_eq!(request.instance.to_be_bytes()[..], vector("instance"));
+    assert_eq!(written(|out| request.report.write(out)), written(|out| hop_report().write(out)));
+}
+
+#[test]
+fn statuses_and_an_attach() {
+    let (client, mut server, request) = open_trunk();
+    let (trunk, instance, outbox) = (request.trunk, request.instance, &mut Outbox::default());
+    let mut opener = None;
+    server.attach(secs(5), request, &mut opener, outbox).unwrap();
+    let status =
+        RelayStatus { peer_present: true, carrying: true, wake: true, ..RelayStatus::default() };
+    opener.unwrap().send_status(secs(5), status, &mut server, outbox);
+    server.seal(0, outbox);
+
+    let (token, report) = (token(NEIGHBOUR, 0), hop_report());
+    let claims = token.claims();
+    let proof = client.attach_proof(&token.key, claims, instance);
+    let attach = written(|out| Attach { claims, instance, proof, report }.write(out));
+    let datagram = vector("report-attach");
+    let records = open_at_server(&mut server, &datagram).unwrap();
+    let head = |kind, id: ConnectionId| RecordHead::new(kind, Console::FIRST, id.member());
+    assert!(records.map(|it| (it.head, it.body)).eq([
+        (head(Kind::Status, CONNECTION), &written(|out| report.write(out))[..]),
+        (head(Kind::Attach, NEIGHBOUR), &attach[..]),
+    ]));
+
+    // Another process has the neighbour's attachment first.
+    let (request, mut slot) = (server.check_attach(0, trunk, NEIGHBOUR, &attach).unwrap(), None);
+    server.attach(secs(5), Request { instance: 1, ..request }, &mut slot, outbox).unwrap();
+    assert_eq!(server.attach(secs(5), request, &mut slot, outbox), Ok(Attached::Contested));
+    server.seal(0, outbox);
+    assert_eq!(datagrams(outbox), ["relay-status", "taken"].map(vector));
+}
+
+/// The positions in a datagram at which a changed bit still leaves the tag valid.
+fn uncovered(datagram: &[u8], mut is_valid: impl FnMut(&[u8]) -> bool) -> Vec<usize> {
+    let passes = |&at: &usize| {
+        let mut changed = datagram.to_vec();
+        changed[at] ^= 1;
+        is_valid(&changed)
+    };
+    (0..datagram.len()).filter(passes).collect()
+}
+
+#[test]
+fn what_a_trunks_tag_covers() {
+    let (mut client, mut server, _) = open_trunk();
+    let bodies = ["source", "initiator-control", "repair"].map(vector);
+    let to_server = vector("to-server");
+    assert_eq!(uncovered(&to_server, |it| open_at_server(&mut server, it).is_ok()), [0; 0]);
+    assert!(open_at_server(&mut server, &to_server).unwrap().map(|it| it.body).eq(&bodies));
+
+    let to_client = vector("to-client");
+    let records = client.open(&to_client, &mut Vec::new()).unwrap().records;
+    assert!(records.clone().map(|it| it.body).eq(&bodies));
+    let heads = records.map(|it| (it.head.console.number(), it.head.congested));
+    assert!(heads.eq([(2, true), (2, false), (2, false)]));
+    let [source, control, repair] = bodies.map(|body| body.len());
+    let repair_at = 12 + source + 4 + control + 4;
+    assert_eq!(
+        uncovered(&to_client, |it| client.open(it, &mut Vec::new()).is_ok()),
+        Vec::from_iter((12..12 + source - 8).chain(repair_at..repair_at + repair - 8))
+    );
+}
+
+/// Otherwise an attacker could use up a packet number with a copy that has lost its last records.
+#[test]
+fn the_bytes_that_a_tag_covers_are_not_a_datagram_themselves() {
+    let (mut client, mut server, request) = open_trunk();
+    let outbox = &mut Outbox::default();
+    for (kind, len) in [(Kind::Source, 300), (Kind::Control, 100)] {
+        let head = RecordHead::new(kind, Console::FIRST, CONNECTION.member());
+        server.send(request.trunk, head, 1400, outbox, |out| out.extend(vec![7; len]));
+    }
+    server.seal(0, outbox);
+    let [whole] = &datagrams(outbox)[..] else { panic!("the records share a datagram") };
+    let shortened = [&whole[..12], &whole[12 + 300 - 8..]].concat();
+    assert_eq!(client.open(&shortened, &mut Vec::new()).err(), Some(DropReason::Malformed));
+    assert!(!client.open(whole, &mut Vec::new()).unwrap().is_duplicate);
 }
 
 #[test]
 fn a_pool() {
-    let mut config = config(Role::Initiator);
-    let token = PoolSecret::from_bytes(key("pool-secret")).issue(CLAIMS);
-    let address = |name: u8| SocketAddr::from(([192, 0, 2, name], 5000));
-    let relay = |&name: &u8| RelayAddress { name: char::from(name).into(), address: address(name) };
-    let mut names = b"abcde".to_vec();
-    for first in vector("order") {
-        let pool = names.iter().map(relay).collect();
-        config.paths[0].route = Route::Relays { pool, token: token.clone() };
-        let pair = Secret::new(key("pair"));
-        let mut hops = FirstHop::all(&config, &pair, &mut Entropy::new([0; 32]));
-        let report = HopReport::new(&config, &config.paths[0], false);
-        hops[0].poll(secs(1), true, report, &mut Outbox::default());
-        assert_eq!(hops[0].next_hop(), Some(address(first)));
-        names.retain(|&name| name != first);
-    }
+    let order = |group| {
+        let relay = |name: char| RelayAddress { name: name.into(), address: CLIENT };
+        let mut relays = Vec::from_iter("abcde".chars().map(relay));
+        sort_relays(group, &mut relays);
+        String::from_iter(relays.into_iter().map(|relay| relay.name)).into_bytes()
+    };
+    assert_eq!(order(CONNECTION.group()), vector("order"));
+    assert!((250..282).map(|group| order(Group(group))[0]).eq(vector("first-choices")));
 }
 
 #[test]
@@ -198,15 +274,11 @@ fn a_session() {
 #[test]
 fn a_path_with_no_relay() {
     let mut config = config(Role::Initiator);
-    let address = SocketAddr::from(([192, 0, 2, 7], 5000));
-    config.paths[0].route = Route::Connect(address);
-    let (mut end, mut outbox) = (Connection::new(config, [0; 32], secs(1)), Outbox::default());
+    config.paths[0].route = Route::Connect(CLIENT);
+    let (mut end, mut outbox) = (TestEnd::new(config, [0; 32], secs(1)), Outbox::default());
     end.poll_transmit(secs(1), &mut outbox);
 
-    let server =
-        HopServer::new(vec![PoolSecret::from_bytes(key("direct-secret"))], Secret::new([0; 32]));
-    let answer =
-        server.handle_initial(secs(1), 0, address, outbox.bytes(), None, &mut Outbox::default());
+    let (answer, _) = send_initial(&mut server("direct-secret"), &datagrams(&outbox)[0]);
     assert!(matches!(answer, Ok(Answer::CookieSent)));
 }
 
@@ -283,7 +355,14 @@ fn the_responders_frames() {
         LossCounters { next: FIRST_NUMBER + 10, arrived: 7, missing: 3, bursts: 2, squares: 5 };
     let arrivals =
         [Arrival { number: FIRST_NUMBER + 8, at: secs(7) - ms(4) }].into_iter().collect();
-    let heard = PathReport { counters, recoded: 1, bytes: 20_000, quarantined: true, arrivals };
+    let heard = PathReport {
+        counters,
+        recoded: 1,
+        bytes: 20_000,
+        congested: 4,
+        quarantined: true,
+        arrivals,
+    };
     let (clock_offset, paths) = (Some(-4_993_000_000_000), [silent, heard].into_iter().collect());
     let control = Control {
         at: secs(7),
@@ -319,19 +398,15 @@ fn data_packets() {
     for symbol in ["symbol-0", "symbol-1"].map(vector) {
         encoder.push(symbol.len(), |room| room.copy_from_slice(&symbol));
     }
-    let source = |number: u64| [&(number as u32).to_be_bytes(), encoder.symbol(number)].concat();
-    let (first, second) = (source(FIRST_NUMBER), source(FIRST_NUMBER + 1));
+    let source = [&(FIRST_NUMBER as u32).to_be_bytes(), encoder.symbol(FIRST_NUMBER)].concat();
     let repair = written(|out| encoder.write_repair(0xbeef, &[encoder.window()], out));
     let mut protection = PacketProtection::new(&agreement(), Role::Initiator, PATH);
     protection.packet_number = u32::MAX.into();
-    let frames = vector("initiator-frames");
-    for (name, kind, content) in [
-        ("source", Kind::Source, first),
-        ("repair", Kind::Repair, repair),
-        ("source-frames", Kind::SourceWithFrames, second),
-    ] {
-        let mut body = Vec::new();
-        protection.tag_data(kind, STREAM.tag(), &frames, &mut body, |out| out.extend(content));
+    for (name, kind, content) in
+        [("source", Kind::Source, source), ("repair", Kind::Repair, repair)]
+    {
+        let body =
+            written(|body| protection.tag_data(kind, STREAM, body, |out| out.extend(content)));
         assert_eq!(body, vector(name));
     }
 }

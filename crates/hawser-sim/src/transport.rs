@@ -105,7 +105,7 @@ pub fn path_config(
             scenario.least_delay(path, direction)
         })
     });
-    let mtu = keys.mtu.min(*MTU_RANGE.end());
+    let mtu = keys.hop_mtu(Hop::beside(end)).min(*MTU_RANGE.end());
     PathConfig { rate: rate(scenario, stream, path, end), mtu, min_delay, min_delay_back, route }
 }
 

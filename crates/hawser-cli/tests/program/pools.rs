@@ -11,7 +11,8 @@ use crate::test_network::{COMMANDS, TestNetwork, changes, drain};
 const CONNECTIONS: usize = 8;
 
 fn loaded(network: &mut TestNetwork) {
-    (0..CONNECTIONS as u32).for_each(|id| _ = network.add_connection(id));
+    // Each is in a group of its own, so that every relay gets some.
+    (0..CONNECTIONS as u32).for_each(|group| _ = network.add_connection(32 * group));
 }
 
 /// Adds a relay, upgrades one, retires one and rotates the secret, calling `between` after each step.

@@ -6,6 +6,7 @@ use std::thread;
 use std::time::Duration;
 
 use hawser_daemon::log::Event;
+use hawser_proto::testing::{kind, peek_records};
 use hawser_testkit::eventually;
 use parking_lot::Mutex;
 
@@ -20,7 +21,7 @@ const HELD: usize = 150;
 
 /// Whether it holds control frames, a source symbol or a repair symbol. The kind is not encrypted.
 fn is_end_to_end(datagram: &[u8]) -> bool {
-    matches!(datagram[0] >> 4, 6..=8 | 10 | 11)
+    peek_records(datagram).iter().any(|(_, kind, _)| (kind::CONTROL..=kind::REPAIR).contains(kind))
 }
 
 /// The survivor's microwave hop holds datagrams back, and releases them slowly after the other end

@@ -58,6 +58,7 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
         "hawser.path",
         "hawser.symbol.length",
         "hawser.towards",
+        "hawser.type",
     ];
     let frames = tshark(&network.fixture, &["-Y", "udp"], &names);
     let values = |column| {
@@ -65,8 +66,9 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
         let values = cells.flat_map(|cell| cell.split(',')).filter_map(|value| value.parse().ok());
         Vec::from_iter(values.collect::<BTreeSet<u32>>())
     };
-    // Control frames seldom ride in a repair here, so the last kind may be missing.
-    assert!(values(0).starts_with(&Vec::from_iter(0..11)), "{:?}", values(0));
+    // With one connection, an Attach is sent only if a Status is lost or late.
+    assert!(values(0).ends_with(&Vec::from_iter(3..10)), "{:?}", values(0));
+    assert_eq!(values(5), [0, 1, 2, 14]);
     assert_eq!((values(1), values(2)), (vec![0], vec![0, 1, 2]));
     assert_eq!(values(4), [0, 1], "both directions");
     assert!(values(3).contains(&1_028), "a symbol adds 28 bytes to its message");
@@ -87,9 +89,10 @@ fn vector(name: &str) -> String {
     lines.flat_map(str::split_whitespace).collect()
 }
 
-/// A datagram of this kind, in a session of the vectors' connection and path.
-fn in_session(kind: u8, packet_number: u8, body: &str) -> String {
-    format!("{kind:x}900000fa70000{packet_number:02x}{body}{}", "ee".repeat(8))
+/// A datagram with one record of this kind, in a trunk of the vectors' connection and path.
+fn in_trunk(kind: u8, packet_number: u8, body: &str) -> String {
+    let (len, tag) = (body.len() / 2, "ee".repeat(8));
+    format!("e900000fa70000{packet_number:02x}{kind:x}007{len:04x}{body}{tag}")
 }
 
 /// What tshark shows of these datagrams, under each of `fields`.
@@ -105,27 +108,22 @@ fn dissect(datagrams: &[String], options: &[&str], fields: &[&str]) -> Vec<Strin
 #[test]
 fn the_specifications_datagrams_read_as_it_says() {
     let whole = |name, summary| (vector(name), summary);
-    let body = |kind, name, summary| (in_session(kind, 0, &vector(name)), summary);
+    let body = |kind, name, summary| (in_trunk(kind, 0, &vector(name)), summary);
     let recoded = |name, summary| {
         let line =
             blocks(CODING, "text").into_iter().flat_map(str::lines).find(|l| l.contains(name));
         let equation = String::from_iter(line.unwrap().split_whitespace().skip(2));
-        (in_session(9, 0, &format!("d3c302{equation}")), summary)
+        (in_trunk(9, 0, &format!("d3c302{equation}")), summary)
     };
-    let mut repair_with_frames = vector("repair");
-    repair_with_frames.insert_str(10, "0002abcd");
-    let run =
-        [(8, 1, "repair"), (7, 2, "source"), (10, 3, "source-frames"), (6, 4, "initiator-control")];
-    let run = run
-        .map(|(kind, packet_number, name)| in_session(kind, packet_number, &vector(name)))
-        .concat();
+    let run = [(8, 1, "repair"), (7, 2, "source"), (6, 3, "initiator-control")];
+    let run = run.map(|(kind, number, name)| in_trunk(kind, number, &vector(name))).concat();
     let (datagrams, summaries): (Vec<_>, Vec<_>) = [
         whole("initial", "Initial, connection 4007, path 1"),
         whole("cookie-reply", "CookieReply, connection 4007, path 1"),
-        whole("taken", "path 1: taken"),
+        whole("taken", "Status, connection 4031, path 1: relay status, taken"),
         whole("initial-cookie", "InitialWithCookie, connection 4007, path 1"),
         whole("relay-status", "relay status, peer present, carrying, wake"),
-        whole("hop-report", "hop report, loss 0.0%, tick 20 ms"),
+        whole("report-attach", "hop report, loss 0.0%, tick 20 ms (and 1 more)"),
         body(4, "initiation", "Initiation, connection 4007, path 1"),
         body(5, "response", "Response, connection 4007, path 1"),
         body(5, "busy", "path 1: busy"),
@@ -137,10 +135,12 @@ fn the_specifications_datagrams_read_as_it_says() {
         recoded("16:fa,18:a9", "combines 4 of 10 from 16"),
         recoded("64:01,66:02", "combines 0 of 0 from 64 and 3 of 8 from 64"),
         recoded("Truncated beef 000003e8 8004", "Malformed: truncated"),
-        ("f900000fa7".into(), "Malformed: unknown kind"),
-        (run, "combines 2 of 2 from 4294966796 (and 3 more)"),
-        body(10, "source-frames", "stream 2, symbol 4294966797"),
-        (in_session(11, 0, &repair_with_frames), "stream 2, combines 2 of 2 from 4294966796"),
+        ("d900000fa7".into(), "Malformed: unknown type"),
+        (run, "combines 2 of 2 from 4294966796 (and 2 more)"),
+        whole("to-server", "stream 2, symbol 4294966796 (and 2 more)"),
+        whole("to-client", "stream 2, symbol 4294966796 (and 2 more)"),
+        whole("wrong-version", "WrongVersion, connection 4007, path 1"),
+        body(12, "source", "Unknown, connection 4007, path 1"),
     ]
     .into_iter()
     .unzip();
@@ -158,14 +158,20 @@ fn the_specifications_datagrams_read_as_it_says() {
     let filters = GUIDE.lines().filter_map(|line| line.strip_prefix("| `")?.split_once('`'));
     let any = Vec::from_iter(filters.map(|(filter, _)| format!("({filter})"))).join(" || ");
     let found = dissect(&datagrams, &["-Y", &any], &["frame.number"]);
-    assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19 21");
+    assert_eq!(found.join(" "), "1 7 12 13 14 15 16 17 18 19 20 21 22");
 }
 
 /// A process that was held up sends such runs.
 #[test]
 fn runs_of_handshake_and_status_datagrams_are_split() {
-    let names = ["initial", "cookie-reply", "taken", "initial-cookie", "relay-status"];
-    let runs = names.map(|name| vector(name).repeat(2));
-    let kinds = dissect(&runs, &["-Y", "!hawser.malformed"], &["hawser.kind"]);
-    assert_eq!(kinds, ["0,0", "1,1", "1,1", "2,2", "3,3"]);
+    let names = ["initial", "cookie-reply", "wrong-version", "initial-cookie", "relay-status"];
+    let pairs = names.map(|name| [name; 2]).into_iter();
+    let pairs = pairs.chain([
+        ["initial-cookie", "initial"],
+        ["to-server", "initial"],
+        ["to-client", "cookie-reply"],
+    ]);
+    let runs = Vec::from_iter(pairs.map(|pair| pair.map(vector).concat()));
+    let kinds = dissect(&runs, &["-Y", "!hawser.malformed"], &["hawser.type"]);
+    assert_eq!(kinds, ["0,0", "1,1", "15,15", "2,2", "14,14", "2,0", "14,0", "14,1"]);
 }

@@ -104,8 +104,7 @@ fn plan(port: u16, metrics_port: u16) -> anyhow::Result<Vec<File>> {
         let mut text = peer_text(&end, public_key, gateway, metrics(gateway));
         let End { name: end, role, .. } = end;
         for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
-            let token =
-                secret.issue(TokenClaims { connection: CONNECTION, role, rate: *rate, expires });
+            let token = secret.issue(TokenClaims::new(CONNECTION, role, *rate, expires));
             files.push((format!("keys/{end}-{path}.pass"), secrets::line(&token), PRIVATE));
             text += &path_text(index, end, *port);
         }

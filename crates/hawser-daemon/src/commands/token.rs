@@ -35,6 +35,7 @@ pub struct Args {
 
 pub fn run(Args { secret_file, id, role, rate, valid_for, out }: Args) -> anyhow::Result<ExitCode> {
     let claims = TokenClaims {
+        console: Default::default(),
         connection: ConnectionId(id),
         role,
         rate,

@@ -69,6 +69,8 @@ faults! {
     NoRelay = "no_relay",
     /// See [`Obstacle::NoContact`].
     NoContact = "no_contact",
+    /// See [`Obstacle::WrongVersion`]. A relay also says it of a client.
+    WrongVersion = "wrong_version",
     /// The path works in one direction only.
     OneWay = "one_way",
     /// See [`Obstacle::NoRoom`].

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use hawser::Direction;
 use hawser::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
-use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PathState};
+use hawser_proto::{DropReason, MAX_PATHS, Obstacle, PROTOCOL_VERSION, PathState};
 use serde::{Deserialize, Serialize};
 
 pub use fault::Fault;
@@ -76,6 +76,13 @@ impl Diagnosis {
     /// relay never answers such a client, so only the relay can say why.
     pub fn of_relay_drops(reason: DropReason) -> Option<Self> {
         let (fault, why) = match reason {
+            DropReason::WrongVersion => {
+                let message = format!(
+                    "the relay rejects a client that does not speak version {PROTOCOL_VERSION} of the \
+                     protocol. If that end is yours, install the same release of Hawser on both"
+                );
+                return Some(Self { fault: Fault::WrongVersion, paths: Vec::new(), message });
+            }
             DropReason::WrongToken => (Fault::WrongToken, "is not from any of its `secrets`"),
             DropReason::ExpiredToken => (Fault::ExpiredToken, "has expired, by this host's clock"),
             _ => return None,
@@ -232,6 +239,11 @@ fn explain(obstacle: Obstacle) -> Cause {
             Fault::NoContact,
             "the peer is not heard. Check that it runs, that UDP gets there and back, that \
              {order}, and that {keys}",
+        ),
+        Obstacle::WrongVersion => (
+            Fault::WrongVersion,
+            "the relay or the peer speaks another version of the protocol. Install the same release \
+             of Hawser on both",
         ),
         Obstacle::OneWay => (
             Fault::OneWay,

@@ -157,7 +157,7 @@ impl<'a> Fleet<'a> {
     fn path(&self, pool: &Pool, side: Side, connection: ConnectionId, role: Role) -> PathEntry {
         let (rate, expires) = (pool.rate, self.inventory.tokens_expire.unix_seconds());
         let secret = self.key.pool(&pool.name, pool.secret_version);
-        let token = secret.issue(TokenClaims { connection, role, rate, expires });
+        let token = secret.issue(TokenClaims::new(connection, role, rate, expires));
         PathEntry {
             mtu: pool.mtu,
             min_delay: pool.min_delay,

@@ -1,4 +1,4 @@
-//! The relay service: threads that share one address, each with its share of the connections.
+//! The relay service: threads that share one address, each with its share of the groups of connections.
 
 mod snapshot;
 mod worker;
@@ -8,11 +8,11 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use hawser_io::{Options, Socket};
-use hawser_proto::{CONNECTION_ID_OFFSET, Rate, RelayConfig};
+use hawser_proto::RelayConfig;
 
 use hawser::Error;
 use hawser::config::{RelaySettings, validate_relay};
-use hawser::runtime::pool::{OnPanic, WorkerHandle, WorkerPool};
+use hawser::runtime::pool::{OnPanic, STEERING_KEY, WorkerHandle, WorkerPool};
 pub use snapshot::RelaySnapshot;
 use worker::Worker;
 
@@ -45,12 +45,17 @@ impl Relay {
             settings.threads.map_or_else(|| cores().min(USUAL_THREADS), NonZeroUsize::get);
         let address = settings.listen;
         let destinations = address.ip().is_unspecified();
-        let options =
-            Options { dscp: settings.dscp, destinations, many_peers: true, ..Options::default() };
-        let sockets = Socket::bind_group(address, &options, threads, CONNECTION_ID_OFFSET)
+        let options = Options {
+            dscp: settings.dscp,
+            destinations,
+            ecn: true,
+            many_peers: true,
+            ..Options::default()
+        };
+        let sockets = Socket::bind_group(address, &options, threads, STEERING_KEY)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
         let address = sockets[0].local_addr();
-        let workers = Worker::for_each(sockets, &share(&settings.config, threads))?;
+        let workers = Worker::for_each(sockets, &settings.config)?;
         let pool = WorkerPool::start("relay", workers, OnPanic::Abort)?;
         Ok(Self { address, settings, pool })
     }
@@ -112,8 +117,8 @@ impl RelayControl {
     pub fn reconfigure(&self, config: &RelayConfig) -> Result<(), Error> {
         validate_relay(config)?;
         self.workers.iter().try_for_each(|worker| {
-            let share = share(config, self.workers.len());
-            worker.call(|worker| worker.relay.reconfigure(share))
+            let config = config.clone();
+            worker.call(|worker| worker.relay.reconfigure(config))
         })
     }
 
@@ -122,16 +127,6 @@ impl RelayControl {
     pub fn set_draining(&self, draining: bool) -> Result<(), Error> {
         let set = move |worker: &mut Worker| worker.relay.set_draining(draining);
         self.workers.iter().try_for_each(|worker| worker.call(set))
-    }
-}
-
-/// One thread's share of the limits. CPU time runs out for each thread separately, so one thread
-/// cannot use another's free capacity.
-fn share(config: &RelayConfig, threads: usize) -> RelayConfig {
-    RelayConfig {
-        max_connections: config.max_connections.div_ceil(threads),
-        max_rate: config.max_rate.map(|rate| Rate(rate.0.div_ceil(threads as u64))),
-        ..config.clone()
     }
 }
 

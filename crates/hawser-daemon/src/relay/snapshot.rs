@@ -22,6 +22,7 @@ impl AddAssign for RelaySnapshot {
     fn add_assign(&mut self, other: Self) {
         self.protocol.connections += other.protocol.connections;
         self.protocol.active_connections += other.protocol.active_connections;
+        self.protocol.trunks += other.protocol.trunks;
         self.protocol.draining |= other.protocol.draining;
         self.protocol.forwarded += other.protocol.forwarded;
         self.protocol.recoded += other.protocol.recoded;

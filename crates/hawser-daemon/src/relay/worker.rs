@@ -4,17 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
-use hawser_proto::{
-    ConnectionId, DropReason, Envelope, FairQueue, Outbox, Relay, RelayConfig, SLICE, Time,
-    TimeDelta, addressee,
-};
+use hawser_proto::{Envelope, Outbox, Received, Relay, RelayConfig, Time, TimeDelta, addressee};
 
 use super::snapshot::RelaySnapshot;
 use hawser::now;
 use hawser::runtime::clock::{Interval, WallClock, entropy};
 use hawser::runtime::packed::{BatchQueue, Packed};
+use hawser::runtime::packets::{outgoing, received};
 use hawser::runtime::pool::{AT_ONCE, Work, owner};
-use hawser::stats::Datagrams;
 
 const SOCKET: u64 = 0;
 const QUEUE: u64 = 1;
@@ -27,13 +24,6 @@ const QUEUE_BYTES: usize = 4 << 20;
 /// than usual scheduling jitter, and a small part of a deadline.
 const BEHIND: TimeDelta = TimeDelta::from_millis(4);
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
-/// The time that a connection is charged for each of its datagrams, and for each GSO run that is sent for
-/// it. Sending happens later and for all connections together, so it cannot be measured.
-const DATAGRAM_TIME: TimeDelta = TimeDelta::from_nanos(400);
-const RUN_TIME: TimeDelta = TimeDelta::from_micros(3);
-
-/// Where a datagram came from, and when.
-type Origin = (Envelope, Time);
 
 pub(super) struct Worker {
     pub relay: Relay,
@@ -43,10 +33,9 @@ pub(super) struct Worker {
     inbox: Inbox,
     outbox: Outbox,
     /// Every worker's queue. The kernel steers a GRO run by its first datagram, so the rest of a
-    /// run with several connections may reach the wrong worker.
-    queues: Arc<[BatchQueue<Origin>]>,
-    redirected: Packed<Origin>,
-    fair_queue: FairQueue<ConnectionId, Origin>,
+    /// run with several trunks may reach the wrong worker.
+    queues: Arc<[BatchQueue<Envelope>]>,
+    redirected: Packed<Envelope>,
     wall: WallClock,
     sweeping: Interval,
     counts: RelaySnapshot,
@@ -62,7 +51,6 @@ impl Work for Worker {
 
     fn turn(&mut self, ready: &[u64]) -> Time {
         let now = now();
-        self.fair_queue.begin_turn();
         if let Some(offset) = self.wall.poll_offset(now) {
             self.relay.set_wall_offset(offset);
         }
@@ -74,11 +62,9 @@ impl Work for Worker {
             self.read_queue();
         }
         let drained = !ready.contains(&SOCKET) || (0..BATCHES).any(|_| self.read_socket());
-        let caught_up = drained && !self.fair_queue.is_busy();
-        if let Some(connection) = self.fair_queue.next_connection() {
-            self.serve_deferred(connection);
-        }
-        if caught_up { self.sweeping.next() } else { AT_ONCE }
+        self.relay.end_turn(hawser::now(), &mut self.outbox);
+        self.flush();
+        if drained && !self.relay.is_behind() { self.sweeping.next() } else { AT_ONCE }
     }
 }
 
@@ -100,17 +86,23 @@ impl Worker {
                 outbox: Outbox::default(),
                 queues: queues.clone(),
                 redirected: Packed::default(),
-                fair_queue: FairQueue::default(),
                 wall,
                 sweeping: Interval::new(SWEEP_EVERY),
                 counts: RelaySnapshot::default(),
             })
         };
-        sockets.into_iter().enumerate().map(worker).collect()
+        let mut workers =
+            sockets.into_iter().enumerate().map(worker).collect::<io::Result<Vec<_>>>()?;
+        if let [first, others @ ..] = &mut workers[..] {
+            others.iter_mut().for_each(|other| other.relay.share_limits_with(&first.relay));
+        }
+        Ok(workers)
     }
 
     pub fn snapshot(&self) -> RelaySnapshot {
-        RelaySnapshot { protocol: self.relay.stats(), ..self.counts.clone() }
+        let mut snapshot = RelaySnapshot { protocol: self.relay.stats(), ..self.counts.clone() };
+        snapshot.datagrams.add_drops(self.relay.drops());
+        snapshot
     }
 
     /// Handles one batch, and returns whether it has emptied the socket.
@@ -122,28 +114,22 @@ impl Worker {
         let newest = self.inbox.last_arrived().map_or(now, Time::from_nanos);
         // If that was the last of it, the thread has caught up, however late it is.
         let behind = !self.inbox.is_drained() && now - newest > BEHIND;
-        let mut batch =
-            Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now, behind);
-        for datagram in self.inbox.iter() {
-            let envelope = Envelope { from: datagram.from, to: datagram.to };
-            let (origin, bytes) = ((envelope, Time::from_nanos(datagram.arrived)), datagram.bytes);
+        self.relay.set_overloaded(behind);
+        self.counts.shed_batches += u64::from(behind);
+        for received in self.inbox.iter().map(|datagram| received(0, datagram)) {
             datagrams.received += 1;
-            let outcome = addressee(bytes).and_then(|(connection, _)| {
-                let owner = owner(connection, self.queues.len());
-                if owner == self.place {
-                    return batch.take(connection, origin, bytes, datagrams);
-                }
-                if self.queues[owner].push(origin, bytes) {
-                    self.counts.redirected += 1;
-                } else {
-                    datagrams.overflowed += 1;
-                }
-                Ok(())
-            });
-            datagrams.note_outcome(outcome);
+            let group = addressee(received.bytes);
+            let owner = group.map_or(self.place, |group| owner(group, self.queues.len()));
+            if owner == self.place {
+                _ = self.relay.handle_datagram(now, received, &mut self.outbox);
+            } else if self.queues[owner].push(received.envelope, received.bytes) {
+                self.counts.redirected += 1;
+            } else {
+                datagrams.overflowed += 1;
+            }
         }
-        batch.recode();
-        self.flush(behind);
+        self.relay.poll_transmit(now, &mut self.outbox);
+        self.flush();
         self.inbox.is_drained()
     }
 
@@ -151,133 +137,24 @@ impl Worker {
         self.queues[self.place].take(&mut self.redirected);
         // The queue is always taken whole, so only its oldest datagram shows a backlog.
         let (now, oldest) = (now(), self.redirected.iter().next());
-        let behind = oldest.is_some_and(|((_, arrived), _)| now - arrived > BEHIND);
-        let mut batch =
-            Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now, behind);
-        for (origin, bytes) in self.redirected.iter() {
-            let datagrams = &mut self.counts.datagrams;
-            let outcome = addressee(bytes)
-                .and_then(|(connection, _)| batch.take(connection, origin, bytes, datagrams));
-            datagrams.note_outcome(outcome);
-        }
-        batch.recode();
-        self.flush(behind);
-    }
-
-    /// Gives a deferred connection one slice.
-    fn serve_deferred(&mut self, connection: ConnectionId) {
-        let mut batch =
-            Batch::new(&mut self.relay, &mut self.outbox, &mut self.fair_queue, now(), false);
-        let mut used = TimeDelta::ZERO;
-        while used < SLICE
-            && let Some((origin, bytes)) = batch.fair_queue.pop(connection)
-        {
-            let (outcome, time) = batch.handle(connection, origin, &bytes);
-            self.counts.datagrams.note_outcome(outcome);
-            used = used + time;
-        }
-        if used + batch.recode() < SLICE {
-            self.fair_queue.remove_if_empty(connection);
-        }
-        self.flush(false);
-    }
-
-    fn flush(&mut self, behind: bool) {
-        self.outbox.sort_by_destination();
-        let datagrams = self.outbox.iter().map(|(it, bytes)| (it.from, it.to, bytes));
-        let dropped = self.socket.send_each_from(datagrams);
-        self.counts.datagrams.note_sent(self.outbox.transmits().len(), dropped);
+        let behind = oldest.is_some_and(|(envelope, _)| now - envelope.arrived > BEHIND);
+        self.relay.set_overloaded(behind);
         self.counts.shed_batches += u64::from(behind);
+        for (envelope, bytes) in self.redirected.iter() {
+            _ = self.relay.handle_datagram(now, Received { envelope, bytes }, &mut self.outbox);
+        }
+        self.relay.poll_transmit(now, &mut self.outbox);
+        self.flush();
+    }
+
+    fn flush(&mut self) {
+        let transmits = self.outbox.transmits();
+        if !transmits.is_empty() {
+            let dropped =
+                self.socket.send_each(transmits.iter().map(|it| outgoing(&self.outbox, it)));
+            self.counts.datagrams.note_sent(transmits.len(), dropped);
+        }
         self.outbox.clear();
-    }
-}
-
-/// Datagrams that were read together.
-///
-/// A connection's recoded packets are made as soon as another connection's datagram comes up. Its buffer is
-/// then still in the cache, and they leave in the same GSO run as its forwarded packets.
-struct Batch<'a> {
-    relay: &'a mut Relay,
-    outbox: &'a mut Outbox,
-    fair_queue: &'a mut FairQueue<ConnectionId, Origin>,
-    now: Time,
-    behind: bool,
-    /// The connection of the last datagram that was handled.
-    connection: Option<ConnectionId>,
-}
-
-impl<'a> Batch<'a> {
-    fn new(
-        relay: &'a mut Relay,
-        outbox: &'a mut Outbox,
-        fair_queue: &'a mut FairQueue<ConnectionId, Origin>,
-        now: Time,
-        behind: bool,
-    ) -> Self {
-        Self { relay, outbox, fair_queue, now, behind, connection: None }
-    }
-
-    /// Handles a datagram, or queues it if its connection is deferred.
-    fn take(
-        &mut self,
-        connection: ConnectionId,
-        origin: Origin,
-        bytes: &[u8],
-        datagrams: &mut Datagrams,
-    ) -> Result<(), DropReason> {
-        if self.fair_queue.is_deferred(connection) {
-            datagrams.overflowed += self.fair_queue.push(connection, 0, origin, bytes);
-            return Ok(());
-        }
-        self.handle(connection, origin, bytes).0
-    }
-
-    /// Returns the outcome, and the time that the connection was charged.
-    fn handle(
-        &mut self,
-        connection: ConnectionId,
-        (envelope, arrived): Origin,
-        bytes: &[u8],
-    ) -> (Result<(), DropReason>, TimeDelta) {
-        if self.connection != Some(connection) {
-            self.recode();
-        }
-        let before = self.progress();
-        let outcome = self.relay.handle_datagram(self.now, arrived, envelope, bytes, self.outbox);
-        let time = DATAGRAM_TIME + self.time_since(before);
-        // Anyone can invent connection ids, and they must not take up memory.
-        if outcome != Err(DropReason::UnknownConnection) {
-            self.fair_queue.charge(connection, time);
-            self.connection = Some(connection);
-        }
-        (outcome, time)
-    }
-
-    /// Makes the recoded packets that are due, and returns the time that their connection was charged.
-    fn recode(&mut self) -> TimeDelta {
-        let Some(connection) = self.connection.take() else { return TimeDelta::ZERO };
-        let before = self.progress();
-        if self.behind {
-            self.relay.shed_recoding();
-        } else {
-            self.relay.poll_recoded(self.now, self.outbox);
-        }
-        let time = self.time_since(before);
-        self.fair_queue.charge(connection, time);
-        time
-    }
-
-    /// The work of recoding so far, and the number of datagrams to send.
-    fn progress(&self) -> (hawser_proto::Work, usize) {
-        (self.relay.stats().work, self.outbox.transmits().len())
-    }
-
-    /// The time that the recoding since then took, and that the new runs will take to send.
-    fn time_since(&self, (work, transmits): (hawser_proto::Work, usize)) -> TimeDelta {
-        let pairs = self.outbox.transmits()[transmits.saturating_sub(1)..].windows(2);
-        let breaks =
-            pairs.filter(|it| (it[0].to, it[0].range.len()) != (it[1].to, it[1].range.len()));
-        TimeDelta::from_nanos(self.relay.stats().work.0 - work.0) + RUN_TIME * breaks.count() as u64
     }
 }
 

@@ -74,12 +74,13 @@ fn a_relay_that_recodes_everything_delivers_a_slow_stream() {
 #[test]
 fn a_run_of_mixed_connections_reaches_their_threads_and_junk_is_counted() {
     let relay = start_relay(V4, 3);
-    // Catch a real datagram, and make it claim to be of six connections in turn.
+    // Catch a real datagram, and make it claim to be of six groups in turn.
     let bait = UdpSocket::bind(reserve_address_on(V4)).unwrap();
     let _console = open(Initiator, &[Path::Pool(vec![bait.local_addr().unwrap()])]);
     let mut real = [0; 2000];
     let len = bait.recv(&mut real).unwrap();
-    let forged = [3u32, 4, 5, 6, 7, 8].map(|id| {
+    let forged = [3, 4, 5, 6, 7, 8].map(|group| {
+        let id = group * hawser_proto::Group::SIZE;
         let mut bytes = real[..len].to_vec();
         bytes[hawser_proto::CONNECTION_ID_OFFSET..][..4].copy_from_slice(&id.to_be_bytes());
         bytes

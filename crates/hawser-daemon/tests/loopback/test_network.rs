@@ -75,6 +75,7 @@ impl Path {
                 let named =
                     |&address: &SocketAddr| RelayAddress { name: address.to_string(), address };
                 let claims = TokenClaims {
+                    console: Default::default(),
                     connection: ConnectionId(id),
                     role,
                     rate: RATE,

@@ -6,17 +6,14 @@
 mod receiving;
 mod sending;
 
-use hawser_proto::testing::TestPeer;
+use hawser_proto::testing::{HopPayload, TestPeer};
 use hawser_proto::{Role, TimeDelta, WallOffset};
 
 use self::receiving::Seen;
 use self::sending::Stream;
 use crate::application::{Application, NAMES, streams};
 use crate::fixture::{Fixture, START, connection, mirror};
-use crate::forge::{
-    self, CONTROL, INITIATION, REPAIR, REPAIR_WITH_FRAMES, RESPONSE, SOURCE, SOURCE_WITH_FRAMES,
-    VARINT, frame,
-};
+use crate::forge::{self, CONTROL, INITIATION, REPAIR, RESPONSE, SOURCE, VARINT, frame};
 use crate::tape::{Tape, assert_connects};
 
 const TICK: TimeDelta = TimeDelta::from_millis(20);
@@ -69,7 +66,7 @@ struct HostilePeer {
     handshake: Vec<u8>,
     /// Sessions, and streams that the application has replaced. Each allows a new epoch at once.
     fresh_starts: u64,
-    /// Control frames that wait for the next source or repair.
+    /// Control frames that wait to share a datagram with the next source or repair.
     riding: Option<Vec<u8>>,
     /// The streams that it sends, and the number for the next one that it opens.
     streams: [Stream; NAMES.len()],
@@ -186,11 +183,11 @@ impl HostilePeer {
     }
 
     fn say(&mut self, kind: u8, path: usize, content: &[u8]) {
-        let (kind, frames) = match (kind, self.riding.take_if(|_| kind != CONTROL)) {
-            (SOURCE, Some(frames)) => (SOURCE_WITH_FRAMES, frames),
-            (_, Some(frames)) => (REPAIR_WITH_FRAMES, frames),
-            (_, None) => (kind, Vec::new()),
-        };
-        self.fixture.send(kind, path, self.keys.body_with_frames(kind, path, &frames, content));
+        let frames = self.riding.take_if(|_| kind != CONTROL);
+        let contents =
+            frames.as_deref().map(|it| (CONTROL, it)).into_iter().chain([(kind, content)]);
+        let payload =
+            |(kind, content)| HopPayload { kind, path, body: self.keys.body(kind, path, content) };
+        self.fixture.send_together(&Vec::from_iter(contents.map(payload)));
     }
 }

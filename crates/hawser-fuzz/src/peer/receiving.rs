@@ -101,11 +101,14 @@ impl HostilePeer {
         for &Seen { next, arrived, delay, losing } in &self.seen {
             let (next, missing) =
                 if losing == u8::MAX { (arrived, 0) } else { (next, next - arrived) };
-            let counters = [next, arrived, missing, missing / 2, missing * 2, 0, arrived * 1_000];
+            let counters =
+                [next, arrived, missing, missing / 2, missing * 2, 0, arrived * 1_000, 0];
             // One arrival: the newest packet, which came `delay` ago.
             let arrival = [0, delay.as_micros() / 16];
-            report.push((1, 2));
-            report.extend(counters.into_iter().chain(arrival).map(|value| (VARINT, value)));
+            let mut path = vec![(1, 2)];
+            path.extend(counters.into_iter().chain(arrival).map(|value| (VARINT, value)));
+            report.push((VARINT, forge::size_of(&path)));
+            report.extend(path);
         }
         forge::frame(tape, frame::REPORT, &report)
     }

@@ -52,20 +52,29 @@ impl HostilePeer {
         (self.streams[index], self.next_number) = (Stream::new(number), number + 1);
         let name = u64::from_be_bytes(name_hash(NAMES[index]));
         let deadline = self.application.configs[index].deadline.as_micros();
-        let open =
-            forge::frame(tape, frame::OPEN, &[(VARINT, number), (8, name), (VARINT, deadline)]);
+        let open = forge::frame(
+            tape,
+            frame::OPEN,
+            &[(VARINT, number), (8, name), (VARINT, deadline), (1, index as u64 % 3)],
+        );
         self.send_control(tape, path, &open);
     }
 
     /// Sends a true mark, with earlier ones. Further marks in the same packet may run far ahead.
     fn marks(&mut self, tape: &mut Tape<'_>, path: usize, index: usize) {
         let Stream { number, ref window, seq } = self.streams[index];
-        let (symbols, closing) = (window.window().end.wrapping_sub(FIRST), tape.rarely().into());
+        let (symbols, closing) =
+            (window.window().end.wrapping_sub(FIRST), u64::from(tape.rarely()));
         let (count, stride) = if tape.rarely() { (tape.byte(), tape.number(1)) } else { (0, 0) };
         let (earlier, mut frames) = (tape.below(6) as u64, Vec::new());
         for ahead in (0..=count.into()).map(|step| stride.wrapping_mul(step)) {
             let (symbols, seq) = (symbols.wrapping_add(ahead), seq.wrapping_add(ahead));
-            let mut mark = vec![(VARINT, number), (1, closing), (VARINT, symbols), (VARINT, seq)];
+            let mut mark = vec![
+                (VARINT, number),
+                (1, earlier << 5 | closing),
+                (VARINT, symbols),
+                (VARINT, seq),
+            ];
             for back in 1..=earlier {
                 mark.extend([20 * back, back.min(symbols), back.min(seq)].map(|it| (VARINT, it)));
             }

@@ -12,9 +12,7 @@ use hawser::config::{
     SendEntry, text, to_toml,
 };
 use hawser_daemon::log::Line;
-use hawser_proto::{
-    ConnectionId, PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims,
-};
+use hawser_proto::{PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims};
 
 use super::emulator::UserStream;
 use super::plan::Plan;
@@ -109,7 +107,12 @@ impl ConfigWriter<'_> {
             key: Some(Secret::Inline(key(role))),
             generation: Some(site.generation),
             paths: paths.collect(),
-            ..PeerEntry::new(&main.to_string(), role, main as u32, key(role.peer()).public())
+            ..PeerEntry::new(
+                &main.to_string(),
+                role,
+                self.0.scenario.connection_id(main).0,
+                key(role.peer()).public(),
+            )
         }
     }
 
@@ -138,8 +141,8 @@ impl ConfigWriter<'_> {
         let Site { end, home, proxy, process, .. } = site;
         // The route is set below, in the file's own form.
         let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
-        let (connection, rate) = (ConnectionId(main as u32), told.rate);
-        let claims = TokenClaims { connection, role: role(end), rate, expires: u32::MAX.into() };
+        let (connection, rate) = (self.0.scenario.connection_id(main), told.rate);
+        let claims = TokenClaims::new(connection, role(end), rate, u32::MAX.into());
         let relays = self.0.pool(main, path).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),
             address: proxy.address(process, main, path, relay).to_string(),

@@ -7,7 +7,7 @@
 //! | [`Path`](path::Path) | a session | one estimator, state, congestion controller and pacer |
 //! | [`stream`] | until it is closed | numbering, deadline, encoding window or decoder |
 //!
-//! This file has the application's calls. [`receive`] handles datagrams, and [`transmit`] writes them.
+//! This file has the application's calls. [`receive`] handles records, and [`transmit`] writes them.
 
 mod activity;
 mod budgets;
@@ -37,7 +37,7 @@ use crate::clock::ClockClaims;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
 use crate::handshake::Agreement;
-use crate::hop::FirstHop;
+use crate::hop::{FirstHop, Trunks};
 use crate::wire::control::StreamFrame;
 use crate::{
     Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, RecvConfig,
@@ -48,7 +48,7 @@ use crate::{
 /// How long it stays busy after a change that the peer or a relay has to answer.
 const BUSY_AFTER_CHANGE: TimeDelta = TimeDelta::from_millis(500);
 
-/// One end of a connection. See the [crate's front page](crate) for how to drive it.
+/// One end of a connection. An [`Endpoint`](crate::Endpoint) owns it.
 pub struct Connection {
     config: ConnectionConfig,
     entropy: Entropy,
@@ -81,15 +81,18 @@ enum Handshake {
 }
 
 impl Connection {
-    /// `entropy` is 32 fresh random bytes.
-    ///
-    /// # Panics
-    ///
-    /// If the number of paths, an MTU or the keep-alive interval is out of range.
-    pub fn new(config: ConnectionConfig, entropy: [u8; 32], now: Time) -> Self {
+    /// See [`Endpoint::add`](crate::Endpoint::add).
+    pub(crate) fn new(
+        now: Time,
+        config: ConnectionConfig,
+        sockets: &[usize],
+        entropy: [u8; 32],
+        trunks: &mut Trunks,
+    ) -> Self {
         let mut entropy = Entropy::new(entropy);
         let pair = config.key.pair_secret(&config.peer, config.id);
-        let hops = FirstHop::all(&config, &pair, &mut entropy).into_iter().zip(&config.paths);
+        let hops = FirstHop::all(now, (&config, sockets), &pair, &mut entropy, trunks);
+        let hops = hops.into_iter().zip(&config.paths);
         let handshake = match config.role {
             Role::Initiator => Handshake::Initiator(InitiatorState::new(pair, entropy.fork())),
             Role::Responder => {
@@ -286,11 +289,27 @@ impl Connection {
         self.wall = Some(offset);
     }
 
-    /// Changes a path's pool, token or address. The streams' epochs continue.
-    pub fn set_route(&mut self, now: Time, path: usize, route: Route) {
-        self.hops[path].link.set_route(route);
+    /// See [`Endpoint::set_route`](crate::Endpoint::set_route).
+    pub(crate) fn set_route(
+        &mut self,
+        now: Time,
+        (path, socket): (usize, usize),
+        route: Route,
+        trunks: &mut Trunks,
+    ) {
+        self.hops[path].link.set_route(now, socket, route, trunks);
         self.keep_busy(now, BUSY_AFTER_CHANGE);
         self.activity.tick_now(now);
+    }
+
+    /// The driver's number for each path's socket.
+    pub fn sockets(&self) -> impl Iterator<Item = usize> {
+        self.hops.iter().map(|hop| hop.link.socket)
+    }
+
+    /// Leaves its trunks, before it is dropped.
+    pub(crate) fn leave_trunks(&mut self, trunks: &mut Trunks) {
+        self.hops.iter_mut().for_each(|hop| hop.link.close(trunks));
     }
 
     /// A snapshot of the counters and estimates.

@@ -1,42 +1,85 @@
-//! What a connection does with a datagram: the hop checks it, then the path, then a stream takes it.
-
-use std::net::SocketAddr;
+//! What a connection does with a record: the hop checks it, then the path, then a stream takes it.
 
 use super::initiator::Reply;
+use super::path::Packet;
 use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
+use crate::hop::{Arrival, Trunks};
 use crate::wire::control::{Control, StreamFrame};
-use crate::wire::packet::RecodedPacket;
-use crate::wire::{Header, Kind, wire_len};
-use crate::{DropReason, Role, Time};
+use crate::wire::packet::{DataPacket, RecodedPacket};
+use crate::wire::trunk::{Record, Records, counted_size};
+use crate::wire::{Header, Kind};
+use crate::{DropReason, Envelope, Received, Role, Time};
 
 impl Connection {
-    /// Handles one datagram, or returns why it was dropped.
-    pub fn handle_datagram(
+    /// Handles a datagram that opens a trunk, or that answers such a one.
+    pub(crate) fn handle_opening(
         &mut self,
         now: Time,
-        from: SocketAddr,
-        datagram: &[u8],
+        header: Header,
+        received: Received<'_>,
+        trunks: &mut Trunks,
     ) -> Result<(), DropReason> {
-        let header = Header::parse(datagram)?;
         let hop = self.hops.get_mut(header.path).ok_or(DropReason::UnknownConnection)?;
-        let body = hop.link.receive(now, from, header, datagram);
-        if hop.link.take_wake_request() {
-            self.search.restart(now);
-            self.keep_busy(now, BUSY_AFTER_CHANGE);
+        let outcome = hop.link.handle_opening(now, header, received, trunks);
+        self.wake_if_asked(now, header.path);
+        outcome
+    }
+
+    /// Authenticates a trunk's datagram that names this connection as the opener.
+    pub(crate) fn open<'a>(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'a>,
+        trunks: &mut Trunks,
+    ) -> Result<(Arrival, Records<'a>), DropReason> {
+        let hop = self.hops.get_mut(header.path).ok_or(DropReason::UnknownConnection)?;
+        hop.link.open(now, header, received, trunks)
+    }
+
+    /// One of the trunks of this path has new keys.
+    pub(crate) fn handle_opened_trunk(&mut self, path: usize) {
+        self.hops.get_mut(path).into_iter().for_each(|hop| hop.link.handle_opened_trunk());
+    }
+
+    /// Handles one record from an authentic datagram, or returns why it was dropped.
+    pub(crate) fn handle_record(
+        &mut self,
+        now: Time,
+        (path, arrival, envelope): (usize, Arrival, Envelope),
+        record: Record<'_>,
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        let hop = self.hops.get_mut(path).ok_or(DropReason::UnknownConnection)?;
+        let is_for_path = hop.link.handle_record(now, arrival, record, trunks);
+        if is_for_path != Ok(true) {
+            self.wake_if_asked(now, path);
+            return is_for_path.map(drop);
         }
-        let Some(body) = body? else { return Ok(()) };
-        let (Header { kind, path, .. }, size) = (header, wire_len(from, datagram.len()));
-        self.hops[path].stats.recv.bytes += size as u64;
-        let outcome = match kind {
+        let Record { head, body } = record;
+        let packet = Packet {
+            size: counted_size(envelope.from, body.len()),
+            arrived: envelope.arrived.min(now),
+            congested: head.congested || envelope.congested,
+        };
+        hop.stats.recv.bytes += if arrival.is_duplicate { 0 } else { packet.size as u64 };
+        let outcome = match head.kind {
             Kind::Initiation => self.handle_initiation(now, path, body),
             Kind::Response => self.handle_response(now, body),
-            Kind::Control => self.handle_control_packet(now, path, body, size),
-            Kind::Recoded => self.handle_recoded(now, path, body, size),
-            _ if kind.is_data() => self.handle_data(now, header, body, size),
-            _ => Err(DropReason::Malformed),
+            Kind::Control => self.handle_control_packet(now, path, body, packet),
+            Kind::Recoded => self.handle_recoded(now, path, body, packet),
+            Kind::Source | Kind::Repair => self.handle_data(now, path, record, packet),
+            Kind::Attach | Kind::Status => Err(DropReason::Malformed),
         };
         self.budgets.dropped_packets += u64::from(outcome == Err(DropReason::OverBudget));
         outcome
+    }
+
+    fn wake_if_asked(&mut self, now: Time, path: usize) {
+        if self.hops[path].link.take_wake_request() {
+            self.search.restart(now);
+            self.keep_busy(now, BUSY_AFTER_CHANGE);
+        }
     }
 
     fn handle_initiation(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
@@ -76,7 +119,7 @@ impl Connection {
         now: Time,
         path: usize,
         body: &[u8],
-        size: usize,
+        packet: Packet,
     ) -> Result<(), DropReason> {
         let taken = self.peer_is_present(now);
         if let Handshake::Responder(responder) = &mut self.handshake
@@ -86,15 +129,15 @@ impl Connection {
         }
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         session.paths[path].protection.open_control(body, &mut self.frames)?;
-        self.record_arrival(now, path, size);
+        self.record_arrival(path, packet);
         self.handle_frames(now, path)
     }
 
     /// Notes an authentic, new packet from the peer.
-    fn record_arrival(&mut self, now: Time, index: usize, size: usize) {
+    fn record_arrival(&mut self, index: usize, packet: Packet) {
         let Some(session) = &mut self.session else { return };
         let (path, link) = (&mut session.paths[index], &mut self.hops[index].link);
-        path.incoming.arrivals.record(now, path.protection.last_accepted, size);
+        path.incoming.arrivals.record(path.protection.last_accepted, packet);
         if self.config.role == Role::Responder && !link.arrived_via_active_relay() {
             link.follow();
             path.incoming.set_relay(link.next_hop());
@@ -142,27 +185,30 @@ impl Connection {
     fn handle_data(
         &mut self,
         now: Time,
-        Header { kind, path, .. }: Header,
-        body: &[u8],
-        size: usize,
+        path: usize,
+        Record { head, body }: Record<'_>,
+        counted: Packet,
     ) -> Result<(), DropReason> {
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
-        let packet = session.paths[path].protection.check_data(kind, body, &mut self.frames)?;
-        self.record_arrival(now, path, size);
-        if kind.has_frames() {
-            self.handle_frames(now, path)?;
-        }
+        let (kind, packet) = (head.kind, DataPacket::parse(body)?);
+        // The last packets of a stream that has just ended are still arrivals on the path.
+        let number = self.receivers.number_of(packet.stream).ok_or(DropReason::WrongEpoch)?;
+        session.paths[path].protection.check_data(kind, number, &packet, || {
+            let stream = self.receivers.by_tag(packet.stream).filter(|_| kind == Kind::Source);
+            stream.is_none_or(|(stream, _)| stream.is_true_source(packet.content))
+        })?;
+        self.record_arrival(path, counted);
 
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let was_up = session.liveness.link_is_up(now);
         let (stream, reserve) =
             self.receivers.by_tag(packet.stream).ok_or(DropReason::WrongEpoch)?;
-        // The frames and the arrival count even so: losses get their numbers, and the sender does not
-        // take the drop for loss on the path, which it would answer with more repairs.
+        // The arrival counts even so. The sender would otherwise take the drop for loss on the path, and
+        // answer it with more repairs.
         if !self.budgets.admits_data(now, reserve) {
             return Err(DropReason::OverBudget);
         }
-        let outcome = if kind.is_source() {
+        let outcome = if kind == Kind::Source {
             stream.handle_source(now, packet.content, &mut session.liveness)
         } else {
             let stats = &mut self.hops[path].stats.recv;
@@ -182,7 +228,7 @@ impl Connection {
         now: Time,
         index: usize,
         body: &[u8],
-        size: usize,
+        counted: Packet,
     ) -> Result<(), DropReason> {
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let (hop, path) = (&mut self.hops[index], &mut session.paths[index]);
@@ -197,7 +243,7 @@ impl Connection {
             return Err(DropReason::OverBudget);
         }
         let equation = stream.parse_recoded(packet.equation)?;
-        path.incoming.admit_recoded(now, &packet, size)?;
+        path.incoming.admit_recoded(now, &packet, counted)?;
         let outcome =
             stream.handle_recoded(now, index, &equation, &session.clock, &mut hop.stats.recv);
         self.budgets.charge_recoded(now, index, stream.take_work());

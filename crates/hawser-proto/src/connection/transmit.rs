@@ -1,21 +1,26 @@
 //! What a connection sends: the work of each tick, and the loop that fills each path.
 
 use super::activity::Tick;
-use super::path::COALESCE_EARLY;
+use super::path::CONTROL_EARLY;
 use super::{Connection, Handshake};
-use crate::hop::PathHealth;
+use crate::hop::{PathHealth, Trunks};
 use crate::wire::Kind;
 use crate::wire::control::Control;
 use crate::wire::hop::HopReport;
-use crate::{MAX_PATHS, Outbox, Role, TICK, Time, TimeDelta};
+use crate::{MAX_PATHS, Role, TICK, Time, TimeDelta};
 
 /// No more stream frames are added to a control packet once it has this many bytes of frames. It
 /// then fits the smallest MTU. The other streams follow in the next packet.
 const FRAMES_ROOM: usize = 420;
 
 impl Connection {
-    /// Writes to `outbox` whatever is due and the paths have room for.
-    pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
+    /// Sends whatever is due and the paths have room for.
+    pub(crate) fn poll_transmit(&mut self, now: Time, trunks: &mut Trunks) {
+        self.send_due(now, trunks);
+        self.hops.iter_mut().for_each(|hop| hop.link.seal(trunks));
+    }
+
+    fn send_due(&mut self, now: Time, trunks: &mut Trunks) {
         self.search_for_peer(now);
         let tick = self.activity.poll_tick(now, self.search.idle_interval(now));
         if let Some(session) = &mut self.session {
@@ -28,7 +33,7 @@ impl Connection {
             self.tick(now, tick);
         }
         let requests_due = tick.is_some() && self.search.poll_requests(now);
-        self.poll_hops(now, requests_due, outbox);
+        self.poll_hops(now, requests_due, trunks);
 
         self.transmit_at = None;
         let Some(session) = &mut self.session else { return };
@@ -40,7 +45,7 @@ impl Connection {
         let overdue = Some(session.liveness.overdue_at()).filter(|_| self.activity.is_idle());
         let mut wakeups = [session.tail.next(), overdue, None];
         for index in 0..self.hops.len() {
-            let path_wakeup = self.fill_path(now, index, outbox);
+            let path_wakeup = self.fill_path(now, index, trunks);
             wakeups[2] = wakeups[2].into_iter().chain(path_wakeup).min();
         }
         self.transmit_at = wakeups.into_iter().flatten().filter(|&at| at > now).min();
@@ -79,18 +84,18 @@ impl Connection {
     }
 
     /// Sends each hop's own packets, and those of the handshake.
-    fn poll_hops(&mut self, now: Time, tick: bool, outbox: &mut Outbox) {
+    fn poll_hops(&mut self, now: Time, tick: bool, trunks: &mut Trunks) {
         let mut sent = [0; MAX_PATHS];
         for (index, bytes) in sent.iter_mut().enumerate().take(self.hops.len()) {
             if tick && self.config.role == Role::Initiator {
                 self.check_relay(now, index);
             }
-            *bytes = self.hops[index].link.poll_replies(outbox)
-                + self.poll_hop(now, index, tick, outbox);
+            *bytes =
+                self.hops[index].link.take_reply_bytes() + self.poll_hop(now, index, tick, trunks);
         }
         if let Handshake::Responder(responder) = &mut self.handshake {
             responder.send_replies(now, |index, reply| {
-                let bytes = self.hops[index].link.broadcast(Kind::Response, reply, outbox);
+                let bytes = self.hops[index].link.broadcast(Kind::Response, reply, trunks);
                 sent[index] += bytes;
                 bytes
             });
@@ -106,19 +111,19 @@ impl Connection {
 
     /// Sends what this end asks of one hop, and the initiation. Returns the bytes on the wire. Replies
     /// are not charged to the same budget, because anyone can cause those with a replay.
-    fn poll_hop(&mut self, now: Time, index: usize, tick: bool, outbox: &mut Outbox) -> usize {
+    fn poll_hop(&mut self, now: Time, index: usize, tick: bool, trunks: &mut Trunks) -> usize {
         let tick = tick && self.hops[index].control_budget.has_room(now);
         if !tick && !self.hops[index].link.has_pending_packets() {
             return 0;
         }
         let report = self.hop_report(now, index);
         let hop = &mut self.hops[index];
-        let mut bytes = hop.link.poll(now, tick, report, outbox);
+        let mut bytes = hop.link.poll(now, tick, report, trunks);
         if let Handshake::Initiator(initiator) = &self.handshake
             && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
             && !(self.activity.is_idle() && hop.link.is_silent(now))
         {
-            bytes += hop.link.broadcast(Kind::Initiation, initiation, outbox);
+            bytes += hop.link.broadcast(Kind::Initiation, initiation, trunks);
         }
         hop.control_budget.spend(now, bytes);
         bytes
@@ -150,9 +155,9 @@ impl Connection {
     }
 
     /// Sends what is due on one path: the control frames first, then the streams' packets by
-    /// priority. The frames go in a data packet if they fit. Returns when to do this again.
-    fn fill_path(&mut self, now: Time, index: usize, outbox: &mut Outbox) -> Option<Time> {
-        let early = !self.activity.is_idle() && self.activity.next_tick() - now <= COALESCE_EARLY;
+    /// priority. Returns when to do this again.
+    fn fill_path(&mut self, now: Time, index: usize, trunks: &mut Trunks) -> Option<Time> {
+        let early = !self.activity.is_idle() && self.activity.next_tick() - now <= CONTROL_EARLY;
         loop {
             let path = &mut self.session.as_mut()?.paths[index];
             let control_due = path.control.is_due(now);
@@ -160,30 +165,28 @@ impl Connection {
                 return Some(path.pacing.control_at());
             }
             let packet = self.senders.pop(now, index, path);
-            let room = packet.map_or(0, |packet| path.room_for_frames(packet.len));
-            let may_coalesce = early && path.control.may_coalesce_early(room);
-            let has_frames = control_due || may_coalesce;
-            let next_frame = if has_frames { self.write_frames(now, index) } else { 0 };
-            let coalesced = has_frames && self.frames.len() <= room;
+            let goes_early = early
+                && packet.is_some()
+                && path.control.may_go_early()
+                && path.control_may_share()
+                && now >= path.pacing.control_at();
+            let next_frame = (control_due || goes_early).then(|| self.write_frames(now, index));
 
             let (path, hop) = (&mut self.session.as_mut()?.paths[index], &mut self.hops[index]);
-            if control_due && !coalesced {
-                let bytes = path.send_control(now, &self.frames, &mut hop.link, outbox);
+            if let Some(next_frame) = next_frame {
+                let bytes = path.send_control(now, &self.frames, &mut hop.link, trunks);
                 hop.stats.send.bytes += bytes as u64;
                 self.senders.add_overhead(bytes);
-            }
-            if control_due || coalesced {
                 if path.control.has_frames_left() {
                     path.pacing.frames_budget.spend(now, self.frames.len());
                 }
                 path.control.handle_stream_frames(next_frame, self.stream_frames.len());
                 let fast_reports = path.incoming.wanted_report_interval(now);
-                path.control.handle_sent(now, !control_due, self.frames.len(), fast_reports);
+                path.control.handle_sent(now, !control_due, fast_reports);
             }
             let Some(packet) = packet else { break };
-            let frames = coalesced.then_some(&self.frames[..]);
-            if !self.senders.transmit(now, packet, frames, path, hop, outbox) {
-                // The hop has no session. What is queued for it will expire.
+            if !self.senders.transmit(now, packet, path, hop, trunks) {
+                // The hop has no trunk. What is queued for it will expire.
                 break;
             }
         }

@@ -1,18 +1,18 @@
-//! One thread's connections: it routes their datagrams, keeps their timers, and decides whose turn it is.
+//! One thread's connections and trunks: it routes their packets, keeps their timers, and decides whose turn it is.
 //!
 //! The services and the simulator both drive an [`Endpoint`], so the sharing of a thread is tested in
-//! virtual time too. This file has the calls that add, find and remove connections. [`turn`] has those
-//! that run them.
+//! virtual time too. This file has the calls that add, find and remove connections. [`route`] takes in
+//! datagrams, and [`turn`] serves the connections.
 
+mod route;
 mod timers;
 mod turn;
-
-use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::timers::Timers;
+use crate::hop::Trunks;
 use crate::{
     Connection, ConnectionConfig, ConnectionId, Drops, FairQueue, Outbox, Role, Route, Time,
     WallOffset, Work,
@@ -29,7 +29,7 @@ pub trait Driver {
     /// Sends the datagrams.
     fn send(&mut self, outbox: &Outbox);
 
-    /// A connection has taken in a datagram or has been served, and has counted `work` since its start.
+    /// A connection has taken in a packet or has been served, and has counted `work` since its start.
     /// A simulated host moves its clock on here.
     fn count_step(&mut self, _handle: ConnectionHandle, _work: Work) {}
 
@@ -43,17 +43,6 @@ pub trait Driver {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionHandle(pub usize);
 
-/// A datagram that has been read from a socket.
-#[derive(Clone, Copy, Debug)]
-pub struct Received<'a> {
-    /// The driver's number for the socket.
-    pub socket: usize,
-    /// The source address.
-    pub from: SocketAddr,
-    /// The UDP payload.
-    pub bytes: &'a [u8],
-}
-
 /// The connections of one thread. See the [crate's front page](crate) for how to drive it.
 #[derive(Default)]
 pub struct Endpoint {
@@ -62,21 +51,18 @@ pub struct Endpoint {
     /// The connections that have had input, and are to be served in this turn.
     listed: Vec<ConnectionHandle>,
     timers: Timers,
-    /// It keeps each datagram's source address.
-    fair_queue: FairQueue<ConnectionHandle, SocketAddr>,
+    fair_queue: FairQueue<ConnectionHandle, route::Input>,
     /// When this turn began, and the last reading of the clock.
     turn_began: Time,
     clock: Time,
-    outbox: Outbox,
+    trunks: Trunks,
     drops: Drops,
 }
 
 struct Slot {
     connection: Box<Connection>,
-    /// The driver's number for each path's socket.
-    sockets: Vec<usize>,
     is_listed: bool,
-    /// While it is deferred: whether its next slice is for serving it, and not for its datagrams.
+    /// While it is deferred: whether its next slice is for serving it, and not for its packets.
     needs_serving: bool,
 }
 
@@ -91,27 +77,27 @@ impl Endpoint {
         &mut self,
         now: Time,
         config: ConnectionConfig,
-        sockets: Vec<usize>,
+        sockets: &[usize],
         entropy: [u8; 32],
     ) -> ConnectionHandle {
-        assert_eq!(sockets.len(), config.paths.len(), "each path has one socket");
         let handle = ConnectionHandle(self.slots.vacant_key());
         let earlier = self.handles.insert((config.id, config.role), handle);
         assert!(earlier.is_none(), "an end of a connection is added only once");
-        let connection = Box::new(Connection::new(config, entropy, now));
-        self.slots.insert(Slot { connection, sockets, is_listed: false, needs_serving: false });
+        let connection = Box::new(Connection::new(now, config, sockets, entropy, &mut self.trunks));
+        self.slots.insert(Slot { connection, is_listed: false, needs_serving: false });
         self.list(handle);
         handle
     }
 
     /// Drops a connection at once, with no word to its peer. Returns its sockets.
     pub fn remove(&mut self, handle: ConnectionHandle) -> Vec<usize> {
-        let Slot { connection, sockets, .. } = self.slots.remove(handle.0);
+        let Slot { mut connection, .. } = self.slots.remove(handle.0);
+        connection.leave_trunks(&mut self.trunks);
         self.handles.remove(&(connection.config().id, connection.config().role));
         self.listed.retain(|&listed| listed != handle);
         self.timers.set(handle.0, None);
         self.fair_queue.remove(handle);
-        sockets
+        connection.sockets().collect()
     }
 
     /// The handle of one end of a connection.
@@ -122,11 +108,6 @@ impl Endpoint {
     /// A connection, to look at.
     pub fn connection(&self, handle: ConnectionHandle) -> &Connection {
         &self.slots[handle.0].connection
-    }
-
-    /// The socket of each of a connection's paths.
-    pub fn sockets(&self, handle: ConnectionHandle) -> &[usize] {
-        &self.slots[handle.0].sockets
     }
 
     /// A connection, to change. The next call of [`serve`](Self::serve) serves it.
@@ -145,8 +126,11 @@ impl Endpoint {
         socket: usize,
         route: Route,
     ) -> usize {
-        self.connection_mut(handle).set_route(now, path, route);
-        std::mem::replace(&mut self.slots[handle.0].sockets[path], socket)
+        self.list(handle);
+        let connection = &mut self.slots[handle.0].connection;
+        let old = connection.sockets().nth(path).expect("the connection has this path");
+        connection.set_route(now, (path, socket), route, &mut self.trunks);
+        old
     }
 
     /// Sets a connection's wall offset: at the start, once a second, and at once after a step of the wall

@@ -4,16 +4,15 @@
 //! timer is due, and sends the results together. It then gives slices to the connections that the
 //! [`FairQueue`](crate::FairQueue) has deferred.
 
-use std::net::SocketAddr;
-
-use super::{ConnectionHandle, Driver, Endpoint, Received};
-use crate::{Connection, DropReason, SLICE, Time, TimeDelta, addressee};
+use super::{ConnectionHandle, Driver, Endpoint};
+use crate::{Connection, SLICE, Time, TimeDelta};
 
 /// A turn leaves the remaining timers to the next turn after this long, or after as long as its
 /// other work took. Many timers can be due together, as when the peers all fall silent.
 const MIN_TIMER_TIME: TimeDelta = TimeDelta::from_micros(250);
-/// Once this many bytes are waiting they are sent, while they are still in the cache.
-const FLUSH_BYTES: usize = 128 << 10;
+/// Once this many bytes are waiting they are sent, while they are still in the cache. A full thread
+/// writes less in a usual turn, so each trunk's datagrams leave together.
+const FLUSH_BYTES: usize = 512 << 10;
 /// When an endpoint that has work left asks for its next turn. It is not zero, so that simulated time
 /// always advances.
 const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
@@ -23,49 +22,6 @@ impl Endpoint {
     pub fn begin_turn(&mut self, now: Time) {
         (self.turn_began, self.clock) = (now, now);
         self.fair_queue.begin_turn();
-    }
-
-    /// Takes in datagrams, all of which were read from their sockets before this call. What is dropped
-    /// is counted in [`drops`](Self::drops).
-    pub fn handle_datagrams<'a>(
-        &mut self,
-        driver: &mut impl Driver,
-        datagrams: impl IntoIterator<Item = Received<'a>>,
-    ) {
-        self.clock = driver.now();
-        for received in datagrams {
-            let outcome = self.route(driver, received);
-            self.drops.count(outcome);
-        }
-    }
-
-    fn route(
-        &mut self,
-        driver: &mut impl Driver,
-        received: Received<'_>,
-    ) -> Result<(), DropReason> {
-        let Received { socket, from, bytes } = received;
-        let handle = *self.handles.get(&addressee(bytes)?).ok_or(DropReason::UnknownConnection)?;
-        if self.fair_queue.is_deferred(handle) {
-            self.drops.overflowed += self.fair_queue.push(handle, socket, from, bytes);
-            self.clock = driver.now();
-        } else {
-            self.list(handle);
-            self.handle_datagram(driver, handle, from, bytes);
-            self.charge(driver, handle);
-        }
-        Ok(())
-    }
-
-    fn handle_datagram(
-        &mut self,
-        driver: &mut impl Driver,
-        handle: ConnectionHandle,
-        from: SocketAddr,
-        bytes: &[u8],
-    ) {
-        let _span = driver.span(handle).entered();
-        self.drops.count(self.slots[handle.0].connection.handle_datagram(self.clock, from, bytes));
     }
 
     /// Lets `feed` give a connection the messages of all its streams, and transmits them at once, while
@@ -148,9 +104,7 @@ impl Endpoint {
     }
 
     fn transmit(&mut self, now: Time, handle: ConnectionHandle) {
-        let (slot, first) = (&mut self.slots[handle.0], self.outbox.transmits().len());
-        slot.connection.poll_transmit(now, &mut self.outbox);
-        self.outbox.set_sockets(first, &slot.sockets);
+        self.slots[handle.0].connection.poll_transmit(now, &mut self.trunks);
     }
 
     /// Gives each deferred connection at most one slice, for as long as the rest of the turn took. A stall
@@ -168,13 +122,13 @@ impl Endpoint {
         self.flush(driver);
     }
 
-    /// If a connection's datagrams use all of its slice, the next slice starts by serving it, so that
+    /// If a connection's packets use all of its slice, the next slice starts by serving it, so that
     /// neither kind of work can starve the other.
     fn give_slice(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
         let until = self.clock + SLICE;
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
-            while let Some((from, bytes)) = self.fair_queue.pop(handle) {
-                self.handle_datagram(driver, handle, from, &bytes);
+            while let Some((input, bytes)) = self.fair_queue.pop(handle) {
+                _ = self.handle_input(driver, handle, input, &bytes);
                 self.end_step(driver, handle);
                 if self.clock >= until {
                     self.slots[handle.0].needs_serving = true;
@@ -190,7 +144,7 @@ impl Endpoint {
     }
 
     /// Charges a connection the time since the clock was last read.
-    fn charge(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
+    pub(super) fn charge(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) {
         let time = self.end_step(driver, handle);
         self.fair_queue.charge(handle, time);
     }
@@ -203,17 +157,18 @@ impl Endpoint {
     }
 
     fn flush_if_full(&mut self, driver: &mut impl Driver) {
-        if self.outbox.bytes().len() >= FLUSH_BYTES {
+        if self.trunks.outbox.bytes().len() >= FLUSH_BYTES {
             self.flush(driver);
         }
     }
 
     /// No connection is charged for this time, since the datagrams are those of many.
-    fn flush(&mut self, driver: &mut impl Driver) {
-        if !self.outbox.transmits().is_empty() {
-            driver.send(&self.outbox);
-            self.outbox.clear();
+    pub(crate) fn flush(&mut self, driver: &mut impl Driver) {
+        self.trunks.seal();
+        if !self.trunks.outbox.transmits().is_empty() {
+            driver.send(&self.trunks.outbox);
             self.clock = driver.now();
         }
+        self.trunks.outbox.clear();
     }
 }

@@ -3,160 +3,243 @@
 use std::net::SocketAddr;
 
 use super::client::ClientContext;
+use super::listener::Listener;
 use super::pool::{PathHealth, Pool};
-use super::{Answer, HopServer, HopSession};
+use super::trunks::Trunks;
+use super::{Arrival, Via};
 use crate::crypto::{Entropy, Secret};
-use crate::pacer::Pacer;
-use crate::wire::hop::{HopReport, RelayStatus};
-use crate::wire::{Header, Kind, wire_len};
+use crate::wire::hop::HopReport;
+use crate::wire::trunk::{Record, RecordHead, Records};
+use crate::wire::{Header, Kind};
 use crate::{
-    ConnectionConfig, DropReason, Obstacle, Outbox, PathConfig, PoolSecret, Rate, RelayAddress,
-    Route, Time, TimeDelta, TokenClaims,
+    ConnectionConfig, ConnectionId, Console, DropReason, Envelope, Obstacle, PathConfig,
+    PoolSecret, Rate, Received, RelayAddress, Role, Route, Time, TimeDelta, TokenClaims,
 };
 
-/// The first hop of one path. Methods that send return the bytes sent, with IP and UDP headers.
-/// They return zero if the hop has no session.
+/// The first hop of one path. Methods that send return the [counted size](crate::wire::trunk::counted_size)
+/// of what they sent, which is zero if the hop has no trunk.
 pub struct FirstHop {
-    /// Header template for packets that this end sends.
-    header: Header,
+    id: ConnectionId,
+    role: Role,
+    path: usize,
+    /// The driver's number for the path's socket.
+    pub socket: usize,
+    /// The path's configured rate and MTU.
+    rate: Rate,
+    mtu: u16,
     /// Issues tokens on a path with no relay, in place of a pool secret.
     direct: PoolSecret,
-    /// The path's configured rate.
-    rate: Rate,
     instance: u64,
     entropy: Entropy,
     side: Side,
-    relayed: bool,
 }
 
+#[allow(clippy::large_enum_variant, reason = "the large one is usual, and is used for each packet")]
 enum Side {
     Client(Pool),
     Server(Box<Listener>),
 }
 
 impl FirstHop {
-    /// Creates one for each path of a connection.
-    pub fn all(config: &ConnectionConfig, pair: &Secret, entropy: &mut Entropy) -> Vec<Self> {
+    /// Creates one for each path of a connection. The caller must [`close`](Self::close) them.
+    pub fn all(
+        now: Time,
+        (config, sockets): (&ConnectionConfig, &[usize]),
+        pair: &Secret,
+        entropy: &mut Entropy,
+        trunks: &mut Trunks,
+    ) -> Vec<Self> {
         config.assert_valid();
-        let (role, instance) = (config.role, entropy.u64());
-        let hop = |(path, &PathConfig { rate, ref route, .. }): (usize, &PathConfig)| {
-            let header =
-                Header { kind: Kind::Status, towards: role.peer(), path, connection: config.id };
-            let direct = PoolSecret(pair.derive("direct", &[]));
-            let side = Side::Server(Listener::new(&direct, rate, entropy));
-            let mut hop = Self {
-                header,
-                direct,
-                rate,
-                instance,
-                entropy: entropy.fork(),
-                side,
-                relayed: false,
-            };
-            hop.set_route(route.clone());
+        assert_eq!(sockets.len(), config.paths.len(), "each path has one socket");
+        let (id, role, instance) = (config.id, config.role, entropy.u64());
+        let hop = |(path, &PathConfig { rate, mtu, ref route, .. }): (usize, &PathConfig)| {
+            let (direct, socket) = (PoolSecret(pair.derive("direct", &[])), sockets[path]);
+            let side = Side::Server(Listener::new(direct.clone(), rate, entropy.secret()).into());
+            let entropy = entropy.fork();
+            let mut hop =
+                Self { id, role, path, socket, rate, mtu, direct, instance, entropy, side };
+            hop.set_route(now, socket, route.clone(), trunks);
             hop
         };
         config.paths.iter().enumerate().map(hop).collect()
     }
 
-    pub fn set_route(&mut self, route: Route) {
-        let Header { connection, towards, .. } = self.header;
-        self.relayed = matches!(route, Route::Relays { .. });
+    pub fn set_route(&mut self, now: Time, socket: usize, route: Route, trunks: &mut Trunks) {
+        let Self { id, role, path, mtu, instance, .. } = *self;
+        let is_relayed = matches!(route, Route::Relays { .. });
+        self.socket = socket;
         let (relays, token) = match route {
             Route::Relays { pool, token } => (pool, token),
             Route::Connect(address) => {
-                let claims = TokenClaims {
-                    connection,
-                    role: towards.peer(),
-                    rate: Rate(u64::MAX),
-                    expires: u64::MAX,
-                };
+                let claims = TokenClaims::new(id, role, Rate(u64::MAX), u64::MAX);
                 (vec![RelayAddress { name: String::new(), address }], self.direct.issue(claims))
             }
             Route::Listen => {
-                if let Side::Client(_) = self.side {
-                    self.side =
-                        Side::Server(Listener::new(&self.direct, self.rate, &mut self.entropy));
+                if let Side::Client(pool) = &mut self.side {
+                    pool.close(trunks);
+                    let cookie_key = self.entropy.secret();
+                    self.side = Side::Server(
+                        Listener::new(self.direct.clone(), self.rate, cookie_key).into(),
+                    );
                 }
                 return;
             }
         };
-        if let Side::Client(pool) = &mut self.side {
-            pool.set_relays(relays);
-            pool.set_token(token);
-        } else {
-            let (header, instance, entropy) = (self.header, self.instance, self.entropy.fork());
-            self.side =
-                Side::Client(Pool::new(ClientContext { header, token, instance, entropy }, relays));
+        let entropy = self.entropy.fork();
+        let context =
+            ClientContext { id, role, path, socket, mtu, is_relayed, token, instance, entropy };
+        match &mut self.side {
+            Side::Client(pool) => pool.reconfigure(now, context, relays, trunks),
+            Side::Server(_) => self.side = Side::Client(Pool::new(context, relays, trunks)),
         }
     }
 
-    /// Checks a datagram with this header. Returns its body if that is for the path layer, and `None`
-    /// if the hop layer has consumed it.
-    pub fn receive<'a>(
+    /// Leaves its trunks.
+    pub fn close(&mut self, trunks: &mut Trunks) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.close(trunks);
+        }
+    }
+
+    /// Handles a datagram that opens a trunk, or that answers such a one.
+    pub fn handle_opening(
         &mut self,
         now: Time,
-        from: SocketAddr,
         header: Header,
-        datagram: &'a [u8],
-    ) -> Result<Option<&'a [u8]>, DropReason> {
-        if self.header.answer(header.kind) != header {
-            return Err(DropReason::UnknownConnection);
-        }
+        Received { envelope, bytes }: Received<'_>,
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
         match &mut self.side {
-            Side::Client(pool) => pool.handle(now, from, header.kind, datagram),
-            Side::Server(listener) => listener.handle(now, from, header.kind, datagram),
+            Side::Client(pool) => {
+                pool.handle_reply(now, envelope.from, (header.kind, bytes), trunks)
+            }
+            Side::Server(listener) => {
+                // The path's socket may have changed while the datagram was queued.
+                let envelope = Envelope { socket: self.socket, ..envelope };
+                let (received, outbox) = (Received { envelope, bytes }, &mut trunks.outbox);
+                let outcome = listener.handle_initial(now, header, received, outbox);
+                self.seal(trunks);
+                outcome
+            }
+        }
+    }
+
+    /// Authenticates a trunk's datagram that names this connection as the opener, and returns its records.
+    pub fn open<'a>(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'a>,
+        trunks: &mut Trunks,
+    ) -> Result<(Arrival, Records<'a>), DropReason> {
+        match &mut self.side {
+            Side::Client(pool) => {
+                let trunk = pool.trunk_to(received.envelope.from);
+                trunks.open(now, trunk.ok_or(DropReason::UnknownConnection)?, received.bytes)
+            }
+            Side::Server(listener) => {
+                let scratch = &mut trunks.outbox.scratch;
+                let (trunk, records) = listener.server.open(now, header, received, scratch)?;
+                let (via, members) = (Via::Listener(trunk), 1 << self.id.member());
+                Ok((Arrival { via, members, is_duplicate: false, has_opened: false }, records))
+            }
+        }
+    }
+
+    /// Takes in a record of this connection. Returns whether it is for the path layer.
+    pub fn handle_record(
+        &mut self,
+        now: Time,
+        arrival: Arrival,
+        record: Record<'_>,
+        trunks: &mut Trunks,
+    ) -> Result<bool, DropReason> {
+        if arrival.is_duplicate && !record.head.kind.is_data() {
+            return Err(DropReason::Replayed);
+        }
+        match (&mut self.side, arrival.via) {
+            (Side::Client(pool), Via::Client { trunk, opening }) => {
+                pool.handle_record(now, (trunk, opening), arrival.is_duplicate, record)?
+            }
+            (Side::Server(listener), Via::Listener(trunk)) => {
+                let outcome =
+                    listener.handle_record(now, (trunk, self.id), record, &mut trunks.outbox);
+                self.seal(trunks);
+                outcome?
+            }
+            _ => return Err(DropReason::UnknownConnection),
+        }
+        Ok(!matches!(record.head.kind, Kind::Attach | Kind::Status))
+    }
+
+    /// One of its trunks has new keys, so it must attach again.
+    pub fn handle_opened_trunk(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.has_pending_packets = true;
         }
     }
 
     /// Whether [`poll`](Self::poll) has a request to send before the next tick.
     pub fn has_pending_packets(&self) -> bool {
-        matches!(&self.side, Side::Client(pool) if pool.has_pending_packets())
+        matches!(&self.side, Side::Client(pool) if pool.has_pending_packets)
     }
 
     /// Sends a client's requests. A hop has no timer: the caller sets `tick` every
     /// [`TICK`](crate::TICK).
-    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
+    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, trunks: &mut Trunks) -> usize {
         let Side::Client(pool) = &mut self.side else { return 0 };
-        pool.poll(now, tick, report, outbox)
+        pool.poll(now, tick, report, trunks)
     }
 
-    /// Sends the replies of an end that listens. They are within a rate limit already.
-    pub fn poll_replies(&mut self, outbox: &mut Outbox) -> usize {
+    /// The bytes of the replies that an end that listens has sent since this was last called.
+    pub fn take_reply_bytes(&mut self) -> usize {
         let Side::Server(listener) = &mut self.side else { return 0 };
-        listener.poll(outbox)
+        std::mem::take(&mut listener.server.reply_bytes)
     }
 
-    /// Sends a datagram whose body `write` appends.
+    /// Makes datagrams of what an end that listens has sent. [`Trunks::seal`] does that for a client.
+    /// The endpoint does not know of these records, so none may be left waiting between calls.
+    pub fn seal(&mut self, trunks: &mut Trunks) {
+        if let Side::Server(listener) = &mut self.side {
+            listener.server.seal(self.socket, &mut trunks.outbox);
+        }
+    }
+
+    /// Sends a record whose body `write` appends. See [`RecordHead::alone`].
     pub fn send(
         &mut self,
         kind: Kind,
-        outbox: &mut Outbox,
+        alone: bool,
+        trunks: &mut Trunks,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
+        let head = RecordHead { alone, ..self.head(kind) };
         match &mut self.side {
-            Side::Client(pool) => pool.send(kind, outbox, write),
-            Side::Server(it) => {
-                it.session.as_mut().map_or(0, |session| session.send(kind, outbox, write))
-            }
+            Side::Client(pool) => pool.send(head, trunks, write),
+            Side::Server(listener) => listener.send(head, &mut trunks.outbox, write),
         }
     }
 
     /// Sends through the standby relays too. The handshake uses this, because it is not yet known
     /// which relay the other end uses.
-    pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
+    pub fn broadcast(&mut self, kind: Kind, body: &[u8], trunks: &mut Trunks) -> usize {
+        let head = self.head(kind);
         match &mut self.side {
-            Side::Client(pool) => pool.broadcast(kind, body, outbox),
-            Side::Server(_) => self.send(kind, outbox, |out| out.extend(body)),
+            Side::Client(pool) => pool.broadcast(head, body, trunks),
+            Side::Server(_) => self.send(kind, false, trunks, |out| out.extend(body)),
         }
     }
 
-    /// Whether the last datagram came through the active relay, and not through a standby.
+    fn head(&self, kind: Kind) -> RecordHead {
+        RecordHead::new(kind, Console::default(), self.id.member())
+    }
+
+    /// Whether the last record came through the active relay, and not through a standby.
     pub fn arrived_via_active_relay(&self) -> bool {
         !matches!(&self.side, Side::Client(pool) if !pool.last_was_active())
     }
 
-    /// Makes the relay that brought the last datagram the active one. The responder calls this after
+    /// Makes the relay that brought the last record the active one. The responder calls this after
     /// an authentic packet from the initiator.
     pub fn follow(&mut self) {
         if let Side::Client(pool) = &mut self.side {
@@ -178,7 +261,7 @@ impl FirstHop {
         }
     }
 
-    /// Whether the last datagram showed that a new process has come for one end of the connection.
+    /// Whether the last record showed that a new process has come for one end of the connection.
     pub fn take_wake_request(&mut self) -> bool {
         match &mut self.side {
             Side::Client(pool) => pool.take_wake_request(),
@@ -186,154 +269,28 @@ impl FirstHop {
         }
     }
 
-    /// Whether the server says that another process holds this end's session.
+    /// Whether the server says that another process holds this end's attachment.
     pub fn is_taken(&self) -> bool {
         matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|client| client.taken))
     }
 
     /// Why this end cannot reach the other, as far as the first hop shows.
     pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
-        let silence = if self.relayed { Obstacle::NoRelay } else { Obstacle::NoContact };
         match &self.side {
-            Side::Client(pool) => pool.obstacle(now, silence),
-            Side::Server(listener) => {
-                let heard = |session: &HopSession| {
-                    now - session.heard <= Listener::GONE_AFTER + session.idle_allowance()
-                };
-                (!listener.session.as_ref().is_some_and(heard)).then_some(silence)
-            }
+            Side::Client(pool) => pool.obstacle(now),
+            Side::Server(listener) => listener.obstacle(now),
         }
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
-        matches!(self.obstacle(now), Some(Obstacle::NoRelay | Obstacle::NoContact))
+        use Obstacle::{NoContact, NoRelay, WrongVersion};
+        matches!(self.obstacle(now), Some(NoRelay | NoContact | WrongVersion))
     }
 
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.side {
             Side::Client(pool) => pool.active().map(|client| client.address),
-            Side::Server(listener) => listener.session.as_ref().map(|session| session.address),
+            Side::Server(listener) => listener.attachment.as_ref().map(|it| it.address),
         }
-    }
-}
-
-/// The end that listens on a path with no relay: a server with one session.
-struct Listener {
-    server: HopServer,
-    session: Option<HopSession>,
-    /// Replies that wait for the next poll.
-    replies: Outbox,
-    /// Limits the rate of cookie replies. Anyone can replay an Initial, and each reply uses the
-    /// path's bandwidth.
-    cookie_replies: Pacer,
-    wake_requested: bool,
-}
-
-impl Listener {
-    /// Silence after which the client counts as gone: four hop reports.
-    const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
-    const STATUS: RelayStatus =
-        RelayStatus { peer_present: true, refusing: false, carrying: true, wake: false };
-    const MAX_REPLIES: usize = 256;
-    /// Cookie replies get at most this rate, and at most this share of the path.
-    const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);
-    const COOKIE_REPLY_SHARE: f64 = 0.125;
-    const COOKIE_REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
-
-    fn new(direct: &PoolSecret, rate: Rate, entropy: &mut Entropy) -> Box<Self> {
-        let server = HopServer::new(vec![direct.clone()], entropy.secret());
-        let cookie_replies =
-            Pacer::new(rate.scaled(Self::COOKIE_REPLY_SHARE).min(Self::COOKIE_REPLY_RATE));
-        Box::new(Self {
-            server,
-            session: None,
-            replies: Outbox::default(),
-            cookie_replies,
-            wake_requested: false,
-        })
-    }
-
-    fn handle<'a>(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        kind: Kind,
-        datagram: &'a [u8],
-    ) -> Result<Option<&'a [u8]>, DropReason> {
-        let answered = matches!(kind, Kind::Initial | Kind::InitialWithCookie | Kind::Status);
-        if answered && self.replies.transmits().len() >= Self::MAX_REPLIES {
-            return Err(DropReason::OverRate);
-        }
-        if let Kind::Initial | Kind::InitialWithCookie = kind {
-            // A direct token never expires, so the date does not matter.
-            match self.server.handle_initial(
-                now,
-                0,
-                from,
-                datagram,
-                self.session.as_ref(),
-                &mut self.replies,
-            )? {
-                Answer::CookieSent => {
-                    return self.limit_cookie_replies(now, from, datagram).map(|()| None);
-                }
-                Answer::AlreadyAdmitted => {}
-                Answer::Contested => {
-                    _ = self.limit_cookie_replies(now, from, datagram);
-                    return self.contest(now);
-                }
-                Answer::Admit(new) => {
-                    let old = self.session.as_ref();
-                    self.wake_requested |= !old.is_some_and(|old| old.is_same_process(&new));
-                    new.install(&mut self.session);
-                }
-            }
-        }
-        let session = self.session.as_mut().ok_or(DropReason::UnknownConnection)?;
-        if !answered {
-            return session.open(now, datagram).map(Some);
-        }
-        if kind == Kind::Status {
-            let body = session.open(now, datagram)?;
-            session.handle_report(body)?;
-        }
-        session.send_status(now, Self::STATUS, &mut self.replies);
-        Ok(None)
-    }
-
-    /// A rival was refused. An idle client must now show that it is alive.
-    fn contest<T>(&mut self, now: Time) -> Result<T, DropReason> {
-        if let Some(session) = self.session.as_mut().filter(|session| session.is_idle()) {
-            session.contest(now);
-            session.send_status(now, RelayStatus { wake: true, ..Self::STATUS }, &mut self.replies);
-            self.wake_requested = true;
-        }
-        Err(DropReason::NoRoom)
-    }
-
-    /// Removes the last cookie reply from the queue if it is over the rate limit.
-    fn limit_cookie_replies(
-        &mut self,
-        now: Time,
-        from: SocketAddr,
-        initial: &[u8],
-    ) -> Result<(), DropReason> {
-        if self.cookie_replies.admit(now, wire_len(from, initial.len()), Self::COOKIE_REPLY_BURST) {
-            return Ok(());
-        }
-        self.replies.take_back();
-        Err(DropReason::OverRate)
-    }
-
-    fn poll(&mut self, outbox: &mut Outbox) -> usize {
-        let mut bytes = 0;
-        for (answer, datagram) in self.replies.iter() {
-            bytes += wire_len(
-                answer.to,
-                outbox.push(answer.path, answer.to, |out| out.extend(datagram)),
-            );
-        }
-        self.replies.clear();
-        bytes
     }
 }

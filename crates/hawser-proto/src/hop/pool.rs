@@ -1,7 +1,7 @@
 //! Relay selection and failover within a path's pool, with no coordinator.
 //!
-//! Both ends sort the pool in the same order for a connection, by rendezvous hashing. Each end keeps
-//! sessions with the first two relays that accept it: the *active* relay and a *standby*. The
+//! Both ends sort the pool in the same order for a connection's group. Each end stays
+//! attached to the first two relays that accept it: the *active* relay and a *standby*. The
 //! initiator chooses a relay at which the responder is present, and the responder follows.
 //!
 //! Unless the active relay has failed, the initiator migrates only after the next relay has reserved
@@ -10,13 +10,14 @@
 use std::net::SocketAddr;
 
 use super::client::{ClientContext, HopClient};
+use super::order;
+use super::trunks::{TrunkIndex, Trunks};
+use crate::wire::DatagramType;
 use crate::wire::hop::{HopReport, RelayStatus};
-use crate::wire::{Header, Kind};
-use crate::{
-    ConnectionId, DropReason, Obstacle, Outbox, RelayAddress, Role, TICK, Time, TimeDelta, Token,
-};
+use crate::wire::trunk::{Record, RecordHead};
+use crate::{DropReason, Obstacle, RelayAddress, Role, TICK, Time, TimeDelta};
 
-/// Number of usable relays to keep sessions with: the active one and a standby.
+/// Number of usable relays to stay attached to: the active one and a standby.
 const WANTED_RELAYS: usize = 2;
 /// An initiator that finds the responder at no relay tries at most this many live relays.
 const MAX_SEARCHED_RELAYS: usize = 4;
@@ -77,10 +78,10 @@ pub struct Pool {
     blame_at: Option<Time>,
     /// Neither this path nor any other delivers.
     nothing_works: bool,
-    /// The relay that sent the last datagram.
+    /// The relay that sent the last record.
     last: usize,
-    /// A cookie reply has arrived since the last poll, so an InitialWithCookie may be due.
-    got_cookie_reply: bool,
+    /// Since the last poll, a cookie has come or a trunk has opened. A client may have an answer to send.
+    pub has_pending_packets: bool,
     /// How many ticks in a row the connection has been idle.
     idle_ticks: u32,
 }
@@ -111,7 +112,7 @@ struct Faults {
 }
 
 impl Pool {
-    pub fn new(context: ClientContext, relays: Vec<RelayAddress>) -> Self {
+    pub fn new(context: ClientContext, relays: Vec<RelayAddress>, trunks: &mut Trunks) -> Self {
         let mut pool = Self {
             context,
             members: Vec::new(),
@@ -122,16 +123,44 @@ impl Pool {
             blame_at: None,
             nothing_works: false,
             last: 0,
-            got_cookie_reply: false,
+            has_pending_packets: false,
             idle_ticks: 0,
         };
-        pool.set_relays(relays);
+        pool.set_relays(relays, trunks);
         pool
     }
 
-    /// Replaces the list of relays. Sessions with relays that stay in the list are kept.
-    pub fn set_relays(&mut self, mut relays: Vec<RelayAddress>) {
-        relays.sort_by_cached_key(|relay| rendezvous(self.context.header.connection, &relay.name));
+    /// Takes another token, socket or list of relays.
+    pub fn reconfigure(
+        &mut self,
+        now: Time,
+        context: ClientContext,
+        relays: Vec<RelayAddress>,
+        trunks: &mut Trunks,
+    ) {
+        self.set_relays(relays, trunks);
+        let old = std::mem::replace(&mut self.context, context);
+        let new = &self.context;
+        for client in clients(&mut self.members) {
+            if (old.socket, old.is_relayed) != (new.socket, new.is_relayed) {
+                let moved = HopClient::new(now, client.address, new, trunks);
+                std::mem::replace(client, moved).leave(&old, trunks);
+            } else if old.token != new.token {
+                // Only a record under new keys proves that the server has seen the new token.
+                trunks.get_mut(client.trunk).renew();
+            }
+        }
+    }
+
+    /// Leaves all its trunks.
+    pub fn close(&mut self, trunks: &mut Trunks) {
+        let clients = self.members.iter_mut().filter_map(|member| member.client.take());
+        clients.for_each(|client| client.leave(&self.context, trunks));
+    }
+
+    /// Replaces the list of relays. It stays attached to those that stay in the list.
+    fn set_relays(&mut self, mut relays: Vec<RelayAddress>, trunks: &mut Trunks) {
+        order::sort(self.context.id.group(), &mut relays);
         let listed = relays.len();
         let active = self.active().and(self.members.get(self.active)).map(|it| it.relay.clone());
         relays.extend(active.clone().filter(|active| !relays.contains(active)));
@@ -154,37 +183,66 @@ impl Pool {
             };
             self.members.push(Member { listed: index < listed, ..member });
         }
+        let gone = old.into_iter().filter_map(|member| member.client);
+        gone.for_each(|client| client.leave(&self.context, trunks));
     }
 
-    pub fn set_token(&mut self, token: Token) {
-        if token.key.bytes() != self.context.token.key.bytes() {
-            self.context.token = token;
-            clients(&mut self.members).for_each(HopClient::renew);
-        }
+    /// The relay that has this address. A relay with several addresses may answer from another one, so
+    /// any other address stands for the active relay. The tag or the MAC then decides.
+    fn member_at(&self, from: SocketAddr) -> usize {
+        self.members.iter().position(|member| member.relay.address == from).unwrap_or(self.active)
     }
 
-    pub fn handle<'a>(
+    /// The trunk that a datagram from this address may belong to.
+    pub fn trunk_to(&self, from: SocketAddr) -> Option<TrunkIndex> {
+        Some(self.members.get(self.member_at(from))?.client.as_ref()?.trunk)
+    }
+
+    /// Handles the answer to an Initial.
+    pub fn handle_reply(
         &mut self,
         now: Time,
         from: SocketAddr,
-        kind: Kind,
-        datagram: &'a [u8],
-    ) -> Result<Option<&'a [u8]>, DropReason> {
-        // A relay with several addresses may answer from another one. The tag identifies it.
-        let known = self.members.iter().position(|member| member.relay.address == from);
-        self.last = known.unwrap_or(self.active);
-        self.got_cookie_reply |= kind == Kind::CookieReply;
+        reply: (DatagramType, &[u8]),
+        trunks: &mut Trunks,
+    ) -> Result<(), DropReason> {
+        self.last = self.member_at(from);
         let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());
-        client.ok_or(DropReason::UnknownConnection)?.handle(now, &mut self.context, kind, datagram)
+        client.ok_or(DropReason::UnknownConnection)?.handle_reply(
+            now,
+            &self.context,
+            reply,
+            trunks,
+        )?;
+        self.has_pending_packets = true;
+        Ok(())
     }
 
-    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, outbox: &mut Outbox) -> usize {
+    /// Takes note of a record from a trunk. A duplicate is no sign that the relay is alive.
+    pub fn handle_record(
+        &mut self,
+        now: Time,
+        (trunk, opening): (TrunkIndex, u64),
+        is_duplicate: bool,
+        record: Record<'_>,
+    ) -> Result<(), DropReason> {
+        let uses_trunk =
+            |member: &Member| member.client.as_ref().is_some_and(|it| it.trunk == trunk);
+        if !self.members.get(self.last).is_some_and(uses_trunk) {
+            self.last =
+                self.members.iter().position(uses_trunk).ok_or(DropReason::UnknownConnection)?;
+        }
+        let client = self.members[self.last].client.as_mut().filter(|_| !is_duplicate);
+        client.map_or(Ok(()), |client| client.handle_record(now, opening, record))
+    }
+
+    pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, trunks: &mut Trunks) -> usize {
         let mut bytes = 0;
         if tick {
-            if self.context.header.towards == Role::Responder {
+            if self.context.role == Role::Initiator {
                 self.choose(now, report.hears_peer);
             }
-            self.update_wanted(now);
+            self.update_wanted(now, trunks);
             self.idle_ticks = if report.tick > TICK { self.idle_ticks.wrapping_add(1) } else { 0 };
             let skips_silent = !self.idle_ticks.is_multiple_of(IDLE_RETRY_TICKS);
             for (index, member) in self.members.iter_mut().enumerate() {
@@ -198,14 +256,14 @@ impl Pool {
                     continue;
                 }
                 let report = HopReport { migrating: self.migrating_to == Some(index), ..report };
-                bytes += client.tick(now, &mut self.context, report, silence_limit, outbox);
+                bytes += client.tick(now, &mut self.context, report, silence_limit, trunks);
             }
         }
-        if std::mem::take(&mut self.got_cookie_reply) {
-            // A new session at an unwanted relay would make it report that this end is present.
+        if std::mem::take(&mut self.has_pending_packets) {
+            // A new attachment at an unwanted relay would make it report that this end is present.
             let wanted = self.members.iter_mut().filter(|member| member.wanted);
             for client in wanted.filter_map(|member| member.client.as_mut()) {
-                bytes += client.send_pending_initial(&self.context, report, outbox);
+                bytes += client.send_pending(now, &self.context, report, trunks);
             }
         }
         bytes
@@ -213,22 +271,23 @@ impl Pool {
 
     /// Connects to relays in order of preference until enough of them are usable. The client keeps
     /// trying the unusable ones before those, so that the connection returns to them when they recover.
-    fn update_wanted(&mut self, now: Time) {
-        let seeks_responder = self.context.header.towards == Role::Responder;
+    fn update_wanted(&mut self, now: Time, trunks: &mut Trunks) {
+        let seeks_responder = self.context.role == Role::Initiator;
         let (mut good, mut live) = (0, 0);
         for (index, member) in self.members.iter_mut().enumerate() {
             if good >= WANTED_RELAYS || live >= MAX_SEARCHED_RELAYS || !member.listed {
                 member.wanted = index == self.active;
-                // A relay may have this end's session although its answer has not come yet.
+                // A relay may have this end's attachment although its answer has not come yet.
                 let lingers = member.wanted || now - member.wanted_until <= LINGER;
-                member.client.take_if(|client| !lingers && !client.heard_within(now, LINGER));
+                let gone = member.client.take_if(|it| !lingers && !it.heard_within(now, LINGER));
+                gone.into_iter().for_each(|client| client.leave(&self.context, trunks));
                 continue;
             }
             (member.wanted, member.wanted_until) = (true, now);
             let not_backed_off = member.back_off_until <= now;
             let client = member.client.get_or_insert_with(|| {
                 member.wanted_since = now;
-                Box::new(HopClient::new(member.relay.address, &mut self.context))
+                Box::new(HopClient::new(now, member.relay.address, &self.context, trunks))
             });
             let new = now - member.wanted_since < REPLACE_AFTER && !client.status.refusing;
             let open = client.heard_within(now, REPLACE_AFTER) && !client.status.refusing;
@@ -286,21 +345,17 @@ impl Pool {
         }
     }
 
-    /// Whether the relay that sent the last datagram asks this end to wake up.
+    /// Whether the relay that sent the last record asks this end to wake up.
     pub fn take_wake_request(&mut self) -> bool {
         let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());
         client.is_some_and(|client| std::mem::take(&mut client.status.wake))
-    }
-
-    pub fn has_pending_packets(&self) -> bool {
-        self.got_cookie_reply
     }
 
     pub fn last_was_active(&self) -> bool {
         self.last == self.active
     }
 
-    /// Makes the relay that brought the last datagram the active one.
+    /// Makes the relay that brought the last record the active one.
     pub fn follow(&mut self) {
         self.active = self.last;
     }
@@ -334,14 +389,16 @@ impl Pool {
         }
     }
 
-    /// Why no relay leads to the other end, if none does. Returns `silence` if none answers.
-    pub fn obstacle(&self, now: Time, silence: Obstacle) -> Option<Obstacle> {
+    /// Why no relay leads to the other end, if none does.
+    pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
+        let silence = if self.context.is_relayed { Obstacle::NoRelay } else { Obstacle::NoContact };
         let obstacle_at = |member: &Member| match &member.client {
             Some(client) if client.heard_within(now, REPLACE_AFTER) => match client.status {
                 RelayStatus { refusing: true, carrying: false, .. } => Some(Obstacle::NoRoom),
                 RelayStatus { peer_present, .. } => (!peer_present).then_some(Obstacle::NoPeer),
             },
             Some(client) if client.taken => Some(Obstacle::Taken),
+            Some(client) if client.wrong_version => Some(Obstacle::WrongVersion),
             _ => Some(silence),
         };
         // Report the relay through which this end gets furthest.
@@ -355,24 +412,19 @@ impl Pool {
 
     pub fn send(
         &mut self,
-        kind: Kind,
-        outbox: &mut Outbox,
+        head: RecordHead,
+        trunks: &mut Trunks,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let header = self.header(kind);
         let client = self.members.get_mut(self.active).and_then(|member| member.client.as_mut());
-        client.map_or(0, |client| client.send(header, outbox, write))
+        client.map_or(0, |client| client.send(&self.context, head, trunks, write))
     }
 
-    /// Sends through every relay that this end has a session with.
-    pub fn broadcast(&mut self, kind: Kind, body: &[u8], outbox: &mut Outbox) -> usize {
-        let header = self.header(kind);
-        let send = |client: &mut HopClient| client.send(header, outbox, |out| out.extend(body));
+    /// Sends through every relay that this end is attached to.
+    pub fn broadcast(&mut self, head: RecordHead, body: &[u8], trunks: &mut Trunks) -> usize {
+        let send =
+            |it: &mut HopClient| it.send(&self.context, head, trunks, |out| out.extend(body));
         clients(&mut self.members).map(send).sum()
-    }
-
-    fn header(&self, kind: Kind) -> Header {
-        self.context.header.with(kind)
     }
 }
 
@@ -390,14 +442,4 @@ impl Member {
 
 fn clients(members: &mut [Member]) -> impl Iterator<Item = &mut HopClient> {
     members.iter_mut().filter_map(|member| member.client.as_deref_mut())
-}
-
-/// A relay's sort key for a connection, lowest first (rendezvous hashing; Thaler and Ravishankar,
-/// 1998). Adding or removing a relay moves only the connections for which it comes first.
-fn rendezvous(connection: ConnectionId, name: &str) -> [u8; 32] {
-    blake3::Hasher::new()
-        .update(&connection.0.to_be_bytes())
-        .update(name.as_bytes())
-        .finalize()
-        .into()
 }

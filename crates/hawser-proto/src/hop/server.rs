@@ -1,282 +1,367 @@
-//! The server side of a hop: checks tokens, validates addresses and holds sessions.
+//! The server's side of the trunks: it checks tokens, validates addresses and holds the keys.
+//!
+//! The [`Attachment`]s belong to the server's owner, which is a relay or an end that listens.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use subtle::ConstantTimeEq;
 
 use super::RENEW_AFTER;
-use super::keys::{HopKeySet, HopKeys};
-use crate::crypto::Secret;
+use super::attachment::{Attached, Attachment, Request};
+use super::link::{Link, Opening};
+use crate::crypto::{Secret, key_exchange};
 use crate::pacer::Pacer;
 use crate::wire::hop::{
-    Cookie, CookieReply, HopReport, Initial, InitialWithCookie, ObservedAddress, RelayStatus,
+    Attach, Cookie, Initial, InitialWithCookie, ObservedAddress, RelayStatus, WrongVersion,
 };
-use crate::wire::{Header, Kind, Reader, split_tag, wire_len};
+use crate::wire::trunk::{RecordHead, Records};
+use crate::wire::{DatagramType, Header, Kind, Reader, split_tag, wire_len};
 use crate::{
-    DropReason, KEEP_ALIVE_RANGE, Outbox, PoolSecret, TAKEOVER_AFTER, TICK, Time, TimeDelta,
-    TokenClaims,
+    ConnectionId, Console, DropReason, Envelope, Outbox, PoolSecret, Rate, Received, Role, Time,
+    TimeDelta, TokenClaims,
 };
 
 /// How long a cookie is accepted after it was issued.
 const COOKIE_LIFETIME: TimeDelta = TimeDelta::from_secs(4);
-/// Idle timeout of a session. It must be longer than [`COOKIE_LIFETIME`], or a replayed
-/// InitialWithCookie could restart the session's packet numbers under the same keys.
-const IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(5);
-/// Idle timeout of a session that the relay is forwarding a connection to. A hop that is cut in one
-/// direction only still delivers. After this time the clock bound has loosened by 12 ms anyway.
-const FORWARDING_IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(60);
+/// A trunk with no attachment is dropped after this much silence. It is longer than [`COOKIE_LIFETIME`],
+/// because only the trunk shows that its cookie has been used. A replay would otherwise use its keys again.
+const UNUSED_TIMEOUT: TimeDelta = TimeDelta::from_secs(5);
+/// The least time between the cookies of two trunks that one token opens. Each costs a key exchange.
+const OPENING_INTERVAL: TimeDelta = TimeDelta::from_millis(10);
+/// The trunks that one token may have opened: for an end and its rival, each before and after a renewal.
+const TRUNKS_PER_TOKEN: usize = 4;
+/// The rate of WrongVersion answers, which need no token.
+const VERSION_REPLY_RATE: Rate = Rate(50_000);
+const REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
 
-/// The silence after which a lower generation may take a session. A client that is still waiting for
-/// its peer sends only hop reports, and this allows for the loss of three.
-const LOWER_TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(450);
+/// Names a trunk at its server. No two trunks ever have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TrunkId {
+    index: usize,
+    serial: u64,
+}
 
-/// Status packets use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
-/// control packets.
-const STATUS_RATE_DIVISOR: u64 = 16;
-
-/// Checks tokens and issues cookies. It keeps no state for a client until the client has shown a
-/// valid token and proved its address.
-pub struct HopServer {
+pub struct TrunkServer {
     pub secrets: Vec<PoolSecret>,
     /// Random for each process, so that cookies from before a restart are invalid.
     cookie_key: Secret,
+    trunks: Slab<ServerTrunk>,
+    /// By the opener, the path and the client's role, as a datagram's header gives them. Oldest first.
+    by_opener: FxHashMap<(ConnectionId, usize, Role), Vec<usize>>,
+    /// How many trunks it has opened.
+    pub opened: u64,
+    /// Those that have records to seal.
+    unsealed: Vec<usize>,
+    /// Limits cookie replies, which anyone can cause with a replay, if they use a path's bandwidth.
+    cookie_replies: Option<Pacer>,
+    version_replies: Pacer,
+    /// The bytes on the wire of the answers that it has sent since the owner last took this.
+    pub reply_bytes: usize,
+}
+
+struct ServerTrunk {
+    link: Link,
+    serial: u64,
+    /// The console in the opener's token.
+    console: Console,
+    heard: Time,
+    /// The connections that are attached, as one bit for each member of the group.
+    members: u32,
+}
+
+/// An Initial or an InitialWithCookie that has shown a valid token.
+pub struct Caller {
+    header: Header,
+    envelope: Envelope,
+    pub initial: Initial,
+    with_cookie: Option<InitialWithCookie>,
+    /// The index of the secret that the token is under.
+    secret: usize,
 }
 
 /// What the server's owner must do after an Initial or an InitialWithCookie.
 pub enum Answer {
     /// Nothing: the client was sent a cookie reply.
     CookieSent,
-    /// The client already has this session. Send it a [`RelayStatus`].
-    AlreadyAdmitted,
-    /// The client was refused, because another process holds the session. Call
-    /// [`HopSession::contest`], and wake that process if it is idle.
-    Contested,
-    /// Install this new session, and send the client a [`RelayStatus`].
-    Admit(Box<HopSession>),
+    /// The client has this trunk already. Send it a [`RelayStatus`].
+    Kept,
+    /// There is a new trunk. [`attach`](TrunkServer::attach) its opener.
+    Opened(Request),
 }
 
-impl HopServer {
-    pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret) -> Self {
-        Self { secrets, cookie_key }
+impl TrunkServer {
+    pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret, cookie_rate: Option<Rate>) -> Self {
+        Self {
+            secrets,
+            cookie_key,
+            trunks: Slab::new(),
+            by_opener: FxHashMap::default(),
+            opened: 0,
+            unsealed: Vec::new(),
+            cookie_replies: cookie_rate.map(Pacer::new),
+            version_replies: Pacer::new(VERSION_REPLY_RATE),
+            reply_bytes: 0,
+        }
     }
 
-    /// Handles an Initial or an InitialWithCookie. `session` is the existing session for the same
-    /// connection, path and role. The steps are those of `docs/protocol.md`, section 3.
-    pub fn handle_initial(
-        &self,
+    /// Checks the version and the token of an Initial or an InitialWithCookie. These are the first two
+    /// steps of `docs/protocol.md`, "Opening a trunk".
+    pub fn check_caller(
+        &mut self,
         now: Time,
         unix_seconds: u64,
-        from: SocketAddr,
-        datagram: &[u8],
-        session: Option<&HopSession>,
+        header: Header,
+        Received { envelope, bytes }: Received<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<Caller, DropReason> {
+        if let Some(answer) = WrongVersion::answer(header, bytes) {
+            if self.version_replies.admit(now, wire_len(envelope.from, answer.len()), REPLY_BURST) {
+                self.reply(envelope, &answer, outbox);
+            }
+            return Err(DropReason::WrongVersion);
+        }
+        let (signed, mac) = split_tag(bytes)?;
+        let mut reader = Reader::after_header(signed)?;
+        let initial = Initial::read(&mut reader)?;
+        let has_cookie = header.kind == DatagramType::InitialWithCookie;
+        let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
+        let holder = (header.connection, header.towards.peer());
+        let secret = self.check_token(unix_seconds, initial.claims, holder, |key| {
+            key.verifies("initial", &[signed], mac)
+        })?;
+        Ok(Caller { header, envelope, initial, with_cookie, secret })
+    }
+
+    /// Returns the index of the secret under which the token's key `proves` itself.
+    fn check_token(
+        &self,
+        unix_seconds: u64,
+        claims: TokenClaims,
+        holder: (ConnectionId, Role),
+        proves: impl Fn(&Secret) -> bool,
+    ) -> Result<usize, DropReason> {
+        let secret = self.secrets.iter().position(|secret| proves(&secret.token_key(claims)));
+        let secret = secret.filter(|_| (claims.connection, claims.role) == holder);
+        let secret = secret.ok_or(DropReason::WrongToken)?;
+        if claims.expires <= unix_seconds { Err(DropReason::ExpiredToken) } else { Ok(secret) }
+    }
+
+    /// The other steps. `attachment` is the one that the caller's token has, if any.
+    pub fn answer(
+        &mut self,
+        now: Time,
+        caller: &Caller,
+        attachment: Option<&Attachment>,
         outbox: &mut Outbox,
     ) -> Result<Answer, DropReason> {
-        let header = Header::parse(datagram)?;
-        let (signed, mac) = split_tag(datagram)?;
-        let mut reader = Reader::after_header(signed)?;
-        let Initial { claims, nonce, issued } = Initial::read(&mut reader)?;
-        let mut token_keys = self.secrets.iter().map(|secret| secret.issue(claims).key);
-        let key = token_keys
-            .find(|key| key.verifies("initial", &[signed], mac))
-            .ok_or(DropReason::WrongToken)?;
-        if claims.connection != header.connection || claims.role != header.towards.peer() {
-            return Err(DropReason::WrongToken);
+        let Caller { header, envelope, initial, with_cookie, secret } = *caller;
+        let link = attachment.and_then(|attachment| self.link(attachment.trunk));
+        if link.is_some_and(|link| link.issued == initial.issued && link.address == envelope.from) {
+            return Ok(Answer::Kept);
         }
-        if claims.expires <= unix_seconds {
-            return Err(DropReason::ExpiredToken);
-        }
-        if session.is_some_and(|session| session.issued() == issued && session.address == from) {
-            return Ok(Answer::AlreadyAdmitted);
-        }
-
-        let mut send_reply = |reply: CookieReply| {
-            outbox.push(header.path, from, |out| {
-                let start = out.len();
-                out.extend(header.answer(Kind::CookieReply).bytes());
-                reply.write(out);
-                out.extend(key.mac("cookie reply", &[&nonce.to_be_bytes(), &out[start..]]));
-            })
+        let Some(InitialWithCookie { cookie_mac, instance, report }) = with_cookie else {
+            return self.send_cookie(now, caller, outbox).map(|()| Answer::CookieSent);
         };
-        if header.kind == Kind::Initial {
-            send_reply(CookieReply::Cookie(self.cookie(&key, now, from, header, nonce)));
-            return Ok(Answer::CookieSent);
-        }
-
-        let InitialWithCookie { cookie_mac, instance, report } =
-            InitialWithCookie::read(&mut reader)?;
-        let cookie = self.cookie(&key, issued, from, header, nonce);
-        if !bool::from(subtle::ConstantTimeEq::ct_eq(&cookie.mac[..], &cookie_mac))
-            || now - issued > COOKIE_LIFETIME
-            || session.is_some_and(|session| session.issued() >= issued)
-        {
+        let Initial { claims, client_key, issued } = initial;
+        let cookie = self.cookie(issued, caller);
+        if !bool::from(cookie.mac.ct_eq(&cookie_mac)) || now - issued > COOKIE_LIFETIME {
             return Err(DropReason::Replayed);
         }
-        if session.is_some_and(|session| session.outranks(now, instance, &report)) {
-            send_reply(CookieReply::Taken);
-            return Ok(Answer::Contested);
+        let list = self.by_opener.entry((claims.connection, header.path, claims.role)).or_default();
+        let own = list.iter().map(|&index| (index, &self.trunks[index]));
+        let own = own.filter(|(_, trunk)| trunk.console == claims.console);
+        if own.clone().any(|(_, trunk)| issued < trunk.link.issued + OPENING_INTERVAL) {
+            return Err(DropReason::Replayed);
         }
-        let header = header.answer(Kind::Status);
-        Ok(Answer::Admit(Box::new(HopSession {
-            keys: HopKeySet::new(HopKeys::new(&key, nonce, cookie, header.towards), None),
-            header,
-            address: from,
-            local_ip: None,
-            heard: now,
-            inbound: Pacer::new(claims.rate),
-            outbound: Pacer::new(claims.rate.min(report.rate)),
-            report,
-            claims,
-            instance,
-            next_status_at: now,
-            contested_at: Time::default(),
-        })))
-    }
-
-    fn cookie(
-        &self,
-        token_key: &Secret,
-        issued: Time,
-        to: SocketAddr,
-        header: Header,
-        nonce: u64,
-    ) -> Cookie {
-        let ip = match to.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
-        let (ip, port, header) =
-            (ip.octets(), to.port().to_be_bytes(), header.with(Kind::Initial).bytes());
-        let parts: [&[u8]; 5] =
-            [&issued.as_nanos().to_be_bytes(), &ip, &port, &header, &nonce.to_be_bytes()];
-        let mut mac = self.cookie_key.mac("cookie", &parts);
-        let observed_address: ObservedAddress =
-            token_key.derive("observed address", &[&ip, &port]).prefix();
-        mac[..observed_address.len()].copy_from_slice(&observed_address);
-        Cookie { issued, mac }
-    }
-}
-
-/// The server's state for one client.
-pub struct HopSession {
-    keys: HopKeySet,
-    /// Header template for packets to the client.
-    header: Header,
-    /// The client's validated address. Only a new cookie changes it, so a copied datagram cannot
-    /// redirect the connection.
-    pub address: SocketAddr,
-    /// The local address that the client sent to. Replies must come from it, or the client's NAT
-    /// drops them.
-    pub local_ip: Option<IpAddr>,
-    /// Arrival time of the last authentic packet from the client.
-    pub heard: Time,
-    /// Limits what the client sends to its token's rate.
-    pub inbound: Pacer,
-    /// Limits what is sent to the client to its hop's rate.
-    pub outbound: Pacer,
-    pub report: HopReport,
-    pub claims: TokenClaims,
-    instance: u64,
-    next_status_at: Time,
-    /// When a rival first asked for this session since the client was last heard.
-    contested_at: Time,
-}
-
-impl HopSession {
-    /// Replaces the session in `slot`. If that belongs to the same process, its packets in flight
-    /// are still accepted.
-    pub fn install(mut self, slot: &mut Option<Self>) {
-        if let Some(old) = slot.take() {
-            self.inbound.inherit_backlog(&old.inbound);
-            if old.instance == self.instance {
-                self.keys = HopKeySet::new(self.keys.current, Some(old.keys));
-            }
+        // One stolen token must not push out a trunk that carries other connections.
+        let least_used = own.clone().min_by_key(|(_, it)| (it.members.count_ones(), it.heard));
+        if let Some((index, _)) = least_used.filter(|_| own.count() == TRUNKS_PER_TOKEN) {
+            list.retain(|&other| other != index);
+            self.trunks.remove(index);
         }
-        *slot = Some(self);
+
+        let shared = key_exchange(&self.secrets[secret].private_key(), &client_key);
+        let opening = Opening { shared, claims, client_key, cookie, path: header.path };
+        let link = Link::of_server(&opening, envelope.from, envelope.to);
+        self.opened += 1;
+        let (serial, console) = (self.opened, claims.console);
+        let index =
+            self.trunks.insert(ServerTrunk { link, serial, console, heard: now, members: 0 });
+        list.push(index);
+        Ok(Answer::Opened(Request { trunk: TrunkId { index, serial }, claims, instance, report }))
     }
 
-    /// Returns the body of a datagram that is authentic and not a replay.
-    pub fn open<'a>(&mut self, now: Time, datagram: &'a [u8]) -> Result<&'a [u8], DropReason> {
-        let body = self.keys.open(datagram)?;
-        self.heard = now;
-        Ok(body)
-    }
-
-    /// Handles the body of the client's Status packet.
-    pub fn handle_report(&mut self, body: &[u8]) -> Result<(), DropReason> {
-        self.report = HopReport::read(&mut Reader::new(body))?;
-        self.outbound.set_rate(self.claims.rate.min(self.report.rate));
+    fn send_cookie(
+        &mut self,
+        now: Time,
+        caller: &Caller,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        let mut out = caller.header.answer(DatagramType::CookieReply).bytes().to_vec();
+        self.cookie(now, caller).write(&mut out);
+        let key = self.secrets[caller.secret].token_key(caller.initial.claims);
+        out.extend(key.mac("cookie reply", &[&caller.initial.client_key, &out]));
+        let size = wire_len(caller.envelope.from, out.len());
+        if self.cookie_replies.as_mut().is_some_and(|limit| !limit.admit(now, size, REPLY_BURST)) {
+            return Err(DropReason::OverRate);
+        }
+        self.reply(caller.envelope, &out, outbox);
         Ok(())
     }
 
-    /// Sends the client a datagram. Returns its size with IP and UDP headers.
+    fn reply(&mut self, to: Envelope, datagram: &[u8], outbox: &mut Outbox) {
+        outbox.push(to.socket, to.from, to.to, datagram);
+        self.reply_bytes += wire_len(to.from, datagram.len());
+    }
+
+    fn cookie(&self, issued: Time, caller: &Caller) -> Cookie {
+        let Caller { header, envelope: Envelope { from, .. }, initial, secret, .. } = caller;
+        let ip = match from.ip() {
+            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+            IpAddr::V6(ip) => ip,
+        };
+        let (ip, port) = (ip.octets(), from.port().to_be_bytes());
+        let (header, claims) = (header.with(DatagramType::Initial).bytes(), initial.claims.bytes());
+        let parts: [&[u8]; 6] =
+            [&issued.as_nanos().to_be_bytes(), &ip, &port, &header, &claims, &initial.client_key];
+        let mut mac = self.cookie_key.mac("cookie", &parts);
+        let observed_address: ObservedAddress =
+            self.secrets[*secret].0.derive("observed address", &[&ip, &port]).prefix();
+        mac[..observed_address.len()].copy_from_slice(&observed_address);
+        Cookie { issued, mac }
+    }
+
+    /// Authenticates a datagram of a trunk, and returns its records.
+    pub fn open<'a>(
+        &mut self,
+        now: Time,
+        header: Header,
+        received: Received<'a>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<(TrunkId, Records<'a>), DropReason> {
+        let key = (header.connection, header.path, header.towards.peer());
+        let list = self.by_opener.get(&key).ok_or(DropReason::UnknownConnection)?;
+        // After a NAT rebinding, the client's datagrams still count while it opens a new trunk.
+        let from = received.envelope.from;
+        let is_known = list.iter().any(|&index| self.trunks[index].link.address == from);
+        let last_heard = || list.iter().copied().max_by_key(|&index| self.trunks[index].heard);
+        let moved = if is_known { None } else { last_heard() };
+        let mut refusal = None;
+        for &index in list.iter().rev() {
+            let ServerTrunk { link, serial, heard, .. } = &mut self.trunks[index];
+            if link.address == from || moved == Some(index) {
+                match link.open(received.bytes, scratch) {
+                    Ok(opened) => {
+                        *heard = now;
+                        return Ok((TrunkId { index, serial: *serial }, opened.records));
+                    }
+                    Err(reason) => refusal = refusal.or(Some(reason)),
+                }
+            }
+        }
+        Err(refusal.unwrap_or(DropReason::UnknownConnection))
+    }
+
+    /// Checks the token in an Attach, which came in `trunk` for this connection.
+    pub fn check_attach(
+        &self,
+        unix_seconds: u64,
+        trunk: TrunkId,
+        connection: ConnectionId,
+        body: &[u8],
+    ) -> Result<Request, DropReason> {
+        let link = self.link(trunk).ok_or(DropReason::UnknownConnection)?;
+        let Attach { claims, instance, proof, report } = Attach::read(&mut Reader::new(body))?;
+        self.check_token(unix_seconds, claims, (connection, link.header.towards), |key| {
+            link.attach_proof(key, claims, instance).ct_eq(&proof).into()
+        })?;
+        Ok(Request { trunk, claims, instance, report })
+    }
+
+    /// Gives a token's holder the attachment in `slot`, unless another process keeps it.
+    pub fn attach(
+        &mut self,
+        now: Time,
+        request: Request,
+        slot: &mut Option<Attachment>,
+        outbox: &mut Outbox,
+    ) -> Result<Attached, DropReason> {
+        let link = self.link(request.trunk).ok_or(DropReason::UnknownConnection)?;
+        let (issued, address, left) = (link.issued, link.address, slot.as_ref().map(|it| it.trunk));
+        let attached = Attachment::take(now, &request, (issued, address), slot)?;
+        let (member, mtu) = (request.claims.connection.member(), request.report.mtu);
+        if attached == Attached::Contested {
+            let head = RecordHead::new(Kind::Status, request.claims.console, member);
+            let status = RelayStatus { taken: true, ..RelayStatus::default() };
+            self.reply_bytes += self.send(request.trunk, head, mtu, outbox, |it| status.write(it));
+        } else {
+            left.into_iter().for_each(|trunk| self.detach(trunk, member));
+            self.trunks[request.trunk.index].members |= 1 << member;
+        }
+        Ok(attached)
+    }
+
+    /// Notes that a member's attachment has left a trunk.
+    pub fn detach(&mut self, id: TrunkId, member: u8) {
+        if self.link(id).is_some() {
+            self.trunks[id.index].members &= !(1 << member);
+        }
+    }
+
+    fn link(&self, id: TrunkId) -> Option<&Link> {
+        self.trunks.get(id.index).filter(|trunk| trunk.serial == id.serial).map(|it| &it.link)
+    }
+
+    /// Whether this member of the group has an attachment in the trunk.
+    pub fn is_attached(&self, id: TrunkId, member: u8) -> bool {
+        self.link(id).is_some() && self.trunks[id.index].members >> member & 1 != 0
+    }
+
+    /// Adds a record to a trunk, if that still exists. See [`Link::send`].
     pub fn send(
         &mut self,
-        kind: Kind,
+        id: TrunkId,
+        head: RecordHead,
+        mtu: u16,
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let (header, keys) = (self.header.with(kind), &mut self.keys.current);
-        let len = outbox.push(header.path, self.address, |out| keys.seal(header, out, write));
-        outbox.set_from(outbox.transmits().len() - 1, self.local_ip);
-        wire_len(self.address, len)
+        let trunk = self.trunks.get_mut(id.index).filter(|trunk| trunk.serial == id.serial);
+        let Some(ServerTrunk { link, .. }) = trunk else { return 0 };
+        if !link.has_unsealed_records() {
+            self.unsealed.push(id.index);
+        }
+        link.send(head, mtu, outbox, write)
     }
 
-    /// Sends the client a Status packet, subject to a rate limit. Anyone can replay the Initial
-    /// that asks for one, and a flood of answers would fill the client's hop.
-    pub fn send_status(&mut self, now: Time, status: RelayStatus, outbox: &mut Outbox) {
-        if now >= self.next_status_at {
-            let bytes = self.send(Kind::Status, outbox, |out| status.write(out));
-            self.outbound.spend(now, bytes);
-            self.next_status_at =
-                now + (self.outbound.time_for(bytes) * STATUS_RATE_DIVISOR).max(TICK / 4);
+    /// Makes datagrams of all the records that have been sent.
+    pub fn seal(&mut self, socket: usize, outbox: &mut Outbox) {
+        for index in self.unsealed.drain(..) {
+            if let Some(ServerTrunk { link, members, .. }) = self.trunks.get_mut(index) {
+                link.seal(socket, members.count_ones() > 1, outbox);
+            }
         }
     }
 
-    /// Whether the session is idle, too old to use, or its token has expired. `forwarding` says
-    /// whether the relay is forwarding a connection to this client.
-    pub fn has_expired(&self, now: Time, unix_seconds: u64, forwarding: bool) -> bool {
-        let age = now - self.issued();
-        let timeout = if forwarding { FORWARDING_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
-        now - self.heard > timeout + self.idle_allowance() * 2
-            || age > RENEW_AFTER * 2
-            || (age > IDLE_TIMEOUT && self.claims.expires <= unix_seconds)
+    /// Drops the trunks that are unused, or too old to use.
+    pub fn sweep(&mut self, now: Time) {
+        self.by_opener.retain(|_, list| {
+            list.retain(|&index| {
+                let ServerTrunk { link, heard, members, .. } = &self.trunks[index];
+                let is_used = *members != 0 || now - *heard <= UNUSED_TIMEOUT;
+                let is_kept = is_used && now - link.issued <= RENEW_AFTER * 2;
+                if !is_kept {
+                    self.trunks.remove(index);
+                }
+                is_kept
+            });
+            !list.is_empty()
+        });
     }
 
-    /// How much longer the client may be silent because it is idle: one hop report interval, and one
-    /// tick to spare.
-    pub fn idle_allowance(&self) -> TimeDelta {
-        (self.report.tick.min(*KEEP_ALIVE_RANGE.end()) - TICK) * 6
-    }
-
-    pub fn is_idle(&self) -> bool {
-        self.report.tick > TICK
-    }
-
-    /// Whether `other` belongs to the same process.
-    pub fn is_same_process(&self, other: &Self) -> bool {
-        self.instance == other.instance
-    }
-
-    /// Notes that a rival has asked for this session, and was refused.
-    pub fn contest(&mut self, now: Time) {
-        if self.contested_at <= self.heard {
-            self.contested_at = now;
-        }
-    }
-
-    fn issued(&self) -> Time {
-        self.keys.current.issued
-    }
-
-    /// Whether this session's client keeps the session against a rival process. This is the
-    /// responder's rule for a second initiator. Without it, a rival that the responder refuses could
-    /// still take the first initiator's paths.
-    fn outranks(&self, now: Time, instance: u64, rival: &HopReport) -> bool {
-        // An idle client is woken by the rival's first attempt, and its silence counts from then.
-        let expected = self.heard + self.idle_allowance();
-        let silent_from =
-            if self.contested_at > self.heard { self.contested_at.min(expected) } else { expected };
-        let is_lower = rival.generation < self.report.generation;
-        instance != self.instance
-            && now - silent_from < if is_lower { LOWER_TAKEOVER_AFTER } else { TAKEOVER_AFTER }
-            && rival.rank() <= self.report.rank()
+    pub fn trunk_count(&self) -> usize {
+        self.trunks.len()
     }
 }

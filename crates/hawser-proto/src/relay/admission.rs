@@ -1,15 +1,25 @@
 //! Admission control: how many connections a relay forwards, against its configured limits.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
 use crate::{Rate, RelayConfig, Time, TimeDelta};
 
 /// A connection that has sent nothing for this long uses the relay only as a standby.
 pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
 
-/// The totals of the active connections.
 pub struct Admission {
     pub draining: bool,
     max_connections: usize,
     max_rate: Option<Rate>,
+    /// The threads of a relay share this and nothing else. A thread gets whole groups, so an even part of
+    /// the limits would refuse connections while the relay has room. No packet of an active connection
+    /// takes the lock.
+    totals: Arc<Mutex<Totals>>,
+}
+
+/// The totals of the active connections.
+#[derive(Default)]
+struct Totals {
     connections: usize,
     /// The sum of the reserved rates, in bits per second.
     rate: u128,
@@ -24,7 +34,11 @@ pub struct Reservation {
 impl Admission {
     pub fn new(config: &RelayConfig) -> Self {
         let RelayConfig { max_connections, max_rate, .. } = *config;
-        Self { draining: false, max_connections, max_rate, connections: 0, rate: 0 }
+        Self { draining: false, max_connections, max_rate, totals: Arc::default() }
+    }
+
+    pub fn share_totals_with(&mut self, other: &Self) {
+        self.totals = other.totals.clone();
     }
 
     /// Changes the limits. Connections that are active stay so.
@@ -32,32 +46,35 @@ impl Admission {
         (self.max_connections, self.max_rate) = (config.max_connections, config.max_rate);
     }
 
-    pub fn active_connections(&self) -> usize {
-        self.connections
-    }
-
     /// Whether another connection of this rate may become active.
     pub fn has_room(&self, rate: Rate) -> bool {
+        self.fits(&self.totals(), rate)
+    }
+
+    fn fits(&self, totals: &Totals, rate: Rate) -> bool {
         !self.draining
-            && self.connections < self.max_connections
-            && self.max_rate.is_none_or(|max| self.rate + u128::from(rate.0) <= max.0.into())
+            && totals.connections < self.max_connections
+            && self.max_rate.is_none_or(|max| totals.rate + u128::from(rate.0) <= max.0.into())
     }
 
-    /// Renews a connection's reservation, or makes one if there is room. Returns whether it has one.
-    pub fn reserve(&mut self, now: Time, rate: Rate, slot: &mut Option<Reservation>) -> bool {
-        if let Some(reservation) = slot {
-            reservation.renew(now);
-        } else if self.has_room(rate) {
-            *slot = Some(Reservation { rate, last_used: now });
-            self.connections += 1;
-            self.rate += u128::from(rate.0);
-        }
-        slot.is_some()
+    /// Makes a reservation if there is room.
+    pub fn reserve(&self, now: Time, rate: Rate) -> Option<Reservation> {
+        let mut totals = self.totals();
+        self.fits(&totals, rate).then(|| {
+            totals.connections += 1;
+            totals.rate += u128::from(rate.0);
+            Reservation { rate, last_used: now }
+        })
     }
 
-    pub fn release(&mut self, reservation: Reservation) {
-        self.connections -= 1;
-        self.rate -= u128::from(reservation.rate.0);
+    pub fn release(&self, reservation: Reservation) {
+        let mut totals = self.totals();
+        totals.connections -= 1;
+        totals.rate -= u128::from(reservation.rate.0);
+    }
+
+    fn totals(&self) -> MutexGuard<'_, Totals> {
+        self.totals.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

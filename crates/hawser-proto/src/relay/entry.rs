@@ -1,4 +1,4 @@
-//! The forwarding entry for one path of one connection: a hop session with each end, and its recoding.
+//! The forwarding entry for one path of one connection: an attachment for each end, and its recoding.
 
 use std::ops::RangeInclusive;
 
@@ -6,11 +6,12 @@ use hawser_codec::Work;
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
 use super::recoding::Recoding;
-use crate::hop::{self, HopSession};
+use crate::hop::{Attachment, TrunkId, TrunkServer};
+use crate::wire::Kind;
 use crate::wire::hop::RelayStatus;
 use crate::wire::packet::DataPacket;
-use crate::wire::{Header, wire_len};
-use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Role, Time, TimeDelta};
+use crate::wire::trunk::{Record, RecordHead, counted_size};
+use crate::{Console, DropReason, Outbox, Rate, Recode, RelayStats, Role, Time, TimeDelta};
 
 /// How far an end may get ahead of its token's rate. Jitter makes packets arrive in bursts.
 const INBOUND_BURST: TimeDelta = TimeDelta::from_millis(50);
@@ -21,36 +22,65 @@ const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
 /// Recoded packets for each forwarded one. Below this range, buffering is not worth its cost.
 const RECODED_PER_FORWARDED: RangeInclusive<f64> = 0.005..=0.5;
 
-/// The arrays are indexed by [`Role`].
+/// What an entry needs to send.
+pub struct Sending<'a> {
+    pub now: Time,
+    pub server: &'a mut TrunkServer,
+    pub outbox: &'a mut Outbox,
+    pub stats: &'a mut RelayStats,
+}
+
+/// An end's place in its entry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct EndIndex(usize);
+
 #[derive(Default)]
 pub struct ForwardingEntry {
-    sessions: [Option<HopSession>; 2],
-    /// Present while the initiator uses this relay.
+    /// The responder, and each console that has come. An end stays until the entry goes.
+    ends: Vec<End>,
+    /// Present while an initiator uses this relay.
     reservation: Option<Reservation>,
-    /// For what each end sends.
-    recoding: [Recoding; 2],
+}
+
+struct End {
+    role: Role,
+    console: Console,
+    attachment: Option<Attachment>,
+    /// For what it sends, and the end that this was last forwarded to.
+    recoding: Recoding,
+    receiver: Option<EndIndex>,
 }
 
 impl ForwardingEntry {
-    pub fn session(&mut self, end: Role) -> &mut Option<HopSession> {
-        &mut self.sessions[end as usize]
+    /// The end that holds the token for this role and console.
+    pub fn find(&self, role: Role, console: Console) -> Option<EndIndex> {
+        self.ends.iter().position(|end| (end.role, end.console) == (role, console)).map(EndIndex)
     }
 
-    pub fn recoding(&mut self, author: Role) -> &mut Recoding {
-        &mut self.recoding[author as usize]
+    pub fn find_or_add(&mut self, role: Role, console: Console) -> EndIndex {
+        self.find(role, console).unwrap_or_else(|| {
+            let recoding = Recoding::default();
+            self.ends.push(End { role, console, attachment: None, recoding, receiver: None });
+            EndIndex(self.ends.len() - 1)
+        })
     }
 
-    /// Gives an end its session, in place of any that it had. Returns whether it is a new process.
-    pub fn install(&mut self, end: Role, session: HopSession) -> bool {
-        self.recoding(end).set_rate(session.claims.rate);
-        let is_new = !self.session(end).as_ref().is_some_and(|old| old.is_same_process(&session));
-        session.install(self.session(end));
-        is_new
+    pub fn attachment(&mut self, end: EndIndex) -> &mut Option<Attachment> {
+        &mut self.ends[end.0].attachment
     }
 
-    /// The connection's rate, from either end's token.
+    pub fn recoding(&mut self, author: EndIndex) -> &mut Recoding {
+        &mut self.ends[author.0].recoding
+    }
+
+    fn attachments(&self) -> impl Iterator<Item = &Attachment> {
+        self.ends.iter().flat_map(|end| &end.attachment)
+    }
+
+    /// The connection's rate, from an initiator's token if there is one.
     fn rate(&self) -> Rate {
-        self.sessions.iter().flatten().next().map_or(Rate(0), |session| session.claims.rate)
+        let first = self.attachments().min_by_key(|it| it.claims.role == Role::Responder);
+        first.map_or(Rate(0), |attachment| attachment.claims.rate)
     }
 
     /// Keeps the connection active, if it is. The responder's data does this, in case the
@@ -59,65 +89,96 @@ impl ForwardingEntry {
         self.reservation.iter_mut().for_each(|reservation| reservation.renew(now));
     }
 
-    /// Makes or keeps the connection active. Returns false if the relay has no room for it.
-    pub fn reserve(&mut self, now: Time, admission: &mut Admission) -> bool {
-        admission.reserve(now, self.rate(), &mut self.reservation)
+    pub fn is_active(&self) -> bool {
+        self.reservation.is_some()
     }
 
-    /// Returns the body of a datagram that is authentic, recent and within its author's rate.
-    pub fn open<'a>(
+    /// Makes or keeps the connection active. Returns false if the relay has no room for it.
+    pub fn reserve(&mut self, now: Time, admission: &Admission) -> bool {
+        if self.reservation.is_none() {
+            self.reservation = admission.reserve(now, self.rate());
+        }
+        self.renew_reservation(now);
+        self.reservation.is_some()
+    }
+
+    /// The author of a record that came in `trunk`, if the record is recent and within its author's rate.
+    pub fn admit(
         &mut self,
         now: Time,
         arrived: Time,
-        author: Role,
-        datagram: &'a [u8],
-    ) -> Result<&'a [u8], DropReason> {
-        let session = self.session(author).as_mut().ok_or(DropReason::UnknownConnection)?;
-        if now - arrived > session.report.horizon.max(FORWARD_BACKLOG) {
+        trunk: TrunkId,
+        record: Record<'_>,
+    ) -> Result<EndIndex, DropReason> {
+        let attached = self.ends.iter_mut().enumerate();
+        let mut attached =
+            attached.filter_map(|(index, end)| Some((index, end.attachment.as_mut()?)));
+        let author = attached.find(|(_, attachment)| attachment.uses(trunk));
+        let (index, author) = author.ok_or(DropReason::UnknownConnection)?;
+        if now - arrived > author.report.horizon.max(FORWARD_BACKLOG) {
             return Err(DropReason::Stale);
         }
-        let body = session.open(now, datagram)?;
-        let bytes = wire_len(session.address, datagram.len());
-        let within_rate = session.inbound.admit(arrived, bytes, INBOUND_BURST);
-        within_rate.then_some(body).ok_or(DropReason::OverRate)
+        author.note_record(now, trunk);
+        let bytes = counted_size(author.address, record.body.len());
+        let within_rate = author.inbound.admit(arrived, bytes, INBOUND_BURST);
+        within_rate.then_some(EndIndex(index)).ok_or(DropReason::OverRate)
     }
 
-    /// Sends a body on unchanged. Returns the packet's size with IP and UDP headers.
+    /// The end that a record is for, and its head from here on. The responder names a console, and an
+    /// initiator's token does.
+    pub fn route(
+        &self,
+        author: EndIndex,
+        head: RecordHead,
+    ) -> Result<(EndIndex, RecordHead), DropReason> {
+        let End { role, console, .. } = self.ends[author.0];
+        let (receiver, console) = match role {
+            Role::Initiator => (self.find(Role::Responder, Console::default()), console),
+            Role::Responder => (self.find(Role::Initiator, head.console), head.console),
+        };
+        Ok((receiver.ok_or(DropReason::NoPeer)?, RecordHead { console, ..head }))
+    }
+
+    /// Sends a record on with its body unchanged.
     pub fn forward(
         &mut self,
-        now: Time,
-        header: Header,
-        body: &[u8],
-        outbox: &mut Outbox,
-    ) -> Result<usize, DropReason> {
-        let next = self.session(header.towards).as_mut().ok_or(DropReason::NoPeer)?;
-        let bytes = wire_len(next.address, hop::OVERHEAD + body.len());
+        receiver: EndIndex,
+        Record { head, body }: Record<'_>,
+        out: &mut Sending<'_>,
+    ) -> Result<(), DropReason> {
+        let next = self.attachment(receiver).as_mut().ok_or(DropReason::NoPeer)?;
+        let bytes = counted_size(next.address, body.len());
         if bytes > next.report.mtu.into() {
             return Err(DropReason::OverMtu);
         }
         // On a thin hop, one full datagram exceeds the backlog limit. Control packets must still
         // pass, since they report the losses.
-        let slack = if header.kind.has_frames() { next.report.mtu.into() } else { 0 };
-        if !next.outbound.admit(now, bytes, FORWARD_BACKLOG + next.outbound.time_for(slack)) {
+        let slack = if head.kind == Kind::Control { next.report.mtu.into() } else { 0 };
+        if !next.outbound.admit(out.now, bytes, FORWARD_BACKLOG + next.outbound.time_for(slack)) {
             return Err(DropReason::OverRate);
         }
-        Ok(next.send(header.kind, outbox, |out| out.extend_from_slice(body)))
+        let sent = next.send(head, out.server, out.outbox, |bytes| bytes.extend_from_slice(body));
+        out.stats.bytes += sent as u64;
+        out.stats.forwarded += u64::from(sent > 0);
+        Ok(())
     }
 
     /// Buffers a source or repair packet for recoding, if the next hop needs any recoded packets.
     pub fn buffer(
         &mut self,
         arrived: Time,
-        header: Header,
-        body: &[u8],
+        (from, to): (EndIndex, EndIndex),
+        record: Record<'_>,
         mode: Recode,
         stats: &mut RelayStats,
     ) -> Result<(), DropReason> {
-        let (from, to) = (header.towards.peer() as usize, header.towards as usize);
-        let (Some(sender), Some(receiver)) = (&self.sessions[from], &self.sessions[to]) else {
+        let Ok([author, receiver]) = self.ends.get_disjoint_mut([from.0, to.0]) else {
             return Ok(());
         };
-        let packet = DataPacket::parse(header.kind, body)?;
+        let (Some(sender), Some(receiver)) = (&author.attachment, &receiver.attachment) else {
+            return Ok(());
+        };
+        let packet = DataPacket::parse(record.body)?;
         let request = sender.report.recoding.iter().flatten().find(|it| it.stream == packet.stream);
         let fitted = receiver.report.loss * f64::from(request.map_or(0, |it| it.ratio));
         let (min, max) = RECODED_PER_FORWARDED.into_inner();
@@ -126,13 +187,14 @@ impl ForwardingEntry {
             Recode::Fitted if fitted >= min => fitted.min(max),
             Recode::Fitted | Recode::Off => return Ok(()),
         };
-        let recoding = &mut self.recoding[from];
-        if !recoding.is_within_budget(arrived) {
+        if !author.recoding.is_within_budget(arrived) {
             stats.over_budget += 1;
             return Ok(());
         }
-        let horizon = request.map_or(sender.report.horizon, |it| it.horizon);
-        stats.work += recoding.buffer(arrived, horizon, header.kind, &packet, mode, credit)?;
+        let (horizon, kind) =
+            (request.map_or(sender.report.horizon, |it| it.horizon), record.head.kind);
+        author.receiver = Some(to);
+        stats.work += author.recoding.buffer(arrived, horizon, kind, &packet, mode, credit)?;
         Ok(())
     }
 
@@ -140,80 +202,94 @@ impl ForwardingEntry {
     /// `work_limit`. The others stay due.
     pub fn recode(
         &mut self,
-        now: Time,
         mode: Recode,
         work_limit: Work,
         rng: &mut fastrand::Rng,
-        outbox: &mut Outbox,
-        stats: &mut RelayStats,
+        out: &mut Sending<'_>,
     ) {
         let backlog = if mode == Recode::Fitted { RECODE_BACKLOG } else { FORWARD_BACKLOG };
-        for (recoding, receiver) in self.recoding.iter_mut().zip(self.sessions.iter_mut().rev()) {
-            let Some(receiver) = receiver else { continue };
-            while recoding.is_due()
-                && receiver.outbound.backlog(now) <= backlog
-                && stats.work < work_limit
+        for from in 0..self.ends.len() {
+            let Some(to) = self.ends[from].receiver else { continue };
+            let Ok([author, receiver]) = self.ends.get_disjoint_mut([from, to.0]) else { continue };
+            // The responder's number is 0, so this is the initiator's.
+            let console = author.console.max(receiver.console);
+            let Some(receiver) = &mut receiver.attachment else { continue };
+            let head = RecordHead { console, ..receiver.head(Kind::Recoded) };
+            while author.recoding.is_due()
+                && receiver.outbound.backlog(out.now) <= backlog
+                && out.stats.work < work_limit
             {
-                recoding.send(now, receiver, rng.u16(..), outbox, stats);
+                author.recoding.send(head, receiver, rng.u16(..), out);
             }
         }
     }
 
     /// Gives up the recoded packets that are due.
     pub fn cancel_recoding(&mut self) {
-        self.recoding.iter_mut().for_each(Recoding::cancel);
+        self.ends.iter_mut().for_each(|end| end.recoding.cancel());
     }
 
     /// Tells an end whether its peer is here, and whether the relay will forward the connection.
-    pub fn send_status(
+    pub fn send_status(&mut self, end: EndIndex, admission: &Admission, out: &mut Sending<'_>) {
+        self.send_status_with(end, false, admission, out);
+    }
+
+    /// Asks the ends of one role to wake up, if any end is idle. An end that is awake but not busy would
+    /// not call an idle peer, and so would not find out that it is dead.
+    pub fn wake(&mut self, role: Role, admission: &Admission, out: &mut Sending<'_>) {
+        if self.attachments().any(Attachment::is_idle) {
+            for index in 0..self.ends.len() {
+                if self.ends[index].role == role {
+                    self.send_status_with(EndIndex(index), true, admission, out);
+                }
+            }
+        }
+    }
+
+    fn send_status_with(
+        &mut self,
+        end: EndIndex,
+        wake: bool,
+        admission: &Admission,
+        out: &mut Sending<'_>,
+    ) {
+        let (now, role, carrying) = (out.now, self.ends[end.0].role, self.reservation.is_some());
+        let is_present = |peer: &Attachment| {
+            peer.claims.role != role && now - peer.heard <= IDLE_AFTER + peer.idle_allowance()
+        };
+        let peer_present = self.attachments().any(is_present);
+        let refusing = admission.draining || !(carrying || admission.has_room(self.rate()));
+        let status = RelayStatus { peer_present, refusing, carrying, wake, taken: false };
+        if let Some(attachment) = self.attachment(end) {
+            attachment.send_status(now, status, out.server, out.outbox);
+        }
+    }
+
+    /// Drops expired attachments, and the reservation and buffers of a connection that has left.
+    /// Returns whether any end still has an attachment.
+    pub fn expire(
         &mut self,
         now: Time,
-        end: Role,
+        unix_seconds: u64,
         admission: &Admission,
-        outbox: &mut Outbox,
-    ) {
-        let status = self.status(now, end, admission);
-        if let Some(session) = self.session(end) {
-            session.send_status(now, status, outbox);
-        }
-    }
-
-    /// Asks an end to wake up, if either end is idle. An end that is awake but not busy would not call
-    /// an idle peer, and so would not find out that it is dead.
-    pub fn wake(&mut self, now: Time, end: Role, admission: &Admission, outbox: &mut Outbox) {
-        let status = RelayStatus { wake: true, ..self.status(now, end, admission) };
-        let is_idle = self.sessions.iter().flatten().any(HopSession::is_idle);
-        if let Some(session) = self.session(end).as_mut().filter(|_| is_idle) {
-            session.send_status(now, status, outbox);
-        }
-    }
-
-    fn status(&self, now: Time, end: Role, admission: &Admission) -> RelayStatus {
-        let (carrying, peer) = (self.reservation.is_some(), &self.sessions[end.peer() as usize]);
-        let is_present = |peer: &HopSession| now - peer.heard <= IDLE_AFTER + peer.idle_allowance();
-        RelayStatus {
-            peer_present: peer.as_ref().is_some_and(is_present),
-            refusing: admission.draining || !(carrying || admission.has_room(self.rate())),
-            carrying,
-            wake: false,
-        }
-    }
-
-    /// Drops expired sessions, and the reservation and buffers of a connection that has left.
-    /// Returns whether either end still has a session.
-    pub fn expire(&mut self, now: Time, unix_seconds: u64, admission: &mut Admission) -> bool {
+        server: &mut TrunkServer,
+    ) -> bool {
         let forwarding = self.reservation.is_some();
-        for session in &mut self.sessions {
-            session.take_if(|session| session.has_expired(now, unix_seconds, forwarding));
+        for End { attachment, .. } in &mut self.ends {
+            if let Some(old) =
+                attachment.take_if(|it| it.has_expired(now, unix_seconds, forwarding))
+            {
+                server.detach(old.trunk, old.claims.connection.member());
+            }
         }
-        let in_use = self.sessions.iter().any(Option::is_some);
-        let initiator = self.session(Role::Initiator).as_ref();
-        let allowance = initiator.map_or(TimeDelta::ZERO, HopSession::idle_allowance);
+        let in_use = self.attachments().next().is_some();
+        let initiators = self.attachments().filter(|it| it.claims.role == Role::Initiator);
+        let allowance = initiators.map(Attachment::idle_allowance).max().unwrap_or_default();
         if let Some(lapsed) =
             self.reservation.take_if(|it| !in_use || it.has_lapsed(now, allowance))
         {
             admission.release(lapsed);
-            self.recoding.iter_mut().for_each(Recoding::clear);
+            self.ends.iter_mut().for_each(|end| end.recoding.clear());
         }
         in_use
     }

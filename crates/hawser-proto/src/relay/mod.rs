@@ -1,28 +1,29 @@
 //! The relay: it forwards each packet at once, and then adds recoded packets.
 //!
-//! It keeps only soft state, which the ends can rebuild in one round trip. It reads only headers.
+//! It keeps only soft state, which the ends can rebuild in one round trip. It reads only headers. This file
+//! has what the relay does with each record, and [`turn`] has the order in which it takes them.
 
 mod admission;
 mod entry;
 mod recoding;
-
-use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+mod turn;
 
 use hawser_codec::Work;
+use rustc_hash::FxHashMap;
 
 use self::admission::Admission;
-use self::entry::ForwardingEntry;
-use crate::crypto::Entropy;
-use crate::hop::{Answer, HopServer};
+use self::entry::{EndIndex, ForwardingEntry, Sending};
+use crate::crypto::{Entropy, SHORT_TAG_LEN};
+use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
+use crate::wire::trunk::{Record, RecordHead};
 use crate::wire::{Header, Kind};
 use crate::{
-    ConnectionId, DropReason, Outbox, Recode, RelayConfig, RelayStats, Role, Time, TimeDelta,
-    WallOffset,
+    ConnectionId, DropReason, Drops, FairQueue, Outbox, Received, Recode, RelayConfig, RelayStats,
+    Role, Time, TimeDelta, WallOffset,
 };
 
-/// An Initial packet that waited longer in the socket is dropped. Its client has sent a newer one.
-const STALE_INITIAL: TimeDelta = TimeDelta::from_millis(100);
+/// An Initial or an Attach that waited longer in the socket is dropped. Its client has sent a newer one.
+const STALE_REQUEST: TimeDelta = TimeDelta::from_millis(100);
 /// Forwarding entries beyond `max_connections`, for connections that use this relay as a standby. The last
 /// relay of a pool that has room is every connection's standby, so this is sized for a whole pool.
 const STANDBY_ENTRIES: usize = 16_384;
@@ -32,38 +33,38 @@ const RECODING_PER_POLL: Work = Work::from_micros(200);
 /// A connection and the index of one of its paths.
 type EntryKey = (ConnectionId, u8);
 
-/// The addresses of a datagram that arrived at a relay.
-#[derive(Clone, Copy, Debug)]
-pub struct Envelope {
-    /// The source address.
-    pub from: SocketAddr,
-    /// The destination address, if the relay listens on several. Packets to that end are sent from
-    /// the same address.
-    pub to: Option<IpAddr>,
-}
-
-impl From<SocketAddr> for Envelope {
-    fn from(from: SocketAddr) -> Self {
-        Self { from, to: None }
-    }
-}
-
-/// A relay, or one thread's share of one. Both ends of a connection must reach the same value.
+/// A relay, or one thread's share of one. All the connections of a [`Group`](crate::Group) must reach the
+/// same value.
 ///
 /// Give it a batch with [`handle_datagram`](Self::handle_datagram), then call
-/// [`poll_recoded`](Self::poll_recoded) and send the outbox. It sends only in response to input, and
-/// its only timer is [`sweep`](Self::sweep).
+/// [`poll_transmit`](Self::poll_transmit) and send the outbox. Call [`end_turn`](Self::end_turn) in place
+/// of that after the last batch. It sends only in response to input, and its only timer is
+/// [`sweep`](Self::sweep).
 pub struct Relay {
-    server: HopServer,
-    entries: HashMap<EntryKey, Box<ForwardingEntry>>,
-    /// The entries for which a recoded packet has become due since the last poll.
+    server: TrunkServer,
+    entries: FxHashMap<EntryKey, Box<ForwardingEntry>>,
+    /// The entries of one connection for which a recoded packet has become due.
     due: Vec<EntryKey>,
+    fair_queue: FairQueue<ConnectionId, turn::Input>,
+    /// The length of the last record that was handled.
+    last_len: usize,
+    is_overloaded: bool,
     admission: Admission,
     max_entries: usize,
     recode: Recode,
     wall: WallOffset,
     rng: fastrand::Rng,
     stats: RelayStats,
+    drops: Drops,
+}
+
+/// Where a record came from.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    trunk: TrunkId,
+    path: u8,
+    author: Role,
+    arrived: Time,
 }
 
 impl Relay {
@@ -74,155 +75,166 @@ impl Relay {
             admission: Admission::new(&config),
             max_entries: config.max_connections.saturating_add(STANDBY_ENTRIES),
             recode: config.recode,
-            server: HopServer::new(config.secrets, entropy.secret()),
-            entries: HashMap::new(),
+            server: TrunkServer::new(config.secrets, entropy.secret(), None),
+            entries: FxHashMap::default(),
             due: Vec::new(),
+            fair_queue: FairQueue::default(),
+            last_len: 0,
+            is_overloaded: false,
             wall,
             rng: fastrand::Rng::with_seed(entropy.u64()),
             stats: RelayStats::default(),
+            drops: Drops::default(),
         }
     }
 
-    /// Answers or forwards a datagram. `arrived` is the kernel's timestamp. A datagram that waited
-    /// too long is dropped, so that a relay that wakes to a full socket does not flood the next hop.
-    pub fn handle_datagram(
-        &mut self,
-        now: Time,
-        arrived: Time,
-        envelope: impl Into<Envelope>,
-        datagram: &[u8],
-        outbox: &mut Outbox,
-    ) -> Result<(), DropReason> {
-        let header = Header::parse(datagram)?;
-        let (key, author) = ((header.connection, header.path as u8), header.towards.peer());
-        match (header.kind, author) {
-            (Kind::Initial | Kind::InitialWithCookie, _) if now - arrived > STALE_INITIAL => {
-                return Err(DropReason::Stale);
-            }
-            (Kind::Initial | Kind::InitialWithCookie, _) => {
-                return self.handle_initial(now, envelope.into(), key, author, datagram, outbox);
-            }
-            (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Responder) => {}
-            (Kind::Initiation, Role::Initiator) => {}
-            (kind, _) if kind.is_data() => {}
-            _ => return Err(DropReason::Malformed),
-        }
-        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        let body = entry.open(now, arrived, author, datagram)?;
-        if header.kind == Kind::Status {
-            let session = entry.session(author).as_mut().ok_or(DropReason::UnknownConnection)?;
-            session.handle_report(body)?;
-            let seeks_peer = !session.report.hears_peer && !session.is_idle();
-            if author == Role::Initiator && session.report.migrating {
-                entry.reserve(now, &mut self.admission);
-            }
-            entry.send_status(now, author, &self.admission, outbox);
-            // The request may be lost, so each report repeats it until the peer is awake.
-            if seeks_peer {
-                entry.wake(now, author.peer(), &self.admission, outbox);
-            }
-            return Ok(());
-        }
-        // Handshake initiations also go through standby relays, and must not reserve room there.
-        if author == Role::Initiator
-            && header.kind != Kind::Initiation
-            && !entry.reserve(now, &mut self.admission)
-        {
-            entry.send_status(now, author, &self.admission, outbox);
-            return Err(DropReason::NoRoom);
-        }
-        let (mode, stats) = (self.recode, &mut self.stats);
-        let is_data = header.kind.is_data();
-        let is_replaced = is_data
-            && !header.kind.has_frames()
-            && matches!(mode, Recode::All { .. })
-            && entry.recoding(author).is_within_budget(arrived);
-        if !is_replaced {
-            stats.bytes += entry.forward(now, header, body, outbox)? as u64;
-            stats.forwarded += 1;
-        }
-        if is_data {
-            entry.renew_reservation(now);
-            entry.buffer(arrived, header, body, mode, stats)?;
-        }
-        if let Recode::All { .. } = mode {
-            // Each combination must be made before the next packet moves the window.
-            entry.recode(now, mode, stats.work + RECODING_PER_POLL, &mut self.rng, outbox, stats);
-        } else if entry.recoding(author).is_due() && self.due.last() != Some(&key) {
-            self.due.push(key);
-        }
-        Ok(())
+    /// Makes `max_connections` and `max_rate` limit this value and `other` together, as two threads of one
+    /// relay. Call it before either has a connection.
+    pub fn share_limits_with(&mut self, other: &Self) {
+        self.admission.share_totals_with(&other.admission);
     }
 
     fn handle_initial(
         &mut self,
         now: Time,
-        Envelope { from, to }: Envelope,
-        key: EntryKey,
-        client: Role,
-        datagram: &[u8],
+        header: Header,
+        received: Received<'_>,
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        let is_full = self.entries.len() >= self.max_entries;
-        let session = self.entries.get_mut(&key).and_then(|entry| entry.session(client).as_ref());
-        let (date, first) = (self.wall.unix_seconds(now), outbox.transmits().len());
-        let answer = self.server.handle_initial(now, date, from, datagram, session, outbox);
-        outbox.set_from(first, to);
-        match answer? {
-            Answer::CookieSent => return Ok(()),
-            Answer::AlreadyAdmitted => {}
-            Answer::Admit(_) if is_full && !self.entries.contains_key(&key) => {
-                return Err(DropReason::NoRoom);
-            }
-            Answer::Admit(mut session) => {
-                session.local_ip = to;
-                let entry = self.entries.entry(key).or_default();
-                if entry.install(client, *session) {
-                    entry.wake(now, client.peer(), &self.admission, outbox);
-                }
-            }
-            Answer::Contested => {
-                // Both ends wake up, so that the peer too finds out whether the client is dead.
-                if let Some(entry) = self.entries.get_mut(&key) {
-                    entry.session(client).iter_mut().for_each(|session| session.contest(now));
-                    entry.wake(now, client, &self.admission, outbox);
-                    entry.wake(now, client.peer(), &self.admission, outbox);
-                }
-                return Err(DropReason::NoRoom);
-            }
+        if now - received.envelope.arrived > STALE_REQUEST {
+            return Err(DropReason::Stale);
         }
-        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
-        entry.send_status(now, client, &self.admission, outbox);
+        let caller =
+            self.server.check_caller(now, self.wall.unix_seconds(now), header, received, outbox)?;
+        let (key, claims) = ((header.connection, header.path as u8), caller.initial.claims);
+        let mut known = self
+            .entries
+            .get_mut(&key)
+            .and_then(|entry| entry.find(claims.role, claims.console).map(|end| (entry, end)));
+        let attachment = known.as_mut().and_then(|(entry, end)| entry.attachment(*end).as_ref());
+        match (self.server.answer(now, &caller, attachment, outbox)?, known) {
+            (Answer::Opened(request), _) => return self.attach(now, key, request, outbox),
+            (Answer::Kept, Some((entry, end))) => {
+                let (server, stats) = (&mut self.server, &mut self.stats);
+                entry.send_status(
+                    end,
+                    &self.admission,
+                    &mut Sending { now, server, outbox, stats },
+                );
+            }
+            (Answer::Kept | Answer::CookieSent, _) => {}
+        }
         Ok(())
     }
 
-    /// Writes the recoded packets that the last batch made due.
-    pub fn poll_recoded(&mut self, now: Time, outbox: &mut Outbox) {
-        for keys in self.due.chunk_by(|a, b| a.0 == b.0) {
-            let work_limit = self.stats.work + RECODING_PER_POLL;
-            for key in keys {
-                if let Some(entry) = self.entries.get_mut(key) {
-                    let (rng, stats) = (&mut self.rng, &mut self.stats);
-                    entry.recode(now, self.recode, work_limit, rng, outbox, stats);
-                }
-            }
+    fn attach(
+        &mut self,
+        now: Time,
+        key: EntryKey,
+        request: Request,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        if self.entries.len() >= self.max_entries && !self.entries.contains_key(&key) {
+            return Err(DropReason::NoRoom);
         }
-        self.due.clear();
+        let (entry, claims) = (self.entries.entry(key).or_default(), request.claims);
+        let end = entry.find_or_add(claims.role, claims.console);
+        let attached = self.server.attach(now, request, entry.attachment(end), outbox)?;
+        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        if attached == Attached::Contested {
+            // Both ends wake up, so that the peer too finds out whether the client is dead.
+            entry.wake(claims.role, &self.admission, out);
+            entry.wake(claims.role.peer(), &self.admission, out);
+            return Err(DropReason::NoRoom);
+        }
+        if attached == Attached::NewProcess {
+            entry.wake(claims.role.peer(), &self.admission, out);
+        }
+        entry.recoding(end).set_rate(claims.rate);
+        answer_report(entry, end, &self.admission, out);
+        Ok(())
     }
 
-    /// Cancels those packets instead. An overloaded relay does this before it drops anything.
-    pub fn shed_recoding(&mut self) {
+    /// Answers or forwards a record. One that waited too long is dropped, so that a relay that wakes to a
+    /// full socket does not flood the next hop.
+    fn handle_record(
+        &mut self,
+        now: Time,
+        connection: ConnectionId,
+        Origin { trunk, path, author: role, arrived }: Origin,
+        record: Record<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        let (key, RecordHead { kind, .. }) = ((connection, path), record.head);
+        match (kind, role) {
+            (Kind::Attach, _) if now - arrived > STALE_REQUEST => return Err(DropReason::Stale),
+            (Kind::Attach, _) => {
+                let date = self.wall.unix_seconds(now);
+                let request = self.server.check_attach(date, trunk, connection, record.body)?;
+                return self.attach(now, key, request, outbox);
+            }
+            (Kind::Status | Kind::Control, _) | (Kind::Response, Role::Responder) => {}
+            (Kind::Initiation, Role::Initiator) => {}
+            (Kind::Source | Kind::Repair, _) if record.body.len() > SHORT_TAG_LEN => {}
+            _ => return Err(DropReason::Malformed),
+        }
+        let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
+        let author = entry.admit(now, arrived, trunk, record)?;
+        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        if kind == Kind::Status {
+            entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
+            answer_report(entry, author, &self.admission, out);
+            return Ok(());
+        }
+        // Handshake initiations also go through standby relays, and must not reserve room there.
+        if role == Role::Initiator
+            && kind != Kind::Initiation
+            && !entry.reserve(now, &self.admission)
+        {
+            entry.send_status(author, &self.admission, out);
+            return Err(DropReason::NoRoom);
+        }
+        let ((receiver, head), mode) = (entry.route(author, record.head)?, self.recode);
+        let replaces_all = matches!(mode, Recode::All { .. });
+        if !(kind.is_data() && replaces_all && entry.recoding(author).is_within_budget(arrived)) {
+            entry.forward(receiver, Record { head, ..record }, out)?;
+        }
+        if kind.is_data() {
+            entry.renew_reservation(now);
+            entry.buffer(arrived, (author, receiver), record, mode, out.stats)?;
+        }
+        if replaces_all {
+            // Each combination must be made before the next packet moves the window.
+            entry.recode(mode, out.stats.work + RECODING_PER_POLL, &mut self.rng, out);
+        } else if entry.recoding(author).is_due() && !self.due.contains(&key) {
+            self.due.push(key);
+        }
+        Ok(())
+    }
+
+    /// Writes the recoded packets that are due. An overloaded relay gives them up instead.
+    fn recode(&mut self, now: Time, outbox: &mut Outbox) {
+        let work_limit = self.stats.work + RECODING_PER_POLL;
+        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         for key in self.due.drain(..) {
-            if let Some(entry) = self.entries.get_mut(&key) {
-                entry.cancel_recoding();
+            match self.entries.get_mut(&key) {
+                Some(entry) if self.is_overloaded => entry.cancel_recoding(),
+                Some(entry) => entry.recode(self.recode, work_limit, &mut self.rng, out),
+                None => {}
             }
         }
+    }
+
+    /// An overloaded relay stops recoding, before it drops anything.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
     }
 
     /// Frees the state of connections that have gone. Call it about ten times a second.
     pub fn sweep(&mut self, now: Time) {
-        let unix_seconds = self.wall.unix_seconds(now);
-        self.entries.retain(|_, entry| entry.expire(now, unix_seconds, &mut self.admission));
+        let date = self.wall.unix_seconds(now);
+        self.entries.retain(|_, entry| entry.expire(now, date, &self.admission, &mut self.server));
+        self.server.sweep(now);
     }
 
     /// Sets the wall clock's offset, by which tokens expire.
@@ -231,7 +243,7 @@ impl Relay {
     }
 
     /// Changes the configuration. Active connections stay. Tokens under a removed secret stop working
-    /// when their sessions are next renewed, within twenty minutes.
+    /// when their trunks are next renewed, within twenty minutes.
     pub fn reconfigure(&mut self, config: RelayConfig) {
         self.admission.set_limits(&config);
         self.max_entries = config.max_connections.saturating_add(STANDBY_ENTRIES);
@@ -247,9 +259,35 @@ impl Relay {
     pub fn stats(&self) -> RelayStats {
         RelayStats {
             connections: self.entries.len(),
-            active_connections: self.admission.active_connections(),
+            active_connections: self.entries.values().filter(|entry| entry.is_active()).count(),
+            trunks: self.server.trunk_count(),
             draining: self.admission.draining,
             ..self.stats
         }
+    }
+
+    /// The packets that it has dropped.
+    pub fn drops(&self) -> &Drops {
+        &self.drops
+    }
+}
+
+/// Acts on the hop report that an end has just given, and sends it a Status.
+fn answer_report(
+    entry: &mut ForwardingEntry,
+    end: EndIndex,
+    admission: &Admission,
+    out: &mut Sending<'_>,
+) {
+    let Some(attachment) = entry.attachment(end) else { return };
+    let (role, report) = (attachment.claims.role, attachment.report);
+    let seeks_peer = !report.hears_peer && !attachment.is_idle();
+    if role == Role::Initiator && report.migrating {
+        entry.reserve(out.now, admission);
+    }
+    entry.send_status(end, admission, out);
+    // The request may be lost, so each report repeats it until the peer is awake.
+    if seeks_peer {
+        entry.wake(role.peer(), admission, out);
     }
 }

@@ -8,13 +8,15 @@ use std::cmp::Reverse;
 
 use hawser_codec::{Equation, Recoder, Work};
 
-use crate::hop::{self, HopSession};
+use super::entry::Sending;
+use crate::hop::Attachment;
 use crate::replay::ReplayWindow;
 use crate::wire::hop::MAX_RECODED_STREAMS;
 use crate::wire::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
-use crate::wire::{FIRST_NUMBER, Kind, wire_len};
+use crate::wire::trunk::{RecordHead, counted_size};
+use crate::wire::{FIRST_NUMBER, Kind};
 use crate::work_budget::WorkBudget;
-use crate::{DropReason, Outbox, Rate, Recode, RelayStats, Time, TimeDelta};
+use crate::{DropReason, Rate, Recode, Time, TimeDelta};
 
 /// The most packets in the buffer.
 const BUFFER_PACKETS: usize = 256;
@@ -83,7 +85,7 @@ impl Recoding {
     ) -> Result<Work, DropReason> {
         let buffer = self.buffer_for(packet, mode);
         buffer.recoder.retire_stamped_before((arrived - horizon).as_nanos());
-        let work = if kind.is_source() {
+        let work = if kind == Kind::Source {
             buffer.add_source(arrived, packet.content)
         } else {
             buffer.add_repair(arrived, packet.content)
@@ -113,32 +115,29 @@ impl Recoding {
     /// Sends one recoded packet that is due, if any combination fits the receiver's MTU.
     pub fn send(
         &mut self,
-        now: Time,
-        receiver: &mut HopSession,
+        head: RecordHead,
+        receiver: &mut Attachment,
         seed: u16,
-        outbox: &mut Outbox,
-        stats: &mut RelayStats,
+        out: &mut Sending<'_>,
     ) {
         let Some(buffer) = self.buffers.iter_mut().find(|buffer| buffer.is_due()) else { return };
         buffer.credit -= 1.0;
-        let overhead = wire_len(receiver.address, hop::OVERHEAD + RecodedPacket::OVERHEAD);
+        let overhead = counted_size(receiver.address, RecodedPacket::OVERHEAD);
         let room = usize::from(receiver.report.mtu).saturating_sub(overhead);
-        let mut written = false;
-        let bytes = receiver.send(Kind::Recoded, outbox, |out| {
-            out.extend(buffer.session.0);
-            out.push(buffer.stream);
-            written = buffer.recoder.write_recoded(seed, room, out);
+        let bytes = receiver.send(head, out.server, out.outbox, |body| {
+            let start = body.len();
+            body.extend(buffer.session.0);
+            body.push(buffer.stream);
+            if !buffer.recoder.write_recoded(seed, room, body) {
+                body.truncate(start);
+            }
         });
         let work = buffer.recoder.take_work();
-        self.budget.charge(now, work);
-        stats.work += work;
-        if written {
-            receiver.outbound.spend(now, bytes);
-            stats.recoded += 1;
-            stats.bytes += bytes as u64;
-        } else {
-            outbox.take_back();
-        }
+        self.budget.charge(out.now, work);
+        receiver.outbound.spend(out.now, bytes);
+        out.stats.work += work;
+        out.stats.recoded += u64::from(bytes > 0);
+        out.stats.bytes += bytes as u64;
     }
 
     /// Gives up the recoded packets that are due.

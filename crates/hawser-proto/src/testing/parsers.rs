@@ -1,12 +1,29 @@
-//! An entry point for fuzzing the parsers, which are private to this crate.
+//! Entry points to the parsers, which are private to this crate.
 
 use crate::wire::control::{Control, StreamFrame};
 use crate::wire::handshake::{Initiation, Offer, Response};
-use crate::wire::hop::{CookieReply, HopPacket, Initial, InitialWithCookie, RelayStatus};
+use crate::wire::hop::{Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion};
 use crate::wire::packet::{ControlPacket, DataPacket, RecodedPacket};
 use crate::wire::symbol::{Piece, Sealed};
-use crate::wire::{Header, Kind, Reader};
-use crate::{ConnectionConfig, Time};
+use crate::wire::trunk::{TrunkDatagram, covered_towards_client};
+use crate::wire::{DatagramType, Header, Reader};
+use crate::{ConnectionConfig, ConnectionId, Role, Time};
+
+/// What a datagram's header says: the connection that opened its trunk, and the end that it travels to.
+pub fn opener_and_direction(datagram: &[u8]) -> Option<(ConnectionId, Role)> {
+    Header::parse(datagram).ok().map(|header| (header.connection, header.towards))
+}
+
+/// The connection, the kind and the body of each record in a datagram, which is not authenticated.
+pub fn peek_records(datagram: &[u8]) -> Vec<(ConnectionId, u8, &[u8])> {
+    match (Header::parse(datagram), TrunkDatagram::parse(datagram)) {
+        (Ok(Header { kind: DatagramType::Trunk, connection, .. }), Ok(datagram)) => {
+            let id = |member| connection.group().connection(member);
+            datagram.records.map(|it| (id(it.head.member), it.head.kind as u8, it.body)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
 
 /// Gives `bytes` to every parser in this crate.
 ///
@@ -16,7 +33,8 @@ use crate::{ConnectionConfig, Time};
 pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) {
     rewrite(bytes, |it| Header::parse(it).ok(), |it, out| out.extend(it.bytes()));
     rewrite(bytes, |it| Initial::read(&mut Reader::new(it)).ok(), Initial::write);
-    rewrite(bytes, |it| CookieReply::read(&mut Reader::new(it)).ok(), CookieReply::write);
+    rewrite(bytes, |it| Cookie::read(&mut Reader::new(it)).ok(), Cookie::write);
+    rewrite(bytes, |it| Attach::read(&mut Reader::new(it)).ok(), Attach::write);
     rewrite(
         bytes,
         |it| InitialWithCookie::read(&mut Reader::new(it)).ok(),
@@ -31,10 +49,19 @@ pub fn parse_as_everything(bytes: &[u8], config: &ConnectionConfig, near: Time) 
         assert!(sealed.unpadded_len() <= bytes.len());
     }
     if let Ok(offer) = Offer::parse(bytes).map(|theirs| Offer::of(config).negotiate(&theirs)) {
-        assert!(offer.max_symbol() >= 428);
+        assert!(offer.max_symbol() >= 424);
     }
-    _ = [Kind::Source, Kind::SourceWithFrames].map(|kind| DataPacket::parse(kind, bytes));
-    _ = (HopPacket::parse(bytes), ControlPacket::parse(bytes), RecodedPacket::parse(bytes));
+    if let Ok(TrunkDatagram { records, tagged, .. }) = TrunkDatagram::parse(bytes) {
+        let uncovered = records.filter(|record| record.head.kind.is_data());
+        let uncovered: usize = uncovered.map(|record| record.body.len().saturating_sub(8)).sum();
+        assert_eq!(covered_towards_client(tagged, &mut Vec::new()).len() + uncovered, tagged.len());
+    }
+    _ = (
+        WrongVersion::read(bytes),
+        DataPacket::parse(bytes),
+        ControlPacket::parse(bytes),
+        RecodedPacket::parse(bytes),
+    );
     _ = (Initiation::parse(bytes), Response::parse(bytes));
 }
 

@@ -9,7 +9,7 @@ use snow::HandshakeState;
 
 use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
 use crate::handshake::{Agreement, agree, noise};
-use crate::hop::FirstHop;
+use crate::hop::{FirstHop, Trunks};
 use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
 use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
@@ -17,33 +17,33 @@ use crate::wire::handshake::Offer;
 use crate::wire::hop::{HopReport, RecodingRequest};
 use crate::wire::packet::{DataPacket, SessionTag, StreamNumber};
 use crate::wire::report::{PathReport, Report};
-use crate::wire::{FIRST_NUMBER, Header, Kind};
-use crate::{ConnectionConfig, Outbox, PoolSecret, Seq, TICK, Time, TimeDelta, Token};
+use crate::wire::trunk::RecordHead;
+use crate::wire::{DatagramType, FIRST_NUMBER, Header, Kind};
+use crate::{ConnectionConfig, Outbox, PoolSecret, Received, Seq, TICK, Time, TimeDelta, Token};
 
-/// The numbers of the packet types, for [`HopPayload::kind`].
+/// The numbers of the records' kinds, for [`HopPayload::kind`].
 #[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
 pub mod kind {
     use crate::wire::Kind;
 
-    pub const INITIAL: u8 = Kind::Initial as u8;
+    pub const ATTACH: u8 = Kind::Attach as u8;
+    pub const STATUS: u8 = Kind::Status as u8;
     pub const INITIATION: u8 = Kind::Initiation as u8;
     pub const RESPONSE: u8 = Kind::Response as u8;
     pub const CONTROL: u8 = Kind::Control as u8;
     pub const SOURCE: u8 = Kind::Source as u8;
     pub const REPAIR: u8 = Kind::Repair as u8;
     pub const RECODED: u8 = Kind::Recoded as u8;
-    pub const SOURCE_WITH_FRAMES: u8 = Kind::SourceWithFrames as u8;
-    pub const REPAIR_WITH_FRAMES: u8 = Kind::RepairWithFrames as u8;
 }
 
-/// The content of one hop packet.
+/// The content of one record.
 #[derive(Clone, Debug)]
 pub struct HopPayload {
-    /// The packet type's number in `docs/protocol.md`. It must be a valid one.
+    /// The kind's number in `docs/protocol.md`. It must be a valid one.
     pub kind: u8,
     /// The path's index in the configuration.
     pub path: usize,
-    /// The bytes between the hop's packet number and its tag.
+    /// The bytes after the record's length. A record with none is not sent.
     pub body: Vec<u8>,
 }
 
@@ -51,10 +51,9 @@ impl HopPayload {
     /// The parts of a source or repair packet that a relay can see. `None` for any other packet.
     pub fn data(&self) -> Option<Data<'_>> {
         let kind = Some(kind(self.kind)).filter(|kind| kind.is_data())?;
-        let DataPacket { session, stream, content, .. } =
-            DataPacket::parse(kind, &self.body).ok()?;
+        let DataPacket { session, stream, content, .. } = DataPacket::parse(&self.body).ok()?;
         let [a, b] = session.0;
-        Some(Data { is_source: kind.is_source(), recoded_head: [a, b, stream], content })
+        Some(Data { is_source: kind == Kind::Source, recoded_head: [a, b, stream], content })
     }
 }
 
@@ -68,19 +67,22 @@ pub struct Data<'a> {
     pub content: &'a [u8],
 }
 
-/// One end's first hops. They open and keep their sessions normally, and then carry any payload.
+/// One end's first hops. They open and keep their trunks normally, and then carry any payload.
 pub struct TestHops {
     config: ConnectionConfig,
     hops: Vec<FirstHop>,
+    trunks: Trunks,
     /// The horizon and the recoding ratio for the hop reports.
     recoding: Option<(TimeDelta, u8)>,
 }
 
 impl TestHops {
-    /// Creates the hops of an end with this configuration.
+    /// Creates the hops of an end with this configuration. The socket of each path has the path's index.
     pub fn new(config: &ConnectionConfig, entropy: [u8; 32]) -> Self {
-        let hops = FirstHop::all(config, &pair(config), &mut Entropy::new(entropy));
-        Self { config: config.clone(), hops, recoding: None }
+        let (mut trunks, sockets) = (Trunks::default(), Vec::from_iter(0..config.paths.len()));
+        let (pair, entropy) = (pair(config), &mut Entropy::new(entropy));
+        let hops = FirstHop::all(Time::default(), (config, &sockets), &pair, entropy, &mut trunks);
+        Self { config: config.clone(), hops, trunks, recoding: None }
     }
 
     /// Asks the relays to buffer packets for `horizon`, and to recode the streams with the
@@ -89,11 +91,24 @@ impl TestHops {
         self.recoding = Some((horizon, ratio));
     }
 
-    /// Returns the payload of an authentic datagram, unless the hop layer consumes it.
-    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Option<HopPayload> {
-        let header = Header::parse(datagram).ok()?;
-        let body = self.hops.get_mut(header.path)?.receive(now, from, header, datagram).ok()??;
-        Some(HopPayload { kind: header.kind as u8, path: header.path, body: body.to_vec() })
+    /// Returns the records of an authentic datagram, but for those that the hop layer consumes.
+    pub fn receive(&mut self, now: Time, from: SocketAddr, datagram: &[u8]) -> Vec<HopPayload> {
+        let (received, trunks) = (Received::new(from, now, datagram), &mut self.trunks);
+        let Ok(header) = Header::parse(datagram) else { return Vec::new() };
+        let (path, is_own) = (header.path, header.towards == self.config.role);
+        let Some(hop) = self.hops.get_mut(path).filter(|_| is_own) else { return Vec::new() };
+        if header.kind != DatagramType::Trunk {
+            _ = hop.handle_opening(now, header, received, trunks);
+            return Vec::new();
+        }
+        let Ok((arrival, records)) = hop.open(now, header, received, trunks) else {
+            return Vec::new();
+        };
+        let own =
+            records.filter(|it| it.head.member == self.config.id.member() && !arrival.is_duplicate);
+        own.filter(|&record| hop.handle_record(now, arrival, record, trunks) == Ok(true))
+            .map(|it| HopPayload { kind: it.head.kind as u8, path, body: it.body.to_vec() })
+            .collect()
     }
 
     /// Sends the hop layer's own packets.
@@ -105,21 +120,68 @@ impl TestHops {
                     |stream| Some(RecodingRequest { stream: stream as u8, ratio, horizon });
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
             }
-            hop.poll(now, true, report, outbox);
-            hop.poll_replies(outbox);
+            hop.poll(now, true, report, &mut self.trunks);
         }
+        self.flush(outbox);
     }
 
-    /// Sends any datagram to a path's next hop, outside its session.
+    /// Sends any datagram to a path's next hop, outside its trunk.
     pub fn send_raw(&self, path: usize, datagram: &[u8], outbox: &mut Outbox) {
         if let Some(to) = self.hops[path].next_hop() {
-            outbox.push(path, to, |out| out.extend(datagram));
+            outbox.push(path, to, None, datagram);
         }
     }
 
-    /// Sends any payload under the keys of its path's session.
+    /// Sends any payload in its path's trunk, in a datagram of its own.
     pub fn send(&mut self, payload: &HopPayload, outbox: &mut Outbox) {
-        self.hops[payload.path].send(kind(payload.kind), outbox, |out| out.extend(&payload.body));
+        self.send_together(std::slice::from_ref(payload), false, outbox);
+    }
+
+    /// Sends payloads that may share datagrams, unless each is marked as `alone`.
+    pub fn send_together(&mut self, payloads: &[HopPayload], alone: bool, outbox: &mut Outbox) {
+        for HopPayload { kind: number, path, body } in payloads {
+            self.hops[*path].send(kind(*number), alone, &mut self.trunks, |out| out.extend(body));
+        }
+        self.flush(outbox);
+    }
+
+    /// Sends a datagram with a valid tag in a path's trunk, with any bytes in place of its records.
+    pub fn send_records(&mut self, path: usize, records: &[u8], outbox: &mut Outbox) {
+        // They are sent as one record, whose head is then overwritten.
+        let (mut records, mut start) = (records.to_vec(), None);
+        records.resize(records.len().max(RecordHead::LEN + 1), 0);
+        let (head, rest) = records.split_at(RecordHead::LEN);
+        self.hops[path].send(Kind::Control, true, &mut self.trunks, |out| {
+            start = Some(out.len() - head.len());
+            out.extend(rest);
+        });
+        if let Some(start) = start {
+            self.trunks.outbox.bytes[start..][..head.len()].copy_from_slice(head);
+        }
+        self.flush(outbox);
+    }
+
+    /// The body of an Attach for any token, up to its hop report. It is valid in a path's trunk, if this
+    /// end has opened one.
+    pub fn attach(&self, path: usize, token: &Token, instance: u64) -> Option<Vec<u8>> {
+        let (towards, connection) = (self.config.role, self.config.id);
+        let header = Header { kind: DatagramType::Trunk, towards, path, connection };
+        let relay = self.hops[path].next_hop()?;
+        let trunk =
+            self.trunks.find(header, &Received::new(relay, Time::default(), &[]).envelope)?;
+        let link = self.trunks.get(trunk).current.as_ref()?;
+        let proof = link.attach_proof(&token.key, token.claims(), instance);
+        Some([&token.claims().bytes()[..], &instance.to_be_bytes(), &proof].concat())
+    }
+
+    fn flush(&mut self, outbox: &mut Outbox) {
+        self.hops.iter_mut().for_each(|hop| hop.seal(&mut self.trunks));
+        self.trunks.seal();
+        self.trunks
+            .outbox
+            .iter()
+            .for_each(|(it, bytes)| outbox.push(it.socket, it.to, it.from, bytes));
+        self.trunks.outbox.clear();
     }
 }
 
@@ -277,24 +339,12 @@ impl TestPeer {
 
     /// The body of a control, source or repair packet with any content.
     pub fn body(&mut self, number: u8, path: usize, content: &[u8]) -> Vec<u8> {
-        self.body_with_frames(number, path, &[], content)
-    }
-
-    /// The same with any control `frames`, if the packet type is a source or a repair that has them.
-    pub fn body_with_frames(
-        &mut self,
-        number: u8,
-        path: usize,
-        frames: &[u8],
-        content: &[u8],
-    ) -> Vec<u8> {
         let mut body = Vec::new();
         match (self.paths.get_mut(path), kind(number)) {
             (None, _) => {}
             (Some(protection), Kind::Control) => protection.seal_control(&mut body, content),
             (Some(protection), kind) => {
-                protection
-                    .tag_data(kind, self.stream.tag(), frames, &mut body, |out| out.extend(content))
+                protection.tag_data(kind, self.stream, &mut body, |out| out.extend(content))
             }
         }
         body
@@ -330,9 +380,9 @@ pub fn sign_initial(token: &Token, bytes: &[u8]) -> Vec<u8> {
     [bytes, &token.key.mac("initial", &[bytes])].concat()
 }
 
-/// Appends the MAC of a cookie reply, for the Initial with this nonce, to any bytes.
-pub fn sign_cookie_reply(token: &Token, nonce: &[u8], bytes: &[u8]) -> Vec<u8> {
-    [bytes, &token.key.mac("cookie reply", &[nonce, bytes])].concat()
+/// Appends the MAC of a cookie reply, for the Initial with this client key, to any bytes.
+pub fn sign_cookie_reply(token: &Token, client_key: &[u8], bytes: &[u8]) -> Vec<u8> {
+    [bytes, &token.key.mac("cookie reply", &[client_key, bytes])].concat()
 }
 
 fn control(at: Time, echo: Option<Echo>, report: Option<Report>) -> Vec<u8> {
@@ -353,7 +403,7 @@ fn pair(config: &ConnectionConfig) -> Secret {
 }
 
 fn kind(number: u8) -> Kind {
-    Header::parse(&[number << 4, 0, 0, 0, 0]).expect("a kind that exists").kind
+    Kind::from_number(number).expect("a kind that exists")
 }
 
 fn write_message(noise: &mut HandshakeState, payload: &[u8]) -> Vec<u8> {

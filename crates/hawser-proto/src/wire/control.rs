@@ -10,7 +10,7 @@ use arrayvec::ArrayVec;
 
 use super::packet::StreamNumber;
 use super::report::Report;
-use super::{FIRST_NUMBER, Reader, flags, write_varint};
+use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
 use crate::{DropReason, Priority, Seq, Time, TimeDelta, WallOffset};
 
 /// The most earlier marks in one [`StreamFrame::Mark`].
@@ -119,17 +119,17 @@ impl Control {
         write_varint(self.interval.as_micros().div_ceil(1_000), out);
         out.push((self.report_every.as_micros() / 1_000) as u8);
         if let Some(Echo { path, left, arrived }) = self.echo {
-            write_frame(ECHO, out, |out| {
+            write_field(ECHO, out, |out| {
                 out.push(path as u8);
                 out.extend(left.as_nanos().to_be_bytes());
                 write_varint((self.at - arrived).as_micros(), out);
             });
         }
         if let Some(wall) = self.wall {
-            write_frame(WALL_CLOCK, out, |out| out.extend(wall.0.to_be_bytes()));
+            write_field(WALL_CLOCK, out, |out| out.extend(wall.0.to_be_bytes()));
         }
         if let Some(report) = &self.report {
-            write_frame(REPORT, out, |out| report.write(self.at, out));
+            write_field(REPORT, out, |out| report.write(self.at, out));
         }
     }
 
@@ -143,8 +143,7 @@ impl Control {
             Self { at, busy, interval, report_every, echo: None, wall: None, report: None };
         streams.clear();
         while let Some(kind) = reader.u8().ok().filter(|&kind| kind != PADDING) {
-            let len = reader.varint()?.try_into().map_err(|_| DropReason::Malformed)?;
-            let mut value = Reader::new(reader.take(len)?);
+            let mut value = reader.with_length()?;
             match kind {
                 ECHO => {
                     let (path, left) = (value.u8()?.into(), value.time()?);
@@ -184,7 +183,7 @@ impl StreamFrame {
             Self::Mark { .. } => MARK,
             Self::Tally { .. } => TALLY,
         };
-        write_frame(kind, out, |out| {
+        write_field(kind, out, |out| {
             write_varint(self.number().0, out);
             match self {
                 Self::Open { name, deadline, priority, .. } => {
@@ -199,7 +198,7 @@ impl StreamFrame {
                     write_varint(tally.lost, out);
                 }
                 Self::Mark { mark, closing, idle, earlier, .. } => {
-                    out.push(flags([*closing, *idle]));
+                    out.push((earlier.len() as u8) << 5 | flags([*closing, *idle]));
                     write_varint(mark.symbol - FIRST_NUMBER, out);
                     write_varint(mark.seq.0, out);
                     for old in earlier {
@@ -230,10 +229,9 @@ impl StreamFrame {
                 Self::Tally { number, tally }
             }
             _ => {
-                let ([closing, idle], symbols, seq) =
-                    (value.flags()?, value.varint()?, value.varint()?);
-                let mut earlier = ArrayVec::new();
-                while !value.is_empty() && !earlier.is_full() {
+                let (head, symbols, seq) = (value.u8()?, value.varint()?, value.varint()?);
+                let (closing, idle, mut earlier) = (head & 1 != 0, head & 2 != 0, ArrayVec::new());
+                for _ in 0..usize::from(head >> 5).min(MAX_EARLIER_MARKS) {
                     let at = at - TimeDelta::from_millis(value.varint()?);
                     let mut before = |total: u64| {
                         total.checked_sub(value.varint()?).ok_or(DropReason::Malformed)
@@ -246,15 +244,4 @@ impl StreamFrame {
             }
         })
     }
-}
-
-/// Appends a frame whose value `write` appends. The value must be under 16,384 bytes.
-fn write_frame(kind: u8, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    out.push(kind);
-    let start = out.len();
-    write(out);
-    let end = out.len();
-    write_varint((end - start) as u64, out);
-    let length_bytes = out.len() - end;
-    out[start..].rotate_right(length_bytes);
 }

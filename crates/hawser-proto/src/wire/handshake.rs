@@ -1,14 +1,18 @@
 //! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
 //!
 //! ```text
-//! Initiation  generation:4  current session:8noise( e, es, ss, Offer )  mac:16
+//! Initiation  generation:4  current session:8  noise( e, es, ss, Offer )  mac:16
 //! Response    initiation id:8  generation:4  noise( e, ee, se, Offer )  mac:16
 //! Busy        initiation id:8  generation:4                             mac:16
 //! ```
 
 use super::packet::SessionId;
-use super::{Reader, duration_bytes};
+use super::{Reader, duration_bytes, write_field};
 use crate::{DropReason, Rate, TimeDelta};
+
+/// The types of an offer's fields.
+const CLOCK_ERROR: u8 = 1;
+const PATH: u8 = 2;
 
 /// A handshake initiation. It may be a replay of an old one.
 pub struct Initiation<'a> {
@@ -81,25 +85,31 @@ pub struct PathOffer {
 
 impl Offer {
     pub fn bytes(&self) -> Vec<u8> {
-        let mut out = vec![self.clock_error.is_some().into()];
-        // Round up, so that encoding never makes the claim stronger.
-        out.extend(duration_bytes(
-            self.clock_error.unwrap_or_default() + TimeDelta::from_nanos(999),
-        ));
+        let mut out = Vec::new();
+        if let Some(error) = self.clock_error {
+            // Round up, so that encoding never makes the claim stronger.
+            let error = duration_bytes(error + TimeDelta::from_nanos(999));
+            write_field(CLOCK_ERROR, &mut out, |out| out.extend(error));
+        }
         for PathOffer { rate, mtu } in &self.paths {
-            out.extend(rate.0.to_be_bytes());
-            out.extend(mtu.to_be_bytes());
+            write_field(PATH, &mut out, |out| {
+                out.extend(rate.0.to_be_bytes());
+                out.extend(mtu.to_be_bytes());
+            });
         }
         out
     }
 
     pub fn parse(bytes: &[u8]) -> Result<Self, DropReason> {
-        let mut reader = Reader::new(bytes);
-        let (claimed, error) = (reader.flag()?, reader.duration()?);
-        let mut paths = Vec::new();
-        while !reader.is_empty() {
-            paths.push(PathOffer { rate: Rate(reader.u64()?), mtu: reader.u16()? });
+        let (mut reader, mut offer) =
+            (Reader::new(bytes), Self { clock_error: None, paths: Vec::new() });
+        while let Some((kind, mut value)) = reader.field()? {
+            match kind {
+                CLOCK_ERROR => offer.clock_error = Some(value.duration()?),
+                PATH => offer.paths.push(PathOffer { rate: Rate(value.u64()?), mtu: value.u16()? }),
+                _ => {}
+            }
         }
-        Ok(Self { clock_error: claimed.then_some(error), paths })
+        Ok(offer)
     }
 }

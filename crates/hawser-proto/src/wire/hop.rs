@@ -1,59 +1,25 @@
-//! The packets of the hop layer, between an end and its relay or the end that listens.
+//! The hop layer's own messages: those that open a trunk, and the bodies of its Attach and Status records.
 
-use hawser_codec::expand;
-
-use super::{Header, Reader, duration_bytes, flags, split_tag};
-use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
+use super::{DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field};
+use crate::crypto::TAG_LEN;
 use crate::{DropReason, Rate, Time, TimeDelta, TokenClaims};
 
 /// The protocol version. Every Initial carries it.
-const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
-const PACKET_NUMBER_LEN: usize = 3;
-/// Bytes that the hop layer adds to each body.
-pub const OVERHEAD: usize = Header::LEN + PACKET_NUMBER_LEN + SHORT_TAG_LEN;
+/// The types of a hop report's fields.
+const RECODING_REQUEST: u8 = 1;
 
-/// A packet within a hop session, parsed but not authenticated.
-///
-/// ```text
-/// header:5  packet number:3  body  tag:8
-/// ```
-pub struct HopPacket<'a> {
-    truncated_number: u32,
-    pub body: &'a [u8],
-    /// The bytes that the tag covers: all those before it.
-    pub tagged: &'a [u8],
-    pub tag: &'a [u8; SHORT_TAG_LEN],
-}
-
-impl<'a> HopPacket<'a> {
-    /// Appends the fields before the body.
-    pub fn write_head(header: Header, packet_number: u64, out: &mut Vec<u8>) {
-        out.extend(header.bytes());
-        out.extend(&packet_number.to_be_bytes()[8 - PACKET_NUMBER_LEN..]);
-    }
-
-    pub fn parse(datagram: &'a [u8]) -> Result<Self, DropReason> {
-        let (tagged, tag) = split_tag(datagram)?;
-        let mut reader = Reader::new(tagged);
-        let [.., a, b, c] = reader.array::<{ Header::LEN + PACKET_NUMBER_LEN }>()?;
-        let truncated_number = u32::from_be_bytes([0, a, b, c]);
-        Ok(Self { truncated_number, body: reader.rest(), tagged, tag })
-    }
-
-    /// The full packet number that is closest to `expected` (RFC 9000, appendix A.3).
-    pub fn expand_number(&self, expected: u64) -> u64 {
-        expand(self.truncated_number.into(), 8 * PACKET_NUMBER_LEN as u32, expected)
-    }
-}
+/// The X25519 public key that a client has made for one trunk.
+pub type ClientKey = [u8; 32];
 
 /// Asks for a [`Cookie`]. It is longer than its answer, so it cannot be used for amplification
 /// (compare RFC 9000, section 8.1).
 #[derive(Clone, Copy, Debug)]
 pub struct Initial {
     pub claims: TokenClaims,
-    pub nonce: u64,
-    /// The issue time of the session that the client wants to keep, or zero for a new session. In
+    pub client_key: ClientKey,
+    /// The issue time of the trunk that the client wants to keep, or zero for a new trunk. In
     /// an [`InitialWithCookie`], the issue time of the cookie.
     pub issued: Time,
 }
@@ -61,20 +27,48 @@ pub struct Initial {
 impl Initial {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.push(VERSION);
-        self.claims.write(out);
-        out.extend(self.nonce.to_be_bytes());
+        out.extend(self.claims.bytes());
+        out.extend(self.client_key);
         out.extend(self.issued.as_nanos().to_be_bytes());
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         if reader.u8()? != VERSION {
-            return Err(DropReason::Malformed);
+            return Err(DropReason::WrongVersion);
         }
         Ok(Self {
             claims: TokenClaims::read(reader)?,
-            nonce: reader.u64()?,
+            client_key: reader.array()?,
             issued: reader.time()?,
         })
+    }
+}
+
+/// The answer to an Initial of another version. It is the same in every version.
+#[derive(Clone, Copy, Debug)]
+pub struct WrongVersion {
+    /// The server's.
+    pub version: u8,
+    /// The last bytes of the Initial, which only someone on the path can know.
+    pub echo: [u8; TAG_LEN],
+}
+
+impl WrongVersion {
+    /// An Initial of any version has at least this many bytes, so the answer is shorter.
+    const SHORTEST_INITIAL: usize = 48;
+
+    /// The whole datagram that answers `initial`, if that has another version.
+    pub fn answer(header: Header, initial: &[u8]) -> Option<Vec<u8>> {
+        let (_, echo) = split_tag::<TAG_LEN>(initial).ok()?;
+        let is_other = initial.len() >= Self::SHORTEST_INITIAL && initial[Header::LEN] != VERSION;
+        is_other.then(|| {
+            [&header.answer(DatagramType::WrongVersion).bytes()[..], &[VERSION], echo].concat()
+        })
+    }
+
+    pub fn read(datagram: &[u8]) -> Result<Self, DropReason> {
+        let mut reader = Reader::after_header(datagram)?;
+        Ok(Self { version: reader.u8()?, echo: reader.array()? })
     }
 }
 
@@ -94,30 +88,14 @@ impl Cookie {
     pub fn observed_address(&self) -> ObservedAddress {
         std::array::from_fn(|i| self.mac[i])
     }
-}
 
-/// The answer to an [`Initial`], or to an [`InitialWithCookie`] that is refused.
-#[derive(Clone, Copy, Debug)]
-pub enum CookieReply {
-    /// Repeat the Initial with this cookie.
-    Cookie(Cookie),
-    /// Another process holds this end's session.
-    Taken,
-}
-
-impl CookieReply {
     pub fn write(&self, out: &mut Vec<u8>) {
-        if let Self::Cookie(cookie) = self {
-            out.extend(cookie.issued.as_nanos().to_be_bytes());
-            out.extend(cookie.mac);
-        }
+        out.extend(self.issued.as_nanos().to_be_bytes());
+        out.extend(self.mac);
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        if reader.is_empty() {
-            return Ok(Self::Taken);
-        }
-        Ok(Self::Cookie(Cookie { issued: reader.time()?, mac: reader.array()? }))
+        Ok(Self { issued: reader.time()?, mac: reader.array()? })
     }
 }
 
@@ -125,7 +103,7 @@ impl CookieReply {
 #[derive(Clone, Copy, Debug)]
 pub struct InitialWithCookie {
     pub cookie_mac: [u8; TAG_LEN],
-    /// Random id of the client's process. It tells apart two processes that hold the same token.
+    /// See [`Attach::instance`].
     pub instance: u64,
     pub report: HopReport,
 }
@@ -143,7 +121,33 @@ impl InitialWithCookie {
     }
 }
 
-/// The client's Status packet, sent ten times a second. It is all that a relay knows about a
+/// Puts a connection into the trunk that carries this record.
+#[derive(Clone, Copy, Debug)]
+pub struct Attach {
+    pub claims: TokenClaims,
+    /// Random id of this end of the connection. It tells apart two processes that hold the same token.
+    pub instance: u64,
+    /// A MAC under the token's key, which is valid only in this trunk.
+    pub proof: [u8; TAG_LEN],
+    pub report: HopReport,
+}
+
+impl Attach {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.claims.bytes());
+        out.extend(self.instance.to_be_bytes());
+        out.extend(self.proof);
+        self.report.write(out);
+    }
+
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
+        let (claims, instance, proof) =
+            (TokenClaims::read(reader)?, reader.u64()?, reader.array()?);
+        Ok(Self { claims, instance, proof, report: HopReport::read(reader)? })
+    }
+}
+
+/// The client's Status, sent ten times a second. It is all that a relay knows about a
 /// connection.
 #[derive(Clone, Copy, Debug)]
 pub struct HopReport {
@@ -179,7 +183,7 @@ pub struct RecodingRequest {
 }
 
 impl HopReport {
-    /// Orders processes that compete for one session. The higher rank wins.
+    /// Orders processes that compete for one attachment. The higher rank wins.
     pub fn rank(&self) -> (u32, bool) {
         (self.generation, self.hears_peer)
     }
@@ -193,8 +197,10 @@ impl HopReport {
         out.extend(((self.loss * f64::from(u16::MAX)) as u16).to_be_bytes());
         out.extend((self.tick.as_micros().div_ceil(1_000) as u16).to_be_bytes());
         for request in self.recoding.iter().flatten() {
-            out.extend([request.stream, request.ratio]);
-            out.extend(duration_bytes(request.horizon));
+            write_field(RECODING_REQUEST, out, |out| {
+                out.extend([request.stream, request.ratio]);
+                out.extend(duration_bytes(request.horizon));
+            });
         }
     }
 
@@ -211,9 +217,12 @@ impl HopReport {
             tick: TimeDelta::from_millis(reader.u16()?.into()),
             recoding: Default::default(),
         };
-        for request in &mut report.recoding {
-            if !reader.is_empty() {
-                let (stream, ratio, horizon) = (reader.u8()?, reader.u8()?, reader.duration()?);
+        let mut requests = report.recoding.iter_mut();
+        while let Some((kind, mut value)) = reader.field()? {
+            if kind == RECODING_REQUEST
+                && let Some(request) = requests.next()
+            {
+                let (stream, ratio, horizon) = (value.u8()?, value.u8()?, value.duration()?);
                 *request = Some(RecodingRequest { stream, ratio, horizon });
             }
         }
@@ -221,10 +230,10 @@ impl HopReport {
     }
 }
 
-/// The server's Status packet, which answers a [`HopReport`]. It only guides the choice of relay.
+/// The server's Status, which answers a [`HopReport`]. It only guides the choice of relay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStatus {
-    /// The other end also has a session at this relay.
+    /// The other end is also attached to this relay.
     pub peer_present: bool,
     /// The relay is full or draining, and asks this connection to use another relay.
     pub refusing: bool,
@@ -232,15 +241,17 @@ pub struct RelayStatus {
     pub carrying: bool,
     /// The other end seeks this one, or a new process has come for either. An idle end should wake up.
     pub wake: bool,
+    /// The Attach is refused, because another process holds this end's attachment.
+    pub taken: bool,
 }
 
 impl RelayStatus {
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(flags([self.peer_present, self.refusing, self.carrying, self.wake]));
+        out.push(flags([self.peer_present, self.refusing, self.carrying, self.wake, self.taken]));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let [peer_present, refusing, carrying, wake] = reader.flags()?;
-        Ok(Self { peer_present, refusing, carrying, wake })
+        let [peer_present, refusing, carrying, wake, taken] = reader.flags()?;
+        Ok(Self { peer_present, refusing, carrying, wake, taken })
     }
 }

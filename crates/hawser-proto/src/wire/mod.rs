@@ -10,13 +10,14 @@ pub mod symbol;
 #[cfg(test)]
 mod tests;
 pub mod token;
+pub mod trunk;
 
 use std::net::SocketAddr;
 
-use crate::{ConnectionId, DropReason, Role, Time, TimeDelta};
+use crate::{ConnectionId, DropReason, Group, Role, Time, TimeDelta};
 
 /// Offset of the connection id (four bytes, big-endian) in every datagram. The kernel reads it to steer
-/// each datagram to its connection's thread.
+/// each datagram to the thread of that connection's group.
 pub const CONNECTION_ID_OFFSET: usize = 1;
 
 /// The first symbol number, and the first packet number of a path. It is just below 2^32, so even a
@@ -26,9 +27,9 @@ pub const FIRST_NUMBER: u64 = (1 << 32) - 500;
 /// Size of the IPv6 and UDP headers, in bytes.
 pub const MAX_IP_OVERHEAD: usize = 48;
 
-/// The connection that a datagram claims to belong to, and the end that it travels towards.
-pub fn addressee(datagram: &[u8]) -> Result<(ConnectionId, Role), DropReason> {
-    Header::parse(datagram).map(|header| (header.connection, header.towards))
+/// The group that a datagram claims to belong to.
+pub fn addressee(datagram: &[u8]) -> Result<Group, DropReason> {
+    Header::parse(datagram).map(|header| header.connection.group())
 }
 
 /// Size of a datagram of `len` bytes with the IP and UDP headers for `address`.
@@ -36,72 +37,67 @@ pub fn wire_len(address: SocketAddr, len: usize) -> usize {
     len + if address.ip().to_canonical().is_ipv4() { 28 } else { MAX_IP_OVERHEAD }
 }
 
-/// The packet type.
+/// What a datagram is. The numbers in between were packets of version 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DatagramType {
+    Initial = 0,
+    CookieReply = 1,
+    InitialWithCookie = 2,
+    Trunk = 14,
+    WrongVersion = 15,
+}
+
+impl DatagramType {
+    fn from_number(number: u8) -> Option<Self> {
+        use DatagramType::*;
+        [Trunk, Initial, CookieReply, InitialWithCookie, WrongVersion]
+            .into_iter()
+            .find(|&kind| kind as u8 == number)
+    }
+}
+
+/// What a record in a trunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    // The hop layer's own packets.
-    Initial,
-    CookieReply,
-    InitialWithCookie,
-    Status,
+    // The hop layer's own.
+    Attach = 1,
+    Status = 3,
     // Forwarded from end to end.
-    Initiation,
-    Response,
-    Control,
-    Source,
-    Repair,
+    Initiation = 4,
+    Response = 5,
+    Control = 6,
+    Source = 7,
+    Repair = 8,
     // Written by a relay.
-    Recoded,
-    // A source or a repair that also carries control frames.
-    SourceWithFrames,
-    RepairWithFrames,
+    Recoded = 9,
 }
 
 impl Kind {
-    const ALL: [Self; 12] = [
-        Self::Initial,
-        Self::CookieReply,
-        Self::InitialWithCookie,
-        Self::Status,
-        Self::Initiation,
-        Self::Response,
-        Self::Control,
-        Self::Source,
-        Self::Repair,
-        Self::Recoded,
-        Self::SourceWithFrames,
-        Self::RepairWithFrames,
-    ];
-
-    pub fn data(is_source: bool, has_frames: bool) -> Self {
-        match (is_source, has_frames) {
-            (true, false) => Self::Source,
-            (false, false) => Self::Repair,
-            (true, true) => Self::SourceWithFrames,
-            (false, true) => Self::RepairWithFrames,
-        }
-    }
-
-    pub fn is_source(self) -> bool {
-        matches!(self, Self::Source | Self::SourceWithFrames)
+    pub fn from_number(number: u8) -> Option<Self> {
+        use Kind::*;
+        [Source, Repair, Control, Recoded, Status, Attach, Initiation, Response]
+            .into_iter()
+            .find(|&kind| kind as u8 == number)
     }
 
     /// Whether it is a source or a repair.
     pub fn is_data(self) -> bool {
-        self.is_source() || matches!(self, Self::Repair | Self::RepairWithFrames)
+        matches!(self, Self::Source | Self::Repair)
     }
 
-    pub fn has_frames(self) -> bool {
-        matches!(self, Self::Control | Self::SourceWithFrames | Self::RepairWithFrames)
+    /// Whether it is one of those, or a recoded packet.
+    pub fn has_symbols(self) -> bool {
+        self.is_data() || self == Self::Recoded
     }
 }
 
 /// The header of every datagram.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
-    pub kind: Kind,
+    pub kind: DatagramType,
     pub towards: Role,
     pub path: usize,
+    /// The connection whose token opened the trunk, or is opening it.
     pub connection: ConnectionId,
 }
 
@@ -112,7 +108,7 @@ impl Header {
         let mut reader = Reader::new(datagram);
         let first = usize::from(reader.u8()?);
         Ok(Self {
-            kind: *Kind::ALL.get(first >> 4).ok_or(DropReason::Malformed)?,
+            kind: DatagramType::from_number(first as u8 >> 4).ok_or(DropReason::Malformed)?,
             towards: if first & 8 == 0 { Role::Initiator } else { Role::Responder },
             path: first & 7,
             connection: ConnectionId(reader.u32()?),
@@ -125,13 +121,13 @@ impl Header {
         [(self.kind as u8) << 4 | towards << 3 | self.path as u8, a, b, c, d]
     }
 
-    /// A header in the same direction, with another packet type.
-    pub fn with(self, kind: Kind) -> Self {
+    /// A header in the same direction, with another type.
+    pub fn with(self, kind: DatagramType) -> Self {
         Self { kind, ..self }
     }
 
     /// A header in the opposite direction.
-    pub fn answer(self, kind: Kind) -> Self {
+    pub fn answer(self, kind: DatagramType) -> Self {
         Self { kind, towards: self.towards.peer(), ..self }
     }
 }
@@ -187,10 +183,6 @@ impl<'a> Reader<'a> {
         Ok(rest.iter().fold(u64::from(first & 0x3f), |value, &byte| value << 8 | u64::from(byte)))
     }
 
-    pub fn flag(&mut self) -> Result<bool, DropReason> {
-        self.u8().map(|byte| byte != 0)
-    }
-
     /// The counterpart of [`flags`].
     pub fn flags<const N: usize>(&mut self) -> Result<[bool; N], DropReason> {
         self.u8().map(|byte| std::array::from_fn(|bit| byte >> bit & 1 != 0))
@@ -203,6 +195,17 @@ impl<'a> Reader<'a> {
     /// The counterpart of [`duration_bytes`].
     pub fn duration(&mut self) -> Result<TimeDelta, DropReason> {
         self.u32().map(|micros| TimeDelta::from_micros(micros.into()))
+    }
+
+    /// The counterpart of [`write_with_length`].
+    pub fn with_length(&mut self) -> Result<Self, DropReason> {
+        let len = self.varint()?.try_into().map_err(|_| DropReason::Malformed)?;
+        self.take(len).map(Self)
+    }
+
+    /// The counterpart of [`write_field`]: the next field's type and value, if any bytes are left.
+    pub fn field(&mut self) -> Result<Option<(u8, Self)>, DropReason> {
+        self.u8().ok().map(|kind| Ok((kind, self.with_length()?))).transpose()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -236,4 +239,21 @@ pub fn write_varint(value: u64, out: &mut Vec<u8>) {
     let (start, len) = (out.len(), 1 << prefix);
     out.extend(&value.to_be_bytes()[8 - len..]);
     out[start] |= (prefix as u8) << 6;
+}
+
+/// Appends what `write` appends, after its length as a varint. A reader can then skip the bytes that a
+/// later version has added at its end.
+pub fn write_with_length(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    write(out);
+    let end = out.len();
+    write_varint((end - start) as u64, out);
+    let length_bytes = out.len() - end;
+    out[start..].rotate_right(length_bytes);
+}
+
+/// Appends a type, a length and the value that `write` appends. A reader skips a type that it does not know.
+pub fn write_field(kind: u8, out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    out.push(kind);
+    write_with_length(out, write);
 }

@@ -1,24 +1,20 @@
-//! The packets of the path layer. Each is the body of a hop packet.
+//! The packets of the path layer. Each is the body of a record in a trunk.
 //!
 //! ```text
 //! Control  session:2            packet number:8  sealed( frames )  tag:16
-//! Source   session:2  stream:1  packet number:2  [frames]  symbol number:4  symbol  tag:8
-//! Repair   session:2  stream:1  packet number:2  [frames]  equation                 tag:8
-//! Recoded  session:2  stream:1                             equation
-//!
-//! [frames] length:2  sealed( frames )  tag:16       only in the kinds "with frames"
+//! Source   session:2  stream:1  packet number:2  symbol number:4  symbol  tag:8
+//! Repair   session:2  stream:1  packet number:2  equation                 tag:8
+//! Recoded  session:2  stream:1                   equation
 //! ```
 
 use hawser_codec::expand;
 
-use super::{Kind, Reader, split_tag};
+use super::{Reader, split_tag};
 use crate::DropReason;
-use crate::crypto::{SHORT_TAG_LEN, TAG_LEN};
+use crate::crypto::SHORT_TAG_LEN;
 
 /// Bytes that the path layer adds to a source's number and symbol, or to a repair's equation.
 pub const DATA_OVERHEAD: usize = 5 + SHORT_TAG_LEN;
-/// Bytes that it adds to control frames that are sent in such a packet.
-pub const FRAMES_OVERHEAD: usize = 2 + TAG_LEN;
 
 /// Identifies one session of a connection. Both ends derive it from the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,22 +65,17 @@ pub struct DataPacket<'a> {
     pub stream: u8,
     /// The low 16 bits.
     pub packet_number: u16,
-    /// Encrypted control frames and their tag.
-    pub frames: Option<&'a [u8]>,
     pub content: &'a [u8],
+    pub tag: &'a [u8; SHORT_TAG_LEN],
 }
 
 impl<'a> DataPacket<'a> {
-    pub fn parse(kind: Kind, body: &'a [u8]) -> Result<Self, DropReason> {
-        let mut reader = Reader::new(split_tag::<SHORT_TAG_LEN>(body)?.0);
+    pub fn parse(body: &'a [u8]) -> Result<Self, DropReason> {
+        let (tagged, tag) = split_tag(body)?;
+        let mut reader = Reader::new(tagged);
         let (session, stream, packet_number) =
             (SessionTag(reader.array()?), reader.u8()?, reader.u16()?);
-        let mut frames = None;
-        if kind.has_frames() {
-            let len = reader.u16()?;
-            frames = Some(reader.take(len.into())?);
-        }
-        Ok(Self { session, stream, packet_number, frames, content: reader.rest() })
+        Ok(Self { session, stream, packet_number, content: reader.rest(), tag })
     }
 }
 

@@ -3,7 +3,7 @@
 
 use arrayvec::ArrayVec;
 
-use super::{FIRST_NUMBER, Reader, flags, write_varint};
+use super::{FIRST_NUMBER, Reader, flags, write_varint, write_with_length};
 use crate::replay::LossCounters;
 use crate::{DropReason, MAX_PATHS, Time, TimeDelta};
 
@@ -30,6 +30,8 @@ pub struct PathReport {
     pub recoded: u64,
     /// Bytes of the reader's packets and of recoded ones, with IP and UDP headers.
     pub bytes: u64,
+    /// Those packets that had the ECN mark CE on either hop.
+    pub congested: u64,
     /// The writer is ignoring this path's recoded packets.
     pub quarantined: bool,
     /// Some recent packets, oldest first.
@@ -50,18 +52,7 @@ impl Report {
         if let Some(offset) = self.clock_offset {
             out.extend(offset.to_be_bytes());
         }
-        for PathReport { counters, recoded, bytes, quarantined, arrivals } in &self.paths {
-            out.push((arrivals.len() as u8) << 1 | u8::from(*quarantined));
-            let LossCounters { next, arrived, missing, bursts, squares } = *counters;
-            for total in [next - FIRST_NUMBER, arrived, missing, bursts, squares, *recoded, *bytes]
-            {
-                write_varint(total, out);
-            }
-            for Arrival { number, at } in arrivals {
-                write_varint(next - 1 - number, out);
-                write_varint((now - *at).as_nanos() / AGE_UNIT, out);
-            }
-        }
+        self.paths.iter().for_each(|path| write_with_length(out, |out| path.write(now, out)));
     }
 
     pub fn parse(written: Time, mut reader: Reader<'_>) -> Result<Self, DropReason> {
@@ -69,7 +60,7 @@ impl Report {
         let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
         let mut paths = ArrayVec::new();
         while !reader.is_empty() {
-            let path = PathReport::read(&mut reader, written)?;
+            let path = PathReport::read(&mut reader.with_length()?, written)?;
             paths.try_push(path).map_err(|_| DropReason::Malformed)?;
         }
         Ok(Self { clock_offset, paths })
@@ -77,6 +68,19 @@ impl Report {
 }
 
 impl PathReport {
+    fn write(&self, now: Time, out: &mut Vec<u8>) {
+        let Self { counters, recoded, bytes, congested, quarantined, ref arrivals } = *self;
+        out.push((arrivals.len() as u8) << 1 | u8::from(quarantined));
+        let LossCounters { next, arrived, missing, bursts, squares } = counters;
+        let totals =
+            [next - FIRST_NUMBER, arrived, missing, bursts, squares, recoded, bytes, congested];
+        totals.into_iter().for_each(|total| write_varint(total, out));
+        for Arrival { number, at } in arrivals {
+            write_varint(next - 1 - number, out);
+            write_varint((now - *at).as_nanos() / AGE_UNIT, out);
+        }
+    }
+
     fn read(reader: &mut Reader<'_>, written: Time) -> Result<Self, DropReason> {
         let first = reader.u8()?;
         let counters = LossCounters {
@@ -86,13 +90,14 @@ impl PathReport {
             bursts: reader.varint()?,
             squares: reader.varint()?,
         };
-        let (recoded, bytes, mut arrivals) = (reader.varint()?, reader.varint()?, ArrayVec::new());
+        let (recoded, bytes, congested) = (reader.varint()?, reader.varint()?, reader.varint()?);
+        let mut arrivals = ArrayVec::new();
         for _ in 0..first >> 1 {
             let number = (counters.next - 1).checked_sub(reader.varint()?);
             let at = written - TimeDelta::from_nanos(AGE_UNIT) * reader.varint()?;
             let arrival = Arrival { number: number.ok_or(DropReason::Malformed)?, at };
             arrivals.try_push(arrival).map_err(|_| DropReason::Malformed)?;
         }
-        Ok(Self { counters, recoded, bytes, quarantined: first & 1 != 0, arrivals })
+        Ok(Self { counters, recoded, bytes, congested, quarantined: first & 1 != 0, arrivals })
     }
 }

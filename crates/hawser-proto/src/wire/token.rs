@@ -1,7 +1,7 @@
 //! The claims of a token, as they are sent in an Initial and stored in a token's text.
 
 use super::Reader;
-use crate::{ConnectionId, DropReason, Rate, Role};
+use crate::{ConnectionId, Console, DropReason, Rate, Role};
 
 /// What a token allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -10,6 +10,8 @@ pub struct TokenClaims {
     pub connection: ConnectionId,
     /// The end that may use it.
     pub role: Role,
+    /// Which of the connection's initiators that is. It is 0 for the responder.
+    pub console: Console,
     /// The highest rate that a relay accepts from that end, or sends to it.
     pub rate: Rate,
     /// The expiry time, in seconds since 1970.
@@ -19,19 +21,29 @@ pub struct TokenClaims {
 impl TokenClaims {
     pub(crate) const LEN: usize = 21;
 
-    pub(crate) fn write(&self, out: &mut Vec<u8>) {
-        out.extend(self.connection.0.to_be_bytes());
-        out.push((self.role == Role::Responder).into());
-        out.extend(self.rate.0.to_be_bytes());
-        out.extend(self.expires.to_be_bytes());
+    /// The claims of the responder, or of the first initiator.
+    pub fn new(connection: ConnectionId, role: Role, rate: Rate, expires: u64) -> Self {
+        Self { connection, role, console: Console::default(), rate, expires }
+    }
+
+    pub(crate) fn bytes(&self) -> [u8; Self::LEN] {
+        let mut bytes = [0; Self::LEN];
+        bytes[..4].copy_from_slice(&self.connection.0.to_be_bytes());
+        bytes[4] = self.console.number() << 1 | u8::from(self.role == Role::Responder);
+        bytes[5..13].copy_from_slice(&self.rate.0.to_be_bytes());
+        bytes[13..].copy_from_slice(&self.expires.to_be_bytes());
+        bytes
     }
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        Ok(Self {
-            connection: ConnectionId(reader.u32()?),
-            role: if reader.flag()? { Role::Responder } else { Role::Initiator },
-            rate: Rate(reader.u64()?),
-            expires: reader.u64()?,
-        })
+        let (connection, holder) = (ConnectionId(reader.u32()?), reader.u8()?);
+        let (role, console) = match holder {
+            1 => (Role::Responder, Console::default()),
+            _ if holder % 2 == 0 => {
+                (Role::Initiator, Console::new(holder / 2).ok_or(DropReason::Malformed)?)
+            }
+            _ => return Err(DropReason::Malformed),
+        };
+        Ok(Self { connection, role, console, rate: Rate(reader.u64()?), expires: reader.u64()? })
     }
 }

@@ -1,25 +1,25 @@
 //! A relay that an attacker has taken over.
 //!
-//! An honest relay keeps the hop sessions. Every packet that it sends in them goes through a
-//! [`Lie`], and then gets a new packet number and tag, so the ends' hop checks pass.
+//! An honest relay keeps the trunks. Every record that it sends in them goes through a
+//! [`Lie`], and then gets a datagram of its own with a new packet number and tag, so the ends' hop checks pass.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use base64::Engine;
+use curve25519_dalek::MontgomeryPoint;
 use hawser_proto::PoolSecret;
 
 use super::kind;
+use super::record::{HEAD_LEN, TAG_LEN, records};
 use crate::time::Nanos;
 
 const HEADER_LEN: usize = 5;
-const PACKET_NUMBER_LEN: usize = 3;
-const TAG_LEN: usize = 8;
 /// The bit of a header's first byte that is set in a packet towards the responder.
 const TO_RECEIVER: u8 = 8;
 
-/// A packet from a relay to an end, without the hop's packet number and tag.
+/// A record from a relay to an end.
 #[derive(Clone, Debug)]
 pub struct HopPacket {
     /// When it is to leave.
@@ -30,8 +30,11 @@ pub struct HopPacket {
     pub to_receiver: bool,
     /// What the hop carries.
     pub body: Vec<u8>,
-    /// The honest packet's header. `kind` replaces the kind in it.
+    /// The header of the honest datagram, and the first bytes of the honest record. `kind` replaces the
+    /// kind in those.
     pub header: [u8; HEADER_LEN],
+    #[expect(missing_docs, reason = "it is described with the header")]
+    pub head: [u8; 2],
     /// The end's address.
     pub to: SocketAddr,
 }
@@ -39,11 +42,7 @@ pub struct HopPacket {
 impl HopPacket {
     /// Where the symbol number or the equation starts in the body of a data packet.
     pub(super) fn content_start(&self) -> usize {
-        match self.kind {
-            kind::RECODED => 3,
-            kind::SOURCE | kind::REPAIR => 5,
-            _ => 7 + usize::from(u16::from_be_bytes([self.body[5], self.body[6]])),
-        }
+        if self.kind == kind::RECODED { 3 } else { 5 }
     }
 }
 
@@ -80,40 +79,43 @@ impl Liar {
         self.pending.clear();
     }
 
-    /// Sees a datagram that the honest relay has accepted.
+    /// Sees a datagram that has come to the honest relay.
     pub(crate) fn overhear(&mut self, from: SocketAddr, datagram: &[u8]) {
-        if kind::of(datagram) != kind::INITIAL_WITH_COOKIE {
+        if datagram.len() < 83 || datagram[0] >> 4 != kind::INITIAL_WITH_COOKIE {
             return;
         }
-        let (claims, nonce, cookie) = (&datagram[6..27], &datagram[27..35], &datagram[43..59]);
-        let token_key = derive(&self.pool_secret, "pass", &[claims]);
-        let towards = [u8::from(datagram[0] & TO_RECEIVER == 0)];
-        let key = derive(&token_key, "hop", &[nonce, cookie, &towards]);
+        let (claims, client_key, cookie) = (&datagram[6..27], &datagram[27..59], &datagram[67..83]);
+        let client = MontgomeryPoint(client_key.try_into().expect("32 bytes"));
+        let shared = client.mul_clamped(derive(&self.pool_secret, "pool key", &[])).0;
+        let secret = derive(&shared, "trunk", &[claims, client_key, cookie]);
+        let key = derive(&secret, "key", &[&[u8::from(datagram[0] & TO_RECEIVER == 0)]]);
         let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key[..16]).expect("16 bytes"));
         self.keys.entry(from).or_default().insert(0, HopKey { key, next_packet_number: 0 });
     }
 
-    /// Takes a datagram that the honest relay has written in a session.
+    /// Takes a datagram that the honest relay has written in a trunk.
     pub(crate) fn intercept(&mut self, now: Nanos, to: SocketAddr, datagram: &[u8]) {
         let (tagged, honest_tag) = datagram.split_at(datagram.len() - TAG_LEN);
-        let (header, rest) = tagged.split_first_chunk().expect("a header");
-        let (number, body) = rest.split_at(PACKET_NUMBER_LEN);
+        let header: [u8; HEADER_LEN] = *tagged.first_chunk().expect("a header");
+        let number = &tagged[HEADER_LEN..HEAD_LEN];
         let number = number.iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
-        let keys = self.keys.get_mut(&to).expect("a session began at this address");
-        let in_use = keys.iter().rposition(|it| tag(&it.key, number, tagged) == honest_tag);
-        let key = keys.remove(in_use.expect("the hop's keys are as the specification says"));
+        let keys = self.keys.get_mut(&to).expect("a trunk was opened from this address");
+        let in_use = keys.iter().rposition(|it| tag(&it.key, number, datagram) == honest_tag);
+        let key = keys.remove(in_use.expect("the trunk's keys are as the specification says"));
         keys.push(key);
 
-        let (kind, to_receiver) = (kind::of(header), header[0] & TO_RECEIVER != 0);
-        let truth =
-            HopPacket { at: now, kind, to_receiver, body: body.into(), header: *header, to };
-        let packets = match &mut self.lie {
-            Some(lie) => lie(truth),
-            None => vec![truth],
-        };
-        for packet in packets {
-            self.made += 1;
-            self.pending.insert((packet.at, self.made), packet);
+        let to_receiver = header[0] & TO_RECEIVER != 0;
+        for record in records(datagram) {
+            let (kind, head, body) = (record.kind, record.head, record.body.into());
+            let truth = HopPacket { at: now, kind, to_receiver, body, header, head, to };
+            let packets = match &mut self.lie {
+                Some(lie) => lie(truth),
+                None => vec![truth],
+            };
+            for packet in packets {
+                self.made += 1;
+                self.pending.insert((packet.at, self.made), packet);
+            }
         }
     }
 
@@ -125,10 +127,13 @@ impl Liar {
     pub(crate) fn poll(&mut self, now: Nanos) -> Option<(SocketAddr, Vec<u8>)> {
         let packet = self.pending.first_entry().filter(|first| first.key().0 <= now)?.remove();
         let HopKey { key, next_packet_number } = self.keys.get_mut(&packet.to)?.last_mut()?;
-        let number = &next_packet_number.to_be_bytes()[8 - PACKET_NUMBER_LEN..];
-        let mut datagram = [&packet.header[..], number, &packet.body].concat();
-        datagram[0] = packet.kind << 4 | datagram[0] & 15;
-        datagram.extend(tag(key, *next_packet_number, &datagram));
+        let number = &next_packet_number.to_be_bytes()[8 - (HEAD_LEN - HEADER_LEN)..];
+        let head = [packet.kind << 4 | packet.head[0] & 15, packet.head[1]];
+        let len = (packet.body.len() as u16).to_be_bytes();
+        let mut datagram =
+            [&packet.header[..], number, &head, &len, &packet.body, &[0; TAG_LEN]].concat();
+        let (tag, end) = (tag(key, *next_packet_number, &datagram), datagram.len() - TAG_LEN);
+        datagram[end..].copy_from_slice(&tag);
         *next_packet_number += 1;
         Some((packet.to, datagram))
     }
@@ -140,8 +145,16 @@ fn derive(key: &[u8], label: &str, parts: &[&[u8]]) -> [u8; 32] {
     blake3::keyed_hash(key.try_into().expect("32 bytes"), &input).into()
 }
 
-/// `tag` of the specification.
-fn tag(key: &LessSafeKey, packet_number: u64, bytes: &[u8]) -> [u8; TAG_LEN] {
+/// The tag of a datagram to a client, as the specification has it.
+fn tag(key: &LessSafeKey, packet_number: u64, datagram: &[u8]) -> [u8; TAG_LEN] {
+    let (mut bytes, mut read) = (datagram[..HEAD_LEN].to_vec(), HEAD_LEN);
+    for record in records(datagram) {
+        let is_lean = [kind::SOURCE, kind::REPAIR].contains(&record.kind);
+        let skipped = if is_lean { record.body.len().saturating_sub(TAG_LEN) } else { 0 };
+        bytes.extend(datagram[read..][..4].iter().chain(&record.body[skipped..]));
+        read += 4 + record.body.len();
+    }
+    bytes.extend(&datagram[read..datagram.len() - TAG_LEN]);
     let mut nonce = [0; 12];
     nonce[4..].copy_from_slice(&packet_number.to_be_bytes());
     let nonce = Nonce::assume_unique_for_key(nonce);

@@ -20,9 +20,9 @@ pub const ALL: &[(&str, Teller)] = &[
     ("wrong numbers", || flip_content(0.3, DATA, 0..6)),
     ("wrong epochs", || flip(0.3, CONTROL_AND_DATA, 0..2)),
     ("wrong streams", || flip(0.3, DATA, 2..3)),
-    ("wrong timestamps", || flip_content(1.0, SOURCES, 6..10)),
+    ("wrong timestamps", || flip_content(1.0, &[SOURCE], 6..10)),
     ("wrong heartbeats and reports", || flip(1.0, &[CONTROL], 2..40)),
-    ("wrong frames in data packets", || flip(1.0, DATA_WITH_FRAMES, 5..30)),
+    ("wrong symbol tags", wrong_symbol_tags),
     ("wrong relay statuses", || flip(1.0, &[STATUS], 0..1)),
     ("wrong kinds", wrong_kinds),
     ("replays", replays),
@@ -33,8 +33,8 @@ pub const ALL: &[(&str, Teller)] = &[
     ("all data dropped", || drop_data(1.0, DATA)),
     ("45% of data dropped", || drop_data(0.45, DATA)),
     ("15% of data dropped", || drop_data(0.15, DATA)),
-    ("data without frames dropped", || drop_data(1.0, &[SOURCE, REPAIR, RECODED])),
-    ("sources dropped", || drop_data(1.0, SOURCES)),
+    ("data dropped but for one packet in each tick", one_in_each_tick),
+    ("sources dropped", || drop_data(1.0, &[SOURCE])),
     ("data 18 ms late", || delay(18 * MILLI, DATA)),
     ("data 55 ms late", || delay(55 * MILLI, DATA)),
     ("everything 45 ms late", || delay(45 * MILLI, CONTROL_AND_DATA)),
@@ -78,10 +78,28 @@ fn flip_from(
     })
 }
 
+/// Alters the 16 bytes through which a source's tag covers its symbol.
+fn wrong_symbol_tags() -> Lie {
+    flip_from(|packet| packet.body.len() - 24, 1.0, &[SOURCE], 0..16)
+}
+
+/// Passes just enough data to keep the path from looking like a black hole.
+fn one_in_each_tick() -> Lie {
+    let mut next = 0;
+    Box::new(move |truth| match DATA.contains(&truth.kind) {
+        true if truth.at < next => vec![],
+        true => {
+            next = truth.at + 20 * MILLI;
+            vec![truth]
+        }
+        false => vec![truth],
+    })
+}
+
 fn wrong_kinds() -> Lie {
     let mut rng = Rng::with_seed(2);
     Box::new(move |truth| {
-        vec![HopPacket { kind: rng.u8(STATUS..=REPAIR_WITH_FRAMES), ..truth.clone() }, truth]
+        vec![HopPacket { kind: rng.u8(ATTACH..=RECODED + 2), ..truth.clone() }, truth]
     })
 }
 
@@ -111,7 +129,7 @@ fn false_equation(source: &HopPacket, behind: u64, ahead: u64, rng: &mut Rng) ->
 fn false_equations(every: Nanos, ahead: u64) -> Lie {
     let (mut rng, mut next) = (Rng::with_seed(4), 0);
     Box::new(move |truth| match truth.kind {
-        SOURCE | SOURCE_WITH_FRAMES if truth.at >= next => {
+        SOURCE if truth.at >= next => {
             next = truth.at + every;
             vec![false_equation(&truth, 60, ahead, &mut rng), truth]
         }
@@ -125,7 +143,7 @@ fn false_equations(every: Nanos, ahead: u64) -> Lie {
 fn withhold_and_falsify() -> Lie {
     let mut rng = Rng::with_seed(5);
     Box::new(move |truth| match truth.kind {
-        SOURCE | SOURCE_WITH_FRAMES if rng.u8(..50) == 0 => {
+        SOURCE if rng.u8(..50) == 0 => {
             vec![false_equation(&truth, 60, 2, &mut rng)]
         }
         _ => vec![truth],
@@ -136,7 +154,7 @@ fn withhold_and_falsify() -> Lie {
 pub fn withhold_once(run: usize, falsify: bool) -> Lie {
     let (mut rng, mut withheld) = (Rng::with_seed(7), 0);
     Box::new(move |truth| {
-        if !SOURCES.contains(&truth.kind) || withheld == run {
+        if truth.kind != SOURCE || withheld == run {
             return vec![truth];
         }
         withheld += 1;

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use hawser_proto::ConnectionId;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, End, Radio, Scenario, is_default};
@@ -221,6 +222,25 @@ impl Scenario {
     /// A hop's rate for `stream` while it is not degraded, in bits a second.
     pub fn rate(&self, stream: usize, path: usize, hop: Hop) -> f64 {
         self.paths[path].hop_rate_mbit(hop) * 1e6 * self.group(stream).rate_times.unwrap_or(1.0)
+    }
+
+    /// The id of a main stream's connection. Ids are consecutive where a hop is shared, so that its
+    /// connections share trunks. Otherwise each is a group of its own, and chooses its relays by itself.
+    pub fn connection_id(&self, stream: usize) -> ConnectionId {
+        ConnectionId(stream as u32 * self.id_step())
+    }
+
+    /// The main stream of the connection with this id.
+    pub fn stream_with_id(&self, id: ConnectionId) -> usize {
+        (id.0 / self.id_step()) as usize
+    }
+
+    fn id_step(&self) -> u32 {
+        if Hop::BOTH.into_iter().any(|hop| self.shares(hop)) {
+            1
+        } else {
+            hawser_proto::Group::SIZE
+        }
     }
 
     /// Whether `hop` of any path is shared.

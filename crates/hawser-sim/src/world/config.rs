@@ -1,6 +1,6 @@
 //! The keys, tokens and configuration that an operator would give the hosts of a world.
 
-use hawser_proto::{ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, TokenClaims};
+use hawser_proto::{ConnectionConfig, DEFAULT_KEEP_ALIVE, TokenClaims};
 use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, TimeDelta};
 
 use super::clock::UNIX_START;
@@ -58,7 +58,7 @@ impl<'a> Provisioner<'a> {
             });
             let claim = scenario.clock(end).claimed_error_ms;
             ConnectionConfig {
-                id: ConnectionId(stream as u32),
+                id: scenario.connection_id(stream),
                 key: keys[end as usize].clone(),
                 peer: keys[1 - end as usize].public(),
                 role: transport::role(end),
@@ -76,7 +76,8 @@ impl<'a> Provisioner<'a> {
             address,
         });
         let claims = TokenClaims {
-            connection: ConnectionId(stream as u32),
+            connection: self.scenario.connection_id(stream),
+            console: Default::default(),
             role: transport::role(end),
             rate: transport::rate(self.scenario, stream, path, end),
             expires: UNIX_START + TOKEN_LIFE_S,

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use hawser_proto::{
     Connection, ConnectionConfig, ConnectionEvent, Delivery, DropReason, Epoch, Event,
 };
-use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox, Received};
+use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox};
 use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
 
 use super::applications::Listener;
@@ -120,7 +120,7 @@ impl EndHost {
         config: ConnectionConfig,
         rng: &mut Rng,
     ) -> Self {
-        let streams = scenario.streams_of(config.id.0 as usize);
+        let streams = scenario.streams_of(scenario.stream_with_id(config.id));
         Self {
             host: Host::new(scenario.clock(end), rng),
             connection,
@@ -164,8 +164,8 @@ impl EndHost {
 
     pub(super) fn start(&mut self, now: Nanos) {
         let (config, entropy) = (self.config.clone(), self.host.entropy());
-        let (mut endpoint, sockets) = (Endpoint::default(), (0..config.paths.len()).collect());
-        let handle = endpoint.add(self.host.clock.read(now), config, sockets, entropy);
+        let (mut endpoint, sockets) = (Endpoint::default(), Vec::from_iter(0..config.paths.len()));
+        let handle = endpoint.add(self.host.clock.read(now), config, &sockets, entropy);
         self.host.start(Process { endpoint, handle });
         self.read_wall_clock();
         (0..self.streams.len()).for_each(|place| self.add_stream(now, place));
@@ -230,18 +230,13 @@ impl EndHost {
         route: Route,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
-        let now = self.host.clock.read(now);
+        let [now, stamp] = [now, arrived].map(|at| self.host.clock.read(at));
         let Some(Process { endpoint, .. }) = self.host.takes(arrived, route, datagram) else {
             return Ok(());
         };
-        let before = endpoint.drops().refused();
-        let received = Received { socket: route.path(), from: route.from, bytes: datagram };
+        let received = route.received(route.path(), stamp, datagram);
         let (streams, send, handle) = (&mut [], &mut |_: &Outbox| {}, &mut |_, _: Event<'_>| {});
-        endpoint.handle_datagrams(&mut SimDriver { now, streams, send, handle }, [received]);
-        let mut counts = endpoint.drops().refused().zip(before);
-        counts
-            .find(|(after, before)| after != before)
-            .map_or(Ok(()), |((reason, _), _)| Err(reason))
+        endpoint.handle_datagrams(&mut SimDriver { now, streams, send, handle }, [received], None)
     }
 
     /// Gives the process a turn, and returns when to wake it. Its datagrams go to `send`. Each event goes

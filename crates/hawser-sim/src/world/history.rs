@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 
-use hawser_proto::{ConnectionEvent, Epoch, Event, Seq};
+use hawser_proto::{ConnectionEvent, ConnectionId, Epoch, Event, Seq};
 
 use crate::adversary::kind;
+use crate::adversary::record::{self, records};
 use crate::time::Nanos;
 
 /// What the applications sent and were told.
@@ -103,16 +104,21 @@ pub struct Datagram {
 pub struct Forwarded {
     /// When.
     pub at: Nanos,
-    /// The number of its connection's main stream in the scenario.
-    pub stream: usize,
-    /// Its length with the IP and UDP headers.
+    /// Its connection.
+    pub connection: ConnectionId,
+    /// Its length in a datagram of its own, with the IP and UDP headers.
     pub wire_len: usize,
 }
 
 impl Datagram {
-    /// One of [`kind`].
+    /// See [`kind::of`].
     pub fn kind(&self) -> u8 {
         kind::of(&self.bytes)
+    }
+
+    /// Whether it has a record of one of these kinds.
+    pub fn has(&self, kinds: &[u8]) -> bool {
+        records(&self.bytes).any(|record| kinds.contains(&record.kind))
     }
 
     /// Its length with the IP and UDP headers.
@@ -138,10 +144,10 @@ impl Tap {
         if let Some(capture) = &mut self.capture {
             capture.push(Datagram { from, to, bytes: bytes.into() });
         }
-        if let Some(relay) = relay.filter(|_| kind::of(bytes) >= kind::SOURCE) {
-            let (stream, _) = hawser_proto::addressee(bytes).expect("a relay writes headers");
-            let (stream, wire_len) = (stream.0 as usize, wire_len(to, bytes));
-            self.forwarded[relay].push(Forwarded { at, stream, wire_len });
+        let Some(relay) = relay else { return };
+        for record in records(bytes).filter(|record| kind::DATA.contains(&record.kind)) {
+            let wire_len = wire_len(to, record.body) + record::OVERHEAD;
+            self.forwarded[relay].push(Forwarded { at, connection: record.connection, wire_len });
         }
     }
 }

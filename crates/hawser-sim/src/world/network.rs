@@ -7,7 +7,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::Range;
 
-use hawser_proto::Outbox;
+use hawser_proto::{Envelope, Outbox, Received, Time};
 
 use super::history::{Datagram, Tap, wire_len};
 use super::timers::{NEVER, Timers};
@@ -36,6 +36,12 @@ pub(super) struct Route {
 }
 
 impl Route {
+    /// A datagram with these addresses, as a process reads it from the socket with this number.
+    pub(super) fn received(self, socket: usize, arrived: Time, bytes: &[u8]) -> Received<'_> {
+        let envelope = Envelope { socket, from: self.from, to: None, arrived, congested: false };
+        Received { envelope, bytes }
+    }
+
     /// The path that the destination is on.
     pub(super) fn path(self) -> usize {
         last_octets(self.to)[1].into()

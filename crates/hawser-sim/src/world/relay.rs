@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use fastrand::Rng;
-use hawser_proto::{DropReason, Drops, Outbox, Relay, RelayConfig};
+use hawser_proto::{DropReason, Outbox, Relay, RelayConfig};
 
 use super::diagnostics::Diagnostics;
 use super::host::Host;
@@ -24,7 +24,6 @@ pub struct RelayHost {
     /// What the process is given when it starts.
     pub config: RelayConfig,
     liar: Option<Liar>,
-    drops: Drops,
 }
 
 impl RelayHost {
@@ -35,7 +34,7 @@ impl RelayHost {
         rng: &mut Rng,
     ) -> Self {
         let host = Host::new(ClockKeys::default(), rng);
-        Self { host, path, address, config, liar: None, drops: Drops::default() }
+        Self { host, path, address, config, liar: None }
     }
 
     /// Gives an attacker control of the relay. This must come before its first start.
@@ -57,8 +56,8 @@ impl RelayHost {
     pub(super) fn kill(&mut self, diagnostics: &mut Diagnostics) {
         if let Some(relay) = self.host.kill() {
             diagnostics.add_relay(self.path, &relay.stats());
+            diagnostics.add_drops("relay", relay.drops());
         }
-        diagnostics.add_drops("relay", &std::mem::take(&mut self.drops));
     }
 
     pub(super) fn receive(
@@ -71,11 +70,9 @@ impl RelayHost {
     ) -> Result<(), DropReason> {
         let [now, stamp] = [now, arrived].map(|at| self.host.clock.read(at));
         let Some(relay) = self.host.takes(arrived, route, datagram) else { return Ok(()) };
-        let outcome = relay.handle_datagram(now, stamp, route.from, datagram, outbox);
-        self.drops.count(outcome);
-        outcome?;
+        let outcome = relay.handle_datagram(now, route.received(0, stamp, datagram), outbox);
         self.liar.iter_mut().for_each(|liar| liar.overhear(route.from, datagram));
-        Ok(())
+        outcome
     }
 
     /// Lets the relay add recoded packets to `outbox`, and passes what leaves the host to `send`.
@@ -87,9 +84,14 @@ impl RelayHost {
         mut send: impl FnMut(SocketAddr, &[u8]),
     ) -> Nanos {
         let local = self.host.clock.read(now);
-        self.host.running().into_iter().for_each(|relay| relay.poll_recoded(local, outbox));
+        if let Some(relay) = self.host.running() {
+            relay.end_turn(local, outbox);
+            while relay.is_behind() {
+                relay.end_turn(local, outbox);
+            }
+        }
         for (transmit, datagram) in outbox.iter() {
-            match self.liar.as_mut().filter(|_| kind::of(datagram) != kind::COOKIE_REPLY) {
+            match self.liar.as_mut().filter(|_| datagram[0] >> 4 == kind::TRUNK) {
                 Some(liar) => liar.intercept(now, transmit.to, datagram),
                 None => send(transmit.to, datagram),
             }

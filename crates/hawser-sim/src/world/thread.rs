@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Event, Outbox};
-use hawser_proto::{Received, Scope, Time, Work};
+use hawser_proto::{Scope, Time, Work};
 
 use super::applications::Applications;
 use super::clock::Clock;
@@ -18,7 +18,7 @@ use super::end::{EndHost, take_event};
 use super::host::{BATCH, DATAGRAM_OVERHEAD, Waiting};
 use super::timers::NEVER;
 use super::{Now, World};
-use crate::scenario::{End, ThreadKeys};
+use crate::scenario::{End, Hop, ThreadKeys};
 use crate::time::Nanos;
 
 /// The most batches that a turn reads from one socket.
@@ -114,9 +114,13 @@ impl World {
     pub(super) fn start_on_thread(&mut self, thread: usize, end: usize) {
         let (Thread { endpoint, core, .. }, host) =
             (&mut self.threads[thread], &mut self.ends[end]);
-        let sockets = (0..self.scenario.paths.len()).map(|path| self.network.hop(end, path));
+        // The connections of a thread all use the first one's hop, where that is shared.
+        let first = core.members.first().map_or(end, |member| member.host);
+        let sockets = Vec::from_iter(self.scenario.paths.iter().enumerate().map(|(path, keys)| {
+            self.network.hop(if keys.is_shared(Hop::beside(host.end)) { first } else { end }, path)
+        }));
         let now = core.clock.read(self.now.at);
-        let handle = endpoint.add(now, host.config.clone(), sockets.collect(), host.host.entropy());
+        let handle = endpoint.add(now, host.config.clone(), &sockets, host.host.entropy());
         endpoint.set_wall_offset(handle, Some(core.clock.wall_offset()));
         host.streams.iter_mut().for_each(|it| it.add_to(endpoint.connection_mut(handle), now));
         core.members.push(Member { host: end, work: Work::default() });
@@ -211,10 +215,12 @@ impl Thread {
             Some(Task::Read { path, more }) => {
                 let batch = self.sockets[path].read();
                 driver.spend(driver.core.keys.read_us * batch.len() as f64);
-                let datagrams = batch.iter().map(|(socket, Waiting { route, datagram, .. })| {
-                    Received { socket: *socket, from: route.from, bytes: datagram }
-                });
-                self.endpoint.handle_datagrams(&mut driver, datagrams);
+                let clock = driver.core.clock;
+                let datagrams =
+                    batch.iter().map(|(socket, Waiting { route, arrived, datagram })| {
+                        route.received(*socket, clock.read(*arrived), datagram)
+                    });
+                _ = self.endpoint.handle_datagrams(&mut driver, datagrams, None);
                 match (batch.len() == BATCH, more.checked_sub(1)) {
                     (true, Some(more)) => self.tasks.push_front(Task::Read { path, more }),
                     (is_full, _) => self.has_unread |= is_full,

@@ -69,7 +69,8 @@ fn nothing_of_a_message_or_a_secret_is_on_the_wire() {
         secrets.extend([end.config.key.reveal(), token.reveal()]);
     }
     let decode = |text: &String| base64::engine::general_purpose::STANDARD.decode(text).unwrap();
-    let keys = secrets.iter().map(decode).map(|bytes| bytes[bytes.len() - 32..].to_vec());
+    let keys =
+        secrets.iter().map(decode).map(|bytes| bytes[bytes.len().saturating_sub(64)..].to_vec());
     for secret in rig.messages().chain(keys) {
         assert!(!secret.chunks_exact(8).any(|piece| on_the_wire.contains(piece)));
     }
@@ -169,7 +170,7 @@ fn no_datagram_with_a_bit_flipped_or_a_byte_missing_is_accepted() {
         for _ in 0..4_000 {
             // The original is still on its way, so no copy is refused merely as a replay.
             for Datagram { from, to, bytes } in rig.overhear(MS / 2) {
-                let thorough = kinds.insert((bytes[0], to));
+                let thorough = kinds.insert((bytes[0], kind::of(&bytes), to));
                 let bits = if thorough { 0..bytes.len() * 8 } else { 0..0 };
                 for bit in bits.chain([rig.rng.usize(..bytes.len() * 8)]) {
                     let mut flipped = bytes.clone();
@@ -337,7 +338,7 @@ fn a_stream_far_over_its_rate_gets_its_rate_and_its_neighbour_loses_nothing() {
         rig.start(CONSOLE);
         rig.run(SECOND / 2);
     }
-    let greedy = rig.tap().forwarded[0].iter().filter(|it| it.at > since && it.stream == 0);
+    let greedy = rig.tap().forwarded[0].iter().filter(|it| it.at > since && it.connection == id(0));
     let bits: u64 = greedy.map(|it| it.wire_len as u64 * 8).sum();
     assert!((ALLOWED.0 / 2..ALLOWED.0 * 21 / 10).contains(&bits), "{bits} bits in two seconds");
     rig.settle();

@@ -51,7 +51,7 @@ fn streams_leave_a_dead_relay_half_in_200_ms_and_all_in_a_second_and_keep_their_
         rig.run(SECOND);
         let moved_after = |&orphan: &usize| {
             let carried = rig.tap().forwarded[path + 1..path + 3].iter().flatten();
-            let times = carried.filter(|it| it.stream == orphan && it.at > died);
+            let times = carried.filter(|it| it.connection == id(orphan) && it.at > died);
             times.map(|it| (it.at - died) / MS).min().expect("it moved within the second")
         };
         let mut times: Vec<_> = orphans.iter().map(moved_after).collect();

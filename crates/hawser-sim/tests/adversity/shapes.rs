@@ -103,8 +103,7 @@ fn a_message_over_64_kib_is_refused() {
 fn twelve_hundred_bytes_travel_in_one_datagram_at_mtu_1400_over_ipv6() {
     let mut rig = Setup::one_clean_path(5).ipv6(true).open();
     let heard = rig.overhear(SECOND);
-    let mut sources =
-        heard.iter().filter(|datagram| kind::SOURCES.contains(&datagram.kind())).peekable();
+    let mut sources = heard.iter().filter(|datagram| datagram.has(&[kind::SOURCE])).peekable();
     assert!(sources.peek().is_some() && sources.all(|source| source.bytes.len() > 1_200));
     rig.expect_no_miss(0);
 }

@@ -134,13 +134,14 @@ fn a_stream_that_is_reloaded_in_a_blackout_numbers_its_last_messages() {
 }
 
 #[test]
-fn control_frames_ride_with_data_when_there_is_any() {
+fn control_packets_share_a_datagram_with_data_when_both_fit_the_least_mtu() {
     let mut setup = Setup::kestrel(5).losing(0.0).streams(1, 2_000).also(Back, Normal);
-    setup.traffic.lengths = 100..=1_000;
+    setup.traffic.lengths = 100..=900;
     let heard = setup.open().overhear(10 * SECOND);
-    let count = |kinds: &[u8]| heard.iter().filter(|it| kinds.contains(&it.kind())).count();
-    let (alone, riding) = (count(&[kind::CONTROL]), count(kind::DATA_WITH_FRAMES));
-    println!("{alone} control packets, and {riding} data packets with frames");
+    let control = || heard.iter().filter(|it| it.has(&[kind::CONTROL]));
+    let riding = control().filter(|it| it.has(kind::DATA)).count();
+    let alone = control().count() - riding;
+    println!("{alone} control packets alone, and {riding} with data");
     assert!(alone * 10 < riding);
 }
 

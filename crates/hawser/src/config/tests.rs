@@ -56,6 +56,7 @@ fn pool_secret() -> PoolSecret {
 }
 
 const CLAIMS: TokenClaims = TokenClaims {
+    console: hawser_proto::Console::FIRST,
     connection: ConnectionId(7),
     role: Role::Initiator,
     rate: Rate(45_000_000),

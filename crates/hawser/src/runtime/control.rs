@@ -89,7 +89,7 @@ impl EndpointControl {
     }
 
     pub(super) fn worker(&self, (id, _): Key) -> &WorkerHandle<Worker> {
-        &self.workers[owner(id, self.workers.len())]
+        &self.workers[owner(id.group(), self.workers.len())]
     }
 
     /// The mean, rounded up, and at least one.

@@ -1,6 +1,6 @@
 //! Starts an endpoint's connections and streams, on a pool of workers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -58,7 +58,7 @@ impl Engine {
         let workers = Sockets::for_each(threads).map(|sockets| Worker::new(sockets, adapters()?));
         let mut workers = workers.collect::<io::Result<Vec<_>>>()?;
         for peer in &peers {
-            workers[owner(peer.config.id, threads)].add_peer(peer)?;
+            workers[owner(peer.config.id.group(), threads)].add_peer(peer)?;
         }
         let running: HashMap<_, _> = peers.into_iter().map(|it| (it.name.clone(), it)).collect();
         let pool = WorkerPool::start("hawser", workers, on_panic)?;
@@ -157,5 +157,6 @@ impl Drop for Engine {
 fn default_threads(peers: &[PeerSettings]) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let streams: usize = peers.iter().map(|peer| peer.streams.len()).sum();
-    streams.div_ceil(STREAMS_PER_THREAD).min(peers.len()).clamp(1, cores)
+    let groups: HashSet<_> = peers.iter().map(|peer| peer.config.id.group()).collect();
+    streams.div_ceil(STREAMS_PER_THREAD).min(groups.len()).clamp(1, cores)
 }

@@ -9,6 +9,7 @@
 pub mod backlog;
 pub mod clock;
 pub mod packed;
+pub mod packets;
 pub mod pool;
 
 mod adapter;

@@ -8,8 +8,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use hawser_io::{Poller, Tempo, Waker};
-use hawser_proto::{ConnectionId, Time, TimeDelta};
+use hawser_io::{Poller, SteeringKey, Tempo, Waker};
+use hawser_proto::{CONNECTION_ID_OFFSET, Group, Time, TimeDelta};
 
 use super::clock::now;
 use crate::Error;
@@ -51,9 +51,13 @@ pub enum OnPanic {
     Unwind,
 }
 
-/// The index of the worker that owns a connection. The kernel steers datagrams by the same rule.
-pub fn owner(id: ConnectionId, workers: usize) -> usize {
-    id.0 as usize % workers
+/// Makes the kernel steer each datagram to its [`owner`].
+pub const STEERING_KEY: SteeringKey =
+    SteeringKey { offset: CONNECTION_ID_OFFSET as u32, divisor: Group::SIZE };
+
+/// The index of the worker that owns a group of connections.
+pub fn owner(group: Group, workers: usize) -> usize {
+    group.0 as usize % workers
 }
 
 /// Running workers, which stop when this is dropped.

@@ -76,7 +76,8 @@ impl EndpointControl {
         act: impl Fn(&mut Worker, Key, T) + Clone + Send + 'static,
     ) {
         for (index, worker) in self.workers.iter().enumerate() {
-            let is_here = |((id, _), _): &mut (Key, T)| owner(*id, self.workers.len()) == index;
+            let is_here =
+                |((id, _), _): &mut (Key, T)| owner(id.group(), self.workers.len()) == index;
             let (here, act) = (Vec::from_iter(items.extract_if(.., is_here)), act.clone());
             if !here.is_empty() {
                 // A worker that has stopped has nothing left to act on.

@@ -6,13 +6,12 @@
 use std::io;
 use std::ops::Range;
 
-use hawser_io::{Datagram, Inbox, Poller};
-use hawser_proto::{
-    Connection, ConnectionHandle, Driver, Endpoint, Outbox, Received, Time, TimeDelta,
-};
+use hawser_io::{Inbox, Poller};
+use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Outbox, Time, TimeDelta};
 
 use super::adapter::{Adapter, PeerKey, StreamKey};
 use super::clock::{Interval, WallClock, entropy, now};
+use super::packets::received;
 use super::peer::{Key, Peer, key};
 use super::poll_key::PollKey;
 use super::pool::{AT_ONCE, Work};
@@ -33,11 +32,9 @@ const ROUNDS: usize = 10;
 /// the last wait that found its socket empty, so it looks up to twice this much older than it is.
 /// An idle connection's own timers are a keep-alive apart, which would make the message a loss.
 const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(10);
-/// A datagram that has waited this long in an overloaded socket is dropped unread. Otherwise the
+/// Data that has waited this long in an overloaded socket is dropped unread. Otherwise the
 /// queue would grow until everything was late, including the reports of losses.
 const SHED_AFTER: TimeDelta = TimeDelta::from_millis(5);
-/// Shorter datagrams are never shed. They are mostly control packets, which reveal the losses.
-const SHORTEST_SHED: usize = 256;
 
 pub(super) struct Worker {
     endpoint: Endpoint,
@@ -133,7 +130,7 @@ impl Worker {
         }
         let entropy = entropy()?;
         let sockets = self.host.sockets.acquire_all(settings, &self.host.adapters.poller)?;
-        let handle = self.endpoint.add(now(), settings.config.clone(), sockets, entropy);
+        let handle = self.endpoint.add(now(), settings.config.clone(), &sockets, entropy);
         let peer = Peer::new(PeerKey(handle.0 as u32), settings);
         self.endpoint.set_wall_offset(handle, peer.wall_offset(self.wall.offset()));
         *self.host.peers.place(handle) = Some(peer);
@@ -253,17 +250,13 @@ impl Worker {
             else {
                 return true;
             };
-            let (read_at, mut received, mut shed) = (Time::from_nanos(self.inbox.read_at()), 0, 0);
+            let shed_before =
+                overloaded.then(|| Time::from_nanos(self.inbox.read_at()) - SHED_AFTER);
+            let mut count = 0;
             let datagrams =
-                self.inbox.iter().filter_map(|Datagram { bytes, from, arrived, .. }| {
-                    let waited = read_at - Time::from_nanos(arrived);
-                    let is_shed = overloaded && waited > SHED_AFTER && bytes.len() >= SHORTEST_SHED;
-                    *(if is_shed { &mut shed } else { &mut received }) += 1;
-                    (!is_shed).then_some(Received { socket, from, bytes })
-                });
-            self.endpoint.handle_datagrams(&mut self.host, datagrams);
-            self.host.sockets.counts.received += received;
-            self.host.sockets.counts.overflowed += shed;
+                self.inbox.iter().inspect(|_| count += 1).map(|it| received(socket, it));
+            _ = self.endpoint.handle_datagrams(&mut self.host, datagrams, shed_before);
+            self.host.sockets.counts.received += count;
             if self.inbox.is_drained() {
                 return true;
             }
@@ -277,7 +270,7 @@ impl Worker {
         self.round = (self.round + 1) % ROUNDS;
         for (handle, _) in peers.iter().filter(|(handle, _)| handle.0 % ROUNDS == self.round) {
             let paths = self.endpoint.connection(handle).stats().paths;
-            for (&slot, path) in self.endpoint.sockets(handle).iter().zip(&paths) {
+            for (slot, path) in self.endpoint.connection(handle).sockets().zip(&paths) {
                 sockets.note_path(now, slot, path);
             }
         }

@@ -168,7 +168,7 @@ impl Connection {
     fn text(&self, id: u32, role: Role) -> String {
         let Self { expires, more, .. } = self;
         let (connection, rate) = (ConnectionId(id), Rate(100_000_000));
-        let claims = TokenClaims { connection, role, rate, expires: *expires };
+        let claims = TokenClaims::new(connection, role, rate, *expires);
         let token = secret(self.secret).issue(claims).reveal();
         let streams = String::from_iter(self.streams.iter().map(|(name, it)| it.text(name, role)));
         let (public_key, role) = (key(role.peer()).public(), role.to_text());

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser_codec::{MAX_NAMED, MAX_ROWS};
-use hawser_proto::testing::{FIRST_NUMBER, TestPeer, kind};
+use hawser_proto::testing::{FIRST_NUMBER, SYMBOL_OVERHEAD, TestPeer, kind};
 use hawser_proto::{Seq, Time, TimeDelta};
 
 /// The distance between the two ends of a wide equation, in symbols. It just fits the decoder.
@@ -14,7 +14,10 @@ const WIDE: u64 = 15_000;
 /// The missing symbols of a dense window. The others, up to [`MAX_NAMED`], are sent as sources.
 const MISSING: u64 = 324;
 /// The IP, hop and packet headers, and the room for an equation's header.
-const MTU_OVERHEAD: usize = 148;
+const MTU_OVERHEAD: usize = 152;
+
+/// In place of a record's kind: a whole datagram, which is sent outside the trunk.
+pub(super) const DATAGRAM: u8 = 0;
 
 /// What a crane attacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +65,8 @@ pub enum Attack {
     ScatteredRepairs,
     /// The same on all eight paths that one token allows.
     ScatteredOnEightPaths,
-    /// Floods a relay with the shortest packets that it forwards, of varying lengths.
+    /// Floods a relay with the shortest packets that it forwards, of varying lengths. Each asks for a
+    /// datagram of its own.
     TinyForwarded,
     /// Floods a relay with valid Initial packets.
     Initials,
@@ -144,6 +148,8 @@ pub(super) struct Script {
     pub captured: Vec<u8>,
     attack: Attack,
     cycles: u64,
+    /// When the first cycle was written.
+    began: Time,
     next_symbol: u64,
     next_seq: u64,
     rng: fastrand::Rng,
@@ -163,6 +169,7 @@ impl Script {
             captured: Vec::new(),
             attack,
             cycles: 0,
+            began: Time::default(),
             next_symbol: FIRST_NUMBER,
             next_seq: 0,
             rng: fastrand::Rng::with_seed(1),
@@ -171,11 +178,14 @@ impl Script {
 
     /// Appends one cycle of the attack.
     pub fn write_cycle(&mut self, now: Time, peer: &mut TestPeer) {
+        if self.cycles == 0 {
+            self.began = now;
+        }
         match self.attack {
             Attack::WideRepairs => self.wide_repairs(),
-            Attack::FullRank | Attack::JumboRank => self.dense_window(MISSING),
+            Attack::FullRank | Attack::JumboRank => self.dense_window(MISSING, peer),
             Attack::Pollution => {
-                self.dense_window(MISSING - 8);
+                self.dense_window(MISSING - 8, peer);
                 for _ in 0..8 {
                     let equation = self.equation(&[window()], self.max_symbol());
                     self.push(kind::RECODED, peer.recoded(&equation));
@@ -221,7 +231,7 @@ impl Script {
                     [&number[..], &[1; 8][..=self.cycles as usize % 8]].concat(),
                 );
             }
-            Attack::Initials => self.push(kind::INITIAL, self.captured.clone()),
+            Attack::Initials => self.push(DATAGRAM, self.captured.clone()),
         }
         self.cycles += 1;
     }
@@ -238,14 +248,15 @@ impl Script {
         }
     }
 
-    fn dense_window(&mut self, repairs: u64) {
+    fn dense_window(&mut self, repairs: u64, peer: &mut TestPeer) {
         let len = self.max_symbol();
         if self.cycles.is_multiple_of(16) {
+            // A source counts only if its symbol is authentic, and the same each time.
+            let message = vec![1; len - SYMBOL_OVERHEAD];
+            let head = (0xc000 | message.len() as u16).to_be_bytes();
             for number in window().skip(MISSING as usize) {
-                self.push(
-                    kind::SOURCE,
-                    [&(number as u32).to_be_bytes()[..], &vec![1; len]].concat(),
-                );
+                let seq = ((number - FIRST_NUMBER) as u32).to_be_bytes();
+                self.source(number, self.began, &[&seq[..], &head, &message].concat(), peer);
             }
         }
         (0..repairs).for_each(|_| self.repair(&[window()], len));
@@ -286,10 +297,14 @@ impl Script {
             text.extend([0xc0, len as u8]);
             text.extend(&[1; 4][..len]);
         }
-        let symbol = peer.symbol(self.next_symbol, sent_at.as_nanos() / 1_000, &text);
-        self.push(kind::SOURCE, [&(self.next_symbol as u32).to_be_bytes()[..], &symbol].concat());
+        self.source(self.next_symbol, sent_at, &text, peer);
         self.next_symbol += 1;
         self.next_seq += count;
+    }
+
+    fn source(&mut self, number: u64, sent_at: Time, text: &[u8], peer: &mut TestPeer) {
+        let symbol = peer.symbol(number, sent_at.as_nanos() / 1_000, text);
+        self.push(kind::SOURCE, [&(number as u32).to_be_bytes()[..], &symbol].concat());
     }
 
     fn repair(&mut self, runs: &[Range<u64>], len: usize) {

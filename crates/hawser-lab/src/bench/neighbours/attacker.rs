@@ -3,10 +3,12 @@
 use std::net::SocketAddr;
 
 use hawser::config::DEFAULT_DEADLINE;
-use hawser_proto::testing::{FIRST_NUMBER, HopPayload, TestHops, TestPeer, kind};
-use hawser_proto::{ConnectionConfig, Outbox, Role, Seq, Time, TimeDelta, addressee};
+use hawser_proto::testing::{
+    FIRST_NUMBER, HopPayload, TestHops, TestPeer, kind, opener_and_direction,
+};
+use hawser_proto::{ConnectionConfig, Outbox, Role, Seq, Time, TimeDelta};
 
-use super::attack::{Attack, Packet, Script, Target};
+use super::attack::{Attack, DATAGRAM, Packet, Script, Target};
 use super::site::STREAM_NAME;
 
 /// How often it sends control packets and the hop layer's packets, as an honest end does.
@@ -67,8 +69,8 @@ impl Attacker {
 
     /// Takes a datagram from the target.
     pub fn handle(&mut self, now: Time, from: SocketAddr, datagram: &[u8], outbox: &mut Outbox) {
-        if let (Some(far_hops), Ok((_, Role::Responder))) =
-            (&mut self.far_hops, addressee(datagram))
+        if let (Some(far_hops), Some((_, Role::Responder))) =
+            (&mut self.far_hops, opener_and_direction(datagram))
         {
             self.received += 1;
             if !self.received.is_multiple_of(LOSE_ONE_IN) {
@@ -76,9 +78,17 @@ impl Attacker {
             }
             return;
         }
-        let Some(HopPayload { kind, path, body }) = self.hops.receive(now, from, datagram) else {
-            return;
-        };
+        for payload in self.hops.receive(now, from, datagram) {
+            self.handle_record(now, payload, outbox);
+        }
+    }
+
+    fn handle_record(
+        &mut self,
+        now: Time,
+        HopPayload { kind, path, body }: HopPayload,
+        outbox: &mut Outbox,
+    ) {
         if kind == kind::RESPONSE && self.peer.accept(&body).is_some() {
             self.handshake = Handshake::Done;
             self.send_opens(now, outbox);
@@ -180,7 +190,7 @@ impl Attacker {
 
     fn send(&mut self, path: usize, Packet { kind, content }: Packet, outbox: &mut Outbox) {
         let body = match kind {
-            kind::INITIAL => return self.hops.send_raw(path, &content, outbox),
+            DATAGRAM => return self.hops.send_raw(path, &content, outbox),
             // A relay cannot check the session, the packet number or the tag.
             kind::SOURCE | kind::REPAIR if self.attack.target() == Target::Relay => {
                 [&[0; 5][..], &content, &[0; 8]].concat()
@@ -188,6 +198,7 @@ impl Attacker {
             kind::CONTROL | kind::SOURCE | kind::REPAIR => self.peer.body(kind, path, &content),
             _ => content,
         };
-        self.hops.send(&HopPayload { kind, path, body }, outbox);
+        let alone = self.attack == Attack::TinyForwarded;
+        self.hops.send_together(&[HopPayload { kind, path, body }], alone, outbox);
     }
 }

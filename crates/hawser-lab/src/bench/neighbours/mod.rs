@@ -271,7 +271,7 @@ fn drive(mut attacker: Attacker, addresses: &[SocketAddr], stop: &AtomicBool) ->
         }
         wakeup = attacker.poll(Time::from_nanos(now()), &mut outbox);
         for (path, socket) in sockets.iter().enumerate() {
-            let on_path = outbox.iter().filter(|(transmit, _)| transmit.path == path);
+            let on_path = outbox.iter().filter(|(transmit, _)| transmit.socket == path);
             socket.send(on_path.map(|(transmit, datagram)| (transmit.to, datagram)));
         }
         bytes += outbox.bytes().len() + attacker::IP_AND_UDP_HEADERS * outbox.transmits().len();

@@ -80,8 +80,7 @@ impl Site {
             match via {
                 Via::Relay(local) => {
                     let connection = ConnectionId(stream.into());
-                    let claims =
-                        TokenClaims { connection, role, rate: RATE, expires: u32::MAX.into() };
+                    let claims = TokenClaims::new(connection, role, RATE, u32::MAX.into());
                     let address = format!("{}:{RELAY_PORT}", self.home);
                     path.relays = Some(vec![RelayEntry { name: None, address }]);
                     path.token = Some(Secret::Inline(self.secret.issue(claims)));

@@ -9,12 +9,12 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use hawser_codec::Equation;
 use hawser_io::{Datagram, Inbox, Socket, now};
-use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
-use hawser_proto::{Outbox, Role, Time, addressee};
+use hawser_proto::testing::{FIRST_NUMBER, LoadGenerator, RelayedPacket, opener_and_direction};
+use hawser_proto::{Role, Time};
 
 use super::plan::{LOSS, Share, Stage, destination};
 use super::report::{Outcome, StageCounts};
-use super::stream::Stream;
+use super::stream::{Stream, generator};
 use crate::json_lines;
 use hawser_sim::time::{MILLI, Nanos, SECOND};
 
@@ -37,11 +37,7 @@ const LINGER: Nanos = 100 * MILLI;
 pub fn serve() -> Result<()> {
     let mut load = Load::new(json_lines::read(io::stdin().lock())?)?;
     let give_up = now() + JOIN_WITHIN;
-    while !load
-        .streams
-        .iter()
-        .all(|it| it.sender.is_peer_present() && it.receiver.is_peer_present())
-    {
+    while !load.is_connected() {
         ensure!(now() < give_up, "the relay does not answer");
         load.attend()?;
     }
@@ -59,9 +55,10 @@ pub fn serve() -> Result<()> {
 struct Load {
     share: Share,
     streams: Vec<Stream>,
+    /// The senders' trunks, one for each group.
+    senders: Vec<LoadGenerator>,
     socket: Socket,
     inbox: Inbox,
-    outbox: Outbox,
     rng: Rng,
     /// The streams tick in turn, so that their reports are spread out.
     ticks: usize,
@@ -77,20 +74,29 @@ struct Ledger {
 
 impl Load {
     fn new(share: Share) -> Result<Self> {
-        let ids = (share.place..share.options.streams).step_by(share.shares).enumerate();
-        let streams = ids.map(|(index, id)| Stream::new(&share, id as u32, index < SAMPLED));
+        let (count, groups) = (share.options.streams, share.groups());
+        let numbers = (share.place..count).step_by(share.shares).enumerate();
+        let streams = numbers.map(|(index, number)| Stream::new(&share, number, index < SAMPLED));
+        let senders = (share.place..groups)
+            .step_by(share.shares)
+            .map(|group| generator(&share, Role::Initiator, (group..count).step_by(groups)));
         let options = hawser_io::Options { buffer: 32 << 20, ..Default::default() };
         Ok(Self {
             streams: streams.collect(),
+            senders: senders.collect(),
             share,
             socket: Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), &options)?,
             inbox: Inbox::new()?,
-            outbox: Outbox::default(),
             rng: Rng::new(),
             ticks: 0,
             tick_at: now(),
             ledger: Ledger::default(),
         })
+    }
+
+    fn is_connected(&self) -> bool {
+        let receivers = self.streams.iter().map(|stream| &stream.receiver);
+        receivers.chain(&self.senders).all(LoadGenerator::are_peers_present)
     }
 
     /// The streams take turns, which is the worst order for the relay's cache.
@@ -132,18 +138,14 @@ impl Load {
     /// Each frame has a call of its own, or the kernel would make one run of several streams.
     fn send_frame(&mut self, index: usize, mean: f64) {
         let size = if mean >= 2.0 { mean * (0.5 + self.rng.f64()) } else { mean };
-        let at = now();
-        self.streams[index].write_frame(at, (size + self.rng.f64()) as u64, &mut self.outbox);
+        let (at, stream) = (now(), &mut self.streams[index]);
+        let sender = &mut self.senders[stream.trunk];
+        stream.write_frame(at, (size + self.rng.f64()) as u64, sender);
+        let offered = flush(sender, &self.socket, Ipv4Addr::LOCALHOST);
         if let Some(counts) = self.ledger.at(at) {
-            counts.offered += self.outbox.transmits().len() as u64;
+            counts.offered += offered as u64;
             counts.frames += 1;
         }
-        self.flush(Ipv4Addr::LOCALHOST);
-    }
-
-    fn flush(&mut self, from: Ipv4Addr) {
-        self.socket.send_from(from, self.outbox.iter().map(|(it, bytes)| (it.to, bytes)));
-        self.outbox.clear();
     }
 
     fn attend(&mut self) -> Result<()> {
@@ -161,11 +163,13 @@ impl Load {
             if self.tick_at > at {
                 break;
             }
-            let (index, time) = (self.ticks % count, Time::from_nanos(at));
-            self.streams[index].sender.tick(time, &mut self.outbox);
-            self.flush(Ipv4Addr::LOCALHOST);
-            self.streams[index].receiver.tick(time, &mut self.outbox);
-            self.flush(destination(self.streams[index].id));
+            let Stream { id, trunk, receiver, .. } = &mut self.streams[self.ticks % count];
+            let ends =
+                [(&mut self.senders[*trunk], Ipv4Addr::LOCALHOST), (receiver, destination(id.0))];
+            for (generator, from) in ends {
+                generator.tick(Time::from_nanos(at), *id);
+                flush(generator, &self.socket, from);
+            }
             self.ticks += 1;
             self.tick_at += TICK / count as u64;
         }
@@ -173,13 +177,16 @@ impl Load {
             self.socket.recv(&mut self.inbox)?;
             self.ledger.outcome.checks.overflowed += self.inbox.dropped();
             for datagram in self.inbox.iter() {
-                let stream = addressee(datagram.bytes).ok().and_then(|(id, role)| {
-                    Some((self.streams.get_mut(id.0 as usize / self.share.shares)?, role))
+                let stream = opener_and_direction(datagram.bytes).and_then(|(id, role)| {
+                    Some((self.streams.get_mut(self.share.stream(id) / self.share.shares)?, role))
                 });
                 let (time, lost) = (Time::from_nanos(self.inbox.read_at()), self.rng.f64() < LOSS);
                 let recode_all = self.share.options.recode_all;
-                let taken = stream.and_then(|(stream, role)| {
-                    self.ledger.take(time, stream, role, datagram, lost, recode_all)
+                let taken = stream.and_then(|(stream, role)| match role {
+                    Role::Initiator => {
+                        self.ledger.take_answer(time, &mut self.senders[stream.trunk], datagram)
+                    }
+                    Role::Responder => self.ledger.take(time, stream, datagram, lost, recode_all),
                 });
                 self.ledger.outcome.checks.wrong += u64::from(taken.is_none());
             }
@@ -191,36 +198,68 @@ impl Load {
     }
 }
 
+/// Sends what a trunk has waiting, and returns the number of datagrams.
+fn flush(generator: &mut LoadGenerator, socket: &Socket, from: Ipv4Addr) -> usize {
+    let mut count = 0;
+    generator.flush(|outbox| {
+        socket.send_from(from, outbox.iter().map(|(it, bytes)| (it.to, bytes)));
+        count = outbox.transmits().len();
+    });
+    count
+}
+
 impl Ledger {
     fn at(&mut self, time: Nanos) -> Option<&mut StageCounts> {
         let place = self.stages.iter().position(|stage| time < stage.end)?;
         self.outcome.stage_counts.get_mut(place)
     }
 
-    /// Counts a datagram, and checks it unless the emulated hop drops it. Returns `None` if it is
-    /// invalid.
+    /// Counts a datagram of the hop layer's own. Returns `None` if it has data.
+    fn take_answer(
+        &mut self,
+        now: Time,
+        generator: &mut LoadGenerator,
+        datagram: Datagram<'_>,
+    ) -> Option<()> {
+        // The answer to a repeated Initial is rejected, as it should be.
+        generator.receive(now, datagram.bytes).ok();
+        self.at(datagram.arrived_by).into_iter().for_each(|counts| counts.answers += 1);
+        RelayedPacket::peek(datagram.bytes).next().is_none().then_some(())
+    }
+
+    /// Counts a receiver's datagram, and checks it unless the emulated hop drops it. Returns `None` if it
+    /// is invalid.
     fn take(
         &mut self,
         now: Time,
         stream: &mut Stream,
-        role: Role,
         datagram: Datagram<'_>,
         lost: bool,
         recode_all: bool,
     ) -> Option<()> {
-        let end = if role == Role::Initiator { &mut stream.sender } else { &mut stream.receiver };
-        let Some(packet) = RelayedPacket::peek(datagram.bytes).ok()? else {
-            // The answer to a repeated Initial is rejected, as it should be.
-            end.receive(now, datagram.bytes).ok();
-            self.at(datagram.arrived_by).into_iter().for_each(|counts| counts.answers += 1);
-            return Some(());
-        };
+        let mut packets = RelayedPacket::peek(datagram.bytes).peekable();
+        if packets.peek().is_none() {
+            return self.take_answer(now, &mut stream.receiver, datagram);
+        }
         if !lost {
-            end.receive(now, datagram.bytes).ok()?;
-            if let Some(sample) = &mut stream.sample {
+            stream.receiver.receive(now, datagram.bytes).ok()?;
+        }
+        packets.try_for_each(|packet| {
+            let packet = packet.ok()?;
+            if let Some(sample) = stream.sample.as_mut().filter(|_| !lost) {
                 sample.check(&packet, &mut self.outcome.checks);
             }
-        }
+            self.count(stream, packet, datagram.arrived_by, recode_all)
+        })
+    }
+
+    fn count(
+        &mut self,
+        stream: &Stream,
+        packet: RelayedPacket<'_>,
+        arrived: Nanos,
+        recode_all: bool,
+    ) -> Option<()> {
         let stands_for = match packet {
             RelayedPacket::Source { packet_number, .. }
             | RelayedPacket::Repair { packet_number, .. } => Some(packet_number),
@@ -232,12 +271,12 @@ impl Ledger {
             RelayedPacket::Recoded { .. } => None,
         };
         let sent_at = stands_for.map(|packet_number| stream.sent_at(packet_number));
-        if let Some(counts) = self.at(sent_at.unwrap_or(datagram.arrived_by)) {
+        if let Some(counts) = self.at(sent_at.unwrap_or(arrived)) {
             counts.out += 1;
             counts.recoded += u64::from(matches!(packet, RelayedPacket::Recoded { .. }));
             if let Some(sent_at) = sent_at {
                 counts.carried += 1;
-                counts.delays.record(datagram.arrived_by.saturating_sub(sent_at));
+                counts.delays.record(arrived.saturating_sub(sent_at));
             }
         }
         Some(())

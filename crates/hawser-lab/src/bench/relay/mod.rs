@@ -1,6 +1,6 @@
 //! Sizing a relay: a real relay process, loaded over loopback by other processes.
 //!
-//! Each load process runs both ends of its share of the streams, with real tokens, sessions and
+//! Each load process runs both ends of its share of the streams, with real tokens, trunks and
 //! tags. The receivers drop some packets and report that loss, so the relay recodes as it would on
 //! a radio hop. CPU time is the relay process's user and system time.
 

@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 
 use hawser_proto::testing::SYMBOL_OVERHEAD;
+use hawser_proto::{ConnectionId, Group};
 use serde::{Deserialize, Serialize};
 
 use hawser_sim::time::{self, MILLI, Nanos, SECOND};
@@ -85,7 +86,7 @@ impl Options {
     }
 }
 
-/// One load process's part: the streams whose ids leave `place` when divided by `shares`.
+/// One load process's part: the streams whose numbers leave `place` when divided by `shares`.
 #[derive(Serialize, Deserialize)]
 pub struct Share {
     pub options: Options,
@@ -93,6 +94,24 @@ pub struct Share {
     pub secret: [u8; 32],
     pub place: usize,
     pub shares: usize,
+}
+
+impl Share {
+    /// The streams fill as few groups as they can, but each load process has the same number of them.
+    pub fn groups(&self) -> usize {
+        self.options.streams.div_ceil(Group::SIZE as usize).next_multiple_of(self.shares)
+    }
+
+    /// The streams are dealt to the groups in turn.
+    pub fn connection(&self, stream: usize) -> ConnectionId {
+        let (group, member) = (stream % self.groups(), stream / self.groups());
+        ConnectionId(group as u32 * Group::SIZE + member as u32)
+    }
+
+    /// The number of a connection's stream.
+    pub fn stream(&self, id: ConnectionId) -> usize {
+        (id.0 % Group::SIZE) as usize * self.groups() + id.group().0 as usize
+    }
 }
 
 /// A stream's own destination. All of 127/8 is loopback, so one socket can stand for many hosts.

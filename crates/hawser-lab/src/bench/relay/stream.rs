@@ -1,11 +1,12 @@
-//! Both ends of one stream of the load.
+//! One stream of the load. Its receiver has a trunk of its own, as a crane has. Its sender shares one with
+//! its group, as at a centre.
 
 use std::sync::LazyLock;
 
 use fastrand::Rng;
 use hawser_codec::Encoder;
 use hawser_proto::testing::{FIRST_NUMBER, LoadGenerator};
-use hawser_proto::{ConnectionId, Outbox, PoolSecret, Rate, Role, TimeDelta, TokenClaims};
+use hawser_proto::{ConnectionId, PoolSecret, Rate, Role, TimeDelta, TokenClaims};
 
 use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
 use super::sample::Sample;
@@ -21,8 +22,9 @@ const REPAIR_REACH: u64 = 2;
 const REMEMBERED_S: f64 = 0.25;
 
 pub struct Stream {
-    pub id: u32,
-    pub sender: LoadGenerator,
+    pub id: ConnectionId,
+    /// The place of its sender's trunk among those of the load process.
+    pub trunk: usize,
     pub receiver: LoadGenerator,
     pub sample: Option<Box<Sample>>,
     encoder: Encoder,
@@ -35,28 +37,15 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(share: &Share, id: u32, sampled: bool) -> Self {
-        let options = &share.options;
-        let generator = |role| {
-            let claims =
-                TokenClaims { connection: ConnectionId(id), role, rate: RATE, expires: u64::MAX };
-            let token = PoolSecret::from_bytes(share.secret).issue(claims);
-            let entropy = std::array::from_fn(|_| fastrand::u8(..));
-            LoadGenerator::new(
-                token,
-                share.relay,
-                TimeDelta::from_nanos(options.horizon()),
-                RECODING_RATIO,
-                entropy,
-            )
-        };
+    pub fn new(share: &Share, stream: usize, sampled: bool) -> Self {
+        let (options, id) = (&share.options, share.connection(stream));
         let pps = options.pps.max(options.surge.unwrap_or(0.0)) / options.streams as f64;
         let remembered = ((pps * REMEMBERED_S) as usize).clamp(16, 1 << 16).next_power_of_two();
         Self {
             id,
-            sender: generator(Role::Initiator),
-            receiver: generator(Role::Responder),
-            sample: sampled.then(|| Box::new(Sample::new(id))),
+            trunk: id.group().0 as usize / share.shares,
+            receiver: generator(share, Role::Responder, [stream]),
+            sample: sampled.then(|| Box::new(Sample::new(id.0))),
             encoder: Encoder::new(FIRST_NUMBER, SYMBOL_LEN),
             sends_repairs: !options.recode_all,
             packets: 0,
@@ -65,21 +54,21 @@ impl Stream {
     }
 
     /// Writes a frame of `count` packets: its sources, and then its repairs.
-    pub fn write_frame(&mut self, now: Nanos, count: u64, outbox: &mut Outbox) {
+    pub fn write_frame(&mut self, now: Nanos, count: u64, sender: &mut LoadGenerator) {
         let due = (self.packets + count) / REPAIR_EVERY - self.packets / REPAIR_EVERY;
         let repairs = if self.sends_repairs { due } else { 0 };
         self.encoder.retire_before(self.encoder.window().end.saturating_sub(REPAIR_REACH + 1));
         for _ in repairs..count {
             let (packet_number, number) = (self.count(now), self.encoder.window().end);
-            let symbol = symbol(self.id, number);
+            let symbol = symbol(self.id.0, number);
             self.encoder.push(SYMBOL_LEN, |slot| slot.copy_from_slice(symbol));
-            self.sender.send_source(packet_number, number, symbol, outbox);
+            sender.send_source(self.id, packet_number, number, symbol);
         }
         for age in (0..repairs).rev() {
             let (packet_number, window) = (self.count(now), self.encoder.window());
             let new = (window.end - 1 - age).max(window.start + 1);
             let old = (new - REPAIR_REACH).max(window.start);
-            self.sender.send_repair(packet_number, outbox, |out| {
+            sender.send_repair(self.id, packet_number, |out| {
                 self.encoder.write_repair(packet_number, &[old..old + 1, new..new + 1], out);
             });
         }
@@ -96,6 +85,26 @@ impl Stream {
         self.packets += 1;
         packet_number
     }
+}
+
+/// One trunk with this end of each of `streams`.
+pub fn generator(
+    share: &Share,
+    role: Role,
+    streams: impl IntoIterator<Item = usize>,
+) -> LoadGenerator {
+    let secret = PoolSecret::from_bytes(share.secret);
+    let token =
+        |stream| secret.issue(TokenClaims::new(share.connection(stream), role, RATE, u64::MAX));
+    let horizon = TimeDelta::from_nanos(share.options.horizon());
+    let entropy = std::array::from_fn(|_| fastrand::u8(..));
+    LoadGenerator::new(
+        streams.into_iter().map(token),
+        share.relay,
+        horizon,
+        RECODING_RATIO,
+        entropy,
+    )
 }
 
 /// A stream's symbol: random bytes, from an offset that depends on the stream and the number.

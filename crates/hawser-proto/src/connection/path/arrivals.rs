@@ -13,11 +13,24 @@ const SLOT: TimeDelta = TimeDelta::from_millis(4);
 /// An older sample has been in two reports already.
 const MAX_AGE: TimeDelta = TimeDelta::from_millis(45);
 
+/// What the path layer counts of a packet.
+#[derive(Clone, Copy)]
+pub struct Packet {
+    /// Its [counted size](crate::wire::trunk::counted_size).
+    pub size: usize,
+    /// The kernel's timestamp.
+    pub arrived: Time,
+    /// It had the ECN mark CE on either hop.
+    pub congested: bool,
+}
+
 /// What has arrived on one path.
 #[derive(Debug, Default)]
 pub struct Arrivals {
     /// Bytes with IP and UDP headers, since the session began.
     pub bytes: u64,
+    /// Packets with the ECN mark CE, since the session began.
+    pub congested: u64,
     /// Oldest first.
     samples: ArrayVec<Arrival, MAX_ARRIVALS>,
     /// When the newest sample's slot ends, and the size of its packet.
@@ -26,11 +39,18 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    /// Notes one of the peer's packets.
-    pub fn record(&mut self, now: Time, number: u64, size: usize) {
-        self.bytes += size as u64;
-        if now >= self.slot_end {
-            self.slot_end = now + SLOT;
+    /// Counts a packet, which may be a relay's.
+    pub fn count(&mut self, packet: Packet) {
+        self.bytes += packet.size as u64;
+        self.congested += u64::from(packet.congested);
+    }
+
+    /// Counts and samples one of the peer's packets.
+    pub fn record(&mut self, number: u64, packet: Packet) {
+        self.count(packet);
+        let Packet { size, arrived, .. } = packet;
+        if arrived >= self.slot_end {
+            self.slot_end = arrived + SLOT;
             if self.samples.is_full() {
                 self.samples.remove(0);
             }
@@ -40,7 +60,7 @@ impl Arrivals {
             return;
         }
         self.largest = size;
-        self.samples.push(Arrival { number, at: now });
+        self.samples.push(Arrival { number, at: arrived });
     }
 
     /// The newest sample is always included, because an idle peer's packets are far apart.

@@ -2,8 +2,8 @@
 
 use crate::{Time, TimeDelta};
 
-/// The control frames of a tick may leave this much earlier, to be coalesced with a data packet.
-pub const COALESCE_EARLY: TimeDelta = TimeDelta::from_millis(4);
+/// The control frames of a tick may leave this much earlier, to share a send with data packets.
+pub const CONTROL_EARLY: TimeDelta = TimeDelta::from_millis(4);
 
 /// Frames are due at each tick, and in between when the peer or the tail timer asks for them.
 #[derive(Debug, Default)]
@@ -11,12 +11,10 @@ pub struct ControlTimer {
     /// How many packets are due. On a thin path a long packet can hold them up for many ticks. Two are
     /// sent then, because the loss of a single one would leave a gap of twice that time.
     due: u8,
-    /// The next tick's frames have already left, in a data packet.
+    /// The next tick's frames have already left, with data packets.
     sent_early: bool,
     /// When the peer wants the next report, if that is before the next tick.
     next_extra: Option<Time>,
-    /// The length of the last frames in bytes, as a guess at the next.
-    last_len: usize,
     /// The first stream frame that did not fit in the last packet, or zero.
     next_stream_frame: usize,
     /// The frames that do not fit follow at once. This is so once in a tick, so that no loss is
@@ -49,9 +47,9 @@ impl ControlTimer {
         self.due > 0 || self.has_frames_left() || self.next_extra.is_some_and(|at| at <= now)
     }
 
-    /// Whether the next tick's frames are still to be sent, and would probably fit in `room` bytes.
-    pub fn may_coalesce_early(&self, room: usize) -> bool {
-        !self.sent_early && self.last_len < room
+    /// Whether the next tick's frames are still to be sent.
+    pub fn may_go_early(&self) -> bool {
+        !self.sent_early
     }
 
     /// Notes that a packet has left with the stream frames before `next` of `count`.
@@ -61,8 +59,8 @@ impl ControlTimer {
     }
 
     /// `interval` is how soon the peer wants the next report, if that is less than a tick.
-    pub fn handle_sent(&mut self, now: Time, early: bool, len: usize, interval: Option<TimeDelta>) {
-        (self.due, self.last_len) = (self.due.saturating_sub(1), len);
+    pub fn handle_sent(&mut self, now: Time, early: bool, interval: Option<TimeDelta>) {
+        self.due = self.due.saturating_sub(1);
         self.sent_early |= early;
         self.next_extra = interval.map(|interval| now + interval);
     }

@@ -4,7 +4,7 @@
 
 use arrayvec::ArrayVec;
 
-use super::control::COALESCE_EARLY;
+use super::control::CONTROL_EARLY;
 use super::delay::{DelayEstimator, Delivered, Interval};
 use super::loss::LossEstimator;
 use super::recent::Recent;
@@ -217,7 +217,7 @@ impl Estimator {
         let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
-        let usual = TICK + (rtt / 2).max(MIN_JITTER_ALLOWANCE + COALESCE_EARLY);
+        let usual = TICK + (rtt / 2).max(MIN_JITTER_ALLOWANCE + CONTROL_EARLY);
         Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
     }
 

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use super::arrivals::Arrivals;
+use super::arrivals::{Arrivals, Packet};
 use super::pollution::PollutionCheck;
 use crate::clock::BestEcho;
 use crate::wire::control::{Control, Echo};
@@ -65,14 +65,14 @@ impl Incoming {
         &mut self,
         now: Time,
         packet: &RecodedPacket<'_>,
-        size: usize,
+        counted: Packet,
     ) -> Result<(), DropReason> {
         self.pollution.sample(now, packet.stream, packet.equation);
         if self.pollution.is_quarantined(now) {
             return Err(DropReason::Tampered);
         }
         self.recoded += 1;
-        self.arrivals.bytes += size as u64;
+        self.arrivals.count(counted);
         Ok(())
     }
 }

@@ -147,6 +147,15 @@ impl Receivers {
         Some((stream.as_deref_mut()?, *depth))
     }
 
+    /// The number of the open stream with this byte, or else the last number that can have had it.
+    pub fn number_of(&self, tag: u8) -> Option<StreamNumber> {
+        let open = self.receivers.iter().filter_map(Receiver::number).find(|it| it.tag() == tag);
+        open.or_else(|| {
+            let highest = self.used_numbers.counters().next.checked_sub(1)?;
+            highest.checked_sub((highest as u8).wrapping_sub(tag).into()).map(StreamNumber)
+        })
+    }
+
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
         self.open().map(|stream| stream.parameters.deadline).max()
     }

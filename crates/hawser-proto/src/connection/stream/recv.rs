@@ -94,6 +94,19 @@ impl RecvStream {
         earlier.iter().for_each(|&mark| self.reassembler.mark(mark, false));
     }
 
+    /// Whether a source packet's symbol is as its sender wrote it. The packet's tag does not show that.
+    /// A symbol that is too old to check is also too old to be used.
+    pub fn is_true_source(&mut self, content: &[u8]) -> bool {
+        let Ok((number, symbol)) = split_source(content, self.named) else { return false };
+        match self.decoder.symbol(number) {
+            Some(held) => held == symbol,
+            None => {
+                number < self.decoder.window().start
+                    || self.reassembler.is_authentic(number, symbol)
+            }
+        }
+    }
+
     pub fn handle_source(
         &mut self,
         now: Time,

@@ -9,14 +9,15 @@ use crate::connection::path::{Hop, Path};
 use crate::connection::session::Session;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
+use crate::hop::Trunks;
 use crate::protection::StreamParameters;
 use crate::wire::control::{HighWaterMark, NameHash, StreamFrame};
 use crate::wire::hop::HopReport;
 use crate::wire::packet::StreamNumber;
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    Accepted, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Outbox, Policy, SendConfig, SendError,
-    SendStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
+    Accepted, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Policy, SendConfig, SendError, SendStats,
+    Seq, StreamError, StreamId, TICK, Time, TimeDelta,
 };
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
@@ -69,8 +70,6 @@ enum State {
 #[derive(Clone, Copy)]
 pub struct NextPacket {
     sender: usize,
-    /// The most bytes that its source or repair can take.
-    pub len: usize,
 }
 
 impl Senders {
@@ -457,29 +456,30 @@ impl Senders {
         }
         turns.sort_unstable();
         turns.into_iter().find_map(|(_, sender)| {
-            let len = self.senders[sender].stream_mut()?.pop(now, index, backlog)?;
-            Some(NextPacket { sender, len })
+            self.senders[sender]
+                .stream_mut()?
+                .pop(now, index, backlog)
+                .then_some(NextPacket { sender })
         })
     }
 
-    /// Encodes and sends the packet that was just popped. Returns false if the hop has no session.
+    /// Encodes and sends the packet that was just popped. Returns false if the hop has no trunk.
     pub fn transmit(
         &mut self,
         now: Time,
         packet: NextPacket,
-        frames: Option<&[u8]>,
         path: &mut Path,
         hop: &mut Hop,
-        outbox: &mut Outbox,
+        trunks: &mut Trunks,
     ) -> bool {
         let Some(stream) = self.senders[packet.sender].stream_mut() else { return false };
-        let kind = Kind::data(stream.popped_a_source(), frames.is_some());
-        let header = (kind, stream.parameters.number.tag(), frames.unwrap_or_default());
+        let kind = if stream.popped_a_source() { Kind::Source } else { Kind::Repair };
+        let header = (kind, stream.parameters.number);
         let size =
-            path.send_data(now, header, &mut hop.link, outbox, |out| stream.write_popped(out));
+            path.send_data(now, header, &mut hop.link, trunks, |out| stream.write_popped(out));
         if size > 0 {
             let stats = &mut hop.stats.send;
-            *(if kind.is_source() { &mut stats.sources } else { &mut stats.repairs }) += 1;
+            *(if kind == Kind::Source { &mut stats.sources } else { &mut stats.repairs }) += 1;
             stats.bytes += size as u64;
             // What the relay adds is on the wire too.
             stream.budget.add_wire(size as f64 * (1.0 + path.estimator.loss.recoded));

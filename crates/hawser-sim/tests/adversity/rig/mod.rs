@@ -9,7 +9,9 @@ mod setup;
 use std::ops::{Deref, DerefMut};
 
 use fastrand::Rng;
-use hawser_proto::{Connection, ConnectionEvent, ConnectionId, Rate, Role, Route, TokenClaims};
+use hawser_proto::{
+    Connection, ConnectionEvent, ConnectionId, Group, Rate, Role, Route, TokenClaims,
+};
 pub use hawser_sim::adversary::kind;
 use hawser_sim::payload::Payloads;
 pub use hawser_sim::scenario::{Change, Direction, End, Priority};
@@ -242,10 +244,10 @@ fn random_clock(rng: &mut Rng) -> Clock {
 
 /// For a token that is good for a year.
 pub fn claims(stream: usize, role: Role, rate: Rate) -> TokenClaims {
-    TokenClaims {
-        connection: ConnectionId(stream as u32),
-        role,
-        rate,
-        expires: UNIX_START + 365 * 86_400,
-    }
+    TokenClaims::new(id(stream), role, rate, UNIX_START + 365 * 86_400)
+}
+
+/// The id of a stream's connection. No hop is shared, so each is in a group of its own.
+pub fn id(stream: usize) -> ConnectionId {
+    ConnectionId(stream as u32 * Group::SIZE)
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use hawser_proto::{Alarm, ConnectionEvent, Epoch};
+use hawser_proto::{Alarm, ConnectionEvent, Epoch, Group};
 use hawser_sim::world::SentMessage;
 
 use super::{MS, Nanos, Rig};
@@ -42,7 +42,11 @@ impl Rig {
     /// The streams whose data a relay has sent on since then.
     pub fn streams_since(&self, relay: usize, since: Nanos) -> Vec<usize> {
         let recent = self.tap().forwarded[relay].iter().rev().take_while(|it| it.at >= since);
-        recent.map(|it| it.stream).collect::<BTreeSet<_>>().into_iter().collect()
+        recent
+            .map(|it| (it.connection.0 / Group::SIZE) as usize)
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect()
     }
 
     /// The bytes of every message of the first stream.

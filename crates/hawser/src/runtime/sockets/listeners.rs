@@ -10,14 +10,14 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use hawser_io::{Datagram, Inbox, Outgoing, Poller, Socket};
-use hawser_proto::{CONNECTION_ID_OFFSET, addressee};
+use hawser_proto::addressee;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::{Binding, Readable, read};
 use crate::runtime::packed::{BatchQueue, Packed};
-use crate::runtime::pool::owner;
+use crate::runtime::pool::{STEERING_KEY, owner};
 use crate::stats::Datagrams;
 
 /// The bytes that may wait for a worker, as in its socket. More are dropped, and counted.
@@ -113,7 +113,7 @@ impl Listeners {
         read(listener.sockets[self.worker].lock().as_mut()?, inbox, counts);
         let queues = listener.queues.read();
         let worker_of = |it: &Datagram<'_>| {
-            addressee(it.bytes).map_or(self.worker, |(id, _)| owner(id, self.shared.workers))
+            addressee(it.bytes).map_or(self.worker, |group| owner(group, self.shared.workers))
         };
         if !queues.is_empty() && inbox.iter().any(|datagram| worker_of(&datagram) != self.worker) {
             self.passed.clear();
@@ -214,7 +214,7 @@ impl Listener {
     }
 
     fn open_others(&self, first: usize, socket: &Socket) -> io::Result<()> {
-        let others = socket.open_group(self.sockets.len(), CONNECTION_ID_OFFSET, first)?;
+        let others = socket.open_group(self.sockets.len(), STEERING_KEY, first)?;
         for (step, socket) in (1..).zip(others) {
             *self.sockets[(first + step) % self.sockets.len()].lock() = Some(socket.into());
         }

@@ -12,13 +12,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use hawser_io::{Inbox, Options, Outgoing, Poller, Socket};
+use hawser_io::{Inbox, Options, Poller, Socket};
 use hawser_proto::{Obstacle, Outbox, PathState, PathStats, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use self::listeners::{Listener, Listeners};
 use self::ports::{MOST_PORTS, Ports};
+use super::packets::outgoing;
 use super::poll_key::PollKey;
 use crate::Error;
 use crate::config::{PathSocket, PeerSettings};
@@ -176,7 +177,7 @@ impl Sockets {
 
     /// Sends the datagrams, with one call for each socket.
     pub fn send(&mut self, outbox: &Outbox) {
-        let (transmits, bytes) = (outbox.transmits(), outbox.bytes());
+        let transmits = outbox.transmits();
         for (place, transmit) in transmits.iter().enumerate() {
             let waiting = &mut self.slots[transmit.socket].waiting;
             if waiting.is_empty() {
@@ -184,10 +185,7 @@ impl Sockets {
             }
             waiting.push(place);
         }
-        let datagram = |&place: &usize| {
-            let transmit = &transmits[place];
-            Outgoing { from: transmit.from, ..(transmit.to, &bytes[transmit.range.clone()]).into() }
-        };
+        let datagram = |&place: &usize| outgoing(outbox, &transmits[place]);
         for slot in self.loaded.drain(..) {
             let Slot { kind, waiting, .. } = &mut self.slots[slot];
             let datagrams = waiting.iter().map(datagram);
@@ -234,7 +232,7 @@ impl Binding {
         let Self { address, interface, dscp } = self.clone();
         // A socket that listens on all addresses must answer from the one that was called.
         let destinations = address.port() != 0 && address.ip().is_unspecified();
-        Options { interface, dscp, destinations, many_peers: true, ..Options::default() }
+        Options { interface, dscp, destinations, ecn: true, many_peers: true, ..Options::default() }
     }
 
     /// Opens a socket, or none while the interface is missing. A missing address is no error either:

@@ -194,15 +194,25 @@ impl Reassembler {
         self.abandoned = symbol;
     }
 
-    /// Authenticates a decoded symbol, and returns its length without padding.
-    pub fn check(&mut self, number: u64, padded: &[u8]) -> Option<usize> {
+    /// Authenticates a symbol that has arrived as a source, and so has no padding.
+    pub fn is_authentic(&mut self, number: u64, symbol: &[u8]) -> bool {
+        self.authenticate(number, symbol) == Some(symbol.len())
+    }
+
+    fn authenticate(&mut self, number: u64, padded: &[u8]) -> Option<usize> {
         let sealed = Sealed::parse(padded, self.latest.at).ok()?;
         sealed.open(&mut self.keys, number, self.latest.seq, &mut self.scratch)?;
+        Some(sealed.unpadded_len())
+    }
+
+    /// Authenticates a decoded symbol, and returns its length without padding.
+    pub fn check(&mut self, number: u64, padded: &[u8]) -> Option<usize> {
+        let len = self.authenticate(number, padded)?;
         if number >= self.head {
             self.decoded.insert(self.decoded.partition_point(|&earlier| earlier < number), number);
         }
         self.note_symbol(number);
-        Some(sealed.unpadded_len())
+        Some(len)
     }
 
     /// The deadline of a symbol that the decoder holds.

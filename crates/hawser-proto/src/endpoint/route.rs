@@ -1,0 +1,138 @@
+//! How an endpoint takes in a datagram: its trunk authenticates it, and each record goes to its connection.
+
+use super::{ConnectionHandle, Driver, Endpoint};
+use crate::hop::Arrival;
+use crate::wire::trunk::{Record, RecordHead};
+use crate::wire::{DatagramType, Header};
+use crate::{DropReason, Envelope, Group, Received, Time};
+
+/// Something for one connection, without its bytes.
+#[derive(Clone, Copy)]
+pub enum Input {
+    /// A whole datagram that opens a trunk, or that answers such a one.
+    Opening(Header, Envelope),
+    /// A record, with its path's index.
+    Record((usize, Arrival, Envelope), RecordHead),
+}
+
+impl Endpoint {
+    /// Takes in datagrams, all of which were read from their sockets before this call. If anything is
+    /// dropped, returns the first reason. All are counted in [`drops`](Self::drops).
+    ///
+    /// An overloaded driver gives `shed_before`. The sources and repairs that arrived before that time are
+    /// dropped unread. Control packets never are, since they reveal the losses.
+    pub fn handle_datagrams<'a>(
+        &mut self,
+        driver: &mut impl Driver,
+        datagrams: impl IntoIterator<Item = Received<'a>>,
+        shed_before: Option<Time>,
+    ) -> Result<(), DropReason> {
+        self.clock = driver.now();
+        let outcomes = datagrams.into_iter().map(|received| {
+            let sheds = shed_before.is_some_and(|time| received.envelope.arrived < time);
+            self.route(driver, received, sheds).unwrap_or_else(|reason| {
+                self.drops.count(Err(reason));
+                // Anyone can send such a datagram, so no connection is charged for it.
+                self.clock = driver.now();
+                Err(reason)
+            })
+        });
+        outcomes.fold(Ok(()), Result::and)
+    }
+
+    /// The outer error is for a datagram that reaches no connection. The inner one has been counted.
+    fn route(
+        &mut self,
+        driver: &mut impl Driver,
+        received: Received<'_>,
+        sheds: bool,
+    ) -> Result<Result<(), DropReason>, DropReason> {
+        let (Received { envelope, bytes }, header) = (received, Header::parse(received.bytes)?);
+        let (group, role) = (header.connection.group(), header.towards);
+        let opener =
+            |it: &Self| it.find(header.connection, role).ok_or(DropReason::UnknownConnection);
+        if header.kind != DatagramType::Trunk {
+            return Ok(self.offer(driver, opener(self)?, Input::Opening(header, envelope), bytes));
+        }
+        let (arrival, records) = match self.trunks.find(header, &envelope) {
+            Some(trunk) => self.trunks.open(self.clock, trunk, bytes)?,
+            None => {
+                let handle = opener(self)?;
+                self.slots[handle.0].connection.open(
+                    self.clock,
+                    header,
+                    received,
+                    &mut self.trunks,
+                )?
+            }
+        };
+        let member = |it: &Self, member: u8| {
+            it.find(group.connection(member), role).filter(|_| arrival.members >> member & 1 != 0)
+        };
+        for number in (0..Group::SIZE as u8).take_while(|_| arrival.has_opened) {
+            if let Some(handle) = member(self, number) {
+                self.connection_mut(handle).handle_opened_trunk(header.path);
+            }
+        }
+        let outcomes = records.map(|Record { head, body }| {
+            let Some(handle) = member(self, head.member) else {
+                self.drops.count(Err(DropReason::UnknownConnection));
+                return Err(DropReason::UnknownConnection);
+            };
+            if sheds && head.kind.has_symbols() {
+                self.drops.overflowed += 1;
+                return Ok(());
+            }
+            let input = Input::Record((header.path, arrival, envelope), head);
+            self.offer(driver, handle, input, body)
+        });
+        Ok(outcomes.fold(Ok(()), Result::and))
+    }
+
+    /// Gives a connection its input, or queues that if the connection is deferred.
+    fn offer(
+        &mut self,
+        driver: &mut impl Driver,
+        handle: ConnectionHandle,
+        input: Input,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        if self.fair_queue.is_deferred(handle) {
+            let (Input::Opening(_, envelope) | Input::Record((.., envelope), _)) = input;
+            self.drops.overflowed += self.fair_queue.push(handle, envelope.socket, input, bytes);
+            self.clock = driver.now();
+            return Ok(());
+        }
+        self.list(handle);
+        let outcome = self.handle_input(driver, handle, input, bytes);
+        self.charge(driver, handle);
+        outcome
+    }
+
+    pub(super) fn handle_input(
+        &mut self,
+        driver: &mut impl Driver,
+        handle: ConnectionHandle,
+        input: Input,
+        bytes: &[u8],
+    ) -> Result<(), DropReason> {
+        let _span = driver.span(handle).entered();
+        let (now, connection) = (self.clock, &mut self.slots[handle.0].connection);
+        let outcome = match input {
+            Input::Opening(header, envelope) => connection.handle_opening(
+                now,
+                header,
+                Received { envelope, bytes },
+                &mut self.trunks,
+            ),
+            Input::Record(origin, head) => connection.handle_record(
+                now,
+                origin,
+                Record { head, body: bytes },
+                &mut self.trunks,
+            ),
+        };
+        self.drops.count(outcome);
+        outcome
+    }
+}

@@ -1,0 +1,196 @@
+//! A server's state for one end of one connection: its trunk, its token's limits and its last report.
+
+use std::net::SocketAddr;
+
+use super::server::{TrunkId, TrunkServer};
+use crate::pacer::Pacer;
+use crate::wire::hop::{HopReport, RelayStatus};
+use crate::wire::trunk::RecordHead;
+use crate::wire::{Kind, Reader};
+use crate::{
+    DropReason, KEEP_ALIVE_RANGE, Outbox, TAKEOVER_AFTER, TICK, Time, TimeDelta, TokenClaims,
+};
+
+/// Silence after which an attachment is dropped.
+const IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(5);
+/// The same while the relay forwards a connection to it. A hop that is cut in one direction only still
+/// delivers. After this time the clock bound has loosened by 12 ms anyway.
+const FORWARDING_IDLE_TIMEOUT: TimeDelta = TimeDelta::from_secs(60);
+/// The silence after which a lower generation may take an attachment. A client that is still waiting for
+/// its peer sends only hop reports, and this allows for the loss of three.
+const LOWER_TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(450);
+/// Status records use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
+/// control packets.
+const STATUS_RATE_DIVISOR: u64 = 16;
+
+/// A client has shown a valid token, and wants its connection in this trunk.
+pub struct Request {
+    pub trunk: TrunkId,
+    pub claims: TokenClaims,
+    pub instance: u64,
+    pub report: HopReport,
+}
+
+/// The outcome of a [`Request`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attached {
+    /// The process had the attachment already, perhaps in another trunk.
+    SameProcess,
+    NewProcess,
+    /// It was refused, because another process holds the attachment. Wake that one if it is idle.
+    Contested,
+}
+
+pub struct Attachment {
+    pub trunk: TrunkId,
+    /// The trunk that the same process used before. Its records in flight are still accepted.
+    previous: Option<TrunkId>,
+    /// When the trunk's cookie was issued, and the client's address.
+    issued: Time,
+    pub address: SocketAddr,
+    /// Arrival time of the last record from the client.
+    pub heard: Time,
+    /// Limits what the client sends to its token's rate.
+    pub inbound: Pacer,
+    /// Limits what is sent to the client to its hop's rate.
+    pub outbound: Pacer,
+    pub report: HopReport,
+    pub claims: TokenClaims,
+    instance: u64,
+    next_status_at: Time,
+    /// When a rival first asked for this attachment since the client was last heard.
+    contested_at: Time,
+}
+
+impl Attachment {
+    /// Decides a request for the attachment in `slot`, by the steps of `docs/protocol.md`, "Attachments".
+    pub(super) fn take(
+        now: Time,
+        &Request { trunk, claims, instance, report }: &Request,
+        (issued, address): (Time, SocketAddr),
+        slot: &mut Option<Self>,
+    ) -> Result<Attached, DropReason> {
+        let mut new = Self {
+            trunk,
+            previous: None,
+            issued,
+            address,
+            heard: now,
+            inbound: Pacer::new(claims.rate),
+            outbound: Pacer::new(claims.rate.min(report.rate)),
+            report,
+            claims,
+            instance,
+            next_status_at: now,
+            contested_at: Time::default(),
+        };
+        let attached = match slot {
+            Some(old) if old.instance == instance => {
+                if old.issued > issued && now - old.heard < TAKEOVER_AFTER {
+                    return Err(DropReason::Stale);
+                }
+                new.previous = if old.trunk == trunk { old.previous } else { Some(old.trunk) };
+                if old.trunk == trunk {
+                    new.outbound.inherit_backlog(&old.outbound);
+                    new.next_status_at = old.next_status_at;
+                }
+                Attached::SameProcess
+            }
+            Some(old) if old.outranks(now, &report) => {
+                if old.contested_at <= old.heard {
+                    old.contested_at = now;
+                }
+                return Ok(Attached::Contested);
+            }
+            _ => Attached::NewProcess,
+        };
+        slot.iter().for_each(|old| new.inbound.inherit_backlog(&old.inbound));
+        *slot = Some(new);
+        Ok(attached)
+    }
+
+    /// Whether its client may send records in this trunk.
+    pub fn uses(&self, trunk: TrunkId) -> bool {
+        self.trunk == trunk || self.previous == Some(trunk)
+    }
+
+    /// Notes a record from a trunk that it [`uses`](Self::uses). Only its present trunk shows that the
+    /// client can be reached.
+    pub fn note_record(&mut self, now: Time, trunk: TrunkId) {
+        if self.trunk == trunk {
+            self.heard = now;
+        }
+    }
+
+    /// Handles the body of the client's Status.
+    pub fn handle_report(&mut self, body: &[u8]) -> Result<(), DropReason> {
+        self.report = HopReport::read(&mut Reader::new(body))?;
+        self.outbound.set_rate(self.claims.rate.min(self.report.rate));
+        Ok(())
+    }
+
+    /// The head of a record for the client.
+    pub fn head(&self, kind: Kind) -> RecordHead {
+        RecordHead::new(kind, self.claims.console, self.claims.connection.member())
+    }
+
+    /// Sends the client a record. Returns its counted size, or zero if its trunk is gone.
+    pub fn send(
+        &self,
+        head: RecordHead,
+        server: &mut TrunkServer,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        server.send(self.trunk, head, self.report.mtu, outbox, write)
+    }
+
+    /// Sends the client a Status, subject to a rate limit. Anyone can replay the Initial that asks for
+    /// one, and a flood of answers would fill the client's hop.
+    pub fn send_status(
+        &mut self,
+        now: Time,
+        status: RelayStatus,
+        server: &mut TrunkServer,
+        outbox: &mut Outbox,
+    ) {
+        if now >= self.next_status_at {
+            let bytes = self.send(self.head(Kind::Status), server, outbox, |out| status.write(out));
+            server.reply_bytes += bytes;
+            self.outbound.spend(now, bytes);
+            self.next_status_at =
+                now + (self.outbound.time_for(bytes) * STATUS_RATE_DIVISOR).max(TICK / 4);
+        }
+    }
+
+    /// Whether its client has been silent for long, or its token has expired. `forwarding` says
+    /// whether the relay is forwarding a connection to this client.
+    pub fn has_expired(&self, now: Time, unix_seconds: u64, forwarding: bool) -> bool {
+        let timeout = if forwarding { FORWARDING_IDLE_TIMEOUT } else { IDLE_TIMEOUT };
+        now - self.heard > timeout + self.idle_allowance() * 2
+            || self.claims.expires <= unix_seconds
+    }
+
+    /// How much longer the client may be silent because it is idle: one hop report interval, and one
+    /// tick to spare.
+    pub fn idle_allowance(&self) -> TimeDelta {
+        (self.report.tick.min(*KEEP_ALIVE_RANGE.end()) - TICK) * 6
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.report.tick > TICK
+    }
+
+    /// Whether this client keeps the attachment against a rival process. This is the responder's rule for
+    /// a second initiator. Without it, a rival that the responder refuses could still take the first
+    /// initiator's paths.
+    fn outranks(&self, now: Time, rival: &HopReport) -> bool {
+        // An idle client is woken by the rival's first attempt, and its silence counts from then.
+        let expected = self.heard + self.idle_allowance();
+        let silent_from =
+            if self.contested_at > self.heard { self.contested_at.min(expected) } else { expected };
+        let is_lower = rival.generation < self.report.generation;
+        now - silent_from < if is_lower { LOWER_TAKEOVER_AFTER } else { TAKEOVER_AFTER }
+            && rival.rank() <= self.report.rank()
+    }
+}

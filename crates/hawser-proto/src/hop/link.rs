@@ -1,0 +1,161 @@
+//! One side of one trunk: its keys, its packet numbers, and the records that wait to be sealed.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::packing::Packer;
+use crate::crypto::{Cipher, SHORT_TAG_LEN, Secret, TAG_LEN};
+use crate::replay::{LossCounters, ReplayWindow};
+use crate::wire::hop::{ClientKey, Cookie};
+use crate::wire::trunk::{self, RecordHead, Records, TrunkDatagram, covered_towards_client};
+use crate::wire::{DatagramType, Header, wire_len};
+use crate::{DropReason, Outbox, Time, TokenClaims, Transmit};
+
+/// The replay window has this many words of 64 bits. A full trunk sends that many datagrams in 140 ms.
+const REPLAY_WORDS: usize = 128;
+
+/// What both sides know of a trunk when it is opened.
+pub struct Opening {
+    /// The result of the key exchange between the client's key and the pool's.
+    pub shared: Secret,
+    pub claims: TokenClaims,
+    pub client_key: ClientKey,
+    pub cookie: Cookie,
+    pub path: usize,
+}
+
+pub struct Link {
+    /// Time at which the cookie was issued, on the server's clock. It identifies the trunk.
+    pub issued: Time,
+    /// The other side's address. It never changes, so a copied datagram cannot redirect the trunk.
+    pub address: SocketAddr,
+    /// The local address that a client sent to. Replies must come from it, or its NAT drops them.
+    local_ip: Option<IpAddr>,
+    /// The header of the datagrams that this side sends.
+    pub header: Header,
+    is_client: bool,
+    /// Ties the proof in an Attach to this trunk.
+    binding: Secret,
+    outgoing: Cipher,
+    packet_number: u64,
+    incoming: Cipher,
+    replay_window: ReplayWindow<REPLAY_WORDS>,
+    packer: Packer,
+}
+
+/// The content of an authentic datagram.
+pub struct Opened<'a> {
+    pub records: Records<'a>,
+    /// Its packet number was seen before. Only a client gets such a datagram: the first copy may have had
+    /// its sources and repairs spoiled, since the tag does not cover all of them.
+    pub is_duplicate: bool,
+}
+
+impl Link {
+    pub fn of_client(opening: &Opening, server: SocketAddr) -> Self {
+        Self::new(opening, true, server, None)
+    }
+
+    pub fn of_server(opening: &Opening, client: SocketAddr, local_ip: Option<IpAddr>) -> Self {
+        Self::new(opening, false, client, local_ip)
+    }
+
+    /// The client chose its key and the server chose the cookie, so an attacker cannot make either side
+    /// use the same keys twice.
+    fn new(
+        opening: &Opening,
+        is_client: bool,
+        address: SocketAddr,
+        local_ip: Option<IpAddr>,
+    ) -> Self {
+        let Opening { shared, claims, client_key, cookie, path } = opening;
+        let secret = shared.derive("trunk", &[&claims.bytes(), client_key, &cookie.mac]);
+        let cipher = |towards| Cipher::new(&secret.derive("key", &[&[towards as u8]]));
+        let towards = if is_client { claims.role.peer() } else { claims.role };
+        let (kind, connection) = (DatagramType::Trunk, claims.connection);
+        Self {
+            issued: cookie.issued,
+            address,
+            local_ip,
+            header: Header { kind, towards, path: *path, connection },
+            is_client,
+            binding: secret.derive("binding", &[]),
+            outgoing: cipher(towards),
+            packet_number: 0,
+            incoming: cipher(towards.peer()),
+            replay_window: ReplayWindow::new(0),
+            packer: Packer::default(),
+        }
+    }
+
+    /// Proves that the holder of a token wants its connection in this trunk.
+    pub fn attach_proof(
+        &self,
+        token_key: &Secret,
+        claims: TokenClaims,
+        instance: u64,
+    ) -> [u8; TAG_LEN] {
+        token_key.mac("attach", &[self.binding.bytes(), &claims.bytes(), &instance.to_be_bytes()])
+    }
+
+    /// Adds a record whose body `write` appends, for a hop with this `mtu`. Returns its
+    /// [counted size](trunk::counted_size), or zero if the body is empty and so is not sent.
+    ///
+    /// The record lies in `outbox`, which must not be cleared before [`seal`](Self::seal) is called.
+    pub fn send(
+        &mut self,
+        head: RecordHead,
+        mtu: u16,
+        outbox: &mut Outbox,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
+        let overhead = wire_len(self.address, trunk::HEAD_LEN + SHORT_TAG_LEN);
+        match self.packer.push(head, usize::from(mtu).saturating_sub(overhead), outbox, write) {
+            0 => 0,
+            len => trunk::counted_size(self.address, len),
+        }
+    }
+
+    pub fn has_unsealed_records(&self) -> bool {
+        !self.packer.is_empty()
+    }
+
+    /// Makes datagrams of the records. The trunk `is_shared` if it carries several connections.
+    pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
+        self.packer.pack(is_shared, outbox, |datagram, range, scratch| {
+            let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
+            let head = TrunkDatagram::head(self.header, self.packet_number);
+            tagged[..head.len()].copy_from_slice(&head);
+            let covered =
+                if self.is_client { tagged } else { covered_towards_client(tagged, scratch) };
+            tag.copy_from_slice(&self.outgoing.short_tag(self.packet_number, covered));
+            self.packet_number += 1;
+            Transmit { socket, to: self.address, from: self.local_ip, range }
+        });
+    }
+
+    pub fn open<'a>(
+        &mut self,
+        datagram: &'a [u8],
+        scratch: &mut Vec<u8>,
+    ) -> Result<Opened<'a>, DropReason> {
+        let datagram = TrunkDatagram::parse(datagram)?;
+        let number = datagram.expand_number(self.replay_window.counters().next);
+        let is_duplicate = !self.replay_window.is_fresh(number);
+        if is_duplicate && !(self.is_client && self.replay_window.covers(number)) {
+            return Err(DropReason::Replayed);
+        }
+        let TrunkDatagram { records, tagged, tag, .. } = datagram;
+        let covered = if self.is_client { covered_towards_client(tagged, scratch) } else { tagged };
+        if !self.incoming.verifies(number, covered, tag) {
+            return Err(DropReason::Forged);
+        }
+        if !is_duplicate {
+            self.replay_window.record(number);
+        }
+        Ok(Opened { records, is_duplicate })
+    }
+
+    pub fn counters(&self) -> LossCounters {
+        self.replay_window.counters()
+    }
+}

@@ -1,0 +1,159 @@
+//! One turn of a relay, in which no connection may take more than its slice of the thread.
+//!
+//! A relay has no clock, and sends for all connections together. So it counts the time that each
+//! connection costs, and does not measure it.
+
+use super::{Origin, Relay};
+use crate::wire::trunk::{Record, RecordHead};
+use crate::wire::{DatagramType, Header};
+use crate::{ConnectionId, DropReason, Envelope, Outbox, Received, SLICE, Time, TimeDelta};
+
+/// The time that a connection is charged for a record, and for one that may take a send of its own because
+/// its size differs from the last one's.
+const RECORD_TIME: TimeDelta = TimeDelta::from_nanos(400);
+const SEND_TIME: TimeDelta = TimeDelta::from_micros(3);
+/// Records whose sizes differ by no more than this are padded to one size.
+const SAME_SIZE_WITHIN: usize = 16;
+/// The time of checking a token, and of the key exchange for a new trunk.
+const TOKEN_TIME: TimeDelta = TimeDelta::from_micros(1);
+const KEY_EXCHANGE_TIME: TimeDelta = TimeDelta::from_micros(60);
+/// A relay's sockets all have this number.
+const SOCKET: usize = 0;
+
+/// What a deferred connection's queue holds, beside the bytes.
+#[derive(Clone, Copy)]
+pub enum Input {
+    Initial(Header, Envelope),
+    Record(Origin, RecordHead),
+}
+
+impl Relay {
+    /// Answers or forwards what a datagram holds. If any of it is dropped, returns the first reason. All are
+    /// counted in [`drops`](Self::drops).
+    pub fn handle_datagram(
+        &mut self,
+        now: Time,
+        received: Received<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        let Received { envelope, bytes } = received;
+        let header = Header::parse(bytes).inspect_err(|&reason| self.drops.count(Err(reason)))?;
+        let opened = match header.kind {
+            DatagramType::Initial | DatagramType::InitialWithCookie => {
+                let input = Input::Initial(header, envelope);
+                return self.offer(now, header.connection, input, bytes, outbox);
+            }
+            DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
+            DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
+        };
+        let (trunk, records) = opened.inspect_err(|&reason| self.drops.count(Err(reason)))?;
+        let (path, author) = (header.path as u8, header.towards.peer());
+        let origin = Origin { trunk, path, author, arrived: envelope.arrived };
+        let outcomes = records.map(|Record { head, body }| {
+            let head = RecordHead { congested: envelope.congested, ..head };
+            let connection = header.connection.group().connection(head.member);
+            // A record can name any member. Until that is proved, its cost is the trunk's opener's.
+            let is_attached = self.server.is_attached(trunk, head.member);
+            let payer = if is_attached { connection } else { header.connection };
+            self.offer(now, payer, Input::Record(origin, head), body, outbox)
+        });
+        outcomes.fold(Ok(()), Result::and)
+    }
+
+    /// Handles an input, or queues it if the connection that pays for it is deferred.
+    fn offer(
+        &mut self,
+        now: Time,
+        payer: ConnectionId,
+        input: Input,
+        bytes: &[u8],
+        outbox: &mut Outbox,
+    ) -> Result<(), DropReason> {
+        if self.fair_queue.is_deferred(payer) {
+            // An Initial may be a replay, so it must not push out the connection's records.
+            let queue = usize::from(matches!(input, Input::Initial(..)));
+            self.drops.overflowed += self.fair_queue.push(payer, queue, input, bytes);
+            return Ok(());
+        }
+        self.handle(now, payer, input, bytes, outbox).0
+    }
+
+    /// Returns the outcome, and the time that `payer` was charged.
+    fn handle(
+        &mut self,
+        now: Time,
+        payer: ConnectionId,
+        input: Input,
+        bytes: &[u8],
+        outbox: &mut Outbox,
+    ) -> (Result<(), DropReason>, TimeDelta) {
+        // A connection's recoded packets are made while its buffer is still in the cache.
+        if self.due.first().is_some_and(|&(other, _)| other != payer) {
+            self.recode_and_charge(now, outbox);
+        }
+        let (work, trunks) = (self.stats.work, self.server.opened);
+        let (outcome, time) = match input {
+            Input::Initial(header, envelope) => {
+                let outcome =
+                    self.handle_initial(now, header, Received { envelope, bytes }, outbox);
+                (outcome, TOKEN_TIME + KEY_EXCHANGE_TIME * (self.server.opened - trunks))
+            }
+            Input::Record(origin, head) => {
+                let (connection, record) =
+                    (payer.group().connection(head.member), Record { head, body: bytes });
+                let last_len = std::mem::replace(&mut self.last_len, bytes.len());
+                let ends_run = head.alone || last_len.abs_diff(bytes.len()) > SAME_SIZE_WITHIN;
+                let time = if ends_run { SEND_TIME } else { RECORD_TIME };
+                (self.handle_record(now, connection, origin, record, outbox), time)
+            }
+        };
+        self.drops.count(outcome);
+        let time = time + TimeDelta::from_nanos(self.stats.work.0 - work.0);
+        // Anyone can invent connection ids, and they must not take up memory or another's slice.
+        if outcome.is_ok() || matches!(input, Input::Record(..)) || self.server.opened != trunks {
+            self.fair_queue.charge(payer, time);
+        }
+        (outcome, time)
+    }
+
+    /// Makes the recoded packets that are due, and returns the time that their connection was charged.
+    fn recode_and_charge(&mut self, now: Time, outbox: &mut Outbox) -> TimeDelta {
+        let Some(&(connection, _)) = self.due.first() else { return TimeDelta::ZERO };
+        let (work, recoded) = (self.stats.work, self.stats.recoded);
+        self.recode(now, outbox);
+        let time = TimeDelta::from_nanos(self.stats.work.0 - work.0)
+            + RECORD_TIME * (self.stats.recoded - recoded);
+        self.fair_queue.charge(connection, time);
+        time
+    }
+
+    /// Adds the recoded packets that are due, and makes datagrams of all that the relay has written. Until
+    /// then, `outbox` must be neither sent nor cleared.
+    pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
+        self.recode_and_charge(now, outbox);
+        self.server.seal(SOCKET, outbox);
+    }
+
+    /// Gives one deferred connection a slice, does what [`poll_transmit`](Self::poll_transmit) does, and
+    /// starts the next turn.
+    pub fn end_turn(&mut self, now: Time, outbox: &mut Outbox) {
+        if let Some(payer) = self.fair_queue.next_connection() {
+            let mut used = TimeDelta::ZERO;
+            while used < SLICE
+                && let Some((input, bytes)) = self.fair_queue.pop(payer)
+            {
+                used = used + self.handle(now, payer, input, &bytes, outbox).1;
+            }
+            if used + self.recode_and_charge(now, outbox) < SLICE {
+                self.fair_queue.remove_if_empty(payer);
+            }
+        }
+        self.poll_transmit(now, outbox);
+        self.fair_queue.begin_turn();
+    }
+
+    /// Whether a connection is deferred. The next turn should then begin at once.
+    pub fn is_behind(&self) -> bool {
+        self.fair_queue.is_busy()
+    }
+}

@@ -1,0 +1,152 @@
+//! A datagram in a trunk, and the records in it.
+//!
+//! ```text
+//! header:5  packet number:3  record...  padding  tag:8
+//! record = kind:4 bits  0:2 bits  congested:1 bit  alone:1 bit  console:3 bits  member:5 bits  length:2  body
+//! ```
+
+use std::net::SocketAddr;
+
+use hawser_codec::expand;
+
+use super::{Header, Kind, Reader, flags, split_tag, wire_len};
+use crate::crypto::SHORT_TAG_LEN;
+use crate::{Console, DropReason};
+
+const PACKET_NUMBER_LEN: usize = 3;
+/// The bytes of a datagram before its first record.
+pub const HEAD_LEN: usize = Header::LEN + PACKET_NUMBER_LEN;
+/// Bytes that the hop layer adds to a body that has a datagram to itself.
+pub const OVERHEAD: usize = HEAD_LEN + RecordHead::LEN + SHORT_TAG_LEN;
+
+/// What a record counts as, against a rate or an MTU: its size in a datagram of its own to or from
+/// `address`, with IP and UDP headers. So it does not matter how a hop packs it.
+pub fn counted_size(address: SocketAddr, body_len: usize) -> usize {
+    wire_len(address, OVERHEAD + body_len)
+}
+
+/// A datagram in a trunk, parsed but not authenticated.
+pub struct TrunkDatagram<'a> {
+    truncated_number: u32,
+    pub records: Records<'a>,
+    /// All the bytes before the tag.
+    pub tagged: &'a [u8],
+    pub tag: &'a [u8; SHORT_TAG_LEN],
+}
+
+impl<'a> TrunkDatagram<'a> {
+    pub fn head(header: Header, packet_number: u64) -> [u8; HEAD_LEN] {
+        let ([a, b, c, d, e], [.., f, g, h]) = (header.bytes(), packet_number.to_be_bytes());
+        [a, b, c, d, e, f, g, h]
+    }
+
+    pub fn parse(datagram: &'a [u8]) -> Result<Self, DropReason> {
+        let (tagged, tag) = split_tag(datagram)?;
+        let mut reader = Reader::new(tagged);
+        let [.., a, b, c] = reader.array::<HEAD_LEN>()?;
+        let truncated_number = u32::from_be_bytes([0, a, b, c]);
+        let records = Records(reader.rest());
+        // What a tag covers towards a client looks like a datagram with a record that is cut short. If that
+        // were read, it would have the same tag, and would hide the records that follow.
+        records
+            .are_whole()
+            .then_some(Self { truncated_number, records, tagged, tag })
+            .ok_or(DropReason::Malformed)
+    }
+
+    /// The full packet number that is closest to `expected` (RFC 9000, appendix A.3).
+    pub fn expand_number(&self, expected: u64) -> u64 {
+        expand(self.truncated_number.into(), 8 * PACKET_NUMBER_LEN as u32, expected)
+    }
+}
+
+/// What the tag covers in a datagram to a client: `tagged`, but of each source and repair only the path
+/// layer's tag. The client checks that tag next, so a second pass over the other bytes would add nothing.
+pub fn covered_towards_client<'a>(tagged: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
+    let (mut records, mut copied) = (Records(&tagged[HEAD_LEN..]), 0);
+    scratch.clear();
+    scratch.reserve(tagged.len());
+    while let Some(([first, _], body)) = records.next_raw() {
+        if Kind::from_number(first >> 4).is_some_and(Kind::is_data) && body.len() > SHORT_TAG_LEN {
+            let end = tagged.len() - records.0.len();
+            scratch.extend_from_slice(&tagged[copied..end - body.len()]);
+            copied = end - SHORT_TAG_LEN;
+        }
+    }
+    if copied == 0 {
+        return tagged;
+    }
+    scratch.extend_from_slice(&tagged[copied..]);
+    scratch
+}
+
+/// The fields of a record before its length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordHead {
+    pub kind: Kind,
+    /// It must have a datagram of its own, with no padding, because its path's MTU is in doubt.
+    pub alone: bool,
+    /// It was in a datagram with the ECN mark CE, on this hop or the one before.
+    pub congested: bool,
+    /// The initiator that it is from or for.
+    pub console: Console,
+    /// Its connection's number in the group.
+    pub member: u8,
+}
+
+impl RecordHead {
+    /// With the length.
+    pub const LEN: usize = 4;
+
+    pub fn new(kind: Kind, console: Console, member: u8) -> Self {
+        Self { kind, alone: false, congested: false, console, member }
+    }
+
+    pub fn bytes(self, body_len: usize) -> [u8; Self::LEN] {
+        let first = (self.kind as u8) << 4 | flags([self.alone, self.congested]);
+        let [high, low] = (body_len as u16).to_be_bytes();
+        [first, self.console.number() << 5 | self.member, high, low]
+    }
+}
+
+/// One packet of one connection.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a> {
+    pub head: RecordHead,
+    pub body: &'a [u8],
+}
+
+/// The records of a datagram. Those of an unknown kind are skipped. They end at the padding.
+#[derive(Clone, Debug)]
+pub struct Records<'a>(&'a [u8]);
+
+impl<'a> Records<'a> {
+    fn are_whole(&self) -> bool {
+        let mut records = self.clone();
+        while records.next_raw().is_some() {}
+        records.0.first().is_none_or(|first| first >> 4 == 0)
+    }
+
+    fn next_raw(&mut self) -> Option<([u8; 2], &'a [u8])> {
+        let (&[first, second, high, low], rest) = self.0.split_first_chunk()?;
+        let split = rest.split_at_checked(u16::from_be_bytes([high, low]).into());
+        let (body, rest) = split.filter(|_| first >> 4 != 0)?;
+        self.0 = rest;
+        Some(([first, second], body))
+    }
+}
+
+impl<'a> Iterator for Records<'a> {
+    type Item = Record<'a>;
+
+    fn next(&mut self) -> Option<Record<'a>> {
+        loop {
+            let ([first, second], body) = self.next_raw()?;
+            let Some(kind) = Kind::from_number(first >> 4) else { continue };
+            let (alone, congested) = (first & 1 != 0, first & 2 != 0);
+            let (console, member) = (Console::from_bits(second >> 5), second & 31);
+            let head = RecordHead { kind, alone, congested, console, member };
+            return Some(Record { head, body });
+        }
+    }
+}
