@@ -68,3 +68,11 @@ The last row is the clock bound, which loosens by 0.2 ms a second while the fibr
 A client could have been named on the wire by its address, with no table. Then a peer could send datagrams to any address of this host's network. So there are flows with ids, which count up from a
 random number: with small ids from zero, a reply from before a restart would have reached another client. The pair's streams have other names than the entry, so an end that is
 configured as one-way refuses them and never delivers an id as data.
+
+## Python
+
+The obvious binding waits for a message with the interpreter's lock released. But taking the lock again can take any time, and it would come after the last check of the clock. So the native part never
+waits for a message: Python polls a descriptor, and takes the event with the lock held. That also gives signals and asyncio for free.
+
+The second check cannot follow the message object's life, as it does in Rust. A `for` loop keeps the last message in its variable until the next one comes, so every message before a pause would
+be reported late. The receiver makes the check when the next event is asked for.

@@ -10,8 +10,9 @@ mod author;
 mod namespace;
 mod ports;
 
-use std::thread;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
+use std::{env, thread};
 
 pub use author::Author;
 pub use namespace::{ALREADY_ISOLATED, isolate};
@@ -19,6 +20,14 @@ pub use ports::{reserve_address, reserve_address_on, reserve_ports};
 
 /// How long a test waits for what should take milliseconds, however busy the machine is.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The directory of the programs that `scripts/prepare` installs with pip, and of their Python.
+pub fn python_tools() -> PathBuf {
+    let cache = env::var("XDG_CACHE_HOME").unwrap_or(env::var("HOME").unwrap() + "/.cache");
+    let directory = PathBuf::from(cache).join("hawser/python-tools/bin");
+    assert!(directory.exists(), "run scripts/test, which installs the Python tools");
+    directory
+}
 
 /// Waits until `holds` returns true, and panics after [`TIMEOUT`].
 #[track_caller]

@@ -13,8 +13,10 @@ use hawser_testkit::eventually;
 use rustix::process::Signal;
 use serde_json::Value;
 
+use hawser_testkit::python_tools;
+
 use crate::fixture::{Service, output};
-use crate::namespace::{python_tools, rerun_in_namespaces, shell};
+use crate::namespace::{rerun_in_namespaces, shell};
 use crate::package::packaging_shell;
 use crate::test_network::TestNetwork;
 

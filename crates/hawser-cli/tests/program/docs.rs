@@ -63,6 +63,14 @@ fn the_library_pages_programs_are_the_examples_that_are_compiled() {
     assert_eq!(blocks(LIBRARY, "rust"), rust.map(without_heading));
     let c = [include_str!("../../../hawser-c/examples/two_way.c")];
     assert_eq!(blocks(LIBRARY, "c"), c.map(without_heading));
+    let python = [
+        include_str!("../../../../bindings/python/examples/echo.py"),
+        include_str!("../../../../bindings/python/examples/two_way.py"),
+    ];
+    assert_eq!(
+        blocks(include_str!("../../../../docs/python.md"), "python"),
+        python.map(without_heading)
+    );
 }
 
 #[test]

@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
-use std::path::PathBuf;
 use std::process::Command;
 use std::{env, thread};
 
@@ -56,14 +55,6 @@ pub fn shell(script: &str) -> Command {
     let mut shell = Command::new("sh");
     shell.args(["-euc", script]).env("PATH", env::var("PATH").unwrap() + ":/usr/sbin:/sbin");
     shell
-}
-
-/// The directory of the programs that `scripts/prepare` installs with pip, and of their Python.
-pub fn python_tools() -> PathBuf {
-    let cache = env::var("XDG_CACHE_HOME").unwrap_or(env::var("HOME").unwrap() + "/.cache");
-    let directory = PathBuf::from(cache).join("hawser/python-tools/bin");
-    assert!(directory.exists(), "run scripts/test, which installs the Python tools");
-    directory
 }
 
 /// Runs a script that must succeed.

@@ -1,0 +1,153 @@
+//! From the data classes of `python/hawser/_config.py` to the builders.
+
+use std::fmt::Display;
+use std::str::FromStr;
+use std::time::Duration;
+
+use hawser::{PathBuilder, PeerBuilder, Role, StreamBuilder};
+use pyo3::prelude::*;
+
+use crate::{ConfigError, seconds};
+
+/// The arguments of `Endpoint.add_peer`.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct PeerConfig<'py> {
+    name: String,
+    role: String,
+    id: u32,
+    key: String,
+    public_key: String,
+    paths: Vec<Bound<'py, PyAny>>,
+    streams: Vec<Bound<'py, PyAny>>,
+    keep_alive: Option<f64>,
+    generation: u32,
+    clock_error: Option<f64>,
+    same_host: bool,
+}
+
+#[derive(FromPyObject)]
+struct PathConfig {
+    name: String,
+    connect: Option<String>,
+    listen: Option<String>,
+    relays: Vec<String>,
+    token: Option<String>,
+    rate: Option<u64>,
+    mtu: Option<u16>,
+    min_delay: Option<f64>,
+    min_delay_back: Option<f64>,
+    bind: Option<String>,
+    interface: Option<String>,
+    shared_interface: bool,
+    dscp: Option<u8>,
+}
+
+#[derive(FromPyObject)]
+pub enum StreamConfig {
+    Send {
+        name: String,
+        deadline: Option<f64>,
+        priority: String,
+        policy: Option<String>,
+        target_miss: Option<f64>,
+        budget: Option<f64>,
+    },
+    Receive {
+        name: String,
+        deadline: Option<f64>,
+        unordered: bool,
+        steady_latency: Option<f64>,
+    },
+}
+
+impl PeerConfig<'_> {
+    pub fn builder(self) -> PyResult<PeerBuilder> {
+        let role = match &*self.role {
+            "initiator" => Role::Initiator,
+            "responder" => Role::Responder,
+            _ => return Err(ConfigError::new_err("role: expected \"initiator\" or \"responder\"")),
+        };
+        let (key, public_key) = (parse(&self.key, "key")?, parse(&self.public_key, "public_key")?);
+        let mut peer = PeerBuilder::new(&self.name, role, self.id, &key, public_key);
+        peer = peer.generation(self.generation);
+        peer = time(self.keep_alive, "keep_alive")?.fold(peer, PeerBuilder::keep_alive);
+        peer = time(self.clock_error, "clock_error")?.fold(peer, PeerBuilder::clock_error);
+        if self.same_host {
+            peer = peer.same_host();
+        }
+        for path in self.paths {
+            peer = peer.path(path.extract::<PathConfig>()?.builder()?);
+        }
+        for stream in self.streams {
+            peer = peer.stream(stream.extract::<StreamConfig>()?.builder()?);
+        }
+        Ok(peer)
+    }
+}
+
+impl PathConfig {
+    fn builder(self) -> PyResult<PathBuilder> {
+        let name = &self.name;
+        let mut path = match (self.connect, self.listen, &self.relays[..], self.token) {
+            (Some(address), None, [], None) => PathBuilder::connect(name, address),
+            (None, Some(address), [], None) => PathBuilder::listen(name, address),
+            (None, None, relays @ [_, ..], Some(token)) => {
+                PathBuilder::relays(name, relays, parse(&token, "token")?)
+            }
+            _ => {
+                let remedy = "give exactly one of `connect`, `listen`, and `relays` with `token`";
+                return Err(ConfigError::new_err(format!("path `{name}`: {remedy}")));
+            }
+        };
+        path = self.rate.into_iter().fold(path, PathBuilder::rate);
+        path = self.mtu.into_iter().fold(path, PathBuilder::mtu);
+        path = time(self.min_delay, "min_delay")?.fold(path, PathBuilder::min_delay);
+        path = time(self.min_delay_back, "min_delay_back")?.fold(path, PathBuilder::min_delay_back);
+        path = optional(self.bind, "bind")?.fold(path, PathBuilder::bind);
+        path = self.interface.as_deref().into_iter().fold(path, PathBuilder::interface);
+        path = self.dscp.into_iter().fold(path, PathBuilder::dscp);
+        Ok(if self.shared_interface { path.shared_interface() } else { path })
+    }
+}
+
+impl StreamConfig {
+    pub fn builder(self) -> PyResult<StreamBuilder> {
+        let (stream, deadline) = match self {
+            Self::Send { name, deadline, priority, policy, target_miss, budget } => {
+                let mut stream = StreamBuilder::send(&name).priority(parse(&priority, "priority")?);
+                stream = optional(policy, "policy")?.fold(stream, StreamBuilder::policy);
+                stream = target_miss.into_iter().fold(stream, StreamBuilder::target_miss);
+                (budget.into_iter().fold(stream, StreamBuilder::budget), deadline)
+            }
+            Self::Receive { unordered: true, steady_latency: Some(_), .. } => {
+                let remedy = "give at most one of `unordered` and `steady_latency`";
+                return Err(ConfigError::new_err(remedy));
+            }
+            Self::Receive { name, deadline, unordered, steady_latency } => {
+                let stream = StreamBuilder::receive(&name);
+                let stream = if unordered { stream.unordered() } else { stream };
+                let latency = time(steady_latency, "steady_latency")?;
+                (latency.fold(stream, StreamBuilder::steady_latency), deadline)
+            }
+        };
+        Ok(time(deadline, "deadline")?.fold(stream, StreamBuilder::deadline))
+    }
+}
+
+/// No error quotes a key or a token.
+pub fn parse<T: FromStr<Err: Display>>(text: &str, name: &str) -> PyResult<T> {
+    text.parse().map_err(|why| ConfigError::new_err(format!("{name}: {why}")))
+}
+
+/// The value, if the setting is given.
+fn optional<T: FromStr<Err: Display>>(
+    text: Option<String>,
+    name: &str,
+) -> PyResult<impl Iterator<Item = T>> {
+    Ok(text.map(|text| parse(&text, name)).transpose()?.into_iter())
+}
+
+fn time(value: Option<f64>, name: &str) -> PyResult<impl Iterator<Item = Duration>> {
+    Ok(value.map(|value| seconds(value, name)).transpose()?.into_iter())
+}

@@ -1,0 +1,193 @@
+"""The installed package, between real sockets. `from_python.rs` runs this, and gives it an address."""
+
+import asyncio
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+
+import hawser
+from hawser import Path, Receive, Send
+
+ADDRESS = os.environ["ADDRESS"]
+EXAMPLES = pathlib.Path(__file__).parent.parent / "examples"
+TIMEOUT = 30
+# Long, so that no message misses it on however busy a machine.
+DEADLINE = 1.5
+CRANE_KEY, CONSOLE_KEY = hawser.generate_key(), hawser.generate_key()
+
+
+def add_crane(endpoint, streams, **changes):
+    path = Path("direct", connect=ADDRESS)
+    settings = dict(role="initiator", id=7, key=CONSOLE_KEY, public_key=hawser.public_key(CRANE_KEY))
+    return endpoint.add_peer("crane", **(settings | dict(paths=[path], streams=streams) | changes))
+
+
+def add_console(endpoint, streams):
+    return endpoint.add_peer(
+        "console",
+        role="responder",
+        id=7,
+        key=CRANE_KEY,
+        public_key=hawser.public_key(CONSOLE_KEY),
+        paths=[Path("direct", listen=ADDRESS)],
+        streams=streams,
+    )
+
+
+def next_event(receiver):
+    """The next but for new epochs and targets, and for changes of the link, which a busy machine may cause."""
+    while True:
+        event = receiver.recv(TIMEOUT)
+        if not isinstance(event, (hawser.NewEpoch, hawser.TargetRate, hawser.LinkDown, hawser.LinkUp)):
+            return event
+
+
+class Connected(unittest.TestCase):
+    def setUp(self):
+        self.crane = self.enterContext(hawser.Endpoint())
+        self.console = self.enterContext(hawser.Endpoint())
+        self.at_crane = add_console(self.crane, [Receive("commands", deadline=DEADLINE)])
+        self.at_console = add_crane(self.console, [Send("commands", deadline=DEADLINE, priority="high")])
+        self.sender = self.at_console.sender("commands")
+        self.epoch = self.sender.wait_for_epoch(TIMEOUT)
+
+    def test_messages_come_whole_and_in_order_and_are_counted(self):
+        messages = [b"", os.urandom(hawser.MAX_MESSAGE), bytearray(b"two"), memoryview(b"three")]
+        events = self.crane.events()
+        for seq, message in enumerate(messages):
+            self.assertEqual(self.sender.send(message, age=0.25), (self.epoch, seq))
+            event = next_event(events)
+            self.assertEqual((event.peer, event.stream), ("console", "commands"))
+            self.assertEqual((event.epoch, event.seq, event.data), (self.epoch, seq, message))
+            self.assertTrue(event.age >= 0.25 and time.monotonic_ns() < event.valid_until_ns)
+        stats = self.at_crane.stats()
+        self.assertTrue(stats.connected and stats.paths["direct"].bytes_received > hawser.MAX_MESSAGE)
+        self.assertEqual(stats.streams["commands"].received, len(messages))
+
+    def test_a_slow_program_is_told_what_was_late_and_what_was_lost(self):
+        receiver = self.at_crane.receiver("commands")
+        for message in [b"released", b"held", b"behind"]:
+            self.sender.send(message)
+        kept = next_event(receiver)
+        self.assertEqual(next_event(receiver).data, b"held")
+        time.sleep(DEADLINE)
+        late, lost = next_event(receiver), next_event(receiver)
+        self.assertEqual((type(late), late.numbers), (hawser.Late, range(1, 2)))
+        self.assertEqual((type(lost), lost.numbers), (hawser.Lost, range(2, 3)))
+        self.assertEqual(kept.data, b"released")
+
+    def test_a_sender_is_told_what_it_shed_and_that_a_stream_is_refused(self):
+        events = self.at_console.events()
+        self.sender.send(b"stale", age=2 * DEADLINE)
+        self.assertEqual(next_event(events), hawser.Shed(peer="crane", stream="commands", among=range(1), count=1))
+        self.at_console.add_stream(Send("misspelt"))
+        self.assertEqual(next_event(events), hawser.Refused(peer="crane", stream="misspelt"))
+        self.assertRaises(hawser.StreamRefused, self.at_console.sender("misspelt").wait_for_epoch, 0.1)
+        self.assertRaises(hawser.TooLong, self.sender.send, bytes(hawser.MAX_MESSAGE + 1))
+        self.assertRaises(TypeError, self.sender.send, "text")
+
+    def test_a_sender_is_told_its_target_rate(self):
+        self.sender.send(b"frame")
+        target = next(event for event in self.sender.events() if isinstance(event, hawser.TargetRate))
+        self.assertTrue(target.bits_per_second > 0 and self.sender.target_rate() > 0)
+        self.assertFalse(target.survives_a_cut)
+
+    def test_closing_ends_a_loop_in_another_thread(self):
+        seen = []
+        reader = threading.Thread(target=seen.extend, args=[self.at_crane.receiver("commands")])
+        reader.start()
+        self.sender.send(b"last")
+        self.at_console.close_stream("commands")
+        self.assertRaises(hawser.Closed, self.sender.send, b"more")
+        self.crane.close()
+        reader.join(TIMEOUT)
+        self.assertIn(b"last", [event.data for event in seen if isinstance(event, hawser.Message)])
+        self.assertEqual([type(event) for event in seen[-2:]], [hawser.EpochEnded, hawser.StreamClosed])
+        self.assertRaises(hawser.Closed, self.crane.peers)
+
+    def test_a_task_that_keeps_cancelling_its_wait_misses_nothing(self):
+        async def run():
+            receiver, numbers = self.at_crane.receiver("commands"), []
+            while len(numbers) < 100:
+                try:
+                    async with asyncio.timeout(0.002):
+                        event = await receiver.recv_async()
+                except TimeoutError:
+                    self.sender.send(b"tick")
+                else:
+                    numbers += [event.seq] if isinstance(event, hawser.Message) else []
+            return numbers
+
+        self.assertEqual(asyncio.run(asyncio.wait_for(run(), TIMEOUT)), list(range(100)))
+
+
+class Alone(unittest.TestCase):
+    def test_wrong_settings_are_named_and_leave_the_endpoint_working(self):
+        with hawser.Endpoint() as endpoint:
+            for words, streams, changes in [
+                ("role", [], dict(role="boss")),
+                ("key: expected a private key", [], dict(key="secret")),
+                ("exactly one of", [], dict(paths=[Path("none")])),
+                (r"path\[thin\].mtu", [], dict(paths=[Path("thin", connect=ADDRESS, mtu=5)])),
+                ("`deadline` is -1", [Send("video", deadline=-1)], {}),
+                ("unknown priority", [Send("video", priority="urgent")], {}),
+                (r"receive\[video\].delivery", [Receive("video", steady_latency=1)], {}),
+            ]:
+                self.assertRaisesRegex(ValueError, words, add_crane, endpoint, streams, **changes)
+            self.assertRaises(TypeError, add_crane, endpoint, ["video"])
+            self.assertRaisesRegex(hawser.Error, "no peer `crane`", endpoint.peer, "crane")
+            with self.assertWarnsRegex(hawser.ConfigWarning, "target_miss"):
+                add_crane(endpoint, [Send("video", target_miss=0.1)])
+        self.assertRaisesRegex(hawser.ConfigError, "absent.toml", hawser.Endpoint, "absent.toml")
+
+    def test_a_wait_ends_at_its_timeout_and_at_a_signal(self):
+        def interrupt(*_):
+            raise KeyboardInterrupt
+
+        signal.signal(signal.SIGALRM, interrupt)
+        peer = add_crane(self.enterContext(hawser.Endpoint()), [Send("commands"), Receive("video")])
+        sender, receiver = peer.sender("commands"), peer.receiver("video")
+        self.assertRaises(TimeoutError, receiver.recv, 0.01)
+        self.assertRaises(hawser.NoEpoch, sender.wait_for_epoch, 0.01)
+        for wait in [receiver.recv, sender.wait_for_epoch]:
+            with self.assertRaises(KeyboardInterrupt):
+                signal.setitimer(signal.ITIMER_REAL, 0.05)
+                wait()
+
+
+class Examples(unittest.TestCase):
+    def test_echo_answers_from_its_own_process(self):
+        directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
+        (directory / "crane.toml").write_text(f"""
+            [[peer]]
+            name = "console"
+            role = "responder"
+            id = 7
+            key = "{CRANE_KEY}"
+            public_key = "{hawser.public_key(CONSOLE_KEY)}"
+            receive = [{{ name = "commands", deadline = "{DEADLINE}s" }}]
+            send = [{{ name = "answers", deadline = "{DEADLINE}s" }}]
+            path = [{{ name = "direct", rate = "10Mbit/s", listen = "{ADDRESS}" }}]""")
+        (directory / "crane.toml").chmod(0o600)
+        crane = self.enterContext(subprocess.Popen([sys.executable, EXAMPLES / "echo.py"], cwd=directory))
+        self.addCleanup(crane.kill)
+        streams = [Send("commands", deadline=DEADLINE), Receive("answers", deadline=DEADLINE)]
+        peer = add_crane(self.enterContext(hawser.Endpoint()), streams)
+        peer.sender("commands").wait_for_epoch(TIMEOUT)
+        peer.sender("commands").send(b"hoist")
+        self.assertEqual(next_event(peer.receiver("answers")).data, b"done: hoist")
+
+    def test_two_way_prints_each_answer(self):
+        program = (EXAMPLES / "two_way.py").read_text().replace("127.0.0.1:7317", ADDRESS)
+        printed = subprocess.check_output([sys.executable, "-c", program], text=True, timeout=TIMEOUT)
+        self.assertEqual(printed, "done: hoist\ndone: slew\ndone: stop\n")
+
+
+if __name__ == "__main__":
+    unittest.main()
