@@ -33,6 +33,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [endpoint-speed](endpoint-speed.md) | Where a crane's processor time goes, and what reduced it. |
 | [relay-speed](relay-speed.md) | The same for a relay. |
 | [lab-across-machines](lab-across-machines.md) | Judge each stream where it ends. |
+| [lab-bundles](lab-bundles.md) | Carry emulated links in bundles, inside their own delay. What the test network does. |
 | [recorded-links](recorded-links.md) | The links own a shared bottleneck, so the simulator and the lab play recordings alike. |
 | [scale](scale.md) | Why nothing coordinates, and what broke on the way to 4,000 cranes. |
 | [fleet-keys](fleet-keys.md) | A fleet's keys are derived, not stored. |

@@ -21,15 +21,7 @@ centre's start moved 70 ms ahead of the crane's, it charged 84 false breaches: t
 start before the offset was added, so the first 70 ms of deliveries all seemed to come at once. A test now covers both
 signs.
 
-**The real delay.** Two network namespaces were joined by a tunnel that held each packet for 1.5 ms, so that a message met
-3 ms of real delay. The median delay went from 9.9 to 10.4 ms, and no `min_delay` alarm was raised. The half millisecond
-is the fifth that is left in on purpose, since a round trip does not show how it is split.
-
-**The proxies.** A socket for each stream, hop and relay would be 768,000 at full size. One for each stream and hop, with a
-loopback address for each relay, is 24,000 over all hosts. They cost about 3 µs for each datagram, of which 73% is in the
-kernel. GSO can do little for them: at 45 Mbit/s a link lets out about one full datagram in each 250 µs slot. With 94
-cranes on 12 cores, the same load for each core as 250 on 32, they used 3.3 to 3.6 cores, were 1.4 ms late at the 99th
-percentile and dropped nothing. 250 on 32 was not run for this entry.
+**The real delay and the proxies** were both redone for 0.2. [`lab-bundles.md`](lab-bundles.md) has that.
 
 **A wrong guess.** Threads were first sized by messages a second alone. 400 streams of 50 a second got one thread in each
 proxy and ran 1.6 s late, on cores that were nearly full anyway: reports and heartbeats cost about what 600 messages a

@@ -176,7 +176,7 @@ struct Options {
     #[arg(long)]
     own_clocks: bool,
     /// Give an endpoint a thread for each so many messages a second of its streams, and a relay
-    /// half as many [default: 100,000 with a shared hop; else 16,000 to 50,000, by the cores to spare]
+    /// half as many [default: 64,000 with a shared hop; else 16,000 to 50,000, by the cores to spare]
     #[arg(long, value_name = "N")]
     pps_per_thread: Option<f64>,
 }

@@ -68,8 +68,9 @@ impl Settings {
     /// At the lower limit a thread adds almost no delay. At the upper limit it costs less for each
     /// message, and still uses well under one core, which leaves room for bursts.
     const PPS_PER_THREAD: RangeInclusive<f64> = 16_000.0..=50_000.0;
-    /// A centre on shared hops has few, full threads, since each has trunks of its own: 50 consoles.
-    const PPS_PER_FULL_THREAD: f64 = 100_000.0;
+    /// A centre on shared hops has few, full threads. Connections choose threads in groups of 32, and
+    /// this is one group of consoles. Two overload a thread on a slow machine.
+    const PPS_PER_FULL_THREAD: f64 = 64_000.0;
     /// The lab's own threads then use under two thirds of a core each.
     const PPS_PER_LAB_THREAD: f64 = 64_000.0;
     /// The same for those that also pack and unpack bundles, with room for a slower machine.

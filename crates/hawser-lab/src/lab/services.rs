@@ -20,6 +20,10 @@ use crate::process::Process;
 use hawser_sim::scenario::{self, Change, End, Hop, Incident, StreamRef};
 use hawser_sim::time::SECOND;
 
+/// The most messages a second in a process that has a shared hop. That hop is one link, so one of the
+/// proxy's threads must carry it, and this takes up to two thirds of a slow core.
+const MOST_SHARED: f64 = 256_000.0;
+
 /// One endpoint or relay.
 pub struct Service {
     /// Its process, which is not started yet.
@@ -163,13 +167,16 @@ fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
         scenario::Process::Relay { .. } => None,
     });
     let named: BTreeSet<_> = named.collect();
-    let mut process_groups = BTreeMap::<_, Vec<_>>::new();
+    let (mut process_groups, mut work) = (BTreeMap::<_, Vec<_>>::new(), 0.0);
     for &stream in layout.streams(end) {
         let centre = (0..plan.centres).find(|&c| plan.centre_streams(c).contains(&stream));
         let key = match named.get(&stream) {
-            Some(_) => (Some(stream), None),
-            None => (None, centre.filter(|_| end == End::Sender)),
+            Some(_) => (Some(stream), None, 0),
+            None => (None, centre.filter(|_| end == End::Sender), (work / MOST_SHARED) as usize),
         };
+        if plan.scenario.shares(Hop::beside(end)) {
+            work += plan.work(&[stream]);
+        }
         process_groups.entry(key).or_default().push(stream);
     }
     let first =

@@ -48,8 +48,8 @@ pub struct LinkId {
 /// A link. Each datagram keeps a `Tag` of the driver's, such as the relay that it is for; replayed
 /// and forged ones take a real one's.
 ///
-/// Times are on any clock of the driver's that does not go back. The link allocates only while the
-/// number of datagrams in flight is growing, and its rate and delay bound that.
+/// Times are on any clock of the driver's that does not go back. Its rate and delay bound the memory
+/// that it uses.
 #[derive(Debug)]
 pub struct Link<Tag> {
     id: LinkId,
@@ -141,7 +141,7 @@ impl<Tag: Copy> Link<Tag> {
         } else if let Some((bottleneck, elapsed)) = self.bottleneck.as_mut().zip(elapsed) {
             match self.loss.takes(now) {
                 true => self.leave_queue(entry, Err(Dropped::Lost), datagram),
-                false => bottleneck.offer(elapsed, bytes, (entry, queue::copy(datagram))),
+                false => bottleneck.offer(elapsed, bytes, (entry, datagram.to_vec())),
             }
         } else {
             let departure = self.limit_rate(now, bytes);
@@ -177,7 +177,6 @@ impl<Tag: Copy> Link<Tag> {
     pub fn poll_carried(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
         while let Some(Outcome { item: (entry, datagram), departure }) = self.poll_bottleneck(now) {
             self.leave_queue(entry, departure.ok_or(Dropped::QueueFull), &datagram);
-            queue::recycle(datagram);
         }
         while let Some((due, tag, datagram)) = self.in_flight.pop(now) {
             let origin = self.origin.unwrap_or(Nanos::MAX);
