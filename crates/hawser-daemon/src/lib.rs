@@ -16,5 +16,6 @@ pub mod log;
 pub mod monitor;
 pub mod relay;
 
+mod cost;
 mod fleet;
 mod secrets;

@@ -33,6 +33,25 @@ fn the_references_commands_make_what_its_files_need() {
     fixture.write("endpoint.toml", endpoint);
     fixture.write("relay.toml", relay);
     fixture.run("check --other-host endpoint.toml relay.toml");
+    expect_costs(&fixture.run("check --other-host endpoint.toml"));
+}
+
+/// The example has a fibre and radios. The figures are checked only for what must always hold.
+fn expect_costs(printed: &str) {
+    let rows = |label: &str| {
+        let lines = printed.lines().filter(|line| line.trim_start().starts_with(label));
+        let cells = |line: &str| {
+            let after_label = line.trim_start().split("  ").skip(1);
+            Vec::from_iter(after_label.filter_map(|cell| cell.trim().parse::<f64>().ok()))
+        };
+        Vec::from_iter(lines.map(cells))
+    };
+    let (_, offer) = printed.split_once("`policy = \"lean\"` for ").expect(printed);
+    let (stream, _) = offer.split_once(',').unwrap();
+    let [usual, lean] = &rows(stream)[..] else { panic!("{printed}") };
+    assert!(usual[0] > 1.0 && usual[1..].iter().sum::<f64>() > 1.0, "{printed}");
+    assert!(lean[0] > 1.0 && lean[1..].iter().sum::<f64>() < 0.2, "{printed}");
+    assert!(rows("idle")[0].iter().all(|gigabytes| (1.0..10.0).contains(gigabytes)), "{printed}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use hawser::Direction;
 use hawser::config::{ConfigError, EndpointSettings, Settings};
 
 use crate::commands::service::{warn, warn_of_host};
+use crate::cost::Costs;
 use crate::diagnosis::permission_warnings;
 
 /// Check an endpoint's or a relay's configuration without running it
@@ -15,6 +16,9 @@ use crate::diagnosis::permission_warnings;
 /// is stricter than the service, which runs without a path whose name is not found or whose token has
 /// expired. It warns if this host lacks a path's interface, address or route, or if two paths would
 /// leave by one interface, and if the mode of a secret's file is too open or too strict.
+///
+/// For a single endpoint's file, it also prints the bytes that the first peer will cost on each path,
+/// and the one line that would make that cheaper.
 #[derive(clap::Args)]
 pub struct Args {
     /// The files to check
@@ -55,6 +59,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 // A program that links the library needs no gateway, so this is no error yet.
                 warn(endpoint.require_gateways().map_err(|e| e.in_file(file)).err().as_slice());
                 println!("{}: ok, an endpoint ({})", file.display(), contents(&endpoint));
+                // That takes a moment, which is too long for a fleet's files or a service's start.
+                if args.config.len() == 1 && !args.allow_outages {
+                    print_costs(&endpoint);
+                }
             }
             Err(error) => {
                 eprintln!("error: {error}");
@@ -63,6 +71,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(outcome)
+}
+
+fn print_costs(endpoint: &EndpointSettings) {
+    if let Some(peer) = endpoint.peers.first() {
+        let name = &peer.name;
+        println!("Peer {name} costs this on each path, both ways together. Loss adds repairs.");
+        print!("{}", Costs::of(peer));
+    }
 }
 
 fn contents(endpoint: &EndpointSettings) -> String {
