@@ -42,6 +42,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [library](library.md) | One adapter for each worker, events that stay with their stream, and C structures that can grow. Unordered, steady and two-way delivery. |
 | [reloading](reloading.md) | A reload compares settings, and a failed look-up is an outage. |
 | [modems](modems.md) | The sockets mend themselves below the protocol, and the kernel is asked what is wrong. |
+| [tunnel](tunnel.md) | One device for all peers, a stream for each class, and the peers' addresses as in WireGuard. |
 | [arm64](arm64.md) | What has run on ARM64, and what a processor without AES instructions would cost. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |
 | [version-3-attack](version-3-attack.md) | An attack on the draft of version 3, and what was done about each finding. |

@@ -16,12 +16,13 @@ if grep -E "$test_code" symbols; then exit 1; fi
 strip -o stripped "$HAWSER_BUILD/hawser-service"
 cmp stripped "$hawser"
 
-# The units are sound, and hardened to an exposure of at most 1.5 out of 10.
-for kind in endpoint relay; do
+# The units are sound, and hardened to an exposure of at most 1.5 out of 10, or 2.5 with a tunnel's privilege.
+for unit in endpoint:15 relay:15 tunnel:25; do
+    kind=${unit%:*}
     sed "s|/usr/bin/hawser|$hawser|" "$ROOT/lib/systemd/system/hawser-$kind@.service" >hawser-$kind@.service
     complaints=$(systemd-analyze verify --man=no --recursive-errors=no ./hawser-$kind@main.service 2>&1)
     test -z "$complaints"
-    systemd-analyze security --offline=yes --threshold=15 ./hawser-$kind@main.service >/dev/null
+    systemd-analyze security --offline=yes --threshold=${unit#*:} ./hawser-$kind@main.service >/dev/null
 done
 
 # Every command has a page that renders. They come from the package's file, since a small system may

@@ -1,4 +1,4 @@
-//! Batched UDP, kernel timestamps and precise timers on Linux. It knows nothing of the protocol.
+//! Batched UDP, TUN devices, kernel timestamps and precise timers on Linux. It knows nothing of the protocol.
 //!
 //! A thread owns a [`Poller`], an [`Inbox`] and any number of [`Socket`]s. Only [`Poller::wait`] and
 //! [`Waker::wait`] block. Nothing allocates after set-up, unless peers are unreachable. Every time is
@@ -36,6 +36,7 @@ mod send;
 mod socket;
 mod sys;
 mod tempo;
+mod tun;
 mod unreachable;
 mod uplink;
 
@@ -47,4 +48,5 @@ pub use send::Outgoing;
 pub use socket::{Options, Socket, SteeringKey, is_missing_interface};
 pub use sys::{raise_file_limit, reserve_descriptors, reserve_heap};
 pub use tempo::Tempo;
+pub use tun::{Layer, Link, TunQueue};
 pub use uplink::{HostFault, HostNetwork, Uplink};

@@ -1,4 +1,4 @@
-//! Asks the kernel about neighbours and routes. See rtnetlink(7).
+//! Asks the kernel about neighbours and routes, and changes them. See rtnetlink(7).
 
 use std::io::{self, Read};
 use std::net::IpAddr;
@@ -11,7 +11,7 @@ const ATTRIBUTE_HEADER: usize = 4;
 /// The size of `ndmsg` and of `rtmsg`, one of which starts each message's body.
 pub(crate) const FIXED_PART: usize = 12;
 
-/// A socket for requests. None of them needs a privilege.
+/// A socket for requests. Those that only read need no privilege.
 pub(crate) struct Netlink {
     socket: Socket,
     buffer: Vec<u8>,
@@ -52,7 +52,12 @@ impl Netlink {
                     Some(libc::NLMSG_DONE) => return Ok(()),
                     Some(libc::NLMSG_ERROR) => {
                         let code = u32_at(body, 0).unwrap_or(0).cast_signed();
-                        return Err(io::Error::from_raw_os_error(-code));
+                        // Zero is an acknowledgement.
+                        return if code == 0 {
+                            Ok(())
+                        } else {
+                            Err(io::Error::from_raw_os_error(-code))
+                        };
                     }
                     _ => visit(Body(body)),
                 }

@@ -271,3 +271,10 @@ pub enum Recode {
         window: u16,
     },
 }
+
+/// The longest message that travels in one packet if `mtu` is the least of the paths' MTUs. A longer one
+/// is split, and needs all of its parts.
+pub fn longest_unsplit_message(mtu: u16) -> usize {
+    use crate::wire::symbol::{OVERHEAD, Piece};
+    crate::handshake::max_symbol(mtu.into()) - OVERHEAD - Piece::OVERHEAD
+}

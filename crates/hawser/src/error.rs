@@ -22,6 +22,14 @@ pub enum Error {
         /// What the system said.
         cause: io::Error,
     },
+    /// The tunnel's device could not be set up.
+    #[error("tunnel: cannot {action}: {cause}{}", device_remedy(cause))]
+    Device {
+        /// What was being done, such as "make hawser0".
+        action: String,
+        /// What the system said.
+        cause: io::Error,
+    },
     /// The system refused a thread, a descriptor or random bytes.
     #[error("the system refused a resource: {0}{remedy}", remedy = remedy(.0))]
     System(io::Error),
@@ -96,6 +104,19 @@ fn remedy(cause: &io::Error) -> &'static str {
         (ErrorKind::PermissionDenied, _) => "; use a port above 1023, or grant the privilege",
         (_, Some(ENODEV)) => "; use one of this host's interfaces, from `ip link`",
         (_, Some(EMFILE)) => "; raise the limit on open files",
+        _ => "",
+    }
+}
+
+fn device_remedy(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        ErrorKind::PermissionDenied | ErrorKind::NotFound => {
+            "; it needs CAP_NET_ADMIN and /dev/net/tun, so use the unit hawser-tunnel@ or run it as root"
+        }
+        ErrorKind::AlreadyExists => "; remove the host's own route, or set `routes = false`",
+        ErrorKind::InvalidInput | ErrorKind::ResourceBusy => {
+            "; choose a `device` that the host does not have"
+        }
         _ => "",
     }
 }

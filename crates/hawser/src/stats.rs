@@ -10,7 +10,7 @@ pub use hawser_proto::{
     RecvStats, SendPathStats, SendStats,
 };
 
-use crate::config::{Direction, PeerSettings, StreamSettings};
+use crate::config::{Direction, PeerSettings, Prefix, StreamSettings};
 
 /// An endpoint, whether library or gateway.
 #[derive(Clone, Debug, Default)]
@@ -152,6 +152,10 @@ pub struct Failures {
     pub late: u64,
     /// A gateway sent them to a port at which nothing listens.
     pub unreachable: u64,
+    /// Packets that the tunnel did not take, because the peer may not send from their source address.
+    pub not_allowed: u64,
+    /// The source address of the last of those, if there was one in the last few seconds.
+    pub last_not_allowed: Option<Prefix>,
     /// Whether nothing listens at a receiver's gateway, to judge by the latest messages.
     pub no_listener: bool,
 }

@@ -24,6 +24,7 @@ mod setup;
 mod streams;
 mod supervisor;
 mod support;
+mod tunnel;
 mod two_way;
 mod video;
 mod watch;

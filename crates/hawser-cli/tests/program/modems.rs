@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use hawser::config::text::Text;
 use hawser_daemon::diagnosis::{Diagnosis, Fault};
 use hawser_daemon::log::Event;
-use hawser_daemon::monitor::{self, EndpointStatus, PathState, PathStatus, Target};
+use hawser_daemon::monitor::{EndpointStatus, PathState, PathStatus};
 use hawser_proto::Role;
 use hawser_testkit::eventually;
 
 use crate::fixture::{Fixture, Service, output};
 use crate::load::Load;
-use crate::namespace::{rerun_in_namespaces, run, wire, within};
+use crate::namespace::{rerun_in_namespaces, run, status_within, wire, within};
 use crate::test_network::{CONSOLE, CRANE, key};
 
 /// The crane's best route is the fibre. Its modem leads to a router, which has no NAT yet. The centre
@@ -114,11 +114,7 @@ impl Port {
 }
 
 fn status(host: &str) -> EndpointStatus {
-    let target: Target = "127.0.0.1:9740".parse().unwrap();
-    match within(host, || target.status(10).unwrap().service) {
-        monitor::Service::Endpoint(endpoint) => *endpoint,
-        relay => panic!("{relay:?}"),
-    }
+    status_within(host, 9740)
 }
 
 fn path(host: &str, peer: u32, name: &str) -> PathStatus {
@@ -234,6 +230,10 @@ fn a_path_waits_for_its_address_or_its_interface_whether_it_connects_or_listens(
         ip -n crane route add default via 10.8.0.2 table 8";
     for (keys, warning) in [
         (["connect = '10.9.0.1:7002'\nbind = '10.8.0.1'", MODEM.1[1]], "path[5g].bind"),
+        (
+            ["listen = '0.0.0.0:7002'\ninterface = 'wwan0'", "connect = '10.8.0.1:7002'"],
+            "no `wwan0`",
+        ),
         (["listen = '10.8.0.1:7002'", "connect = '10.8.0.1:7002'"], "path[5g].listen"),
         (
             ["listen = '10.8.0.1:7002'\ninterface = 'wwan0'", "connect = '10.8.0.1:7002'"],
@@ -250,6 +250,19 @@ fn a_path_waits_for_its_address_or_its_interface_whether_it_connects_or_listens(
         wait_for_modem(true);
         port.assert_undisturbed();
         run("ip -n crane link delete wwan0; ip -n crane rule delete table 8");
+    }
+}
+
+#[test]
+fn an_end_that_listens_on_all_addresses_answers_from_the_one_that_was_called() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture =
+        network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT, "ip -n centre address add 10.9.0.2 dev lo"]);
+    // The NAT passes no answer from the centre's own link, nor from the address that the other peer called.
+    for listen in ["listen = '0.0.0.0:7002'", "listen = '[::]:7002'"] {
+        let other = "connect = '10.9.0.2:7002'\ninterface = 'wwan0'";
+        let [first, second] = [MODEM.1[0], other].map(|connect| [("5g", [connect, listen])]);
+        Port::start(&fixture, "", &[&first, &second]).assert_undisturbed();
     }
 }
 

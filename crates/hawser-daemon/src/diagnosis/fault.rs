@@ -92,6 +92,9 @@ faults! {
     /// The path is fast enough, but the clock bound cannot prove that, now or after a long cut.
     ClockUncertain = "clock_uncertain",
 
+    /// A peer sends packets into the tunnel from an address that is not among its `allowed` ones.
+    NotAllowed = "not_allowed",
+
     // The reasons why a relay refuses a client.
     /// The client's token is not from any of the relay's secrets.
     WrongToken = "wrong_token",

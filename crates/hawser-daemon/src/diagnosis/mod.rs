@@ -32,8 +32,8 @@ pub struct Diagnosis {
 }
 
 /// A fault and its remedy. In the text, `{keys}` stands for
-/// [`KEYS`], `{order}` for [`ORDER`], `{mtu}` for the lowest MTU that was discovered, and
-/// `{seconds}` for how long the first path has been failing.
+/// [`KEYS`], `{order}` for [`ORDER`], `{mtu}` for the lowest MTU that was discovered,
+/// `{source}` for an address that was not allowed, and `{seconds}` for how long the first path has been failing.
 type Cause = (Fault, &'static str);
 
 const KEYS: &str =
@@ -125,6 +125,9 @@ impl<'a> Affected<'a> {
             message += &format!(", on {}", Vec::from_iter(paths.iter().map(describe)).join(", "));
         }
         let mut remedy = remedy.replace("{keys}", KEYS).replace("{order}", ORDER);
+        if let Some(source) = stream.and_then(|stream| stream.failures.last_not_allowed) {
+            remedy = remedy.replace("{source}", &source.to_string());
+        }
         if let Some(mtu) = peer.connection.paths.iter().filter_map(|path| path.send.mtu).min() {
             remedy = remedy.replace("{mtu}", &mtu.to_string());
         }
@@ -193,6 +196,9 @@ fn path_cause(peer: &PeerSnapshot, index: usize) -> Option<Cause> {
 fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
     match &stream.protocol {
         ProtocolStats::Sender(stats) => stats.refused.then_some(UNMATCHED),
+        ProtocolStats::Receiver(_) if stream.failures.last_not_allowed.is_some() => {
+            Some(NOT_ALLOWED)
+        }
         ProtocolStats::Receiver(_) => stream.failures.no_listener.then_some(NO_LISTENER),
     }
 }
@@ -201,6 +207,11 @@ const UNMATCHED: Cause = (
     Fault::Unmatched,
     "the peer has no receive stream of this name, so nothing can be sent. Add one to the peer's \
      file, or correct the name",
+);
+
+const NOT_ALLOWED: Cause = (
+    Fault::NotAllowed,
+    "its packets from {source} are dropped. If that address is the peer's, add it to its `allowed`",
 );
 
 const NO_LISTENER: Cause = (

@@ -3,18 +3,20 @@
 
 mod reload;
 
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use hawser::Error;
-use hawser::config::EndpointSettings;
+use hawser::config::{EndpointSettings, TunnelSettings};
 use hawser::runtime::pool::OnPanic;
 use hawser::runtime::{Adapter, EndpointControl, Engine};
 
+use crate::adapters::tunnel::Tunnel;
 use crate::adapters::two_way::TwoWayAdapter;
 use crate::adapters::udp::{KeptSockets, UdpAdapter};
-use crate::log::{Log, Logger, Output};
+use crate::log::{Event, Log, Logger, Output};
 use crate::monitor::{Listener, Monitor};
 
 /// The longest that a stop waits for a peer. Every other peer is without service meanwhile, if the
@@ -30,6 +32,7 @@ pub struct Gateway {
     engine: Engine,
     log: Log,
     kept: KeptSockets,
+    tunnel: Option<Tunnel>,
     threads: Option<NonZeroUsize>,
     metrics: Option<SocketAddr>,
     _monitor: Monitor,
@@ -45,12 +48,16 @@ impl Gateway {
         let listener = Listener::bind(settings.metrics)?;
         let ((log, writer), kept) = (Log::new(), KeptSockets::default());
         // The `ready` lines come first, but are not written unless everything below succeeds.
-        let adapters = || Ok(adapters(&log.logger, &kept));
+        let mut tunnel = settings.tunnel.as_ref().map(Tunnel::open).transpose()?;
+        let adapters = || adapters(&log.logger, &kept, tunnel.as_mut());
         let engine = Engine::start(settings.threads, settings.peers, OnPanic::Abort, adapters)?;
         let monitor = listener.serve_endpoint(engine.control.clone())?;
+        if let Some(TunnelSettings { device, mtu, .. }) = settings.tunnel {
+            log.logger.write(None, Event::TunnelReady { device, mtu });
+        }
         writer.start(out.into())?;
         let (threads, metrics) = (settings.threads, settings.metrics);
-        Ok(Self { engine, log, kept, threads, metrics, _monitor: monitor })
+        Ok(Self { engine, log, kept, tunnel, threads, metrics, _monitor: monitor })
     }
 
     /// A handle for adding lines to its log.
@@ -75,9 +82,17 @@ impl Drop for Gateway {
 }
 
 /// The adapters of one worker.
-fn adapters(logger: &Logger, kept: &KeptSockets) -> Vec<Box<dyn Adapter>> {
-    vec![
+fn adapters(
+    logger: &Logger,
+    kept: &KeptSockets,
+    tunnel: Option<&mut Tunnel>,
+) -> io::Result<Vec<Box<dyn Adapter>>> {
+    let mut adapters: Vec<Box<dyn Adapter>> = vec![
         Box::new(UdpAdapter::new(logger.clone(), kept.clone())),
         Box::new(TwoWayAdapter::new(logger.clone())),
-    ]
+    ];
+    if let Some(tunnel) = tunnel {
+        adapters.push(Box::new(tunnel.adapter(logger)?));
+    }
+    Ok(adapters)
 }

@@ -5,7 +5,7 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
 use hawser::Error;
-use hawser::config::{EndpointSettings, PathSocket, PeerSettings, StreamSettings};
+use hawser::config::{EndpointSettings, PathSocket, PeerSettings, StreamSettings, TunnelSettings};
 use hawser::runtime::try_socket;
 
 use super::Gateway;
@@ -22,18 +22,30 @@ impl Gateway {
         if settings.metrics != self.metrics {
             return Err(Error::NeedsRestart("metrics"));
         }
+        match (&self.tunnel, &settings.tunnel) {
+            (Some(tunnel), Some(new)) if tunnel.can_become(new) => {}
+            (None, None) => {}
+            _ => return Err(Error::NeedsRestart("tunnel.device`, `ethernet` or `addresses")),
+        }
+        let old_tunnel = self.tunnel.as_ref().map(|tunnel| tunnel.settings().clone());
         let old = self.engine.control.running();
         try_sockets(&old, &settings.peers)?;
-        let outcome = self.change_to(&settings.peers).inspect_err(|_| {
+        let outcome = self.change_to(&settings.peers, settings.tunnel.as_ref()).inspect_err(|_| {
             // A failure that the trial could not detect, such as running out of descriptors. If the
             // rollback also fails, the first error is still the one to report.
-            self.change_to(&Vec::from_iter(old.into_values())).ok();
+            self.change_to(&Vec::from_iter(old.into_values()), old_tunnel.as_ref()).ok();
         });
         self.kept.keep_only([]);
         outcome
     }
 
-    fn change_to(&self, wanted: &[PeerSettings]) -> Result<Changes, Error> {
+    fn change_to(
+        &mut self,
+        wanted: &[PeerSettings],
+        tunnel: Option<&TunnelSettings>,
+    ) -> Result<Changes, Error> {
+        // First, since a route that the host has already must not cost any stream its epoch.
+        self.tunnel.iter_mut().zip(tunnel).try_for_each(|(tunnel, new)| tunnel.update(new))?;
         let streams = wanted.iter().flat_map(|peer| &peer.streams);
         let one_way = streams.filter(|it| it.gateway.is_some_and(|it| it.two_way.is_none()));
         self.kept.keep_only(one_way.filter_map(StreamSettings::listens_at));
@@ -59,7 +71,7 @@ fn try_sockets(old: &HashMap<String, PeerSettings>, wanted: &[PeerSettings]) -> 
     let mut tried: HashSet<_> = old_paths().collect();
     for peer in wanted.iter().filter(|&peer| old.get(&peer.name) != Some(peer)) {
         peer.validate()?;
-        for stream in &peer.streams {
+        for stream in peer.streams.iter().filter(|stream| stream.tunnel_class.is_none()) {
             gateway_of(peer, stream)?;
             if let Some(address) = stream.listens_at() {
                 UdpSocket::bind(trial(address))

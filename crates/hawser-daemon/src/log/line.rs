@@ -71,6 +71,13 @@ pub enum Event {
         /// The stream's gateway, or where the relay listens, with the port that it really got.
         address: SocketAddr,
     },
+    /// The tunnel's device is up, with its addresses and routes.
+    TunnelReady {
+        /// Its name.
+        device: String,
+        /// Its MTU.
+        mtu: u16,
+    },
     /// Numbering starts from zero, and nothing of an earlier epoch follows.
     NewEpoch {
         /// The same at both ends.
@@ -263,6 +270,7 @@ impl Event {
         match self {
             Self::Alarm { .. } | Self::ReloadFailed { .. } => Level::Error,
             Self::Ready { .. }
+            | Self::TunnelReady { .. }
             | Self::NewEpoch { .. }
             | Self::EpochEnded { clean: true, .. }
             | Self::LinkUp

@@ -113,6 +113,9 @@ counters! {
     /// Messages that were sent to a gateway address at which nothing listens.
     unreachable as "delivery_failures_total" ["reason" = "unreachable"]
         { Receiver: failures.unreachable }
+    /// Packets that the tunnel dropped, because the peer may not send from their source address.
+    not_allowed as "delivery_failures_total" ["reason" = "not_allowed"]
+        { Receiver: failures.not_allowed }
 }
 
 counters! {

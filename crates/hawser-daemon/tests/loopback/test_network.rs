@@ -146,7 +146,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
 
 pub fn settings(threads: usize, peers: impl IntoIterator<Item = PeerSettings>) -> EndpointSettings {
     let peers = peers.into_iter().collect();
-    EndpointSettings { threads: NonZeroUsize::new(threads), metrics: None, peers, warnings: vec![] }
+    EndpointSettings { threads: NonZeroUsize::new(threads), peers, ..EndpointSettings::default() }
 }
 
 /// An endpoint with one end of connection 1.

@@ -14,6 +14,7 @@ use super::settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, StreamSettings,
 };
 use super::text::Text;
+use super::tunnel::TunnelEntry;
 use super::validate::{check_peers, check_threads};
 
 const SHORTEST_LOOK_UP: TimeDelta = TimeDelta::from_millis(100);
@@ -39,13 +40,27 @@ impl EndpointFile {
             warnings: Vec::new(),
         };
         host.prepare(&self.addresses());
-        let peers = self.peers.iter().map(|entry| resolver.peer(entry, entry.streams()?));
+        self.tunnel.iter().try_for_each(TunnelEntry::check_classes)?;
+        let peers = self.peers.iter().map(|entry| resolver.peer(entry, self.streams_of(entry)?));
         let peers = peers.collect::<Result<Vec<_>, _>>()?;
         check_peers(&peers)?;
         check_ports(&peers)?;
         check_outputs(&peers)?;
         let (threads, metrics) = (self.threads, self.metrics);
-        Ok(EndpointSettings { threads, metrics, peers, warnings: resolver.warnings })
+        let tunnel = self.tunnel.as_ref().map(|it| it.resolve(&self.peers, &peers)).transpose()?;
+        Ok(EndpointSettings { threads, metrics, tunnel, peers, warnings: resolver.warnings })
+    }
+
+    /// A peer's own streams, and those of the tunnel if it is in that.
+    fn streams_of(&self, peer: &PeerEntry) -> Result<Vec<StreamSettings>, ConfigError> {
+        let mut streams = peer.streams()?;
+        if !peer.allowed.is_empty() {
+            let message =
+                "this is for a tunnel; add a [tunnel] table, as `hawser init --tunnel` writes it";
+            let no_tunnel = || Table::of_peer(&peer.name).error("allowed", message);
+            streams.extend(self.tunnel.as_ref().ok_or_else(no_tunnel)?.streams(peer.role));
+        }
+        Ok(streams)
     }
 
     /// The address of each relay and peer that it connects to, as written.
@@ -60,9 +75,10 @@ impl EndpointFile {
 }
 
 impl EndpointSettings {
-    /// Checks that every stream has a gateway, as it must in `hawser endpoint`.
+    /// Checks that every stream outside the tunnel has a gateway, as it must in `hawser endpoint`.
     pub fn require_gateways(&self) -> Result<(), ConfigError> {
-        let Some((peer, stream)) = streams(&self.peers).find(|(_, it)| it.gateway.is_none()) else {
+        let lacks_one = |it: &StreamSettings| it.gateway.is_none() && it.tunnel_class.is_none();
+        let Some((peer, stream)) = streams(&self.peers).find(|(_, it)| lacks_one(it)) else {
             return Ok(());
         };
         let message = "missing; give the application's UDP address, such as \"127.0.0.1:7000\"";

@@ -12,7 +12,9 @@ use serde::de::{self, Deserializer};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_untagged::UntaggedEnumVisitor;
 
+use super::prefix::Prefix;
 use super::text::{self, Text};
+use super::tunnel::TunnelEntry;
 
 /// A stream's deadline unless its file says otherwise.
 pub const DEFAULT_DEADLINE: TimeDelta = TimeDelta::from_millis(60);
@@ -43,6 +45,8 @@ pub struct EndpointFile {
     /// The default of [`PathEntry::shared_interface`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared_interface: bool,
+    /// A network device whose packets go to the peers that have `allowed` addresses.
+    pub tunnel: Option<TunnelEntry>,
     /// Pools that paths refer to by name.
     #[serde(default, rename = "pool", skip_serializing_if = "BTreeMap::is_empty")]
     pub pools: BTreeMap<String, PoolEntry>,
@@ -87,6 +91,10 @@ pub struct PeerEntry {
     /// Both ends run on one host, and so read one clock. The ends verify this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub same_host: bool,
+    /// The addresses in the tunnel that are this peer's. It gets the packets to them, and may send
+    /// from no others.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub allowed: Vec<Prefix>,
     /// The streams to the peer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub send: Vec<SendEntry>,
@@ -114,6 +122,7 @@ impl PeerEntry {
             generation: None,
             clock_error: None,
             same_host: false,
+            allowed: Vec::new(),
             send: Vec::new(),
             receive: Vec::new(),
             two_way: Vec::new(),

@@ -14,6 +14,7 @@ mod error;
 mod file;
 mod host;
 mod path;
+mod prefix;
 mod relay;
 mod resolver;
 mod settings;
@@ -21,6 +22,7 @@ mod source;
 #[cfg(test)]
 mod tests;
 pub mod text;
+mod tunnel;
 mod two_way;
 mod validate;
 mod write;
@@ -44,11 +46,13 @@ pub use hawser_proto::{
     Recode, Redundancy, RelayAddress, RelayConfig, Role, Route, Token, TokenClaims,
 };
 pub use host::{Host, Isolated, System};
+pub use prefix::{Prefix, PrefixMap};
 pub use settings::{
     Direction, EndpointSettings, GatewaySettings, PathSocket, PeerSettings, RelaySettings,
     StreamSettings, TwoWayEnd,
 };
 pub use source::EndpointSource;
+pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelSettings};
 pub use validate::validate_relay;
 pub(crate) use validate::{check_peers, check_threads};
 

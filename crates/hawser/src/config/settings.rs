@@ -10,6 +10,7 @@ use hawser_proto::{
 
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
+use super::tunnel::TunnelSettings;
 
 /// An endpoint's file, checked and ready to run.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +19,8 @@ pub struct EndpointSettings {
     pub threads: Option<NonZeroUsize>,
     /// Where metrics are served, if the operator says.
     pub metrics: Option<SocketAddr>,
+    /// The IP or Ethernet tunnel, if it has one.
+    pub tunnel: Option<TunnelSettings>,
     /// Their names differ, and so do their ids within a role.
     pub peers: Vec<PeerSettings>,
     /// What will work, but probably not as meant, or not for long; and the
@@ -72,6 +75,8 @@ pub struct StreamSettings {
     pub delivery: Delivery,
     /// Where the application is. A program that links the library needs none.
     pub gateway: Option<GatewaySettings>,
+    /// If it carries packets of the tunnel, the index of their class.
+    pub tunnel_class: Option<usize>,
 }
 
 impl StreamSettings {
@@ -85,6 +90,7 @@ impl StreamSettings {
             redundancy: Redundancy::default(),
             delivery: Delivery::default(),
             gateway: None,
+            tunnel_class: None,
         }
     }
 

@@ -87,7 +87,7 @@ impl Adapter for LibraryAdapter {
         self.streams.remove(&key).into_iter().for_each(|entry| entry.stream.unregister());
     }
 
-    fn read(&mut self, _: u32, waiting: &mut Vec<StreamKey>) {
+    fn read(&mut self, _: u32, _: Option<hawser_proto::Time>, waiting: &mut Vec<StreamKey>) {
         self.waiting_streams.take(&mut self.taken);
         let keys = self.taken.iter().map(|(key, _)| key);
         waiting.extend(keys.filter(|key| self.streams.contains_key(key)));

@@ -96,7 +96,11 @@ impl Endpoint {
 
     #[doc(hidden)]
     pub fn with_settings(settings: EndpointSettings) -> Result<Self, Error> {
-        let EndpointSettings { threads, peers, warnings, .. } = settings;
+        let EndpointSettings { threads, peers, warnings, tunnel, .. } = settings;
+        if tunnel.is_some() {
+            let message = "the library has none; run this file with `hawser endpoint`";
+            return Err(ConfigError::new("tunnel", message).into());
+        }
         let registry = Arc::<Registry>::default();
         let adapters = || Ok(vec![Box::new(LibraryAdapter::new(&registry)?) as Box<dyn Adapter>]);
         let engine = Engine::start(threads, peers, OnPanic::Unwind, adapters)?;

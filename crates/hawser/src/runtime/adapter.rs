@@ -5,7 +5,7 @@ use std::io;
 use std::os::fd::AsFd;
 
 use hawser_io::{Inbox, Poller};
-use hawser_proto::{Accepted, Connection, Event, SendError, Seq, StreamId, Time};
+use hawser_proto::{Accepted, Connection, Event, SendError, Seq, StreamId, Time, TimeDelta};
 
 use super::poll_key::PollKey;
 use crate::Error;
@@ -23,6 +23,12 @@ pub trait Adapter: Send {
     /// Registers the descriptors that belong to no single stream.
     fn start(&mut self, _watcher: Watcher<'_>) -> io::Result<()> {
         Ok(())
+    }
+
+    /// The longest that the worker may sleep, if the adapter needs a limit. `empty_at` is at most twice
+    /// this before a message came, unless the thread was held up.
+    fn look_every(&self) -> Option<TimeDelta> {
+        None
     }
 
     /// Whether a stream is this adapter's. A stream goes to the first adapter that says so.
@@ -62,7 +68,8 @@ pub trait Adapter: Send {
 
     /// Reads the [shared descriptor](Watcher::watch_shared) with this number, and adds to `waiting`
     /// each send stream that now has messages. Each of them is fed in this turn.
-    fn read(&mut self, _descriptor: u32, _waiting: &mut Vec<StreamKey>) {}
+    /// If `empty_at` is known, everything that waits there came after that time.
+    fn read(&mut self, _descriptor: u32, _empty_at: Option<Time>, _waiting: &mut Vec<StreamKey>) {}
 
     /// Gives a send stream its waiting messages, or a bounded number of them. All earlier events of
     /// the stream have been handled.

@@ -44,6 +44,7 @@ pub(super) struct Worker {
     waiting: Vec<StreamKey>,
     wall: WallClock,
     maintenance: Interval,
+    look_every: TimeDelta,
     /// Counts the maintenances, up to [`ROUNDS`].
     round: usize,
 }
@@ -81,12 +82,13 @@ impl Work for Worker {
                 caught_up &= self.read(key);
             }
         }
-        let adapters = &mut self.host.adapters.all;
+        let Adapters { all: adapters, poller } = &mut self.host.adapters;
         for &token in ready {
             match token.into() {
                 PollKey::Stream(key) => self.waiting.push(key),
                 PollKey::Shared { adapter, number } => {
-                    adapters[adapter].read(number, &mut self.waiting);
+                    let empty_at = poller.empty_at(token).map(Time::from_nanos);
+                    adapters[adapter].read(number, empty_at, &mut self.waiting);
                 }
                 PollKey::Socket(_) => {}
             }
@@ -100,7 +102,7 @@ impl Work for Worker {
         if !caught_up || self.endpoint.is_behind() {
             return AT_ONCE;
         }
-        let next = self.maintenance.next().min(began + LOOK_EVERY);
+        let next = self.maintenance.next().min(began + self.look_every);
         self.endpoint.next_wakeup().map_or(next, |time| time.min(next))
     }
 }
@@ -112,7 +114,9 @@ impl Worker {
             let (adapter, watcher) = adapters.get(index);
             adapter.start(watcher)?;
         }
+        let limits = adapters.all.iter().filter_map(|adapter| adapter.look_every());
         Ok(Self {
+            look_every: limits.fold(LOOK_EVERY, TimeDelta::min),
             endpoint: Endpoint::default(),
             host: Host { adapters, sockets, peers: Peers::default() },
             inbox: Inbox::new()?,

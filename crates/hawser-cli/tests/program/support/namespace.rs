@@ -6,6 +6,7 @@ use std::os::fd::AsFd;
 use std::process::Command;
 use std::{env, thread};
 
+use hawser_daemon::monitor::{EndpointStatus, Service, Target};
 use hawser_testkit::ALREADY_ISOLATED;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
@@ -89,4 +90,13 @@ pub fn within<T: Send>(network: &str, work: impl FnOnce() -> T + Send) -> T {
         work()
     };
     thread::scope(|scope| scope.spawn(visit).join().unwrap())
+}
+
+/// The status of the endpoint that serves its metrics on this port of that network.
+pub fn status_within(network: &str, port: u16) -> EndpointStatus {
+    let target: Target = format!("127.0.0.1:{port}").parse().unwrap();
+    match within(network, || target.status(10).unwrap().service) {
+        Service::Endpoint(endpoint) => *endpoint,
+        relay => panic!("{relay:?}"),
+    }
 }

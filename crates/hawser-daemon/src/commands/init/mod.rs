@@ -1,5 +1,7 @@
 //! `hawser init`
 
+mod tunnel;
+
 use std::fs;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -54,13 +56,23 @@ pub struct Args {
     /// The first of five TCP ports, on which they serve their metrics; by default 50 above --port
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65531))]
     metrics_port: Option<u16>,
+    /// Write a crane and its centre with an IP tunnel between them instead, for two machines
+    #[arg(long)]
+    tunnel: bool,
+    /// With --tunnel: the address or DNS name at which the crane reaches the centre; once for each path
+    #[arg(long, value_name = "HOST", requires = "tunnel", default_value = "centre.example")]
+    centre: Vec<String>,
 }
 
 /// A file's name within the directory, its text and its mode.
 type File = (String, String, u32);
 
-pub fn run(Args { directory, port, metrics_port }: Args) -> anyhow::Result<ExitCode> {
-    let files = plan(port, metrics_port.unwrap_or(port + 50))?;
+pub fn run(
+    Args { directory, port, metrics_port, tunnel, centre }: Args,
+) -> anyhow::Result<ExitCode> {
+    let metrics_port = metrics_port.unwrap_or(port + 50);
+    let files =
+        if tunnel { tunnel::plan(&centre, port, metrics_port)? } else { plan(port, metrics_port)? };
     // Check first, so that a failure does not leave a mix of new and old files.
     if let Some(file) = files.iter().map(|(name, ..)| directory.join(name)).find(|f| f.exists()) {
         return Err(secrets::exists(&file));
@@ -72,6 +84,10 @@ pub fn run(Args { directory, port, metrics_port }: Args) -> anyhow::Result<ExitC
         secrets::create(&directory.join(name), text, *mode)?;
     }
 
+    if tunnel {
+        tunnel::print_next_steps(&directory);
+        return Ok(ExitCode::SUCCESS);
+    }
     println!("Start each of these, in any order:\n");
     for (path, ..) in PATHS {
         println!("  hawser relay {}", directory.join(format!("relay-{path}.toml")).display());

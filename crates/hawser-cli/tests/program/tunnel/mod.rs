@@ -1,0 +1,284 @@
+//! The IP and Ethernet tunnel, between network namespaces, from the files of `hawser init --tunnel`.
+
+mod protocols;
+
+use hawser_daemon::diagnosis::Fault;
+use hawser_daemon::log::Event;
+use hawser_daemon::monitor::EndpointStatus;
+use hawser_testkit::eventually;
+
+use crate::fixture::{Fixture, Service};
+use crate::namespace::{
+    is_permitted, rerun_in_namespaces, run, shell, status_within, wire, within,
+};
+use crate::test_network::changes;
+
+/// The crane has a fibre and a radio of limited rates, and a PLC behind it. A second crane has one link.
+const NETWORK: &str = "
+    link fibre 1 crane centre
+    link radio 2 crane centre
+    link yard 3 second centre
+    link cabinet 50 plc crane
+    ip -n plc route add default via 10.50.0.2
+    for host in crane centre; do
+        ip netns exec $host sh -c 'echo 1 >/proc/sys/net/ipv4/ip_forward'
+        for name in fibre radio; do
+            tc -n $host qdisc add dev $name root tbf rate 42mbit burst 32k latency 100ms
+        done
+    done";
+
+struct Tunnel {
+    fixture: Fixture,
+}
+
+struct Ends {
+    centre: Service,
+    _crane: Service,
+}
+
+impl Tunnel {
+    fn new() -> Self {
+        wire(&["centre", "crane", "second", "plc"], NETWORK);
+        let fixture = Fixture::new();
+        fixture.run("init --tunnel --centre 10.1.0.2 --centre 10.2.0.2");
+        Self { fixture }
+    }
+
+    fn start(&self) -> Ends {
+        let ends = Ends { centre: self.start_end("centre"), _crane: self.start_end("crane") };
+        reaches("centre", "10.77.0.2");
+        ends
+    }
+
+    fn start_end(&self, host: &str) -> Service {
+        within(host, || self.fixture.start(&format!("endpoint {host}.toml")))
+    }
+
+    /// Writes the second crane's file, and returns its table for the centre's. Its connection is on another
+    /// of the centre's threads, and shares the first crane's port.
+    fn second_crane(&self, allowed: &str) -> String {
+        let first_path_only = |file| {
+            let text = self.fixture.read(file).replace("id = 1", "id = 34");
+            text[..text.rfind("[[peer.path]]").unwrap()].to_owned()
+        };
+        let own = first_path_only("crane.toml").replace("10.77.0.2/", "10.77.0.3/");
+        self.fixture.write("second.toml", &own.replace("10.1.0.2", "10.3.0.2"));
+        self.fixture.edit("centre.toml", "metrics", "threads = 4\nmetrics");
+        let centre = first_path_only("centre.toml");
+        let table = centre[centre.find("[[peer]]").unwrap()..].replace("\"crane\"", "\"second\"");
+        let line = table.lines().find(|line| line.starts_with("allowed")).unwrap();
+        table.replace(line, &format!("allowed = [{allowed}]"))
+    }
+
+    fn append(&self, file: &str, text: &str) {
+        self.fixture.write(file, &(self.fixture.read(file) + text));
+    }
+}
+
+#[must_use]
+fn may_make_devices() -> Option<()> {
+    rerun_in_namespaces().filter(|()| is_permitted(shell("ip tuntap add trial mode tun")))
+}
+
+#[track_caller]
+fn on(host: &str, command: &str) -> String {
+    run(&format!("ip netns exec {host} {command}"))
+}
+
+/// Whether a ping with these arguments is answered.
+fn pings(host: &str, arguments: &str) -> bool {
+    let ping = format!("ip netns exec {host} ping -c 1 -W 0.3 {arguments}");
+    shell(&ping).output().unwrap().status.success()
+}
+
+#[track_caller]
+fn reaches(host: &str, arguments: &str) {
+    eventually(&format!("{host} reaches {arguments}"), || pings(host, arguments));
+}
+
+fn endpoint(host: &str) -> EndpointStatus {
+    status_within(host, 7350)
+}
+
+/// The messages that the first crane has sent in one class.
+fn sent(class: &str) -> u64 {
+    let (status, name) = (endpoint("crane"), format!("tunnel.{class}.back"));
+    status.streams().find(|stream| stream.name == name).unwrap().messages.sent
+}
+
+#[test]
+fn dscps_and_ports_choose_the_stream_and_a_full_packet_is_not_split() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    // With only one path and no redundancy, each source symbol is sent once.
+    for file in ["crane.toml", "centre.toml"] {
+        let text = tunnel.fixture.read(file).replace("0ms\" }", "0ms\", policy = 'copies' }");
+        tunnel.fixture.write(file, &text[..text.rfind("[[peer.path]]").unwrap()]);
+    }
+    let _ends = tunnel.start();
+    let mtu: u16 = on("crane", "cat /sys/class/net/hawser0/mtu").trim().parse().unwrap();
+
+    let to_port =
+        |port| format!("echo | ip netns exec crane socat -u - udp-sendto:10.77.0.1:{port}");
+    let ping = |tos| format!("ip netns exec crane ping -c 1 -W 0.3 -Q {tos} 10.77.0.1 || true");
+    for (class, send) in [
+        ("urgent", ping(0xb8)),
+        ("urgent", to_port(502)),
+        ("bulk", ping(0x20)),
+        ("other", to_port(503)),
+    ] {
+        let classes = ["urgent", "bulk", "other"];
+        let before = classes.map(sent);
+        run(&send);
+        let expected = std::array::from_fn(|it| before[it] + u64::from(classes[it] == class));
+        eventually(&send, || classes.map(sent) == expected);
+    }
+
+    let sources = || endpoint("crane").peers[0].paths[0].send.figures.counts.sources;
+    let (before, messages) = (sources(), sent("bulk"));
+    run(&format!(
+        "ip netns exec crane ping -c 20 -i 0.01 -W 1 -M do -Q 0x20 -s {} 10.77.0.1",
+        mtu - 28
+    ));
+    eventually("they are counted", || sent("bulk") == messages + 20);
+    assert!((1..=20).contains(&(sources() - before)));
+}
+
+#[test]
+fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let second_table = tunnel.second_crane("'10.77.0.3', 'fd77::3'");
+    for (file, own) in [("centre.toml", "fd77::1/64"), ("second.toml", "fd77::3/64")] {
+        tunnel.fixture.edit(file, "addresses = [", &format!("addresses = ['{own}', "));
+    }
+    tunnel.fixture.edit("second.toml", "allowed = [", "allowed = ['fd77::1', '10.50.0.0/24', ");
+    tunnel.fixture.edit("crane.toml", "[\"10.77.0.1\"]", "['10.77.0.0/24']");
+    let (ends, _second) = (tunnel.start(), tunnel.start_end("second"));
+    let epochs = || {
+        let mut epochs = Vec::from_iter(endpoint("crane").streams().map(|it| it.epoch.clone()));
+        epochs.sort();
+        epochs
+    };
+    eventually("every stream has an epoch", || epochs().iter().all(Option::is_some));
+    let before = epochs();
+
+    // The PLC is not the first crane's yet.
+    assert!(!pings("plc", "10.77.0.1"));
+    let is_named = |address| {
+        let diagnoses = endpoint("centre").diagnoses;
+        diagnoses.iter().any(|it| it.fault == Fault::NotAllowed && it.message.contains(address))
+    };
+    eventually("the address is named", || is_named("10.50.0.1"));
+
+    tunnel.fixture.edit("centre.toml", "allowed = [", "allowed = ['10.50.0.0/24', ");
+    tunnel.append("centre.toml", &second_table);
+    assert_eq!(ends.centre.reload(), Ok(changes(6, 0, 0)));
+    // The kernel picks the queue by the flow, so most of these begin on another crane's thread.
+    for arguments in ["10.77.0.3", "10.50.0.1", "-M do -s 1232 fd77::3", "-s 9000 10.77.0.2"] {
+        reaches("centre", arguments);
+    }
+    reaches("second", "10.50.0.1");
+
+    // The second crane poses as the first, and as the PLC. Nothing of that reaches the centre's host.
+    let echoes = || on("centre", "awk '/^Icmp: [0-9]/ { print $2 }' /proc/net/snmp");
+    let heard = echoes();
+    for address in ["10.77.0.2", "10.50.0.1"] {
+        let dropped = endpoint("centre").messages.not_allowed;
+        on("second", &format!("ip address add {address} dev lo"));
+        let spoof = format!("-I {address} 10.77.0.1");
+        eventually("it is dropped", || {
+            assert!(!pings("second", &spoof));
+            endpoint("centre").messages.not_allowed > dropped
+        });
+    }
+    assert_eq!(echoes(), heard);
+
+    tunnel.fixture.edit("centre.toml", "'10.50.0.0/24', ", "");
+    assert_eq!(ends.centre.reload(), Ok(changes(0, 0, 0)));
+    assert_eq!(on("centre", "ip route show 10.50.0.0/24"), "");
+    assert_eq!(epochs(), before);
+}
+
+#[test]
+fn an_ethernet_tunnel_carries_broadcasts_and_takes_only_the_allowed_mac_addresses() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    for (file, old, allowed) in [
+        ("crane.toml", "[\"10.77.0.1\"]", "['00:00:00:00:00:00/0']"),
+        ("centre.toml", "[\"10.77.0.2\"]", "['02:00:00:00:01:00/40']"),
+    ] {
+        tunnel.fixture.edit(file, old, allowed);
+        tunnel.fixture.edit(file, "[tunnel]", "[tunnel]\nethernet = true");
+    }
+    tunnel.append("centre.toml", &tunnel.second_crane("'02:00:00:00:02:00/40'"));
+    let _ends = ["centre", "crane", "second"].map(|host| tunnel.start_end(host));
+    on("crane", "ip link set hawser0 address 02:00:00:00:01:07");
+    on("second", "ip link set hawser0 address 02:00:00:00:01:08");
+    reaches("centre", "-s 3000 10.77.0.2");
+    eventually("the second crane's answers are dropped", || {
+        assert!(!pings("centre", "10.77.0.3"));
+        let diagnoses = endpoint("centre").diagnoses;
+        diagnoses.iter().any(|it| it.message.contains("02:00:00:00:01:08"))
+    });
+    on("second", "ip link set hawser0 address 02:00:00:00:02:08");
+    reaches("centre", "10.77.0.3");
+}
+
+#[test]
+fn a_device_that_cannot_be_made_or_changed_is_named_and_disturbs_nothing() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let refuses =
+        |words| within("centre", || tunnel.fixture.refuses("endpoint centre.toml", words));
+    tunnel.fixture.edit("centre.toml", "hawser0", "fibre");
+    refuses(&["cannot make fibre", "choose a `device`"]);
+    tunnel.fixture.edit("centre.toml", "\"fibre\"", "\"hawser0\"");
+    let program = env!("CARGO_BIN_EXE_hawser");
+    let file = tunnel.fixture.path("centre.toml");
+    let unprivileged =
+        format!("setpriv --bounding-set=-all {program} endpoint {} 2>&1 || true", file.display());
+    assert!(on("centre", &unprivileged).contains("CAP_NET_ADMIN"));
+
+    let ends = tunnel.start();
+    let good = tunnel.fixture.read("centre.toml");
+    for (from, to, words) in [
+        ("allowed = [", "allowed = ['10.60.0.0/24', '10.3.0.0/24', ", "cannot route 10.3.0.0/24"),
+        ("10.77.0.1/24", "10.78.0.1/24", "restart the service"),
+    ] {
+        // Were any of the file to take effect, the streams of this class would start again.
+        tunnel.fixture.write("centre.toml", &good.replace(from, to).replace("200ms", "300ms"));
+        let why = ends.centre.reload().unwrap_err();
+        assert!(why.contains(words), "{why}");
+        assert_eq!(on("centre", "ip route show 10.60.0.0/24"), "");
+    }
+    tunnel.fixture.write("centre.toml", &good);
+    assert_eq!(ends.centre.reload(), Ok(changes(0, 0, 0)));
+    reaches("centre", "10.77.0.2");
+
+    on("centre", "ip link delete hawser0");
+    ends.centre.wait_for(|it| matches!(it, Event::Alarm { alarm: Fault::NoInterface, .. }));
+}
+
+#[test]
+fn a_mistake_in_a_tunnels_file_is_named_with_its_remedy() {
+    for (from, to, words) in [
+        ("[\"10.77.0.1\"]", "['10.77.0.1/24']", ["peer[centre].allowed", "write 10.77.0.0/24"]),
+        ("[\"10.77.0.1\"]", "['10.77.0.1', '10.77.0.1']", ["allowed", "also allowed to"]),
+        ("[\"10.77.0.1\"]", "['02:00:00:00:00:01']", ["allowed", "the wrong kind"]),
+        ("[\"10.77.0.1\"]", "['10.77.0']", ["allowed", "such as \"10.0.7.0/24\""]),
+        ("[\"10.77.0.1\"]", "['10.0.0.0/8']", ["path[path-1].interface", "into the tunnel itself"]),
+        ("dscp = [46]", "dscp = [184]", ["tunnel.class[urgent].dscp", "0 to 63"]),
+        ("dscp = [1, 8], ", "", ["tunnel.class[bulk]", "matches nothing"]),
+        ("\"other\",", "'other', ports = [22],", ["tunnel.class[other]", "add a last one"]),
+        ("\"bulk\"", "'urgent'", ["tunnel.urgent", "rename one"]),
+        ("addresses = [", "mtu = 1200\naddresses = ['fd77::2/64', ", ["tunnel.mtu", "1280"]),
+        ("\"hawser0\"", "'a name'", ["tunnel.device", "up to 15"]),
+    ] {
+        let fixture = Fixture::new();
+        fixture.run("init --tunnel --centre 10.1.0.2");
+        fixture.edit("crane.toml", from, to);
+        fixture.refuses("check crane.toml", &words);
+    }
+    Fixture::new().refuses("init --tunnel --centre 10.1.0.2:7300", &["--centre", "no port"]);
+}

@@ -1,0 +1,281 @@
+//! One worker's part of the tunnel: its queue of the device, and its peers' streams.
+//!
+//! The device gives no arrival times. So a packet's deadline runs from when its queue was last seen
+//! empty, which is never too late. As in the UDP gateway, the clock is read again after a packet has been
+//! handed over.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use hawser::config::{PeerSettings, StreamSettings};
+use hawser::runtime::backlog::{StreamEvent, only};
+use hawser::runtime::clock::now;
+use hawser::runtime::packed::{BatchQueue, Packed};
+use hawser::runtime::pool::owner;
+use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
+use hawser::stats::Failures;
+use hawser::{Direction, Error};
+use hawser_io::{Layer, TunQueue};
+use hawser_proto::{Event, MAX_MESSAGE, Seq, Time, TimeDelta};
+use rustc_hash::FxHashMap;
+
+use super::packet::Headers;
+use super::{Label, Peer, Shared, Table};
+use crate::diagnosis::Fault;
+use crate::log::{self, Logger, Losses, StreamLog, StreamName};
+
+/// The numbers of its two descriptors.
+const DEVICE: u32 = 0;
+const PASSED: u32 = 1;
+/// The most packets that one turn reads. It is the length of the device's queue.
+const BATCH: usize = 500;
+/// A packet looks up to twice this much older than it is. An idle worker wakes this often.
+const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(2);
+/// For how long a source address that was not allowed is shown.
+const SHOW_NOT_ALLOWED_FOR: TimeDelta = TimeDelta::from_secs(10);
+
+pub(crate) struct TunnelAdapter {
+    /// There is none once an operator has deleted the device.
+    device: Option<TunQueue>,
+    /// When the device's queue was last seen empty.
+    empty_at: Time,
+    layer: Layer,
+    shared: Arc<Shared>,
+    /// This worker's index, its queue of those in `shared`, and a buffer for what is in that.
+    worker: usize,
+    passed: (Arc<BatchQueue<Label>>, Packed<Label>),
+    /// A recent copy of the one in `shared`.
+    table: Arc<Table>,
+    logger: Logger,
+    streams: Streams,
+    buffer: Box<[u8]>,
+}
+
+#[derive(Default)]
+struct Streams {
+    all: FxHashMap<StreamKey, Stream>,
+    /// The send stream that takes each peer's packets of each class.
+    senders: FxHashMap<(Peer, usize), StreamKey>,
+    /// The packets of this turn, and how many streams have not been fed theirs.
+    bytes: Vec<u8>,
+    unfed: usize,
+}
+
+struct Stream {
+    peer: Peer,
+    class: usize,
+    log: StreamLog,
+    failures: Failures,
+    /// A sender's packets in [`Streams::bytes`], each with the start of its deadline.
+    waiting: Vec<(Range<usize>, Time)>,
+    /// When a receiver last got a packet that was not allowed.
+    not_allowed_at: Time,
+}
+
+impl TunnelAdapter {
+    /// For the worker whose queue was the last to be added to `shared`.
+    pub(super) fn new(device: TunQueue, layer: Layer, shared: Arc<Shared>, logger: Logger) -> Self {
+        let worker = shared.passed.read().len() - 1;
+        let (passed, table) = (shared.passed.read()[worker].clone(), shared.table.read().clone());
+        Self {
+            device: Some(device),
+            // The first queue may hold packets from when the device was set up.
+            empty_at: Time::default(),
+            layer,
+            shared,
+            worker,
+            passed: (passed, Packed::default()),
+            table,
+            logger,
+            streams: Streams::default(),
+            buffer: vec![0; MAX_MESSAGE].into(),
+        }
+    }
+
+    fn read_device(&mut self, waiting: &mut Vec<StreamKey>) {
+        let (queues, sent_at) = (self.shared.passed.read(), self.empty_at);
+        for _ in 0..BATCH {
+            let asked_at = now();
+            let Some(device) = &self.device else { return };
+            let packet = match device.recv(&mut self.buffer) {
+                Ok(Some(packet)) => packet,
+                Ok(None) => return self.empty_at = asked_at,
+                // Its descriptor would stay ready for ever. The streams of gateways go on.
+                Err(_) => {
+                    self.device = None;
+                    if self.worker == 0 {
+                        self.logger.write(None, device_deleted());
+                    }
+                    return;
+                }
+            };
+            let Some(headers) = Headers::parse(self.layer, packet) else { continue };
+            let class = headers.class(&self.table.classes);
+            let peers = match headers.destination {
+                Some(address) => {
+                    self.table.owners.get(address).map_or(&[][..], std::slice::from_ref)
+                }
+                None => &self.table.peers,
+            };
+            for &peer in peers {
+                let label = Label { peer, class, sent_at };
+                match owner(peer.0.group(), queues.len()) {
+                    worker if worker == self.worker => self.streams.push(label, packet, waiting),
+                    worker => _ = queues[worker].push(label, packet),
+                }
+            }
+        }
+    }
+
+    /// Hands a packet to the host, if the peer may send it.
+    fn deliver(&mut self, key: StreamKey, seq: Seq, packet: &[u8], valid_until: Time) {
+        let stream = self.streams.all.get_mut(&key).expect("it has been added");
+        let source = Headers::parse(self.layer, packet).map(|headers| headers.source);
+        if source.and_then(|source| self.table.owners.get(source)) != Some(&stream.peer) {
+            stream.failures.not_allowed += 1;
+            (stream.failures.last_not_allowed, stream.not_allowed_at) = (source, now());
+        } else if self.device.as_ref().is_none_or(|device| device.send(packet).is_err()) {
+            stream.failures.lost += 1;
+            stream.log.write(StreamEvent::lost(only(seq)));
+        } else if now() > valid_until {
+            stream.failures.late += 1;
+            stream.log.write(StreamEvent::Late(only(seq)));
+        }
+    }
+
+    fn refresh_table(&mut self) {
+        self.table = self.shared.table.read().clone();
+    }
+}
+
+impl Streams {
+    /// The packet is dropped if its stream is not there, as for a moment during a reload.
+    fn push(&mut self, label: Label, packet: &[u8], waiting: &mut Vec<StreamKey>) {
+        let Some(&key) = self.senders.get(&(label.peer, label.class)) else { return };
+        let stream = self.all.get_mut(&key).expect("a sender is one of all");
+        if stream.waiting.is_empty() {
+            waiting.push(key);
+            self.unfed += 1;
+        }
+        stream.waiting.push((self.bytes.len()..self.bytes.len() + packet.len(), label.sent_at));
+        self.bytes.extend_from_slice(packet);
+    }
+
+    fn stop_sending(&mut self, key: StreamKey) {
+        let Stream { peer, class, .. } = self.all[&key];
+        // A new stream may have taken its place while it was closing.
+        if self.senders.get(&(peer, class)) == Some(&key) {
+            self.senders.remove(&(peer, class));
+        }
+    }
+}
+
+impl Adapter for TunnelAdapter {
+    fn start(&mut self, watcher: Watcher<'_>) -> io::Result<()> {
+        self.device.iter().try_for_each(|device| watcher.watch_shared(device, DEVICE))?;
+        watcher.watch_shared(&*self.passed.0, PASSED)
+    }
+
+    fn look_every(&self) -> Option<TimeDelta> {
+        Some(LOOK_EVERY)
+    }
+
+    fn carries(&self, stream: &StreamSettings) -> bool {
+        stream.tunnel_class.is_some()
+    }
+
+    fn add_stream(
+        &mut self,
+        key: StreamKey,
+        peer: &PeerSettings,
+        stream: &StreamSettings,
+        _: Watcher<'_>,
+    ) -> Result<(), Error> {
+        self.refresh_table();
+        let name = StreamName::new(&peer.name, &stream.name);
+        let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
+        // The protocols in the tunnel find their losses by themselves.
+        let log = StreamLog::new(&self.logger, name, paths, Losses::Summarised);
+        let class = stream.tunnel_class.expect("it carries no other");
+        let peer = (peer.config.id, peer.config.role);
+        if stream.direction == Direction::Send {
+            self.streams.senders.insert((peer, class), key);
+        }
+        let (failures, waiting, not_allowed_at) = Default::default();
+        self.streams
+            .all
+            .insert(key, Stream { peer, class, log, failures, waiting, not_allowed_at });
+        Ok(())
+    }
+
+    fn close_stream(&mut self, stream: &mut SendStream<'_>, _: Watcher<'_>) {
+        self.streams.stop_sending(stream.key);
+    }
+
+    fn remove_stream(&mut self, key: StreamKey, _: Watcher<'_>) {
+        self.streams.stop_sending(key);
+        self.streams.all.remove(&key);
+    }
+
+    fn read(&mut self, descriptor: u32, empty_at: Option<Time>, waiting: &mut Vec<StreamKey>) {
+        if descriptor == DEVICE {
+            self.empty_at = self.empty_at.max(empty_at.unwrap_or_default());
+            self.read_device(waiting);
+        } else {
+            let (queue, batch) = &mut self.passed;
+            queue.take(batch);
+            batch.iter().for_each(|(label, packet)| self.streams.push(label, packet, waiting));
+        }
+    }
+
+    fn feed(&mut self, SendStream { key, sink, .. }: &mut SendStream<'_>) {
+        let (Streams { all, bytes, unfed, .. }, now) = (&mut self.streams, now());
+        let Stream { waiting, log, failures, .. } = all.get_mut(key).expect("it has been added");
+        for (place, sent_at) in waiting.drain(..) {
+            match sink.send(now, sent_at, &bytes[place]) {
+                Ok(sent) if sent.shed => _ = log.write(StreamEvent::shed(sent.seq, 1)),
+                Ok(_) => {}
+                Err(why) => {
+                    failures.refused += 1;
+                    log.write(StreamEvent::Refused { count: 1, why });
+                }
+            }
+        }
+        *unfed -= 1;
+        if *unfed == 0 {
+            bytes.clear();
+        }
+    }
+
+    fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {
+        let event = match event {
+            Event::Delivered { seq, payload, valid_until, .. } => {
+                return self.deliver(key, seq, payload, valid_until);
+            }
+            Event::Lost(range) => StreamEvent::lost(range),
+            Event::Connection(event) => StreamEvent::Connection(event),
+        };
+        self.streams.all.get_mut(&key).expect("it has been added").log.write(event);
+    }
+
+    fn flush(&mut self) {}
+
+    fn maintain(&mut self, _: &mut Vec<StreamKey>) {
+        self.refresh_table();
+        let now = now();
+        for Stream { log, failures, not_allowed_at, .. } in self.streams.all.values_mut() {
+            log.poll();
+            failures.last_not_allowed.take_if(|_| now - *not_allowed_at > SHOW_NOT_ALLOWED_FOR);
+        }
+    }
+
+    fn failures(&self, key: StreamKey) -> Failures {
+        self.streams.all[&key].failures
+    }
+}
+
+fn device_deleted() -> log::Event {
+    let message = "the tunnel's device has been deleted; restart the service".to_owned();
+    log::Event::Alarm { alarm: Fault::NoInterface, path: None, message }
+}

@@ -1,0 +1,149 @@
+//! The tunnel: one TUN or TAP device for all of an endpoint's peers.
+//!
+//! A packet's destination address chooses its peer, and its class chooses the stream. A packet from a
+//! peer is taken only if its source address would choose that same peer. WireGuard calls this cryptokey
+//! routing.
+//!
+//! This file has the device and what all workers share. [`adapter`] is one worker's part.
+
+mod adapter;
+mod packet;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use hawser::Error;
+use hawser::config::{ClassEntry, Prefix, PrefixMap, TunnelSettings};
+use hawser::runtime::packed::BatchQueue;
+use hawser_io::{Layer, Link, TunQueue};
+use hawser_proto::{ConnectionId, Role, Time};
+use parking_lot::RwLock;
+
+pub(crate) use self::adapter::TunnelAdapter;
+use crate::log::Logger;
+
+/// The bytes that may wait for a worker. More are dropped, as from a full device.
+const QUEUE_BYTES: usize = 4 << 20;
+
+/// The device. It goes when this and all the adapters have been dropped.
+pub(crate) struct Tunnel {
+    settings: TunnelSettings,
+    link: Link,
+    /// The routes that the host has from us.
+    routes: BTreeSet<Prefix>,
+    /// It holds the device until the first adapter takes it.
+    first_queue: Option<TunQueue>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    /// A reload replaces it whole.
+    table: RwLock<Arc<Table>>,
+    /// For each worker, the packets that the kernel gave to another.
+    passed: RwLock<Vec<Arc<BatchQueue<Label>>>>,
+}
+
+/// Where packets go.
+struct Table {
+    owners: PrefixMap<Peer>,
+    peers: Vec<Peer>,
+    classes: Vec<ClassEntry>,
+}
+
+/// This end of a peer's connection.
+type Peer = (ConnectionId, Role);
+
+#[derive(Clone, Copy)]
+struct Label {
+    peer: Peer,
+    class: usize,
+    /// The host sent the packet after this time.
+    sent_at: Time,
+}
+
+impl Tunnel {
+    /// Makes the device, and gives it its addresses and routes.
+    pub fn open(settings: &TunnelSettings) -> Result<Self, Error> {
+        let TunnelSettings { device, addresses, .. } = settings;
+        let opened =
+            TunQueue::open(device, layer(settings)).and_then(|it| Ok((it, Link::named(device)?)));
+        let (queue, link) = opened.map_err(cannot(format!("make {device}")))?;
+        let shared =
+            Shared { table: Arc::new(Table::new(settings)).into(), passed: RwLock::default() };
+        let mut tunnel = Self {
+            settings: settings.clone(),
+            link,
+            routes: BTreeSet::new(),
+            first_queue: Some(queue),
+            shared: shared.into(),
+        };
+        tunnel.update(settings)?;
+        for address in addresses {
+            let added =
+                address.ip().map_or(Ok(()), |ip| tunnel.link.add_address(ip, address.prefix_len()));
+            added.map_err(cannot(format!("give {device} the address {address}")))?;
+        }
+        Ok(tunnel)
+    }
+
+    /// The adapter of the next worker, with a queue of its own.
+    pub fn adapter(&mut self, logger: &Logger) -> io::Result<TunnelAdapter> {
+        let layer = layer(&self.settings);
+        let queue = self
+            .first_queue
+            .take()
+            .map_or_else(|| TunQueue::open(&self.settings.device, layer), Ok)?;
+        self.shared.passed.write().push(BatchQueue::new(QUEUE_BYTES)?.into());
+        Ok(TunnelAdapter::new(queue, layer, self.shared.clone(), logger.clone()))
+    }
+
+    /// What is in force.
+    pub fn settings(&self) -> &TunnelSettings {
+        &self.settings
+    }
+
+    /// Whether [`update`](Self::update) can make it `new`.
+    pub fn can_become(&self, new: &TunnelSettings) -> bool {
+        let TunnelSettings { device, ethernet, addresses, .. } = &self.settings;
+        (device, ethernet, addresses) == (&new.device, &new.ethernet, &new.addresses)
+    }
+
+    /// Changes the MTU, the routes, the classes and the peers' addresses. After an error, an update to
+    /// the old settings undoes what was done.
+    pub fn update(&mut self, new: &TunnelSettings) -> Result<(), Error> {
+        self.link.set_up(new.mtu).map_err(cannot(format!("set {} up", new.device)))?;
+        let wanted = BTreeSet::from_iter(new.routes.iter().copied());
+        for route in &wanted - &self.routes {
+            // A device that was made to persist still has the routes of the last run.
+            route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
+            let added = route.ip().map_or(Ok(()), |ip| self.link.add_route(ip, route.prefix_len()));
+            added.map_err(cannot(format!("route {route} through {}", new.device)))?;
+            self.routes.insert(route);
+        }
+        for route in self.routes.extract_if(.., |route| !wanted.contains(route)) {
+            // The operator may have deleted it.
+            route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
+        }
+        *self.shared.table.write() = Table::new(new).into();
+        self.settings = new.clone();
+        Ok(())
+    }
+}
+
+impl Table {
+    fn new(TunnelSettings { allowed, classes, .. }: &TunnelSettings) -> Self {
+        // A peer's addresses stand together.
+        let mut peers = Vec::from_iter(allowed.iter().map(|&(_, peer)| peer));
+        peers.dedup();
+        Self { owners: allowed.iter().copied().collect(), peers, classes: classes.clone() }
+    }
+}
+
+fn layer(settings: &TunnelSettings) -> Layer {
+    if settings.ethernet { Layer::Ethernet } else { Layer::Ip }
+}
+
+fn cannot(action: String) -> impl FnOnce(io::Error) -> Error {
+    |cause| Error::Device { action, cause }
+}

@@ -1,0 +1,128 @@
+//! TUN and TAP devices, through which the host's own network stack gives and takes packets. See the
+//! kernel's `Documentation/networking/tuntap.rst`.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::IpAddr;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::OpenOptionsExt;
+
+use crate::netlink::{Body, FIXED_PART, Netlink};
+use crate::sys;
+
+/// What a device carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Layer {
+    /// IP packets: a TUN device.
+    Ip,
+    /// Ethernet frames: a TAP device.
+    Ethernet,
+}
+
+/// One queue of a device. It never blocks. The kernel spreads the outgoing flows over the queues, and
+/// prefers the one to which a flow's answers were last written.
+#[derive(Debug)]
+pub struct TunQueue(File);
+
+/// Sets up a network interface. Every call needs `CAP_NET_ADMIN`.
+pub struct Link {
+    index: u32,
+    netlink: Netlink,
+}
+
+impl TunQueue {
+    /// Adds a queue to the device of this name. A device that does not exist is made, and goes with its
+    /// last queue.
+    pub fn open(name: &str, layer: Layer) -> io::Result<Self> {
+        let mut options = File::options();
+        let file =
+            options.read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun")?;
+        // SAFETY: it is all integers and raw pointers.
+        let mut request: libc::ifreq = unsafe { std::mem::zeroed() };
+        if name.len() >= request.ifr_name.len() {
+            return Err(ErrorKind::InvalidInput.into());
+        }
+        request.ifr_name.iter_mut().zip(name.bytes()).for_each(|(to, byte)| *to = byte as _);
+        let layer = if layer == Layer::Ip { libc::IFF_TUN } else { libc::IFF_TAP };
+        request.ifr_ifru.ifru_flags = (layer | libc::IFF_NO_PI | libc::IFF_MULTI_QUEUE) as _;
+        // SAFETY: this request reads and writes one `ifreq`.
+        sys::check(unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &mut request) })?;
+        Ok(Self(file))
+    }
+
+    /// Reads the next packet that the host sends, or none if the queue is empty.
+    pub fn recv<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
+        match (&self.0).read(buffer) {
+            Ok(len) => Ok(Some(&buffer[..len])),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Gives the host a packet.
+    pub fn send(&self, packet: &[u8]) -> io::Result<()> {
+        (&self.0).write(packet).map(drop)
+    }
+}
+
+impl AsFd for TunQueue {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+impl Link {
+    /// The interface of this name.
+    pub fn named(name: &str) -> io::Result<Self> {
+        Ok(Self { index: nix::net::if_::if_nametoindex(name)?, netlink: Netlink::open()? })
+    }
+
+    /// Sets its MTU, and sets it up.
+    pub fn set_up(&mut self, mtu: u16) -> io::Result<()> {
+        // `ifinfomsg`: the family and type, the index, the flags, and which flags to change.
+        let up = libc::IFF_UP as u32;
+        let mut request = Body([0, self.index, up, up].map(u32::to_ne_bytes).concat());
+        request.push(libc::IFLA_MTU, &u32::from(mtu).to_ne_bytes());
+        self.change(libc::RTM_SETLINK, 0, &request)
+    }
+
+    /// Gives it an address, and with that a route to the network of the first `prefix_len` bits.
+    pub fn add_address(&mut self, address: IpAddr, prefix_len: u8) -> io::Result<()> {
+        // `ifaddrmsg`. Nobody else can have the address here, so it need not wait for a check of that.
+        let mut request = Body(vec![family(address), prefix_len, libc::IFA_F_NODAD as u8, 0]);
+        request.0.extend(self.index.to_ne_bytes());
+        request.push_address(libc::IFA_LOCAL, address);
+        self.change(libc::RTM_NEWADDR, libc::NLM_F_CREATE | libc::NLM_F_REPLACE, &request)
+    }
+
+    /// Routes a network through it. It fails if the host has a route for just that network.
+    pub fn add_route(&mut self, network: IpAddr, prefix_len: u8) -> io::Result<()> {
+        let request = self.route(network, prefix_len);
+        self.change(libc::RTM_NEWROUTE, libc::NLM_F_CREATE | libc::NLM_F_EXCL, &request)
+    }
+
+    /// Undoes [`add_route`](Self::add_route).
+    pub fn delete_route(&mut self, network: IpAddr, prefix_len: u8) -> io::Result<()> {
+        let request = self.route(network, prefix_len);
+        self.change(libc::RTM_DELROUTE, 0, &request)
+    }
+
+    fn route(&self, network: IpAddr, prefix_len: u8) -> Body<Vec<u8>> {
+        // `rtmsg`: the family, two lengths, the TOS, and then these.
+        let kind =
+            [libc::RT_TABLE_MAIN, libc::RTPROT_STATIC, libc::RT_SCOPE_LINK, libc::RTN_UNICAST];
+        let mut request = Body([[family(network), prefix_len, 0, 0], kind].concat());
+        request.0.resize(FIXED_PART, 0);
+        request.push_address(libc::RTA_DST, network);
+        request.push(libc::RTA_OIF, &self.index.to_ne_bytes());
+        request
+    }
+
+    fn change(&mut self, kind: u16, flags: libc::c_int, request: &Body<Vec<u8>>) -> io::Result<()> {
+        self.netlink.ask(kind, flags | libc::NLM_F_ACK, request, |_| ())
+    }
+}
+
+fn family(address: IpAddr) -> u8 {
+    (if address.is_ipv4() { libc::AF_INET } else { libc::AF_INET6 }) as u8
+}
