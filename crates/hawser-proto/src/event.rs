@@ -128,6 +128,13 @@ pub enum Alarm {
         "the peer is taken by another initiator; stop that one, or raise this one's generation"
     )]
     PeerTaken,
+    /// This end's thread cannot keep up, and has paused some of the connection's streams. Their
+    /// messages are reported as lost until it has room for them again.
+    #[error("this host is overloaded and has paused streams of this peer; give it more threads")]
+    Overloaded,
+    /// The peer has paused a stream that this end sends, for the same reason.
+    #[error("the peer is overloaded and has paused a stream; give it more threads")]
+    PeerOverloaded,
 }
 
 impl Alarm {
@@ -139,6 +146,8 @@ impl Alarm {
             Self::DriftExceeded => "drift_exceeded",
             Self::RelayQuarantined { .. } => "relay_quarantined",
             Self::PeerTaken => "peer_taken",
+            Self::Overloaded => "overloaded",
+            Self::PeerOverloaded => "peer_overloaded",
         }
     }
 
@@ -146,7 +155,11 @@ impl Alarm {
     pub fn path(self) -> Option<usize> {
         match self {
             Self::MinDelayContradicted { path } | Self::RelayQuarantined { path } => Some(path),
-            Self::ClockClaimContradicted | Self::DriftExceeded | Self::PeerTaken => None,
+            Self::ClockClaimContradicted
+            | Self::DriftExceeded
+            | Self::PeerTaken
+            | Self::Overloaded
+            | Self::PeerOverloaded => None,
         }
     }
 

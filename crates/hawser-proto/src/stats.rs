@@ -42,6 +42,8 @@ pub struct SendStats {
     pub sent: u64,
     /// Numbered messages that were not sent, because they were too old or no path had capacity.
     pub shed: u64,
+    /// Those of them that were not sent because this end was overloaded.
+    pub paused: u64,
     /// The bytes of the messages.
     pub message_bytes: u64,
     /// The peer receives no stream of this name.
@@ -64,6 +66,8 @@ pub struct RecvStats {
     pub repaired: u64,
     /// Messages reported lost.
     pub lost: u64,
+    /// Those of them that were lost while this end had paused the stream, because it was overloaded.
+    pub paused: u64,
     /// The latency of delivered messages, by the clock bound.
     pub delays: Delays,
 }

@@ -55,7 +55,9 @@ impl Traffic {
             OnOffCycle { on: time::seconds(on), period, phase: rng.u64(..period) }
         });
         let ticks = Ticker::new(pps, &mut rng);
-        Self { rng, end: scenario.traffic_end(), ticks, tick_bytes, video, cycle, peeked: None }
+        let until = scenario.group(stream.main).until_s.map_or(Nanos::MAX, time::seconds);
+        let end = scenario.traffic_end().min(until);
+        Self { rng, end, ticks, tick_bytes, video, cycle, peeked: None }
     }
 
     /// The next message, which stays the next.

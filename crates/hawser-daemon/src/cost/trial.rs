@@ -102,7 +102,7 @@ impl Trial {
                 let envelope = Envelope { socket, from, to: None, arrived, congested: false };
                 self.network.end = end;
                 let received = Received { envelope, bytes: &bytes };
-                self.ends[end].handle_datagrams(&mut self.network, [received], None).ok();
+                self.ends[end].handle_datagrams(&mut self.network, [received]).ok();
             }
         }
     }

@@ -112,6 +112,10 @@ faults! {
     RelayQuarantined = "relay_quarantined",
     /// See [`Alarm::PeerTaken`].
     PeerTaken = "peer_taken",
+    /// See [`Alarm::Overloaded`].
+    Overloaded = "overloaded",
+    /// See [`Alarm::PeerOverloaded`].
+    PeerOverloaded = "peer_overloaded",
 }
 
 impl Fault {
@@ -136,6 +140,8 @@ impl Fault {
             Alarm::DriftExceeded => Self::DriftExceeded,
             Alarm::RelayQuarantined { .. } => Self::RelayQuarantined,
             Alarm::PeerTaken => Self::PeerTaken,
+            Alarm::Overloaded => Self::Overloaded,
+            Alarm::PeerOverloaded => Self::PeerOverloaded,
         }
     }
 }

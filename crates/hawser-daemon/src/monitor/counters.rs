@@ -96,6 +96,8 @@ counters! {
     sent_bytes as "sent_bytes_total" { Sender: stats.message_bytes }
     /// Numbered messages that were not sent, being too old or more than the paths carry.
     shed as "shed_messages_total" { Sender: stats.shed }
+    /// Messages that were shed or lost because this end was overloaded and had paused the stream.
+    paused as "paused_messages_total" { Sender: stats.paused, Receiver: stats.paused }
     /// Messages that the sender did not accept, and so did not number.
     refused as "refused_messages_total" { Sender: failures.refused }
 

@@ -142,7 +142,10 @@ pub fn endpoints(
             };
             gateways.insert(stream, gateway);
         }
-        let threads = settings.threads(&plan.scenario, plan.work(&streams));
+        let threads = match plan.scenario.thread(end) {
+            Some(thread) => super::threads_for(streams.len() as f64 / thread.connections as f64),
+            None => settings.threads(&plan.scenario, plan.work(&streams)),
+        };
         let generation = is_successor.into();
         let site = Site { end, home: layout.home, proxy, process: index, generation };
         let config = ConfigWriter(plan).endpoint(site, &gateways, threads)?;

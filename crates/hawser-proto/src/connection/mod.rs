@@ -14,6 +14,7 @@ mod budgets;
 mod initiator;
 mod liveness;
 mod path;
+mod pause;
 mod receive;
 mod responder;
 mod schedule;
@@ -68,6 +69,8 @@ pub struct Connection {
     claims: ClockClaims,
     wall: Option<WallOffset>,
     events: EventQueue,
+    /// The longest that a message has waited to get here, since the endpoint last asked.
+    message_wait: TimeDelta,
     /// When a path next has something to send.
     transmit_at: Option<Time>,
     /// Buffers for the control frames of one packet: as bytes, and those about streams as values.
@@ -113,6 +116,7 @@ impl Connection {
             claims: ClockClaims::new(&config.paths, config.role),
             wall: None,
             events: EventQueue::default(),
+            message_wait: TimeDelta::ZERO,
             transmit_at: None,
             frames: Vec::new(),
             stream_frames: Vec::new(),
@@ -174,6 +178,7 @@ impl Connection {
             return Err(SendError::TooLong);
         }
         self.note_message(now, stream);
+        self.message_wait = self.message_wait.max(now - sent_at);
         let session = self.session.as_ref().ok_or(SendError::NoEpoch)?;
         self.senders.send(now, stream, sent_at.min(now), message, &session.paths)
     }

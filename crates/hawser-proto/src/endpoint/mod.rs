@@ -2,8 +2,11 @@
 //!
 //! The services and the simulator both drive an [`Endpoint`], so the sharing of a thread is tested in
 //! virtual time too. This file has the calls that add, find and remove connections. [`route`] takes in
-//! datagrams, and [`turn`] serves the connections.
+//! datagrams, [`turn`] serves the connections, [`load`] measures whether the thread keeps up, and
+//! [`overload`] pauses streams when it does not.
 
+mod load;
+mod overload;
 mod route;
 mod timers;
 mod turn;
@@ -11,6 +14,8 @@ mod turn;
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::load::{ConnectionLoad, Load, Meter};
+use self::overload::{Overload, PauseTimes};
 use self::timers::Timers;
 use crate::hop::Trunks;
 use crate::{
@@ -55,6 +60,9 @@ pub struct Endpoint {
     /// When this turn began, and the last reading of the clock.
     turn_began: Time,
     clock: Time,
+    meter: Meter,
+    load: Load,
+    overload: Overload,
     trunks: Trunks,
     drops: Drops,
 }
@@ -64,6 +72,8 @@ struct Slot {
     is_listed: bool,
     /// While it is deferred: whether its next slice is for serving it, and not for its packets.
     needs_serving: bool,
+    load: ConnectionLoad,
+    pause_times: PauseTimes,
 }
 
 impl Endpoint {
@@ -83,8 +93,15 @@ impl Endpoint {
         let handle = ConnectionHandle(self.slots.vacant_key());
         let earlier = self.handles.insert((config.id, config.role), handle);
         assert!(earlier.is_none(), "an end of a connection is added only once");
+        let (load, pause_times) = Default::default();
         let connection = Box::new(Connection::new(now, config, sockets, entropy, &mut self.trunks));
-        self.slots.insert(Slot { connection, is_listed: false, needs_serving: false });
+        self.slots.insert(Slot {
+            connection,
+            is_listed: false,
+            needs_serving: false,
+            load,
+            pause_times,
+        });
         self.list(handle);
         handle
     }
@@ -97,6 +114,7 @@ impl Endpoint {
         self.listed.retain(|&listed| listed != handle);
         self.timers.set(handle.0, None);
         self.fair_queue.remove(handle);
+        self.overload.remove(handle);
         connection.sockets().collect()
     }
 

@@ -4,7 +4,7 @@ use super::{ConnectionHandle, Driver, Endpoint};
 use crate::hop::Arrival;
 use crate::wire::trunk::{Record, RecordHead};
 use crate::wire::{DatagramType, Header};
-use crate::{DropReason, Envelope, Group, Received, Time};
+use crate::{DropReason, Envelope, Group, Received};
 
 /// Something for one connection, without its bytes.
 #[derive(Clone, Copy)]
@@ -18,19 +18,15 @@ pub enum Input {
 impl Endpoint {
     /// Takes in datagrams, all of which were read from their sockets before this call. If anything is
     /// dropped, returns the first reason. All are counted in [`drops`](Self::drops).
-    ///
-    /// An overloaded driver gives `shed_before`. The sources and repairs that arrived before that time are
-    /// dropped unread. Control packets never are, since they reveal the losses.
     pub fn handle_datagrams<'a>(
         &mut self,
         driver: &mut impl Driver,
         datagrams: impl IntoIterator<Item = Received<'a>>,
-        shed_before: Option<Time>,
     ) -> Result<(), DropReason> {
         self.clock = driver.now();
         let outcomes = datagrams.into_iter().map(|received| {
-            let sheds = shed_before.is_some_and(|time| received.envelope.arrived < time);
-            self.route(driver, received, sheds).unwrap_or_else(|reason| {
+            self.meter.note_wait(self.clock - received.envelope.arrived);
+            self.route(driver, received).unwrap_or_else(|reason| {
                 self.drops.count(Err(reason));
                 // Anyone can send such a datagram, so no connection is charged for it.
                 self.clock = driver.now();
@@ -45,7 +41,6 @@ impl Endpoint {
         &mut self,
         driver: &mut impl Driver,
         received: Received<'_>,
-        sheds: bool,
     ) -> Result<Result<(), DropReason>, DropReason> {
         let (Received { envelope, bytes }, header) = (received, Header::parse(received.bytes)?);
         let (group, role) = (header.connection.group(), header.towards);
@@ -79,12 +74,8 @@ impl Endpoint {
                 self.drops.count(Err(DropReason::UnknownConnection));
                 return Err(DropReason::UnknownConnection);
             };
-            if sheds && head.kind.has_symbols() {
-                self.drops.overflowed += 1;
-                return Ok(());
-            }
             let input = Input::Record((header.path, arrival, envelope), head);
-            self.offer(driver, handle, input, body)
+            if self.sheds(handle, input) { Ok(()) } else { self.offer(driver, handle, input, body) }
         });
         Ok(outcomes.fold(Ok(()), Result::and))
     }

@@ -34,7 +34,9 @@ impl Endpoint {
         feed: impl FnOnce(&mut D, &mut Connection),
     ) {
         let _span = driver.span(handle).entered();
-        feed(driver, &mut self.slots[handle.0].connection);
+        let connection = &mut self.slots[handle.0].connection;
+        feed(driver, connection);
+        self.meter.note_wait(connection.take_message_wait());
         self.transmit(driver.now(), handle);
         let connection = &self.slots[handle.0].connection;
         self.timers.set(handle.0, Some(connection.next_wakeup()));
@@ -64,6 +66,7 @@ impl Endpoint {
         }
         self.flush(driver);
         self.give_slices(driver);
+        self.watch_load();
     }
 
     /// When to begin the next turn, if no datagram or message comes first.
@@ -113,7 +116,9 @@ impl Endpoint {
         let until = self.clock + (self.clock - self.turn_began);
         for _ in 0..self.fair_queue.deferred_count() {
             let Some(handle) = self.fair_queue.next_connection() else { break };
+            let began = self.clock;
             self.give_slice(driver, handle);
+            self.note_slice(handle, self.clock - began);
             self.flush_if_full(driver);
             if self.clock > until {
                 break;
@@ -128,6 +133,9 @@ impl Endpoint {
         let until = self.clock + SLICE;
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
+                if self.sheds(handle, input) {
+                    continue;
+                }
                 _ = self.handle_input(driver, handle, input, &bytes);
                 self.end_step(driver, handle);
                 if self.clock >= until {
@@ -151,6 +159,7 @@ impl Endpoint {
 
     /// Reads the clock after some work for one connection. Returns the time since the last reading.
     fn end_step(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> TimeDelta {
+        self.meter.count_step();
         driver.count_step(handle, self.slots[handle.0].connection.work());
         let began = std::mem::replace(&mut self.clock, driver.now());
         self.clock - began

@@ -37,7 +37,7 @@ impl TestEnd {
         datagram: &[u8],
     ) -> Result<(), DropReason> {
         let driver = &mut Frozen { now, outbox: None };
-        self.endpoint.handle_datagrams(driver, [Received::new(from, now, datagram)], None)
+        self.endpoint.handle_datagrams(driver, [Received::new(from, now, datagram)])
     }
 
     /// Adds to `outbox` whatever is due and the paths have room for.

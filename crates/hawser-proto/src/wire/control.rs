@@ -31,6 +31,7 @@ const REFUSE: u8 = 6;
 const STOP: u8 = 7;
 const MARK: u8 = 8;
 const TALLY: u8 = 9;
+const PAUSE: u8 = 12;
 
 /// What one control packet says about the connection. [`StreamFrame`]s follow it.
 #[derive(Clone, Debug)]
@@ -83,6 +84,8 @@ pub enum StreamFrame {
     },
     /// What the writer has told its application. It answers a Mark.
     Tally { number: StreamNumber, tally: Tally },
+    /// The writer is overloaded. For a short time, the reader should only number the messages.
+    Pause { number: StreamNumber },
 }
 
 /// Every message before `next` has been delivered or reported as lost, and `lost` of them were lost.
@@ -152,7 +155,7 @@ impl Control {
                 }
                 WALL_CLOCK => control.wall = Some(WallOffset(value.u64()?.cast_signed())),
                 REPORT => control.report = Some(Report::parse(at, value)?),
-                OPEN..=TALLY if streams.len() < MAX_STREAM_FRAMES => {
+                OPEN..=TALLY | PAUSE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }
                 _ => {}
@@ -168,6 +171,7 @@ impl StreamFrame {
         | Self::Accept { number, .. }
         | Self::Refuse { number }
         | Self::Stop { number }
+        | Self::Pause { number }
         | Self::Mark { number, .. }
         | Self::Tally { number, .. }) = self;
         *number
@@ -182,6 +186,7 @@ impl StreamFrame {
             Self::Stop { .. } => STOP,
             Self::Mark { .. } => MARK,
             Self::Tally { .. } => TALLY,
+            Self::Pause { .. } => PAUSE,
         };
         write_field(kind, out, |out| {
             write_varint(self.number().0, out);
@@ -192,7 +197,7 @@ impl StreamFrame {
                     out.push(*priority as u8);
                 }
                 Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
-                Self::Refuse { .. } | Self::Stop { .. } => {}
+                Self::Refuse { .. } | Self::Stop { .. } | Self::Pause { .. } => {}
                 Self::Tally { tally, .. } => {
                     write_varint(tally.next.0, out);
                     write_varint(tally.lost, out);
@@ -224,6 +229,7 @@ impl StreamFrame {
             ACCEPT => Self::Accept { number, deadline: TimeDelta::from_micros(value.varint()?) },
             REFUSE => Self::Refuse { number },
             STOP => Self::Stop { number },
+            PAUSE => Self::Pause { number },
             TALLY => {
                 let tally = Tally { next: Seq(value.varint()?), lost: value.varint()? };
                 Self::Tally { number, tally }

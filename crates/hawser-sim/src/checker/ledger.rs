@@ -256,6 +256,8 @@ impl Ledger {
             self.verdict.heal = at.saturating_sub(first);
         }
         self.verdict.stall = self.stalls.longest();
+        let counted = self.verdict.sent - self.verdict.left_out;
+        self.verdict.whole_streams = u64::from(counted > 0 && self.verdict.missed <= counted / 100);
         self.verdict.worst_stream = (self.verdict.missed_share(), self.stream);
         self.verdict
     }

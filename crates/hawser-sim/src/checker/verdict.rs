@@ -102,6 +102,8 @@ pub struct Verdict {
     pub epochs: u64,
     /// The greatest share missed by one stream, and which.
     pub worst_stream: (f64, usize),
+    /// The streams that missed at most one message in a hundred.
+    pub whole_streams: u64,
     /// From send to delivery.
     pub delays: Histogram<8>,
     /// The longest that an application waited for a delivery while a message was on its way.
@@ -150,6 +152,7 @@ impl Verdict {
         self.refused += other.refused;
         self.late_reported += other.late_reported;
         self.epochs += other.epochs;
+        self.whole_streams += other.whole_streams;
         if other.worst_stream > self.worst_stream {
             self.worst_stream = other.worst_stream;
         }

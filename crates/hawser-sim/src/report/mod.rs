@@ -51,6 +51,8 @@ pub struct Report {
     pub worst_stream_on_time: f64,
     /// Which stream that is.
     pub worst_stream: usize,
+    /// How many streams had at least 99% on time.
+    pub whole_streams: u64,
     /// The share of all messages that was delivered within the deadline, with none left out.
     pub overall_on_time: f64,
     /// Numbers reported lost.
@@ -181,6 +183,7 @@ impl Report {
             on_time: 1.0 - verdict.missed_share(),
             worst_stream_on_time: 1.0 - verdict.worst_stream.0,
             worst_stream: verdict.worst_stream.1,
+            whole_streams: verdict.whole_streams,
             overall_on_time: verdict.on_time_since(scenario, 0),
             lost: verdict.lost,
             refused: verdict.refused,

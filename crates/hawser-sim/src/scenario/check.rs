@@ -165,6 +165,7 @@ impl Scenario {
 fn check_group(table: &Table, group: &Group) -> Checked {
     table.within("count", group.count as f64, 1.0..=1e6)?;
     check_traffic(table, &group.traffic)?;
+    table.within("until_s", group.until_s, SECONDS)?;
     table.within("rate_times", group.rate_times, 1e-3..=1e3)?;
     let remedy = format!("has too many; a connection has {MOST_STREAMS} streams each way at most");
     let forward = 1 + group.also.iter().filter(|it| it.direction == Direction::Forward).count();

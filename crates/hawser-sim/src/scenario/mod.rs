@@ -275,11 +275,11 @@ impl Scenario {
         });
         let main = self.streams.iter().map(|group| &group.traffic);
         let mut traffic = main.chain(self.also_tables().map(|also| &also.traffic));
+        let mut threads = self.sender_thread.iter().chain(&self.receiver_thread);
         let keys = [
             ("sender_clock", !is_default(&self.sender_clock)),
             ("receiver_clock", !is_default(&self.receiver_clock)),
-            ("sender_thread", self.sender_thread.is_some()),
-            ("receiver_thread", self.receiver_thread.is_some()),
+            ("preempted", threads.any(|thread| thread.preempted.is_some())),
             ("min_bytes", traffic.any(|keys| keys.min_bytes.is_some())),
             ("blaming_alarms", self.expect.blaming_alarms.is_some()),
             ("recovers_fully", self.expect.recovers_fully),

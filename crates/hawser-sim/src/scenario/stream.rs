@@ -20,6 +20,8 @@ pub struct Group {
     pub traffic: TrafficKeys,
     /// Multiplies every rate for these streams.
     pub rate_times: Option<f64>,
+    /// These streams send only until this time.
+    pub until_s: Option<f64>,
     /// The further streams between the ends of each.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also: Vec<Also>,

@@ -60,6 +60,7 @@ fn group(dice: &mut Dice) -> Group {
             adapts: false,
         },
         rate_times: None,
+        until_s: None,
         also: Vec::new(),
     }
 }

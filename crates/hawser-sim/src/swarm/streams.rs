@@ -45,7 +45,7 @@ pub(super) fn group(dice: &mut Dice, also: usize, seconds: f64, off_s: Option<f6
             expect: AlsoExpect::default(),
         }
     });
-    Group { count, traffic: main, rate_times: None, also: also.collect() }
+    Group { count, traffic: main, rate_times: None, until_s: None, also: also.collect() }
 }
 
 fn traffic(dice: &mut Dice, work_rate: f64, off_s: Option<f64>, may_be_large: bool) -> TrafficKeys {

@@ -236,7 +236,7 @@ impl EndHost {
         };
         let received = route.received(route.path(), stamp, datagram);
         let (streams, send, handle) = (&mut [], &mut |_: &Outbox| {}, &mut |_, _: Event<'_>| {});
-        endpoint.handle_datagrams(&mut SimDriver { now, streams, send, handle }, [received], None)
+        endpoint.handle_datagrams(&mut SimDriver { now, streams, send, handle }, [received])
     }
 
     /// Gives the process a turn, and returns when to wake it. Its datagrams go to `send`. Each event goes

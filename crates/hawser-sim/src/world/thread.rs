@@ -19,7 +19,7 @@ use super::host::{BATCH, DATAGRAM_OVERHEAD, Waiting};
 use super::timers::NEVER;
 use super::{Now, World};
 use crate::scenario::{End, Hop, ThreadKeys};
-use crate::time::Nanos;
+use crate::time::{MILLI, Nanos};
 
 /// The most batches that a turn reads from one socket.
 const BATCHES: usize = 8;
@@ -75,6 +75,8 @@ struct Outgoing {
 struct PathSocket {
     waiting: VecDeque<(usize, Waiting)>,
     bytes: usize,
+    /// The datagrams that it has dropped since it was last read.
+    dropped: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -140,6 +142,9 @@ impl World {
         }
         if thread.next_task_at() <= now.at {
             thread.core.at = now.at;
+            let ms = now.elapsed() / MILLI;
+            let _span =
+                tracing::debug_span!(target: "hawser::span", "sim", ms, thread = index).entered();
             let applications = Applications {
                 scenario: &self.scenario,
                 connections: &self.connections,
@@ -172,6 +177,7 @@ impl Thread {
         let socket = &mut self.sockets[waiting.route.path()];
         if socket.bytes >= self.core.keys.socket_kib << 10 {
             diagnostics.socket_overflows += 1;
+            socket.dropped += 1;
             return;
         }
         socket.bytes += waiting.datagram.len() + DATAGRAM_OVERHEAD;
@@ -215,12 +221,13 @@ impl Thread {
             Some(Task::Read { path, more }) => {
                 let batch = self.sockets[path].read();
                 driver.spend(driver.core.keys.read_us * batch.len() as f64);
+                self.endpoint.note_overflow(std::mem::take(&mut self.sockets[path].dropped));
                 let clock = driver.core.clock;
                 let datagrams =
                     batch.iter().map(|(socket, Waiting { route, arrived, datagram })| {
                         route.received(*socket, clock.read(*arrived), datagram)
                     });
-                _ = self.endpoint.handle_datagrams(&mut driver, datagrams, None);
+                _ = self.endpoint.handle_datagrams(&mut driver, datagrams);
                 match (batch.len() == BATCH, more.checked_sub(1)) {
                     (true, Some(more)) => self.tasks.push_front(Task::Read { path, more }),
                     (is_full, _) => self.has_unread |= is_full,

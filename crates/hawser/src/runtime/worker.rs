@@ -16,7 +16,7 @@ use super::peer::{Key, Peer, key};
 use super::poll_key::PollKey;
 use super::pool::{AT_ONCE, Work};
 use super::removal::CloseGuard;
-use super::sockets::{Batch, Sockets};
+use super::sockets::Sockets;
 use super::stream::Adapters;
 use crate::Error;
 use crate::config::{PeerSettings, StreamSettings};
@@ -32,9 +32,6 @@ const ROUNDS: usize = 10;
 /// the last wait that found its socket empty, so it looks up to twice this much older than it is.
 /// An idle connection's own timers are a keep-alive apart, which would make the message a loss.
 const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(10);
-/// Data that has waited this long in an overloaded socket is dropped unread. Otherwise the
-/// queue would grow until everything was late, including the reports of losses.
-const SHED_AFTER: TimeDelta = TimeDelta::from_millis(5);
 
 pub(super) struct Worker {
     endpoint: Endpoint,
@@ -249,17 +246,12 @@ impl Worker {
     /// Returns whether it has emptied the socket.
     fn read(&mut self, key: usize) -> bool {
         for _ in 0..BATCHES {
-            let Some(Batch { slot: socket, overloaded }) =
-                self.host.sockets.recv(key, &mut self.inbox)
-            else {
-                return true;
-            };
-            let shed_before =
-                overloaded.then(|| Time::from_nanos(self.inbox.read_at()) - SHED_AFTER);
+            let Some(socket) = self.host.sockets.recv(key, &mut self.inbox) else { return true };
+            self.endpoint.note_overflow(self.inbox.dropped());
             let mut count = 0;
             let datagrams =
                 self.inbox.iter().inspect(|_| count += 1).map(|it| received(socket, it));
-            _ = self.endpoint.handle_datagrams(&mut self.host, datagrams, shed_before);
+            _ = self.endpoint.handle_datagrams(&mut self.host, datagrams);
             self.host.sockets.counts.received += count;
             if self.inbox.is_drained() {
                 return true;

@@ -39,6 +39,8 @@ pub struct Receivers {
     answers: Vec<(StreamFrame, u8)>,
     /// Equations that the decoders of ended epochs dropped, to bound their work.
     dropped_rows: u64,
+    /// This end has paused the streams of this priority and below.
+    pub paused_from: Option<Priority>,
 }
 
 struct Receiver {
@@ -72,6 +74,7 @@ impl Default for Receivers {
             used_numbers: ReplayWindow::new(0),
             answers: Vec::new(),
             dropped_rows: 0,
+            paused_from: None,
         }
     }
 }
@@ -258,6 +261,17 @@ impl Receivers {
             Some(StreamFrame::Accept { number, deadline })
         }));
         frames.extend(self.answers.iter().map(|(frame, _)| frame.clone()));
+        if let Some(from) = self.paused_from {
+            let paused = self.receivers.iter().filter(|receiver| receiver.priority >= from);
+            frames
+                .extend(paused.filter_map(|it| Some(StreamFrame::Pause { number: it.number()? })));
+        }
+    }
+
+    /// Each stream's priority, and the messages that it has delivered or reported as lost.
+    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, u64)> {
+        let count = |it: &RecvStats| (it.received + it.repaired).saturating_add(it.lost);
+        self.receivers.iter().map(move |receiver| (receiver.priority, count(&receiver.stats)))
     }
 
     pub fn tick(
@@ -321,7 +335,8 @@ impl Receivers {
         if let Step::Finish = step {
             self.end_epoch(index, true, events);
         }
-        let Receiver { stream, stats, lost: lost_in_epoch, .. } = &mut self.receivers[index];
+        let Receiver { stream, stats, lost: lost_in_epoch, priority, .. } =
+            &mut self.receivers[index];
         let stream = stream.as_ref()?;
         match step {
             Step::Deliver { seq, valid_until, repaired } => {
@@ -333,6 +348,9 @@ impl Receivers {
             }
             Step::Lose(lost) => {
                 stats.lost += lost.end.0 - lost.start.0;
+                if self.paused_from.is_some_and(|from| *priority >= from) {
+                    stats.paused += lost.end.0 - lost.start.0;
+                }
                 *lost_in_epoch += lost.end.0 - lost.start.0;
                 Some((stats.stream, Event::Lost(lost)))
             }

@@ -16,12 +16,17 @@ use crate::wire::hop::HopReport;
 use crate::wire::packet::StreamNumber;
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{
-    Accepted, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Policy, SendConfig, SendError, SendStats,
-    Seq, StreamError, StreamId, TICK, Time, TimeDelta,
+    Accepted, Alarm, ConnectionEvent, MAX_PATHS, MAX_STREAMS, Policy, Priority, SendConfig,
+    SendError, SendStats, Seq, StreamError, StreamId, TICK, Time, TimeDelta,
 };
 
 /// How long after a message's deadline the peer may still need its mark, to report it as lost.
 const LINGER: TimeDelta = TimeDelta::from_millis(150);
+
+/// How long a Pause frame holds. The peer repeats it in each tick, on every path.
+const PAUSE_HOLDS: TimeDelta = TimeDelta::from_millis(80);
+/// A pause that begins sooner than this after the last one raises no alarm, so a peer cannot flood the log.
+const PAUSE_ALARM_GAP: TimeDelta = TimeDelta::from_millis(10_000);
 
 #[derive(Default)]
 pub struct Senders {
@@ -37,6 +42,8 @@ pub struct Senders {
     closed: Vec<Closed>,
     next_number: u64,
     fair_queues: [FairQueue; MAX_PATHS],
+    /// This end has paused the streams of this priority and below.
+    pub paused_from: Option<Priority>,
 }
 
 struct Sender {
@@ -49,6 +56,10 @@ struct Sender {
     closing_until: Option<Time>,
     /// The application has been told that the link is down.
     link_down: bool,
+    /// Until when the peer has paused it.
+    paused_until: Option<Time>,
+    /// Either end had paused it when its last message came.
+    was_paused: bool,
     stats: SendStats,
 }
 
@@ -92,6 +103,8 @@ impl Senders {
             reopen_at: Time::default(),
             closing_until: None,
             link_down: false,
+            paused_until: None,
+            was_paused: false,
             stats,
         };
         self.senders.insert(index, sender);
@@ -174,6 +187,9 @@ impl Senders {
         paths: &[Path],
     ) -> Result<Accepted, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
+        if self.senders[index].check_pause(now, self.paused_from) {
+            return self.skip(stream, 1).map(|seq| Accepted { seq, shed: true });
+        }
         let competing = self.competing_bytes(index, message.len(), paths.len());
         let (stream, stats) = self.senders[index].accepting()?;
         let seq = stream.next_seq();
@@ -182,6 +198,11 @@ impl Senders {
         stats.sent += 1;
         stats.message_bytes += message.len() as u64;
         Ok(Accepted { seq, shed })
+    }
+
+    /// Each stream's priority, and the messages that it has numbered.
+    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, u64)> {
+        self.senders.iter().map(|sender| (sender.config.priority, sender.stats.sent))
     }
 
     /// For each path, the bytes of other streams that would go before a new message of one stream.
@@ -226,9 +247,18 @@ impl Senders {
         self.open().map(|stream| stream.parameters.deadline).max()
     }
 
-    /// Whether some path is known to deliver some stream's symbols in time.
+    /// Whether some path is known to deliver some stream's symbols in time. If none is, the marks are
+    /// repeated, since only they reveal the losses. A paused stream has no symbols.
     pub fn has_active_path(&self) -> bool {
-        self.streams(self.awake).any(SendStream::has_active_path)
+        let running = self.awake.iter().map(|it| &self.senders[it]);
+        let running = running.filter(|it| !it.was_paused);
+        running.filter_map(Sender::stream).any(SendStream::has_active_path)
+    }
+
+    /// Whether it has streams with messages, and all of them are paused.
+    pub fn is_all_paused(&self) -> bool {
+        let mut awake = self.awake.iter().map(|it| &self.senders[it]).peekable();
+        awake.peek().is_some() && awake.all(|sender| sender.was_paused)
     }
 
     /// Takes in the peer's answer about one stream. Returns whether that began an epoch, or lets
@@ -276,6 +306,13 @@ impl Senders {
             }
             (StreamFrame::Tally { tally, .. }, _) => {
                 sender.stream_mut().into_iter().for_each(|stream| stream.handle_tally(tally));
+                false
+            }
+            (StreamFrame::Pause { .. }, _) => {
+                let last = sender.paused_until.replace(now + PAUSE_HOLDS);
+                if last.is_none_or(|until| now > until + PAUSE_ALARM_GAP) {
+                    events.alarm(Alarm::PeerOverloaded);
+                }
                 false
             }
             (StreamFrame::Stop { .. }, _) => {
@@ -507,6 +544,14 @@ impl Senders {
 }
 
 impl Sender {
+    /// Whether a message that comes now is only to be numbered.
+    fn check_pause(&mut self, now: Time, paused_from: Option<Priority>) -> bool {
+        let by_this_end = paused_from.is_some_and(|from| self.config.priority >= from);
+        self.stats.paused += u64::from(by_this_end && self.accepting().is_ok());
+        self.was_paused = by_this_end || self.paused_until.is_some_and(|until| now < until);
+        self.was_paused
+    }
+
     fn stream(&self) -> Option<&SendStream> {
         if let State::Open(stream) = &self.state { Some(stream) } else { None }
     }

@@ -13,7 +13,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use hawser_io::{Inbox, Options, Poller, Socket};
-use hawser_proto::{Obstacle, Outbox, PathState, PathStats, Time, TimeDelta};
+use hawser_proto::{Obstacle, Outbox, PathState, PathStats, Time};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
@@ -24,10 +24,6 @@ use super::poll_key::PollKey;
 use crate::Error;
 use crate::config::{PathSocket, PeerSettings};
 use crate::stats::Datagrams;
-
-/// A socket that has not been emptied for this long is overloaded: datagrams arrive faster than the
-/// thread can handle them.
-const OVERLOADED_AFTER: TimeDelta = TimeDelta::from_millis(100);
 
 /// Connections share a socket wherever their paths are bound alike, so that one call serves many.
 pub(super) struct Sockets {
@@ -57,8 +53,6 @@ struct Slot {
     users: usize,
     /// The indices of its datagrams in the outbox.
     waiting: Vec<usize>,
-    /// Since when every read has left more to read.
-    backlog_since: Option<Time>,
 }
 
 enum Kind {
@@ -77,12 +71,6 @@ enum Readable {
     Listener(usize),
     /// What other workers have passed on from that listener.
     Passed(usize),
-}
-
-/// Where the datagrams in the inbox are from.
-pub(super) struct Batch {
-    pub slot: usize,
-    pub overloaded: bool,
 }
 
 impl Sockets {
@@ -115,13 +103,7 @@ impl Sockets {
         };
         let kind = kind.map_err(|cause| cannot_open(&peer.name, of, cause))?;
         self.by_key.insert(key.clone(), slot);
-        Ok(self.slots.insert(Slot {
-            key,
-            kind,
-            users: 1,
-            waiting: Vec::new(),
-            backlog_since: None,
-        }))
+        Ok(self.slots.insert(Slot { key, kind, users: 1, waiting: Vec::new() }))
     }
 
     /// The same for all the paths of a connection. After an error it holds none of them.
@@ -153,7 +135,7 @@ impl Sockets {
 
     /// Reads a batch from what the poller calls `PollKey::Socket(key)`. Returns none if that has
     /// nothing for this worker's connections.
-    pub fn recv(&mut self, key: usize, inbox: &mut Inbox) -> Option<Batch> {
+    pub fn recv(&mut self, key: usize, inbox: &mut Inbox) -> Option<usize> {
         let slot = match Readable::from(key) {
             Readable::Port { slot, port } => {
                 let Kind::Connecting(ports) = &mut self.slots.get_mut(slot)?.kind else {
@@ -163,16 +145,9 @@ impl Sockets {
                 slot
             }
             Readable::Listener(id) => self.listeners.recv(id, inbox, &mut self.counts)?,
-            Readable::Passed(id) => {
-                return Some(Batch {
-                    slot: self.listeners.take_passed(id, inbox)?,
-                    overloaded: false,
-                });
-            }
+            Readable::Passed(id) => self.listeners.take_passed(id, inbox)?,
         };
-        let (now, since) = (Time::from_nanos(inbox.read_at()), &mut self.slots[slot].backlog_since);
-        *since = (!inbox.is_drained()).then(|| since.unwrap_or(now));
-        Some(Batch { slot, overloaded: since.is_some_and(|since| now - since > OVERLOADED_AFTER) })
+        Some(slot)
     }
 
     /// Sends the datagrams, with one call for each socket.

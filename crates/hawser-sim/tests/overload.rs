@@ -1,0 +1,139 @@
+//! A thread that is offered more than it can carry keeps some connections whole, and recovers.
+//!
+//! The threads here are three times slower than a real core, so that fewer cranes fill one. Each test
+//! first finds out how many that is, since it changes with the protocol.
+
+use std::sync::LazyLock;
+
+use hawser_sim::Outcome;
+use hawser_sim::scenario::{End, Expect, Scenario};
+use rayon::prelude::*;
+
+/// The most cranes that each end's thread carries whole.
+static CAPACITY: LazyLock<[usize; 2]> = LazyLock::new(|| {
+    let (sender, receiver) = rayon::join(|| capacity(End::Sender), || capacity(End::Receiver));
+    [sender, receiver]
+});
+
+/// `count` cranes on the port's paths, with one thread for all of them at `end`. The shares count from
+/// 2 s on. `streams` follows their table, and `rest` ends the file.
+fn port(end: End, count: usize, streams: &str, rest: &str) -> Scenario {
+    let text = format!(
+        "about = 'A test.'\nseed = 1\nseconds = 4\ndeadline_ms = 60
+        [[streams]]\ncount = {count}\ntraffic = 'console'\npps = 2000\nbytes = 1200\n{streams}
+        [[paths]]\nname = 'fibre'\nrate_mbit = 45
+        near = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6, loss = 0.0001 }}
+        [[paths]]\nname = '5g'\nrate_mbit = 40
+        near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 20, jitter_ms = 2, {FADES} }}
+        [[paths]]\nname = 'microwave'\nrate_mbit = 30
+        near = {{ delay_ms = 10 }}\nfar = {{ delay_ms = 30, jitter_ms = 1, {FADES} }}
+        [expect]\nfrom_s = 2
+        [{end}_thread]\nconnections = 1000
+        read_us = 2.4\npacket_us = 1.8\nsend_us = 6\nmessage_us = 6\nwork_ns = 3\n{rest}"
+    );
+    text.parse().unwrap_or_else(|error| panic!("{error}"))
+}
+
+const FADES: &str = "loss = 0.05, burst_packets = 20, burst_shape = 'fixed'";
+
+/// A run passes if it keeps the promises of safety, and reports every loss in time.
+fn play(scenario: &Scenario) -> Outcome {
+    let outcome = hawser_sim::run(scenario);
+    assert!(outcome.report.pass, "{outcome}");
+    outcome
+}
+
+fn capacity(end: End) -> usize {
+    let fits = |count: usize| {
+        let scenario =
+            Scenario { seconds: 1.5, expect: Expect::default(), ..port(end, count, "", "") };
+        hawser_sim::run(&scenario).report.on_time >= 0.999
+    };
+    let count = Vec::from_iter(0..31).partition_point(|&count| fits(count + 1));
+    assert!((8..31).contains(&count), "{count} cranes fill the {end}'s thread");
+    count
+}
+
+fn at_both_ends(test: impl Fn(End, usize) + Sync) {
+    let capacity = *CAPACITY;
+    End::BOTH.into_par_iter().for_each(|end| test(end, capacity[end as usize]));
+}
+
+fn alarms(outcome: &Outcome, words: &str) -> u64 {
+    let alarms = outcome.diagnostics.alarms.iter();
+    alarms.filter(|(alarm, _)| alarm.starts_with(words)).map(|(_, count)| count).sum()
+}
+
+#[test]
+fn at_twice_its_capacity_a_thread_keeps_most_of_it_in_whole_connections() {
+    at_both_ends(|end, capacity| {
+        let [full, outcome] = [1, 2].map(|times| play(&port(end, times * capacity, "", "")));
+        let report = &outcome.report;
+        let carried = report.on_time * report.streams as f64;
+        // The aim is 85% at a real core's speed. Here one crane more or less is over 5% of either figure.
+        assert!(carried >= 0.75 * capacity as f64, "{end}, capacity {capacity}: {outcome}");
+        assert!(report.whole_streams as f64 >= 0.9 * carried, "{end}: {outcome}");
+        // With twice the messages, the same bytes on the wire give half the ratio.
+        assert!(report.sender_ratio <= 0.7 * full.report.sender_ratio, "{end}: {outcome}");
+        assert!(alarms(&outcome, "this host is overloaded") >= capacity as u64, "{outcome}");
+        assert_eq!(alarms(&outcome, "the peer is overloaded") > 0, end == End::Receiver);
+    });
+}
+
+#[test]
+fn every_cranes_commands_go_before_any_video() {
+    let commands = "[[streams.also]]\nname = 'commands'\npriority = 'high'
+        traffic = 'steady'\npps = 50\nbytes = 64\nexpect = { worst_stream_on_time = 0.999 }";
+    at_both_ends(|end, capacity| {
+        let outcome = play(&port(end, 2 * capacity, commands, ""));
+        assert!(outcome.report.whole_streams >= capacity as u64 / 2, "{end}: {outcome}");
+    });
+}
+
+#[test]
+fn uploads_are_paused_before_any_video() {
+    let upload = "[[streams.also]]\nname = 'upload'\npriority = 'low'
+        traffic = 'steady'\npps = 4000\nbytes = 300";
+    at_both_ends(|end, capacity| {
+        let outcome = play(&port(end, capacity * 2 / 3, upload, ""));
+        assert!(outcome.report.on_time >= 0.999, "{end}: {outcome}");
+        assert!(alarms(&outcome, "this host is overloaded") > 0, "{end}: {outcome}");
+    });
+}
+
+#[test]
+fn it_recovers_within_a_second() {
+    at_both_ends(|end, capacity| {
+        let (staying, leaving) = (capacity * 85 / 100, capacity * 115 / 100);
+        let others = format!(
+            "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
+        );
+        let mut scenario = port(end, staying, &others, "");
+        scenario.expect.from_s = Some(3.0);
+        let outcome = play(&scenario);
+        assert!(outcome.report.on_time >= 0.999, "{end}: {outcome}");
+    });
+}
+
+#[test]
+fn stalls_a_cut_and_a_flood_pause_nothing_on_a_thread_that_has_room() {
+    let stalls = "preempted = { for_ms = 25, every_ms = 500 }";
+    let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1";
+    let flood = "[[faults]]\ndo = 'garbage'\npath = 'microwave'\nat_s = 1\npps = 20000
+        [[faults]]\ndo = 'garbage'\npath = 'microwave'\nhop = 'near'\nat_s = 1\npps = 20000";
+    at_both_ends(|end, capacity| {
+        for trouble in [stalls, cut, flood] {
+            let scenario = Scenario { seconds: 2.1, ..port(end, capacity * 85 / 100, "", trouble) };
+            let outcome = hawser_sim::run(&scenario);
+            assert_eq!(alarms(&outcome, "this host"), 0, "{end}, {trouble}: {outcome}");
+        }
+    });
+}
+
+#[test]
+fn the_last_stream_is_never_paused() {
+    let mut scenario = port(End::Sender, 1, "", "");
+    scenario.sender_thread.as_mut().unwrap().message_us = 1_000.0;
+    let outcome = hawser_sim::run(&scenario);
+    assert!(outcome.report.breaches == 0 && alarms(&outcome, "this host") == 0, "{outcome}");
+}
