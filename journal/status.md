@@ -94,6 +94,7 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 
 - Two-way UDP: `program/two_way.rs`, with `dig` and `dnsmasq`. `hawser fleet` and `hawser init` cannot write a `two_way` entry. It sends one datagram with each system call, and its cost was not measured.
 - Python: `bindings/python`. Its test builds the wheel, checks the hints and runs both examples, on Python 3.11 only. It is not published, and its speed was not measured.
+- GStreamer: `bindings/gstreamer`, tested with `gst-launch-1.0` 1.22 and x264. The bar of 99% of the frames is an ignored test, since it needs a quiet machine: not measured yet.
 - Steady latency: 0.16 ms of jitter at p99 through a fibre cut in virtual time, and 0.9 ms with no `min_delay` (bar: 2 ms).
 
 ### A new user's stumbles, and the container

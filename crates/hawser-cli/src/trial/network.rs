@@ -32,12 +32,16 @@ pub struct Args {
     #[arg(long, value_name = "NAME=IN:OUT")]
     #[arg(value_parser = |text: &str| user_stream(text, Direction::Back))]
     back: Vec<UserStream>,
+    /// Start no endpoints, but write their files to DIR as near.toml and far.toml, for programs that link
+    /// the library
+    #[arg(long, value_name = "DIR")]
+    files: Option<PathBuf>,
     /// Run for this long in place of the scenario's time
     #[arg(long, value_name = "N")]
     seconds: Option<f64>,
 }
 
-pub fn run(Args { scenario, forward, back, seconds }: Args) -> anyhow::Result<()> {
+pub fn run(Args { scenario, forward, back, files, seconds }: Args) -> anyhow::Result<()> {
     let scenario =
         Scenario::load(&scenario)?.with(Overrides { seconds, ..Overrides::default() })?;
     let (user_streams, settings) = ([forward, back].concat(), Settings::new(env::current_exe()?));
@@ -50,6 +54,9 @@ pub fn run(Args { scenario, forward, back, seconds }: Args) -> anyhow::Result<()
         EmulatorEvent::Up(pools) => {
             for (path, pool) in scenario.paths.iter().zip(pools) {
                 pool.iter().for_each(|relay| eprintln!("{}: a relay at {relay}", path.name));
+            }
+            if let Some(directory) = &files {
+                return eprintln!("near.toml and far.toml are ready in {}", directory.display());
             }
             for UserStream { name, entry, exit, .. } in &user_streams {
                 eprintln!("{name}: send to {entry}, and receive at {exit}");
@@ -64,7 +71,14 @@ pub fn run(Args { scenario, forward, back, seconds }: Args) -> anyhow::Result<()
         }
     };
     let stopped = || stop.load(Relaxed);
-    for path in emulator::carry(scenario.clone(), &user_streams, &settings, &mut tell, &stopped)? {
+    for path in emulator::carry(
+        scenario.clone(),
+        &user_streams,
+        files.as_deref(),
+        &settings,
+        &mut tell,
+        &stopped,
+    )? {
         eprintln!("{} dropped {:.1}% of its datagrams", path.name, path.dropped * 100.0);
     }
     Ok(())

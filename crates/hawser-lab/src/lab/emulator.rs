@@ -1,14 +1,17 @@
 //! Emulator mode: plays a scenario's paths and faults with real endpoints and relays, for traffic
 //! that the user sends. Nothing is checked.
 
-use std::io::BufReader;
+use std::fs::File;
+use std::io::{BufReader, Write};
 use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
 use std::process::ChildStdout;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use hawser_daemon::log::{Event, Line};
 use hawser_io::now;
 
@@ -73,9 +76,13 @@ struct Lab<'a> {
 ///
 /// They share one connection, between an endpoint at the near side and one at the far side. A fault
 /// on any sender applies to the first, and a fault on any receiver to the second.
+///
+/// With `files`, the endpoints are not started. Their files are written to that directory, for the user's
+/// own programs, and the scenario's clock starts at once.
 pub fn carry(
     scenario: Scenario,
     user_streams: &[UserStream],
+    files: Option<&Path>,
     settings: &Settings,
     tell: &mut dyn FnMut(EmulatorEvent<'_>),
     stop: &dyn Fn() -> bool,
@@ -83,7 +90,7 @@ pub fn carry(
     let plan = Plan::new(scenario.with(Overrides { streams: Some(1), ..Overrides::default() })?);
     plan.check()?;
     let (scenario, layout) = (&plan.scenario, Layout::new(&plan, None, settings)?);
-    let (services, proxies) = prepare(&plan, &layout, user_streams, settings)?;
+    let (services, proxies) = prepare(&plan, &layout, user_streams, files, settings)?;
     let (line_sender, lines) = mpsc::sync_channel(LINES);
     let mut lab = Lab { services, proxies, lines, epochs: 0, tell, stop };
     for service in &mut lab.services {
@@ -91,7 +98,7 @@ pub fn carry(
     }
 
     let give_up = now() + DRIVER_TIMEOUT;
-    while lab.epochs < 2 * user_streams.len() && lab.wait_until(now() + MILLI)? {
+    while files.is_none() && lab.epochs < 2 * user_streams.len() && lab.wait_until(now() + MILLI)? {
         ensure!(now() < give_up, "the streams did not come up");
     }
     let origin = now();
@@ -128,6 +135,7 @@ fn prepare(
     plan: &Plan,
     layout: &Layout,
     user_streams: &[UserStream],
+    files: Option<&Path>,
     settings: &Settings,
 ) -> Result<(Vec<Service>, Vec<Proxy>)> {
     let (mut services, mut proxies) = (services::relays(plan, layout, settings)?, Vec::new());
@@ -135,14 +143,25 @@ fn prepare(
         let (hop, proxy) = (Hop::beside(end), services::hop_proxy(plan, layout, settings, end)?);
         let site = Site { end, home: layout.home, proxy: &proxy, process: 0, generation: 0 };
         let config = ConfigWriter(plan).emulator_endpoint(site, user_streams)?;
+        proxies.push(proxy);
+        if let Some(directory) = files {
+            write_secret(&directory.join(format!("{hop}.toml")), &config)?;
+            continue;
+        }
         let job = Job::beside(hop);
         let name = format!("the {hop} endpoint");
         let process = Process::service(&settings.program, name, "endpoint", &config, None)?;
         let targets = vec![scenario::Process::End { stream: 0, end }];
         services.push(Service { process, job, targets, starts_later: false });
-        proxies.push(proxy);
     }
     Ok((services, proxies))
+}
+
+/// Writes a file that only its owner can read, as a file with keys should be.
+fn write_secret(file: &Path, text: &str) -> Result<()> {
+    let opened = File::options().write(true).create(true).truncate(true).mode(0o600).open(file);
+    let written = opened.and_then(|mut file| file.write_all(text.as_bytes()));
+    written.with_context(|| format!("cannot write {}", file.display()))
 }
 
 /// Every beginning and end of a fault, in order. Each incident falls at one of these times.

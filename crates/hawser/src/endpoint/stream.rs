@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hawser_proto::{ConnectionEvent, Epoch, Seq};
 use parking_lot::{Mutex, MutexGuard};
@@ -25,6 +26,7 @@ pub struct Stream(Arc<Shared>);
 struct Shared {
     name: String,
     peer: Peer,
+    deadline: Duration,
     /// Only a send stream has this.
     outgoing: Option<Outgoing>,
     state: Mutex<State>,
@@ -57,6 +59,11 @@ impl Stream {
     /// Whether this end sends or receives it.
     pub fn direction(&self) -> Direction {
         if self.0.outgoing.is_some() { Direction::Send } else { Direction::Receive }
+    }
+
+    /// This end's deadline for it. If the other end's is shorter, that one holds.
+    pub fn deadline(&self) -> Duration {
+        self.0.deadline
     }
 
     /// A handle that sends on it, if it is a send stream. Any number may be taken.
@@ -186,7 +193,8 @@ impl Stream {
         outgoing: Option<Outgoing>,
     ) -> Self {
         let (name, state) = (settings.name.clone(), Mutex::default());
-        let stream = Self(Arc::new(Shared { name, peer: peer.clone(), outgoing, state }));
+        let deadline = settings.deadline.into();
+        let stream = Self(Arc::new(Shared { name, peer: peer.clone(), deadline, outgoing, state }));
         peer.note_stream_added(stream.clone());
         stream
     }

@@ -1,0 +1,116 @@
+//! The properties that name a stream, and the endpoints that a process's elements share.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use gst::glib::{self, ParamSpec, ParamSpecString};
+use gst::prelude::*;
+use hawser::{Direction, Endpoint, Stream};
+use parking_lot::Mutex;
+
+/// The endpoints that elements use, by their files. All elements with one file share its connections,
+/// so that priorities hold between their streams.
+static ENDPOINTS: Mutex<Vec<(PathBuf, Arc<Endpoint>)>> = Mutex::new(Vec::new());
+
+/// Which stream an element is for.
+#[derive(Clone, Default)]
+pub struct Location {
+    file: Option<String>,
+    peer: Option<String>,
+    stream: Option<String>,
+}
+
+/// A share in an endpoint. The last one to be dropped shuts it down.
+pub struct Lease(Option<Arc<Endpoint>>);
+
+impl Location {
+    pub fn properties() -> Vec<ParamSpec> {
+        let property =
+            |name, blurb| ParamSpecString::builder(name).blurb(blurb).mutable_ready().build();
+        vec![
+            property("file", "The endpoint's configuration file"),
+            property("peer", "The peer's name; needed if the file has several"),
+            property(
+                "stream",
+                "The stream's name; needed if the peer has several in this direction",
+            ),
+        ]
+    }
+
+    /// The value of one of [`properties`](Self::properties).
+    pub fn field(&mut self, property: &ParamSpec) -> &mut Option<String> {
+        match property.name() {
+            "file" => &mut self.file,
+            "peer" => &mut self.peer,
+            "stream" => &mut self.stream,
+            other => unreachable!("there is no property `{other}`"),
+        }
+    }
+
+    /// Opens the file, unless another element has, and finds the stream.
+    pub fn open(
+        &self,
+        element: &gst::Element,
+        direction: Direction,
+    ) -> Result<(Lease, Stream), String> {
+        let file = self.file.as_ref().ok_or("set `file` to an endpoint's configuration file")?;
+        let lease = Lease::open(element, file.as_ref())?;
+        let endpoint = lease.0.as_ref().expect("it is taken only by the drop");
+        let peer = match &self.peer {
+            Some(name) => endpoint.peer(name).map_err(|error| error.to_string())?,
+            None => only(endpoint.peers(), "the file", "peer")?,
+        };
+        let stream = match &self.stream {
+            Some(name) => peer.stream(name).map_err(|error| error.to_string())?,
+            None => {
+                let streams = peer.streams().into_iter().filter(|it| it.direction() == direction);
+                only(streams.collect(), &format!("the peer's `{direction}` list"), "stream")?
+            }
+        };
+        if stream.direction() != direction {
+            return Err(format!("{stream} goes the other way; name one of its `{direction}` list"));
+        }
+        Ok((lease, stream))
+    }
+}
+
+fn only<T>(all: Vec<T>, owner: &str, property: &str) -> Result<T, String> {
+    let wrong =
+        |all: Vec<T>| format!("{owner} has {} {property}s; name one with `{property}`", all.len());
+    <[T; 1]>::try_from(all).map(|[only]| only).map_err(wrong)
+}
+
+impl Lease {
+    fn open(element: &gst::Element, file: &Path) -> Result<Self, String> {
+        // If this fails, so will the endpoint, and with a better message.
+        let name = file.canonicalize().unwrap_or_else(|_| file.to_owned());
+        let mut endpoints = ENDPOINTS.lock();
+        if let Some((_, endpoint)) = endpoints.iter().find(|(open, _)| *open == name) {
+            return Ok(Self(Some(endpoint.clone())));
+        }
+        let endpoint = Arc::new(Endpoint::open(file).map_err(|error| error.to_string())?);
+        endpoints.push((name, endpoint.clone()));
+        drop(endpoints);
+        endpoint.warnings().iter().for_each(|warning| crate::warn(element, warning));
+        Ok(Self(Some(endpoint)))
+    }
+}
+
+impl Drop for Lease {
+    /// The shutdown is under the lock, so that an element that starts meanwhile finds the ports free.
+    fn drop(&mut self) {
+        let mut endpoints = ENDPOINTS.lock();
+        self.0 = None;
+        endpoints.retain(|(_, endpoint)| Arc::strong_count(endpoint) > 1);
+    }
+}
+
+/// The error of an element that cannot start.
+pub fn cannot_start(reason: impl std::fmt::Display) -> gst::ErrorMessage {
+    gst::error_msg!(gst::ResourceError::Settings, ("{reason}"))
+}
+
+/// Reads a property's value, whose type GLib has checked.
+pub fn checked<'a, T: glib::value::FromValue<'a>>(value: &'a glib::Value) -> T {
+    value.get().expect("GLib checks the type")
+}

@@ -1,0 +1,171 @@
+//! `hawsersink`: sends each buffer as one message.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use gst::glib::{self, ParamSpec};
+use gst::prelude::*;
+use gst_base::subclass::prelude::*;
+use hawser::{Direction, Event, MAX_MESSAGE, Receiver, SendError, Sender};
+use parking_lot::Mutex;
+
+use crate::encoder::Encoder;
+use crate::location::{Lease, Location, cannot_start, checked};
+use crate::{HawserSink, LOG, pad_template, post_numbers, report};
+
+#[derive(Default)]
+pub struct Sink {
+    location: Mutex<Location>,
+    encoder_name: Mutex<Option<String>>,
+    /// No property needs this lock, so a handler of a notification may read them all.
+    running: Mutex<Option<Running>>,
+    target_rate: AtomicU64,
+    dropped: AtomicU64,
+}
+
+struct Running {
+    sender: Sender,
+    events: Receiver,
+    encoder: Option<Encoder>,
+    _lease: Lease,
+}
+
+impl Sink {
+    fn handle(&self, event: Event, encoder: Option<&Encoder>) {
+        let element = self.obj();
+        report(element.upcast_ref(), &event);
+        match event {
+            Event::TargetRate(target) => {
+                self.target_rate.store(target.bits_per_second, Relaxed);
+                encoder.into_iter().for_each(|it| it.follow(target.bits_per_second));
+                element.notify("target-rate");
+            }
+            Event::Shed { among, count, .. } => {
+                self.dropped.fetch_add(count, Relaxed);
+                post_numbers(element.upcast_ref(), "hawser-shed", among, count);
+            }
+            // The receiver has missed all that came before, so it cannot decode until a key frame.
+            Event::NewEpoch(_) => {
+                let request = gst::Structure::builder("GstForceKeyUnit").field("all-headers", true);
+                let pad = element.static_pad("sink").expect("a sink has this pad");
+                pad.push_event(gst::event::CustomUpstream::new(request.build()));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl BaseSinkImpl for Sink {
+    fn start(&self) -> Result<(), gst::ErrorMessage> {
+        let (element, location) = (self.obj(), self.location.lock().clone());
+        let name = self.encoder_name.lock().clone();
+        let encoder = name.map(|name| Encoder::find(element.upcast_ref(), &name));
+        let encoder = encoder.transpose().map_err(cannot_start)?;
+        let (_lease, stream) =
+            location.open(element.upcast_ref(), Direction::Send).map_err(cannot_start)?;
+        let (sender, events) =
+            (stream.sender().map_err(cannot_start)?, stream.events().map_err(cannot_start)?);
+        *self.running.lock() = Some(Running { sender, events, encoder, _lease });
+        Ok(())
+    }
+
+    fn stop(&self) -> Result<(), gst::ErrorMessage> {
+        let running = self.running.lock().take();
+        running.iter().flat_map(|running| &running.encoder).for_each(Encoder::restore);
+        self.target_rate.store(0, Relaxed);
+        Ok(())
+    }
+
+    fn render(&self, buffer: &gst::Buffer) -> Result<gst::FlowSuccess, gst::FlowError> {
+        let mut running = self.running.lock();
+        let Running { sender, events, encoder, .. } =
+            running.as_mut().ok_or(gst::FlowError::Flushing)?;
+        let outcome = sender.send(&buffer.map_readable().map_err(|_| gst::FlowError::Error)?);
+        while let Ok(event) = events.try_recv() {
+            self.handle(event, encoder.as_ref());
+        }
+        let reason = match outcome {
+            Ok(_) => return Ok(gst::FlowSuccess::Ok),
+            Err(SendError::TooLong) => format!(
+                "a buffer of {} bytes is over the limit of {MAX_MESSAGE}; put a payloader such as \
+                rtph264pay before this element",
+                buffer.size()
+            ),
+            Err(error @ SendError::Closed) => error.to_string(),
+            // A live pipeline must go on while the peer is away.
+            Err(error) => {
+                gst::debug!(LOG, imp = self, "dropped a buffer: {error}");
+                self.dropped.fetch_add(1, Relaxed);
+                return Ok(gst::FlowSuccess::Ok);
+            }
+        };
+        gst::element_imp_error!(self, gst::ResourceError::Write, ("{reason}"));
+        Err(gst::FlowError::Error)
+    }
+}
+
+impl ObjectImpl for Sink {
+    fn properties() -> &'static [ParamSpec] {
+        static PROPERTIES: LazyLock<Vec<ParamSpec>> = LazyLock::new(|| {
+            let figure =
+                |name, blurb| glib::ParamSpecUInt64::builder(name).blurb(blurb).read_only().build();
+            let encoder = glib::ParamSpecString::builder("encoder")
+                .blurb("The name of an encoder whose `bitrate` is to follow the target rate, up to its own value")
+                .mutable_ready();
+            let own = [
+                encoder.build(),
+                figure(
+                    "target-rate",
+                    "The most to send, in bits per second; zero until it is known",
+                ),
+                figure(
+                    "dropped",
+                    "Buffers that were not sent, for want of a peer or of room on the paths",
+                ),
+            ];
+            Location::properties().into_iter().chain(own).collect()
+        });
+        &PROPERTIES
+    }
+
+    fn set_property(&self, _: usize, value: &glib::Value, property: &ParamSpec) {
+        match property.name() {
+            "encoder" => *self.encoder_name.lock() = checked(value),
+            _ => *self.location.lock().field(property) = checked(value),
+        }
+    }
+
+    fn property(&self, _: usize, property: &ParamSpec) -> glib::Value {
+        match property.name() {
+            "encoder" => self.encoder_name.lock().to_value(),
+            "target-rate" => self.target_rate.load(Relaxed).to_value(),
+            "dropped" => self.dropped.load(Relaxed).to_value(),
+            _ => self.location.lock().field(property).to_value(),
+        }
+    }
+}
+
+impl ElementImpl for Sink {
+    fn metadata() -> Option<&'static gst::subclass::ElementMetadata> {
+        static METADATA: LazyLock<gst::subclass::ElementMetadata> = LazyLock::new(|| {
+            let about = "Sends buffers over several lossy paths at once, each within a deadline";
+            gst::subclass::ElementMetadata::new("Hawser sink", "Sink/Network", about, "Hawser")
+        });
+        Some(&METADATA)
+    }
+
+    fn pad_templates() -> &'static [gst::PadTemplate] {
+        static TEMPLATES: LazyLock<[gst::PadTemplate; 1]> =
+            LazyLock::new(|| [pad_template("sink", gst::PadDirection::Sink)]);
+        &*TEMPLATES
+    }
+}
+
+impl GstObjectImpl for Sink {}
+
+#[glib::object_subclass]
+impl ObjectSubclass for Sink {
+    const NAME: &'static str = "GstHawserSink";
+    type Type = HawserSink;
+    type ParentType = gst_base::BaseSink;
+}

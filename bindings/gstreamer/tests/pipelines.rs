@@ -1,0 +1,275 @@
+//! The plugin in `gst-launch-1.0`, over the relays and emulated paths of `hawser lab network`.
+
+use std::collections::{BTreeMap, HashSet};
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::time::Duration;
+use std::{env, thread};
+
+use hawser_testkit::eventually;
+use tempfile::TempDir;
+
+const README: &str = include_str!("../../../README.md");
+const RAIN: &str = include_str!("../../../examples/rain.toml");
+/// In kbit/s, as in the README and in the scenario.
+const FULL_RATE: u32 = 8_000;
+const RADIO_RATE: u32 = 4_000;
+
+/// A directory in which commands run, each with a log of its name.
+struct Desk(TempDir);
+
+/// It is killed when dropped.
+struct Program(Child);
+
+impl Desk {
+    fn new() -> Self {
+        hawser_testkit::isolate();
+        Self(TempDir::new().unwrap())
+    }
+
+    /// With the README's network on this scenario, which runs until the second value is dropped.
+    fn with_network(scenario: &str, more_arguments: &str) -> (Self, Program) {
+        let desk = Self::new();
+        fs::create_dir(desk.path("examples")).unwrap();
+        fs::write(desk.path("examples/rain.toml"), scenario).unwrap();
+        // GStreamer lists its plugins on first use, which must not use up the scenario's time.
+        desk.spawn("list", "gst-inspect-1.0 hawser").finish();
+        let network = desk.spawn("network", &format!("{} {more_arguments}", readme("rain.toml")));
+        desk.await_line("network", "are ready");
+        (desk, network)
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn spawn(&self, name: &str, command: &str) -> Program {
+        let deps = env::current_exe().unwrap().parent().unwrap().to_owned();
+        let built = deps.parent().unwrap();
+        assert!(built.join("hawser").exists(), "build the program first, with `cargo build`");
+        if fs::create_dir(self.path("plugins")).is_ok() {
+            fs::copy(deps.join("libgsthawser.so"), self.path("plugins/libgsthawser.so")).unwrap();
+        }
+        let log = File::create(self.path(name)).unwrap();
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("exec env --default-signal=INT {command}")]);
+        shell.env("PATH", format!("{}:{}", built.display(), env::var("PATH").unwrap()));
+        shell
+            .env("GST_PLUGIN_PATH", self.path("plugins"))
+            .env("GST_REGISTRY", self.path("registry"));
+        shell.current_dir(&self.0).stdout(log.try_clone().unwrap()).stderr(log);
+        Program(shell.spawn().unwrap())
+    }
+
+    fn log(&self, name: &str) -> String {
+        String::from_utf8_lossy(&fs::read(self.path(name)).unwrap()).into()
+    }
+
+    #[track_caller]
+    fn await_line(&self, name: &str, words: &str) {
+        eventually(words, || self.log(name).contains(words));
+    }
+
+    /// The encoder's latest rate, as `gst-launch-1.0 -v` has printed it.
+    fn bitrate(&self) -> u32 {
+        let log = self.log("sender");
+        let changes = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        let mut rates = changes.filter_map(|line| line.split_once("x264: bitrate = "));
+        rates.next_back().map_or(FULL_RATE, |(_, rate)| rate.trim().parse().unwrap())
+    }
+
+    /// The whole RTP packets in a file that `rtpstreampay` writes (RFC 4571).
+    fn packets(&self, name: &str) -> Vec<Vec<u8>> {
+        let (bytes, mut packets) = (fs::read(self.path(name)).unwrap_or_default(), Vec::new());
+        let mut rest = &bytes[..];
+        while let Some((len, after)) = rest.split_first_chunk()
+            && let Some((packet, after)) = after.split_at_checked(u16::from_be_bytes(*len).into())
+        {
+            packets.push(packet.to_vec());
+            rest = after;
+        }
+        packets
+    }
+}
+
+impl Program {
+    fn wait(&mut self) -> Option<i32> {
+        eventually("it ends", || self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap().code()
+    }
+
+    #[track_caller]
+    fn finish(mut self) {
+        assert_eq!(self.wait(), Some(0));
+    }
+
+    #[track_caller]
+    fn interrupt(self) {
+        assert!(
+            Command::new("kill")
+                .args(["-INT", &self.0.id().to_string()])
+                .status()
+                .unwrap()
+                .success()
+        );
+        self.finish();
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+/// The README's command that holds these words.
+fn readme(words: &str) -> &'static str {
+    let is_command = |line: &&str| line.starts_with("hawser ") || line.starts_with("gst-launch");
+    README.lines().filter(is_command).find(|line| line.contains(words)).unwrap()
+}
+
+/// The part of a pipeline that also writes the packets that pass to a file.
+fn record(file: &str) -> String {
+    format!(
+        "! tee name=t t. ! queue ! rtpstreampay ! filesink async=false buffer-mode=2 location={file} t. !"
+    )
+}
+
+/// Plays the README's example through one shower of rain. Checks that the encoder follows the radios down
+/// and up, that pictures are decoded, and that each packet is intact or is reported and marked as
+/// missing. Returns the share of the frames that arrived whole, from 2 s after the radios shrank until
+/// they grew again.
+fn play_the_readmes_example() -> f64 {
+    let (desk, _network) = Desk::with_network(RAIN, "");
+    let receiver = readme("hawsersrc")
+        .replacen(
+            "gst-launch-1.0 hawsersrc",
+            "gst-launch-1.0 -mv hawsersrc end-with-sender=true",
+            1,
+        )
+        .replacen('!', &format!("! identity name=tap silent=false {}", record("received")), 1)
+        .replacen("autovideosink", "fakesink name=screen silent=false", 1);
+    let sender = readme("hawsersink").replace("! hawsersink", &(record("sent") + " hawsersink"));
+    let (receiver, sender) = (desk.spawn("receiver", &receiver), desk.spawn("sender", &sender));
+
+    desk.await_line("network", "microwave degrade");
+    thread::sleep(Duration::from_secs(2));
+    let settled = desk.packets("sent").len();
+    eventually("the encoder fits the radios", || desk.bitrate() < RADIO_RATE);
+    desk.await_line("network", "over: microwave");
+    let healed = desk.packets("sent").len();
+    eventually("the encoder is back at its full rate", || desk.bitrate() == FULL_RATE);
+    sender.interrupt();
+    receiver.finish();
+
+    let (sent, received) = (desk.packets("sent"), desk.packets("received"));
+    let log = desk.log("receiver");
+    let lines = |element| {
+        log.lines().filter(move |line| {
+            line.starts_with("/Gst") && line.contains(element) && line.contains("chain")
+        })
+    };
+    assert!(lines("screen").count() > 60, "{} pictures", lines("screen").count());
+    let number = |line: &str, key: &str| -> u64 {
+        let digits = line.split_once(key).unwrap().1.split(|it: char| !it.is_ascii_digit());
+        digits.into_iter().next().unwrap().parse().unwrap()
+    };
+    let reports = log.lines().filter(|line| line.contains("hawser-lost"));
+    let lost = reports.flat_map(|it| number(it, "first=(guint64)")..=number(it, "last=(guint64)"));
+    let lost = HashSet::<_>::from_iter(lost);
+    let buffers =
+        Vec::from_iter(lines("tap").map(|it| (number(it, "offset: "), it.contains("discont"))));
+    assert_eq!(buffers.len(), received.len());
+    // What was sent before the epoch began has no number.
+    let unnumbered = sent.iter().position(|it| *it == received[0]).unwrap() - buffers[0].0 as usize;
+    let mut next = 0;
+    for (&(seq, is_marked), packet) in buffers.iter().zip(&received) {
+        assert!(
+            sent.get(unnumbered + seq as usize).is_none_or(|sent| sent == packet),
+            "{seq} differs"
+        );
+        assert!(
+            next <= seq && (next..seq).all(|it| lost.contains(&it)),
+            "a silent gap before {seq}"
+        );
+        assert_eq!(is_marked, next < seq || seq == 0, "at {seq}");
+        next = seq + 1;
+    }
+
+    let (received, mut frames) = (HashSet::<_>::from_iter(&received), BTreeMap::new());
+    for packet in &sent[settled..healed] {
+        *frames.entry(&packet[4..8]).or_insert(true) &= received.contains(packet);
+    }
+    let whole = frames.values().filter(|&&is_whole| is_whole).count();
+    let bytes: usize = sent[settled..healed].iter().map(Vec::len).sum();
+    let rate = bytes as f64 * 8.0 * 60.0 / frames.len() as f64 / 1e6;
+    println!("{whole} of {} frames were whole, at {rate:.2} Mbit/s", frames.len());
+    whole as f64 / frames.len() as f64
+}
+
+#[test]
+fn x264_follows_the_radios_and_every_loss_is_a_discontinuity() {
+    assert!(play_the_readmes_example() > 0.0);
+}
+
+#[test]
+#[ignore = "a real-time figure, which needs a quiet machine"]
+fn after_two_seconds_of_rain_99_percent_of_the_frames_arrive_whole() {
+    assert!(play_the_readmes_example() >= 0.99);
+}
+
+#[test]
+fn elements_share_a_connection_both_ways_and_a_receiver_outlives_its_sender() {
+    let calm =
+        RAIN.split_once("[[faults]]").unwrap().0.replace("deadline_ms = 60", "deadline_ms = 2000");
+    let (desk, _network) = Desk::with_network(&calm, "--forward out=1:2 --back home=3:4");
+    let echo = "gst-launch-1.0 hawsersrc file=far.toml ! hawsersink file=./far.toml sync=false";
+    let echo = desk.spawn("echo", echo);
+    for pattern in ["red", "blue"] {
+        let frames = format!(
+            "videotestsrc pattern={pattern} is-live=true ! video/x-raw,format=RGB,width=64,height=64"
+        );
+        desk.spawn(
+            "one",
+            &format!(
+                "gst-launch-1.0 {} ! filesink location=frame",
+                frames.replacen(' ', " num-buffers=1 ", 1)
+            ),
+        )
+        .finish();
+        let back = format!(
+            "hawsersrc file=near.toml ! filesink async=false buffer-mode=2 location={pattern}"
+        );
+        let both = desk
+            .spawn("both", &format!("gst-launch-1.0 {frames} ! hawsersink file=near.toml {back}"));
+        let (frame, echoed) = (fs::read(desk.path("frame")).unwrap(), || {
+            fs::read(desk.path(pattern)).unwrap_or_default()
+        });
+        eventually("frames come back", || echoed().len() >= 10 * frame.len());
+        both.interrupt();
+        assert!(echoed().chunks(frame.len()).all(|it| it == frame));
+    }
+    echo.interrupt();
+}
+
+#[test]
+fn wrong_settings_and_buffers_get_an_error_with_a_remedy() {
+    let (desk, _network) = Desk::with_network(RAIN, "--forward a=1:2 --forward b=3:4");
+    let sink = "hawsersink file=near.toml stream=a";
+    for (pipeline, words) in [
+        ("hawsersrc ! fakesink".into(), "set `file`"),
+        ("hawsersrc file=absent.toml ! fakesink".into(), "absent.toml: cannot be read"),
+        ("hawsersrc file=far.toml ! fakesink".into(), "has 2 streams; name one with `stream`"),
+        ("hawsersrc file=far.toml peer=nobody ! fakesink".into(), "no peer `nobody`"),
+        ("hawsersrc file=near.toml stream=a ! fakesink".into(), "goes the other way"),
+        (format!("fakesrc ! {sink} fakesrc ! {sink}"), "another handle"),
+        (format!("fakesrc ! {sink} encoder=absent"), "no element `absent`"),
+        (format!("fakesrc name=it ! {sink} encoder=it"), "no `bitrate` in kbit/s"),
+        (format!("videotestsrc ! {sink}"), "put a payloader"),
+    ] {
+        let code = desk.spawn("wrong", &format!("gst-launch-1.0 {pipeline}")).wait();
+        let log = desk.log("wrong");
+        assert!(code.is_some_and(|it| it != 0) && log.contains(words), "{pipeline}: {log}");
+    }
+}
