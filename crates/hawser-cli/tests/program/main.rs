@@ -4,6 +4,7 @@ mod bench;
 mod clocks;
 mod connections;
 mod container;
+mod delivery;
 mod docs;
 mod fleet;
 mod generations;

@@ -48,7 +48,7 @@ impl LabNetwork {
         eventually("the streams are up", || {
             let stderr = network.fixture.read("stderr");
             assert!(!network.lab.has_ended(), "{stderr}");
-            stderr.contains("send to")
+            stderr.contains("send to") || stderr.contains("are ready")
         });
         network
     }
