@@ -27,6 +27,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [special-cases](special-cases.md) | What each of the sender's special cases is worth. Two are removed. |
 | [bugs-of-0.1](bugs-of-0.1.md) | The protocol bugs that were reported against 0.1, and the rule that replaced each. |
 | [congestion-control](congestion-control.md) | A standing queue is the only signal. One limit for all data, and a quicker one for repairs. |
+| [worse-than-copies](worse-than-copies.md) | Repairs go only a little beyond a proven rate, and back off for long. What helps on radios that stall. |
 | [urgency](urgency.md) | Each deadline judges a path for itself, and the queue follows the most urgent stream. Not every delay is a queue. |
 | [connection](connection.md) | One symmetric connection, a code for each stream, and an announced idle interval. |
 | [idle-streams](idle-streams.md) | A poll visits only live streams, and the receiver's tally lets a silent one stop marking. |

@@ -41,5 +41,5 @@ two limits, a stall stops the repairs at once, and leaves the rate for sources a
 ## What is left
 - **There is no slow start.** The first message must be on time on a good link, so the configured rate is trusted until a report contradicts it.
   A link with a fifth of the stream's rate gets a queue of about 0.8 s, once. Losses are reported late meanwhile, unless another path works.
-- `congestion/tight` and several recorded links do not pass yet. `beside-tcp` is at its limit.
+- The repair limit has since been [replaced](worse-than-copies.md).
 - ECN, a path with no configured rate, a target rate for the application, and a second design to compare with are not built.

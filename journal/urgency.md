@@ -58,6 +58,9 @@ a path with no losses yet counted as clean from its first packet, and the shared
 all the packets that it has sent. We first got that by weakening the initial loss estimate for every purpose, and that failed
 `hop-loss-outlives-the-fault`: the high initial estimate hides that the sender trusts a relay's repairs for losses on the first hop.
 
+A fibre that flapped still cost 0.04 over twelve seeds of `fibre-fails-again-and-again`, because each recovery went straight back to one copy. For 2 s after a
+failure of the quickest path, the second now keeps a whole copy.
+
 ## Smaller findings
 - **A path that drops one stream.** Reports cannot say whose packets were lost. Counting each stream's runs would make a slow stream suspect on any
   lossy path. So an urgent stream is now repeated once on each lossy path even while three paths are active.

@@ -38,7 +38,7 @@ mod trunk;
 mod trunks;
 
 pub use attachment::{Attached, Attachment, Request};
-#[cfg(feature = "testing")]
+#[cfg(any(test, feature = "testing"))]
 pub use client::{ClientContext, HopClient};
 pub use first_hop::FirstHop;
 pub use packing::Layout;

@@ -10,10 +10,12 @@ use crate::{Priority, Time, TimeDelta};
 
 /// How many intervals the share of late packets is averaged over: about 10 s.
 const LATE_MEMORY: f64 = 500.0;
+/// A packet counts as late from this much after the deadline. A stall outlasts that, and jitter does not.
+const STALL_MARGIN: TimeDelta = TimeDelta::from_millis(5);
 /// A stall is over after this time with no late packet...
 const STALL_ENDS_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// ...and a path is expected to stall again only if two stalls come within this time.
-const STALLS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(30);
+pub const STALLS_RECUR_WITHIN: TimeDelta = TimeDelta::from_secs(30);
 
 /// What a path needs to know about each stream that this end sends.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +73,7 @@ impl Standing {
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
         for &delay in &feedback.delays {
             self.samples += 1;
-            self.late_samples += u32::from(delay > self.max_delay);
+            self.late_samples += u32::from(delay > self.max_delay + STALL_MARGIN);
         }
         if feedback.interval.is_none() || self.samples == 0 {
             return;

@@ -6,7 +6,8 @@
 //! bound on the offset, because the receiver judges deadlines by that bound.
 
 use super::recent::Recent;
-use crate::{Rate, TICK, Time, TimeDelta};
+use crate::replay::LossCounters;
+use crate::{TICK, Time, TimeDelta};
 
 /// The shortest measurement interval. It is a little under the usual time between two reports.
 const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
@@ -15,21 +16,25 @@ const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
 const BASE_DELAY_AGEING: u64 = 1_000;
 
 /// What was measured between two reports.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Interval {
     /// The least queueing delay of its packets. Jitter and short bursts do not raise it.
     pub queue: TimeDelta,
     /// How far the base delay fell in this interval.
     pub base_fell: TimeDelta,
-    /// What arrived, the relay's recoded packets included.
-    pub delivery_rate: Rate,
+    /// What arrived in bits a second, the relay's recoded packets included.
+    pub delivery_rate: f64,
+    /// The share of its packets that was lost, and the longest queueing delay of the others.
+    pub loss: f64,
+    pub peak_queue: TimeDelta,
 }
 
-/// The bytes that one path had delivered when the receiver wrote a report.
+/// What one path had delivered when the receiver wrote a report.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivered {
     pub at: Time,
     pub bytes: u64,
+    pub counters: LossCounters,
 }
 
 #[derive(Debug, Default)]
@@ -50,6 +55,7 @@ pub struct DelayEstimator {
 #[derive(Clone, Copy, Debug)]
 struct Samples {
     least: i64,
+    most: i64,
     sum: i128,
     count: u32,
 }
@@ -59,9 +65,10 @@ impl DelayEstimator {
     /// receiver's.
     pub fn add_sample(&mut self, departure: Time, arrival: Time) {
         let raw = arrival.nanos_after(departure);
-        let first = Samples { least: raw, sum: 0, count: 0 };
+        let first = Samples { least: raw, most: raw, sum: 0, count: 0 };
         let samples = self.samples.get_or_insert(first);
         samples.least = samples.least.min(raw);
+        samples.most = samples.most.max(raw);
         samples.sum += i128::from(raw);
         samples.count += 1;
     }
@@ -74,7 +81,7 @@ impl DelayEstimator {
             return None;
         }
         self.start = Some(end);
-        let Samples { least, sum, count } = self.samples.take()?;
+        let Samples { least, most, sum, count } = self.samples.take()?;
 
         let aged = |(base, at): (i64, Time)| {
             base.saturating_add_unsigned((end.at - at).as_nanos() / BASE_DELAY_AGEING)
@@ -90,10 +97,14 @@ impl DelayEstimator {
         }
 
         let bits = end.bytes.saturating_sub(start.bytes) as f64 * 8.0;
+        let covered = end.counters.next.saturating_sub(start.counters.next).max(1);
+        let arrived = end.counters.arrived.saturating_sub(start.counters.arrived).min(covered);
         Some(Interval {
+            loss: 1.0 - arrived as f64 / covered as f64,
+            peak_queue: above(most, base),
             queue: above(least, base),
             base_fell: above(old_base, base),
-            delivery_rate: Rate((bits / (end.at - start.at).as_secs_f64()) as u64),
+            delivery_rate: bits / (end.at - start.at).as_secs_f64(),
         })
     }
 

@@ -166,7 +166,7 @@ impl Estimator {
                 self.rtts.push(rtt);
             }
         }
-        let delivered = Delivered { at: control.at, bytes: path.bytes };
+        let delivered = Delivered { at: control.at, bytes: path.bytes, counters };
         feedback.interval = self.delay.end_interval(delivered, report.clock_offset);
 
         let before = std::mem::replace(&mut self.counters, counters);

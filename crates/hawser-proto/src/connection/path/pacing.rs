@@ -22,6 +22,10 @@ pub struct Pacing {
     link: Pacer,
     /// The same at the controller's rate.
     controlled: Pacer,
+    /// The same at the repair limit, and the backlog there up to which repairs may be sent. There is no
+    /// such backlog unless the path has been congested.
+    repairs: Pacer,
+    repair_backlog: Option<TimeDelta>,
     /// The earliest time for the next control packet.
     control_at: Time,
     /// Limits MTU probes.
@@ -35,6 +39,8 @@ impl Pacing {
         Self {
             link: Pacer::new(rate),
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
+            repairs: Pacer::new(rate),
+            repair_backlog: None,
             control_at: Time::default(),
             probe_budget: ControlBudget::new(rate),
             frames_budget: ControlBudget::new(rate),
@@ -43,6 +49,16 @@ impl Pacing {
 
     pub fn set_rate(&mut self, rate: Rate) {
         self.controlled.set_rate(rate.scaled(CLOCK_MARGIN));
+    }
+
+    pub fn set_repair_limit(&mut self, rate: Rate, backlog: Option<TimeDelta>) {
+        self.repairs.set_rate(rate);
+        self.repair_backlog = backlog;
+    }
+
+    /// The allocation keeps to the repair limit on average. This also keeps repairs out of a burst.
+    pub fn has_room_for_repairs(&self, now: Time) -> bool {
+        self.repair_backlog.is_none_or(|most| self.repairs.backlog(now) <= most)
     }
 
     /// How long `bytes` of data take to send.
@@ -86,9 +102,8 @@ impl Pacing {
 
     fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize) -> Time {
         self.link.spend(now, bytes);
-        if self.backlog(now) <= MAX_DEBT {
-            self.controlled.spend(now, bytes);
-        }
+        self.controlled.admit(now, bytes, MAX_DEBT);
+        self.repairs.admit(now, bytes, MAX_DEBT);
         let clear_at = self.link.drained_to(BURST) + self.link.time_for(gap_bytes);
         self.control_at = self.control_at.max(clear_at);
         self.link.drained_to(TimeDelta::ZERO)

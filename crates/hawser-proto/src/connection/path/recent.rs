@@ -13,24 +13,27 @@ impl<T: Copy + Default, const CAPACITY: usize> Default for Recent<T, CAPACITY> {
     }
 }
 
-impl<T: Copy + Ord, const CAPACITY: usize> Recent<T, CAPACITY> {
+impl<T: Copy, const CAPACITY: usize> Recent<T, CAPACITY> {
     pub fn push(&mut self, sample: T) {
         self.samples.rotate_right(1);
         self.samples[0] = sample;
         self.len = (self.len + 1).min(CAPACITY);
     }
 
+    /// The sample that has `age` newer ones.
+    pub fn get(&self, age: usize) -> Option<T> {
+        self.samples[..self.len].get(age).copied()
+    }
+
     /// Up to `count` samples, newest first.
     pub fn newest(&self, count: usize) -> impl Iterator<Item = T> {
         self.samples[..count.min(self.len)].iter().copied()
     }
+}
 
+impl<T: Copy + Ord, const CAPACITY: usize> Recent<T, CAPACITY> {
     pub fn min(&self) -> Option<T> {
         self.newest(CAPACITY).min()
-    }
-
-    pub fn max(&self) -> Option<T> {
-        self.newest(CAPACITY).max()
     }
 
     /// A high value that one or two stray samples cannot move.

@@ -10,7 +10,7 @@
 //! | `Down` | it is healthy, or no reports arrive that could show whether it is | `Probing` |
 //! | `Probing` | it has been healthy for its hold-down time, or at all if no other path is active | `Active` |
 
-use crate::{PathState, Time, TimeDelta};
+use crate::{PathState, TICK, Time, TimeDelta};
 
 const DOWN_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// The hold-down time doubles each time the path goes down, so that a flapping path does no more
@@ -35,6 +35,9 @@ pub struct StateMachine {
     healthy: bool,
     health_since: Time,
     hold_down: TimeDelta,
+    /// Whether it has ever worked, and when the last failure since then ended that outlasted a tick.
+    has_worked: bool,
+    recovered_at: Option<Time>,
 }
 
 impl StateMachine {
@@ -45,6 +48,8 @@ impl StateMachine {
             healthy: false,
             health_since: now,
             hold_down: TimeDelta::ZERO,
+            has_worked: false,
+            recovered_at: None,
         }
     }
 
@@ -57,6 +62,11 @@ impl StateMachine {
         if self.healthy { TimeDelta::ZERO } else { now - self.health_since }
     }
 
+    /// Whether it has failed so lately that it may be flapping.
+    pub fn may_flap(&self, now: Time) -> bool {
+        self.recovered_at.is_some_and(|at| now - at < MAX_HOLD_DOWN)
+    }
+
     /// Makes the transition that is due, if any. Returns whether there was one.
     pub fn update(&mut self, now: Time, healthy: bool, context: Context) -> bool {
         use PathState::{Active, Down, Probing, Suspect};
@@ -66,7 +76,10 @@ impl StateMachine {
             if !healthy && self.state == Active && now - self.entered_at >= FORGET_AFTER {
                 self.hold_down = TimeDelta::ZERO;
             }
-            self.health_since = now;
+            if healthy && self.has_worked && now - self.health_since > TICK {
+                self.recovered_at = Some(now);
+            }
+            (self.health_since, self.has_worked) = (now, true);
         }
         let lasted = now - self.health_since;
         let covered = another_is_active && reports_arrive;

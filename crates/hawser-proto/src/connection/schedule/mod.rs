@@ -9,10 +9,11 @@ mod overflow;
 mod profile;
 mod queue;
 mod ratios;
+mod repeats;
 
 pub use allocate::{Allocation, allocate};
 pub use budget::Budget;
-pub use estimate::PathEstimate;
+pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate};
 pub use interleaver::EncodingWindow;
-pub use queue::PathQueue;
-pub use ratios::{CLEAN_LOSS, Goal};
+pub use queue::{PathQueue, Room};
+pub use ratios::Goal;

@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 
 use super::budget::Allowance;
-use super::estimate::{PathEstimate, relied_on};
+use super::estimate::{CLEAN_LOSS, PathEstimate, relied_on};
 use super::forecast::repairs_for;
 use super::profile::RepairProfile;
 use crate::{GUARD, MAX_PATHS, Policy, Redundancy, TimeDelta};
@@ -34,13 +34,11 @@ const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
 const PROPORTION_TOLERANCE: f64 = 1.05;
 /// No path has a use for more than a source and two repeats.
 const MAX_RATIO: f64 = 3.0;
-/// A path that stalls gets repairs only for what it loses: so many for each lost packet.
+/// A path that may stall gets repairs only for what it loses: so many for each lost packet.
 const STALLING_REPAIRS_PER_LOSS: f64 = 10.0;
 /// Over its budget, a path that is not active keeps this share of its ratio, to show if it works.
 const MIN_PROBING_SHARE: f64 = 0.1;
 
-/// A path that loses less than this needs no help. The `lean` policy relies on no other.
-pub const CLEAN_LOSS: f64 = 0.001;
 /// What the quickest path carries under `lean`, and the capacity that it needs for that.
 const LEAN_RATIO: f64 = 1.05;
 const LEAN_CAPACITY: f64 = LEAN_RATIO * 1.1;
@@ -88,10 +86,26 @@ impl Planner<'_> {
         } else if self.paths.iter().any(|path| !path.is_active() && !path.is_down()) {
             survive(self.fill(PathEstimate::is_active));
         }
+        self.probe(&mut ratios);
         if self.goal.allowance.overdrawn {
             self.keep_within_budget(&mut ratios);
         }
         ratios
+    }
+
+    /// Repairs go only a little beyond a proven rate. So the other paths prove the rate that a cut of
+    /// the quickest would need beforehand, while a queue on them does no harm.
+    fn probe(&self, ratios: &mut Ratios) {
+        let Some(quickest) = self.paths.first().filter(|_| self.goal.allowance.ratio.is_infinite())
+        else {
+            return;
+        };
+        let needs = self.fill(|path| path.index != quickest.index);
+        for path in self.paths.iter().filter(|path| !path.congested) {
+            if path.repair_capacity < needs[path.index].min(path.capacity) {
+                ratios[path.index] = ratios[path.index].max(needs[path.index]);
+            }
+        }
     }
 
     /// The ratios for the case that exactly the paths work for which `works` is true.
@@ -132,9 +146,13 @@ impl Planner<'_> {
     fn copies(&self, paths: &[&PathEstimate]) -> usize {
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         let [first, second, _, ..] = paths else { return paths.len() };
+        // A path that is short of room cannot be counted on, whatever it has lost so far.
+        if paths.iter().any(|path| path.congested) {
+            return paths.len();
+        }
         let failure = |path: &PathEstimate| path.loss + path.late;
         let mut miss = (first.plausible_loss + first.late) * failure(second);
-        if miss * ONE_COPY_GAIN <= target {
+        if miss * ONE_COPY_GAIN <= target && !first.may_flap {
             return 1;
         }
         let further = paths[2..].iter().take_while(|path| {
@@ -217,8 +235,10 @@ impl Planner<'_> {
 pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     // The margin that protects a congested path from repairs does not apply to its first copy.
     let limit = |path: &PathEstimate| {
-        // A path with no other to take its repairs keeps them, unless it is expected to stall again.
-        let useful = if path.stalls() && (path.expects_stalls || paths.len() > 1) {
+        // A path that needs repairs, and has no other to take them, keeps them unless it is expected to
+        // stall again.
+        let keeps = paths.len() == 1 && !path.expects_stalls && !path.is_clean();
+        let useful = if path.may_stall() && !keeps {
             1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
         } else {
             MAX_RATIO

@@ -481,10 +481,10 @@ impl Senders {
     /// Takes the next packet for one path from the queues, if one is due and the path has room.
     pub fn pop(&mut self, now: Time, index: usize, path: &Path) -> Option<NextPacket> {
         let backlog = path.pacing.backlog(now);
-        if !path.has_room_for_data(now) {
+        let Some(room) = path.room(now) else {
             self.streams_mut(self.live).for_each(|stream| stream.expire(now, index, backlog));
             return None;
-        }
+        };
         let fair_queue = &self.fair_queues[index];
         let mut turns = ArrayVec::<_, { 2 * MAX_STREAMS }>::new();
         for sender in self.live.iter() {
@@ -493,10 +493,8 @@ impl Senders {
         }
         turns.sort_unstable();
         turns.into_iter().find_map(|(_, sender)| {
-            self.senders[sender]
-                .stream_mut()?
-                .pop(now, index, backlog)
-                .then_some(NextPacket { sender })
+            let popped = self.senders[sender].stream_mut()?.pop(now, index, (room, backlog));
+            popped.then_some(NextPacket { sender })
         })
     }
 
