@@ -170,6 +170,11 @@ impl Estimator {
         feedback.interval = self.delay.end_interval(delivered, report.clock_offset);
 
         let before = std::mem::replace(&mut self.counters, counters);
+        // The samples of a report may not include its largest packet.
+        if counters.next.wrapping_sub(counters.arrived) == before.next.wrapping_sub(before.arrived)
+        {
+            feedback.largest_arrived = feedback.largest_arrived.max(feedback.largest_covered);
+        }
         self.in_burst = counters.missing > before.missing + MAX_UNCOVERED_BURST;
         if data_packets > 0 {
             let all_lost = counters.missing >= before.missing + data_packets;
