@@ -151,6 +151,10 @@ struct Options {
     /// Cut the streams and every pool into this many blocks, each with only its own relays
     #[arg(long, value_name = "N", default_value_t = 1)]
     cells: usize,
+    /// Put this many consecutive connections in each group, which chooses its relays together
+    /// [default: 32 with a shared hop; else 1]
+    #[arg(long, value_name = "N")]
+    group_size: Option<u32>,
     /// Share the streams among this many control centres
     #[arg(long, value_name = "N", default_value_t = 1)]
     centres: usize,
@@ -243,7 +247,7 @@ impl Options {
         placement: Option<&Placement>,
         bundle_bytes: Option<u16>,
     ) -> anyhow::Result<Record> {
-        let Self { bytes, pps, relays, shared_mtu, centres, cells, .. } = *self;
+        let Self { bytes, pps, relays, shared_mtu, centres, cells, group_size, .. } = *self;
         let Self { own_clocks, veth, pps_per_thread, .. } = *self;
         ensure!(pps_per_thread.is_none_or(|pps| pps >= 1.0), "--pps-per-thread must be at least 1");
         let scenario = Resize { bytes, pps, relays, shared_mtu }.apply(self.play.load(file)?)?;
@@ -255,7 +259,7 @@ impl Options {
         let settings = Settings { program, pps_per_thread, own_clocks, veth, bundle_bytes };
 
         let bar = ProgressBar::new(scenario.traffic_end().div_ceil(SECOND));
-        let plan = Plan { scenario, centres, cells, centre_restart, handover };
+        let plan = Plan { scenario, centres, cells, group_size, centre_restart, handover };
         let record = lab::play(&plan, placement, &settings, &mut |_: Progress| bar.inc(1));
         bar.finish_and_clear();
         record

@@ -141,7 +141,7 @@ fn the_threads_of_one_process_share_a_hop_and_its_rate() {
         r#"do = "cut", path = "5g", at_s = 2"#,
     ]);
     share_near_hops(&fixture);
-    let report = safe_report(&fixture, "lab lab.toml --pps-per-thread 600 --json");
+    let report = safe_report(&fixture, "lab lab.toml --pps-per-thread 600 --group-size 2 --json");
     assert_eq!(report["epochs"], 3, "{report:#}");
     assert!(number(&report["worst_stream_on_time"]) > 0.0, "{report:#}");
     // In the second half, one stream's 3.3 Mbit/s would fit, and those of three cannot.
@@ -241,7 +241,7 @@ fn hosts_with_every_role_hand_cranes_over_and_record_a_stall_where_it_happened()
     let names = [(); 3].map(|()| reserve_address().to_string());
     let [a, b, c] = &names;
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
-    let plan = "--streams 4 --relays 2 --cells 2 --hand-over 3 --hand-over-at 1";
+    let plan = "--streams 4 --relays 2 --cells 2 --group-size 3 --hand-over 3 --hand-over-at 1";
     let lists =
         format!("--centre-hosts {b},{a} --relay-hosts {a},{b},{a},{c} --crane-hosts {a},{b}");
     let common = format!("lab host lab.toml --start {start} --out out {plan} {lists}");

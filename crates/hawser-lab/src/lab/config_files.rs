@@ -110,7 +110,7 @@ impl ConfigWriter<'_> {
             ..PeerEntry::new(
                 &main.to_string(),
                 role,
-                self.0.scenario.connection_id(main).0,
+                self.0.connection_id(main).0,
                 key(role.peer()).public(),
             )
         }
@@ -141,7 +141,7 @@ impl ConfigWriter<'_> {
         let Site { end, home, proxy, process, .. } = site;
         // The route is set below, in the file's own form.
         let told = transport::path_config(&self.0.scenario, main, path, end, Route::Listen);
-        let (connection, rate) = (self.0.scenario.connection_id(main), told.rate);
+        let (connection, rate) = (self.0.connection_id(main), told.rate);
         let claims = TokenClaims::new(connection, role(end), rate, u32::MAX.into());
         let relays = self.0.pool(main, path).map(|relay| RelayEntry {
             name: Some(format!("relay-{relay}")),

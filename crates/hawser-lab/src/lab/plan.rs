@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
 use hawser_daemon::adapters::udp::frame;
+use hawser_proto::{ConnectionId, Group};
 use serde::{Deserialize, Serialize};
 
 use super::proxy::MOST_ADDRESSES;
@@ -26,6 +27,9 @@ pub struct Plan {
     /// The streams and every pool are cut into this many even blocks, and each block of streams uses
     /// only its own block of relays.
     pub cells: usize,
+    /// So many consecutive streams are in one group, and so choose their threads and relays
+    /// together. By default the scenario decides.
+    pub group_size: Option<u32>,
     /// A fault that a scenario cannot express, since it knows nothing of centres.
     pub centre_restart: Option<CentreRestart>,
     /// Another such.
@@ -97,7 +101,14 @@ impl Resize {
 impl Plan {
     /// The scenario as it stands, with one centre.
     pub fn new(scenario: Scenario) -> Self {
-        Self { scenario, centres: 1, cells: 1, centre_restart: None, handover: None }
+        Self {
+            scenario,
+            centres: 1,
+            cells: 1,
+            group_size: None,
+            centre_restart: None,
+            handover: None,
+        }
     }
 
     /// Checks that real processes can play it.
@@ -122,6 +133,8 @@ impl Plan {
                 "--cells must be from 1 to {most}, for {name}"
             );
         }
+        let fits = self.group_size.is_none_or(|size| (1..=Group::SIZE).contains(&size));
+        ensure!(fits, "--group-size must be from 1 to {}", Group::SIZE);
         let hits_sender = |i: &Incident| matches!(i.process, Process::End { end: End::Sender, .. });
         ensure!(
             self.centre_restart.is_none() && self.handover.is_none()
@@ -199,6 +212,14 @@ impl Plan {
     /// When they are.
     pub(super) fn handover_time(&self) -> Nanos {
         self.handover.map_or(Nanos::MAX, |handover| time::seconds(handover.at_s))
+    }
+
+    /// The id of the connection of the main stream `main`.
+    pub(super) fn connection_id(&self, main: usize) -> ConnectionId {
+        match self.group_size {
+            Some(size) => ConnectionId(main as u32 / size * Group::SIZE + main as u32 % size),
+            None => self.scenario.connection_id(main),
+        }
     }
 
     /// The relays of a path's pool that the main stream `main` may use.
