@@ -9,8 +9,15 @@ The proxies of 0.1 had one socket for each stream, path and hop: 3,000 for 500 c
 Now a thread has two, bound to `0.0.0.0`. Every emulated address is a loopback address at one of those ports, so one `recvmmsg` and one `sendmmsg`
 serve all of the thread's links. The same scheme gives a shared hop its NAT, and gives a relay one address for each end.
 
-A shared hop is one `Link`, on one thread. Splitting it over threads was weighed and not built: they would offer datagrams out of time order, and the rate
-limit would turn that into a queue that the simulator does not have.
+Two thirds of a proxy's time is in the kernel, mostly for each send on a radio hop, where the rate limit cuts every run. So the length of a turn is what
+counts. A turn grows until its thread is half idle, which means that **each thread costs half a core, however many there are**. The proxies now get few threads, and turns of up to 1.25 ms.
+
+Most of the rest is copying datagrams that have left the cache while they waited. Keeping consecutive ones in one buffer of 16 KiB saved about 9% for each datagram, in two
+noisy pairs of runs. Sending from the receive buffers would save two copies, but needs a second kind of storage in the link model, and was not built.
+
+A shared hop is one `Link`, on one thread. At 250 cranes its busiest path took 1.2 cores of a slow machine, and the emulator ran 33 to 82 ms late. Splitting the link over threads was weighed and
+not built: they would offer datagrams out of time order, and the rate limit would turn that into a queue that the simulator does not have. So the lab starts
+one centre process for each 128 cranes, with hops of its own, as the scenarios' format allows.
 
 ## Bundles, and where their delay goes
 
@@ -48,14 +55,21 @@ Twelve virtual machines of 8 cores, MTU 60,000, at dfdf62f and 43a9b54, before t
 | `once`, 264, on 11 | 93 | **0.033%, a pass** | 3,340 | 1,487 | 471 | 0.004% |
 | `once`, 132, on 11 | 47 | 0.18% | 14,039 | 0 | 249 | 0.003% |
 | `once`, 200, on 9, 60 s, every fault | 100 | 0.13% | 19,625 | 9,703 | 1,930 | 0.009% |
+| with trunks (37b8ca7), 16 machines, 60 s: `once`, 400, on 15 | 77 | 0.73% | 273,490 | 13,100 | 64,174 | 0.17% |
+| the same with two threads at each end | 77 | 0.13% | 42,872 | 9,160 | 9,374 | 0.023% |
+| `once`, 320, on 15 | 61 | 0.15% | 38,196 | 14,833 | 5,062 | 0.014% |
+| `twice`, 128, 8 and 8 hosts, 45 s | 94 | 0.29% | 9,844 | 21,956 | 1,227 | 0.012% |
 
-So there are two causes, and both show with no transport running.
+The first run with trunks shows what the last column is for. One machine's cranes lost three quarters of their messages for two seconds, with no stall of
+over 10 ms. That machine's receiver had one thread for 25 cranes, and we infer that it was overloaded; with two threads it did not happen again.
 
-1. **A busy pair stalls for about 150 ms**, as a TCP retransmission does. It came about once a second among 36 pairs at 310 Mbit/s, and never among 132 at 93. Our
+Otherwise there are two causes, and both show with no transport running.
+
+1. **A busy pair stalls for about 150 ms**, as a TCP retransmission does. It came about once a second among 36 pairs at 310 Mbit/s, and never among 132 at 93. On another set of machines it came every other second among 128 at 94. Our
    first layout put all of a host's consoles on one other host, which was the worst choice. `scripts/lab-host` now spreads them over 15.
 2. **Every machine freezes once in 120 s**, for 20 to 100 ms, at a phase of its own. Machines of 2, 4, 6 and 8 cores did so alike. All bundles to and from it are late together. A
    crane's three paths all end on one host, so no redundancy covers it. With two hosts for each crane, that alone is about 0.1% of the messages, at any number of
-   cranes. **So on these machines the 99.9% is near even odds, whatever the transport does**, and the figure without the stalled seconds is the one that judges the transport.
+   cranes. **So on these machines a long run will more often fail the 99.9% than pass it**, and the figure without the stalled seconds is the one that judges the transport.
 
 ## Why 400 cranes failed in 0.1
 

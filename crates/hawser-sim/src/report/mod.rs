@@ -15,7 +15,7 @@ pub use self::page::Page;
 pub use self::promise::{Promise, PromiseStatus};
 use crate::checker::{Offence, Verdict};
 use crate::link::{Flow, Wire};
-use crate::scenario::{Direction, Hop, Scenario};
+use crate::scenario::{Direction, Hop, Path, Scenario};
 use crate::time::{as_millis, as_seconds};
 use crate::traffic::Traffic;
 
@@ -308,13 +308,16 @@ fn senders_bytes(scenario: &Scenario, wire: &Wire) -> u64 {
 fn path_reports(scenario: &Scenario, forward_bytes: f64, wire: &Wire) -> Vec<PathReport> {
     let totals = |path| Hop::BOTH.map(|hop| wire.hop(path, hop).total());
     let senders_bytes = senders_bytes(scenario, wire);
-    let senders_rates: f64 = scenario.paths.iter().map(|path| path.hop_rate_mbit(Hop::Near)).sum();
+    // A shared hop's rate is not one sender's.
+    let own_hop = |path: &Path| if path.is_shared(Hop::Near) { Hop::Far } else { Hop::Near };
+    let senders_rate = |path: &Path| path.hop_rate_mbit(own_hop(path));
+    let senders_rates: f64 = scenario.paths.iter().map(senders_rate).sum();
     let reports = scenario.paths.iter().enumerate().map(|(index, path)| {
         let [near, far] = totals(index);
         PathReport {
             name: path.name.clone(),
             byte_share: near.bytes as f64 / senders_bytes.max(1) as f64,
-            rate_share: path.hop_rate_mbit(Hop::Near) / senders_rates,
+            rate_share: senders_rate(path) / senders_rates,
             wire_ratio: near.bytes.max(far.bytes) as f64 / forward_bytes,
             dropped: either(near.dropped_share(), far.dropped_share()),
             overflowed: near.overflowed + far.overflowed,
