@@ -1,6 +1,6 @@
 //! The application at a real end: several streams in each direction, and a check of their events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_proto::*;
 
@@ -38,6 +38,8 @@ pub struct Application {
     receivers: [StreamId; NAMES.len()],
     /// The epoch of each stream that has one, and its next number.
     live: BTreeMap<StreamId, (Epoch, Seq)>,
+    /// The receivers that deliver out of order, each with its delivered numbers beyond the next.
+    ahead: BTreeMap<StreamId, BTreeSet<Seq>>,
     /// Deliveries that the target has not taken yet.
     pub deliveries: Vec<Delivery>,
     /// The epochs that have begun, in all streams.
@@ -59,9 +61,11 @@ pub struct Delivery {
 impl Application {
     pub fn new(fixture: &mut Fixture, configs: [SendConfig; NAMES.len()]) -> Self {
         let Fixture { end, now, .. } = fixture;
+        let mut ahead = BTreeMap::new();
         Self {
             senders: configs.clone().map(|config| end.add_sender(*now, config).unwrap()),
-            receivers: configs.each_ref().map(|it| end.add_receiver(*now, receiver(it)).unwrap()),
+            receivers: configs.each_ref().map(|it| add_receiver(end, *now, it, &mut ahead)),
+            ahead,
             configs,
             live: BTreeMap::new(),
             deliveries: Vec::new(),
@@ -76,7 +80,7 @@ impl Application {
         let config = self.configs[index].clone();
         if tape.flag() {
             end.close_stream(*now, self.receivers[index]);
-            self.receivers[index] = end.add_receiver(*now, receiver(&config)).unwrap();
+            self.receivers[index] = add_receiver(end, *now, &config, &mut self.ahead);
         } else {
             end.close_stream(*now, self.senders[index]);
             // Streams that are still closing count against the limit.
@@ -120,7 +124,7 @@ impl Application {
             match event {
                 Event::Delivered { seq, payload, valid_until, .. } => {
                     assert!(*now < valid_until && payload.len() <= MAX_MESSAGE);
-                    let epoch = self.cover(stream, seq, Seq(seq.0 + 1));
+                    let epoch = self.cover_delivery(stream, seq);
                     let message = Message { epoch, seq, payload: payload.to_vec() };
                     self.deliveries.push(Delivery { message, valid_until });
                 }
@@ -134,7 +138,12 @@ impl Application {
                     self.epochs += 1;
                 }
                 Event::Connection(ConnectionEvent::EpochEnded { epoch, next, .. }) => {
-                    assert_eq!(self.live.remove(&stream), Some((epoch, next)));
+                    let (live, covered) = self.live.remove(&stream).expect("it has an epoch");
+                    // An unordered stream may have delivered the numbers from `next` on.
+                    let ahead = self.ahead.get_mut(&stream).map(std::mem::take);
+                    assert!(
+                        live == epoch && (next == covered || ahead.is_some() && next < covered)
+                    );
                 }
                 Event::Connection(_) => {}
             }
@@ -146,18 +155,47 @@ impl Application {
         self.senders.iter().chain(&self.receivers).all(|stream| self.live.contains_key(stream))
     }
 
+    fn cover_delivery(&mut self, stream: StreamId, seq: Seq) -> Epoch {
+        match (self.live.get(&stream), self.ahead.get_mut(&stream)) {
+            (Some(&(epoch, next)), Some(ahead)) if seq > next => {
+                assert!(ahead.insert(seq), "{seq:?} came twice");
+                epoch
+            }
+            _ => self.cover(stream, seq, Seq(seq.0 + 1)),
+        }
+    }
+
     fn cover(&mut self, stream: StreamId, start: Seq, end: Seq) -> Epoch {
         let (epoch, next) = self.live.get_mut(&stream).expect("numbers come within an epoch");
         assert!(start == *next && start < end, "{start:?}..{end:?} with {next:?} next");
         *next = end;
+        if let Some(ahead) = self.ahead.get_mut(&stream) {
+            assert!(
+                ahead.first().is_none_or(|&first| first >= end),
+                "{start:?}..{end:?} has a delivery"
+            );
+            while ahead.remove(next) {
+                next.0 += 1;
+            }
+        }
         *epoch
     }
 }
 
-fn receiver(config: &SendConfig) -> RecvConfig {
-    RecvConfig {
-        name: config.name.clone(),
-        deadline: config.deadline,
-        delivery: Default::default(),
-    }
+/// The priority, which the input chooses, also selects the kind of delivery.
+fn add_receiver(
+    end: &mut Connection,
+    now: Time,
+    config: &SendConfig,
+    ahead: &mut BTreeMap<StreamId, BTreeSet<Seq>>,
+) -> StreamId {
+    let SendConfig { name, deadline, priority, .. } = config.clone();
+    let delivery = match priority {
+        Priority::Normal => hawser_proto::Delivery::Ordered,
+        Priority::High => hawser_proto::Delivery::Steady(deadline / 2),
+        Priority::Low => hawser_proto::Delivery::Unordered,
+    };
+    let stream = end.add_receiver(now, RecvConfig { name, deadline, delivery }).unwrap();
+    ahead.extend((priority == Priority::Low).then_some((stream, BTreeSet::new())));
+    stream
 }

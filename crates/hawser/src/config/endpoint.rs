@@ -147,7 +147,7 @@ impl StreamSettings {
         let open = self.gateway.filter(is_open).map(|_| {
             let problem = "anyone who reaches this host can send into the stream, with no key";
             table.error(
-                "gateway",
+                self.address_key(),
                 format!("{problem}; use 127.0.0.1, or an address on a network that you trust"),
             )
         });
