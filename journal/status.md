@@ -85,7 +85,7 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 - A sender is told the numbers that it shed, and that its stream was refused.
 - `Peer`, owned messages with their age, `Duration`, `generate_key`, and C structures with a size. `config`, `runtime` and `stats` are hidden from the reference, but the
   compiler does not keep a program from using them.
-- Unordered delivery has tests of the reassembler. The simulator's checker and the fuzzers know only ordered streams.
+- Unordered delivery has tests of the reassembler and through real relays, and is in the fuzz targets. The simulator's checker knows only ordered streams.
 - A program by a reader who has not seen the code: not tried yet.
 
 ## Issue 15: all of a crane's traffic
@@ -94,8 +94,8 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 
 - Two-way UDP: `program/two_way.rs`, with `dig` and `dnsmasq`. `hawser fleet` and `hawser init` cannot write a `two_way` entry. It sends one datagram with each system call, and its cost was not measured.
 - Python: `bindings/python`. Its test builds the wheel, checks the hints and runs both examples, on Python 3.11 only. It is not published, and its speed was not measured.
-- GStreamer: `bindings/gstreamer`, tested with `gst-launch-1.0` 1.22 and x264. The bar of 99% of the frames is an ignored test, since it needs a quiet machine: not measured yet.
-- Steady latency: 0.16 ms of jitter at p99 through a fibre cut in virtual time, and 0.9 ms with no `min_delay` (bar: 2 ms).
+- GStreamer: `bindings/gstreamer`, tested with `gst-launch-1.0` 1.22 and x264. The bar of 99% of the frames is an ignored test, since it needs a quiet machine. **It has not been met:** one run on a busy machine, just before c869a9c, had 97.1%, and x264 fell to 0.87 Mbit/s on two radios of 4 Mbit/s. The rate came back.
+- Steady latency: 0.16 ms of jitter at p99 through a fibre cut in virtual time, and 0.9 ms with no `min_delay` (bar: 2 ms). Through real relays on a busy machine, one run had 1.3 ms, against 31 ms for an ordered stream.
 
 ### A new user's stumbles, and the container
 
