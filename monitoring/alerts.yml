@@ -72,7 +72,7 @@ groups:
 
       - alert: HawserOverloaded
         expr: |
-          sum without (reason) (rate(hawser_dropped_datagrams_total{reason="overflowed"}[1m])) > 0
+          sum without (reason) (rate(hawser_dropped_datagrams_total{reason=~"overflowed|overloaded"}[1m])) > 0
             or rate(hawser_paused_messages_total[1m]) > 0
             or rate(hawser_relay_shed_batches_total[1m]) > 0
         for: 3m

@@ -111,9 +111,22 @@ impl World {
                 0 => self.relay.reconfigure(config(tape)),
                 1 => self.relay.set_draining(tape.flag()),
                 2 => self.relay.set_wall_offset(WallOffset(tape.number(0) as i64)),
-                _ => self.relay.set_overloaded(tape.flag()),
+                _ => self.report_load(tape),
             },
         }
+    }
+
+    /// Makes the relay late or lets it catch up, and may make it refuse connections or take them back.
+    fn report_load(&mut self, tape: &mut Tape<'_>) {
+        let backlog =
+            tape.flag().then(|| Backlog { waited: tape.pause(), overflowed: tape.byte().into() });
+        for _ in 0..=tape.len(200) {
+            self.now += TimeDelta::from_millis(2);
+            self.relay.begin_batch(self.now, backlog);
+            self.say(0, forge::CONTROL, vec![7], TimeDelta::ZERO);
+            self.end_turn();
+        }
+        self.relay.note_busy_time(self.now, tape.pause());
     }
 
     fn start(&mut self, tape: &mut Tape<'_>, client: usize) {

@@ -249,11 +249,14 @@ pub enum DropReason {
     /// It is from a node with another version of the protocol.
     #[error("wrong_version")]
     WrongVersion,
+    /// The relay is overloaded, and has refused its connection to keep the others whole.
+    #[error("overloaded")]
+    Overloaded,
 }
 
 impl DropReason {
     /// Every reason, in the order of `reason as usize`. `Display` gives the name used in metrics.
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Malformed,
         Self::UnknownConnection,
         Self::Forged,
@@ -269,5 +272,6 @@ impl DropReason {
         Self::NoRoom,
         Self::OverBudget,
         Self::WrongVersion,
+        Self::Overloaded,
     ];
 }

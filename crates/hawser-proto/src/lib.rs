@@ -62,7 +62,7 @@ pub use event::*;
 pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;
-pub use relay::Relay;
+pub use relay::{Backlog, Relay};
 pub use stats::*;
 pub use time::*;
 pub use types::*;

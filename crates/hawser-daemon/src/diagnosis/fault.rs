@@ -112,7 +112,7 @@ faults! {
     RelayQuarantined = "relay_quarantined",
     /// See [`Alarm::PeerTaken`].
     PeerTaken = "peer_taken",
-    /// See [`Alarm::Overloaded`].
+    /// See [`Alarm::Overloaded`]. A relay also says it of itself.
     Overloaded = "overloaded",
     /// See [`Alarm::PeerOverloaded`].
     PeerOverloaded = "peer_overloaded",

@@ -83,6 +83,15 @@ impl Diagnosis {
                 );
                 return Some(Self { fault: Fault::WrongVersion, paths: Vec::new(), message });
             }
+            DropReason::Overloaded => {
+                let message = "the relay is overloaded, and refuses some connections to keep the others \
+                    whole. Give it more `threads` or cores, or add a relay to its pool";
+                return Some(Self {
+                    fault: Fault::Overloaded,
+                    paths: Vec::new(),
+                    message: message.into(),
+                });
+            }
             DropReason::WrongToken => (Fault::WrongToken, "is not from any of its `secrets`"),
             DropReason::ExpiredToken => (Fault::ExpiredToken, "has expired, by this host's clock"),
             _ => return None,
@@ -263,7 +272,7 @@ fn explain(obstacle: Obstacle) -> Cause {
         ),
         Obstacle::NoRoom => (
             Fault::NoRoom,
-            "every relay that answers is full or draining. Add one, raise its `max_connections` or \
+            "every relay that answers is full, draining or overloaded. Add one, raise its `max_connections` or \
              `max_rate`, or run `hawser drain --undo`",
         ),
         Obstacle::NoPeer => (

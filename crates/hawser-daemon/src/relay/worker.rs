@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use hawser_io::{Inbox, Poller, Socket};
-use hawser_proto::{Envelope, Outbox, Received, Relay, RelayConfig, Time, TimeDelta, addressee};
+use hawser_proto::{
+    Backlog, Envelope, Outbox, Received, Relay, RelayConfig, Time, TimeDelta, addressee,
+};
 
 use super::snapshot::RelaySnapshot;
 use hawser::now;
@@ -20,9 +22,6 @@ const QUEUE: u64 = 1;
 const BATCHES: usize = 8;
 /// The bytes that may wait to be passed to one thread: as much as waits in its socket.
 const QUEUE_BYTES: usize = 4 << 20;
-/// A thread is behind when even the newest datagram of a batch has waited this long. That is more
-/// than usual scheduling jitter, and a small part of a deadline.
-const BEHIND: TimeDelta = TimeDelta::from_millis(4);
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
 
 pub(super) struct Worker {
@@ -61,9 +60,13 @@ impl Work for Worker {
         if ready.contains(&QUEUE) {
             self.read_queue();
         }
-        let drained = !ready.contains(&SOCKET) || (0..BATCHES).any(|_| self.read_socket());
+        // A relay that is behind needs to be told of each batch, also of an empty one.
+        let reads = ready.contains(&SOCKET) || self.relay.is_behind();
+        let drained = !reads || (0..BATCHES).any(|_| self.read_socket());
         self.relay.end_turn(hawser::now(), &mut self.outbox);
         self.flush();
+        let done = hawser::now();
+        self.relay.note_busy_time(done, done - now);
         if drained && !self.relay.is_behind() { self.sweeping.next() } else { AT_ONCE }
     }
 }
@@ -112,10 +115,9 @@ impl Worker {
         let (now, datagrams) = (Time::from_nanos(self.inbox.read_at()), &mut self.counts.datagrams);
         datagrams.overflowed += self.inbox.dropped();
         let newest = self.inbox.last_arrived().map_or(now, Time::from_nanos);
-        // If that was the last of it, the thread has caught up, however late it is.
-        let behind = !self.inbox.is_drained() && now - newest > BEHIND;
-        self.relay.set_overloaded(behind);
-        self.counts.shed_batches += u64::from(behind);
+        let backlog = Backlog { waited: now - newest, overflowed: self.inbox.dropped() };
+        let is_late = self.relay.begin_batch(now, (!self.inbox.is_drained()).then_some(backlog));
+        self.counts.shed_batches += u64::from(is_late);
         for received in self.inbox.iter().map(|datagram| received(0, datagram)) {
             datagrams.received += 1;
             let group = addressee(received.bytes);
@@ -135,11 +137,7 @@ impl Worker {
 
     fn read_queue(&mut self) {
         self.queues[self.place].take(&mut self.redirected);
-        // The queue is always taken whole, so only its oldest datagram shows a backlog.
-        let (now, oldest) = (now(), self.redirected.iter().next());
-        let behind = oldest.is_some_and(|(envelope, _)| now - envelope.arrived > BEHIND);
-        self.relay.set_overloaded(behind);
-        self.counts.shed_batches += u64::from(behind);
+        let now = now();
         for (envelope, bytes) in self.redirected.iter() {
             _ = self.relay.handle_datagram(now, Received { envelope, bytes }, &mut self.outbox);
         }
@@ -179,7 +177,7 @@ mod tests {
 
         // Two full batches, and a third that empties the socket.
         worker.socket.send([(worker.socket.local_addr(), &b"junk"[..]); 70]);
-        std::thread::sleep((BEHIND * 2).into());
+        std::thread::sleep(TimeDelta::from_millis(8).into());
         worker.turn(&[SOCKET]);
         assert_eq!((worker.counts.datagrams.received, worker.counts.shed_batches), (70, 2));
     }

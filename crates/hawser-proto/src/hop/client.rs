@@ -45,6 +45,8 @@ pub struct HopClient {
     joined_at: Option<Time>,
     yielded_ticks: u8,
     report_at: Time,
+    /// While the relay refuses the connection, one control packet after each report asks for room.
+    may_ask: bool,
     /// Arrival time of the last authentic record from the server.
     pub heard: Option<Time>,
     pub status: RelayStatus,
@@ -71,6 +73,7 @@ impl HopClient {
             joined_at: trunks.get(trunk).current.is_some().then_some(now),
             yielded_ticks: 0,
             report_at: Time::default(),
+            may_ask: true,
             heard: None,
             status: RelayStatus::default(),
             taken: false,
@@ -203,7 +206,7 @@ impl HopClient {
         let trunk = trunks.get_mut(self.trunk);
         let report = HopReport { loss: trunk.loss(now), ..report };
         let Some(link) = &trunk.current else { return 0 };
-        self.report_at = now + REPORT_EVERY;
+        (self.report_at, self.may_ask) = (now + REPORT_EVERY, true);
         let head = |kind| RecordHead::new(kind, Console::default(), context.id.member());
         if !attach {
             return trunks.send(self.trunk, head(Kind::Status), context.mtu, |it| report.write(it));
@@ -223,6 +226,11 @@ impl HopClient {
         trunks: &mut Trunks,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        if self.taken { 0 } else { trunks.send(self.trunk, head, context.mtu, write) }
+        // The relay would drop it, and may be refusing because it has no time to read it.
+        let is_refused = self.status.refusing
+            && !self.status.carrying
+            && (head.kind.is_data()
+                || head.kind == Kind::Control && !std::mem::take(&mut self.may_ask));
+        if self.taken || is_refused { 0 } else { trunks.send(self.trunk, head, context.mtu, write) }
     }
 }

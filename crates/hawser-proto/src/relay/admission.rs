@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use super::overload::Overload;
 use crate::{Rate, RelayConfig, Time, TimeDelta};
 
 /// A connection that has sent nothing for this long uses the relay only as a standby.
@@ -9,6 +10,7 @@ pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
 
 pub struct Admission {
     pub draining: bool,
+    pub overload: Overload,
     max_connections: usize,
     max_rate: Option<Rate>,
     /// The threads of a relay share this and nothing else. A thread gets whole groups, so an even part of
@@ -34,7 +36,8 @@ pub struct Reservation {
 impl Admission {
     pub fn new(config: &RelayConfig) -> Self {
         let RelayConfig { max_connections, max_rate, .. } = *config;
-        Self { draining: false, max_connections, max_rate, totals: Arc::default() }
+        let (overload, totals) = Default::default();
+        Self { draining: false, overload, max_connections, max_rate, totals }
     }
 
     pub fn share_totals_with(&mut self, other: &Self) {

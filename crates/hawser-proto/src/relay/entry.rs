@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use hawser_codec::Work;
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
+use super::overload::Rank;
 use super::recoding::Recoding;
 use crate::hop::{Attachment, TrunkId, TrunkServer};
 use crate::wire::Kind;
@@ -34,8 +35,8 @@ pub struct Sending<'a> {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct EndIndex(usize);
 
-#[derive(Default)]
 pub struct ForwardingEntry {
+    pub rank: Rank,
     /// The responder, and each console that has come. An end stays until the entry goes.
     ends: Vec<End>,
     /// Present while an initiator uses this relay.
@@ -52,6 +53,10 @@ struct End {
 }
 
 impl ForwardingEntry {
+    pub fn new(rank: Rank) -> Self {
+        Self { rank, ends: Vec::with_capacity(2), reservation: None }
+    }
+
     /// The end that holds the token for this role and console.
     pub fn find(&self, role: Role, console: Console) -> Option<EndIndex> {
         self.ends.iter().position(|end| (end.role, end.console) == (role, console)).map(EndIndex)
@@ -95,6 +100,9 @@ impl ForwardingEntry {
 
     /// Makes or keeps the connection active. Returns false if the relay has no room for it.
     pub fn reserve(&mut self, now: Time, admission: &Admission) -> bool {
+        if admission.overload.refuses(self.rank) {
+            return false;
+        }
         if self.reservation.is_none() {
             self.reservation = admission.reserve(now, self.rate());
         }
@@ -234,6 +242,10 @@ impl ForwardingEntry {
         self.send_status_with(end, false, admission, out);
     }
 
+    pub fn send_status_to_all(&mut self, admission: &Admission, out: &mut Sending<'_>) {
+        (0..self.ends.len()).for_each(|index| self.send_status(EndIndex(index), admission, out));
+    }
+
     /// Asks the ends of one role to wake up, if any end is idle. An end that is awake but not busy would
     /// not call an idle peer, and so would not find out that it is dead.
     pub fn wake(&mut self, role: Role, admission: &Admission, out: &mut Sending<'_>) {
@@ -253,12 +265,15 @@ impl ForwardingEntry {
         admission: &Admission,
         out: &mut Sending<'_>,
     ) {
-        let (now, role, carrying) = (out.now, self.ends[end.0].role, self.reservation.is_some());
+        let (now, role) = (out.now, self.ends[end.0].role);
+        let is_refused = admission.overload.refuses(self.rank);
+        let carrying = self.reservation.is_some() && !is_refused;
         let is_present = |peer: &Attachment| {
             peer.claims.role != role && now - peer.heard <= IDLE_AFTER + peer.idle_allowance()
         };
         let peer_present = self.attachments().any(is_present);
-        let refusing = admission.draining || !(carrying || admission.has_room(self.rate()));
+        let refusing =
+            admission.draining || is_refused || !(carrying || admission.has_room(self.rate()));
         let status = RelayStatus { peer_present, refusing, carrying, wake, taken: false };
         if let Some(attachment) = self.attachment(end) {
             attachment.send_status(now, status, out.server, out.outbox);

@@ -5,6 +5,7 @@
 
 mod admission;
 mod entry;
+mod overload;
 mod recoding;
 mod turn;
 
@@ -13,6 +14,8 @@ use rustc_hash::FxHashMap;
 
 use self::admission::Admission;
 use self::entry::{EndIndex, ForwardingEntry, Sending};
+pub use self::overload::Backlog;
+use self::overload::Rank;
 use crate::crypto::{Entropy, SHORT_TAG_LEN};
 use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use crate::wire::trunk::{Record, RecordHead};
@@ -39,16 +42,20 @@ type EntryKey = (ConnectionId, u8);
 /// Give it a batch with [`handle_datagram`](Self::handle_datagram), then call
 /// [`poll_transmit`](Self::poll_transmit) and send the outbox. Call [`end_turn`](Self::end_turn) in place
 /// of that after the last batch. It sends only in response to input, and its only timer is
-/// [`sweep`](Self::sweep).
+/// [`sweep`](Self::sweep). A driver that can fall behind also calls [`begin_batch`](Self::begin_batch) and
+/// [`note_busy_time`](Self::note_busy_time).
 pub struct Relay {
     server: TrunkServer,
-    entries: FxHashMap<EntryKey, Box<ForwardingEntry>>,
+    entries: FxHashMap<EntryKey, ForwardingEntry>,
     /// The entries of one connection for which a recoded packet has become due.
     due: Vec<EntryKey>,
     fair_queue: FairQueue<ConnectionId, turn::Input>,
     /// The length of the last record that was handled.
     last_len: usize,
-    is_overloaded: bool,
+    /// The time that all inputs of this turn were charged.
+    turn_time: TimeDelta,
+    /// How long the last input that was deferred had waited.
+    deferred_wait: TimeDelta,
     admission: Admission,
     max_entries: usize,
     recode: Recode,
@@ -80,7 +87,8 @@ impl Relay {
             due: Vec::new(),
             fair_queue: FairQueue::default(),
             last_len: 0,
-            is_overloaded: false,
+            turn_time: TimeDelta::ZERO,
+            deferred_wait: TimeDelta::ZERO,
             wall,
             rng: fastrand::Rng::with_seed(entropy.u64()),
             stats: RelayStats::default(),
@@ -137,7 +145,8 @@ impl Relay {
         if self.entries.len() >= self.max_entries && !self.entries.contains_key(&key) {
             return Err(DropReason::NoRoom);
         }
-        let (entry, claims) = (self.entries.entry(key).or_default(), request.claims);
+        let new = || ForwardingEntry::new(Rank::of(key.0, key.1));
+        let (entry, claims) = (self.entries.entry(key).or_insert_with(new), request.claims);
         let end = entry.find_or_add(claims.role, claims.console);
         let attached = self.server.attach(now, request, entry.attachment(end), outbox)?;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
@@ -178,6 +187,9 @@ impl Relay {
             (Kind::Source | Kind::Repair, _) if record.body.len() > SHORT_TAG_LEN => {}
             _ => return Err(DropReason::Malformed),
         }
+        if self.refuses(key, kind) {
+            return Err(DropReason::Overloaded);
+        }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
         let author = entry.admit(now, arrived, trunk, record)?;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
@@ -212,22 +224,33 @@ impl Relay {
         Ok(())
     }
 
-    /// Writes the recoded packets that are due. An overloaded relay gives them up instead.
+    /// Whether it drops this kind of record of a connection, because it is overloaded. Control packets go
+    /// too: the ends would otherwise see a lossy path, and send more.
+    fn refuses(&self, (connection, path): EntryKey, kind: Kind) -> bool {
+        (kind.is_data() || matches!(kind, Kind::Control | Kind::Initiation))
+            && self.admission.overload.refuses(Rank::of(connection, path))
+    }
+
+    /// Tells the connections that it has begun or ceased to refuse, without waiting for their reports.
+    fn announce_refusals(&mut self, now: Time, outbox: &mut Outbox) {
+        let Some(has_changed) = self.admission.overload.take_change() else { return };
+        let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
+        for entry in self.entries.values_mut().filter(|entry| has_changed(entry.rank)) {
+            entry.send_status_to_all(&self.admission, out);
+        }
+    }
+
+    /// Writes the recoded packets that are due. A relay that is late gives them up instead.
     fn recode(&mut self, now: Time, outbox: &mut Outbox) {
         let work_limit = self.stats.work + RECODING_PER_POLL;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         for key in self.due.drain(..) {
             match self.entries.get_mut(&key) {
-                Some(entry) if self.is_overloaded => entry.cancel_recoding(),
+                Some(entry) if self.admission.overload.is_late() => entry.cancel_recoding(),
                 Some(entry) => entry.recode(self.recode, work_limit, &mut self.rng, out),
                 None => {}
             }
         }
-    }
-
-    /// An overloaded relay stops recoding, before it drops anything.
-    pub fn set_overloaded(&mut self, is_overloaded: bool) {
-        self.is_overloaded = is_overloaded;
     }
 
     /// Frees the state of connections that have gone. Call it about ten times a second.

@@ -3,8 +3,9 @@
 //! A relay has no clock, and sends for all connections together. So it counts the time that each
 //! connection costs, and does not measure it.
 
-use super::{Origin, Relay};
-use crate::wire::trunk::{Record, RecordHead};
+use super::overload::Demand;
+use super::{Backlog, Origin, Relay};
+use crate::wire::trunk::{Record, RecordHead, TrunkDatagram};
 use crate::wire::{DatagramType, Header};
 use crate::{ConnectionId, DropReason, Envelope, Outbox, Received, SLICE, Time, TimeDelta};
 
@@ -17,6 +18,8 @@ const SAME_SIZE_WITHIN: usize = 16;
 /// The time of checking a token, and of the key exchange for a new trunk.
 const TOKEN_TIME: TimeDelta = TimeDelta::from_micros(1);
 const KEY_EXCHANGE_TIME: TimeDelta = TimeDelta::from_micros(60);
+/// If so many connections are deferred, it is the thread that is behind, and not one costly connection.
+const MANY_DEFERRED: usize = 8;
 /// A relay's sockets all have this number.
 const SOCKET: usize = 0;
 
@@ -28,6 +31,28 @@ pub enum Input {
 }
 
 impl Relay {
+    /// Says what still waits behind the next batch, or `None` if that has emptied the socket. Returns whether
+    /// the relay is late, and so does not recode the batch.
+    pub fn begin_batch(&mut self, now: Time, backlog: Option<Backlog>) -> bool {
+        let backlog = if self.has_many_deferred() {
+            let Backlog { waited, overflowed } = backlog.unwrap_or_default();
+            Some(Backlog { waited: waited.max(self.deferred_wait), overflowed })
+        } else {
+            backlog
+        };
+        self.admission.overload.note_batch(now, backlog);
+        self.admission.overload.is_late()
+    }
+
+    /// Says how long the turn that has just ended took, with its reading and sending.
+    pub fn note_busy_time(&mut self, now: Time, busy: TimeDelta) {
+        self.admission.overload.note_turn(now, busy);
+    }
+
+    fn has_many_deferred(&self) -> bool {
+        self.fair_queue.deferred_count() >= MANY_DEFERRED
+    }
+
     /// Answers or forwards what a datagram holds. If any of it is dropped, returns the first reason. All are
     /// counted in [`drops`](Self::drops).
     pub fn handle_datagram(
@@ -37,16 +62,17 @@ impl Relay {
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
         let Received { envelope, bytes } = received;
-        let header = Header::parse(bytes).inspect_err(|&reason| self.drops.count(Err(reason)))?;
+        let header = Header::parse(bytes).inspect_err(|&reason| self.count(Err(reason)))?;
         let opened = match header.kind {
             DatagramType::Initial | DatagramType::InitialWithCookie => {
                 let input = Input::Initial(header, envelope);
                 return self.offer(now, header.connection, input, bytes, outbox);
             }
+            DatagramType::Trunk if self.refuses_all(header, bytes) => Err(DropReason::Overloaded),
             DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
             DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
         };
-        let (trunk, records) = opened.inspect_err(|&reason| self.drops.count(Err(reason)))?;
+        let (trunk, records) = opened.inspect_err(|&reason| self.count(Err(reason)))?;
         let (path, author) = (header.path as u8, header.towards.peer());
         let origin = Origin { trunk, path, author, arrived: envelope.arrived };
         let outcomes = records.map(|Record { head, body }| {
@@ -58,6 +84,28 @@ impl Relay {
             self.offer(now, payer, Input::Record(origin, head), body, outbox)
         });
         outcomes.fold(Ok(()), Result::and)
+    }
+
+    /// Whether an overloaded relay can drop a datagram without checking its tag.
+    fn refuses_all(&self, header: Header, datagram: &[u8]) -> bool {
+        let refuses = |Record { head, .. }| {
+            self.refuses(
+                (header.connection.group().connection(head.member), header.path as u8),
+                head.kind,
+            )
+        };
+        self.admission.overload.refuses_any()
+            && TrunkDatagram::parse(datagram).is_ok_and(|mut it| it.records.all(refuses))
+    }
+
+    fn count(&mut self, outcome: Result<(), DropReason>) {
+        self.drops.count(outcome);
+        self.admission.overload.count(match outcome {
+            Ok(()) => Demand::Honest,
+            Err(DropReason::Stale) => Demand::Stale,
+            Err(DropReason::Overloaded) => Demand::Refused,
+            Err(_) => Demand::Excess,
+        });
     }
 
     /// Handles an input, or queues it if the connection that pays for it is deferred.
@@ -73,9 +121,21 @@ impl Relay {
             // An Initial may be a replay, so it must not push out the connection's records.
             let queue = usize::from(matches!(input, Input::Initial(..)));
             self.drops.overflowed += self.fair_queue.push(payer, queue, input, bytes);
+            let demand = if self.has_many_deferred() { Demand::Honest } else { Demand::Excess };
+            self.admission.overload.count(demand);
             return Ok(());
         }
-        self.handle(now, payer, input, bytes, outbox).0
+        let (outcome, time) = self.handle(now, payer, input, bytes, outbox);
+        self.turn_time = self.turn_time + time;
+        match input {
+            Input::Record(..) => self.count(outcome),
+            // Anyone can replay one.
+            Input::Initial(..) => {
+                self.drops.count(outcome);
+                self.admission.overload.count(Demand::Excess);
+            }
+        }
+        outcome
     }
 
     /// Returns the outcome, and the time that `payer` was charged.
@@ -107,7 +167,6 @@ impl Relay {
                 (self.handle_record(now, connection, origin, record, outbox), time)
             }
         };
-        self.drops.count(outcome);
         let time = time + TimeDelta::from_nanos(self.stats.work.0 - work.0);
         // Anyone can invent connection ids, and they must not take up memory or another's slice.
         if outcome.is_ok() || matches!(input, Input::Record(..)) || self.server.opened != trunks {
@@ -134,22 +193,43 @@ impl Relay {
         self.server.seal(SOCKET, outbox);
     }
 
-    /// Gives one deferred connection a slice, does what [`poll_transmit`](Self::poll_transmit) does, and
+    /// Gives deferred connections a slice each, does what [`poll_transmit`](Self::poll_transmit) does, and
     /// starts the next turn.
+    ///
+    /// The slices take as long as the rest of the turn did. A stall defers many honest connections together,
+    /// and at one slice in a turn they would never catch up.
     pub fn end_turn(&mut self, now: Time, outbox: &mut Outbox) {
-        if let Some(payer) = self.fair_queue.next_connection() {
-            let mut used = TimeDelta::ZERO;
-            while used < SLICE
-                && let Some((input, bytes)) = self.fair_queue.pop(payer)
-            {
-                used = used + self.handle(now, payer, input, &bytes, outbox).1;
-            }
-            if used + self.recode_and_charge(now, outbox) < SLICE {
-                self.fair_queue.remove_if_empty(payer);
+        let (allowed, mut used) = (std::mem::take(&mut self.turn_time), TimeDelta::ZERO);
+        for _ in 0..self.fair_queue.deferred_count() {
+            let Some(payer) = self.fair_queue.next_connection() else { break };
+            used = used + self.give_slice(now, payer, outbox);
+            if used >= allowed {
+                break;
             }
         }
+        self.announce_refusals(now, outbox);
         self.poll_transmit(now, outbox);
         self.fair_queue.begin_turn();
+    }
+
+    /// Returns the time that it took.
+    fn give_slice(&mut self, now: Time, payer: ConnectionId, outbox: &mut Outbox) -> TimeDelta {
+        let mut used = TimeDelta::ZERO;
+        while used < SLICE
+            && let Some((input, bytes)) = self.fair_queue.pop(payer)
+        {
+            let (Input::Initial(_, Envelope { arrived, .. })
+            | Input::Record(Origin { arrived, .. }, _)) = input;
+            self.deferred_wait = now - arrived;
+            let (outcome, time) = self.handle(now, payer, input, &bytes, outbox);
+            self.drops.count(outcome);
+            used = used + time;
+        }
+        used = used + self.recode_and_charge(now, outbox);
+        if used < SLICE {
+            self.fair_queue.remove_if_empty(payer);
+        }
+        used
     }
 
     /// Whether a connection is deferred. The next turn should then begin at once.

@@ -27,8 +27,15 @@ const TICK: Nanos = 20 * MILLI;
 const POLL_INTERVAL: Duration = Duration::from_micros(20);
 /// A packet that is this late is not sent, and does not count in `in_pps`.
 const MOST_BEHIND: Nanos = 20 * MILLI;
-/// The most frames sent in a row before reading, and the most batches read before sending.
+/// The most frames sent in a row before reading.
+const MOST_FRAMES: usize = 256;
+/// The most reports sent, and the most batches read, before sending frames.
 const TURN: usize = 32;
+/// What a trunk's senders write in this time leaves together, as in a turn of a busy centre.
+const CENTRE_TURN: Nanos = MILLI;
+/// A packet is on time if the relay has added no more than this. A 60 ms deadline leaves 33 ms on a 25 ms
+/// path, and the receiver needs some of that for repairs.
+const ON_TIME: Nanos = 15 * MILLI;
 const JOIN_WITHIN: Nanos = 20 * SECOND;
 const LINGER: Nanos = 100 * MILLI;
 
@@ -47,6 +54,7 @@ pub fn serve() -> Result<()> {
         load.attend()?;
     }
     load.play(start.join().expect("reading does not panic")?)?;
+    load.count_whole_streams();
     json_lines::write(io::stdout(), &load.ledger.outcome)?;
     // Stay alive until the parent has read this process's CPU time.
     json_lines::read(io::stdin().lock())
@@ -57,6 +65,8 @@ struct Load {
     streams: Vec<Stream>,
     /// The senders' trunks, one for each group.
     senders: Vec<LoadGenerator>,
+    /// The streams that have a frame in this turn.
+    frames: Vec<usize>,
     socket: Socket,
     inbox: Inbox,
     rng: Rng,
@@ -84,6 +94,7 @@ impl Load {
         Ok(Self {
             streams: streams.collect(),
             senders: senders.collect(),
+            frames: Vec::new(),
             share,
             socket: Socket::bind((Ipv4Addr::UNSPECIFIED, 0).into(), &options)?,
             inbox: Inbox::new()?,
@@ -107,6 +118,7 @@ impl Load {
         let mut order = Vec::from_iter(0..self.streams.len());
         self.rng.shuffle(&mut order);
         let mut order = order.into_iter().cycle();
+        let (turn, mut turn_at) = (if self.share.options.unbatched { 0 } else { CENTRE_TURN }, 0);
         for (Stage { end, pps }, began) in
             stages.iter().zip([start].into_iter().chain(stages.iter().map(|stage| stage.end)))
         {
@@ -117,13 +129,19 @@ impl Load {
             let mut due = began as f64;
             while now() < *end {
                 due = due.max(now().saturating_sub(MOST_BEHIND) as f64);
-                for index in order.by_ref().take(((now() as f64 - due) / gap).min(TURN as f64) as _)
+                while turn_at <= now()
+                    && due + gap <= now() as f64
+                    && self.frames.len() < MOST_FRAMES
                 {
-                    self.send_frame(index, pps / frames);
+                    self.frames.extend(order.next());
                     // Random gaps, so that the load cannot synchronise with the relay's loop.
                     due += gap * (0.5 + self.rng.f64());
                 }
-                if self.exchange()? && due + gap > now() as f64 {
+                if !self.frames.is_empty() {
+                    turn_at = if self.frames.len() < MOST_FRAMES { now() + turn } else { 0 };
+                    self.send_frames(pps / frames);
+                }
+                if self.exchange()? && (due + gap).max(turn_at as f64) > now() as f64 {
                     thread::sleep(POLL_INTERVAL);
                 }
             }
@@ -135,16 +153,33 @@ impl Load {
         Ok(())
     }
 
-    /// Each frame has a call of its own, or the kernel would make one run of several streams.
-    fn send_frame(&mut self, index: usize, mean: f64) {
-        let size = if mean >= 2.0 { mean * (0.5 + self.rng.f64()) } else { mean };
-        let (at, stream) = (now(), &mut self.streams[index]);
-        let sender = &mut self.senders[stream.trunk];
-        stream.write_frame(at, (size + self.rng.f64()) as u64, sender);
-        let offered = flush(sender, &self.socket, Ipv4Addr::LOCALHOST);
-        if let Some(counts) = self.ledger.at(at) {
-            counts.offered += offered as u64;
-            counts.frames += 1;
+    /// Each trunk has a call of its own, or the kernel would make one run of several.
+    fn send_frames(&mut self, mean: f64) {
+        self.frames.sort_by_key(|&index| self.streams[index].trunk);
+        for (place, &index) in self.frames.iter().enumerate() {
+            let next = self.frames.get(place + 1).map(|&next| self.streams[next].trunk);
+            let (at, stream) = (now(), &mut self.streams[index]);
+            let size = if mean >= 2.0 { mean * (0.5 + self.rng.f64()) } else { mean };
+            let (size, sender) = ((size + self.rng.f64()) as u64, &mut self.senders[stream.trunk]);
+            // While the relay refuses the stream, its packets are not sent, but they count as offered.
+            stream.write_frame(at, size, sender);
+            if let Some(stage) = self.ledger.stage(at) {
+                let counts = &mut self.ledger.outcome.stage_counts[stage];
+                (counts.offered, counts.frames) = (counts.offered + size, counts.frames + 1);
+                stream.tallies[stage].offered += size;
+            }
+            if next != Some(stream.trunk) || self.share.options.unbatched {
+                flush(sender, &self.socket, Ipv4Addr::LOCALHOST);
+            }
+        }
+        self.frames.clear();
+    }
+
+    fn count_whole_streams(&mut self) {
+        for (stage, counts) in self.ledger.outcome.stage_counts.iter_mut().enumerate() {
+            let tallies = self.streams.iter().map(|stream| stream.tallies[stage]);
+            counts.on_time = tallies.clone().map(|tally| tally.on_time).sum();
+            counts.whole_streams = tallies.filter(|tally| tally.is_whole()).count() as u64;
         }
     }
 
@@ -198,20 +233,15 @@ impl Load {
     }
 }
 
-/// Sends what a trunk has waiting, and returns the number of datagrams.
-fn flush(generator: &mut LoadGenerator, socket: &Socket, from: Ipv4Addr) -> usize {
-    let mut count = 0;
+fn flush(generator: &mut LoadGenerator, socket: &Socket, from: Ipv4Addr) {
     generator.flush(|outbox| {
-        socket.send_from(from, outbox.iter().map(|(it, bytes)| (it.to, bytes)));
-        count = outbox.transmits().len();
+        _ = socket.send_from(from, outbox.iter().map(|(it, bytes)| (it.to, bytes)))
     });
-    count
 }
 
 impl Ledger {
-    fn at(&mut self, time: Nanos) -> Option<&mut StageCounts> {
-        let place = self.stages.iter().position(|stage| time < stage.end)?;
-        self.outcome.stage_counts.get_mut(place)
+    fn stage(&self, time: Nanos) -> Option<usize> {
+        self.stages.iter().position(|stage| time < stage.end)
     }
 
     /// Counts a datagram of the hop layer's own. Returns `None` if it has data.
@@ -223,7 +253,9 @@ impl Ledger {
     ) -> Option<()> {
         // The answer to a repeated Initial is rejected, as it should be.
         generator.receive(now, datagram.bytes).ok();
-        self.at(datagram.arrived_by).into_iter().for_each(|counts| counts.answers += 1);
+        if let Some(stage) = self.stage(datagram.arrived_by) {
+            self.outcome.stage_counts[stage].answers += 1;
+        }
         RelayedPacket::peek(datagram.bytes).next().is_none().then_some(())
     }
 
@@ -255,7 +287,7 @@ impl Ledger {
 
     fn count(
         &mut self,
-        stream: &Stream,
+        stream: &mut Stream,
         packet: RelayedPacket<'_>,
         arrived: Nanos,
         recode_all: bool,
@@ -271,11 +303,13 @@ impl Ledger {
             RelayedPacket::Recoded { .. } => None,
         };
         let sent_at = stands_for.map(|packet_number| stream.sent_at(packet_number));
-        if let Some(counts) = self.at(sent_at.unwrap_or(arrived)) {
+        if let Some(stage) = self.stage(sent_at.unwrap_or(arrived)) {
+            let counts = &mut self.outcome.stage_counts[stage];
             counts.out += 1;
             counts.recoded += u64::from(matches!(packet, RelayedPacket::Recoded { .. }));
             if let Some(sent_at) = sent_at {
                 counts.carried += 1;
+                stream.tallies[stage].on_time += u64::from(arrived <= sent_at + ON_TIME);
                 counts.delays.record(arrived.saturating_sub(sent_at));
             }
         }

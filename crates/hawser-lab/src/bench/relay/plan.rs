@@ -20,7 +20,7 @@ const HORIZON: Nanos = 33 * MILLI;
 /// Time for the receivers to measure their loss, and for the relay's windows to fill.
 const WARM_UP: Nanos = SECOND;
 /// How long the relay has to recover after a surge, and then how long it is measured.
-const GRACE: Nanos = 50 * MILLI;
+const GRACE: Nanos = 500 * MILLI;
 const RECOVERY: Nanos = 500 * MILLI;
 
 /// What the operator asks for.
@@ -57,6 +57,7 @@ impl Stage {
     pub const STEADY: usize = 1;
     pub const SURGE: usize = 2;
     pub const RECOVERY: usize = 4;
+    pub const COUNT: usize = 5;
 }
 
 impl Options {

@@ -25,6 +25,8 @@ pub(super) struct StageCounts {
     pub recoded: u64,
     /// Offered packets that the relay forwarded, or replaced by a recoded packet.
     pub carried: u64,
+    pub on_time: u64,
+    pub whole_streams: u64,
     /// The relay's answers to the hops' reports.
     pub answers: u64,
     pub delays: Histogram<6>,
@@ -56,6 +58,8 @@ impl Outcome {
             sum.out += part.out;
             sum.recoded += part.recoded;
             sum.carried += part.carried;
+            sum.on_time += part.on_time;
+            sum.whole_streams += part.whole_streams;
             sum.answers += part.answers;
             sum.delays.merge(&part.delays);
         }
@@ -93,7 +97,7 @@ pub struct Report {
     /// During the surge, if there was one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub surge: Option<Flow>,
-    /// From 50 to 550 ms after it.
+    /// From 0.5 to 1 s after it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recovery: Option<Flow>,
 }
@@ -101,7 +105,7 @@ pub struct Report {
 /// What went through the relay at one rate. Packets are sources, repairs and recoded ones.
 #[derive(Debug, Serialize)]
 pub struct Flow {
-    /// Packets a second that were sent to the relay.
+    /// Packets a second that were sent to the relay, or held back because it had refused their stream.
     pub in_pps: f64,
     /// Those that it sent on, recoded ones included.
     pub out_pps: f64,
@@ -113,6 +117,10 @@ pub struct Flow {
     pub frame_packets: f64,
     /// The share of the packets in that did not come out.
     pub dropped: f64,
+    /// Those that came out within 15 ms, for each second.
+    pub on_time_pps: f64,
+    /// The streams that had 95% of their packets on time.
+    pub whole_streams: u64,
     /// The relay's user and kernel time, for each second.
     pub cores: f64,
     /// The same, for each packet out.
@@ -167,6 +175,8 @@ impl Flow {
             reports_per_second: rate(counts.answers),
             frame_packets: ratio(counts.offered, counts.frames),
             dropped: ratio(counts.offered.saturating_sub(counts.carried), counts.offered),
+            on_time_pps: rate(counts.on_time),
+            whole_streams: counts.whole_streams,
             cores,
             cpu_ns_per_packet: cores * ratio(length, counts.out),
             added_delay_p50_ms: delay(0.5),
@@ -185,7 +195,9 @@ impl fmt::Display for Report {
         let Self { streams, steady, wrong, decoded, mix_symbols, rss_mib, .. } = self;
         let bare = self.bare_forwarder_ns_per_packet;
         writeln!(f, "{streams} streams, whose receivers lose {}%\n{steady}", self.loss * 100.0)?;
-        for (name, flow) in [("in the surge", &self.surge), ("just after it", &self.recovery)] {
+        for (name, flow) in
+            [("in the surge", &self.surge), ("from 0.5 to 1 s after it", &self.recovery)]
+        {
             flow.iter().try_for_each(|flow| writeln!(f, "{name}\n{flow}"))?;
         }
         let times = steady.cpu_ns_per_packet / bare;
@@ -205,6 +217,8 @@ impl fmt::Display for Flow {
         let (p50, p99) = (self.added_delay_p50_ms, self.added_delay_p99_ms);
         writeln!(f, "  in     {in_pps:.0}/s, {frame_packets:.1} at a time; {dropped:.3}% dropped")?;
         writeln!(f, "  out    {out_pps:.0}/s, of which {recoded_pps:.0} recoded")?;
+        let Self { on_time_pps, whole_streams, .. } = self;
+        writeln!(f, "  timely {on_time_pps:.0}/s; {whole_streams} streams are whole")?;
         writeln!(
             f,
             "  cpu    {cores:.2} cores, {ns:.0} ns a packet (load: {load_cores:.2} cores)"

@@ -8,7 +8,7 @@ use hawser_codec::Encoder;
 use hawser_proto::testing::{FIRST_NUMBER, LoadGenerator};
 use hawser_proto::{ConnectionId, PoolSecret, Rate, Role, TimeDelta, TokenClaims};
 
-use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share};
+use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share, Stage};
 use super::sample::Sample;
 use hawser_sim::time::Nanos;
 
@@ -27,6 +27,7 @@ pub struct Stream {
     pub trunk: usize,
     pub receiver: LoadGenerator,
     pub sample: Option<Box<Sample>>,
+    pub tallies: [Tally; Stage::COUNT],
     encoder: Encoder,
     /// With `recode_all` there are no repairs, so that every packet of the window counts in each
     /// combination.
@@ -34,6 +35,20 @@ pub struct Stream {
     packets: u64,
     /// A ring, indexed by packet number.
     sent_at: Box<[Nanos]>,
+}
+
+/// A stream's packets in one stage.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    pub offered: u64,
+    pub on_time: u64,
+}
+
+impl Tally {
+    /// Whether the stream's repairs would have made up for what was dropped or late.
+    pub fn is_whole(self) -> bool {
+        self.on_time as f64 >= 0.95 * self.offered as f64
+    }
 }
 
 impl Stream {
@@ -46,6 +61,7 @@ impl Stream {
             trunk: id.group().0 as usize / share.shares,
             receiver: generator(share, Role::Responder, [stream]),
             sample: sampled.then(|| Box::new(Sample::new(id.0))),
+            tallies: Default::default(),
             encoder: Encoder::new(FIRST_NUMBER, SYMBOL_LEN),
             sends_repairs: !options.recode_all,
             packets: 0,

@@ -1,0 +1,205 @@
+//! What a relay's thread does when it has more work than time: it refuses some connections, to keep the
+//! others whole.
+//!
+//! A thread that is too slow for all its connections drops a part of each, and their senders answer with
+//! more repairs. So it first stops recoding. If it is still behind, it carries only a *share* of its
+//! connections. It tells the others, which move to another relay or stop sending on this path. The
+//! share falls by as much as arrivals outrun the thread, and grows again as its load leaves room.
+//! `journal/relay-overload.md` has the measurements.
+
+use std::ops::RangeInclusive;
+
+use crate::{ConnectionId, Time, TimeDelta};
+
+/// A thread is late if its input has waited this long. That is more than usual scheduling jitter, and a
+/// small part of a deadline.
+const MAX_WAIT: TimeDelta = TimeDelta::from_millis(4);
+/// The share may fall after this much work without catching up.
+const PERIOD: TimeDelta = TimeDelta::from_millis(40);
+/// A batch counts as no more work than this, and the longest of a period as none. So a stall is not taken
+/// for overload.
+const LONGEST_BATCH: TimeDelta = TimeDelta::from_millis(10);
+/// What one step leaves of the share. If it would leave more, the thread is catching up.
+const STEPS: RangeInclusive<f64> = 0.25..=0.97;
+/// After a step, the refused senders need a round trip to stop.
+const STOPS_WITHIN: TimeDelta = TimeDelta::from_millis(60);
+const LEAST_SHARE: f64 = 1.0 / 64.0;
+/// A packet of a refused connection costs about so many times less than one that is forwarded.
+const REFUSAL_DISCOUNT: u64 = 8;
+/// The share is set so that the thread is expected to be this busy, measured over so long.
+const TARGET_LOAD: f64 = 0.97;
+const LOAD_INTERVAL: TimeDelta = TimeDelta::from_millis(60);
+/// A connection that is carried again takes up to this long to hear of it and to send in full.
+const RESUMES_WITHIN: TimeDelta = TimeDelta::from_millis(200);
+/// Its sender distrusts the path at first, and sends about so many times as much.
+const RESUMED_COST: f64 = 2.0;
+
+/// A number from 0 to 1. The connections whose rank is below the share are carried.
+#[derive(Clone, Copy, Debug)]
+pub struct Rank(f32);
+
+/// What a relay's driver knows when it has read a batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    /// How long the newest datagram of the batch has waited.
+    pub waited: TimeDelta,
+    /// The datagrams that the socket has dropped since the last batch.
+    pub overflowed: u64,
+}
+
+/// What became of one input.
+#[derive(Clone, Copy)]
+pub enum Demand {
+    /// It is a carried connection's, and within that connection's limits.
+    Honest,
+    /// The same, but it has waited too long.
+    Stale,
+    Refused,
+    /// Anyone could have sent it, or one connection sends more than is fair.
+    Excess,
+}
+
+pub struct Overload {
+    share: f64,
+    /// The share whose load the thread now feels, and the one that it will feel from that time.
+    settled: f64,
+    settling: (f64, Time),
+    /// The share that the connections were last told of, and when it may fall again.
+    announced: f64,
+    may_fall_at: Time,
+    /// Present until the thread catches up.
+    period: Option<Period>,
+    is_late: bool,
+    /// The time that the thread has worked since `load_since`.
+    busy: TimeDelta,
+    load_since: Time,
+}
+
+/// A time in which the thread has never caught up.
+#[derive(Default)]
+struct Period {
+    /// When the first of its inputs arrived.
+    first_arrival: Time,
+    last_batch: Time,
+    /// The time in all its batches, and in the longest.
+    work: TimeDelta,
+    longest: TimeDelta,
+    is_late: bool,
+    overflowed: u64,
+    /// The inputs of each [`Demand`].
+    inputs: [u64; 4],
+}
+
+impl Rank {
+    /// Multiples of the golden ratio are evenly spread, for any run of ids. A connection's paths are 3/8
+    /// apart, so it keeps one of three when all their relays carry half.
+    pub fn of(connection: ConnectionId, path: u8) -> Self {
+        let turns =
+            connection.0.wrapping_mul(0x9E37_79B9).wrapping_add(u32::from(path * 3 % 8) << 29);
+        Self((turns >> 8) as f32 / (1 << 24) as f32)
+    }
+}
+
+impl Default for Overload {
+    fn default() -> Self {
+        Self {
+            share: 1.0,
+            settled: 1.0,
+            settling: (1.0, Time::default()),
+            announced: 1.0,
+            may_fall_at: Time::default(),
+            period: None,
+            is_late: false,
+            busy: TimeDelta::ZERO,
+            load_since: Time::default(),
+        }
+    }
+}
+
+impl Overload {
+    pub fn refuses_any(&self) -> bool {
+        self.share < 1.0
+    }
+
+    pub fn refuses(&self, rank: Rank) -> bool {
+        f64::from(rank.0) >= self.share
+    }
+
+    /// Whether recoding should stop.
+    pub fn is_late(&self) -> bool {
+        self.is_late
+    }
+
+    /// Call it for each batch. `backlog` is `None` if the thread has caught up, however late it is.
+    pub fn note_batch(&mut self, now: Time, backlog: Option<Backlog>) {
+        self.is_late = backlog.is_some_and(|it| it.waited > MAX_WAIT || it.overflowed > 0);
+        let Some(Backlog { waited, overflowed }) = backlog.filter(|_| now >= self.may_fall_at)
+        else {
+            self.period = None;
+            return;
+        };
+        let new = || Period { first_arrival: now - waited, last_batch: now, ..Period::default() };
+        let Some(period) = &mut self.period else {
+            self.period = Some(new());
+            return;
+        };
+        let batch = (now - std::mem::replace(&mut period.last_batch, now)).min(LONGEST_BATCH);
+        (period.work, period.longest) = (period.work + batch, period.longest.max(batch));
+        (period.is_late, period.overflowed) =
+            (period.is_late | self.is_late, period.overflowed + overflowed);
+        if period.work - period.longest >= PERIOD
+            && let Some(step) = std::mem::replace(period, new()).step(now - waited)
+        {
+            self.share = (self.share * step).max(LEAST_SHARE);
+            self.may_fall_at = now + STOPS_WITHIN;
+            (self.settled, self.settling) = (self.share, (self.share, now));
+            (self.busy, self.load_since) = (TimeDelta::ZERO, now);
+            tracing::debug!(share = self.share, "overloaded");
+        }
+    }
+
+    pub fn count(&mut self, demand: Demand) {
+        self.period.iter_mut().for_each(|period| period.inputs[demand as usize] += 1);
+    }
+
+    /// If the share has changed since the last call, a test for the ranks that this affects.
+    pub fn take_change(&mut self) -> Option<impl Fn(Rank) -> bool + use<>> {
+        let (old, new) = (std::mem::replace(&mut self.announced, self.share), self.share);
+        (old != new)
+            .then_some(move |rank: Rank| (old.min(new)..old.max(new)).contains(&rank.0.into()))
+    }
+
+    /// Counts the time of a turn, and lets the share grow if there is room.
+    pub fn note_turn(&mut self, now: Time, busy: TimeDelta) {
+        self.busy = self.busy + busy;
+        let interval = now - self.load_since;
+        if interval < LOAD_INTERVAL {
+            return;
+        }
+        if now >= self.settling.1 {
+            self.settled = self.settling.0;
+        }
+        let load = self.busy.as_secs_f64() / interval.as_secs_f64();
+        let growth = 1.0 + (TARGET_LOAD / load - 1.0) / RESUMED_COST;
+        self.share = (self.settled * growth).clamp(self.share, 1.0);
+        if now >= self.settling.1 {
+            self.settling = (self.share, now + RESUMES_WITHIN);
+        }
+        (self.busy, self.load_since) = (TimeDelta::ZERO, now);
+    }
+}
+
+impl Period {
+    /// What to leave of the share, if a step is needed and would help.
+    fn step(self, last_arrival: Time) -> Option<f64> {
+        let [honest, stale, refused, excess] = self.inputs;
+        // In a flood, refusing honest connections would only finish the attacker's work.
+        let is_flooded = excess + refused / REFUSAL_DISCOUNT >= honest + stale;
+        let handled = (honest + refused + excess) as f64;
+        let arrived = handled + (stale + self.overflowed) as f64;
+        let service_rate = handled / (self.work - self.longest).as_secs_f64();
+        let step = TARGET_LOAD * service_rate * (last_arrival - self.first_arrival).as_secs_f64()
+            / arrived;
+        (self.is_late && !is_flooded && step <= *STEPS.end()).then(|| step.max(*STEPS.start()))
+    }
+}
