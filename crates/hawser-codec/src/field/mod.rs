@@ -66,11 +66,12 @@ pub fn inverse(a: u8) -> u8 {
 pub struct Kernel {
     name: &'static str,
     run: unsafe fn(&mut [u8], &[Term<'_>]),
+    run_many: unsafe fn(&mut [u8], &[&[u8]], &[u8]),
 }
 
 impl Kernel {
     /// The portable kernel. Tests compare the vector kernels with it.
-    pub const SCALAR: Self = Self { name: "scalar", run: scalar };
+    pub const SCALAR: Self = Self { name: "scalar", run: scalar, run_many: scalar_many };
 
     /// The kernels that this processor supports, fastest first.
     pub fn available() -> impl Iterator<Item = Self> {
@@ -101,6 +102,25 @@ impl Kernel {
         // SAFETY: `run` needs only its processor features, and a `Kernel` is handed out only
         // after they have been detected.
         unsafe { (self.run)(sum, terms) }
+    }
+
+    /// Adds multiples of the same `terms` to many sums, and fetches each term only once. `factors` has the
+    /// first term's factor for each sum, then the second's, and so on. The `sums` follow one another, and each
+    /// has the same whole number of cache lines.
+    pub(crate) fn add_to_sums(self, sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+        if !sums.is_empty() && !factors.is_empty() {
+            // SAFETY: as for `add_terms`.
+            unsafe { (self.run_many)(sums, terms, factors) }
+        }
+    }
+}
+
+fn scalar_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    let count = factors.len() / terms.len();
+    for (term, factors) in terms.iter().zip(factors.chunks(count)) {
+        for (sum, &factor) in sums.chunks_mut(sums.len() / count).zip(factors) {
+            scalar(sum, &[(factor, term)]);
+        }
     }
 }
 
@@ -169,6 +189,27 @@ mod tests {
                 kernel.add_terms(&mut sum, &[(factor, &bytes)]);
                 let expected = std::array::from_fn(|byte| long_multiply(factor, byte as u8));
                 assert_eq!(sum, expected, "{} times {factor}", kernel.name());
+            }
+        }
+    }
+
+    #[test]
+    fn every_kernel_adds_to_many_sums_as_its_scalar_twin_does() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let noise: Vec<u8> = (0..60_000).map(|_| rng.u8(..)).collect();
+        for len in (0..50).chain([141]).map(|lines| 64 * lines) {
+            let (sums, terms) = (rng.usize(1..6), rng.usize(..100));
+            let term =
+                |_| &noise[rng.usize(..500)..][..[len, rng.usize(..len + 100)][rng.usize(..2)]];
+            let terms = Vec::from_iter((0..terms).map(term));
+            let run = |kernel: Kernel| {
+                let mut bytes = noise[..sums * len].to_vec();
+                kernel.add_to_sums(&mut bytes, &terms, &noise[len..][..sums * terms.len()]);
+                bytes
+            };
+            let expected = run(Kernel::SCALAR);
+            for kernel in Kernel::available() {
+                assert!(run(kernel) == expected, "{} at length {len}", kernel.name());
             }
         }
     }

@@ -7,7 +7,11 @@ use super::{Kernel, NIBBLE_PRODUCTS, Term};
 
 /// The kernel, if this processor can run it.
 pub(super) fn kernel() -> Option<Kernel> {
-    std::arch::is_aarch64_feature_detected!("neon").then_some(Kernel { name: "neon", run: neon })
+    std::arch::is_aarch64_feature_detected!("neon").then_some(Kernel {
+        name: "neon",
+        run: neon,
+        run_many: neon_many,
+    })
 }
 
 #[target_feature(enable = "neon")]
@@ -16,11 +20,19 @@ fn neon(sum: &mut [u8], terms: &[Term<'_>]) {
     unsafe { vector::add_terms::<Neon, 16, 16>(sum, terms) }
 }
 
+#[target_feature(enable = "neon")]
+fn neon_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    // SAFETY: as above.
+    unsafe { vector::add_to_sums::<Neon, 16, 20>(sums, terms, factors) }
+}
+
 #[derive(Clone, Copy)]
 struct Neon(uint8x16_t);
 
 impl Vector<16> for Neon {
     type Factor = [Self; 2];
+    /// The low and the high half of each byte.
+    type Operand = [Self; 2];
 
     #[inline(always)]
     unsafe fn factor(element: u8) -> [Self; 2] {
@@ -54,12 +66,14 @@ impl Vector<16> for Neon {
     }
 
     #[inline(always)]
-    unsafe fn mul(self, [low, high]: [Self; 2]) -> Self {
+    unsafe fn operand(self) -> [Self; 2] {
         // SAFETY: the caller vouches for NEON.
-        unsafe {
-            let low = vqtbl1q_u8(low.0, vandq_u8(self.0, vdupq_n_u8(15)));
-            let high = vqtbl1q_u8(high.0, vshrq_n_u8::<4>(self.0));
-            Self(veorq_u8(low, high))
-        }
+        unsafe { [Self(vandq_u8(self.0, vdupq_n_u8(15))), Self(vshrq_n_u8::<4>(self.0))] }
+    }
+
+    #[inline(always)]
+    unsafe fn product(operand: [Self; 2], [low, high]: [Self; 2]) -> Self {
+        // SAFETY: the caller vouches for NEON.
+        unsafe { Self(veorq_u8(vqtbl1q_u8(low.0, operand[0].0), vqtbl1q_u8(high.0, operand[1].0))) }
     }
 }

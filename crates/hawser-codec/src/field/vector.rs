@@ -5,6 +5,10 @@
 //! bounds-checked slice; the compiler removes nearly all of those checks.
 
 use super::{Term, scalar};
+use crate::buffer::LINE;
+
+/// The terms that [`add_to_sums`] prepares at a time. Their blocks must fit the L1 cache.
+const PASS: usize = 24;
 
 /// The operations of one instruction set on vectors of `W` bytes.
 ///
@@ -13,13 +17,22 @@ use super::{Term, scalar};
 pub(super) trait Vector<const W: usize>: Copy {
     /// An element of the field, made ready to multiply by.
     type Factor: Copy;
+    /// A vector, made ready to be multiplied.
+    type Operand: Copy;
 
     unsafe fn factor(element: u8) -> Self::Factor;
     unsafe fn load(bytes: &[u8; W]) -> Self;
     unsafe fn store(self, bytes: &mut [u8; W]);
     unsafe fn and(self, mask: Self) -> Self;
     unsafe fn add(self, other: Self) -> Self;
-    unsafe fn mul(self, factor: Self::Factor) -> Self;
+    unsafe fn operand(self) -> Self::Operand;
+    unsafe fn product(operand: Self::Operand, factor: Self::Factor) -> Self;
+
+    #[inline(always)]
+    unsafe fn mul(self, factor: Self::Factor) -> Self {
+        // SAFETY: the caller vouches for the instruction set.
+        unsafe { Self::product(self.operand(), factor) }
+    }
 }
 
 /// Adds `terms` to `sum`, keeping `N` vectors of it in registers at a time.
@@ -72,6 +85,86 @@ unsafe fn add_block<V: Vector<W>, const W: usize, const N: usize>(
                 V::load(sum).add(*total).store(sum);
             }
         }
+    }
+}
+
+/// See [`Kernel::add_to_sums`](super::Kernel::add_to_sums). It takes a block of `N` vectors from a few terms,
+/// prepares those once, and then adds them to every sum.
+#[inline(always)]
+pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
+    sums: &mut [u8],
+    terms: &[&[u8]],
+    factors: &[u8],
+) {
+    let count = factors.len() / terms.len();
+    let (len, block_len) = (sums.len() / count, N * W);
+    // SAFETY: the caller vouches for the instruction set.
+    unsafe {
+        let mut blocks = [[V::load(&[0; W]).operand(); N]; PASS];
+        for start in (0..len).step_by(block_len) {
+            for (first, factors) in (0..).step_by(PASS).zip(factors.chunks(PASS * count)) {
+                for (block, term) in blocks.iter_mut().zip(&terms[first..]) {
+                    prepare::<V, W, N>(block, term.get(start..).unwrap_or_default());
+                }
+                // The next pass's blocks are fetched meanwhile, a few for each sum.
+                let next = terms.get(first + PASS..).filter(|next| !next.is_empty());
+                let (next, from) = next.map_or((terms, start + block_len), |next| (next, start));
+                let mut next = next[..next.len().min(PASS)].chunks(PASS.div_ceil(count));
+                for (index, sum) in sums.chunks_exact_mut(len).enumerate() {
+                    for term in next.next().unwrap_or_default() {
+                        for offset in (0..block_len).step_by(LINE) {
+                            term.get(from + offset).into_iter().for_each(prefetch);
+                        }
+                    }
+                    let mut totals = [V::load(&[0; W]); N];
+                    for (block, &factor) in
+                        blocks.iter().zip(factors[index..].iter().step_by(count))
+                    {
+                        let factor = V::factor(factor);
+                        for (total, &operand) in totals.iter_mut().zip(block) {
+                            *total = total.add(V::product(operand, factor));
+                        }
+                    }
+                    let (sum, _) = sum[start..].as_chunks_mut::<W>();
+                    for (index, total) in totals.iter().enumerate() {
+                        if let Some(sum) = sum.get_mut(index) {
+                            V::load(sum).add(*total).store(sum);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Fills `block` from the start of `bytes`, which count as padded with zeros.
+#[inline(always)]
+unsafe fn prepare<V: Vector<W>, const W: usize, const N: usize>(
+    block: &mut [V::Operand; N],
+    bytes: &[u8],
+) {
+    let (vectors, tail) = bytes.as_chunks::<W>();
+    // SAFETY: the caller vouches for the instruction set.
+    unsafe {
+        for (index, operand) in block.iter_mut().enumerate() {
+            *operand = V::load(vectors.get(index).unwrap_or(&[0; W])).operand();
+        }
+        if let Some(operand) = block.get_mut(vectors.len()) {
+            let mut padded = [0; W];
+            padded[..tail.len()].copy_from_slice(tail);
+            *operand = V::load(&padded).operand();
+        }
+    }
+}
+
+/// Starts to fetch a cache line, on the processors for which that has been measured.
+#[inline(always)]
+fn prefetch(_byte: &u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has SSE, and a prefetch reads nothing.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(_byte).cast());
     }
 }
 

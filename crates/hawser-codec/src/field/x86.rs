@@ -11,9 +11,17 @@ pub(super) fn kernels() -> impl Iterator<Item = Kernel> {
     let has_avx2 = is_x86_feature_detected!("avx2");
     let has_avx512 = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
     [
-        (has_gfni && has_avx512).then_some(Kernel { name: "gfni-avx512", run: gfni_avx512 }),
-        (has_gfni && has_avx2).then_some(Kernel { name: "gfni-avx2", run: gfni_avx2 }),
-        has_avx2.then_some(Kernel { name: "avx2", run: avx2 }),
+        (has_gfni && has_avx512).then_some(Kernel {
+            name: "gfni-avx512",
+            run: gfni_avx512,
+            run_many: gfni_avx512_many,
+        }),
+        (has_gfni && has_avx2).then_some(Kernel {
+            name: "gfni-avx2",
+            run: gfni_avx2,
+            run_many: gfni_avx2_many,
+        }),
+        has_avx2.then_some(Kernel { name: "avx2", run: avx2, run_many: avx2_many }),
     ]
     .into_iter()
     .flatten()
@@ -26,10 +34,22 @@ fn gfni_avx512(sum: &mut [u8], terms: &[Term<'_>]) {
     unsafe { vector::add_terms::<Gfni512, 64, 24>(sum, terms) }
 }
 
+#[target_feature(enable = "gfni,avx512f,avx512bw")]
+fn gfni_avx512_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    // SAFETY: as above.
+    unsafe { vector::add_to_sums::<Gfni512, 64, 10>(sums, terms, factors) }
+}
+
 #[target_feature(enable = "gfni,avx2")]
 fn gfni_avx2(sum: &mut [u8], terms: &[Term<'_>]) {
     // SAFETY: this function enables what `Avx2<Multiply>` needs.
     unsafe { vector::add_terms::<Avx2<Multiply>, 32, 14>(sum, terms) }
+}
+
+#[target_feature(enable = "gfni,avx2")]
+fn gfni_avx2_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    // SAFETY: as above.
+    unsafe { vector::add_to_sums::<Avx2<Multiply>, 32, 10>(sums, terms, factors) }
 }
 
 #[target_feature(enable = "avx2")]
@@ -38,11 +58,18 @@ fn avx2(sum: &mut [u8], terms: &[Term<'_>]) {
     unsafe { vector::add_terms::<Avx2<Shuffle>, 32, 10>(sum, terms) }
 }
 
+#[target_feature(enable = "avx2")]
+fn avx2_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    // SAFETY: as above.
+    unsafe { vector::add_to_sums::<Avx2<Shuffle>, 32, 10>(sums, terms, factors) }
+}
+
 #[derive(Clone, Copy)]
 struct Gfni512(__m512i);
 
 impl Vector<64> for Gfni512 {
     type Factor = __m512i;
+    type Operand = Self;
 
     #[inline(always)]
     unsafe fn factor(element: u8) -> __m512i {
@@ -75,9 +102,14 @@ impl Vector<64> for Gfni512 {
     }
 
     #[inline(always)]
-    unsafe fn mul(self, factor: __m512i) -> Self {
+    unsafe fn operand(self) -> Self {
+        self
+    }
+
+    #[inline(always)]
+    unsafe fn product(operand: Self, factor: __m512i) -> Self {
         // SAFETY: the caller vouches for AVX-512 and GFNI.
-        Self(unsafe { _mm512_gf2p8mul_epi8(self.0, factor) })
+        Self(unsafe { _mm512_gf2p8mul_epi8(operand.0, factor) })
     }
 }
 
@@ -94,6 +126,7 @@ impl<M> Avx2<M> {
 
 impl<M: Multiplier> Vector<32> for Avx2<M> {
     type Factor = M;
+    type Operand = M::Operand;
 
     #[inline(always)]
     unsafe fn factor(element: u8) -> M {
@@ -126,16 +159,25 @@ impl<M: Multiplier> Vector<32> for Avx2<M> {
     }
 
     #[inline(always)]
-    unsafe fn mul(self, factor: M) -> Self {
+    unsafe fn operand(self) -> M::Operand {
         // SAFETY: the caller vouches for what `M` needs.
-        Self::new(unsafe { factor.times(self.0) })
+        unsafe { M::operand(self.0) }
+    }
+
+    #[inline(always)]
+    unsafe fn product(operand: M::Operand, factor: M) -> Self {
+        // SAFETY: the caller vouches for what `M` needs.
+        Self::new(unsafe { factor.times(operand) })
     }
 }
 
 /// A factor for 32 bytes. The methods need AVX2, and whatever else the implementation names.
 trait Multiplier: Copy {
+    type Operand: Copy;
+
     unsafe fn new(element: u8) -> Self;
-    unsafe fn times(self, vector: __m256i) -> __m256i;
+    unsafe fn operand(vector: __m256i) -> Self::Operand;
+    unsafe fn times(self, operand: Self::Operand) -> __m256i;
 }
 
 /// Multiplies with GFNI's instruction.
@@ -143,6 +185,13 @@ trait Multiplier: Copy {
 struct Multiply(__m256i);
 
 impl Multiplier for Multiply {
+    type Operand = __m256i;
+
+    #[inline(always)]
+    unsafe fn operand(vector: __m256i) -> __m256i {
+        vector
+    }
+
     #[inline(always)]
     unsafe fn new(element: u8) -> Self {
         // SAFETY: the caller vouches for AVX2.
@@ -164,6 +213,21 @@ struct Shuffle {
 }
 
 impl Multiplier for Shuffle {
+    /// The low and the high half of each byte.
+    type Operand = [__m256i; 2];
+
+    #[inline(always)]
+    unsafe fn operand(vector: __m256i) -> [__m256i; 2] {
+        // SAFETY: the caller vouches for AVX2.
+        unsafe {
+            let nibble = _mm256_set1_epi8(15);
+            [
+                _mm256_and_si256(vector, nibble),
+                _mm256_and_si256(_mm256_srli_epi16::<4>(vector), nibble),
+            ]
+        }
+    }
+
     #[inline(always)]
     unsafe fn new(element: u8) -> Self {
         let [low, high] = &NIBBLE_PRODUCTS[usize::from(element)];
@@ -177,12 +241,9 @@ impl Multiplier for Shuffle {
     }
 
     #[inline(always)]
-    unsafe fn times(self, vector: __m256i) -> __m256i {
+    unsafe fn times(self, [low, high]: [__m256i; 2]) -> __m256i {
         // SAFETY: the caller vouches for AVX2.
         unsafe {
-            let nibble = _mm256_set1_epi8(15);
-            let low = _mm256_and_si256(vector, nibble);
-            let high = _mm256_and_si256(_mm256_srli_epi16::<4>(vector), nibble);
             _mm256_xor_si256(
                 _mm256_shuffle_epi8(self.low, low),
                 _mm256_shuffle_epi8(self.high, high),

@@ -52,6 +52,15 @@ struct Held {
     precomputed: bool,
 }
 
+/// The totals of the entries that are marked as chosen.
+#[derive(Default)]
+struct Chosen {
+    count: usize,
+    precomputed: usize,
+    /// The length of the longest payload.
+    longest: usize,
+}
+
 impl Recoder {
     /// Holds up to `capacity` entries, and then drops the oldest. It allocates only as entries are
     /// added.
@@ -139,13 +148,14 @@ impl Recoder {
     pub fn write_recoded(&mut self, seed: u16, room: usize, out: &mut Vec<u8>) -> bool {
         self.meter.begin_call();
         self.meter.add(Work::steps(ENTRY_STEPS * self.held.len()));
-        let (seeded, longest) = self.choose_sources(room);
-        let (listed, longest) = self.choose_equations(&seeded, longest, room);
+        let (seeded, mut chosen) = self.choose_sources(room);
+        let listed = self.choose_equations(&seeded, &mut chosen, room);
+        let longest = chosen.longest;
         if longest == 0 {
             return false;
         }
-        let partial = self.partial_sums.draw(seed, &mut self.held, &mut self.spares);
-        let seed = partial.as_ref().map_or(seed, |&(seed, _)| seed);
+        let partial = self.partial_sums.draw(seed, chosen.precomputed, &mut self.held);
+        let seed = partial.map_or(seed, |(seed, _)| seed);
         let is_owed = |held: &Held| held.chosen && !(held.precomputed && partial.is_some());
         // An equation's weight comes from its index in the queue, with a different seed from the
         // one for sources.
@@ -157,7 +167,7 @@ impl Recoder {
             })
         };
 
-        self.meter.add(Work::terms(self.held.iter().filter(|held| held.chosen).count(), longest));
+        self.meter.add(Work::terms(chosen.count, longest));
         // Writing a set of symbols takes up to a step for each symbol of its span.
         self.meter.add(Work::steps(seeded.width() + 2 * listed.width()));
 
@@ -177,18 +187,15 @@ impl Recoder {
         }
         let terms = owed().map(|(weight, held)| (weight, held.payload()));
         let start = out.len();
-        out.extend_from_slice(partial.as_ref().map_or(&[], |(_, sum)| sum));
+        out.extend_from_slice(partial.map_or(&[], |(_, sum)| sum));
         out.resize(start + longest, 0);
         field::add_terms(&mut out[start..], terms);
-        if let Some((_, sum)) = partial {
-            self.spares.give(sum);
-        }
         true
     }
 
-    /// Marks one copy of each source that fits. Returns their numbers and the longest's length.
-    fn choose_sources(&mut self, room: usize) -> (Selection, usize) {
-        let (mut seeded, mut longest) = (Selection::default(), 0);
+    /// Marks one copy of each source that fits. Returns their numbers.
+    fn choose_sources(&mut self, room: usize) -> (Selection, Chosen) {
+        let (mut seeded, mut chosen) = (Selection::default(), Chosen::default());
         // Sources mostly arrive in order, so collect a run of those just before the selection, and
         // insert it at once.
         let mut run = 0..0;
@@ -207,33 +214,35 @@ impl Recoder {
                 }
                 run = seeded.span().start..seeded.span().start;
             }
-            longest = longest.max(if held.chosen { held.bytes.len() } else { 0 });
+            chosen.add(held, held.bytes.len());
         }
         seeded.insert_all(run);
-        if SEED_LEN + seeded.wire_len() + longest > room && !seeded.is_empty() {
+        if SEED_LEN + seeded.wire_len() + chosen.longest > room && !seeded.is_empty() {
             // A single run always fits, so some remain.
-            seeded.shrink_to(room - SEED_LEN - longest);
-            longest = 0;
+            seeded.shrink_to(room - SEED_LEN - chosen.longest);
+            chosen = Chosen::default();
             for held in self.held.iter_mut().filter(|held| held.chosen) {
                 held.chosen = seeded.contains(held.first);
-                longest = longest.max(if held.chosen { held.bytes.len() } else { 0 });
+                chosen.add(held, held.bytes.len());
             }
         }
-        (seeded, longest)
+        (seeded, chosen)
     }
 
-    /// Marks the equations that fit beside the sources. Returns their symbols and the length of the
-    /// combination's payload.
+    /// Marks the equations that fit beside the sources. Returns their symbols.
     fn choose_equations(
         &mut self,
         seeded: &Selection,
-        mut longest: usize,
+        chosen: &mut Chosen,
         room: usize,
-    ) -> (Selection, usize) {
-        let room = room.saturating_sub(SEED_LEN + seeded.wire_len());
+    ) -> Selection {
         let mut listed = Selection::default();
+        if chosen.count == self.held.len() {
+            return listed;
+        }
+        let room = room.saturating_sub(SEED_LEN + seeded.wire_len());
         for held in self.held.iter_mut().rev().filter(|held| !held.is_source()) {
-            let len = longest.max(held.payload().len());
+            let len = chosen.longest.max(held.payload().len());
             let near = seeded.reaches(held.first..held.first + 1) && listed.reaches(held.span());
             if !near || len + symbol_set::FIXED_LEN >= room {
                 continue;
@@ -249,10 +258,11 @@ impl Recoder {
             if !equation.runs().all(|run| seeded.contains_all(run))
                 && listed.try_list(&equation, room - len, &mut self.meter)
             {
-                (longest, held.chosen) = (len, true);
+                held.chosen = true;
+                chosen.add(held, len);
             }
         }
-        (listed, longest)
+        listed
     }
 
     /// Drops the oldest entry if the queue is full. False if there can be no room at all.
@@ -263,6 +273,17 @@ impl Recoder {
             self.spares.give(oldest.bytes);
         }
         self.capacity > 0
+    }
+}
+
+impl Chosen {
+    /// Counts an entry with a payload of `len` bytes, if it is chosen.
+    fn add(&mut self, held: &Held, len: usize) {
+        if held.chosen {
+            self.count += 1;
+            self.precomputed += usize::from(held.precomputed);
+            self.longest = self.longest.max(len);
+        }
     }
 }
 

@@ -8,76 +8,68 @@
 use std::collections::VecDeque;
 
 use super::Held;
-use crate::buffer::{Buffer, BufferPool};
-use crate::coefficient;
-use crate::field::{Kernel, Term};
-
-/// Number of sources that are added to every sum before the next are fetched. They fit the L1
-/// cache.
-const PASS: usize = 24;
+use crate::buffer::{Buffer, LINE};
+use crate::field::Kernel;
+use crate::{MAX_NAMED, coefficient};
 
 #[derive(Default)]
 pub(super) struct PartialSums {
     /// Number of sums computed in one pass; zero turns precomputation off.
     size: usize,
-    /// Each sum's seed, and its value over the entries that are marked as precomputed.
-    sums: Vec<(u16, Buffer)>,
+    /// The sums that have not been drawn. Their seeds count up from `first_seed`.
+    left: usize,
+    first_seed: u16,
+    /// The sums over the entries that are marked as precomputed, one after another, in whole cache lines.
+    sums: Buffer,
     /// How many entries were marked.
     sources: usize,
+    /// Kept for its capacity.
+    factors: Vec<u8>,
 }
 
 impl PartialSums {
-    /// With `size` sums in a pass, each combination fetches `capacity / size + size` entries. That
-    /// is smallest when `size` is the square root of `capacity`.
+    /// With `size` sums in a pass, each combination fetches `capacity / size` entries for the pass. It fetches
+    /// `size` more to be completed, unless the one before has just done so. For packets that come singly, the
+    /// best size is the square root of `capacity`. For frames of eight it is nearly three times that.
     pub fn for_capacity(capacity: usize) -> Self {
-        Self { size: capacity.isqrt(), ..Self::default() }
+        Self { size: capacity.isqrt() * 3 / 2, ..Self::default() }
     }
 
     /// Takes a seed and its partial sum, unless a source in that sum is no longer held and chosen.
+    /// `chosen` is the number of precomputed entries that are. The sum may end in zeros.
     pub fn draw(
         &mut self,
         seed: u16,
+        mut chosen: usize,
         held: &mut VecDeque<Held>,
-        spares: &mut BufferPool,
-    ) -> Option<(u16, Buffer)> {
-        if self.size > 0 && self.sums.is_empty() {
-            self.fill(seed, held, spares);
-        }
-        let (seed, sum) = self.sums.pop()?;
-        if held.iter().filter(|held| held.precomputed && held.chosen).count() == self.sources {
-            return Some((seed, sum));
+    ) -> Option<(u16, &[u8])> {
+        if self.size > 0 && self.left == 0 {
+            self.fill(seed, held);
+            chosen = self.sources;
         }
         // Discard only this sum, so that no traffic pattern can force a new pass for every packet.
-        spares.give(sum);
-        None
+        self.left = self.left.checked_sub(1)?;
+        let (seed, len) =
+            (self.first_seed.wrapping_add(self.left as u16), self.sums.len() / self.size);
+        (chosen == self.sources).then(|| (seed, &self.sums[self.left * len..][..len]))
     }
 
-    fn fill(&mut self, seed: u16, held: &mut VecDeque<Held>, spares: &mut BufferPool) {
-        let mut longest = 0;
-        self.sources = 0;
+    fn fill(&mut self, seed: u16, held: &mut VecDeque<Held>) {
+        let (mut terms, mut longest): ([&[u8]; MAX_NAMED], _) = ([&[]; MAX_NAMED], 0);
+        (self.left, self.first_seed, self.sources) = (self.size, seed, 0);
+        self.factors.clear();
         for (index, held) in held.iter_mut().enumerate() {
             // Skip the oldest entries: they will be dropped before the last sum is used.
             held.precomputed = held.chosen && held.is_source() && index + 1 >= self.size;
             if held.precomputed {
+                let factor = |step| coefficient(seed.wrapping_add(step as u16), held.first);
+                self.factors.extend((0..self.size).map(factor));
+                terms[self.sources] = &held.bytes;
                 (longest, self.sources) = (longest.max(held.bytes.len()), self.sources + 1);
             }
         }
-        let seeds = (0..self.size).map(|step| seed.wrapping_add(step as u16));
-        self.sums.extend(seeds.map(|seed| (seed, spares.zeros(longest))));
-
-        let mut precomputed = held.iter().filter(|held| held.precomputed);
-        let (mut numbers, mut terms): (_, [Term<'_>; PASS]) = ([0; PASS], [(0, &[]); PASS]);
-        for done in (0..self.sources).step_by(PASS) {
-            let terms = &mut terms[..PASS.min(self.sources - done)];
-            for ((term, number), held) in terms.iter_mut().zip(&mut numbers).zip(&mut precomputed) {
-                (term.1, *number) = (&held.bytes, held.first);
-            }
-            for (seed, sum) in &mut self.sums {
-                for (term, &number) in terms.iter_mut().zip(&numbers) {
-                    term.0 = coefficient(*seed, number);
-                }
-                Kernel::best().add_terms(sum, terms);
-            }
-        }
+        self.sums.truncate(0);
+        self.sums.pad_to(self.size * longest.next_multiple_of(LINE));
+        Kernel::best().add_to_sums(&mut self.sums, &terms[..self.sources], &self.factors);
     }
 }
