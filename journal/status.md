@@ -94,7 +94,7 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 
 - Two-way UDP: `program/two_way.rs`, with `dig` and `dnsmasq`. `hawser fleet` and `hawser init` cannot write a `two_way` entry. It sends one datagram with each system call, and its cost was not measured.
 - Python: `bindings/python`. Its test builds the wheel, checks the hints and runs both examples, on Python 3.11 only. It is not published, and its speed was not measured.
-- GStreamer: `bindings/gstreamer`, tested with `gst-launch-1.0` 1.22 and x264. The bar of 99% of the frames is an ignored test, since it needs a quiet machine. **It has not been met:** one run on a busy machine, just before c869a9c, had 97.1%, and x264 fell to 0.87 Mbit/s on two radios of 4 Mbit/s. The rate came back.
+- GStreamer: `bindings/gstreamer`, tested with `gst-launch-1.0` 1.22 and x264. The bar of 99% of the frames is an ignored test, since it needs a quiet machine. **It has not been met:** one run on a busy machine, just before c869a9c, had 97.1%, with x264 at 0.87 Mbit/s on two radios of 4 Mbit/s; one at 3e45375, with the new controller, had 94.4% at 2.0 Mbit/s. The rate came back in both. No quiet machine has run it.
 - Steady latency: 0.16 ms of jitter at p99 through a fibre cut in virtual time, and 0.9 ms with no `min_delay` (bar: 2 ms). Through real relays on a busy machine, one run had 1.3 ms, against 31 ms for an ordered stream.
 
 ### A new user's stumbles, and the container
