@@ -91,7 +91,7 @@ pub enum Delivery {
 /// higher ones and their redundancy leave. Streams of one priority share evenly.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
-    /// For commands and status. A small stream is also repeated on every path.
+    /// For commands and status. A small stream is also repeated on every path, whatever its budget.
     High,
     /// For video, and the default.
     #[default]
