@@ -48,4 +48,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [tunnel](tunnel.md) | One device for all peers, a stream for each class, and the peers' addresses as in WireGuard. |
 | [arm64](arm64.md) | What has run on ARM64, and what a processor without AES instructions would cost. |
 | [watching](watching.md) | Metrics that stay bounded and off the packet path. |
+| [endpoint](endpoint.md) | The runtime and the simulator drive one scheduler, which asks its driver for the time. |
+| [trunks](trunks.md) | 32 consecutive connections share a hop, in packed datagrams. Tags cover less. |
+| [relay-repairs](relay-repairs.md) | The relay makes the sparse repairs, and the sender leaves out only those that arrive. |
 | [version-3-attack](version-3-attack.md) | An attack on the draft of version 3, and what was done about each finding. |

@@ -78,11 +78,13 @@ number("hop.tick", 2, "Tick, ms")
 number("recode.stream", 1, "Recode: stream byte")
 number("recode.ratio", 1, "Recode: ratio")
 number("recode.horizon", 4, "Recode: horizon, µs")
+number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
 flag("status.peer_present", 1, "Peer present")
 flag("status.refusing", 2, "Refusing")
 flag("status.carrying", 4, "Carrying")
 flag("status.wake", 8, "Wake")
 flag("status.taken", 16, "Taken")
+flag("status.repairs", 32, "Offers repairs")
 
 number("current", 8, "Current session", base.HEX)
 bytes("id", 8, "Initiation id")
@@ -186,7 +188,10 @@ local function initial(r)
 end
 
 local HOP_REPORT_FIELDS = {
-    [RECODING_REQUEST] = function(r) r:fields("recode.stream", "recode.ratio", "recode.horizon") end,
+    [RECODING_REQUEST] = function(r)
+        r:fields("recode.stream", "recode.ratio", "recode.horizon")
+        if r:left() > 0 then r:field("recode.sparse") end
+    end,
 }
 
 local function hop_report(r)
@@ -203,9 +208,9 @@ local function hop_report(r)
 end
 
 local function relay_status(r)
-    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken")
+    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken", "status.repairs")
     local words = { "relay status" }
-    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken" } do
+    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     return table.concat(words, ", ")

@@ -223,3 +223,18 @@ fn each_mix_of_an_eager_recoder_is_new_true_and_of_the_whole_window() {
         }
     }
 }
+
+#[test]
+fn a_sparse_combination_has_the_named_sources_that_are_held_and_fit() {
+    let (sent, mut relay) = (sender(0..100), Recoder::new(256));
+    for number in (0..100).filter(|&number| number != 50).chain([3]) {
+        relay.hold_source(number, sent.symbol(number), 0);
+    }
+    let mut bytes = Vec::new();
+    assert!(!relay.write_sparse(7, &[50..51, 200..201], 2 * LEN, &mut bytes));
+    assert!(!relay.write_sparse(7, &[3..4, 90..91], LEN, &mut bytes) && bytes.is_empty());
+    assert!(relay.write_sparse(7, &[3..4, 50..51, 90..91], 2 * LEN, &mut bytes));
+    let mut expected = Vec::new();
+    sent.write_repair(7, &[3..4, 90..91], &mut expected);
+    assert_eq!(bytes, expected);
+}

@@ -37,6 +37,7 @@ mod event_queue;
 mod fair_queue;
 mod handshake;
 mod hop;
+mod interleaving;
 mod keys;
 mod outbox;
 mod pacer;

@@ -139,7 +139,7 @@ fn open_at_server<'a>(
 fn hop_report() -> HopReport {
     let config = config(Role::Initiator);
     let report = HopReport::new(&config, &config.paths[PATH], true);
-    let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30) };
+    let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30), sparse: 0 };
     HopReport { horizon: ms(33), recoding: [Some(request), None, None, None], ..report }
 }
 

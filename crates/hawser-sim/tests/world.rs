@@ -94,7 +94,7 @@ fn faults_on_an_end_strike_its_also_streams_and_only_forward_bytes_divide_the_wi
 
 #[test]
 fn the_default_reaches_the_frontier() {
-    for name in ["everyday", "fibre-cut", "long-fades"] {
+    for name in ["everyday", "fibre-cut", "long-fades", "relays-add-the-repairs"] {
         assert_passes(&shipped(&format!("frontier/{name}")));
     }
 }

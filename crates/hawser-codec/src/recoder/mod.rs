@@ -10,6 +10,8 @@ mod selection;
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use arrayvec::ArrayVec;
+
 use self::partial_sums::PartialSums;
 use self::selection::Selection;
 use crate::buffer::{Buffer, BufferPool, LINE};
@@ -21,6 +23,8 @@ use crate::{Equation, MAX_NAMED, Work, coefficient, field, max_header_len, symbo
 const ENTRY_STEPS: usize = 4;
 /// The scalar steps that it takes to parse an equation and to try it, apart from its runs.
 const TRIAL_STEPS: usize = 32;
+/// The most sources in a sparse combination.
+const MAX_SPARSE_DEGREE: usize = 8;
 
 /// The sources and equations that a relay forwarded recently, oldest first.
 ///
@@ -191,6 +195,43 @@ impl Recoder {
         out.resize(start + longest, 0);
         field::add_terms(&mut out[start..], terms);
         true
+    }
+
+    /// Appends to `out` a random combination of only the sources in `runs`, of at most `room` bytes. Those
+    /// that are not held, or are too long, are left out. Returns false, and writes nothing, if none is left.
+    pub fn write_sparse(
+        &mut self,
+        seed: u16,
+        runs: &[Range<u64>],
+        room: usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let degree = runs.iter().cloned().flatten().take(MAX_SPARSE_DEGREE).count();
+        let room = room.saturating_sub(max_header_len(degree));
+        let (mut seeded, mut steps) = (Selection::default(), 0);
+        // The sources of a sparse repair are usually old, so the search ends early.
+        let held = self.held.iter().filter(|held| {
+            steps += 1;
+            let is_named = held.is_source() && runs.iter().any(|run| run.contains(&held.first));
+            let is_new = is_named && seeded.reaches(held.span()) && !seeded.contains(held.first);
+            let is_chosen = is_new && held.bytes.len() <= room;
+            if is_chosen {
+                seeded.insert_all(held.span());
+            }
+            is_chosen
+        });
+        let chosen = ArrayVec::<_, MAX_SPARSE_DEGREE>::from_iter(held.take(degree));
+        let longest = chosen.iter().map(|held| held.bytes.len()).max().unwrap_or_default();
+        self.meter.add(
+            Work::steps(ENTRY_STEPS * steps + seeded.width()) + Work::terms(chosen.len(), longest),
+        );
+        if longest > 0 {
+            out.extend(seed.to_be_bytes());
+            seeded.write(0, false, out);
+            let terms = chosen.iter().map(|held| (coefficient(seed, held.first), held.payload()));
+            field::add_terms(symbol_set::append_zeros(out, longest), terms);
+        }
+        longest > 0
     }
 
     /// Marks one copy of each source that fits. Returns their numbers.

@@ -67,7 +67,9 @@ impl Work for Worker {
         self.flush();
         let done = hawser::now();
         self.relay.note_busy_time(done, done - now);
-        if drained && !self.relay.is_behind() { self.sweeping.next() } else { AT_ONCE }
+        let next = self.sweeping.next();
+        let next = self.relay.next_wakeup().map_or(next, |wakeup| wakeup.min(next));
+        if drained && !self.relay.is_behind() { next } else { AT_ONCE }
     }
 }
 

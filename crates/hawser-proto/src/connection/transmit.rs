@@ -82,6 +82,7 @@ impl Connection {
             session.liveness.deadline = deadlines.unwrap_or_default();
             for (path, hop) in session.paths.iter_mut().zip(&self.hops) {
                 path.incoming.set_relay(hop.link.next_hop());
+                path.relay_repairs = hop.link.offers_repairs();
             }
             self.senders.reallocate(now, session);
             self.receivers.tick(now, session, &mut self.budgets, &mut self.events);

@@ -47,6 +47,8 @@ pub struct HopClient {
     report_at: Time,
     /// While the relay refuses the connection, one control packet after each report asks for room.
     may_ask: bool,
+    /// Whether the last report asked for sparse repairs. A change is reported at once.
+    asked_for_repairs: bool,
     /// Arrival time of the last authentic record from the server.
     pub heard: Option<Time>,
     pub status: RelayStatus,
@@ -74,6 +76,7 @@ impl HopClient {
             yielded_ticks: 0,
             report_at: Time::default(),
             may_ask: true,
+            asked_for_repairs: false,
             heard: None,
             status: RelayStatus::default(),
             taken: false,
@@ -176,7 +179,8 @@ impl HopClient {
 
         let mut bytes = 0;
         let must_attach = trunk_is_heard && (is_silent || !is_attached);
-        if must_attach || now >= self.report_at {
+        let has_news = report.asks_for_sparse_repairs() != self.asked_for_repairs;
+        if must_attach || has_news || now >= self.report_at {
             bytes += self.send_report(now, context, report, must_attach || !is_attached, trunks);
         }
         let (trunk, outbox) = trunks.with_outbox(self.trunk);
@@ -207,6 +211,7 @@ impl HopClient {
         let report = HopReport { loss: trunk.loss(now), ..report };
         let Some(link) = &trunk.current else { return 0 };
         (self.report_at, self.may_ask) = (now + REPORT_EVERY, true);
+        self.asked_for_repairs = report.asks_for_sparse_repairs();
         let head = |kind| RecordHead::new(kind, Console::default(), context.id.member());
         if !attach {
             return trunks.send(self.trunk, head(Kind::Status), context.mtu, |it| report.write(it));

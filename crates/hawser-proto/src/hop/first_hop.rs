@@ -287,6 +287,11 @@ impl FirstHop {
         matches!(self.obstacle(now), Some(NoRelay | NoContact | WrongVersion))
     }
 
+    /// Whether the relay in use offers to make sparse repairs.
+    pub fn offers_repairs(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.repairs))
+    }
+
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.side {
             Side::Client(pool) => pool.active().map(|client| client.address),

@@ -14,8 +14,14 @@ use crate::{
 const GONE_AFTER: TimeDelta = TimeDelta::from_millis(400);
 /// How long an Initial of another version is remembered for diagnosis. An idle client repeats it sooner.
 const WRONG_VERSION_FOR: TimeDelta = TimeDelta::from_secs(6);
-const STATUS: RelayStatus =
-    RelayStatus { peer_present: true, refusing: false, carrying: true, wake: false, taken: false };
+const STATUS: RelayStatus = RelayStatus {
+    peer_present: true,
+    refusing: false,
+    carrying: true,
+    wake: false,
+    taken: false,
+    repairs: false,
+};
 /// Cookie replies get at most this rate, and at most this share of the path.
 const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);
 const COOKIE_REPLY_SHARE: f64 = 0.125;

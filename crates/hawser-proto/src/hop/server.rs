@@ -13,6 +13,7 @@ use super::attachment::{Attached, Attachment, Request};
 use super::link::{Link, Opening};
 use crate::crypto::{Secret, key_exchange};
 use crate::pacer::Pacer;
+use crate::replay::{LossCounters, LossEstimate};
 use crate::wire::hop::{
     Attach, Cookie, Initial, InitialWithCookie, ObservedAddress, RelayStatus, WrongVersion,
 };
@@ -69,6 +70,8 @@ struct ServerTrunk {
     heard: Time,
     /// The connections that are attached, as one bit for each member of the group.
     members: u32,
+    /// The loss of the client's datagrams, and the counters at the last sweep.
+    loss: (LossEstimate, LossCounters),
 }
 
 /// An Initial or an InitialWithCookie that has shown a valid token.
@@ -187,8 +190,14 @@ impl TrunkServer {
         let link = Link::of_server(&opening, envelope.from, envelope.to);
         self.opened += 1;
         let (serial, console) = (self.opened, claims.console);
-        let index =
-            self.trunks.insert(ServerTrunk { link, serial, console, heard: now, members: 0 });
+        let index = self.trunks.insert(ServerTrunk {
+            link,
+            serial,
+            console,
+            heard: now,
+            members: 0,
+            loss: Default::default(),
+        });
         list.push(index);
         Ok(Answer::Opened(Request { trunk: TrunkId { index, serial }, claims, instance, report }))
     }
@@ -345,11 +354,13 @@ impl TrunkServer {
         }
     }
 
-    /// Drops the trunks that are unused, or too old to use.
+    /// Measures each trunk's loss, and drops the trunks that are unused or too old to use.
     pub fn sweep(&mut self, now: Time) {
         self.by_opener.retain(|_, list| {
             list.retain(|&index| {
-                let ServerTrunk { link, heard, members, .. } = &self.trunks[index];
+                let ServerTrunk { link, heard, members, loss, .. } = &mut self.trunks[index];
+                let before = std::mem::replace(&mut loss.1, link.counters());
+                loss.0.update(before, loss.1, TimeDelta::ZERO);
                 let is_used = *members != 0 || now - *heard <= UNUSED_TIMEOUT;
                 let is_kept = is_used && now - link.issued <= RENEW_AFTER * 2;
                 if !is_kept {
@@ -359,6 +370,12 @@ impl TrunkServer {
             });
             !list.is_empty()
         });
+    }
+
+    /// The recent loss rate of the datagrams from a trunk's client.
+    pub fn loss(&self, id: TrunkId) -> f64 {
+        let trunk = self.trunks.get(id.index).filter(|trunk| trunk.serial == id.serial);
+        trunk.map_or(1.0, |trunk| trunk.loss.0.loss())
     }
 
     pub fn trunk_count(&self) -> usize {

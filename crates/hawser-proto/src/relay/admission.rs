@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::overload::Overload;
-use crate::{Rate, RelayConfig, Time, TimeDelta};
+use crate::{Rate, Recode, RelayConfig, Time, TimeDelta};
 
 /// A connection that has sent nothing for this long uses the relay only as a standby.
 pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
@@ -11,6 +11,8 @@ pub const IDLE_AFTER: TimeDelta = TimeDelta::from_millis(500);
 pub struct Admission {
     pub draining: bool,
     pub overload: Overload,
+    /// The relay makes the sparse repairs that it is asked for.
+    pub repairs: bool,
     max_connections: usize,
     max_rate: Option<Rate>,
     /// The threads of a relay share this and nothing else. A thread gets whole groups, so an even part of
@@ -35,9 +37,9 @@ pub struct Reservation {
 
 impl Admission {
     pub fn new(config: &RelayConfig) -> Self {
-        let RelayConfig { max_connections, max_rate, .. } = *config;
-        let (overload, totals) = Default::default();
-        Self { draining: false, overload, max_connections, max_rate, totals }
+        let RelayConfig { max_connections, max_rate, recode, .. } = *config;
+        let (repairs, (overload, totals)) = (recode == Recode::Fitted, Default::default());
+        Self { draining: false, overload, repairs, max_connections, max_rate, totals }
     }
 
     pub fn share_totals_with(&mut self, other: &Self) {
@@ -47,6 +49,7 @@ impl Admission {
     /// Changes the limits. Connections that are active stay so.
     pub fn set_limits(&mut self, config: &RelayConfig) {
         (self.max_connections, self.max_rate) = (config.max_connections, config.max_rate);
+        self.repairs = config.recode == Recode::Fitted;
     }
 
     /// Whether another connection of this rate may become active.

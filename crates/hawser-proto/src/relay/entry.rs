@@ -6,10 +6,11 @@ use hawser_codec::Work;
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
 use super::overload::Rank;
-use super::recoding::Recoding;
+use super::recoding::{Plan, Recoding};
 use crate::hop::{Attachment, TrunkId, TrunkServer};
+use crate::interleaving::EncodingWindow;
 use crate::wire::Kind;
-use crate::wire::hop::RelayStatus;
+use crate::wire::hop::{RecodingRequest, RelayStatus};
 use crate::wire::packet::DataPacket;
 use crate::wire::trunk::{Record, RecordHead, counted_size};
 use crate::{Console, DropReason, Outbox, Rate, Recode, RelayStats, Role, Time, TimeDelta};
@@ -22,6 +23,11 @@ const FORWARD_BACKLOG: TimeDelta = TimeDelta::from_millis(10);
 const RECODE_BACKLOG: TimeDelta = TimeDelta::from_micros(1_500);
 /// Recoded packets for each forwarded one. Below this range, buffering is not worth its cost.
 const RECODED_PER_FORWARDED: RangeInclusive<f64> = 0.005..=0.5;
+/// Sparse repairs wait this long at most. It bounds their queues, whatever the sender asks for.
+const MAX_SPARSE_HORIZON: TimeDelta = TimeDelta::from_millis(500);
+/// The relay offers sparse repairs to an end whose datagrams are lost less often than this. It cannot repair
+/// what it never got.
+const CLEAN_FIRST_HOP: f64 = 0.002;
 
 /// What an entry needs to send.
 pub struct Sending<'a> {
@@ -41,6 +47,8 @@ pub struct ForwardingEntry {
     ends: Vec<End>,
     /// Present while an initiator uses this relay.
     reservation: Option<Reservation>,
+    /// The earliest of the relay's timers for it.
+    pub timer: Option<Time>,
 }
 
 struct End {
@@ -54,7 +62,7 @@ struct End {
 
 impl ForwardingEntry {
     pub fn new(rank: Rank) -> Self {
-        Self { rank, ends: Vec::with_capacity(2), reservation: None }
+        Self { rank, ends: Vec::with_capacity(2), reservation: None, timer: None }
     }
 
     /// The end that holds the token for this role and console.
@@ -183,26 +191,40 @@ impl ForwardingEntry {
         let Ok([author, receiver]) = self.ends.get_disjoint_mut([from.0, to.0]) else {
             return Ok(());
         };
-        let (Some(sender), Some(receiver)) = (&author.attachment, &receiver.attachment) else {
+        let (Some(sender), Some(receiver)) = (&mut author.attachment, &receiver.attachment) else {
             return Ok(());
         };
         let packet = DataPacket::parse(record.body)?;
         let request = sender.report.recoding.iter().flatten().find(|it| it.stream == packet.stream);
         let fitted = receiver.report.loss * f64::from(request.map_or(0, |it| it.ratio));
         let (min, max) = RECODED_PER_FORWARDED.into_inner();
-        let credit = match mode {
-            Recode::All { .. } => 1.0,
-            Recode::Fitted if fitted >= min => fitted.min(max),
-            Recode::Fitted | Recode::Off => return Ok(()),
+        let sparse = f64::from(request.map_or(0, |it| it.sparse)) / RecodingRequest::SPARSE_PER;
+        let horizon = request.map_or(sender.report.horizon, |it| it.horizon);
+        // Sparse repairs are made in the sender's place, so they count against its token.
+        let may_repair =
+            horizon <= MAX_SPARSE_HORIZON && sender.inbound.backlog(arrived) <= FORWARD_BACKLOG;
+        let (dense, sparse) = match mode {
+            Recode::All { .. } => (1.0, 0.0),
+            Recode::Fitted => (
+                if fitted >= min { fitted.min(max) } else { 0.0 },
+                if may_repair && record.head.kind == Kind::Source { sparse } else { 0.0 },
+            ),
+            Recode::Off => (0.0, 0.0),
         };
+        if dense + sparse == 0.0 {
+            return Ok(());
+        }
         if !author.recoding.is_within_budget(arrived) {
             stats.over_budget += 1;
             return Ok(());
         }
-        let (horizon, kind) =
-            (request.map_or(sender.report.horizon, |it| it.horizon), record.head.kind);
+        let bytes = counted_size(sender.address, record.body.len());
+        sender.inbound.spend(arrived, (bytes as f64 * sparse) as usize);
+        let packet_time = receiver.outbound.time_for(receiver.report.mtu.into());
+        let window = EncodingWindow::with_last_chance(horizon, packet_time);
+        let plan = Plan { mode, dense, sparse, window };
         author.receiver = Some(to);
-        stats.work += author.recoding.buffer(arrived, horizon, kind, &packet, mode, credit)?;
+        stats.work += author.recoding.buffer(arrived, record.head.kind, &packet, plan)?;
         Ok(())
     }
 
@@ -223,7 +245,7 @@ impl ForwardingEntry {
             let console = author.console.max(receiver.console);
             let Some(receiver) = &mut receiver.attachment else { continue };
             let head = RecordHead { console, ..receiver.head(Kind::Recoded) };
-            while author.recoding.is_due()
+            while author.recoding.is_due(out.now)
                 && receiver.outbound.backlog(out.now) <= backlog
                 && out.stats.work < work_limit
             {
@@ -232,7 +254,17 @@ impl ForwardingEntry {
         }
     }
 
-    /// Gives up the recoded packets that are due.
+    /// When a sparse repair is next due, and its hop has room for a few.
+    pub fn next_recoding(&self) -> Option<Time> {
+        let of_author = |end: &End| {
+            let due = end.recoding.next_due()?;
+            let receiver = self.ends[end.receiver?.0].attachment.as_ref()?;
+            Some(due.max(receiver.outbound.drained_to(RECODE_BACKLOG / 4)))
+        };
+        self.ends.iter().filter_map(of_author).min()
+    }
+
+    /// Gives up the recoded packets that are scheduled.
     pub fn cancel_recoding(&mut self) {
         self.ends.iter_mut().for_each(|end| end.recoding.cancel());
     }
@@ -274,8 +306,10 @@ impl ForwardingEntry {
         let peer_present = self.attachments().any(is_present);
         let refusing =
             admission.draining || is_refused || !(carrying || admission.has_room(self.rate()));
-        let status = RelayStatus { peer_present, refusing, carrying, wake, taken: false };
         if let Some(attachment) = self.attachment(end) {
+            let repairs = admission.repairs && out.server.loss(attachment.trunk) < CLEAN_FIRST_HOP;
+            let status =
+                RelayStatus { peer_present, refusing, carrying, wake, taken: false, repairs };
             attachment.send_status(now, status, out.server, out.outbox);
         }
     }

@@ -7,7 +7,11 @@ mod admission;
 mod entry;
 mod overload;
 mod recoding;
+mod sparse;
 mod turn;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 use hawser_codec::Work;
 use rustc_hash::FxHashMap;
@@ -32,6 +36,8 @@ const STALE_REQUEST: TimeDelta = TimeDelta::from_millis(100);
 const STANDBY_ENTRIES: usize = 16_384;
 /// One connection starts no more recoded packets in a poll after this much work, over all its paths.
 const RECODING_PER_POLL: Work = Work::from_micros(200);
+/// An entry's timer is never set for sooner than this, so one connection cannot keep a turn going.
+const MIN_TIMER: TimeDelta = TimeDelta::from_micros(200);
 
 /// A connection and the index of one of its paths.
 type EntryKey = (ConnectionId, u8);
@@ -41,14 +47,18 @@ type EntryKey = (ConnectionId, u8);
 ///
 /// Give it a batch with [`handle_datagram`](Self::handle_datagram), then call
 /// [`poll_transmit`](Self::poll_transmit) and send the outbox. Call [`end_turn`](Self::end_turn) in place
-/// of that after the last batch. It sends only in response to input, and its only timer is
-/// [`sweep`](Self::sweep). A driver that can fall behind also calls [`begin_batch`](Self::begin_batch) and
+/// of that after the last batch. Call it also at [`next_wakeup`](Self::next_wakeup), and call
+/// [`sweep`](Self::sweep) regularly.
+///
+/// A driver that can fall behind also calls [`begin_batch`](Self::begin_batch) and
 /// [`note_busy_time`](Self::note_busy_time).
 pub struct Relay {
     server: TrunkServer,
     entries: FxHashMap<EntryKey, ForwardingEntry>,
-    /// The entries of one connection for which a recoded packet has become due.
+    /// The entries of one connection for which a recoded packet may have become due.
     due: Vec<EntryKey>,
+    /// When entries have sparse repairs to send. One counts only if it is still its entry's `timer`.
+    timers: BinaryHeap<Reverse<(Time, EntryKey)>>,
     fair_queue: FairQueue<ConnectionId, turn::Input>,
     /// The length of the last record that was handled.
     last_len: usize,
@@ -85,6 +95,7 @@ impl Relay {
             server: TrunkServer::new(config.secrets, entropy.secret(), None),
             entries: FxHashMap::default(),
             due: Vec::new(),
+            timers: BinaryHeap::new(),
             fair_queue: FairQueue::default(),
             last_len: 0,
             turn_time: TimeDelta::ZERO,
@@ -218,7 +229,7 @@ impl Relay {
         if replaces_all {
             // Each combination must be made before the next packet moves the window.
             entry.recode(mode, out.stats.work + RECODING_PER_POLL, &mut self.rng, out);
-        } else if entry.recoding(author).is_due() && !self.due.contains(&key) {
+        } else if entry.recoding(author).is_active() && !self.due.contains(&key) {
             self.due.push(key);
         }
         Ok(())
@@ -245,12 +256,36 @@ impl Relay {
         let work_limit = self.stats.work + RECODING_PER_POLL;
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         for key in self.due.drain(..) {
-            match self.entries.get_mut(&key) {
-                Some(entry) if self.admission.overload.is_late() => entry.cancel_recoding(),
-                Some(entry) => entry.recode(self.recode, work_limit, &mut self.rng, out),
-                None => {}
+            let Some(entry) = self.entries.get_mut(&key) else { continue };
+            if self.admission.overload.is_late() {
+                entry.cancel_recoding();
+            }
+            entry.recode(self.recode, work_limit, &mut self.rng, out);
+            if let Some(next) = entry.next_recoding().map(|at| at.max(now + MIN_TIMER))
+                && entry.timer.is_none_or(|timer| next < timer)
+            {
+                entry.timer = Some(next);
+                self.timers.push(Reverse((next, key)));
             }
         }
+    }
+
+    /// Lists the next entry whose timer has expired as due. Returns whether there was one.
+    fn poll_timer(&mut self, now: Time) -> bool {
+        while let Some(&Reverse((at, key))) = self.timers.peek().filter(|it| it.0.0 <= now) {
+            self.timers.pop();
+            if self.entries.get_mut(&key).and_then(|it| it.timer.take_if(|it| *it == at)).is_some()
+            {
+                self.due.push(key);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// When [`end_turn`](Self::end_turn) should next be called, if no datagram comes sooner.
+    pub fn next_wakeup(&self) -> Option<Time> {
+        self.timers.peek().map(|&Reverse((at, _))| at)
     }
 
     /// Frees the state of connections that have gone. Call it about ten times a second.

@@ -5,14 +5,18 @@
 //! only forwarded.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use hawser_codec::{Equation, Recoder, Work};
 
 use super::entry::Sending;
+use super::sparse::SparseSchedule;
 use crate::hop::Attachment;
+use crate::interleaving::EncodingWindow;
 use crate::replay::ReplayWindow;
 use crate::wire::hop::MAX_RECODED_STREAMS;
 use crate::wire::packet::{DataPacket, RecodedPacket, SessionTag, split_source};
+use crate::wire::symbol::peek_stamp;
 use crate::wire::trunk::{RecordHead, counted_size};
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::work_budget::WorkBudget;
@@ -31,10 +35,23 @@ const BUDGET_DEPTH: TimeDelta = TimeDelta::from_millis(40);
 /// repairs takes up to two thirds of it.
 const CALL_LIMIT: Work = Work::from_micros(150);
 
+/// What one packet of a stream earns.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    pub mode: Recode,
+    /// The dense combinations for each packet, and the sparse ones for each source.
+    pub dense: f64,
+    pub sparse: f64,
+    /// The ages at which a symbol is still worth sending.
+    pub window: EncodingWindow,
+}
+
 pub struct Recoding {
     /// At most [`MAX_RECODED_STREAMS`].
     buffers: Vec<Buffer>,
     budget: WorkBudget,
+    /// The symbols of the sparse repair that is being written.
+    runs: Vec<Range<u64>>,
 }
 
 /// The recent packets of one stream. Each is a true equation over absolute symbol numbers, so a
@@ -42,8 +59,9 @@ pub struct Recoding {
 struct Buffer {
     session: SessionTag,
     stream: u8,
-    /// Recoded packets that are due and not yet sent.
+    /// Dense combinations that are due and not yet sent.
     credit: f64,
+    sparse: Option<Box<SparseSchedule>>,
     used_at: Time,
     /// The mode that `recoder` was made for.
     mode: Recode,
@@ -57,7 +75,11 @@ struct Buffer {
 
 impl Default for Recoding {
     fn default() -> Self {
-        Self { buffers: Vec::new(), budget: WorkBudget::new(Rate(0), BUDGET_DEPTH) }
+        Self {
+            buffers: Vec::new(),
+            budget: WorkBudget::new(Rate(0), BUDGET_DEPTH),
+            runs: Vec::new(),
+        }
     }
 }
 
@@ -71,26 +93,25 @@ impl Recoding {
         self.budget.has_room(now)
     }
 
-    /// Buffers a source or repair packet, and makes `credit` more recoded packets due. It first
-    /// drops the stream's packets that arrived more than `horizon` earlier, because the decoder
-    /// cannot use a combination of symbols that it has dropped.
+    /// Buffers a source or repair packet, and schedules what it earns. It first drops the stream's packets
+    /// that are too old, because the decoder cannot use a combination of symbols that it has dropped.
     pub fn buffer(
         &mut self,
         arrived: Time,
-        horizon: TimeDelta,
         kind: Kind,
         packet: &DataPacket<'_>,
-        mode: Recode,
-        credit: f64,
+        plan: Plan,
     ) -> Result<Work, DropReason> {
-        let buffer = self.buffer_for(packet, mode);
-        buffer.recoder.retire_stamped_before((arrived - horizon).as_nanos());
+        let buffer = self.buffer_for(packet, plan.mode);
+        let kept_for =
+            if buffer.sparse.is_some() { plan.window.duration } else { plan.window.last_chance };
+        buffer.recoder.retire_stamped_before((arrived - kept_for).as_nanos());
         let work = if kind == Kind::Source {
-            buffer.add_source(arrived, packet.content)
+            buffer.add_source(arrived, packet.content, plan)
         } else {
             buffer.add_repair(arrived, packet.content)
         }?;
-        (buffer.credit, buffer.used_at) = ((buffer.credit + credit).min(MAX_CREDIT), arrived);
+        (buffer.credit, buffer.used_at) = ((buffer.credit + plan.dense).min(MAX_CREDIT), arrived);
         self.budget.charge(arrived, work);
         Ok(work)
     }
@@ -108,8 +129,19 @@ impl Recoding {
         &mut self.buffers[index]
     }
 
-    pub fn is_due(&self) -> bool {
-        self.buffers.iter().any(Buffer::is_due)
+    /// Whether any recoded packet is due or scheduled.
+    pub fn is_active(&self) -> bool {
+        self.buffers.iter().any(|buffer| buffer.credit >= 1.0 || buffer.sparse.is_some())
+    }
+
+    /// Whether a recoded packet may leave now.
+    pub fn is_due(&self, now: Time) -> bool {
+        self.buffers.iter().any(|buffer| buffer.is_due(now))
+    }
+
+    /// When the next sparse repair must leave. Dense ones wait for the next packet of their stream.
+    pub fn next_due(&self) -> Option<Time> {
+        self.buffers.iter().filter_map(|buffer| buffer.sparse.as_ref()?.due()).min()
     }
 
     /// Sends one recoded packet that is due, if any combination fits the receiver's MTU.
@@ -120,15 +152,30 @@ impl Recoding {
         seed: u16,
         out: &mut Sending<'_>,
     ) {
-        let Some(buffer) = self.buffers.iter_mut().find(|buffer| buffer.is_due()) else { return };
-        buffer.credit -= 1.0;
+        let (now, runs) = (out.now, &mut self.runs);
+        let Some(buffer) = self.buffers.iter_mut().find(|buffer| buffer.is_due(now)) else {
+            return;
+        };
+        runs.clear();
+        let backlog = receiver.outbound.backlog(now);
+        if !buffer.sparse.as_mut().is_some_and(|sparse| sparse.pop(now, backlog, runs)) {
+            if buffer.credit < 1.0 {
+                return;
+            }
+            buffer.credit -= 1.0;
+        }
         let overhead = counted_size(receiver.address, RecodedPacket::OVERHEAD);
         let room = usize::from(receiver.report.mtu).saturating_sub(overhead);
         let bytes = receiver.send(head, out.server, out.outbox, |body| {
             let start = body.len();
             body.extend(buffer.session.0);
             body.push(buffer.stream);
-            if !buffer.recoder.write_recoded(seed, room, body) {
+            let is_written = if runs.is_empty() {
+                buffer.recoder.write_recoded(seed, room, body)
+            } else {
+                buffer.recoder.write_sparse(seed, runs, room, body)
+            };
+            if !is_written {
                 body.truncate(start);
             }
         });
@@ -140,9 +187,9 @@ impl Recoding {
         out.stats.bytes += bytes as u64;
     }
 
-    /// Gives up the recoded packets that are due.
+    /// Gives up the recoded packets that are scheduled.
     pub fn cancel(&mut self) {
-        self.buffers.iter_mut().for_each(|buffer| buffer.credit = 0.0);
+        self.buffers.iter_mut().for_each(|buffer| (buffer.credit, buffer.sparse) = (0.0, None));
     }
 
     /// Frees the buffers.
@@ -162,6 +209,7 @@ impl Buffer {
             session: packet.session,
             stream: packet.stream,
             credit: 0.0,
+            sparse: None,
             used_at: Time::default(),
             mode,
             recoder,
@@ -170,15 +218,25 @@ impl Buffer {
         }
     }
 
-    fn is_due(&self) -> bool {
-        self.credit >= 1.0
+    fn is_due(&self, now: Time) -> bool {
+        self.credit >= 1.0 || self.sparse.as_ref().is_some_and(|sparse| sparse.is_nearly_due(now))
     }
 
-    fn add_source(&mut self, arrived: Time, content: &[u8]) -> Result<Work, DropReason> {
+    fn add_source(
+        &mut self,
+        arrived: Time,
+        content: &[u8],
+        plan: Plan,
+    ) -> Result<Work, DropReason> {
         let (number, symbol) = split_source(content, self.near)?;
         if self.seen.is_fresh(number) {
             self.seen.record(number);
             self.recoder.hold_source(number, symbol, arrived.as_nanos());
+            if let Some(stamp) = peek_stamp(symbol).filter(|_| plan.sparse > 0.0) {
+                let (sparse, source) =
+                    (self.sparse.get_or_insert_default(), (number, stamp, symbol.len()));
+                sparse.push(arrived, source, plan.sparse, plan.window);
+            }
         }
         self.near = number;
         Ok(self.recoder.take_work())

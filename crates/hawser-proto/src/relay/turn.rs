@@ -193,8 +193,8 @@ impl Relay {
         self.server.seal(SOCKET, outbox);
     }
 
-    /// Gives deferred connections a slice each, does what [`poll_transmit`](Self::poll_transmit) does, and
-    /// starts the next turn.
+    /// Gives deferred connections a slice each, writes the sparse repairs that are due, does what
+    /// [`poll_transmit`](Self::poll_transmit) does, and starts the next turn.
     ///
     /// The slices take as long as the rest of the turn did. A stall defers many honest connections together,
     /// and at one slice in a turn they would never catch up.
@@ -208,6 +208,10 @@ impl Relay {
             }
         }
         self.announce_refusals(now, outbox);
+        self.recode_and_charge(now, outbox);
+        while self.poll_timer(now) {
+            self.recode_and_charge(now, outbox);
+        }
         self.poll_transmit(now, outbox);
         self.fair_queue.begin_turn();
     }

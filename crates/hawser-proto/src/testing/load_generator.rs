@@ -74,7 +74,7 @@ impl LoadGenerator {
         entropy: [u8; 32],
     ) -> Self {
         let (mut trunks, mut entropy) = (Trunks::default(), Entropy::new(entropy));
-        let request = RecodingRequest { stream: STREAM, ratio: recoding_ratio, horizon };
+        let request = RecodingRequest { stream: STREAM, ratio: recoding_ratio, horizon, sparse: 0 };
         let end = |token: Token| {
             let TokenClaims { connection: id, role, rate, .. } = token.claims();
             let context = ClientContext {

@@ -116,8 +116,9 @@ impl TestHops {
         for (hop, path) in self.hops.iter_mut().zip(&self.config.paths) {
             let mut report = HopReport::new(&self.config, path, true);
             if let Some((horizon, ratio)) = self.recoding {
-                let request =
-                    |stream| Some(RecodingRequest { stream: stream as u8, ratio, horizon });
+                let request = |stream| {
+                    Some(RecodingRequest { stream: stream as u8, ratio, horizon, sparse: ratio })
+                };
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
             }
             hop.poll(now, true, report, &mut self.trunks);

@@ -180,12 +180,22 @@ pub struct RecodingRequest {
     pub ratio: u8,
     /// How long after its arrival at the relay a symbol is still worth recoding.
     pub horizon: TimeDelta,
+    /// Sparse repairs that are wanted for every [`SPARSE_PER`](Self::SPARSE_PER) sources.
+    pub sparse: u8,
+}
+
+impl RecodingRequest {
+    pub const SPARSE_PER: f64 = 100.0;
 }
 
 impl HopReport {
     /// Orders processes that compete for one attachment. The higher rank wins.
     pub fn rank(&self) -> (u32, bool) {
         (self.generation, self.hears_peer)
+    }
+
+    pub fn asks_for_sparse_repairs(&self) -> bool {
+        self.recoding.iter().flatten().any(|request| request.sparse > 0)
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
@@ -200,6 +210,7 @@ impl HopReport {
             write_field(RECODING_REQUEST, out, |out| {
                 out.extend([request.stream, request.ratio]);
                 out.extend(duration_bytes(request.horizon));
+                out.extend((request.sparse > 0).then_some(request.sparse));
             });
         }
     }
@@ -223,14 +234,15 @@ impl HopReport {
                 && let Some(request) = requests.next()
             {
                 let (stream, ratio, horizon) = (value.u8()?, value.u8()?, value.duration()?);
-                *request = Some(RecodingRequest { stream, ratio, horizon });
+                let sparse = value.u8().unwrap_or_default();
+                *request = Some(RecodingRequest { stream, ratio, horizon, sparse });
             }
         }
         Ok(report)
     }
 }
 
-/// The server's Status, which answers a [`HopReport`]. It only guides the choice of relay.
+/// The server's Status, which answers a [`HopReport`]. It only guides the choice of relay, and of who repairs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RelayStatus {
     /// The other end is also attached to this relay.
@@ -243,15 +255,18 @@ pub struct RelayStatus {
     pub wake: bool,
     /// The Attach is refused, because another process holds this end's attachment.
     pub taken: bool,
+    /// The relay gets nearly all of this end's datagrams, and offers to make sparse repairs from them.
+    pub repairs: bool,
 }
 
 impl RelayStatus {
     pub fn write(&self, out: &mut Vec<u8>) {
-        out.push(flags([self.peer_present, self.refusing, self.carrying, self.wake, self.taken]));
+        let Self { peer_present, refusing, carrying, wake, taken, repairs } = *self;
+        out.push(flags([peer_present, refusing, carrying, wake, taken, repairs]));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let [peer_present, refusing, carrying, wake, taken] = reader.flags()?;
-        Ok(Self { peer_present, refusing, carrying, wake, taken })
+        let [peer_present, refusing, carrying, wake, taken, repairs] = reader.flags()?;
+        Ok(Self { peer_present, refusing, carrying, wake, taken, repairs })
     }
 }

@@ -77,6 +77,11 @@ pub struct Sealed<'a> {
     sealed: &'a [u8],
 }
 
+/// A symbol's truncated timestamp, in microseconds on its sender's clock. A relay cannot authenticate it.
+pub fn peek_stamp(symbol: &[u8]) -> Option<u32> {
+    Some(u32::from_be_bytes(*symbol.get(2..)?.first_chunk()?))
+}
+
 impl<'a> Sealed<'a> {
     /// `padded` may end in zero padding. `near` is a recent time on the sender's clock, used to
     /// expand the truncated timestamp.

@@ -224,7 +224,7 @@ fn a_hop_reports_unknown_fields_and_a_fifth_recoding_request_are_skipped() {
 
 #[test]
 fn a_relay_statuss_unknown_flags_and_bytes_are_ignored() {
-    let status = RelayStatus::read(&mut Reader::new(&[0xe4, 0xff]));
+    let status = RelayStatus::read(&mut Reader::new(&[0xc4, 0xff]));
     assert_eq!(status, Ok(RelayStatus { carrying: true, ..RelayStatus::default() }));
 }
 

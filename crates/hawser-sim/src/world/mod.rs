@@ -77,7 +77,7 @@ pub struct World {
     wakeups: Timers,
     /// When each shared thread has something to do.
     thread_wakeups: Timers,
-    /// When each lying relay has a packet to send.
+    /// When each relay has a packet to send.
     relay_wakeups: Timers,
     /// When each stream's application sends next.
     sends: Timers,

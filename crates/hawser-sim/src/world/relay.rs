@@ -76,7 +76,7 @@ impl RelayHost {
     }
 
     /// Lets the relay add recoded packets to `outbox`, and passes what leaves the host to `send`.
-    /// Returns when an attacker has more to send.
+    /// Returns when it or an attacker has more to send.
     pub(super) fn poll(
         &mut self,
         now: Nanos,
@@ -84,12 +84,15 @@ impl RelayHost {
         mut send: impl FnMut(SocketAddr, &[u8]),
     ) -> Nanos {
         let local = self.host.clock.read(now);
+        let mut wakeup = None;
         if let Some(relay) = self.host.running() {
             relay.end_turn(local, outbox);
             while relay.is_behind() {
                 relay.end_turn(local, outbox);
             }
+            wakeup = relay.next_wakeup();
         }
+        let wakeup = wakeup.map_or(NEVER, |at| self.host.clock.when(at).max(now + 1));
         for (transmit, datagram) in outbox.iter() {
             match self.liar.as_mut().filter(|_| datagram[0] >> 4 == kind::TRUNK) {
                 Some(liar) => liar.intercept(now, transmit.to, datagram),
@@ -97,11 +100,11 @@ impl RelayHost {
             }
         }
         outbox.clear();
-        let Some(liar) = &mut self.liar else { return NEVER };
+        let Some(liar) = &mut self.liar else { return wakeup };
         while let Some((to, datagram)) = liar.poll(now) {
             send(to, &datagram);
         }
-        liar.next_due().unwrap_or(NEVER)
+        liar.next_due().unwrap_or(NEVER).min(wakeup)
     }
 
     pub(super) fn sweep(&mut self, now: Nanos) {

@@ -5,6 +5,7 @@
 //! looking at. `-- --nocapture` prints the figures that the journal quotes.
 
 mod clocks;
+mod delegation;
 mod idle;
 mod liars;
 mod outsiders;
@@ -16,4 +17,5 @@ mod shapes;
 mod steady;
 mod streams;
 mod target_rate;
+mod trunks;
 mod urgency;

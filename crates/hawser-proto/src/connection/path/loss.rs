@@ -57,7 +57,7 @@ impl LossEstimator {
         self.long_term.update(before, after, now - then);
         let arrived = after.arrived.saturating_sub(before.arrived).max(1);
         let recoded = report.recoded.saturating_sub(recoded_before) as f64 / arrived as f64;
-        self.recoded += (recoded.min(1.0) - self.recoded) * RECODED_GAIN;
+        self.recoded += (recoded.min(2.0) - self.recoded) * RECODED_GAIN;
     }
 
     /// Leaves out a gap that was longer than the deadline. No repairs on this path could have filled

@@ -5,7 +5,7 @@
 //! of very different ages. It repairs one symbol at once, so it suits long fades.
 
 use super::estimate::PathEstimate;
-use super::interleaver::Lags;
+use crate::interleaving::Lags;
 
 /// How a path spends the ratio that is left after its copy of the stream.
 #[derive(Clone, Copy, Debug)]
@@ -44,14 +44,3 @@ impl RepairProfile {
 pub const COPY_LAGS: &[Lags] = &[Lags::AT_ONCE];
 /// A staggered copy: the new symbol, coded with one older symbol that is near its deadline.
 pub const STAGGERED_LAGS: &[Lags] = &[Lags::AT_ONCE, Lags::optional_from(0.72)];
-/// Sparse repairs of degree one, two and three.
-pub const SPARSE_LAGS: [&[Lags]; 3] = [
-    &[Lags::between(0.95, 0.97)],
-    // If the early branch could wait much longer, its symbols would be neighbours of the late
-    // branch's, and one fade would take both.
-    &[Lags::between(0.29, 0.7), LAST_CHANCE],
-    &[Lags::between(0.13, 0.55), Lags::between(0.45, 0.86), LAST_CHANCE],
-];
-/// A second whole repeat. It goes halfway, so that one fade seldom takes both.
-pub const SECOND_REPEAT_LAGS: &[Lags] = &[Lags::between(0.45, 0.5)];
-const LAST_CHANCE: Lags = Lags::between(0.98, 1.0);

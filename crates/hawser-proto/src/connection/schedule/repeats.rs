@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use super::interleaver::EncodingWindow;
 use crate::Time;
-use crate::connection::window::{Symbol, Window};
+use crate::connection::window::Window;
+use crate::interleaving::{EncodingWindow, Symbol};
 
 /// A repeat may leave from this share of the encoding window on. Sooner, the same fade takes it too
 /// often. Later, the path would stand idle between frames.

@@ -2,6 +2,10 @@
 
 mod against_a_cut;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use hawser_proto::{Alarm, Recode};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 
@@ -175,4 +179,46 @@ fn replayed_initiations_do_not_touch_another_path() {
     let since = rig.now() + SECOND;
     rig.run(60 * SECOND);
     rig.expect_no_miss(since);
+}
+
+/// The microwave's relay holds back one packet of the video, until its stream byte is used again.
+#[test]
+fn a_packet_of_an_ended_epoch_does_no_harm_when_its_stream_byte_is_used_again() {
+    let mut rig = with_liar(
+        Setup::kestrel(2).losing(0.0).also(Direction::Forward, Priority::Normal),
+        MICROWAVE,
+    );
+    rig.traffic[1].per_second = 1;
+    rig.run(60 * SECOND);
+
+    // It forwards nothing more to the crane, so that path's replay window stays where it is.
+    let (release, mut held) = (Arc::new(AtomicBool::new(false)), None);
+    let released = release.clone();
+    let hold_one = move |it: HopPacket| {
+        if matches!(it.kind, kind::SOURCE | kind::REPAIR) && it.body[2] == 0 {
+            held.get_or_insert(it.clone());
+        }
+        if it.kind == kind::STATUS || !it.to_receiver {
+            return vec![it];
+        }
+        let old = held.take_if(|_| released.load(Relaxed));
+        Vec::from_iter(old.map(|old| HopPacket { at: it.at, ..old }))
+    };
+    turn(&mut rig, MICROWAVE, Box::new(hold_one));
+    rig.run(SECOND);
+
+    // The video had the number 0, and the other stream 1. After 254 more, the video gets 256.
+    rig.quiet = true;
+    for stream in [1; 254].into_iter().chain([MAIN]) {
+        rig.close_stream(CONSOLE, stream);
+        rig.run(100 * MS);
+        rig.add_stream(CONSOLE, stream);
+        rig.run(100 * MS);
+    }
+    rig.quiet = false;
+    rig.run(SECOND);
+    let since = rig.now();
+    release.store(true, Relaxed);
+    rig.run(30 * SECOND);
+    assert_eq!(rig.missed_of(MAIN, since..rig.now() - 100 * MS).0, 0);
 }

@@ -1,15 +1,24 @@
-//! Stage 5, the interleaver: which symbols go into a copy or a sparse repair, and when.
+//! The interleaver, at a sender or a relay: which symbols go into a copy or a sparse repair, and when.
 //!
 //! A fade takes everything that a path sends for a while. So a repair is worth most when its
 //! symbols are far apart in time, and each is far from its own source. This is a convolutional
 //! interleaver: each *branch* delays its symbols by a different *lag*, and a repair takes one symbol
 //! from each branch. The number of branches is the repair's *degree*.
 
+mod sparse;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::connection::window::Symbol;
+pub use self::sparse::{SparseRepairs, UsualLength};
 use crate::{Time, TimeDelta};
+
+/// A symbol's number, and when the application sent its first message.
+#[derive(Clone, Copy, Debug)]
+pub struct Symbol {
+    pub number: u64,
+    pub sent_at: Time,
+}
 
 /// The ages at which one path can still deliver a symbol in time (RFC 8681, section 3.3).
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -39,6 +48,14 @@ impl EncodingWindow {
         let margin = (duration / 16).max(Self::MIN_MARGIN).min(duration / 4);
         let batching = (duration / 8).min(Self::MAX_BATCHING);
         Self { duration, last_chance: duration - margin, batching, spacing }
+    }
+
+    /// A relay's window, from the last chance that the sender has told it.
+    pub fn with_last_chance(last_chance: TimeDelta, packet_time: TimeDelta) -> Self {
+        let duration = last_chance + (last_chance / 15).max(Self::MIN_MARGIN);
+        let window = Self::new(duration + packet_time * 2, TimeDelta::ZERO, packet_time);
+        // A relay has packets to send more often than a sender, so more of its repairs would leave early.
+        Self { last_chance, batching: window.batching / 2, ..window }
     }
 
     fn age_at(self, lag: f32) -> TimeDelta {
@@ -100,6 +117,9 @@ impl Interleaver {
 
     /// When the next repair is due: once every branch has a symbol ready, or one cannot wait.
     pub fn due(&self, window: EncodingWindow) -> Option<Time> {
+        if self.branches.iter().all(|branch| branch.queue.is_empty()) {
+            return None;
+        }
         let (mut all_ready, mut forced) = (Some(Time::default()), None::<Time>);
         for Branch { lags, queue } in &self.branches {
             let time_of = |lag| queue.front().map(|&(_, from)| from + window.age_at(lag));
@@ -116,14 +136,18 @@ impl Interleaver {
         }
     }
 
-    /// Moves the symbols of a repair that is due into `runs`, ascending.
-    pub fn pop(&mut self, now: Time, window: EncodingWindow, runs: &mut Vec<Range<u64>>) {
+    /// Moves the symbols of a repair into `runs`, ascending, if one is due. Returns whether one was.
+    pub fn pop(&mut self, now: Time, window: EncodingWindow, runs: &mut Vec<Range<u64>>) -> bool {
+        if self.due(window).is_none_or(|due| due > now) {
+            return false;
+        }
         for Branch { lags, queue } in &mut self.branches {
             let ready = queue.pop_front_if(|(_, from)| *from + window.age_at(lags.ready) <= now);
             runs.extend(ready.map(|(symbol, _)| symbol.number..symbol.number + 1));
         }
         runs.sort_unstable_by_key(|run| run.start);
         runs.dedup();
+        true
     }
 }
 
