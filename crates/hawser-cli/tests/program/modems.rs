@@ -174,6 +174,57 @@ fn a_path_leaves_a_nat_entry_that_was_made_before_the_nat_had_its_rule() {
 }
 
 #[test]
+fn a_path_through_a_relay_leaves_a_dead_port_too_whether_it_is_busy_or_idle() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    fixture.run("keygen --pool secret");
+    fixture.write(
+        "relay.toml",
+        "listen = '10.9.0.1:7002'\nmetrics = '127.0.0.1:9741'\nsecrets = [{ file = 'secret' }]",
+    );
+    let [at_crane, at_centre] = [CRANE, CONSOLE].map(|role| {
+        let token =
+            fixture.run(&format!("token secret --id 33 --role {} --rate 9Mbit/s", role.to_text()));
+        format!("relays = ['10.9.0.1:7002']\ntoken = '{}'\n", token.trim())
+    });
+    let _relay = within("centre", || fixture.start("relay relay.toml"));
+    let modem = ("5g", [&(at_crane + "interface = 'wwan0'"), &*at_centre]);
+    let mut port = Port::start(&fixture, "", &[&[FIBRE, modem]]);
+    let kill_every_open_port = || {
+        let sockets = run("ip netns exec crane ss -Huan");
+        for address in sockets.split_whitespace().filter(|it| it.contains("%wwan0:")) {
+            firewall(&format!("udp sport {} drop", address.rsplit(':').next().unwrap()));
+        }
+        wait_for_modem(false);
+        wait_for_modem(true);
+    };
+    wait_for_modem(true);
+    kill_every_open_port();
+    port.assert_undisturbed();
+
+    port.loads.clear();
+    eventually("it is idle", || status("crane").peers[0].idle);
+    kill_every_open_port();
+}
+
+#[test]
+fn faults_of_the_host_are_named_for_ipv6_too() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&["link wwan0 8 crane centre
+        ip -n centre address add fd09::1 dev lo
+        ip -n centre address add fd08::2/64 dev wwan0 nodad"]);
+    let modem = ("5g", ["connect = '[fd09::1]:7002'\ninterface = 'wwan0'", "listen = '[::]:7002'"]);
+    let port = Port::start(&fixture, "", &[&[FIBRE, modem]]);
+    wait_for_fault(Fault::NoLocalAddress, "5g");
+    run("ip -n crane address add fd08::1/64 dev wwan0 nodad");
+    wait_for_fault(Fault::NoRoute, "5g");
+    run("ip -n crane route add default via fd08::2");
+    wait_for_modem(true);
+    assert_eq!(path("crane", 1, "5g").source, "fd08::1".parse().ok());
+    port.assert_undisturbed();
+}
+
+#[test]
 fn only_the_flow_whose_port_is_dropped_moves_to_another() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);

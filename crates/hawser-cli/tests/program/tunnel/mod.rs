@@ -2,10 +2,13 @@
 
 mod protocols;
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::EndpointStatus;
-use hawser_testkit::eventually;
+use hawser_testkit::{TIMEOUT, eventually};
 
 use crate::fixture::{Fixture, Service};
 use crate::namespace::{
@@ -198,6 +201,38 @@ fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
     assert_eq!(ends.centre.reload(), Ok(changes(0, 0, 0)));
     assert_eq!(on("centre", "ip route show 10.50.0.0/24"), "");
     assert_eq!(epochs(), before);
+}
+
+#[test]
+fn a_download_keeps_every_byte_while_each_end_crashes_and_starts_again() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    // The device goes with its service, so the connection is between addresses that are not on it.
+    tunnel.fixture.edit("centre.toml", "allowed = [", "allowed = ['10.50.0.0/24', ");
+    tunnel.fixture.edit("crane.toml", "allowed = [", "allowed = ['10.3.0.0/24', ");
+    run("ip -n second route add default via 10.3.0.2");
+    let mut ends = ["centre", "crane"].map(|host| Some(tunnel.start_end(host)));
+    reaches("second", "10.50.0.1");
+    let server = within("plc", || TcpListener::bind("10.50.0.1:80").unwrap());
+    let mut client = within("second", || TcpStream::connect("10.50.0.1:80").unwrap());
+    client.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let block = |index| {
+        let mut rng = fastrand::Rng::with_seed(index);
+        Vec::from_iter((0..1 << 20).map(|_| rng.u8(..)))
+    };
+    let mut served = server.accept().unwrap().0;
+    std::thread::spawn(move || (0..).try_for_each(|index| served.write_all(&block(index))));
+
+    let mut received = vec![0; 1 << 20];
+    for index in 0..9 {
+        client.read_exact(&mut received).unwrap();
+        assert!(received == block(index), "block {index}");
+        if index % 2 == 1 {
+            let end = index as usize / 2 % 2;
+            ends[end] = None;
+            ends[end] = Some(tunnel.start_end(["centre", "crane"][end]));
+        }
+    }
 }
 
 #[test]
