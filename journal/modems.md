@@ -44,7 +44,8 @@ every 0.25 s, which is in each figure. A stream over the other path missed nothi
 | --- | --- | --- |
 | the NAT gets its rule after the crane has started | down after 120 s | 1.8 s |
 | the source port is dropped, both ways; outwards only | down after 60 s | 2.3 s; 2.4 s |
+| the same through a relay, busy; idle | not tried | 2.5 s; 3.6 s |
 | the modem is made again, with the name server silent | 12 to 30 s | 0.23 to 0.49 s, three times |
 | the `bind` address comes after the start | the service exits | 0.26 s |
 
-**Not tried:** a real modem, a carrier's NAT, and IPv6 in these tests.
+**Not tried:** a real modem, and a carrier's NAT.

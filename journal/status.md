@@ -73,8 +73,8 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 - Behind a dead NAT entry a path works again after 1.8 to 2.4 s (bar: 5 s). A modem that resets is in use after 0.2 to 0.5 s (bar: 1 s). A missing address is an outage.
 - The host's faults are named, and a one-way path does not flap.
 - Peers can share a `listen` port across threads.
-- To answer from the address that was called: the sockets are ready, and it waits for wire version 3.
-- ARM64: see [its entry](arm64.md). Its build and tests take 10 minutes, so `.ci/run` does not run them.
+- An end that listens on all addresses answers from the one that was called.
+- ARM64: see [its entry](arm64.md). The package builds at f05bdba. The emulated tests last passed at 29e0ed5, before wire version 3. Together they take 10 minutes, so `.ci/run` does not run them.
 
 ### The library
 
@@ -96,6 +96,15 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 - Python: `bindings/python`. Its test builds the wheel, checks the hints and runs both examples, on Python 3.11 only. It is not published, and its speed was not measured.
 - GStreamer: `bindings/gstreamer`, tested with `gst-launch-1.0` 1.22 and x264. The bar of 99% of the frames is an ignored test, since it needs a quiet machine. **It has not been met:** one run on a busy machine, just before c869a9c, had 97.1%, with x264 at 0.87 Mbit/s on two radios of 4 Mbit/s; one at 3e45375, with the new controller, had 94.4% at 2.0 Mbit/s. The rate came back in both. No quiet machine has run it.
 - Steady latency: 0.16 ms of jitter at p99 through a fibre cut in virtual time, and 0.9 ms with no `min_delay` (bar: 2 ms). Through real relays on a busy machine, one run had 1.3 ms, against 31 ms for an ordered stream.
+
+### The tunnel
+
+At f05bdba; [the entry](tunnel.md) has the figures, and `program/tunnel/` the tests.
+
+- Ping, ssh, Modbus/TCP, OPC UA and an RTSP camera go on through a cut of the fibre without reconnecting.
+- Beside a download, an urgent ping gains at most 0.2 ms at p99 (bar: 5 ms), and none of 30,000 was lost (bar: 0.1%).
+- **Open:** in one of three runs with 200 cranes on one device, three cranes answered no ping. The cause is not known.
+- Not tried: the tunnel through relays or a hand-over, and its unit under systemd. `hawser fleet` writes no tunnel. Drops by TCP's own congestion can raise `deadline_missed`.
 
 ### A new user's stumbles, and the container
 

@@ -13,3 +13,27 @@ download then took 53 ms in place of 17, and 2% of them were lost with the fibre
   empty. An idle worker sleeps for 10 ms, which could cost 20 ms of the deadline, so a worker with a tunnel sleeps for 2 ms.
 - **No learning for Ethernet.** The same table of prefixes holds MAC addresses. A crane can then not take another's traffic by using its address, and the table has a bound.
 - **No library for the device.** It is one `ioctl` and three netlink requests, beside the netlink code that `hawser-io` has. Segmentation offload for TUN was not tried.
+
+## Measured
+
+At f05bdba, on an otherwise idle machine with 32 cores, three runs of `scripts/bench-tunnel 10`. The links have 8, 25 and 40 ms, 45, 40 and 30 Mbit/s, and queues of 100 ms. The radios
+lose 3% and 5% at random, not in bursts. Each row has 2,500 urgent pings in each run, and none was lost.
+
+| round trip, ms | median | p99 | download, Mbit/s |
+| --- | --- | --- | --- |
+| all paths, alone | 16.9 | 18.1 | |
+| beside a download in `bulk` | 16.8 to 16.9 | 18.1 to 18.3 | 74 to 75 |
+| beside one in `other` | 16.8 to 16.9 | 18.1 to 18.2 | 74 to 75 |
+| fibre cut, alone | 50.6 to 50.7 | 60.3 to 60.4 | |
+| beside a download in `bulk` | 50.4 to 50.6 | 58.5 to 58.9 | 53 |
+| beside one in `other` | 50.4 to 50.5 | 56.7 to 56.9 | 51 to 53 |
+
+The fibre is cut before these pings start, so the instant of a cut is not in them.
+
+**200 cranes on one device**, each a process in its own namespace behind one bridge, each pinged 20 times a second, one with a download too. The centre had 44 MB, and used
+18% of a core when idle and three cores under that load, on 32 threads. In two runs all 40,000 pings were answered.
+
+**In the third run 600 were not, which is all the pings of three cranes, and the cause is not known.** One crane was still down at the end. The bridge's MAC address changed as the cranes were
+added, which can leave stale ARP entries, but that was not shown. A fault in the first connection after a crane has tried several ports is not ruled out. The cranes were started before the centre.
+
+On a machine with more work than cores, the same set-up lost 18% of its pings. A worker that is not scheduled dates its packets to its last look at the device, and sheds them.
