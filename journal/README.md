@@ -32,6 +32,7 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [urgency](urgency.md) | Each deadline judges a path for itself, and the queue follows the most urgent stream. Not every delay is a queue. |
 | [connection](connection.md) | One symmetric connection, a code for each stream, and an announced idle interval. |
 | [idle-streams](idle-streams.md) | A poll visits only live streams, and the receiver's tally lets a silent one stop marking. |
+| [target-rate](target-rate.md) | The rate that survives a cut, held to what a congested path was seen to carry. |
 | [wake-ups](wake-ups.md) | A busy worker takes turns, and the ingress does not coalesce. |
 | [endpoint-speed](endpoint-speed.md) | Where a crane's processor time goes, and what reduced it. |
 | [relay-speed](relay-speed.md) | The same for a relay. |

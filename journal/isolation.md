@@ -140,6 +140,13 @@ marks are not held back, because a peer whose reports are cut looks the same. Da
 | no messages | 120 | 39 | |
 | 20 messages a second | 331 | 226 | 189 |
 
+On real processes at 9b5b191, with 1,000 cranes, in three runs of 5 s. The host took 1, 53 and 78 s of processor time from the machine in the three rounds, so only the first was quiet.
+
+| | no messages: gain at p99, ms | 20 messages a second: missed |
+| --- | --- | --- |
+| `dead-at-centre` | **1.01**, 0.79, 0.71 | 0, 0, **2.8%** |
+| `dead-at-relay` | 0.55, **1.22**, **2.81** | 0, **0.16%**, **0.54%** |
+
 Of 30,000 swarm runs from seed 5,100,000, three failed, and those fail at e54722b too.
 
 ## What it costs

@@ -22,7 +22,10 @@ Findings 1, 2, 3, 5, 11 and 14, the delay step and two suspicions are fixed, eac
 Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took turns are fixed. Each has a test in `hawser-sim/tests` that fails at e54722b.
 
 - `bulk-starves-commands` and `long-deadline-exhausts-the-work-budget` pass unchanged in `sim`, with nothing over budget: see [isolation](isolation.md#an-honest-upload-did-reach-one).
-- An end [backs off](isolation.md#backing-off) from a dead peer.
+- `bulk-starves-commands` passed in `lab` three times of three, at 9b5b191.
+- An end [backs off](isolation.md#backing-off) from a dead peer. **The bars are not surely met.** At 9b5b191, the one quiet run of three kept 100% beside 20 messages a second, and
+  gained 1.01 and 0.55 ms with none. The two disturbed runs missed up to 2.8%, and gained up to 2.8 ms.
+  To try next: an initiator starts a key exchange for each dead peer, even when no hop is heard. X25519 was an eighth of the profile.
 - Left: a stream that has only dense repairs is poorly protected in its last milliseconds before a silence.
 - Left: an end that dials a direct path finds a peer that was dead for over 10 s only at its next keep-alive.
 - Left: the checker still excuses a receiver's epoch that an Open has ended (`abandon_epoch`), which hid finding 8.
@@ -62,6 +65,17 @@ Not begun.
 ## Issue 22: real radios
 
 Not begun.
+
+### The target rate and the cost of a file
+
+The target rate and the missed share reach the library, C, a gateway's application, the log, the metrics and `hawser status`. The alert is `HawserRemainingPathsTooSlow`.
+`hawser check` prints a file's cost. [target-rate](target-rate.md) has the figures.
+
+- The three files with `adapts` pass in `sim`. `video-fits-overload` has no margin, and fails on about half of other seeds.
+- In `lab` at 9b5b191, `rain-passes` with 8 streams passed on a quiet machine, and failed in two disturbed runs. The other two files were not tried there.
+- Left: after rain the video takes over ten seconds to return to its full rate.
+- Left: an idle stream's target is not updated. The lab cannot play `adapts` across machines.
+- Left: `check` assumes no loss and full messages, and looks only at a file's first peer.
 
 ## Issue 23: modems, hosts and the library
 

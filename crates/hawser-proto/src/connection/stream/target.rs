@@ -28,7 +28,7 @@ const GIVE_UP_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// A path's capacity grows while nothing tests it, so the target is the least of this time.
 const MEMORY: TimeDelta = TimeDelta::from_secs(2);
 /// How fast the target may grow: by this share in a second.
-const GROWTH: f64 = 0.5;
+const GROWTH: f64 = 0.25;
 /// The application is told of a change by more than this share.
 const MIN_CHANGE: f64 = 0.05;
 /// The missed share is measured over at least this time.
@@ -128,7 +128,10 @@ impl Working {
         let stands_alone = path.estimator.loss.recent.loss() < CLEAN_LOSS
             || estimate.window_to_burst() >= MIN_WINDOW_TO_BURST;
         let works = !estimate.is_down() && path.failing_for(now) < GIVE_UP_AFTER;
-        works.then_some(Self { capacity: estimate.capacity, stands_alone })
+        // After congestion the capacity grows untested, but the repair limit does not. The copy must fit in that.
+        let tested =
+            if estimate.congested { estimate.repair_capacity * HEADROOM } else { f64::MAX };
+        works.then_some(Self { capacity: estimate.capacity.min(tested), stands_alone })
     }
 }
 

@@ -1,0 +1,45 @@
+# A target rate for the application
+
+**The problem.** When the radios carry less than the video, no transport can keep the promise: `congestion/overload` missed 45% at e54722b. Only the encoder can send less,
+and nothing told it to. The sender did not know what its receiver missed either.
+
+## The rule
+The promise needs a whole copy on a path that loses almost nothing, or on each of two paths. The target is the rate at which that holds after the worst cut, divided
+by 1.3. Where no rate survives a cut, it is the rate at which that holds now. It is the least of the last 2 s, and rises slowly. The review had tried the second-best path's
+rate. We added three cases by argument, and tests check the first two:
+
+- A clean path needs no second one. Otherwise a fibre beside one radio would be held to the radio's rate.
+- A rate that survives a cut counts only if it is over a tenth of the other. Otherwise a thin backup path would stop the video.
+- A lossy path that is alone gets a third of its rate, which leaves room for two repeats.
+
+## What the capacity is
+Percent missed, and the share of the full rate that was sent. The limits are 0.2%, and shares of 0.22 and 0.65. A range is over six seeds, the file's own among them.
+
+| | `video-fits-overload` | `video-fits-tight-radios` | `rain-passes`: share 5 to 7 s after the rain |
+| --- | --- | --- | --- |
+| the controller's capacity, before 72b6548 | 0.43 at 0.24 | 0.30 at 0.62 | |
+| the same with the new controller | 1.06 at 0.34 | 0.23 at 0.72 | 1.00 |
+| with a headroom of 1.8 | 0.40 at 0.26 | 0.10 at 0.62 | |
+| with a headroom of 1.45, and a memory of 4 s | 0.39 at 0.27 | 0.17 at 0.64 | |
+| held to the repair limit for 2 s after congestion | 0.49 to 0.64 | | 0.96 |
+| for 4 s | 0.22 to 0.40 | | 0.82 |
+| for as long as the path counts as congested | 0.13 to 0.30 | 0.08 to 0.11 at 0.69 | 0.52 |
+| **and rising by a quarter in a second, not a half** | 0.12 to 0.22 at 0.23 to 0.25 | 0.095 at 0.72 | 0.47 |
+| or by 0.15 | 0.14 to 0.25 | | |
+
+**More headroom does not help.** A stream that follows its target leaves the path idle, and the capacity then grows with nothing to test it. The repair limit grows only
+as far as repairs have been carried, so the target follows that after congestion.
+
+**This is a trade-off.** A target that recovers within five seconds also overshoots a cell that is still full, and misses three times as much there. We chose fewer misses, since a late
+message costs more than a coarse picture. `rain-passes` meets its limit, with a share of 0.92 against 0.9, but its video is not back after five seconds as its description says.
+
+**`video-fits-overload` has no margin.** It passes on its own seed, and on two of the five others that were used for tuning. Many of its misses come in single seconds, probably when
+several cranes try a higher rate in the one microwave queue.
+
+## The other choices
+- **The gateway answers the application's own socket.** A `feedback` address in the file would be one more port to plan for each of 4,000 cranes.
+- **The log gets few of the events.** An encoder wants each change of 5%, and an operator only those of a quarter.
+- **`hawser check` runs the real protocol** in virtual time to find what a file costs. A formula would have gone out of date with each change of the allocation. It takes a quarter of a second.
+
+## What we got wrong
+The first version took a path as clean only once that was proven. A lone fibre then started at a third of its rate, and a slow stream's paths were never proven.
