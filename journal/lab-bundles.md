@@ -55,7 +55,7 @@ Twelve virtual machines of 8 cores, MTU 60,000, at dfdf62f and 43a9b54, before t
 | `once`, 264, on 11 | 93 | **0.033%, a pass** | 3,340 | 1,487 | 471 | 0.004% |
 | `once`, 132, on 11 | 47 | 0.18% | 14,039 | 0 | 249 | 0.003% |
 | `once`, 200, on 9, 60 s, every fault | 100 | 0.13% | 19,625 | 9,703 | 1,930 | 0.009% |
-| with trunks (37b8ca7), 16 machines, 60 s: `once`, 400, on 15 | 77 | 0.73% | 273,490 | 13,100 | 64,174 | 0.17% |
+| with trunks, 16 machines, 60 s: `once`, 400, on 15 | 77 | 0.73% | 273,490 | 13,100 | 64,174 | 0.17% |
 | the same with two threads at each end | 77 | 0.13% | 42,872 | 9,160 | 9,374 | 0.023% |
 | `once`, 320, on 15 | 61 | 0.15% | 38,196 | 14,833 | 5,062 | 0.014% |
 | `twice`, 128, 8 and 8 hosts, 45 s | 94 | 0.29% | 9,844 | 21,956 | 1,227 | 0.012% |

@@ -56,11 +56,38 @@ An idle connection with six streams takes 1.08 times the instructions of one wit
 
 ## Issue 14: forty cranes a core
 
-Not begun.
+### The lab
+
+`shared` hops, sends and datagrams by role, `--veth` and `--shared-mtu` are there. In the simulator each end is its own process, so it shares a hop with nobody.
+The figures are from 32-core EPYC machines, on which Hawser costs far more than on the review's Xeon; three runs each.
+
+| bar | reached | at |
+| --- | --- | --- |
+| sends for each message: 0.1 at the centre, 0.7 at the relays | 0.074 and 0.56 to 0.59, in runs that put only 95 to 97.5% on time | just before aca3a7f |
+| `250-cranes-trunked --streams 500` passes on 32 cores | **no**: 31 to 34% on time, with the machine 97% busy. No breach | 6e78c1c |
+| the lab leaves room for that when Hawser takes 12.5 µs | **not shown.** At 250 cranes the lab took 20 µs a message (proxies 15, load 5) where Hawser took 33. That is room enough only on a machine that is quicker for both | just before aca3a7f |
+| segmentation in software | runs. With 128 cranes Hawser took 44 µs, but the proxies were 43 to 55 ms late, so those runs are spoiled. They have had twice the threads since; not measured again | 6e78c1c |
+| jumbo frames; `250-cranes-video-up` at full size | tried only on a few streams | |
+
+Left: the proxies copy each datagram twice, which is about a quarter of their time. A shared hop is one thread's, so the lab starts a centre process for each 128 cranes.
 
 ## Issue 16: the whole port
 
-Not begun.
+The lab has bundles, any mix of roles, stalls by second, host and pair, the figure without stalled seconds, `lab bare`, and the faults.
+[`lab-bundles.md`](lab-bundles.md) has every rehearsal. None had more than 16 machines.
+
+| bar | reached | at |
+| --- | --- | --- |
+| 4,000 cranes crossing once; 2,000 crossing twice | not tried | |
+| 400 cranes crossing once | **fails**: 0.73% missed, and 0.13% with two threads at each end; 0.17% and 0.023% without the stalled seconds. No breach | wire version 3, before 72b6548 |
+| 128 cranes crossing twice | **fails**: 0.29%; 0.012% without the stalled seconds | the same |
+| faults at full load | with 200 cranes: a centre was back in 247 ms, 50 cranes were handed over in 243 ms, one relay host was destroyed and one paused. No breach. **The cranes that kept their relays missed 0.145%** | before version 3 |
+| a relay with over 1,000 connections carries them again within a second | **fails**: 2.0 to 2.5 s in `relay-restart.toml`, on one machine. The emulator was over 400 ms late and dropped datagrams, so it does not show whose fault that is | 6e78c1c |
+| why 400 failed in 0.1 | not proved; probably retransmissions in the test network's tunnels | |
+| `docs/scale.md` | not rewritten; it waits for the large runs | |
+
+Each test machine freezes for 20 to 100 ms once in 120 s, which alone costs about 0.1% of the messages. A hand-over's new senders run on the old ones' machines, and
+the lab cannot hand over a crane that has a stream going back.
 
 ## Issue 22: real radios
 

@@ -154,6 +154,7 @@ impl ConfigWriter<'_> {
             relays: Some(relays.collect()),
             token: Some(Secret::Inline(self.pool_secret(path).issue(claims))),
             bind: Some(home.into()),
+            shared_interface: Some(true),
             ..PathEntry::new(&self.path_name(path), rate)
         }
     }

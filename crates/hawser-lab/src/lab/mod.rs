@@ -73,8 +73,6 @@ impl Settings {
     const PPS_PER_FULL_THREAD: f64 = 64_000.0;
     /// The lab's own threads then use under two thirds of a core each.
     const PPS_PER_LAB_THREAD: f64 = 64_000.0;
-    /// The same for those that also pack and unpack bundles, with room for a slower machine.
-    const PPS_PER_TUNNEL_THREAD: f64 = 32_000.0;
 
     /// The defaults, for this `hawser` program.
     pub fn new(program: PathBuf) -> Self {
@@ -93,10 +91,12 @@ impl Settings {
     }
 
     /// The threads for a proxy that carries `pps` messages a second. On a large machine it gets at
-    /// most a quarter of the cores: a busier thread takes longer turns, which cost less.
-    fn lab_threads(pps: f64, tunnels: bool) -> usize {
-        let each = if tunnels { Self::PPS_PER_TUNNEL_THREAD } else { Self::PPS_PER_LAB_THREAD };
-        threads_for(pps / each).get().min(cores().get().max(16) / 4)
+    /// most a quarter of the cores: a busier thread takes longer turns, which cost less. Bundles and
+    /// segmentation in software double its work, so a `costly` one gets twice as many.
+    fn lab_threads(pps: f64, costly: bool) -> usize {
+        let times = 1 + usize::from(costly);
+        let wanted = threads_for(times as f64 * pps / Self::PPS_PER_LAB_THREAD);
+        wanted.get().min(times * cores().get().max(16) / 4)
     }
 }
 

@@ -109,7 +109,10 @@ pub fn hop_proxy(plan: &Plan, layout: &Layout, settings: &Settings, end: End) ->
         home: layout.home,
         aliases: namespaces::aliases(layout.home, hop),
         tunnels,
-        threads: Settings::lab_threads(plan.work(layout.streams(end)), tunnels.is_some()),
+        threads: Settings::lab_threads(
+            plan.work(layout.streams(end)),
+            tunnels.is_some() || settings.veth,
+        ),
         task: Task::Hops(Hops { hop, processes: processes.collect(), pools: layout.pools.clone() }),
     };
     let start = || Proxy::start(&settings.program, &setup);
