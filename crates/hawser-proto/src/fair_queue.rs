@@ -21,6 +21,8 @@ pub const SLICE: TimeDelta = TimeDelta::from_micros(150);
 const QUEUE_BYTES: usize = 4 << 20;
 /// The memory that a queued datagram takes beside its bytes.
 const DATAGRAM_OVERHEAD: usize = 96;
+/// The most buffers that are kept for reuse.
+const MAX_SPARES: usize = 1_024;
 
 /// `K` identifies a connection, and `L` is what its owner keeps with each datagram.
 pub struct FairQueue<K, L> {
@@ -31,18 +33,25 @@ pub struct FairQueue<K, L> {
     deferred: FxHashMap<K, VecDeque<Queue<L>>>,
     /// The deferred connections, in the order of their next slices.
     order: VecDeque<K>,
+    /// Buffers for the next datagrams. A thread that is behind must not also pay for allocations.
+    spares: Vec<Vec<u8>>,
 }
 
 /// It is never empty.
 struct Queue<L> {
     socket: usize,
-    datagrams: VecDeque<(L, Box<[u8]>)>,
+    datagrams: VecDeque<(L, Vec<u8>)>,
     bytes: usize,
 }
 
 impl<K, L> Default for FairQueue<K, L> {
     fn default() -> Self {
-        Self { used: FxHashMap::default(), deferred: FxHashMap::default(), order: VecDeque::new() }
+        Self {
+            used: FxHashMap::default(),
+            deferred: FxHashMap::default(),
+            order: VecDeque::new(),
+            spares: Vec::new(),
+        }
     }
 }
 
@@ -83,8 +92,12 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
             queues.len() - 1
         });
         let queue = &mut queues[index];
-        queue.datagrams.push_back((label, datagram.into()));
-        queue.bytes += DATAGRAM_OVERHEAD + datagram.len();
+        let mut bytes = self.spares.pop().unwrap_or_default();
+        bytes.clear();
+        bytes.reserve_exact(datagram.len());
+        bytes.extend_from_slice(datagram);
+        queue.bytes += DATAGRAM_OVERHEAD + bytes.capacity();
+        queue.datagrams.push_back((label, bytes));
         let mut dropped = 0;
         while queue.bytes > QUEUE_BYTES {
             queue.pop();
@@ -113,7 +126,7 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     }
 
     /// Takes a connection's next datagram, from each of its sockets in turn.
-    pub fn pop(&mut self, connection: K) -> Option<(L, Box<[u8]>)> {
+    pub fn pop(&mut self, connection: K) -> Option<(L, Vec<u8>)> {
         let queues = self.deferred.get_mut(&connection)?;
         let mut queue = queues.pop_front()?;
         let datagram = queue.pop();
@@ -121,6 +134,13 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
             queues.push_back(queue);
         }
         datagram
+    }
+
+    /// Takes back a buffer from [`pop`](Self::pop).
+    pub fn recycle(&mut self, buffer: Vec<u8>) {
+        if self.spares.len() < MAX_SPARES {
+            self.spares.push(buffer);
+        }
     }
 
     /// Ends a connection's deferral, unless it has datagrams queued.
@@ -139,9 +159,9 @@ impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
 }
 
 impl<L> Queue<L> {
-    fn pop(&mut self) -> Option<(L, Box<[u8]>)> {
+    fn pop(&mut self) -> Option<(L, Vec<u8>)> {
         let (label, datagram) = self.datagrams.pop_front()?;
-        self.bytes -= DATAGRAM_OVERHEAD + datagram.len();
+        self.bytes -= DATAGRAM_OVERHEAD + datagram.capacity();
         Some((label, datagram))
     }
 }

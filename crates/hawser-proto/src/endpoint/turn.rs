@@ -137,6 +137,7 @@ impl Endpoint {
                     continue;
                 }
                 _ = self.handle_input(driver, handle, input, &bytes);
+                self.fair_queue.recycle(bytes);
                 self.end_step(driver, handle);
                 if self.clock >= until {
                     self.slots[handle.0].needs_serving = true;

@@ -89,6 +89,8 @@ pub struct Interleaver {
     branches: Vec<Branch>,
     /// The branch that got the last symbol from [`Self::push_to_next`].
     last_branch: usize,
+    /// The symbols in all the branches. Most interleavers have none, and are asked for each packet.
+    queued: usize,
 }
 
 struct Branch {
@@ -101,23 +103,25 @@ struct Branch {
 impl Interleaver {
     pub fn new(lags: &[Lags]) -> Self {
         let branches = lags.iter().map(|&lags| Branch { lags, queue: VecDeque::new() }).collect();
-        Self { branches, last_branch: 0 }
+        Self { branches, last_branch: 0, queued: 0 }
     }
 
     /// Adds the symbol to every branch, so it will be in that many repairs.
     pub fn push_to_all(&mut self, symbol: Symbol, window: EncodingWindow) {
         self.branches.iter_mut().for_each(|branch| branch.push(symbol, window));
+        self.queued += self.branches.len();
     }
 
     /// Adds the symbol to the next branch in turn, so it will be in one repair.
     pub fn push_to_next(&mut self, symbol: Symbol, window: EncodingWindow) {
         self.last_branch = (self.last_branch + 1) % self.branches.len();
         self.branches[self.last_branch].push(symbol, window);
+        self.queued += 1;
     }
 
     /// When the next repair is due: once every branch has a symbol ready, or one cannot wait.
     pub fn due(&self, window: EncodingWindow) -> Option<Time> {
-        if self.branches.iter().all(|branch| branch.queue.is_empty()) {
+        if self.queued == 0 {
             return None;
         }
         let (mut all_ready, mut forced) = (Some(Time::default()), None::<Time>);
@@ -131,8 +135,13 @@ impl Interleaver {
 
     /// Drops the symbols that were sent before `since`, or are numbered below `first`.
     pub fn expire(&mut self, since: Time, first: u64) {
+        if self.queued == 0 {
+            return;
+        }
         for Branch { queue, .. } in &mut self.branches {
-            while queue.pop_front_if(|(it, _)| it.sent_at < since || it.number < first).is_some() {}
+            while queue.pop_front_if(|(it, _)| it.sent_at < since || it.number < first).is_some() {
+                self.queued -= 1;
+            }
         }
     }
 
@@ -143,6 +152,7 @@ impl Interleaver {
         }
         for Branch { lags, queue } in &mut self.branches {
             let ready = queue.pop_front_if(|(_, from)| *from + window.age_at(lags.ready) <= now);
+            self.queued -= usize::from(ready.is_some());
             runs.extend(ready.map(|(symbol, _)| symbol.number..symbol.number + 1));
         }
         runs.sort_unstable_by_key(|run| run.start);

@@ -226,6 +226,7 @@ impl Relay {
             | Input::Record(Origin { arrived, .. }, _)) = input;
             self.deferred_wait = now - arrived;
             let (outcome, time) = self.handle(now, payer, input, &bytes, outbox);
+            self.fair_queue.recycle(bytes);
             self.drops.count(outcome);
             used = used + time;
         }
