@@ -7,6 +7,7 @@
 
 use hawser_codec::Work;
 
+use crate::wire::Kind;
 use crate::work_budget::WorkBudget;
 use crate::{PathConfig, Rate, Time, TimeDelta};
 
@@ -75,13 +76,9 @@ impl Budgets {
         }
     }
 
-    pub fn admits_data(&self, now: Time, depth: Depth) -> bool {
-        self.sender.room_at(depth.other) <= now
-    }
-
-    /// When a stream may next handle a repair.
-    pub fn repairs_at(&self, depth: Depth) -> Time {
-        self.sender.room_at(depth.repairs)
+    /// Whether to handle a source or a repair.
+    pub fn admits_data(&self, now: Time, kind: Kind, depth: Depth) -> bool {
+        self.sender.room_at(if kind == Kind::Source { depth.other } else { depth.repairs }) <= now
     }
 
     pub fn admits_recoded(&self, now: Time, path: usize, depth: Depth) -> bool {

@@ -201,11 +201,10 @@ impl Connection {
 
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let was_up = session.liveness.link_is_up(now);
-        let (stream, reserve) =
-            self.receivers.by_tag(packet.stream).ok_or(DropReason::WrongEpoch)?;
+        let (stream, depth) = self.receivers.by_tag(packet.stream).ok_or(DropReason::WrongEpoch)?;
         // The arrival counts even so. The sender would otherwise take the drop for loss on the path, and
         // answer it with more repairs.
-        if !self.budgets.admits_data(now, reserve) {
+        if !self.budgets.admits_data(now, kind, depth) {
             return Err(DropReason::OverBudget);
         }
         let outcome = if kind == Kind::Source {
@@ -238,8 +237,8 @@ impl Connection {
         let packet = RecodedPacket::parse(body)?;
         let stream = self.receivers.by_tag(packet.stream);
         let stream = stream.filter(|_| packet.session == path.protection.session());
-        let (stream, reserve) = stream.ok_or(DropReason::WrongEpoch)?;
-        if !self.budgets.admits_recoded(now, index, reserve) {
+        let (stream, depth) = stream.ok_or(DropReason::WrongEpoch)?;
+        if !self.budgets.admits_recoded(now, index, depth) {
             return Err(DropReason::OverBudget);
         }
         let equation = stream.parse_recoded(packet.equation)?;

@@ -381,7 +381,6 @@ impl Receivers {
             while self.ready.contains(index) {
                 let blocked_until = budgets.poll_blocked_until(now, *depth);
                 self.awake.insert(index);
-                stream.repairs_at = budgets.repairs_at(*depth);
                 let step = match blocked_until {
                     None => stream.step(now, &session.clock),
                     Some(_) if budgets.round_is_over() => Step::Wait,

@@ -37,8 +37,6 @@ const SOLVE_AT_ONCE_BELOW: Work = Work::from_micros(50);
 
 pub struct RecvStream {
     pub parameters: StreamParameters,
-    /// The work budget has no room for its repairs before this time.
-    pub repairs_at: Time,
     decoder: Decoder,
     reserve: Reserve,
     /// One past the highest symbol number seen from the sender.
@@ -77,7 +75,6 @@ impl RecvStream {
         Self {
             decoder: Decoder::new(FIRST_NUMBER, parameters.max_symbol)
                 .with_call_limit(DECODER_CALL_LIMIT),
-            repairs_at: Time::default(),
             reserve: Reserve::default(),
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
@@ -133,9 +130,6 @@ impl RecvStream {
         stats: &mut RecvPathStats,
     ) -> Result<(), DropReason> {
         let equation = Equation::parse(content, self.named).map_err(|_| DropReason::Malformed)?;
-        if now < self.repairs_at {
-            return Err(DropReason::OverBudget);
-        }
         self.make_room(equation.span().end);
         let added = self.add_equation(now, &equation, SENDERS_OWN, clock, stats)?;
         // Also keep a repair that is linearly dependent on the rows, since a row may be polluted.
