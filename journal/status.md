@@ -28,6 +28,7 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
   To try next: an initiator starts a key exchange for each dead peer, even when no hop is heard. X25519 was an eighth of the profile.
 - Left: a stream that has only dense repairs is poorly protected in its last milliseconds before a silence.
 - Left: an end that dials a direct path finds a peer that was dead for over 10 s only at its next keep-alive.
+- Left: the test of 32 streams' marks, as first landed, also passed at e54722b. Its replacement in 0c247eb has had no second reader.
 - Left: the checker still excuses a receiver's epoch that an Open has ended (`abandon_epoch`), which hid finding 8.
 
 ### The runtime
@@ -52,7 +53,7 @@ Done at 7cb231b. With the livelock put back, 46 cranes on one simulated thread m
 
 ### Idle streams
 
-An idle connection with six streams takes 1.08 times the instructions of one with one, at a631b10. The bar is 1.2, and e54722b took 1.93: see [idle-streams](idle-streams.md).
+An idle connection with six streams takes 1.08 times the instructions of one with one, at a631b10 and again at 17f16a3. No test guards that figure. The bar is 1.2, and e54722b took 1.93: see [idle-streams](idle-streams.md).
 
 ## Issue 14: forty cranes a core
 
