@@ -41,7 +41,11 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 - The tests play `congestion/` and `crane/`. `crates/hawser-sim/tests/known-failures.txt` lists what fails, and the two excuses for late loss reports.
 - A second reader found the [halved limit](swarm.md#a-limit-that-was-halved) sound: the old one was impossible.
 - The swarm draws [unlike streams](swarm.md#unlike-streams). Its new demand fails 15 of 1,000 runs at e54722b.
-- 200,000 fresh runs: not tried yet.
+- **The bar is not met.** [200,000 fresh runs](swarm.md#200000-runs-with-unlike-streams) at c12671f have no safety breach, but 49 fail the new demand. In 19 of them an upload
+  fills a queue that it has had no report of. Other failures: 22 with more misses after healing, 14 stalls, 5 and 4 that heal too slowly or too poorly, and 1 late loss report.
+- Not tried: a large swarm on any later commit.
+- Needs a second reader: the new demand is lowered to what a `target_miss` leaves, and a bulk stream or a log is left out of `recovers_fully`.
+- Left: no demand catches a bug that strikes a stream alone after a silence (finding 2).
 
 ## Issue 21: the endpoint and the wire format
 
@@ -56,6 +60,21 @@ Done at 7cb231b. With the livelock put back, 46 cranes on one simulated thread m
 An idle connection with six streams takes 1.08 times the instructions of one with one, at a631b10 and again at 17f16a3. No test guards that figure. The bar is 1.2, and e54722b took 1.93: see [idle-streams](idle-streams.md).
 
 ## Issue 14: forty cranes a core
+
+### Overload of senders and receivers
+
+A full thread [pauses streams](overload.md). The figures are from the simulator, at twice a thread's capacity, on one seed, just before 93812d3.
+
+| bar | reached |
+| --- | --- |
+| 85% of the capacity on time | receiver 85 and 87%; sender 91% with the fibre cut, and **82%** with it up |
+| whole connections, high priority first, an alarm, recovery within a second | `hawser-sim/tests/overload.rs` tests each |
+| losses reported in time | in three runs of four. The sender with the fibre cut reported 29 of about 700,000 late |
+| senders do not answer with more bytes | they send 100 and 104% of what they sent at the receiver's capacity, for twice the messages |
+| on real processes | **not measured.** Two runs on a machine that was saturated as a whole had no breach, and say nothing more |
+
+The suspicion of issue 20 was right: shedding went by a datagram's size. It now goes by the kind of record, and never takes a control packet.
+To measure on real processes, add `[receiver_thread]` or `[sender_thread]` with `connections = 1000` to `scale/250-cranes.toml`, and raise `--streams` in `hawser lab`.
 
 ### The lab
 

@@ -325,3 +325,44 @@ write that commit, has checked it. **The old limit was impossible, and the new o
 
 The same commit gave that second file a fault that changes nothing, and so excuses its late loss reports. That is not sound. It is one of the two excuses in
 `crates/hawser-sim/tests/known-failures.txt`, each with a file that fails without it.
+
+## 200,000 runs with unlike streams
+At c12671f, with wire version 3, seeds 200,000,000 to 200,199,999: **no safety breach and no panic, but 49 runs fail the new demand, where the aim was none.** 86 runs fail in all. A run
+can have several reasons. The runs cost about 10 core-hours.
+
+| runs | failure | first seeds |
+| --- | --- | --- |
+| 49 | The other streams cost one of high priority its share | see below |
+| 22 | More misses after healing | 200001999, 200010750, 200012120, 200021079 |
+| 14 | A stall | 200019235, 200024985, 200025590, 200037528 |
+| 5 | Nothing delivered soon enough after healing | 200028573, 200049270, 200136725, 200167882, 200190760 |
+| 4 | Under half on time after healing | 200024985, 200037528, 200167882, 200190760 |
+| 1 | A loss reported late | 200144352 |
+
+Three of those five have a bulk stream under `copies`, which has no congestion controller, so a queue that a fault has left never drains. The seeds of earlier swarms that are now
+drawn with unlike streams, 3 in 10, give their old scenarios only at e54722b.
+
+The 49 were sorted by what their shrunk files keep. We read about fifteen of them.
+
+| runs | what is left after shrinking | what we know | seeds |
+| --- | --- | --- | --- |
+| 19 | A bulk stream, and a direct path with a hop that duplicates packets | The duplicates enter the other hop's queue, so the path carries less than its configured rate. The bulk stream fills that queue before a report can say so, and the commands wait in it or are dropped. The commands get 68 to 99.9% | 200138650, 200027380, 200064946, 200091741 |
+| 9 | `copies`, with no such hop | In an earlier run of this kind, the other streams filled a slower path whose copies the commands needed | 200001950, 200169000, 200170944, 200195161 |
+| 10 | A bulk stream, and a deadline under 35 ms | The commands get 99.2 to 99.7%. In an earlier run of this kind, their repeats had a window of 4 ms, and the bulk stream's late repairs took a thin path from them | 200022551, 200069161, 200137683, 200198711 |
+| 11 | Something else, or not shrunk | Not diagnosed. The worst has no bulk stream, and gets 95% | 200067307, 200091974, 200104292, 200183411 |
+
+The first row is the missing slow start again. One could argue that the swarm is unfair there, since it means to tell the transport the truth about rates. We left the draw as it is, because
+a real link can do the same. The fix that we would try: a stream that shares a path with a more urgent one starts below the configured rate, and probes upwards.
+`found/upload-overfills-a-direct-path.toml` is among the known failures.
+
+Smaller swarms before that one found three causes, which are fixed.
+
+| cause | fix |
+| --- | --- |
+| A shallow queue that a bulk stream kept full was never taken for congestion, if every deadline was long | In 72b6548 |
+| Under `lean` or a `target_miss`, a thin stream of high priority had no repeats, and the forecast of its misses is too hopeful with three symbols in a window | It is repeated under those too (72b6548) |
+| A `budget` counts headers, so it left short commands no redundancy. This was 6 failures of 8 in 12,000 runs | They are repeated whatever the budget (c12671f, `found/budget-leaves-commands-bare.toml`) |
+
+In the last case the commands did well alone only by accident. Their path became suspect every few packets, and each time they were sent again, far over the budget.
+**A wrong fix** was to stop that while a stream is over its budget. It met the demand, by making the commands miss 1.6% alone too. We did not keep it. That a thin stream with fast reports
+raises so many false alarms is not diagnosed.
