@@ -26,6 +26,9 @@ const TRIAL_STEPS: usize = 32;
 /// The most sources in a sparse combination.
 const MAX_SPARSE_DEGREE: usize = 8;
 
+/// A term costs about so many times less in a partial sum.
+const PRECOMPUTED_DISCOUNT: usize = 4;
+
 /// The sources and equations that a relay forwarded recently, oldest first.
 ///
 /// Each has a `stamp`, which is the caller's time of arrival and should not decrease. A recoded
@@ -171,7 +174,9 @@ impl Recoder {
             })
         };
 
-        self.meter.add(Work::terms(chosen.count, longest));
+        let saved =
+            partial.map_or(0, |_| chosen.precomputed - chosen.precomputed / PRECOMPUTED_DISCOUNT);
+        self.meter.add(Work::terms(chosen.count.saturating_sub(saved), longest));
         // Writing a set of symbols takes up to a step for each symbol of its span.
         self.meter.add(Work::steps(seeded.width() + 2 * listed.width()));
 
