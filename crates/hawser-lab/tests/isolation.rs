@@ -152,8 +152,14 @@ fn no_attack_takes_more_than_its_share_of_a_centres_thread_or_holds_it_for_long(
         let cost = play(attack);
         assert!(cost.share <= share && cost.longest_call <= LONGEST_CALL, "{attack:?}: {cost:?}");
         // Otherwise the attack has lost its effect, and shows nothing.
-        let is_cheap =
-            matches!(attack, Attack::Handshakes | Attack::HighWaterMarks | Attack::StreamFrames);
+        let is_cheap = matches!(
+            attack,
+            Attack::Handshakes
+                | Attack::PackedRecords
+                | Attack::ShortRecords
+                | Attack::HighWaterMarks
+                | Attack::StreamFrames
+        );
         let is_effective = cost.over_budget > 0 && cost.longest_call > Work::from_micros(100);
         assert!(is_cheap || is_effective, "{attack:?}: {cost:?}");
     }

@@ -44,6 +44,29 @@ struct Queue<L> {
     bytes: usize,
 }
 
+/// Limits what one datagram may add to the queues. It can hold hundreds of tiny records, and the time to
+/// queue them is in nobody's slice. An honest datagram has at most one for each connection: a Status.
+#[derive(Default)]
+pub struct TinyRecords {
+    /// One bit for each member of the group that has had one queued.
+    members: u32,
+}
+
+impl TinyRecords {
+    /// Every control packet, source and repair is at least this long.
+    const LIMIT: usize = 32;
+
+    /// Whether to drop a record with this `body`, without a look at its connection.
+    pub fn drops(&self, member: u8, body: &[u8]) -> bool {
+        body.len() < Self::LIMIT && self.members >> member & 1 != 0
+    }
+
+    /// Call it for each record of a connection that is deferred.
+    pub fn note_queued(&mut self, member: u8, body: &[u8]) {
+        self.members |= u32::from(body.len() < Self::LIMIT) << member;
+    }
+}
+
 impl<K, L> Default for FairQueue<K, L> {
     fn default() -> Self {
         Self {

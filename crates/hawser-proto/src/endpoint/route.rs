@@ -1,6 +1,7 @@
 //! How an endpoint takes in a datagram: its trunk authenticates it, and each record goes to its connection.
 
 use super::{ConnectionHandle, Driver, Endpoint};
+use crate::fair_queue::TinyRecords;
 use crate::hop::Arrival;
 use crate::wire::trunk::{Record, RecordHead};
 use crate::wire::{DatagramType, Header};
@@ -62,19 +63,27 @@ impl Endpoint {
             }
         };
         let member = |it: &Self, member: u8| {
-            it.find(group.connection(member), role).filter(|_| arrival.members >> member & 1 != 0)
+            (arrival.members >> member & 1 != 0).then(|| it.find(group.connection(member), role))?
         };
         for number in (0..Group::SIZE as u8).take_while(|_| arrival.has_opened) {
             if let Some(handle) = member(self, number) {
                 self.connection_mut(handle).handle_opened_trunk(header.path);
             }
         }
+        let mut tiny = TinyRecords::default();
         let outcomes = records.map(|Record { head, body }| {
+            if tiny.drops(head.member, body) {
+                self.drops.overflowed += 1;
+                return Ok(());
+            }
             let Some(handle) = member(self, head.member) else {
                 self.drops.count(Err(DropReason::UnknownConnection));
                 return Err(DropReason::UnknownConnection);
             };
             let input = Input::Record((header.path, arrival, envelope), head);
+            if self.fair_queue.is_deferred(handle) {
+                tiny.note_queued(head.member, body);
+            }
             if self.sheds(handle, input) { Ok(()) } else { self.offer(driver, handle, input, body) }
         });
         Ok(outcomes.fold(Ok(()), Result::and))

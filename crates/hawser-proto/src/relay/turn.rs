@@ -5,8 +5,9 @@
 
 use super::overload::Demand;
 use super::{Backlog, Origin, Relay};
+use crate::fair_queue::TinyRecords;
 use crate::wire::trunk::{Record, RecordHead, TrunkDatagram};
-use crate::wire::{DatagramType, Header};
+use crate::wire::{DatagramType, Header, Kind};
 use crate::{ConnectionId, DropReason, Envelope, Outbox, Received, SLICE, Time, TimeDelta};
 
 /// The time that a connection is charged for a record, and for one that may take a send of its own because
@@ -75,12 +76,21 @@ impl Relay {
         let (trunk, records) = opened.inspect_err(|&reason| self.count(Err(reason)))?;
         let (path, author) = (header.path as u8, header.towards.peer());
         let origin = Origin { trunk, path, author, arrived: envelope.arrived };
+        let mut tiny = TinyRecords::default();
         let outcomes = records.map(|Record { head, body }| {
             let head = RecordHead { congested: envelope.congested, ..head };
             let connection = header.connection.group().connection(head.member);
             // A record can name any member. Until that is proved, its cost is the trunk's opener's.
             let is_attached = self.server.is_attached(trunk, head.member);
             let payer = if is_attached { connection } else { header.connection };
+            if tiny.drops(payer.member(), body) {
+                self.drops.overflowed += 1;
+                self.admission.overload.count(Demand::Excess);
+                return Ok(());
+            }
+            if self.fair_queue.is_deferred(payer) {
+                tiny.note_queued(payer.member(), body);
+            }
             self.offer(now, payer, Input::Record(origin, head), body, outbox)
         });
         outcomes.fold(Ok(()), Result::and)
@@ -164,6 +174,7 @@ impl Relay {
                 let last_len = std::mem::replace(&mut self.last_len, bytes.len());
                 let ends_run = head.alone || last_len.abs_diff(bytes.len()) > SAME_SIZE_WITHIN;
                 let time = if ends_run { SEND_TIME } else { RECORD_TIME };
+                let time = time + TOKEN_TIME * u64::from(head.kind == Kind::Attach);
                 (self.handle_record(now, connection, origin, record, outbox), time)
             }
         };

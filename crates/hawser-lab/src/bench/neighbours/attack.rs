@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use hawser_codec::{MAX_NAMED, MAX_ROWS};
 use hawser_proto::testing::{FIRST_NUMBER, SYMBOL_OVERHEAD, TestPeer, kind};
-use hawser_proto::{Seq, Time, TimeDelta};
+use hawser_proto::{ConnectionId, Group, Seq, Time, TimeDelta};
 
 /// The distance between the two ends of a wide equation, in symbols. It just fits the decoder.
 const WIDE: u64 = 15_000;
@@ -18,6 +18,8 @@ const MTU_OVERHEAD: usize = 152;
 
 /// In place of a record's kind: a whole datagram, which is sent outside the trunk.
 pub(super) const DATAGRAM: u8 = 0;
+/// The same for all the records of a datagram in the trunk.
+pub(super) const RECORDS: u8 = 2;
 
 /// What a crane attacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +59,10 @@ pub enum Attack {
     HighWaterMarks,
     /// Floods with control packets that are full of marks, for its stream and for unknown ones.
     StreamFrames,
+    /// Floods with datagrams that each hold hundreds of the shortest records.
+    PackedRecords,
+    /// The same with the shortest records that a deferred connection may queue without limit.
+    ShortRecords,
     /// Floods a sender with reports of heavy loss in long bursts.
     Reports,
     /// Floods a sender with handshake responses that fail only after the key exchange.
@@ -68,13 +74,17 @@ pub enum Attack {
     /// Floods a relay with the shortest packets that it forwards, of varying lengths. Each asks for a
     /// datagram of its own.
     TinyForwarded,
+    /// Floods a relay with datagrams that each hold hundreds of records, half of which name a neighbour.
+    PackedForwarded,
+    /// Floods a relay with Attach records that fail only at their proof.
+    FalseAttaches,
     /// Floods a relay with valid Initial packets.
     Initials,
 }
 
 impl Attack {
     /// Every attack, with its name on the command line.
-    pub const ALL: [(Self, &str); 18] = [
+    pub const ALL: [(Self, &str); 22] = [
         (Self::WideRepairs, "wide-repairs"),
         (Self::FullRank, "full-rank"),
         (Self::JumboRank, "jumbo-rank"),
@@ -87,11 +97,15 @@ impl Attack {
         (Self::HeldMessages, "held-messages"),
         (Self::HighWaterMarks, "high-water-marks"),
         (Self::StreamFrames, "stream-frames"),
+        (Self::PackedRecords, "packed-records"),
+        (Self::ShortRecords, "short-records"),
         (Self::Reports, "reports"),
         (Self::FalseResponses, "false-responses"),
         (Self::ScatteredRepairs, "scattered-repairs"),
         (Self::ScatteredOnEightPaths, "scattered-8-paths"),
         (Self::TinyForwarded, "tiny-forwarded"),
+        (Self::PackedForwarded, "packed-forwarded"),
+        (Self::FalseAttaches, "false-attaches"),
         (Self::Initials, "initials"),
     ];
 
@@ -102,6 +116,8 @@ impl Attack {
             Self::ScatteredRepairs
             | Self::ScatteredOnEightPaths
             | Self::TinyForwarded
+            | Self::PackedForwarded
+            | Self::FalseAttaches
             | Self::Initials => Target::Relay,
             _ => Target::Receiver,
         }
@@ -147,6 +163,8 @@ pub(super) struct Script {
     /// The last Initial or handshake initiation that the attack can build on.
     pub captured: Vec<u8>,
     attack: Attack,
+    /// Its connection's number in the group.
+    member: u8,
     cycles: u64,
     /// When the first cycle was written.
     began: Time,
@@ -163,11 +181,12 @@ pub(super) struct Packet {
 }
 
 impl Script {
-    pub fn new(attack: Attack) -> Self {
+    pub fn new(attack: Attack, id: ConnectionId) -> Self {
         Self {
             packets: VecDeque::new(),
             captured: Vec::new(),
             attack,
+            member: (id.0 % Group::SIZE) as u8,
             cycles: 0,
             began: Time::default(),
             next_symbol: FIRST_NUMBER,
@@ -231,9 +250,23 @@ impl Script {
                     [&number[..], &[1; 8][..=self.cycles as usize % 8]].concat(),
                 );
             }
+            Attack::PackedRecords => self.records(&[self.member], kind::CONTROL, &[1]),
+            Attack::ShortRecords => self.records(&[self.member], kind::CONTROL, &[1; 32]),
+            Attack::PackedForwarded => {
+                self.records(&[self.member, self.member - 1], kind::CONTROL, &[1])
+            }
+            // Claims, an instance, a proof and a hop report that all parse.
+            Attack::FalseAttaches => self.records(&[self.member], kind::ATTACH, &[0; 68]),
             Attack::Initials => self.push(DATAGRAM, self.captured.clone()),
         }
         self.cycles += 1;
+    }
+
+    /// Fills a datagram with a record for each of `members` in turn. Each asks for a datagram of its own.
+    fn records(&mut self, members: &[u8], kind: u8, body: &[u8]) {
+        let record = |&member| [&[kind << 4 | 1, member, 0, body.len() as u8], body].concat();
+        let records = Vec::from_iter(members.iter().flat_map(record));
+        self.push(RECORDS, records.repeat(self.max_symbol() / records.len()));
     }
 
     fn wide_repairs(&mut self) {

@@ -8,7 +8,7 @@ use hawser_proto::testing::{
 };
 use hawser_proto::{ConnectionConfig, Outbox, Role, Seq, Time, TimeDelta};
 
-use super::attack::{Attack, DATAGRAM, Packet, Script, Target};
+use super::attack::{Attack, DATAGRAM, Packet, RECORDS, Script, Target};
 use super::site::STREAM_NAME;
 
 /// How often it sends control packets and the hop layer's packets, as an honest end does.
@@ -57,7 +57,7 @@ impl Attacker {
             hops,
             far_hops: far_end.map(|config| TestHops::new(config, [2; 32])),
             peer: TestPeer::new(config),
-            script: Script::new(attack),
+            script: Script::new(attack, config.id),
             handshake: if needs_session { Handshake::Due } else { Handshake::Done },
             generation: 0,
             tick_at: Time::default(),
@@ -191,6 +191,7 @@ impl Attacker {
     fn send(&mut self, path: usize, Packet { kind, content }: Packet, outbox: &mut Outbox) {
         let body = match kind {
             DATAGRAM => return self.hops.send_raw(path, &content, outbox),
+            RECORDS => return self.hops.send_records(path, &content, outbox),
             // A relay cannot check the session, the packet number or the tag.
             kind::SOURCE | kind::REPAIR if self.attack.target() == Target::Relay => {
                 [&[0; 5][..], &content, &[0; 8]].concat()
