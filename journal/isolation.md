@@ -38,6 +38,15 @@ The longest single delay was 6.8 ms, and the largest process had 28 MiB.
 The decoder's limit for one call then rose from 320 to 420 µs, and `wide-repairs` was made to come just under it. Three more runs of the
 attacks that reach that limit: `wide-repairs` 0.56–0.63 ms, `jumbo-rank` 0.64–0.74, `widening` 0.41–0.45 and `epoch-churn` 0.51–0.56.
 
+### With trunks
+
+A datagram can now hold hundreds of records, so four attacks were added: `packed-records`, `short-records`, `packed-forwarded` and `false-attaches`. In one run of 2 s of
+each attack but `short-records`, at 0b28d60 on a quiet EPYC, the neighbour missed nothing. Its p99 rose by 0.1 to 0.75 ms, **except beside `packed-records`, where it rose by 5.9 ms**. A deferred
+connection's records were queued one by one, 11,000 in a burst, and that time is in nobody's slice.
+
+Dropping the rest of a datagram once the queue is full did not help; that figure was measured with it. The slices emptied the queue between bursts. Now a datagram may add only one
+record of under 32 bytes to a connection's queue. `short-records` is the worst that this leaves.
+
 ### Why three rules
 
 - **A budget alone is not enough.** An honest decoder needs several milliseconds at once after a long fade, so the bucket must be

@@ -68,13 +68,33 @@ that the library does not show.
 singly, which `in_pps` showed. It now has twice as many. The load was meant to be far cheaper than the relay, and is not: on
 loopback it pays the same kernel for the same datagrams.
 
+## With trunks
+
+`docs/performance.md` has the figures for version 3.
+
+**4,000 slow streams gained little from trunks.** They arrive in runs of four, but each packet still leaves alone. Two thirds of the time is in the kernel, which is
+about one bare forward by itself. The rest is mostly cache misses on each stream's keys, attachments and recoding buffer. No function has more than 5%.
+
+**One kernel for all the partial sums.** The relay that recodes everything called the kernel once for each sum. Three designs were timed, at window 256 among 31 streams,
+on a busy Zen 5, in µs for each packet. The machine's noise was a factor of two, so only runs that followed each other compare.
+
+| | GFNI | AVX2 |
+| --- | --- | --- |
+| one call for each sum | 4.2 to 8.0 | 15.3 |
+| four sums in registers, sharing each load (never on main) | 4.1 to 7.0 | 11.0 |
+| **a block of 24 terms is prepared once, and then added to every sum** | 3.4 to 5.3 | 6.7 to 7.8 |
+
+With 16 registers, four sums leave room for only two vectors of each, and loading their tables cost what the shared work had saved: nine instructions for each product, as before.
+The third design splits each byte into halves once, into the L1 cache, and a product then takes four. It fetches the next block meanwhile. In the whole relay on a
+quiet Zen 3 the time for each packet fell from about 18 µs to 16.5 at window 256, and from 8.8 to 7.5 at 64. That is far less than the kernel's own gain: there the window comes from memory, and the
+kernel is only half of the relay's time.
+
 ## What is left
 
 - **4,000 slow streams miss the bar.** Each packet is its own trip through the stack, as it is for the bare forwarder, and the
   hops' reports add 80,000 datagrams a second each way, which the forwarder is spared. Not answering a report when other traffic
   shows that the relay is alive would save a few percent. It was not tried, since pools steer by those answers.
-- **Without GFNI, recoding everything misses its bar.** The AVX2 kernel splits each byte into halves once for every mix, where a
-  kernel for several sums would do it once for all. Walking the window to choose what goes in a mix was also a quarter of the time
-  at window 256 on the Xeon.
+- **Recoding everything misses its bars.** Two walks over the window, to choose what goes in a combination and to complete it, are still a quarter of the codec's time.
+  Keeping the choice from one packet to the next would remove them. The tag over each recoded packet and the copies are another sixth of the relay's time.
 - **io_uring and AF_XDP were not tried.** The calls themselves are under 1% of the profile, so io_uring has nothing to save.
   AF_XDP would skip the stack, which is two thirds of the cost, but loopback cannot show what it gains on a real card.

@@ -91,6 +91,21 @@ The figures are from 32-core EPYC machines, on which Hawser costs far more than 
 
 Left: the proxies copy each datagram twice, which is about a quarter of their time. A shared hop is one thread's, so the lab starts a centre process for each 128 cranes.
 
+### The relay
+
+By turns with 0.1.0, three runs each, on a quiet EPYC without GFNI. [The figures](../docs/performance.md#version-3-against-010) are for 0b28d60.
+
+| bar | reached |
+| --- | --- |
+| 4,000 streams: 1.5 bare forwards a packet | **not reliably**: 1.66, 1.51, 1.39 (0.1.0: 1.46, 1.60, 1.51) |
+| recoding all: 2 cores at window 64, 4 at 256 | **not measured** on a quiet machine with GFNI. Window 64 took 2.8 cores on a very busy one, and 3.6 to 3.8 without GFNI (0.1.0: 4.2 to 4.6) |
+| the same at 256 without GFNI: 8 cores | **no**: 404,000 to 429,000 a second on 6.9 to 7.2 cores. The relay refused the rest as overload |
+| overload: 85% on time, whole connections, says so, recovers in 1 s | With real ends in virtual time: 93% over ten seconds, but 80% in the worst second. Whole again within 1 s. See [the entry](relay-overload.md) |
+| overload: high-priority streams first | **no**: a relay does not know priorities |
+| a neighbour keeps 99.9% and gains at most 1 ms | 20 of 21 attacks, in one run each. `packed-records` added 5.9 ms, and has been fixed since |
+
+Not tried: a relay's overload with real ends as processes; the dead cranes of `hawser bench neighbours`; `examples/flood.rs` against version 3, which only compiles.
+
 ## Issue 16: the whole port
 
 The lab has bundles, any mix of roles, stalls by second, host and pair, the figure without stalled seconds, `lab bare`, and the faults.

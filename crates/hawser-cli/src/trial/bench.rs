@@ -48,7 +48,7 @@ struct Relay {
     /// How long to measure for
     #[arg(long, value_name = "N", default_value = "5", value_parser = positive)]
     seconds: f64,
-    /// Send each packet by itself, and not in frames
+    /// Send each packet by itself, and not in frames or with the others of its trunk
     #[arg(long)]
     unbatched: bool,
     /// The relay's threads [default: the relay's own]
