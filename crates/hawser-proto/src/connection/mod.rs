@@ -30,6 +30,7 @@ use self::activity::Activity;
 use self::budgets::Budgets;
 use self::initiator::InitiatorState;
 use self::path::Hop;
+pub(crate) use self::pause::MessageCounts;
 use self::responder::Responder;
 use self::search::Search;
 use self::session::Session;

@@ -1,7 +1,18 @@
 //! What an overloaded endpoint asks of a connection: its load, and to pause some of its streams.
 
 use super::Connection;
+use crate::wire::packet::DataPacket;
 use crate::{Alarm, Priority, TimeDelta};
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct MessageCounts {
+    /// This end has numbered or delivered them.
+    pub handled: u64,
+    /// It has reported them as lost, on the peer's word that they were sent.
+    pub lost: u64,
+    /// The source packets that have arrived on all paths, whether they were read or not.
+    pub sources: u64,
+}
 
 impl Connection {
     /// Pauses the streams of this priority and below, in both directions, and resumes the others.
@@ -17,15 +28,27 @@ impl Connection {
         self.senders.paused_from.is_some_and(|from| priority >= from)
     }
 
-    /// For each priority, all the messages of its streams so far, whether they were delivered or not.
-    pub(crate) fn messages_by_priority(&self) -> [u64; Priority::ALL.len()] {
-        let mut sums = [0u64; Priority::ALL.len()];
-        for (priority, count) in
-            self.senders.message_counts().chain(self.receivers.message_counts())
+    /// For each priority, all the messages of its streams so far.
+    pub(crate) fn messages_by_priority(&self) -> [MessageCounts; Priority::ALL.len()] {
+        let mut sums = [MessageCounts::default(); Priority::ALL.len()];
+        for (priority, sent) in self.senders.message_counts() {
+            sums[priority as usize].handled = sums[priority as usize].handled.saturating_add(sent);
+        }
+        for (priority, MessageCounts { handled, lost, sources }) in self.receivers.message_counts()
         {
-            sums[priority as usize] = sums[priority as usize].saturating_add(count);
+            let sum = &mut sums[priority as usize];
+            sum.handled = sum.handled.saturating_add(handled);
+            sum.lost = sum.lost.saturating_add(lost);
+            sum.sources += sources;
         }
         sums
+    }
+
+    /// Counts a source packet as load, before the endpoint decides whether to read it.
+    pub(crate) fn count_source(&mut self, body: &[u8]) {
+        if let Ok(packet) = DataPacket::parse(body) {
+            self.receivers.count_source(packet.stream);
+        }
     }
 
     /// The longest that a message has waited between its application and here, since the last call.

@@ -4,6 +4,7 @@
 
 use super::route::Input;
 use super::{ConnectionHandle, Endpoint, Slot};
+use crate::connection::MessageCounts;
 use crate::{Priority, Time, TimeDelta};
 
 /// The load is measured over intervals of at least this long.
@@ -57,8 +58,10 @@ pub(super) struct Meter {
 pub(super) struct ConnectionLoad {
     /// For each priority, its messages a second, and its count of them at `counted_at`.
     pub rates: [f64; Priority::ALL.len()],
-    messages: [u64; Priority::ALL.len()],
+    messages: [MessageCounts; Priority::ALL.len()],
     counted_at: Time,
+    /// For each priority, its rate when it was last not paused.
+    running_rates: [f64; Priority::ALL.len()],
     /// For how many intervals it has been deferred without a break.
     deferred_for: u32,
 }
@@ -125,9 +128,23 @@ impl Endpoint {
                 (connection.messages_by_priority(), self.clock - load.counted_at);
             // Frames make one interval's count uneven, so it is averaged with the earlier ones.
             let weight = (since.as_secs_f64() / (2.0 * INTERVAL.as_secs_f64())).min(1.0);
-            for ((rate, new), old) in load.rates.iter_mut().zip(messages).zip(load.messages) {
-                let latest = new.saturating_sub(old) as f64 / since.as_secs_f64();
-                *rate += weight * (latest - *rate);
+            let rate_of = |new: u64, old: u64| new.saturating_sub(old) as f64 / since.as_secs_f64();
+            for (index, priority) in Priority::ALL.into_iter().enumerate() {
+                let (new, old) = (messages[index], load.messages[index]);
+                // A peer can claim any number of losses at no cost. So they count only as far as its
+                // sources show them, or, while it is asked to send none, as far as they did before.
+                let is_paused = connection.has_paused(priority);
+                let most_lost = if is_paused {
+                    load.running_rates[index]
+                } else {
+                    rate_of(new.sources, old.sources)
+                };
+                let latest =
+                    rate_of(new.handled, old.handled) + rate_of(new.lost, old.lost).min(most_lost);
+                load.rates[index] += weight * (latest - load.rates[index]);
+                if !is_paused {
+                    load.running_rates[index] = load.rates[index];
+                }
             }
             (load.messages, load.counted_at) = (messages, self.clock);
             let is_deferred = self.fair_queue.is_deferred(ConnectionHandle(slot));

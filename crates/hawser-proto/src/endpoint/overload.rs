@@ -31,6 +31,8 @@ const TARGET_LOAD: f64 = 0.96;
 /// While a thread is full, it pauses more streams at this load, before it falls behind again. What a
 /// stream costs rises for seconds after an overload, as its sender regains trust in its paths.
 const MAX_LOAD: f64 = 0.99;
+/// Below this load the fixed costs hide what a message costs, so the thread's capacity is not known.
+const LOW_LOAD: f64 = 0.5;
 /// A resumption has failed if the thread falls behind within this time. The next then needs a load that
 /// is lower by the margin, and that limit rises again by so much in each second.
 const TRIAL: TimeDelta = TimeDelta::from_millis(1_000);
@@ -111,7 +113,13 @@ impl Endpoint {
         } else if self.overload.unchanged_for >= RESUME_TAKES && behind_for == 0 {
             let running_rate = self.total_rate(&running);
             let room = self.overload.room(busy, running_rate);
-            if !self.resume(room) {
+            if self.resume(room) {
+                return;
+            }
+            if busy <= LOW_LOAD && room > 0.0 && !self.overload.paused.is_empty() {
+                // The figure may be from a time when the host was slow. It doubles until a stream fits.
+                self.overload.capacity *= 2.0;
+            } else {
                 self.make_room(room, &running);
             }
         }
@@ -237,8 +245,7 @@ impl Overload {
     /// The rate that may be added to a thread that has caught up, and is so `busy` with `running_rate`.
     fn room(&mut self, busy: f64, running_rate: f64) -> f64 {
         self.step = 0.0;
-        // At a low load the fixed costs would hide what a message costs.
-        if busy > 0.5 {
+        if busy > LOW_LOAD {
             self.capacity = running_rate / busy;
         }
         if busy <= TARGET_LOAD - self.caution { self.capacity * (TARGET_LOAD - busy) } else { 0.0 }

@@ -4,7 +4,7 @@ use super::{ConnectionHandle, Driver, Endpoint};
 use crate::fair_queue::TinyRecords;
 use crate::hop::Arrival;
 use crate::wire::trunk::{Record, RecordHead};
-use crate::wire::{DatagramType, Header};
+use crate::wire::{DatagramType, Header, Kind};
 use crate::{DropReason, Envelope, Group, Received};
 
 /// Something for one connection, without its bytes.
@@ -80,6 +80,9 @@ impl Endpoint {
                 self.drops.count(Err(DropReason::UnknownConnection));
                 return Err(DropReason::UnknownConnection);
             };
+            if head.kind == Kind::Source {
+                self.slots[handle.0].connection.count_source(body);
+            }
             let input = Input::Record((header.path, arrival, envelope), head);
             if self.fair_queue.is_deferred(handle) {
                 tiny.note_queued(head.member, body);

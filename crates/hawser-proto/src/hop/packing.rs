@@ -143,9 +143,10 @@ impl Packer {
 
 /// Orders the datagrams for the fewest sends. Returns how many of the first are padded, and to what size.
 fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> (usize, usize) {
-    let may_pad = layouts.iter().filter(|layout| !layout.alone);
-    let size = may_pad.map(|layout| layout.len).max().unwrap_or_default();
-    let is_in_run = |it: &Layout| !it.alone && (is_shared || it.len + LONE_PADDING >= size);
+    // `room` is the least of all the connections, so a record of one with a larger MTU may exceed it.
+    let may_pad = |it: &&Layout| !it.alone && it.len <= room;
+    let size = layouts.iter().filter(may_pad).map(|layout| layout.len).max().unwrap_or_default();
+    let is_in_run = |it: &Layout| may_pad(&it) && (is_shared || it.len + LONE_PADDING >= size);
     let count = layouts.iter().filter(|layout| is_in_run(layout)).count();
     // A path that is too thin for a run keeps its order, in which urgent packets come first.
     if count < 2 {
@@ -155,7 +156,7 @@ fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> (usize, usiz
     let run = if count == layouts.len() { count - 1 } else { count };
     // With one byte more, the last datagram is always shorter and ends the run. The next trunk may go to
     // the same address, but to another thread there, and the kernel steers a run as a whole.
-    (run, if is_shared { (size + 1).min(room.max(size)) } else { size })
+    (run, if is_shared { (size + 1).min(room) } else { size })
 }
 
 #[cfg(test)]
@@ -212,6 +213,20 @@ mod tests {
         let packed = pack(true, ROOM, &data(&[1_245, 900, 700, 100, 1_245]));
         let sizes = Vec::from_iter(packed.iter().map(|(size, _)| *size));
         assert_eq!((sizes, &packed[1].1), (vec![1_250, 1_250, 1_250, 1_249], &vec![900, 100]));
+    }
+
+    /// If the first connection's MTU is wrong, only its own records may be lost.
+    #[test]
+    fn a_jumbo_record_does_not_pad_the_others_beyond_their_mtu() {
+        let (mut packer, mut outbox) = (Packer::default(), Outbox::default());
+        for (member, room, len) in [(0, 8_956, 8_000), (1, ROOM, 1_245), (2, ROOM, 1_245)] {
+            let head = RecordHead::new(Kind::Source, Console::default(), member);
+            packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, 1));
+        }
+        let to = ([192, 0, 2, 1], 1).into();
+        packer.pack(true, &mut outbox, |_, range, _| Transmit { socket: 0, to, from: None, range });
+        let sizes = outbox.iter().map(|(_, datagram)| datagram.len() - HEAD_LEN - SHORT_TAG_LEN);
+        assert_eq!(sizes.filter(|&size| size > ROOM).count(), 1);
     }
 
     #[test]

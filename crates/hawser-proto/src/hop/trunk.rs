@@ -69,6 +69,8 @@ struct Pending {
     link: Link,
     since: Time,
     sent: bool,
+    /// A renewal was asked for after it began, so another must follow it.
+    is_outdated: bool,
 }
 
 /// The loss of the server's datagrams.
@@ -112,8 +114,10 @@ impl Trunk {
 
     /// Asks for new keys. The old ones stay in use until the new ones are confirmed.
     pub fn renew(&mut self) {
-        (self.observed_address, self.deferred_cookie, self.pending) = (None, None, None);
+        (self.observed_address, self.deferred_cookie) = (None, None);
         (self.key, self.renew_at) = (None, Time::default());
+        // The server may have moved the opener's attachment to the pending keys, and be sending under them.
+        self.pending.iter_mut().for_each(|pending| pending.is_outdated = true);
     }
 
     pub fn is_due_for_renewal(&self, now: Time) -> bool {
@@ -158,13 +162,14 @@ impl Trunk {
         scratch: &mut Vec<u8>,
     ) -> Option<Opened<'a>> {
         let opened = self.pending.as_mut()?.link.open(datagram, scratch).ok()?;
-        let Pending { cookie, link, .. } = *self.pending.take()?;
+        let Pending { cookie, link, is_outdated, .. } = *self.pending.take()?;
         tracing::debug!(path = link.header.path, server = %self.address, "trunk opened");
         self.previous = self.current.replace(link).map(Box::new);
-        self.observed_address = Some(cookie.observed_address());
+        self.observed_address = Some(cookie.observed_address()).filter(|_| !is_outdated);
         // A cookie that was asked for in doubt is no longer wanted.
         (self.key, self.deferred_cookie) = (None, None);
-        (self.openings, self.renew_at) = (self.openings + 1, now + RENEW_AFTER);
+        self.openings += 1;
+        self.renew_at = if is_outdated { now } else { now + RENEW_AFTER };
         self.loss.counters = LossCounters::default();
         Some(opened)
     }
@@ -233,8 +238,14 @@ impl Trunk {
         let (shared, claims) = (key_exchange(&key.private, &token.pool_key), token.claims());
         let link =
             Link::of_client(&Opening { shared, claims, client_key, cookie, path }, self.address);
-        self.pending =
-            Some(Box::new(Pending { client_key, cookie, link, since: now, sent: false }));
+        self.pending = Some(Box::new(Pending {
+            client_key,
+            cookie,
+            link,
+            since: now,
+            sent: false,
+            is_outdated: false,
+        }));
         self.deferred_cookie = None;
         tracing::debug!(path, server = %self.address, "cookie accepted");
     }
@@ -256,7 +267,8 @@ impl Trunk {
     }
 
     fn own_pending(&mut self, context: &ClientContext) -> Option<&mut Pending> {
-        self.pending.as_deref_mut().filter(|it| it.link.header.connection == context.id)
+        let is_own = |it: &&mut Pending| it.link.header.connection == context.id && !it.is_outdated;
+        self.pending.as_deref_mut().filter(is_own)
     }
 
     /// Sends a connection's InitialWithCookie, if one is due. Returns the bytes on the wire.

@@ -169,6 +169,9 @@ impl World {
     /// Changes how an end reaches a path, as a reload of its configuration does.
     pub fn set_route(&mut self, end: usize, path: usize, route: hawser_proto::Route) {
         self.ends[end].set_route(self.now.at, path, route);
+        if let Some(thread) = self.ends[end].thread {
+            self.set_route_on_thread(thread, end, path);
+        }
         self.drive_end(end);
     }
 

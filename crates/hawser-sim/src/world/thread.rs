@@ -59,6 +59,8 @@ struct Core {
 struct Member {
     /// Its place among the world's ends.
     host: usize,
+    /// For each path.
+    sockets: Vec<usize>,
     /// The counted work that it has paid for.
     work: Work,
 }
@@ -125,7 +127,23 @@ impl World {
         let handle = endpoint.add(now, host.config.clone(), &sockets, host.host.entropy());
         endpoint.set_wall_offset(handle, Some(core.clock.wall_offset()));
         host.streams.iter_mut().for_each(|it| it.add_to(endpoint.connection_mut(handle), now));
-        core.members.push(Member { host: end, work: Work::default() });
+        core.members.push(Member { host: end, sockets, work: Work::default() });
+    }
+
+    /// What work costs on the first thread of this end, from now on. Panics if the end has no thread.
+    pub fn thread_keys(&mut self, end: End) -> &mut ThreadKeys {
+        let thread = self.threads.iter_mut().find(|thread| thread.end == end);
+        &mut thread.expect("the end has a thread").core.keys
+    }
+
+    /// Changes the route of an end that is on a thread. It keeps its socket.
+    pub(super) fn set_route_on_thread(&mut self, thread: usize, end: usize, path: usize) {
+        let Thread { endpoint, core, .. } = &mut self.threads[thread];
+        let Some(slot) = core.members.iter().position(|member| member.host == end) else { return };
+        let (now, route) =
+            (core.clock.read(core.at.max(self.now.at)), &self.ends[end].config.paths[path].route);
+        let socket = core.members[slot].sockets[path];
+        endpoint.set_route(now, ConnectionHandle(slot), path, socket, route.clone());
     }
 
     /// Tells a thread that it has input.

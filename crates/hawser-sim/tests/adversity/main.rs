@@ -9,6 +9,7 @@ mod delegation;
 mod idle;
 mod liars;
 mod outsiders;
+mod overload;
 mod pools;
 mod relays;
 mod rig;

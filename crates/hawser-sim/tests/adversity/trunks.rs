@@ -107,3 +107,24 @@ fn both_sides_name_a_difference_of_versions() {
         assert_eq!(rig.connection(CRANE).stats().paths[FIBRE].obstacle, None);
     }
 }
+
+/// Each new token asks for a new trunk, and may do so while the relay is opening the last one.
+#[test]
+fn a_reload_of_one_token_after_another_costs_no_message() {
+    for gap_ms in [1, 5, 6, 7, 9, 11] {
+        let mut rig = centre(1, 1_000).also(Direction::Back, Priority::Normal).open();
+        let before = counts(&rig);
+        for console in (0..CRANES).map(|crane| 2 * crane + CONSOLE) {
+            let Route::Relays { token, .. } = &rig.ends[console].config.paths[FIBRE].route else {
+                panic!("there is a relay")
+            };
+            let mut claims = token.claims();
+            claims.expires += 1;
+            let route = rig.route(FIBRE, claims);
+            rig.set_route(console, FIBRE, route);
+            rig.run(gap_ms * MS);
+        }
+        rig.run(300 * MS);
+        expect_no_miss_after(&mut rig, before);
+    }
+}

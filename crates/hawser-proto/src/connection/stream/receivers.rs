@@ -3,6 +3,7 @@
 use super::reassembler::Step;
 use super::recv::RecvStream;
 use super::set::StreamSet;
+use crate::connection::MessageCounts;
 use crate::connection::budgets::{Budgets, Depth};
 use crate::connection::session::Session;
 use crate::event_queue::EventQueue;
@@ -60,6 +61,8 @@ struct Receiver {
     reopen_at: Time,
     /// The application has been told that the link is down.
     link_down: bool,
+    /// See [`MessageCounts::sources`].
+    sources: u64,
     stats: RecvStats,
 }
 
@@ -100,6 +103,7 @@ impl Receivers {
             confirmed: false,
             reopen_at: Time::default(),
             link_down: false,
+            sources: 0,
             stats: RecvStats { stream, ..RecvStats::default() },
         });
         Ok(())
@@ -268,10 +272,18 @@ impl Receivers {
         }
     }
 
-    /// Each stream's priority, and the messages that it has delivered or reported as lost.
-    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, u64)> {
-        let count = |it: &RecvStats| (it.received + it.repaired).saturating_add(it.lost);
-        self.receivers.iter().map(move |receiver| (receiver.priority, count(&receiver.stats)))
+    /// Each stream's priority and its counts.
+    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
+        self.receivers.iter().map(|&Receiver { priority, sources, ref stats, .. }| {
+            let handled = stats.received + stats.repaired;
+            (priority, MessageCounts { handled, lost: stats.lost, sources })
+        })
+    }
+
+    /// Counts a source packet that carries this stream byte.
+    pub fn count_source(&mut self, tag: u8) {
+        let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
+        self.receivers.iter_mut().find(has_tag).into_iter().for_each(|it| it.sources += 1);
     }
 
     pub fn tick(

@@ -38,6 +38,8 @@ pub struct Rig {
     pub traffic: Vec<Traffic>,
     /// The applications send nothing.
     pub quiet: bool,
+    /// A stream whose sender lies about its messages, so that its checker's verdict has no meaning.
+    pub hostile: Option<usize>,
     /// When each stream sends next.
     next_sends: Vec<Nanos>,
     /// How far each end's time daemon keeps its wall clock ahead of true time, in nanoseconds.
@@ -75,7 +77,11 @@ impl Rig {
             relay.host.clock = random_clock(&mut rng);
         }
         for host in &mut world.ends {
-            host.host.clock = random_clock(&mut rng);
+            // The ends on one thread must keep that thread's clock.
+            let clock = random_clock(&mut rng);
+            if scenario.thread(host.end).is_none() {
+                host.host.clock = clock;
+            }
             for (path, mtus) in host.config.paths.iter_mut().zip(mtus) {
                 path.mtu = mtus[host.end as usize];
             }
@@ -94,6 +100,7 @@ impl Rig {
             rng,
             traffic: vec![traffic; streams],
             quiet: false,
+            hostile: None,
             next_sends: vec![Nanos::MAX; streams],
             wall_errors: vec![0; ends],
             mtus,

@@ -70,10 +70,17 @@ impl Rig {
         count_missed(sent.filter(|it| it.stream == stream && during.contains(&it.at)))
     }
 
+    /// For each stream, the messages that have been reported as lost. Unlike the history, this covers
+    /// senders that share a thread.
+    pub fn losses(&self) -> Vec<u64> {
+        self.checkers().map(|it| it.verdict()).map(|it| it.lost + it.late_reported).collect()
+    }
+
     /// Demands the safety promises, and that no datagram was over its hop's MTU. The checker cannot
     /// judge timeliness here, because it knows only the scenario's faults and not the test's.
     pub(super) fn expect_no_breach(&self) {
-        for verdict in self.checkers().map(|checker| checker.verdict()) {
+        let honest = self.checkers().enumerate().filter(|it| Some(it.0) != self.hostile);
+        for verdict in honest.map(|(_, checker)| checker.verdict()) {
             assert_eq!(verdict.breaches(), 0, "{:?}", verdict.examples);
         }
         for (&(end, path), &longest) in &self.tap().longest {

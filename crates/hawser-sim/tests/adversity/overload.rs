@@ -1,0 +1,77 @@
+//! A thread that was overloaded for a moment resumes all its streams, whatever the overload was.
+
+use hawser_sim::scenario::ThreadKeys;
+
+use crate::rig::*;
+
+/// The main streams of `cranes` connections, with one thread for all of them at `end`. Each connection
+/// also has 50 commands a second, of high priority.
+fn port(end: End, cranes: usize) -> Rig {
+    let setup = Setup::kestrel(1).losing(0.0).streams(cranes, 2_000);
+    let mut setup = setup.also(Direction::Forward, Priority::High);
+    let keys = Some(ThreadKeys { connections: cranes, ..ThreadKeys::default() });
+    match end {
+        End::Sender => setup.scenario.sender_thread = keys,
+        End::Receiver => setup.scenario.receiver_thread = keys,
+    }
+    let mut rig = setup.build();
+    rig.traffic[cranes..].fill(Traffic { per_second: 50, lengths: 64..=64 });
+    rig.open()
+}
+
+/// For `span`, all the thread's work takes so many `times` as long, as when other programs share its core.
+fn slow_down(rig: &mut Rig, end: End, times: f64, span: Nanos) {
+    let usual = *rig.thread_keys(end);
+    let keys = rig.thread_keys(end);
+    for cost in [&mut keys.read_us, &mut keys.packet_us, &mut keys.send_us, &mut keys.message_us] {
+        *cost *= times;
+    }
+    rig.run(span);
+    *rig.thread_keys(end) = usual;
+}
+
+/// Plays a second more, and returns how many of these streams missed messages in it.
+fn still_missing(rig: &mut Rig, streams: std::ops::Range<usize>) -> usize {
+    let before = rig.losses();
+    rig.run(SECOND);
+    let after = rig.losses();
+    streams.filter(|&stream| after[stream] > before[stream]).count()
+}
+
+/// It pauses everything but one crane's commands, and those say little about what it can carry.
+#[test]
+fn a_thread_that_was_very_slow_for_two_seconds_resumes_every_stream() {
+    for end in End::BOTH {
+        let mut rig = port(end, 4);
+        slow_down(&mut rig, end, 100.0, 2 * SECOND);
+        assert_eq!(still_missing(&mut rig, 0..4), 4, "the {end} was overloaded");
+        assert_eq!(still_missing(&mut rig, 0..8), 0, "at the {end}");
+    }
+}
+
+/// The first console numbers half a million commands a second, and does not send them. That costs
+/// neither end anything.
+#[test]
+fn a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused() {
+    const CRANES: usize = 8;
+    let play = |claimed: u64| {
+        let mut rig = port(End::Receiver, CRANES);
+        rig.hostile = Some(CRANES);
+        let commands = rig.connection(CONSOLE).stats().senders[0].stream;
+        let mut losses = Vec::new();
+        for (slowness, rounds) in [(1.0, 10), (12.0, 100), (1.0, 50), (1.0, 50)] {
+            let before = rig.losses();
+            for _ in 0..rounds {
+                let now = rig.ends[CONSOLE].host.clock.read(rig.now());
+                rig.connection(CONSOLE).skip(now, commands, claimed).unwrap();
+                slow_down(&mut rig, End::Receiver, slowness, 20 * MS);
+            }
+            losses.push((1..CRANES).map(|it| rig.losses()[it] - before[it]).sum::<u64>());
+        }
+        println!("{claimed} false losses in each tick: the neighbours lost {losses:?}");
+        (losses[1], losses[3])
+    };
+    let ((honest, _), (during, after)) = (play(0), play(10_000));
+    assert!(honest > 0 && during <= honest * 5 / 4, "{during} lost, and {honest} with no lie");
+    assert_eq!(after, 0, "a second after the overload");
+}
