@@ -17,6 +17,10 @@ const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// A connection leaves the Initial to the others of its trunk for at most so many ticks in a row. Their
 /// tokens may all be refused.
 const MAX_YIELDED_TICKS: u8 = 10;
+/// A server sends a Status at most every 5 ms. A client takes one in each millisecond, and this many at once
+/// after a stall. It refuses the others, so that its thread takes them for a flood and not for honest load.
+const STATUS_INTERVAL: TimeDelta = TimeDelta::from_millis(1);
+const STATUS_BURST: u64 = 64;
 
 /// State that is shared by all the [`HopClient`]s of one path.
 pub struct ClientContext {
@@ -52,6 +56,8 @@ pub struct HopClient {
     /// Arrival time of the last authentic record from the server.
     pub heard: Option<Time>,
     pub status: RelayStatus,
+    /// When the statuses so far would have ended, at one in each [`STATUS_INTERVAL`].
+    statuses_until: Time,
     /// The server's last answer was that another process holds this end's attachment.
     pub taken: bool,
     /// See [`Trunk::wrong_version`](super::trunk::Trunk::wrong_version).
@@ -79,6 +85,7 @@ impl HopClient {
             asked_for_repairs: false,
             heard: None,
             status: RelayStatus::default(),
+            statuses_until: now,
             taken: false,
             wrong_version: false,
         }
@@ -133,6 +140,10 @@ impl HopClient {
         record: Record<'_>,
     ) -> Result<(), DropReason> {
         if record.head.kind == Kind::Status {
+            if self.statuses_until - now > STATUS_INTERVAL * STATUS_BURST {
+                return Err(DropReason::OverRate);
+            }
+            self.statuses_until = self.statuses_until.max(now) + STATUS_INTERVAL;
             let status = RelayStatus::read(&mut Reader::new(record.body))?;
             if status.taken {
                 self.taken = true;

@@ -1,5 +1,8 @@
-//! A thread that was overloaded for a moment resumes all its streams, whatever the overload was.
+//! A thread resumes all its streams after an overload, and no peer or relay can make it pause more.
 
+use std::collections::HashMap;
+
+use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::ThreadKeys;
 
 use crate::rig::*;
@@ -74,4 +77,41 @@ fn a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused() {
     let ((honest, _), (during, after)) = (play(0), play(10_000));
     assert!(honest > 0 && during <= honest * 5 / 4, "{during} lost, and {honest} with no lie");
     assert_eq!(after, 0, "a second after the overload");
+}
+
+/// Forwards only statuses. In place of the rest it sends each crane 100,000 copies a second of the first
+/// packet of this kind, cut to a few bytes. That is within the fibre's rate.
+fn flood_of(kind: u8) -> Lie {
+    let mut floods = HashMap::new();
+    let mut falsify = lies::named("false equations").unwrap()();
+    Box::new(move |truth: HopPacket| {
+        let mut packets = Vec::from_iter((truth.kind == kind::STATUS).then(|| truth.clone()));
+        if let Some(mut it) = falsify(truth.clone()).into_iter().find(|it| it.kind == kind) {
+            it.body.truncate(if kind == kind::RECODED { 16 } else { 1 });
+            floods.entry(it.to).or_insert(it);
+        }
+        if let Some(next) = floods.get_mut(&truth.to).filter(|it| it.to_receiver) {
+            while next.at < truth.at + 110 * MS {
+                packets.push(next.clone());
+                next.at += MS / 100;
+            }
+        }
+        packets
+    })
+}
+
+/// With the fibre cut, nothing is lost. A thread that took the flood for load would pause its streams.
+#[test]
+fn a_relay_that_floods_a_thread_is_no_worse_than_a_cut() {
+    for kind in [kind::STATUS, kind::CONTROL, kind::RECODED] {
+        let mut setup = Setup::kestrel(1).losing(0.0).streams(8, 2_000);
+        setup.scenario.receiver_thread =
+            Some(ThreadKeys { connections: 8, ..ThreadKeys::default() });
+        let mut rig = setup.build();
+        rig.relays[FIBRE].compromise();
+        let mut rig = rig.open();
+        rig.relays[FIBRE].liar().set_lie(Some(flood_of(kind)));
+        rig.run(SECOND);
+        assert_eq!(still_missing(&mut rig, 0..8), 0, "in a flood of kind {kind}");
+    }
 }
