@@ -101,14 +101,17 @@ accepts it. *Fix:* count the controller's silence only while the crane is hearin
 | --- | --- |
 | 1 | The claims are in the cookie's proof and in the trunk secret. |
 | 2 | The pool key is in the token. Tokens grew to 85 bytes, and must be issued again. |
-| 3 | A relay has a recoding buffer for each console, and names the console in a Recoded record. The crane's half comes with the hand-over. |
+| 3 | A relay has a recoding buffer for each console, and names the console in a Recoded record. The crane drops those that do not name its controller, and names the controller in its hop report. Each other console gets a sixteenth of the rate. *Carrying* and *wake* stay for the whole connection. |
 | 4 | The exception holds only inside the trunk's replay window. The path's window is checked before any tag, and a packet that fails is not charged to the work budget. Its time on the thread still counts against the connection's slice. |
 | 5 | A connection whose opening got no answer leaves the next Initial to the others of its trunk. Openings are 10 ms apart. |
 | 6 | A server keeps four trunks for each holder, and tries only those with the datagram's address, or else the one heard last. |
 | 7 | A client repeats its Attach while its Status is overdue. An attachment is heard only in its own trunk. The limits are specified again. |
 | 8 | Every record counts as a datagram of its own against its token's rate. A relay checks kind, direction and least length. A failed Attach is charged to the trunk's opener, and does not end the reading. |
 | 9 | All three as proposed. |
-| 10 to 18 | They are about the hand-over, which is not built yet. |
+| 10, 11, 13, 14, 15, 17 | As proposed. See [hand-over](handover.md). |
+| 12 | A *take*'s offer lasts 1 s, and the seed is replaced 500 ms after it. Replacing it only when an offer expires was not enough, since a replay can push an offer out before that. |
+| 16 | As proposed. If the crane's links come up late, the times count from the first *resume*. |
+| 18 | As proposed. A Busy that names no controller does not fail the command either. |
 
 The review called it sound that a keyless attacker cannot cut a record. That was wrong, and was found while the specification was written from the code. Towards a
 client, the tag leaves out most of each Source. The bytes that it does cover could be sent as a datagram of their own, with the same valid tag. Its Source looked cut short,

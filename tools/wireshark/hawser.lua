@@ -12,7 +12,7 @@ local KINDS = {
     [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
 local ROLES = { [0] = "initiator", "responder" }
-local VERSION, GROUP_SIZE, RECODING_REQUEST = 3, 32, 1
+local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER = 3, 32, 1, 2
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
@@ -87,6 +87,9 @@ flag("status.taken", 16, "Taken")
 flag("status.repairs", 32, "Offers repairs")
 
 number("current", 8, "Current session", base.HEX)
+number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
+number("term", 4, "Term")
+number("controller", 1, "Controller, or 255 for none")
 bytes("id", 8, "Initiation id")
 bytes("noise", nil, "Noise message")
 
@@ -192,6 +195,7 @@ local HOP_REPORT_FIELDS = {
         r:fields("recode.stream", "recode.ratio", "recode.horizon")
         if r:left() > 0 then r:field("recode.sparse") end
     end,
+    [CONTROLLER] = function(r) r:field("controller") end,
 }
 
 local function hop_report(r)
@@ -293,12 +297,12 @@ local BODIES = {
         return r:left() < SHORTEST_HOP_REPORT and relay_status(r) or hop_report(r)
     end,
     [INITIATION] = function(r)
-        r:fields("generation", "current")
+        r:fields("generation", "current", "intent", "term")
         r:field("noise", r:left() - MAC)
         r:field("mac")
     end,
     [RESPONSE] = function(r)
-        r:fields("id", "generation")
+        r:fields("id", "generation", "term", "controller")
         local busy = r:left() == MAC
         if not busy then r:field("noise", r:left() - MAC) end
         r:field("mac")

@@ -111,6 +111,9 @@ fn describe<'py>(
         Event::Refused => ("Refused", fields!(py)),
         Event::LinkDown => ("LinkDown", fields!(py)),
         Event::LinkUp => ("LinkUp", fields!(py)),
+        Event::Controller { console, is_this_end, .. } => {
+            ("Controller", fields!(py, console = console, is_this_end = is_this_end))
+        }
         Event::Alarm(it) => {
             ("Alarm", fields!(py, name = it.name(), path = it.path(), text = it.to_string()))
         }

@@ -122,6 +122,14 @@ impl Peer {
         py.detach(|| self.0.add_stream(builder)).map(drop).map_err(failed)
     }
 
+    fn take(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.0.take()).map_err(failed)
+    }
+
+    fn release(&self, py: Python<'_>) -> PyResult<()> {
+        py.detach(|| self.0.release()).map_err(failed)
+    }
+
     fn close_stream(&self, py: Python<'_>, stream: &str) -> PyResult<()> {
         py.detach(|| self.0.stream(stream).map(|stream| stream.close())).map_err(failed)
     }

@@ -91,6 +91,9 @@ typedef enum hawser_event_kind {
   // At a sender: send at most `rate_bps` from now on. See also `survives_a_cut` and `missed`. The
   // first comes soon after each new epoch.
   HAWSER_TARGET_RATE = 14,
+  // The console that `text` names is now in control of the responder. If none is, `text` is null. Each of the
+  // peer's streams gets it, at the responder and at every console.
+  HAWSER_CONTROLLER = 15,
 } hawser_event_kind;
 
 // Connections to any number of peers, carried by threads of its own. Threads may share it. It does
@@ -223,7 +226,7 @@ typedef struct hawser_event {
   uint64_t age_ns;
   // Until `hawser_now_ns` reaches this, the message is provably within its deadline.
   uint64_t valid_until_ns;
-  // What is wrong and what to do.
+  // What is wrong and what to do, or a console's name.
   const char *text;
   // The target rate in bits per second, counting only the bytes of messages.
   uint64_t rate_bps;
@@ -341,6 +344,16 @@ enum hawser_status hawser_add_stream(const struct hawser_endpoint *endpoint,
 enum hawser_status hawser_remove_stream(const struct hawser_endpoint *endpoint,
                                         const char *peer,
                                         const char *stream);
+
+// Takes control of `peer`, with all its streams, from whichever of its `consoles` has it. It waits until the peer
+// has confirmed that, and gives HAWSER_FAILED within three seconds otherwise.
+enum hawser_status hawser_take(const struct hawser_endpoint *endpoint,
+                               const char *peer);
+
+// Gives control of `peer` up. The epochs of its streams end at once. It waits for the peer to confirm that, for
+// two seconds at most.
+enum hawser_status hawser_release(const struct hawser_endpoint *endpoint,
+                                  const char *peer);
 
 // Closes each stream of `peer` as `hawser_remove_stream` does, and then the connection.
 enum hawser_status hawser_remove_peer(const struct hawser_endpoint *endpoint, const char *peer);

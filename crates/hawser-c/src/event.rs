@@ -53,6 +53,9 @@ pub enum hawser_event_kind {
     /// At a sender: send at most `rate_bps` from now on. See also `survives_a_cut` and `missed`. The
     /// first comes soon after each new epoch.
     HAWSER_TARGET_RATE = 14,
+    /// The console that `text` names is now in control of the responder. If none is, `text` is null. Each of the
+    /// peer's streams gets it, at the responder and at every console.
+    HAWSER_CONTROLLER = 15,
 }
 
 /// What a stream tells its application. The fields that its kind does not name are zero. It and all
@@ -86,7 +89,7 @@ pub struct hawser_event {
     pub age_ns: u64,
     /// Until `hawser_now_ns` reaches this, the message is provably within its deadline.
     pub valid_until_ns: u64,
-    /// What is wrong and what to do.
+    /// What is wrong and what to do, or a console's name.
     pub text: *const c_char,
     /// The target rate in bits per second, counting only the bytes of messages.
     pub rate_bps: u64,
@@ -148,6 +151,10 @@ impl Owned {
             Event::Alarm(alarm) => {
                 let text = text.insert(c_string(&alarm.to_string())).as_ptr();
                 hawser_event { text, ..of(HAWSER_ALARM) }
+            }
+            Event::Controller { console, .. } => {
+                let name = console.as_deref().map(|it| text.insert(c_string(it)).as_ptr());
+                hawser_event { text: name.unwrap_or(ptr::null()), ..of(HAWSER_CONTROLLER) }
             }
             &Event::Skipped(count) => hawser_event { count, ..of(HAWSER_SKIPPED) },
             Event::Closed => of(HAWSER_STREAM_CLOSED),

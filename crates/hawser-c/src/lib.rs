@@ -124,6 +124,28 @@ pub unsafe extern "C" fn hawser_remove_stream(
     guard(|| unsafe { find_stream(endpoint, peer, stream) }.map(|stream| stream.close()))
 }
 
+/// Takes control of `peer`, with all its streams, from whichever of its `consoles` has it. It waits until the peer
+/// has confirmed that, and gives HAWSER_FAILED within three seconds otherwise.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hawser_take(
+    endpoint: Option<&hawser_endpoint>,
+    peer: *const c_char,
+) -> hawser_status {
+    // SAFETY: the caller gives a string, or null.
+    guard(|| unsafe { find_peer(endpoint, peer) }?.take().map_err(failed))
+}
+
+/// Gives control of `peer` up. The epochs of its streams end at once. It waits for the peer to confirm that, for
+/// two seconds at most.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn hawser_release(
+    endpoint: Option<&hawser_endpoint>,
+    peer: *const c_char,
+) -> hawser_status {
+    // SAFETY: the caller gives a string, or null.
+    guard(|| unsafe { find_peer(endpoint, peer) }?.release().map_err(failed))
+}
+
 /// Closes each stream of `peer` as `hawser_remove_stream` does, and then the connection.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn hawser_remove_peer(

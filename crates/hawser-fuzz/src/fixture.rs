@@ -32,7 +32,8 @@ pub fn connection(tape: &mut Tape<'_>) -> ConnectionConfig {
         paths: (0..paths).map(path).collect(),
         id: CONNECTION,
         key: key(Role::Initiator),
-        peer: key(Role::Responder).public(),
+        peers: vec![key(Role::Responder).public().into()],
+        handover: None,
         role: Role::Initiator,
         keep_alive: TimeDelta::from_millis(tape.pick(&[250, 20, 21, 5_000])),
         generation: 0,
@@ -43,7 +44,12 @@ pub fn connection(tape: &mut Tape<'_>) -> ConnectionConfig {
 /// The configuration of the other end.
 pub fn mirror(config: &ConnectionConfig) -> ConnectionConfig {
     let role = config.role.peer();
-    ConnectionConfig { role, key: key(role), peer: key(config.role).public(), ..config.clone() }
+    ConnectionConfig {
+        role,
+        key: key(role),
+        peers: vec![key(config.role).public().into()],
+        ..config.clone()
+    }
 }
 
 fn key(role: Role) -> PrivateKey {

@@ -6,8 +6,8 @@ use std::ops::RangeInclusive;
 use std::str::FromStr;
 
 use crate::{
-    ConnectionId, MAX_PATHS, MTU_RANGE, PoolSecret, PrivateKey, PublicKey, Rate, Role, TimeDelta,
-    Token,
+    ConnectionId, Console, MAX_PATHS, MTU_RANGE, PoolSecret, PrivateKey, PublicKey, Rate, Role,
+    TimeDelta, Token,
 };
 
 /// The keep-alive intervals that a connection may have.
@@ -26,8 +26,10 @@ pub struct ConnectionConfig {
     pub role: Role,
     /// This end's private key.
     pub key: PrivateKey,
-    /// The other end's public key.
-    pub peer: PublicKey,
+    /// The other end's public key. A responder has one for each console that may control it.
+    pub peers: Vec<PeerKey>,
+    /// Present if the connection has consoles that hand it over to one another.
+    pub handover: Option<Handover>,
     /// An end with a higher generation takes the connection over from an end with a lower one.
     pub generation: u32,
     /// The operator's claim that this host's wall clock is within this much of true time. It is
@@ -39,8 +41,34 @@ pub struct ConnectionConfig {
     pub paths: Vec<PathConfig>,
 }
 
+/// The other end's public key, for the sessions between the responder and one console.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PeerKey {
+    /// The console's number, which is also in its tokens. At a console, this is its own.
+    pub console: Console,
+    /// The console's key at the responder, and the responder's key at the console.
+    pub key: PublicKey,
+}
+
+impl From<PublicKey> for PeerKey {
+    fn from(key: PublicKey) -> Self {
+        Self { console: Console::FIRST, key }
+    }
+}
+
+/// How an end takes part in hand-overs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Handover {
+    /// At a console: it starts as a standby, and so does not ask for control until it is commanded to.
+    pub standby: bool,
+    /// At the responder: a standby gets control by itself once the controller has been silent for this long.
+    pub takeover_after: Option<TimeDelta>,
+}
+
 impl ConnectionConfig {
     pub(crate) fn assert_valid(&self) {
+        let most = if self.role == Role::Responder { Console::COUNT.into() } else { 1 };
+        assert!((1..=most).contains(&self.peers.len()), "this end has 1 to {most} peers");
         let paths = &self.paths;
         assert!((1..=MAX_PATHS).contains(&paths.len()), "a connection has 1 to {MAX_PATHS} paths");
         assert!(paths.iter().all(|path| MTU_RANGE.contains(&path.mtu)), "an MTU is out of range");

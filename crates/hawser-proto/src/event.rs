@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::Range;
 
-use crate::{MAX_MESSAGE, MAX_STREAMS, Rate, StreamId, Time};
+use crate::{Console, MAX_MESSAGE, MAX_STREAMS, Rate, StreamId, Time};
 
 /// A message's number within its epoch, from zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -23,7 +23,7 @@ impl fmt::Display for Epoch {
 /// What an event is about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scope {
-    /// The whole connection. Only alarms have this scope.
+    /// The whole connection. Only alarms and changes of controller have this scope.
     Connection,
     /// One stream.
     Stream(StreamId),
@@ -79,6 +79,10 @@ pub enum ConnectionEvent {
     LinkDown,
     /// Packets from the other end arrive again.
     LinkUp,
+    /// This console is now in control of the responder, or none is. It comes after the ends of the last
+    /// controller's epochs, and before the new ones. Without a [`Handover`](crate::Handover), it is not
+    /// reported that the only console has control from the start.
+    Controller(Option<Console>),
     /// A problem that needs an operator's attention.
     Alarm(Alarm),
 }

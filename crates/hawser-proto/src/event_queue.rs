@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crate::{Alarm, ConnectionEvent, Scope, StreamId};
+use crate::{Alarm, ConnectionEvent, Console, Scope, StreamId};
 
 /// Events that wait to be polled.
 #[derive(Debug, Default)]
@@ -19,6 +19,10 @@ impl EventQueue {
 
     pub fn alarm(&mut self, alarm: Alarm) {
         self.push_scoped(Scope::Connection, ConnectionEvent::Alarm(alarm));
+    }
+
+    pub fn controller(&mut self, controller: Option<Console>) {
+        self.push_scoped(Scope::Connection, ConnectionEvent::Controller(controller));
     }
 
     fn push_scoped(&mut self, scope: Scope, event: ConnectionEvent) {

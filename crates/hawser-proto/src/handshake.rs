@@ -10,10 +10,10 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
-use crate::wire::handshake::{Initiation, Offer, PathOffer, Response};
+use crate::wire::handshake::{Initiation, Offer, PathOffer, Request, Response, Standing, Term};
 use crate::wire::packet::{DATA_OVERHEAD, SessionId};
 use crate::wire::{MAX_IP_OVERHEAD, split_tag, trunk};
-use crate::{ConnectionConfig, DropReason, MTU_RANGE};
+use crate::{ConnectionConfig, Console, DropReason, MTU_RANGE, PeerKey, PublicKey};
 
 const NOISE: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
 /// Key-derivation labels of the outer MACs. They are part of the wire format.
@@ -29,6 +29,26 @@ const EQUATION_ROOM: usize = 71;
 /// The largest symbol size whose repairs fit this MTU, also over IPv6.
 pub fn max_symbol(mtu: usize) -> usize {
     mtu - MAX_IP_OVERHEAD - trunk::OVERHEAD - DATA_OVERHEAD - EQUATION_ROOM
+}
+
+/// What the responder and one console share before any handshake.
+pub struct Pair {
+    pub console: Console,
+    /// The other end's key.
+    pub peer: PublicKey,
+    pub secret: Secret,
+}
+
+impl Pair {
+    /// One for each of an end's peers.
+    pub fn all(config: &ConnectionConfig) -> Vec<Self> {
+        let pair = |&PeerKey { console, key }| Self {
+            console,
+            peer: key,
+            secret: config.key.pair_secret(&key, config.id),
+        };
+        config.peers.iter().map(pair).collect()
+    }
 }
 
 /// The result of a handshake, the same at both ends.
@@ -84,14 +104,15 @@ impl Initiator {
     /// initiation, so an outage does not end the session.
     pub fn new(
         config: &ConnectionConfig,
-        pair: &Secret,
-        current: Option<SessionId>,
+        pair: &Pair,
+        (current, request): (Option<SessionId>, Request),
         ephemeral: Secret,
     ) -> Self {
-        let mut initiation = Initiation::head_bytes(config.generation, current);
-        let mut noise = noise(config, &initiation, ephemeral, |builder| builder.build_initiator());
+        let mut initiation = Initiation::head_bytes(config.generation, current, request);
+        let mut noise =
+            noise(config, pair, &initiation, ephemeral, |builder| builder.build_initiator());
         append_offer(&mut noise, config, &mut initiation);
-        initiation.extend(pair.mac(INITIATION_LABEL, &[&initiation]));
+        initiation.extend(pair.secret.mac(INITIATION_LABEL, &[&initiation]));
         Self { noise, initiation }
     }
 
@@ -100,7 +121,7 @@ impl Initiator {
     }
 
     /// Checks that a reply is authentic and answers this initiation.
-    pub fn verify<'a>(&self, pair: &Secret, body: &'a [u8]) -> Result<Response<'a>, DropReason> {
+    pub fn verify<'a>(&self, pair: &Pair, body: &'a [u8]) -> Result<Response<'a>, DropReason> {
         let reply = Response::parse(verified(pair, RESPONSE_LABEL, body)?)?;
         let answers = self.initiation[Initiation::HEAD_LEN..].starts_with(&reply.id);
         answers.then_some(reply).ok_or(DropReason::WrongEpoch)
@@ -122,7 +143,7 @@ impl Initiator {
 
 impl<'a> Initiation<'a> {
     /// Checks the outer MAC, and parses the body.
-    pub fn verify(pair: &Secret, body: &'a [u8]) -> Result<Self, DropReason> {
+    pub fn verify(pair: &Pair, body: &'a [u8]) -> Result<Self, DropReason> {
         Self::parse(verified(pair, INITIATION_LABEL, body)?)
     }
 
@@ -132,33 +153,37 @@ impl<'a> Initiation<'a> {
     pub fn respond(
         &self,
         config: &ConnectionConfig,
-        pair: &Secret,
+        pair: &Pair,
         seed: &Secret,
+        term: Term,
     ) -> Result<(Agreement, Vec<u8>), DropReason> {
         let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
-        let mut noise = noise(config, self.head, ephemeral, |builder| builder.build_responder());
+        let mut noise =
+            noise(config, pair, self.head, ephemeral, |builder| builder.build_responder());
         let offer = read_offer(&mut noise, config, self.message)?;
-        let mut response = Response::head_bytes(self.id, config.generation);
+        let standing = Standing { term, controller: Some(pair.console) };
+        let mut response = Response::head_bytes(self.id, config.generation, standing);
         append_offer(&mut noise, config, &mut response);
-        response.extend(pair.mac(RESPONSE_LABEL, &[&response]));
+        response.extend(pair.secret.mac(RESPONSE_LABEL, &[&response]));
         Ok((agree(&mut noise, offer), response))
     }
 
     /// The body of a Busy reply.
-    pub fn busy(&self, config: &ConnectionConfig, pair: &Secret) -> Vec<u8> {
-        let mut busy = Response::head_bytes(self.id, config.generation);
-        busy.extend(pair.mac(RESPONSE_LABEL, &[&busy]));
+    pub fn busy(&self, config: &ConnectionConfig, pair: &Pair, standing: Standing) -> Vec<u8> {
+        let mut busy = Response::head_bytes(self.id, config.generation, standing);
+        busy.extend(pair.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
     }
 }
 
-fn verified<'a>(pair: &Secret, label: &str, body: &'a [u8]) -> Result<&'a [u8], DropReason> {
+fn verified<'a>(pair: &Pair, label: &str, body: &'a [u8]) -> Result<&'a [u8], DropReason> {
     let (signed, mac) = split_tag(body)?;
-    pair.verifies(label, &[signed], mac).then_some(signed).ok_or(DropReason::Tampered)
+    pair.secret.verifies(label, &[signed], mac).then_some(signed).ok_or(DropReason::Tampered)
 }
 
 pub fn noise(
     config: &ConnectionConfig,
+    pair: &Pair,
     initiation_head: &[u8],
     ephemeral: Secret,
     build: fn(Builder<'_>) -> Result<HandshakeState, snow::Error>,
@@ -167,7 +192,7 @@ pub fn noise(
     let params = NOISE.parse().expect("a Noise protocol name");
     Builder::with_resolver(params, Box::new(Ephemeral(ephemeral)))
         .local_private_key(config.key.0.bytes())
-        .and_then(|builder| builder.remote_public_key(&config.peer.0))
+        .and_then(|builder| builder.remote_public_key(&pair.peer.0))
         .and_then(|builder| builder.prologue(&prologue))
         .and_then(build)
         .expect("KK needs only the two keys")

@@ -9,6 +9,10 @@ use crate::{Delays, DropReason, Epoch, Rate, StreamId, TimeDelta, Work};
 pub struct ConnectionStats {
     /// Whether a handshake is complete.
     pub connected: bool,
+    /// The console that is in control, as the application was last told.
+    pub controller: Option<crate::Console>,
+    /// Whether this is a console that is not in control, and that the responder answers.
+    pub standing_by: bool,
     /// Whether recent packets from the peer are arriving.
     pub link_up: bool,
     /// Whether it has nothing to send, and so sends only keep-alives.

@@ -53,8 +53,8 @@ impl Console {
     pub const COUNT: u8 = 8;
 
     /// `None` unless the number is below [`COUNT`](Self::COUNT).
-    pub fn new(number: u8) -> Option<Self> {
-        (number < Self::COUNT).then_some(Self(number))
+    pub const fn new(number: u8) -> Option<Self> {
+        if number < Self::COUNT { Some(Self(number)) } else { None }
     }
 
     pub(crate) fn from_bits(bits: u8) -> Self {

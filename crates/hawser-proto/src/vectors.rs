@@ -8,13 +8,15 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_codec::Encoder;
 
 use crate::crypto::{KeyPair, Secret, key_exchange};
-use crate::handshake::{Agreement, Initiator};
+use crate::handshake::{Agreement, Initiator, Pair};
 use crate::hop::{Answer, Attached, Link, Opening, Request, TrunkServer, sort_relays};
 use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
 use crate::testing::TestEnd;
-use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame, Tally};
-use crate::wire::handshake::Initiation;
+use crate::wire::control::{
+    Control, Echo, HandoverFrames, HighWaterMark, NameHash, StreamFrame, Tally,
+};
+use crate::wire::handshake::{self, Initiation, Intent, Standing, Term};
 use crate::wire::hop::{Attach, Cookie, HopReport, RecodingRequest, RelayStatus};
 use crate::wire::packet::StreamNumber;
 use crate::wire::report::{Arrival, PathReport, Report};
@@ -26,6 +28,8 @@ use crate::*;
 const CONNECTION: ConnectionId = ConnectionId(4007);
 const STREAM: StreamNumber = StreamNumber(258);
 const PATH: usize = 1;
+const CONSOLE: Console = Console::new(2).unwrap();
+const TERM: Term = Term(1_800_000_000);
 const NEIGHBOUR: ConnectionId = ConnectionId(4031);
 const CLIENT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 7)), 5000);
 
@@ -74,7 +78,8 @@ fn config(role: Role) -> ConnectionConfig {
     ConnectionConfig {
         id: CONNECTION,
         key: keys[role as usize].clone(),
-        peer: keys[role.peer() as usize].public(),
+        peers: vec![PeerKey { console: CONSOLE, key: keys[role.peer() as usize].public() }],
+        handover: None,
         role,
         keep_alive: DEFAULT_KEEP_ALIVE,
         generation: 3,
@@ -140,7 +145,12 @@ fn hop_report() -> HopReport {
     let config = config(Role::Initiator);
     let report = HopReport::new(&config, &config.paths[PATH], true);
     let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30), sparse: 0 };
-    HopReport { horizon: ms(33), recoding: [Some(request), None, None, None], ..report }
+    HopReport {
+        horizon: ms(33),
+        controller: CONSOLE,
+        recoding: [Some(request), None, None, None],
+        ..report
+    }
 }
 
 #[test]
@@ -249,19 +259,24 @@ fn a_pool() {
 #[test]
 fn a_session() {
     let (caller, responder) = (config(Role::Initiator), config(Role::Responder));
-    let pair = responder.key.pair_secret(&responder.peer, CONNECTION);
-    assert_eq!(pair.bytes(), &key("pair"));
-    let mut initiator = Initiator::new(&caller, &pair, None, Secret::new(key("initiator-e")));
+    let [own, pair] = [&caller, &responder].map(|config| Pair::all(config).remove(0));
+    assert_eq!(pair.secret.bytes(), &key("pair"));
+    let request = handshake::Request { intent: Intent::Take, term: Term(5) };
+    let mut initiator =
+        Initiator::new(&caller, &own, (None, request), Secret::new(key("initiator-e")));
     let initiation = vector("initiation");
     assert_eq!(initiator.initiation(), initiation);
 
     let initiation = Initiation::verify(&pair, &initiation).unwrap();
-    assert_eq!(initiation.busy(&responder, &pair), vector("busy"));
+    assert_eq!(initiation.request, request);
+    let released = Standing { term: Term(6), controller: None };
+    assert_eq!(initiation.busy(&responder, &pair, released), vector("busy"));
     let seed = Secret::new(key("responder-seed"));
-    let (theirs, response) = initiation.respond(&responder, &pair, &seed).unwrap();
+    let (theirs, response) = initiation.respond(&responder, &pair, &seed, TERM).unwrap();
     assert_eq!(response, vector("response"));
 
-    let reply = initiator.verify(&pair, &response).unwrap();
+    let reply = initiator.verify(&own, &response).unwrap();
+    assert_eq!(reply.standing, Standing { term: TERM, controller: Some(CONSOLE) });
     let ours = initiator.finish(&caller, &reply).unwrap().expect("a response, and not Busy");
     for Agreement { session, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("session-secret"));
@@ -283,11 +298,12 @@ fn a_path_with_no_relay() {
 }
 
 fn agreement() -> Agreement {
-    let (pair, seed) = (Secret::new(key("pair")), Secret::new(key("responder-seed")));
+    let (pair, seed) =
+        (Pair::all(&config(Role::Responder)).remove(0), Secret::new(key("responder-seed")));
     let initiation = vector("initiation");
     Initiation::verify(&pair, &initiation)
         .unwrap()
-        .respond(&config(Role::Responder), &pair, &seed)
+        .respond(&config(Role::Responder), &pair, &seed, TERM)
         .unwrap()
         .0
 }
@@ -331,6 +347,7 @@ fn the_initiators_frames() {
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
         wall: Some(WallOffset(-1_000_000_000)),
         report: None,
+        handover: HandoverFrames { term: None, release: true },
     };
     let (number, name) = (StreamNumber(259), NameHash::of("video"));
     let open =
@@ -372,6 +389,7 @@ fn the_responders_frames() {
         echo: None,
         wall: None,
         report: Some(Report { clock_offset, paths }),
+        handover: HandoverFrames { term: Some(TERM.next()), release: false },
     };
     let frames = [
         StreamFrame::Accept { number: STREAM, deadline: ms(50) },

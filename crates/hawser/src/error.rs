@@ -77,6 +77,15 @@ pub enum Error {
     /// Another handle gets the events of this stream, peer or endpoint.
     #[error("another handle gets the events of {0}; drop that one first")]
     Taken(String),
+    /// A command to take or to release a peer has failed.
+    #[error("peer `{peer}`: {cause}")]
+    #[non_exhaustive]
+    Handover {
+        /// The peer's name.
+        peer: String,
+        /// Why.
+        cause: hawser_proto::HandoverError,
+    },
     /// The endpoint has no file to read again.
     #[error("the endpoint was not opened from a file; use `set_peers`")]
     NoFile,

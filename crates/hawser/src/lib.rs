@@ -39,7 +39,7 @@ pub use endpoint::{
 pub use error::Error;
 #[doc(inline)]
 pub use hawser_proto::{
-    BadKey, Epoch, MAX_MESSAGE, Policy, Priority, PrivateKey, PublicKey, Role, Token,
+    BadKey, Epoch, HandoverError, MAX_MESSAGE, Policy, Priority, PrivateKey, PublicKey, Role, Token,
 };
 #[doc(inline)]
 pub use runtime::Changes;

@@ -48,6 +48,8 @@ pub struct PeerSnapshot {
     pub opened: Time,
     /// When the first of its tokens expires, in seconds since 1970.
     pub tokens_expire: Option<u64>,
+    /// The name of the console that is in control, if the connection lists its consoles and one is.
+    pub controller: Option<String>,
     /// The names of its paths, in the order of `connection.paths`.
     pub paths: Vec<String>,
     /// Where each of those paths leaves this host.

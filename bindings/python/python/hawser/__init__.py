@@ -18,6 +18,7 @@ from ._errors import (
 )
 from ._events import (
     Alarm,
+    Controller,
     EpochEnded,
     Event,
     Late,
@@ -42,6 +43,7 @@ __all__ = [
     "Closed",
     "ConfigError",
     "ConfigWarning",
+    "Controller",
     "Endpoint",
     "EpochEnded",
     "Error",

@@ -103,6 +103,14 @@ class LinkUp(Event):
 
 
 @dataclass(frozen=True, kw_only=True, slots=True)
+class Controller(Event):
+    """This console is now in control of the responder, or none is."""
+
+    console: str | None
+    is_this_end: bool
+
+
+@dataclass(frozen=True, kw_only=True, slots=True)
 class Alarm(Event):
     """An operator should read `text`. Each of the peer's streams gets it."""
 

@@ -127,6 +127,14 @@ class Peer:
         """Starts one more stream, without disturbing the others."""
         self._native.add_stream(stream)
 
+    def take(self) -> None:
+        """Takes control of the peer from whichever of its consoles has it, and waits until it has confirmed that."""
+        self._native.take()
+
+    def release(self) -> None:
+        """Gives control of the peer up, and waits until it has confirmed that."""
+        self._native.release()
+
     def close_stream(self, stream: str) -> None:
         """Closes one stream. That takes at most its deadline and half a second."""
         self._native.close_stream(stream)

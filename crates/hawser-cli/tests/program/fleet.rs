@@ -66,7 +66,7 @@ fn the_whole_port_has_two_matching_ends_for_every_connection() {
             let sent = Vec::from_iter(peer.send.into_iter().map(|it| it.name));
             let received = Vec::from_iter(peer.receive.into_iter().map(|it| it.name));
             assert_eq!(sent.len() + received.len(), 3, "{name}");
-            let end = (peer.role, key.public(), peer.public_key, sent, received);
+            let end = (peer.role, key.public(), peer.public_key.unwrap(), sent, received);
             ends.entry(peer.id).or_default().push(end);
         }
     }

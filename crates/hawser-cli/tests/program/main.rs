@@ -8,6 +8,7 @@ mod delivery;
 mod docs;
 mod fleet;
 mod generations;
+mod handover;
 mod lab;
 mod links;
 mod log;

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use hawser::config::text::Text;
-use hawser_proto::{ConnectionId, PoolSecret, Rate, Role, TokenClaims};
+use hawser_proto::{ConnectionId, Console, PoolSecret, Rate, Role, TokenClaims};
 
 use crate::secrets::{self, PRIVATE};
 
@@ -22,6 +22,9 @@ pub struct Args {
     /// Which end: initiator or responder
     #[arg(long, value_parser = Role::parse)]
     role: Role,
+    /// Which of the crane's `consoles` an initiator is, by its number
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..i64::from(Console::COUNT)))]
+    console: u8,
     /// The most that a relay takes from that end or sends to it, such as 45Mbit/s
     #[arg(long, value_parser = Rate::parse)]
     rate: Rate,
@@ -33,9 +36,15 @@ pub struct Args {
     out: Option<PathBuf>,
 }
 
-pub fn run(Args { secret_file, id, role, rate, valid_for, out }: Args) -> anyhow::Result<ExitCode> {
+pub fn run(
+    Args { secret_file, id, role, console, rate, valid_for, out }: Args,
+) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(
+        console == 0 || role == Role::Initiator,
+        "a console is an initiator; remove --console"
+    );
     let claims = TokenClaims {
-        console: Default::default(),
+        console: Console::new(console).expect("its range was checked"),
         connection: ConnectionId(id),
         role,
         rate,

@@ -46,7 +46,8 @@ impl Trial {
         let sockets = Vec::from_iter(0..config.paths.len());
         let mut ends = [0, 1].map(|end| {
             let mut config = config.clone();
-            (config.key, config.peer) = (keys[end].clone(), keys[1 - end].public());
+            (config.key, config.peers) = (keys[end].clone(), vec![keys[1 - end].public().into()]);
+            config.handover = None;
             config.role = [config.role, config.role.peer()][end];
             config.clock_error = None;
             for (index, path) in config.paths.iter_mut().enumerate() {

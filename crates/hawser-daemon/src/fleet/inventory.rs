@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use hawser::config::text::{self, Text};
 use hawser::config::{self, ConfigError};
-use hawser_proto::{Policy, Priority, Rate, TimeDelta};
+use hawser_proto::{Console, Policy, Priority, Rate, TimeDelta};
 use serde::Deserialize;
 
 use super::numbers::Numbers;
@@ -28,6 +28,9 @@ pub struct Inventory {
     pub clock_error: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub keep_alive: Option<TimeDelta>,
+    /// For the cranes that have a standby.
+    #[serde(default, with = "text::optional")]
+    pub takeover_after: Option<TimeDelta>,
     #[serde(default, with = "text::optional")]
     pub metrics: Option<SocketAddr>,
     #[serde(rename = "pool")]
@@ -128,8 +131,19 @@ impl Side {
 #[serde(deny_unknown_fields)]
 pub struct Centre {
     /// Its machines, and the cranes that each serves.
+    #[serde(default)]
     pub hosts: BTreeMap<String, Numbers>,
+    /// Its machines, and the cranes that each stands by for.
+    #[serde(default)]
+    pub standby: BTreeMap<String, Numbers>,
     pub threads: Option<NonZeroUsize>,
+}
+
+/// One machine of a centre.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CentreHost<'a> {
+    pub centre: &'a str,
+    pub host: &'a str,
 }
 
 /// Settings that differ for some cranes.
@@ -176,6 +190,7 @@ impl Inventory {
         check_names("stream", inventory.streams.iter().map(|stream| &stream.name))?;
         check_names("centre", inventory.centres.keys())?;
         let cranes = inventory.check_cranes()?;
+        inventory.check_standbys(&cranes)?;
         inventory.check_ports(&cranes)?;
         Ok(inventory)
     }
@@ -183,6 +198,43 @@ impl Inventory {
     /// The value from the last exception that sets this key for `crane`.
     pub fn exception(&self, crane: u16, key: impl Fn(&Exception) -> Option<u32>) -> Option<u32> {
         self.exceptions.iter().rev().filter(|e| e.cranes.contains(crane)).find_map(key)
+    }
+
+    /// The machines that may control `crane`, by their console numbers: its own host, and then its standbys.
+    pub fn consoles(&self, crane: u16) -> Vec<CentreHost<'_>> {
+        let with_crane = |table: fn(&Centre) -> &BTreeMap<String, Numbers>| {
+            self.centres.iter().flat_map(move |(centre, tables)| {
+                let hosts = table(tables).iter().filter(move |(_, cranes)| cranes.contains(crane));
+                hosts.map(move |(host, _)| CentreHost { centre, host })
+            })
+        };
+        with_crane(|it| &it.hosts).chain(with_crane(|it| &it.standby)).collect()
+    }
+
+    /// `cranes` is sorted.
+    fn check_standbys(&self, cranes: &[u16]) -> Result<(), ConfigError> {
+        for (centre, Centre { standby, .. }) in &self.centres {
+            check_names(&format!("centre.{centre}.standby"), standby.keys())?;
+            for (host, crane) in
+                standby.iter().flat_map(|(host, it)| it.iter().map(move |crane| (host, crane)))
+            {
+                let consoles = self.consoles(crane);
+                let problem = if cranes.binary_search(&crane).is_err() {
+                    "is in no centre's `hosts`; correct the number"
+                } else if consoles[0] == (CentreHost { centre, host }) {
+                    "is this host's own; choose another host as its standby"
+                } else if consoles.len() > Console::COUNT.into() {
+                    "has over seven standbys; remove some"
+                } else {
+                    continue;
+                };
+                return Err(ConfigError::new(
+                    format!("centre.{centre}.standby.{host}"),
+                    format!("crane {crane} {problem}"),
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Every crane, once it is known that each has one host.

@@ -7,7 +7,7 @@ use hawser::config;
 use hawser_proto::{PoolSecret, PrivateKey};
 use zeroize::Zeroizing;
 
-use super::inventory::Side;
+use super::inventory::{CentreHost, Side};
 use crate::secrets::{self, PRIVATE};
 
 /// Each secret is a keyed hash of what it is for, and so depends on nothing else in the inventory.
@@ -54,6 +54,16 @@ impl FleetKey {
             Side::Centre => "console",
         };
         PrivateKey::from_bytes(self.derive(&format!("{owner} {crane} {version}")))
+    }
+
+    /// The key of a machine that stands by for a crane.
+    pub fn standby(
+        &self,
+        crane: u16,
+        CentreHost { centre, host }: CentreHost<'_>,
+        version: u32,
+    ) -> PrivateKey {
+        PrivateKey::from_bytes(self.derive(&format!("standby {crane} {centre} {host} {version}")))
     }
 
     /// The secret of a pool of relays.

@@ -1,20 +1,20 @@
 //! From the inventory to each host's file.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hawser::config::{
-    self, ConfigError, EndpointFile, Host, PathEntry, PeerEntry, PoolEntry, ReceiveEntry,
-    RelayEntry, RelayFile, Secret, SendEntry,
+    self, ConfigError, ConsoleEntry, EndpointFile, Host, PathEntry, PeerEntry, PoolEntry,
+    ReceiveEntry, RelayEntry, RelayFile, Secret, SendEntry,
 };
-use hawser_proto::{ConnectionId, Role, TokenClaims};
+use hawser_proto::{ConnectionId, Console, Role, TokenClaims};
 use zeroize::Zeroizing;
 
-use super::inventory::{Inventory, Pool, Relays, Side, Stream};
+use super::inventory::{CentreHost, Inventory, Pool, Relays, Side, Stream};
 use super::keys::FleetKey;
 use crate::secrets;
 
@@ -49,12 +49,14 @@ pub fn plan(inventory: &Inventory, key: &FleetKey) -> Result<Plan, ConfigError> 
         }
     }
     for (centre_name, centre) in &inventory.centres {
-        for (host, cranes) in &centre.hosts {
-            for crane in cranes.iter() {
-                let file = fleet.endpoint(Side::Crane, [crane].into_iter());
-                plan.add(format!("cranes/{}.toml", crane_name(crane)), &file)?;
-            }
-            let mut file = fleet.endpoint(Side::Centre, cranes.iter());
+        for crane in centre.hosts.values().flat_map(|cranes| cranes.iter()) {
+            let file = fleet.endpoint(None, [crane].into_iter());
+            plan.add(format!("cranes/{}.toml", crane_name(crane)), &file)?;
+        }
+        for host in BTreeSet::from_iter(centre.hosts.keys().chain(centre.standby.keys())) {
+            let cranes = [&centre.hosts, &centre.standby].into_iter().filter_map(|it| it.get(host));
+            let console = CentreHost { centre: centre_name, host };
+            let mut file = fleet.endpoint(Some(console), cranes.flat_map(|cranes| cranes.iter()));
             file.threads = centre.threads;
             plan.add(format!("centres/{centre_name}/{host}.toml"), &file)?;
         }
@@ -120,8 +122,14 @@ impl<'a> Fleet<'a> {
         })
     }
 
-    fn endpoint(&self, side: Side, cranes: impl Iterator<Item = u16>) -> EndpointFile {
-        let peers = cranes.map(|crane| self.peer(side, crane)).collect();
+    /// The file of a centre's `host`, or else of a crane.
+    fn endpoint(
+        &self,
+        host: Option<CentreHost<'_>>,
+        cranes: impl Iterator<Item = u16>,
+    ) -> EndpointFile {
+        let side = host.map_or(Side::Crane, |_| Side::Centre);
+        let peers = cranes.map(|crane| self.peer(side, host, crane)).collect();
         let (metrics, pools) = (self.inventory.metrics, self.pools[&side].clone());
         // A centre may well reach all its pools through one switch. A crane must not.
         let shared_interface = side == Side::Centre;
@@ -129,7 +137,7 @@ impl<'a> Fleet<'a> {
     }
 
     /// One side's end of a crane's connection. Nothing here depends on the other cranes.
-    fn peer(&self, side: Side, crane: u16) -> PeerEntry {
+    fn peer(&self, side: Side, host: Option<CentreHost<'_>>, crane: u16) -> PeerEntry {
         let (inventory, id) = (self.inventory, ConnectionId(crane.into()));
         let (name, role, generation) = match side {
             Side::Centre => {
@@ -139,25 +147,52 @@ impl<'a> Fleet<'a> {
             Side::Crane => ("centre".to_owned(), Role::Responder, None),
         };
         let version = inventory.exception(crane, |e| e.key_version).unwrap_or_default();
-        let public_key = self.key.end(crane, side.other(), version).public();
+        let hosts = inventory.consoles(crane);
+        let number = hosts.iter().position(|&it| Some(it) == host).unwrap_or_default();
+        let key_of = |side, number: usize| match number {
+            0 => self.key.end(crane, side, version),
+            _ => self.key.standby(crane, hosts[number], version),
+        };
+        let listed = hosts.iter().enumerate().filter(|_| hosts.len() > 1);
+        let consoles =
+            Vec::from_iter(listed.map(|(number, CentreHost { centre, host })| ConsoleEntry {
+                name: format!("{centre}.{host}"),
+                public_key: key_of(Side::Centre, number).public(),
+                number: None,
+            }));
+        let lists_its_peers = side == Side::Crane && !consoles.is_empty();
+        let public_key = (!lists_its_peers).then(|| key_of(side.other(), 0).public());
+        let console = Console::new(number as u8).expect("the inventory was checked");
         let (sent, received): (Vec<_>, Vec<_>) =
             inventory.streams.iter().partition(|stream| stream.from == side);
         PeerEntry {
-            key: Some(Secret::Inline(self.key.end(crane, side, version))),
+            key: Some(Secret::Inline(key_of(side, number))),
+            consoles,
+            takeover_after: inventory.takeover_after.filter(|_| lists_its_peers),
             generation,
             keep_alive: inventory.keep_alive,
             clock_error: inventory.clock_error,
             send: sent.iter().map(|stream| stream.send_entry(side, crane)).collect(),
             receive: received.iter().map(|stream| stream.receive_entry(side, crane)).collect(),
-            paths: inventory.pools.iter().map(|pool| self.path(pool, side, id, role)).collect(),
+            paths: inventory
+                .pools
+                .iter()
+                .map(|pool| self.path(pool, side, id, (role, console)))
+                .collect(),
             ..PeerEntry::new(&name, role, id.0, public_key)
         }
     }
 
-    fn path(&self, pool: &Pool, side: Side, connection: ConnectionId, role: Role) -> PathEntry {
+    fn path(
+        &self,
+        pool: &Pool,
+        side: Side,
+        connection: ConnectionId,
+        (role, console): (Role, Console),
+    ) -> PathEntry {
         let (rate, expires) = (pool.rate, self.inventory.tokens_expire.unix_seconds());
         let secret = self.key.pool(&pool.name, pool.secret_version);
-        let token = secret.issue(TokenClaims::new(connection, role, rate, expires));
+        let token = secret.issue(TokenClaims { connection, role, console, rate, expires });
         PathEntry {
             mtu: pool.mtu,
             min_delay: pool.min_delay,

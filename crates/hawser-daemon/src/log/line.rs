@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use hawser::config::text;
+use hawser::config::{ConsoleNames, text};
 use hawser::runtime::backlog::{Record, StreamEvent};
 use hawser_proto::{ConnectionEvent, Epoch, Seq, Time};
 use serde::{Deserialize, Serialize};
@@ -138,6 +138,11 @@ pub enum Event {
     LinkDown,
     /// The other end is heard again.
     LinkUp,
+    /// Another console is in control of the responder.
+    Controller {
+        /// Its name, or null if none is in control.
+        console: Option<String>,
+    },
     /// Something that an operator should look at.
     Alarm {
         /// A fixed name for programs to match on.
@@ -274,6 +279,7 @@ impl Event {
             | Self::NewEpoch { .. }
             | Self::EpochEnded { clean: true, .. }
             | Self::LinkUp
+            | Self::Controller { .. }
             | Self::TargetRate { .. }
             | Self::ObstacleGone { .. }
             | Self::Reloaded(_)
@@ -285,8 +291,12 @@ impl Event {
         }
     }
 
-    /// The event for a record of a stream whose paths have these names.
-    pub(super) fn of_record(Record { epoch, event, .. }: Record, paths: &[String]) -> Self {
+    /// The event for a record of a stream whose paths and consoles have these names.
+    pub(super) fn of_record(
+        Record { epoch, event, .. }: Record,
+        paths: &[String],
+        consoles: &ConsoleNames,
+    ) -> Self {
         match event {
             StreamEvent::Lost { among, count } => match Numbers::new(epoch, among) {
                 all if all.count == count => Self::Lost(all),
@@ -296,14 +306,18 @@ impl Event {
                 Self::Shed { among: Numbers::new(epoch, among), shed: count }
             }
             StreamEvent::Late(range) => Self::Late(Numbers::new(epoch, range)),
-            StreamEvent::Connection(event) => Self::of_connection(event, paths),
+            StreamEvent::Connection(event) => Self::of_connection(event, paths, consoles),
             StreamEvent::Refused { count, why } => Self::Refused { count, reason: why.to_string() },
             StreamEvent::Dropped(count) => Self::LinesDropped { count },
         }
     }
 
-    /// The event for a connection event of a stream whose paths have these names.
-    pub fn of_connection(event: ConnectionEvent, paths: &[impl AsRef<str>]) -> Self {
+    /// The event for a connection event of a stream whose paths and consoles have these names.
+    pub fn of_connection(
+        event: ConnectionEvent,
+        paths: &[impl AsRef<str>],
+        consoles: &ConsoleNames,
+    ) -> Self {
         match event {
             ConnectionEvent::NewEpoch(epoch) => Self::NewEpoch { epoch },
             ConnectionEvent::EpochEnded { epoch, next, clean } => {
@@ -317,6 +331,9 @@ impl Event {
             ConnectionEvent::Refused => Self::StreamRefused,
             ConnectionEvent::LinkDown => Self::LinkDown,
             ConnectionEvent::LinkUp => Self::LinkUp,
+            ConnectionEvent::Controller(console) => {
+                Self::Controller { console: console.map(|it| consoles.of(it)) }
+            }
             ConnectionEvent::Alarm(alarm) => {
                 let path = alarm.path().and_then(|index| paths.get(index)).map(AsRef::as_ref);
                 let (message, path) = (alarm.describe(path), path.map(str::to_owned));
@@ -357,7 +374,8 @@ mod tests {
     #[test]
     fn an_alarm_names_its_path() {
         let alarm = ConnectionEvent::Alarm(Alarm::RelayQuarantined { path: 1 });
-        let Event::Alarm { alarm, path, message } = Event::of_connection(alarm, &["fibre", "5g"])
+        let Event::Alarm { alarm, path, message } =
+            Event::of_connection(alarm, &["fibre", "5g"], &ConsoleNames::default())
         else {
             panic!("not an alarm");
         };

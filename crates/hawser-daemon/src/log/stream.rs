@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use hawser::config::{PeerSettings, StreamSettings};
+use hawser::config::{ConsoleNames, PeerSettings, StreamSettings};
 use hawser::now;
 use hawser::runtime::backlog::{Backlog, Record, StreamEvent};
 use hawser_proto::{ConnectionEvent, Epoch, TargetRate, TimeDelta};
@@ -56,8 +56,13 @@ pub(crate) enum Losses {
 }
 
 impl StreamLog {
-    pub fn new(logger: &Logger, name: StreamName, paths: Vec<String>, losses: Losses) -> Self {
-        let queue = StreamQueue { name, paths, backlog: Default::default() };
+    pub fn new(
+        logger: &Logger,
+        name: StreamName,
+        (paths, consoles): (Vec<String>, ConsoleNames),
+        losses: Losses,
+    ) -> Self {
+        let queue = StreamQueue { name, paths, consoles, backlog: Default::default() };
         let limit = |(burst, interval)| RateLimit::new(burst, interval);
         Self {
             logger: logger.clone(),
@@ -78,7 +83,12 @@ impl StreamLog {
         losses: Losses,
     ) -> Self {
         let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
-        Self::new(logger, StreamName::new(&peer.name, &stream.name), paths, losses)
+        Self::new(
+            logger,
+            StreamName::new(&peer.name, &stream.name),
+            (paths, peer.consoles.clone()),
+            losses,
+        )
     }
 
     /// The stream's latest epoch, or zero before the first.
@@ -154,7 +164,7 @@ mod tests {
         let (log, writer) = Log::new();
         writer.start(out.into()).unwrap();
         let name = StreamName::new("crane", "video");
-        let mut stream = StreamLog::new(&log.logger, name, Vec::new(), losses);
+        let mut stream = StreamLog::new(&log.logger, name, Default::default(), losses);
         for number in 0..count {
             stream.write(StreamEvent::lost(only(Seq(2 * number))));
         }
@@ -186,7 +196,7 @@ mod tests {
             Vec::from_iter(BufReader::new(lines).lines().map(parse))
         });
         let (name, start) = (StreamName::new("crane", "video"), Instant::now());
-        let mut stream = StreamLog::new(&log.logger, name, Vec::new(), Losses::Exact);
+        let mut stream = StreamLog::new(&log.logger, name, Default::default(), Losses::Exact);
         for epoch in (1..=200).map(Epoch) {
             for event in [
                 ConnectionEvent::NewEpoch(epoch),

@@ -47,6 +47,7 @@ pub struct Output {
 pub(super) struct StreamQueue {
     pub name: StreamName,
     pub paths: Vec<String>,
+    pub consoles: hawser::config::ConsoleNames,
     pub backlog: Mutex<Backlog>,
 }
 
@@ -136,7 +137,8 @@ impl Writer {
                 Job::Stream(stream) => {
                     let mut backlog = std::mem::take(&mut *stream.backlog.lock());
                     while let Some(record) = backlog.pop() {
-                        let (at, event) = (record.at, Event::of_record(record, &stream.paths));
+                        let (at, event) =
+                            (record.at, Event::of_record(record, &stream.paths, &stream.consoles));
                         write(Line::new(at, Some(&stream.name), event));
                     }
                 }

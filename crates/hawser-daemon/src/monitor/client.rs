@@ -89,6 +89,17 @@ impl Target {
         self.ask(if draining { "PUT" } else { "DELETE" }, "/drain").map(drop)
     }
 
+    /// Whether it is an endpoint that could take or release this peer.
+    pub fn is_console_of(&self, peer: &str) -> bool {
+        self.get(&format!("/control/{peer}")).is_ok()
+    }
+
+    /// Makes an endpoint [take](hawser::Peer::take) or [release](hawser::Peer::release) a peer. It must have been
+    /// found on this machine, and the caller must be root or its user.
+    pub fn set_in_control(&self, peer: &str, in_control: bool) -> io::Result<()> {
+        self.ask(if in_control { "PUT" } else { "DELETE" }, &format!("/control/{peer}")).map(drop)
+    }
+
     fn ask(&self, method: &str, page: &str) -> io::Result<String> {
         let request = format!("{method} {page} HTTP/1.0\r\n\r\n");
         let answer = match &self.0 {

@@ -99,7 +99,11 @@ impl Page<'_> {
     }
 
     fn peer(&mut self, peer: &PeerStatus) {
-        self.put("up", "1 while the peer is heard on any path.", u8::from(peer.link_up));
+        self.put(
+            "up",
+            "1 while the peer is heard on any path.",
+            u8::from(peer.link_up || peer.standing_by),
+        );
         self.counters(Kind::Receiver, &peer.counts.samples());
         self.clock(peer.clock_uncertainty_ms);
         for direction in DIRECTIONS {

@@ -44,7 +44,7 @@ struct Handler {
     sampler: SamplerHandle,
     subject: Subject,
     connections: Connections,
-    /// Whether these clients may drain a relay.
+    /// Whether these clients may drain a relay, and take or release a peer.
     trusted: bool,
 }
 
@@ -138,6 +138,9 @@ impl Handler {
 
     fn answer(&self, method: &str, target: &str) -> Answer {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
+        if let Some(peer) = path.strip_prefix("/control/") {
+            return self.control(method, peer);
+        }
         match (method, path) {
             ("GET" | "HEAD", "/metrics" | "/status" | "/health" | "/ready") => {
                 self.page(path, query)
@@ -172,6 +175,23 @@ impl Handler {
             "/ready" if !status.is_ready() => plain("503 Service Unavailable", "not ready"),
             _ => plain("200 OK", "ok"),
         }
+    }
+
+    fn control(&self, method: &str, peer: &str) -> Answer {
+        let control = match &self.subject {
+            Subject::Endpoint(control) if control.is_console_of(peer) => control,
+            _ => return plain("404 Not Found", "it is not a console of that peer"),
+        };
+        let outcome = match method {
+            "GET" => Ok(()),
+            "PUT" if self.trusted => control.take(peer),
+            "DELETE" if self.trusted => control.release(peer),
+            _ => return plain("403 Forbidden", "only root or the endpoint's user, on its machine"),
+        };
+        outcome.map_or_else(
+            |error| plain("409 Conflict", &error.to_string()),
+            |()| plain("200 OK", "ok"),
+        )
     }
 
     fn drain(&self, draining: bool) -> Answer {

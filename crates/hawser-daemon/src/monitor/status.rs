@@ -115,6 +115,12 @@ pub struct PeerStatus {
     pub role: Role,
     /// Whether the peer is heard on any path.
     pub link_up: bool,
+    /// The name of the console that is in control, if the connection lists its consoles and one is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controller: Option<String>,
+    /// Whether this is a console that is not in control, and that the peer answers. This is no fault.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub standing_by: bool,
     /// Whether neither end has messages to send, so that only keep-alives flow. This is no fault.
     pub idle: bool,
     /// How far the bound on a received message's age may be above its true age.

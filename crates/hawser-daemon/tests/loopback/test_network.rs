@@ -128,11 +128,13 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
     let direction = if role == Role::Initiator { Direction::Send } else { Direction::Receive };
     PeerSettings {
         name: name(id),
+        consoles: Default::default(),
         config: ConnectionConfig {
             id: ConnectionId(id),
             role,
             key: key(role),
-            peer: key(role.peer()).public(),
+            peers: vec![key(role.peer()).public().into()],
+            handover: None,
             keep_alive: DEFAULT_KEEP_ALIVE,
             generation: 0,
             clock_error: None,

@@ -31,6 +31,7 @@ impl Fixture {
     fn round_trip(&mut self, queued: TimeDelta) {
         let (left, arrived) = (self.now, self.now + ms(10) + queued - self.ahead);
         let control = Control {
+            handover: Default::default(),
             at: arrived,
             busy: true,
             interval: TICK,

@@ -1,19 +1,40 @@
 //! The initiator's side of the handshake: when to send an initiation, and which reply to accept.
 
 use super::session::Session;
-use crate::crypto::{Entropy, Secret};
+use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
-use crate::handshake::{Agreement, Initiator};
-use crate::{Alarm, ConnectionConfig, DropReason, LINK_DOWN_AFTER, Obstacle, Time, TimeDelta};
+use crate::handover::{Candidate, SEED_LASTS, TAKE_OFFER_LASTS};
+use crate::handshake::{Agreement, Initiator, Pair};
+use crate::wire::handshake::Term;
+use crate::{
+    Alarm, ConnectionConfig, Console, DropReason, HandoverError, LINK_DOWN_AFTER, Obstacle, Time,
+    TimeDelta,
+};
 
 /// A restarted end is also refused for a moment, so only a longer refusal raises an alarm.
 const TAKEN_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// A path that fails while others work may lead to a new responder, which has taken the old one's
 /// session at that path's relay. So the path carries an initiation at this interval.
 const FAILING_PATH_INTERVAL: TimeDelta = TimeDelta::from_millis(60);
+/// A console that stands by asks who is in control at least this often, whatever its keep-alive interval.
+/// The crane counts its controller's silence by these initiations.
+pub const STANDBY_INTERVAL: TimeDelta = TimeDelta::from_millis(250);
+/// After so long with no answer, it looks for the crane as for any peer that is missing.
+const STANDBY_SILENCE: TimeDelta = TimeDelta::from_millis(1_100);
+/// For how long a command to take is sent, and for how long the answer to a release is awaited.
+const TAKE_FOR: TimeDelta = TimeDelta::from_secs(1);
+const RELEASE_FOR: TimeDelta = TimeDelta::from_secs(2);
 
 pub struct InitiatorState {
-    pair: Secret,
+    pair: Pair,
+    candidate: Candidate,
+    /// The present command's times: when it stops asking, and when it fails.
+    command: Option<[Time; 2]>,
+    pub outcome: Option<Result<(), HandoverError>>,
+    /// The term in the Response that started the session.
+    offered_term: Term,
+    /// When the last Busy came.
+    refused_at: Time,
     entropy: Entropy,
     /// Runs whenever the peer may have restarted or been replaced. The session goes on meanwhile.
     attempt: Option<Box<Initiator>>,
@@ -38,15 +59,20 @@ struct Rival {
 pub enum Reply {
     /// End the session, if there is one, and start this one.
     Agreed(Agreement),
-    /// End the session: the peer has another initiator.
-    Busy,
+    /// End the session: the peer has another initiator, or none. It names this controller.
+    Busy(Option<Console>),
     /// This responder's generation is too low to replace the present one.
     Outranked,
 }
 
 impl InitiatorState {
-    pub fn new(pair: Secret, entropy: Entropy) -> Self {
+    pub fn new(config: &ConnectionConfig, pair: Pair, entropy: Entropy) -> Self {
         Self {
+            candidate: Candidate::new(pair.console, config.handover.is_some_and(|it| it.standby)),
+            command: None,
+            outcome: None,
+            offered_term: Term::default(),
+            refused_at: Time::default(),
             pair,
             entropy,
             attempt: None,
@@ -55,6 +81,59 @@ impl InitiatorState {
             peer_generation: 0,
             outdated_peer: false,
             rival: None,
+        }
+    }
+
+    pub fn take(&mut self, now: Time) -> Result<(), HandoverError> {
+        self.candidate.take()?;
+        (self.command, self.outcome, self.attempt) = (Some([now + TAKE_FOR; 2]), None, None);
+        Ok(())
+    }
+
+    pub fn release(&mut self, now: Time) -> Result<(), HandoverError> {
+        self.candidate.release()?;
+        (self.command, self.outcome, self.attempt) = (Some([now + RELEASE_FOR; 2]), None, None);
+        Ok(())
+    }
+
+    /// Lets the candidate take in some news. An initiation that no longer says what it wants is dropped.
+    fn update(&mut self, change: impl FnOnce(&mut Candidate) -> Option<Result<(), HandoverError>>) {
+        let before = self.candidate.request();
+        if let Some(outcome) = change(&mut self.candidate) {
+            (self.command, self.outcome) = (None, Some(outcome));
+        }
+        if self.candidate.request() != before {
+            self.attempt = None;
+        }
+    }
+
+    pub fn has_released(&self) -> bool {
+        self.candidate.has_released()
+    }
+
+    /// Whether a command to take waits for an initiation with the term that a Busy has just brought.
+    pub fn must_ask_again(&self) -> bool {
+        self.candidate.is_taking() && self.attempt.is_none()
+    }
+
+    /// If it stands by: until when the crane counts as heard.
+    pub fn standing_by_until(&self) -> Option<Time> {
+        self.candidate.is_standing_by().then_some(self.refused_at + STANDBY_SILENCE)
+    }
+
+    /// Takes in a control packet of the session, which may be its first and may have a Term frame.
+    pub fn handle_control(&mut self, is_first: bool, is_alive: bool, term: Option<Term>) {
+        let offered = self.offered_term;
+        // A command to take is also done if the console turns out to be in control already.
+        if is_first || (is_alive && self.candidate.is_taking()) {
+            self.update(|it| it.handle_confirmation(offered));
+        }
+        if let Some(term) = term {
+            self.offered_term = term.max(offered);
+            self.update(|it| {
+                it.handle_term(term);
+                None
+            });
         }
     }
 
@@ -68,6 +147,14 @@ impl InitiatorState {
         taken: bool,
         events: &mut EventQueue,
     ) {
+        if let Some([_, fails_at]) = self.command.filter(|[stops_at, _]| *stops_at <= now) {
+            self.update(|it| {
+                it.stop_asking();
+                if now >= fails_at { it.give_up() } else { None }
+            });
+        }
+        let has_just_asked =
+            self.candidate.is_standing_by() && now - self.refused_at < STANDBY_INTERVAL / 2;
         let wanted = match session.filter(|session| session.liveness.is_alive(now)) {
             None => u8::MAX,
             Some(session) if !session.confirmed => 0,
@@ -78,6 +165,9 @@ impl InitiatorState {
             }
         };
         self.paths_due = if wanted == u8::MAX || now >= self.failing_paths_at { wanted } else { 0 };
+        if has_just_asked {
+            self.paths_due = 0;
+        }
         if self.paths_due != 0 {
             self.failing_paths_at = now + FAILING_PATH_INTERVAL;
         }
@@ -85,7 +175,12 @@ impl InitiatorState {
             self.attempt = None;
         } else if self.attempt.is_none() {
             let current = session.map(|session| session.agreement.session);
-            let attempt = Initiator::new(config, &self.pair, current, self.entropy.secret());
+            let attempt = Initiator::new(
+                config,
+                &self.pair,
+                (current, self.candidate.request()),
+                self.entropy.secret(),
+            );
             self.attempt = Some(Box::new(attempt));
         }
 
@@ -132,10 +227,25 @@ impl InitiatorState {
         if session.is_some() || agreement.is_some() {
             self.attempt = None;
         }
-        if agreement.is_none() {
-            self.meet_rival(now);
+        let standing = reply.standing;
+        if let Some(agreement) = agreement {
+            self.offered_term = standing.term;
+            // The command must not be reported as failed while a held confirmation could still start this session.
+            if let Some([_, fails_at]) =
+                self.command.as_mut().filter(|_| self.candidate.is_taking())
+            {
+                *fails_at = now + SEED_LASTS + TAKE_OFFER_LASTS + LINK_DOWN_AFTER;
+            }
+            return Ok(Reply::Agreed(agreement));
         }
-        Ok(agreement.map_or(Reply::Busy, Reply::Agreed))
+        self.refused_at = now;
+        self.update(|it| it.handle_busy(standing));
+        if standing.controller == Some(self.pair.console) {
+            self.meet_rival(now);
+        } else {
+            self.rival = None;
+        }
+        Ok(Reply::Busy(standing.controller))
     }
 
     fn meet_rival(&mut self, now: Time) {
@@ -143,11 +253,14 @@ impl InitiatorState {
     }
 
     /// Why the handshake does not finish, if one is running.
-    pub fn obstacle(&self) -> Option<Obstacle> {
-        self.attempt.as_ref().map(|_| match (&self.rival, self.outdated_peer) {
-            (Some(_), _) => Obstacle::Taken,
-            (None, true) => Obstacle::OldGeneration,
-            (None, false) => Obstacle::NoHandshake,
+    pub fn obstacle(&self, now: Time) -> Option<Obstacle> {
+        let is_standing_by = self.standing_by_until().is_some_and(|until| now < until);
+        self.attempt.as_ref().filter(|_| !is_standing_by).map(|_| {
+            match (&self.rival, self.outdated_peer) {
+                (Some(_), _) => Obstacle::Taken,
+                (None, true) => Obstacle::OldGeneration,
+                (None, false) => Obstacle::NoHandshake,
+            }
         })
     }
 }

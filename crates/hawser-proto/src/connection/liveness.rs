@@ -118,7 +118,7 @@ impl Liveness {
     }
 
     /// For how long the peer has shown no sign of life, although it should have.
-    fn dead_for(&self, now: Time) -> TimeDelta {
+    pub fn dead_for(&self, now: Time) -> TimeDelta {
         self.silence_since(self.alive_at, now)
     }
 
@@ -161,7 +161,16 @@ mod tests {
 
     fn control(millis: u64, interval: TimeDelta) -> Control {
         let (echo, wall, report) = (None, None, None);
-        Control { at: at(millis), busy: false, interval, report_every: TICK, echo, wall, report }
+        Control {
+            at: at(millis),
+            busy: false,
+            interval,
+            report_every: TICK,
+            echo,
+            wall,
+            report,
+            handover: Default::default(),
+        }
     }
 
     #[test]

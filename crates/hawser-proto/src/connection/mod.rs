@@ -7,12 +7,15 @@
 //! | [`Path`](path::Path) | a session | one estimator, state, congestion controller and pacer |
 //! | [`stream`] | until it is closed | numbering, deadline, encoding window or decoder |
 //!
-//! This file has the application's calls. [`receive`] handles records, and [`transmit`] writes them.
+//! This file has the application's calls. [`commands`] has those for a hand-over.
+//! [`receive`] handles records, and [`transmit`] writes them.
 
 mod activity;
 mod budgets;
+mod commands;
 mod initiator;
 mod liveness;
+mod offers;
 mod path;
 mod pause;
 mod receive;
@@ -38,13 +41,13 @@ use self::stream::{Receivers, Senders};
 use crate::clock::ClockClaims;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
-use crate::handshake::Agreement;
+use crate::handshake::{Agreement, Pair};
 use crate::hop::{FirstHop, Trunks};
 use crate::wire::control::StreamFrame;
 use crate::{
-    Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Event, MAX_MESSAGE, RecvConfig,
-    Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta,
-    WallOffset, Work,
+    Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Console, Event, MAX_MESSAGE,
+    RecvConfig, Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time,
+    TimeDelta, WallOffset, Work,
 };
 
 /// How long it stays busy after a change that the peer or a relay has to answer.
@@ -58,6 +61,8 @@ pub struct Connection {
     hops: Vec<Hop>,
     handshake: Handshake,
     session: Option<Box<Session>>,
+    /// The controller that the application was last told of.
+    controller: Option<Option<Console>>,
     /// Since when there has been no confirmed session.
     searching_since: Time,
     search: Search,
@@ -94,19 +99,23 @@ impl Connection {
         trunks: &mut Trunks,
     ) -> Self {
         let mut entropy = Entropy::new(entropy);
-        let pair = config.key.pair_secret(&config.peer, config.id);
-        let hops = FirstHop::all(now, (&config, sockets), &pair, &mut entropy, trunks);
+        let mut pairs = Pair::all(&config);
+        let hops = FirstHop::all(now, (&config, sockets), &pairs, &mut entropy, trunks);
         let hops = hops.into_iter().zip(&config.paths);
         let handshake = match config.role {
-            Role::Initiator => Handshake::Initiator(InitiatorState::new(pair, entropy.fork())),
+            Role::Initiator => {
+                Handshake::Initiator(InitiatorState::new(&config, pairs.remove(0), entropy.fork()))
+            }
             Role::Responder => {
-                Handshake::Responder(Responder::new(&config.paths, pair, entropy.fork()))
+                Handshake::Responder(Responder::new(now, &config, pairs, &mut entropy))
             }
         };
         Self {
             hops: hops.map(|(link, path)| Hop::new(link, path.rate)).collect(),
             handshake,
             session: None,
+            // Without hand-overs it is no news that the only console is in control.
+            controller: config.handover.is_none().then_some(Some(config.peers[0].console)),
             searching_since: now,
             search: Search::default(),
             activity: Activity::new(now, config.keep_alive),
@@ -323,6 +332,8 @@ impl Connection {
         let now = self.activity.last_tick();
         let mut stats = ConnectionStats {
             idle: self.activity.is_idle(),
+            controller: self.controller.flatten(),
+            standing_by: self.is_standing_by(now),
             clock_claim_dropped: self.claims.any_dropped,
             work: self.budgets.total(),
             over_budget: self.budgets.dropped_packets + self.receivers.dropped_rows(),
@@ -337,7 +348,9 @@ impl Connection {
         let peer_is_alive = self.confirmed_session().is_some_and(|it| it.liveness.is_alive(now));
         for (index, (stats, hop)) in stats.paths.iter_mut().zip(&self.hops).enumerate() {
             let handshake = match &self.handshake {
-                Handshake::Initiator(initiator) => initiator.obstacle().filter(|_| !peer_is_alive),
+                Handshake::Initiator(initiator) => {
+                    initiator.obstacle(now).filter(|_| !peer_is_alive)
+                }
                 Handshake::Responder(responder) => responder.obstacle(now, index),
             };
             let works = stats.recv.heard && stats.send.state == crate::PathState::Active;

@@ -2,13 +2,14 @@
 
 use super::initiator::Reply;
 use super::path::Packet;
+use super::responder::Situation;
 use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
 use crate::hop::{Arrival, Trunks};
 use crate::wire::control::{Control, StreamFrame};
 use crate::wire::packet::{DataPacket, RecodedPacket};
 use crate::wire::trunk::{Record, Records, counted_size};
 use crate::wire::{Header, Kind};
-use crate::{DropReason, Envelope, Received, Role, Time};
+use crate::{Console, DropReason, Envelope, Received, Role, Time};
 
 impl Connection {
     /// Handles a datagram that opens a trunk, or that answers such a one.
@@ -51,11 +52,11 @@ impl Connection {
         trunks: &mut Trunks,
     ) -> Result<(), DropReason> {
         let hop = self.hops.get_mut(path).ok_or(DropReason::UnknownConnection)?;
-        let is_for_path = hop.link.handle_record(now, arrival, record, trunks);
-        if is_for_path != Ok(true) {
+        let outcome = hop.link.handle_record(now, arrival, record, trunks);
+        let Ok(Some(console)) = outcome else {
             self.wake_if_asked(now, path);
-            return is_for_path.map(drop);
-        }
+            return outcome.map(drop);
+        };
         let Record { head, body } = record;
         let packet = Packet {
             size: counted_size(envelope.from, body.len()),
@@ -64,9 +65,11 @@ impl Connection {
         };
         hop.stats.recv.bytes += if arrival.is_duplicate { 0 } else { packet.size as u64 };
         let outcome = match head.kind {
-            Kind::Initiation => self.handle_initiation(now, path, body),
+            Kind::Initiation => self.handle_initiation(now, (path, console), body),
             Kind::Response => self.handle_response(now, body),
-            Kind::Control => self.handle_control_packet(now, path, body, packet),
+            Kind::Control => self.handle_control_packet(now, (path, console), body, packet),
+            // A relay must not be blamed for what it has mixed from another console's records.
+            _ if !self.is_peer(console) => Err(DropReason::WrongEpoch),
             Kind::Recoded => self.handle_recoded(now, path, body, packet),
             Kind::Source | Kind::Repair => self.handle_data(now, path, record, packet),
             Kind::Attach | Kind::Status => Err(DropReason::Malformed),
@@ -82,24 +85,32 @@ impl Connection {
         }
     }
 
-    fn handle_initiation(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
-        let taken = self.peer_is_present(now);
+    /// Whether a record with this console's number may belong to the session.
+    fn is_peer(&self, console: Console) -> bool {
+        !matches!(&self.handshake, Handshake::Responder(it) if it.controller() != Some(console))
+    }
+
+    fn handle_initiation(
+        &mut self,
+        now: Time,
+        origin: (usize, Console),
+        body: &[u8],
+    ) -> Result<(), DropReason> {
         let Handshake::Responder(responder) = &mut self.handshake else {
             return Err(DropReason::Malformed);
         };
-        let initiation = responder.read(now, path, body)?;
-        if self.session.as_ref().is_some_and(|it| it.agreement.session == initiation.current) {
-            return Ok(());
-        }
-        let outcome = responder.answer(now, path, &initiation, taken, &self.config);
+        let situation = Situation {
+            now,
+            config: &self.config,
+            session: self.session.as_deref(),
+            wall: self.wall,
+        };
+        let (wakes, outcome) = responder.handle_initiation(situation, origin, body);
         // An idle peer must now show that it is alive, or the new initiator may replace it.
-        self.keep_busy(now, BUSY_AFTER_CHANGE);
+        if wakes {
+            self.keep_busy(now, BUSY_AFTER_CHANGE);
+        }
         outcome
-    }
-
-    /// Whether the peer is too recently alive to be replaced by another of its generation.
-    fn peer_is_present(&self, now: Time) -> bool {
-        self.session.as_ref().is_some_and(|it| !it.liveness.may_be_replaced(now))
     }
 
     fn handle_response(&mut self, now: Time, body: &[u8]) -> Result<(), DropReason> {
@@ -108,7 +119,15 @@ impl Connection {
         };
         match initiator.handle_reply(now, &self.config, self.session.as_deref(), body)? {
             Reply::Agreed(agreement) => self.start_session(now, agreement),
-            Reply::Busy => self.end_session(now),
+            Reply::Busy(controller) => {
+                if initiator.must_ask_again() {
+                    self.activity.tick_now(now);
+                }
+                self.end_session(now);
+                if controller != Some(self.config.peers[0].console) {
+                    self.report_controller(controller);
+                }
+            }
             Reply::Outranked => return Err(DropReason::NoRoom),
         }
         Ok(())
@@ -117,15 +136,25 @@ impl Connection {
     fn handle_control_packet(
         &mut self,
         now: Time,
-        path: usize,
+        (path, console): (usize, Console),
         body: &[u8],
         packet: Packet,
     ) -> Result<(), DropReason> {
-        let taken = self.peer_is_present(now);
+        let situation = Situation {
+            now,
+            config: &self.config,
+            session: self.session.as_deref(),
+            wall: self.wall,
+        };
         if let Handshake::Responder(responder) = &mut self.handshake
-            && let Some(agreement) = responder.confirm(path, body, taken)
+            && let Some(agreement) = responder.confirm(situation, (path, console), body)
         {
             self.start_session(now, agreement);
+            self.hops.iter_mut().for_each(|hop| hop.link.set_controller(console));
+            self.report_controller(Some(console));
+        }
+        if !self.is_peer(console) {
+            return Err(DropReason::WrongEpoch);
         }
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         session.paths[path].protection.open_control(body, &mut self.frames)?;
@@ -153,6 +182,9 @@ impl Connection {
         if control.busy {
             self.activity.keep_awake(now);
         }
+        self.handle_handover_frames(now, control.handover, !was_confirmed);
+        let is_releasing = self.is_releasing();
+        let Some(session) = self.session.as_mut().filter(|_| !is_releasing) else { return Ok(()) };
 
         let (events, mut changed) = (&mut self.events, !was_confirmed);
         for frame in self.stream_frames.drain(..) {

@@ -1,13 +1,14 @@
 //! What a connection sends: the work of each tick, and the loop that fills each path.
 
 use super::activity::Tick;
+use super::initiator::STANDBY_INTERVAL;
 use super::path::CONTROL_EARLY;
 use super::{Connection, Handshake};
 use crate::hop::{PathHealth, Trunks};
 use crate::wire::Kind;
 use crate::wire::control::Control;
 use crate::wire::hop::HopReport;
-use crate::{MAX_PATHS, PathState, Role, TICK, Time, TimeDelta};
+use crate::{Console, MAX_PATHS, PathState, Role, TICK, Time, TimeDelta};
 
 /// No more stream frames are added to a control packet once it has this many bytes of frames. It
 /// then fits the smallest MTU. The other streams follow in the next packet.
@@ -24,7 +25,9 @@ impl Connection {
 
     fn send_due(&mut self, now: Time, trunks: &mut Trunks) {
         self.search_for_peer(now);
-        let tick = self.activity.poll_tick(now, self.search.idle_interval(now));
+        let standby_interval = self.standing_by_until().map(|_| STANDBY_INTERVAL);
+        let tick =
+            self.activity.poll_tick(now, self.search.idle_interval(now).or(standby_interval));
         if let Some(session) = &mut self.session {
             self.senders.prepare(now, &session.paths);
             if session.update_states(now, self.activity.is_busy(now)) && tick.is_none() {
@@ -63,8 +66,8 @@ impl Connection {
 
     /// Stays busy for a while when there is no peer, or when its control packets are overdue.
     fn search_for_peer(&mut self, now: Time) {
-        let since =
-            self.confirmed_session().map_or(self.searching_since, |it| it.liveness.overdue_at());
+        let without_session = self.standing_by_until().unwrap_or(self.searching_since);
+        let since = self.confirmed_session().map_or(without_session, |it| it.liveness.overdue_at());
         self.search.update(now, since);
         if self.search.is_calling(now) {
             self.keep_busy(now, TICK * 2);
@@ -105,8 +108,9 @@ impl Connection {
                 self.hops[index].link.take_reply_bytes() + self.poll_hop(now, index, tick, trunks);
         }
         if let Handshake::Responder(responder) = &mut self.handshake {
-            responder.send_replies(now, |index, reply| {
-                let bytes = self.hops[index].link.broadcast(Kind::Response, reply, trunks);
+            responder.send_replies(now, |index, console, reply| {
+                let bytes =
+                    self.hops[index].link.broadcast((Kind::Response, console), reply, trunks);
                 sent[index] += bytes;
                 bytes
             });
@@ -134,7 +138,7 @@ impl Connection {
             && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
             && !(self.activity.is_idle() && hop.link.is_silent(now))
         {
-            bytes += hop.link.broadcast(Kind::Initiation, initiation, trunks);
+            bytes += hop.link.broadcast((Kind::Initiation, Console::FIRST), initiation, trunks);
         }
         hop.control_budget.spend(now, bytes);
         bytes
@@ -156,6 +160,8 @@ impl Connection {
 
     fn hop_report(&self, now: Time, index: usize) -> HopReport {
         let hears_peer = self.confirmed_session().is_some_and(|it| it.liveness.link_is_up(now));
+        // A console that stands by must not make its relays wake the crane.
+        let hears_peer = hears_peer || self.is_standing_by(now);
         let mut report = HopReport::new(&self.config, &self.config.paths[index], hears_peer);
         report.tick = self.activity.announced_interval(now);
         report.horizon = self.receivers.longest_deadline().unwrap_or(report.horizon);
@@ -210,6 +216,7 @@ impl Connection {
     /// Writes one path's control frames to `self.frames`. Returns the position of the first stream
     /// frame that did not fit.
     fn write_frames(&mut self, now: Time, index: usize) -> usize {
+        let handover = self.handover_frames();
         let Some(session) = &mut self.session else { return 0 };
         let template = Control {
             at: now,
@@ -219,13 +226,16 @@ impl Connection {
             echo: None,
             wall: self.wall.filter(|_| self.config.clock_error.is_some()),
             report: None,
+            handover,
         };
         self.frames.clear();
         session.control(now, index, &template).write(&mut self.frames);
 
         self.stream_frames.clear();
-        self.senders.write_frames(now, index, &mut self.stream_frames);
-        self.receivers.write_frames(&mut self.stream_frames);
+        if !handover.release {
+            self.senders.write_frames(now, index, &mut self.stream_frames);
+            self.receivers.write_frames(&mut self.stream_frames);
+        }
         let mut next = session.paths[index].control.first_stream_frame(self.stream_frames.len());
         while let Some(frame) = self.stream_frames.get(next) {
             frame.write(now, &mut self.frames);

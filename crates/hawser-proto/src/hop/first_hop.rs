@@ -7,7 +7,8 @@ use super::listener::Listener;
 use super::pool::{PathHealth, Pool};
 use super::trunks::Trunks;
 use super::{Arrival, Via};
-use crate::crypto::{Entropy, Secret};
+use crate::crypto::Entropy;
+use crate::handshake::Pair;
 use crate::wire::hop::HopReport;
 use crate::wire::trunk::{Record, RecordHead, Records};
 use crate::wire::{Header, Kind};
@@ -27,8 +28,10 @@ pub struct FirstHop {
     /// The path's configured rate and MTU.
     rate: Rate,
     mtu: u16,
-    /// Issues tokens on a path with no relay, in place of a pool secret.
-    direct: PoolSecret,
+    /// For each peer: the secret that issues tokens on a path with no relay, in place of a pool secret.
+    direct: Vec<(Console, PoolSecret)>,
+    /// At a responder: the console that its session is with, or was last.
+    controller: Console,
     instance: u64,
     entropy: Entropy,
     side: Side,
@@ -45,7 +48,7 @@ impl FirstHop {
     pub fn all(
         now: Time,
         (config, sockets): (&ConnectionConfig, &[usize]),
-        pair: &Secret,
+        pairs: &[Pair],
         entropy: &mut Entropy,
         trunks: &mut Trunks,
     ) -> Vec<Self> {
@@ -53,11 +56,25 @@ impl FirstHop {
         assert_eq!(sockets.len(), config.paths.len(), "each path has one socket");
         let (id, role, instance) = (config.id, config.role, entropy.u64());
         let hop = |(path, &PathConfig { rate, mtu, ref route, .. }): (usize, &PathConfig)| {
-            let (direct, socket) = (PoolSecret(pair.derive("direct", &[])), sockets[path]);
-            let side = Side::Server(Listener::new(direct.clone(), rate, entropy.secret()).into());
+            let direct =
+                |pair: &Pair| (pair.console, PoolSecret(pair.secret.derive("direct", &[])));
+            let (direct, socket) = (Vec::from_iter(pairs.iter().map(direct)), sockets[path]);
+            let side = Side::Server(listener(role, &direct, rate, entropy));
+            let controller = console_of(role.peer(), pairs[0].console);
             let entropy = entropy.fork();
-            let mut hop =
-                Self { id, role, path, socket, rate, mtu, direct, instance, entropy, side };
+            let mut hop = Self {
+                id,
+                role,
+                path,
+                socket,
+                rate,
+                mtu,
+                direct,
+                controller,
+                instance,
+                entropy,
+                side,
+            };
             hop.set_route(now, socket, route.clone(), trunks);
             hop
         };
@@ -71,16 +88,17 @@ impl FirstHop {
         let (relays, token) = match route {
             Route::Relays { pool, token } => (pool, token),
             Route::Connect(address) => {
+                // One address can only be that of one peer.
+                let (console, direct) = &self.direct[0];
                 let claims = TokenClaims::new(id, role, Rate(u64::MAX), u64::MAX);
-                (vec![RelayAddress { name: String::new(), address }], self.direct.issue(claims))
+                let claims = TokenClaims { console: console_of(role, *console), ..claims };
+                (vec![RelayAddress { name: String::new(), address }], direct.issue(claims))
             }
             Route::Listen => {
                 if let Side::Client(pool) = &mut self.side {
                     pool.close(trunks);
-                    let cookie_key = self.entropy.secret();
-                    self.side = Side::Server(
-                        Listener::new(self.direct.clone(), self.rate, cookie_key).into(),
-                    );
+                    self.side =
+                        Side::Server(listener(role, &self.direct, self.rate, &mut self.entropy));
                 }
                 return;
             }
@@ -146,20 +164,21 @@ impl FirstHop {
         }
     }
 
-    /// Takes in a record of this connection. Returns whether it is for the path layer.
+    /// Takes in a record of this connection. If it is for the path layer, returns the number of its console.
     pub fn handle_record(
         &mut self,
         now: Time,
         arrival: Arrival,
         record: Record<'_>,
         trunks: &mut Trunks,
-    ) -> Result<bool, DropReason> {
+    ) -> Result<Option<Console>, DropReason> {
         if arrival.is_duplicate && !record.head.kind.is_data() {
             return Err(DropReason::Replayed);
         }
-        match (&mut self.side, arrival.via) {
+        let console = match (&mut self.side, arrival.via) {
             (Side::Client(pool), Via::Client { trunk, opening }) => {
-                pool.handle_record(now, (trunk, opening), arrival.is_duplicate, record)?
+                pool.handle_record(now, (trunk, opening), arrival.is_duplicate, record)?;
+                record.head.console
             }
             (Side::Server(listener), Via::Listener(trunk)) => {
                 let outcome =
@@ -168,8 +187,17 @@ impl FirstHop {
                 outcome?
             }
             _ => return Err(DropReason::UnknownConnection),
+        };
+        Ok((!matches!(record.head.kind, Kind::Attach | Kind::Status)).then_some(console))
+    }
+
+    /// At a responder: what it [sends](Self::send) is for this console from now on.
+    pub fn set_controller(&mut self, console: Console) {
+        if std::mem::replace(&mut self.controller, console) != console
+            && let Side::Client(pool) = &mut self.side
+        {
+            pool.report_now();
         }
-        Ok(!matches!(record.head.kind, Kind::Attach | Kind::Status))
     }
 
     /// One of its trunks has new keys, so it must attach again.
@@ -188,7 +216,7 @@ impl FirstHop {
     /// [`TICK`](crate::TICK).
     pub fn poll(&mut self, now: Time, tick: bool, report: HopReport, trunks: &mut Trunks) -> usize {
         let Side::Client(pool) = &mut self.side else { return 0 };
-        pool.poll(now, tick, report, trunks)
+        pool.poll(now, tick, HopReport { controller: self.controller, ..report }, trunks)
     }
 
     /// The bytes of the replies that an end that listens has sent since this was last called.
@@ -213,7 +241,7 @@ impl FirstHop {
         trunks: &mut Trunks,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let head = RecordHead { alone, ..self.head(kind) };
+        let head = RecordHead { alone, ..RecordHead::new(kind, self.controller, self.id.member()) };
         match &mut self.side {
             Side::Client(pool) => pool.send(head, trunks, write),
             Side::Server(listener) => listener.send(head, &mut trunks.outbox, write),
@@ -222,16 +250,19 @@ impl FirstHop {
 
     /// Sends through the standby relays too. The handshake uses this, because it is not yet known
     /// which relay the other end uses.
-    pub fn broadcast(&mut self, kind: Kind, body: &[u8], trunks: &mut Trunks) -> usize {
-        let head = self.head(kind);
+    pub fn broadcast(
+        &mut self,
+        (kind, console): (Kind, Console),
+        body: &[u8],
+        trunks: &mut Trunks,
+    ) -> usize {
+        let head = RecordHead::new(kind, console, self.id.member());
         match &mut self.side {
             Side::Client(pool) => pool.broadcast(head, body, trunks),
-            Side::Server(_) => self.send(kind, false, trunks, |out| out.extend(body)),
+            Side::Server(listener) => {
+                listener.send(head, &mut trunks.outbox, |out| out.extend(body))
+            }
         }
-    }
-
-    fn head(&self, kind: Kind) -> RecordHead {
-        RecordHead::new(kind, Console::default(), self.id.member())
     }
 
     /// Whether the last record came through the active relay, and not through a standby.
@@ -295,7 +326,24 @@ impl FirstHop {
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.side {
             Side::Client(pool) => pool.active().map(|client| client.address),
-            Side::Server(listener) => listener.attachment.as_ref().map(|it| it.address),
+            Side::Server(listener) => listener.attachment(self.controller).map(|it| it.address),
         }
     }
+}
+
+/// The number in the tokens of the end with this role, in a pair with `console`.
+fn console_of(role: Role, console: Console) -> Console {
+    if role == Role::Initiator { console } else { Console::FIRST }
+}
+
+/// The server of the end with this `role`.
+fn listener(
+    role: Role,
+    direct: &[(Console, PoolSecret)],
+    rate: Rate,
+    entropy: &mut Entropy,
+) -> Box<Listener> {
+    let clients =
+        direct.iter().map(|(console, secret)| (console_of(role.peer(), *console), secret.clone()));
+    Listener::new(&Vec::from_iter(clients), rate, entropy.secret()).into()
 }

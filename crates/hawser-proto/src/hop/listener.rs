@@ -1,4 +1,4 @@
-//! The end that listens on a path with no relay: a server with one attachment.
+//! The end that listens on a path with no relay: a server with one attachment for each peer.
 
 use super::attachment::{Attached, Attachment, Request};
 use super::server::{Answer, TrunkId, TrunkServer};
@@ -7,7 +7,8 @@ use crate::wire::hop::RelayStatus;
 use crate::wire::trunk::{Record, RecordHead};
 use crate::wire::{DatagramType, Header, Kind};
 use crate::{
-    ConnectionId, DropReason, Obstacle, Outbox, PoolSecret, Rate, Received, Time, TimeDelta,
+    ConnectionId, Console, DropReason, Obstacle, Outbox, PoolSecret, Rate, Received, Time,
+    TimeDelta,
 };
 
 /// Silence after which the client counts as gone: four hop reports.
@@ -30,21 +31,30 @@ const ANY_DATE: u64 = 0;
 
 pub struct Listener {
     pub server: TrunkServer,
-    pub attachment: Option<Attachment>,
+    /// By the number of the client's console, which is 0 if the client is the responder.
+    attachments: Vec<Option<Attachment>>,
     pub wake_requested: bool,
     wrong_version_until: Time,
 }
 
 impl Listener {
-    /// `direct` is the secret of the path's tokens, and `rate` its configured rate.
-    pub fn new(direct: PoolSecret, rate: Rate, cookie_key: Secret) -> Self {
+    /// `direct` has the secret of each client's tokens, and `rate` is the path's configured rate.
+    pub fn new(direct: &[(Console, PoolSecret)], rate: Rate, cookie_key: Secret) -> Self {
         let cookie_rate = rate.scaled(COOKIE_REPLY_SHARE).min(COOKIE_REPLY_RATE);
+        let (consoles, secrets): (Vec<_>, _) = direct.iter().cloned().unzip();
+        let last = consoles.iter().max().map_or(0, |console| console.number());
+        let mut server = TrunkServer::new(secrets, cookie_key, Some(cookie_rate));
+        server.consoles = consoles;
         Self {
-            server: TrunkServer::new(vec![direct], cookie_key, Some(cookie_rate)),
-            attachment: None,
+            server,
+            attachments: (0..=last).map(|_| None).collect(),
             wake_requested: false,
             wrong_version_until: Time::default(),
         }
+    }
+
+    pub fn attachment(&self, console: Console) -> Option<&Attachment> {
+        self.attachments.get(usize::from(console.number()))?.as_ref()
     }
 
     /// Handles an Initial or an InitialWithCookie.
@@ -62,9 +72,12 @@ impl Listener {
         if let Err(DropReason::WrongVersion) = caller {
             self.wrong_version_until = now + WRONG_VERSION_FOR;
         }
-        match self.server.answer(now, &caller?, self.attachment.as_ref(), outbox)? {
+        let caller = caller?;
+        let console = caller.initial.claims.console;
+        let attachment = self.attachments[usize::from(console.number())].as_ref();
+        match self.server.answer(now, &caller, attachment, outbox)? {
             Answer::CookieSent => {}
-            Answer::Kept => self.send_status(now, STATUS, outbox),
+            Answer::Kept => self.send_status(now, console, STATUS, outbox),
             Answer::Opened(request) => {
                 self.server.sweep(now);
                 self.attach(now, request, outbox)?;
@@ -73,26 +86,29 @@ impl Listener {
         Ok(())
     }
 
-    /// Checks that a record is from the client that is attached, and handles it if it is the hop's own.
+    /// Checks that a record is from a client that is attached, and handles it if it is the hop's own. Returns
+    /// the client's console.
     pub fn handle_record(
         &mut self,
         now: Time,
         (trunk, connection): (TrunkId, ConnectionId),
         Record { head, body }: Record<'_>,
         outbox: &mut Outbox,
-    ) -> Result<(), DropReason> {
+    ) -> Result<Console, DropReason> {
         if head.kind == Kind::Attach {
             let request = self.server.check_attach(ANY_DATE, trunk, connection, body)?;
-            return self.attach(now, request, outbox);
+            let console = request.claims.console;
+            return self.attach(now, request, outbox).map(|()| console);
         }
-        let attachment = self.attachment.as_mut().filter(|attachment| attachment.uses(trunk));
+        let attachment = self.attachments.iter_mut().flatten().find(|it| it.uses(trunk));
         let attachment = attachment.ok_or(DropReason::UnknownConnection)?;
         attachment.note_record(now, trunk);
+        let console = attachment.claims.console;
         if head.kind == Kind::Status {
             attachment.handle_report(body)?;
-            self.send_status(now, STATUS, outbox);
+            self.send_status(now, console, STATUS, outbox);
         }
-        Ok(())
+        Ok(console)
     }
 
     fn attach(
@@ -101,33 +117,44 @@ impl Listener {
         request: Request,
         outbox: &mut Outbox,
     ) -> Result<(), DropReason> {
-        let attached = self.server.attach(now, request, &mut self.attachment, outbox)?;
+        let console = request.claims.console;
+        let slot = &mut self.attachments[usize::from(console.number())];
+        let attached = self.server.attach(now, request, slot, outbox)?;
         if attached != Attached::Contested {
             self.wake_requested |= attached == Attached::NewProcess;
-            self.send_status(now, STATUS, outbox);
+            self.send_status(now, console, STATUS, outbox);
             return Ok(());
         }
         // An idle client must now show that it is alive.
-        if self.attachment.as_ref().is_some_and(Attachment::is_idle) {
-            self.send_status(now, RelayStatus { wake: true, ..STATUS }, outbox);
+        if self.attachment(console).is_some_and(Attachment::is_idle) {
+            self.send_status(now, console, RelayStatus { wake: true, ..STATUS }, outbox);
             self.wake_requested = true;
         }
         Err(DropReason::NoRoom)
     }
 
-    fn send_status(&mut self, now: Time, status: RelayStatus, outbox: &mut Outbox) {
-        if let Some(attachment) = &mut self.attachment {
+    fn send_status(
+        &mut self,
+        now: Time,
+        console: Console,
+        status: RelayStatus,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(attachment) = &mut self.attachments[usize::from(console.number())] {
             attachment.send_status(now, status, &mut self.server, outbox);
         }
     }
 
+    /// Sends a record to the client that its head names.
     pub fn send(
         &mut self,
         head: RecordHead,
         outbox: &mut Outbox,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        self.attachment.as_ref().map_or(0, |it| it.send(head, &mut self.server, outbox, write))
+        let attachment =
+            self.attachments.get(usize::from(head.console.number())).and_then(Option::as_ref);
+        attachment.map_or(0, |it| it.send(head, &mut self.server, outbox, write))
     }
 
     /// Why no client is heard, if none is.
@@ -135,6 +162,6 @@ impl Listener {
         let is_heard = |it: &Attachment| now - it.heard <= GONE_AFTER + it.idle_allowance();
         let is_wrong_version = now < self.wrong_version_until;
         let obstacle = if is_wrong_version { Obstacle::WrongVersion } else { Obstacle::NoContact };
-        (!self.attachment.as_ref().is_some_and(is_heard)).then_some(obstacle)
+        (!self.attachments.iter().flatten().any(is_heard)).then_some(obstacle)
     }
 }

@@ -49,7 +49,7 @@ pub use trunks::{TrunkIndex, Trunks};
 pub use {link::Link, link::Opening, order::sort as sort_relays};
 
 use crate::wire::hop::HopReport;
-use crate::{ConnectionConfig, LINK_DOWN_AFTER, PathConfig, TICK, TimeDelta};
+use crate::{ConnectionConfig, Console, LINK_DOWN_AFTER, PathConfig, TICK, TimeDelta};
 
 /// A client replaces a trunk's keys this often, long before they reach the usage limits of AES-GCM
 /// (RFC 9001, section 6.6).
@@ -88,6 +88,7 @@ impl HopReport {
             horizon: LINK_DOWN_AFTER,
             loss: 0.0,
             tick: TICK,
+            controller: Console::FIRST,
             recoding: Default::default(),
         }
     }

@@ -345,6 +345,11 @@ impl Pool {
         }
     }
 
+    /// Sends every relay a hop report at the next tick.
+    pub fn report_now(&mut self) {
+        clients(&mut self.members).for_each(HopClient::report_now);
+    }
+
     /// Whether the relay that sent the last record asks this end to wake up.
     pub fn take_wake_request(&mut self) -> bool {
         let client = self.members.get_mut(self.last).and_then(|member| member.client.as_mut());

@@ -46,6 +46,8 @@ pub struct TrunkId {
 
 pub struct TrunkServer {
     pub secrets: Vec<PoolSecret>,
+    /// At a responder that listens: the only console that each secret admits.
+    pub consoles: Vec<Console>,
     /// Random for each process, so that cookies from before a restart are invalid.
     cookie_key: Secret,
     trunks: Slab<ServerTrunk>,
@@ -98,6 +100,7 @@ impl TrunkServer {
     pub fn new(secrets: Vec<PoolSecret>, cookie_key: Secret, cookie_rate: Option<Rate>) -> Self {
         Self {
             secrets,
+            consoles: Vec::new(),
             cookie_key,
             trunks: Slab::new(),
             by_opener: FxHashMap::default(),
@@ -146,7 +149,9 @@ impl TrunkServer {
         proves: impl Fn(&Secret) -> bool,
     ) -> Result<usize, DropReason> {
         let secret = self.secrets.iter().position(|secret| proves(&secret.token_key(claims)));
-        let secret = secret.filter(|_| (claims.connection, claims.role) == holder);
+        let admits =
+            |&index: &usize| self.consoles.get(index).is_none_or(|&it| it == claims.console);
+        let secret = secret.filter(admits).filter(|_| (claims.connection, claims.role) == holder);
         let secret = secret.ok_or(DropReason::WrongToken)?;
         if claims.expires <= unix_seconds { Err(DropReason::ExpiredToken) } else { Ok(secret) }
     }

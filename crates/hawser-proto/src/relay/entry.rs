@@ -9,6 +9,7 @@ use super::overload::Rank;
 use super::recoding::{Plan, Recoding};
 use crate::hop::{Attachment, TrunkId, TrunkServer};
 use crate::interleaving::EncodingWindow;
+use crate::pacer::Pacer;
 use crate::wire::Kind;
 use crate::wire::hop::{RecodingRequest, RelayStatus};
 use crate::wire::packet::DataPacket;
@@ -28,6 +29,9 @@ const MAX_SPARSE_HORIZON: TimeDelta = TimeDelta::from_millis(500);
 /// The relay offers sparse repairs to an end whose datagrams are lost less often than this. It cannot repair
 /// what it never got.
 const CLEAN_FIRST_HOP: f64 = 0.002;
+/// A console that is not in control may use one part in this many of the responder's hop. That is enough for a
+/// handshake, and it cannot fill the queue that the controller's packets wait in.
+const STANDBY_RATE_DIVISOR: u64 = 16;
 
 /// What an entry needs to send.
 pub struct Sending<'a> {
@@ -58,6 +62,8 @@ struct End {
     /// For what it sends, and the end that this was last forwarded to.
     recoding: Recoding,
     receiver: Option<EndIndex>,
+    /// Limits what a console sends while it is not in control.
+    standby: Pacer,
 }
 
 impl ForwardingEntry {
@@ -73,7 +79,14 @@ impl ForwardingEntry {
     pub fn find_or_add(&mut self, role: Role, console: Console) -> EndIndex {
         self.find(role, console).unwrap_or_else(|| {
             let recoding = Recoding::default();
-            self.ends.push(End { role, console, attachment: None, recoding, receiver: None });
+            self.ends.push(End {
+                role,
+                console,
+                attachment: None,
+                recoding,
+                receiver: None,
+                standby: Pacer::new(Rate(0)),
+            });
             EndIndex(self.ends.len() - 1)
         })
     }
@@ -143,16 +156,34 @@ impl ForwardingEntry {
     /// The end that a record is for, and its head from here on. The responder names a console, and an
     /// initiator's token does.
     pub fn route(
-        &self,
+        &mut self,
+        now: Time,
         author: EndIndex,
-        head: RecordHead,
+        Record { head, body }: Record<'_>,
     ) -> Result<(EndIndex, RecordHead), DropReason> {
         let End { role, console, .. } = self.ends[author.0];
-        let (receiver, console) = match role {
-            Role::Initiator => (self.find(Role::Responder, Console::default()), console),
-            Role::Responder => (self.find(Role::Initiator, head.console), head.console),
-        };
-        Ok((receiver.ok_or(DropReason::NoPeer)?, RecordHead { console, ..head }))
+        if role == Role::Responder {
+            // Its next hop report will say the same, but may be lost.
+            if let Some(own) =
+                self.attachment(author).as_mut().filter(|_| head.kind == Kind::Control)
+            {
+                own.report.controller = head.console;
+            }
+            return Ok((self.find(Role::Initiator, head.console).ok_or(DropReason::NoPeer)?, head));
+        }
+        let receiver = self.find(Role::Responder, Console::FIRST).ok_or(DropReason::NoPeer)?;
+        if let Some(next) =
+            self.ends[receiver.0].attachment.as_ref().filter(|it| it.report.controller != console)
+        {
+            let (rate, bytes) =
+                (next.claims.rate.min(next.report.rate), counted_size(next.address, body.len()));
+            let standby = &mut self.ends[author.0].standby;
+            standby.set_rate(Rate(rate.0 / STANDBY_RATE_DIVISOR));
+            if !standby.admit(now, bytes, INBOUND_BURST) {
+                return Err(DropReason::OverRate);
+            }
+        }
+        Ok((receiver, RecordHead { console, ..head }))
     }
 
     /// Sends a record on with its body unchanged.

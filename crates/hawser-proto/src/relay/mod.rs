@@ -217,7 +217,7 @@ impl Relay {
             entry.send_status(author, &self.admission, out);
             return Err(DropReason::NoRoom);
         }
-        let ((receiver, head), mode) = (entry.route(author, record.head)?, self.recode);
+        let ((receiver, head), mode) = (entry.route(now, author, record)?, self.recode);
         let replaces_all = matches!(mode, Recode::All { .. });
         if !(kind.is_data() && replaces_all && entry.recoding(author).is_within_budget(arrived)) {
             entry.forward(receiver, Record { head, ..record }, out)?;

@@ -7,15 +7,15 @@ use std::net::SocketAddr;
 
 use snow::HandshakeState;
 
-use crate::crypto::{Entropy, Keyring, Secret, TAG_LEN};
-use crate::handshake::{Agreement, agree, noise};
+use crate::crypto::{Entropy, Keyring, TAG_LEN};
+use crate::handshake::{Agreement, Pair, agree, noise};
 use crate::hop::{FirstHop, Trunks};
 use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
 use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
-use crate::wire::handshake::Offer;
+use crate::wire::handshake::{Initiation, Offer, Request, Response, Standing, Term};
 use crate::wire::hop::{HopReport, RecodingRequest};
-use crate::wire::packet::{DataPacket, SessionTag, StreamNumber};
+use crate::wire::packet::{DataPacket, SessionId, SessionTag, StreamNumber};
 use crate::wire::report::{PathReport, Report};
 use crate::wire::trunk::RecordHead;
 use crate::wire::{DatagramType, FIRST_NUMBER, Header, Kind};
@@ -80,8 +80,8 @@ impl TestHops {
     /// Creates the hops of an end with this configuration. The socket of each path has the path's index.
     pub fn new(config: &ConnectionConfig, entropy: [u8; 32]) -> Self {
         let (mut trunks, sockets) = (Trunks::default(), Vec::from_iter(0..config.paths.len()));
-        let (pair, entropy) = (pair(config), &mut Entropy::new(entropy));
-        let hops = FirstHop::all(Time::default(), (config, &sockets), &pair, entropy, &mut trunks);
+        let (pairs, entropy) = (Pair::all(config), &mut Entropy::new(entropy));
+        let hops = FirstHop::all(Time::default(), (config, &sockets), &pairs, entropy, &mut trunks);
         Self { config: config.clone(), hops, trunks, recoding: None }
     }
 
@@ -106,9 +106,11 @@ impl TestHops {
         };
         let own =
             records.filter(|it| it.head.member == self.config.id.member() && !arrival.is_duplicate);
-        own.filter(|&record| hop.handle_record(now, arrival, record, trunks) == Ok(true))
-            .map(|it| HopPayload { kind: it.head.kind as u8, path, body: it.body.to_vec() })
-            .collect()
+        own.filter(|&record| {
+            hop.handle_record(now, arrival, record, trunks).is_ok_and(|it| it.is_some())
+        })
+        .map(|it| HopPayload { kind: it.head.kind as u8, path, body: it.body.to_vec() })
+        .collect()
     }
 
     /// Sends the hop layer's own packets.
@@ -190,7 +192,7 @@ impl TestHops {
 /// need a session return no bytes until there is one.
 pub struct TestPeer {
     config: ConnectionConfig,
-    pair: Secret,
+    pair: Pair,
     entropy: Entropy,
     initiated: Option<HandshakeState>,
     agreement: Option<Agreement>,
@@ -297,9 +299,10 @@ impl TestPeer {
 
     /// A handshake initiation with any bytes as its offer.
     pub fn initiation(&mut self, generation: u32, current: u64, offer: &[u8]) -> Vec<u8> {
-        let head = [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat();
-        let mut noise =
-            noise(&self.config, &head, self.entropy.secret(), |it| it.build_initiator());
+        let head = Initiation::head_bytes(generation, Some(SessionId(current)), Request::default());
+        let mut noise = noise(&self.config, &self.pair, &head, self.entropy.secret(), |it| {
+            it.build_initiator()
+        });
         let initiation = [head, write_message(&mut noise, offer)].concat();
         self.initiated = Some(noise);
         self.sign("initiation", &initiation)
@@ -307,19 +310,22 @@ impl TestPeer {
 
     /// Starts the session that a response to the last initiation offers.
     pub fn accept(&mut self, response: &[u8]) -> Option<()> {
-        let message = response.get(12..response.len().checked_sub(TAG_LEN)?)?;
+        let Response { message, .. } =
+            Response::parse(response.split_last_chunk::<TAG_LEN>()?.0).ok()?;
         self.initiated.as_mut()?.read_message(message, &mut vec![0; message.len()]).ok()?;
         self.initiated.take().map(|noise| self.start_session(noise))
     }
 
     /// A handshake response with any bytes as its offer. The session starts at once.
     pub fn response(&mut self, initiation: &[u8], offer: &[u8]) -> Option<Vec<u8>> {
-        let (head, message) =
-            initiation.get(..initiation.len().checked_sub(TAG_LEN)?)?.split_at_checked(12)?;
-        let mut noise = noise(&self.config, head, self.entropy.secret(), |it| it.build_responder());
+        let Initiation { id, head, message, .. } =
+            Initiation::parse(initiation.split_last_chunk::<TAG_LEN>()?.0).ok()?;
+        let mut noise =
+            noise(&self.config, &self.pair, head, self.entropy.secret(), |it| it.build_responder());
         noise.read_message(message, &mut vec![0; message.len()]).ok()?;
-        let generation = self.config.generation.to_be_bytes();
-        let response = [&message[..8], &generation, &write_message(&mut noise, offer)].concat();
+        let standing = Standing { term: Term(1), controller: Some(self.pair.console) };
+        let head = Response::head_bytes(id, self.config.generation, standing);
+        let response = [head, write_message(&mut noise, offer)].concat();
         self.start_session(noise);
         Some(self.sign("response", &response))
     }
@@ -335,7 +341,7 @@ impl TestPeer {
     /// Appends the outer MAC of a handshake message to any bytes. `label` is the key-derivation
     /// label: `"initiation"` for an initiation, or `"response"` for a response.
     pub fn sign(&self, label: &str, bytes: &[u8]) -> Vec<u8> {
-        [bytes, &self.pair.mac(label, &[bytes])].concat()
+        [bytes, &self.pair.secret.mac(label, &[bytes])].concat()
     }
 
     /// The body of a control, source or repair packet with any content.
@@ -368,7 +374,7 @@ impl TestPeer {
 
 /// The secret under which tokens are issued on a path with no relay.
 pub fn direct_secret(config: &ConnectionConfig) -> PoolSecret {
-    PoolSecret(pair(config).derive("direct", &[]))
+    PoolSecret(pair(config).secret.derive("direct", &[]))
 }
 
 /// What stands for a stream's name in an Open frame.
@@ -388,8 +394,17 @@ pub fn sign_cookie_reply(token: &Token, client_key: &[u8], bytes: &[u8]) -> Vec<
 
 fn control(at: Time, echo: Option<Echo>, report: Option<Report>) -> Vec<u8> {
     let (report_every, mut content) = (TimeDelta::from_millis(1), Vec::new());
-    Control { at, busy: true, interval: TICK, report_every, echo, wall: None, report }
-        .write(&mut content);
+    Control {
+        at,
+        busy: true,
+        interval: TICK,
+        report_every,
+        echo,
+        wall: None,
+        report,
+        handover: Default::default(),
+    }
+    .write(&mut content);
     content
 }
 
@@ -399,8 +414,8 @@ fn frame(frame: StreamFrame) -> Vec<u8> {
     bytes
 }
 
-fn pair(config: &ConnectionConfig) -> Secret {
-    config.key.pair_secret(&config.peer, config.id)
+fn pair(config: &ConnectionConfig) -> Pair {
+    Pair::all(config).remove(0)
 }
 
 fn kind(number: u8) -> Kind {

@@ -8,6 +8,7 @@
 
 use arrayvec::ArrayVec;
 
+use super::handshake::Term;
 use super::packet::StreamNumber;
 use super::report::Report;
 use super::{FIRST_NUMBER, Reader, flags, write_field, write_varint};
@@ -31,6 +32,8 @@ const REFUSE: u8 = 6;
 const STOP: u8 = 7;
 const MARK: u8 = 8;
 const TALLY: u8 = 9;
+const TERM: u8 = 10;
+const RELEASE: u8 = 11;
 const PAUSE: u8 = 12;
 
 /// What one control packet says about the connection. [`StreamFrame`]s follow it.
@@ -48,6 +51,16 @@ pub struct Control {
     /// The writer's wall clock. Present if its operator claims that the clock is synchronised.
     pub wall: Option<WallOffset>,
     pub report: Option<Report>,
+    pub handover: HandoverFrames,
+}
+
+/// The frames about who is in control.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HandoverFrames {
+    /// From the responder: its term, which has risen since the handshake.
+    pub term: Option<Term>,
+    /// From the initiator: it gives control up.
+    pub release: bool,
 }
 
 /// The departure and arrival times of one of the reader's control packets, as a clock sample.
@@ -134,6 +147,12 @@ impl Control {
         if let Some(report) = &self.report {
             write_field(REPORT, out, |out| report.write(self.at, out));
         }
+        if let Some(Term(term)) = self.handover.term {
+            write_field(TERM, out, |out| write_varint(term.into(), out));
+        }
+        if self.handover.release {
+            write_field(RELEASE, out, |_| {});
+        }
     }
 
     /// Parses a whole payload. The stream frames replace what was in `streams`.
@@ -142,8 +161,16 @@ impl Control {
         let (at, [busy]) = (reader.time()?, reader.flags()?);
         let interval = TimeDelta::from_millis(reader.varint()?);
         let report_every = TimeDelta::from_millis(reader.u8()?.max(1).into());
-        let mut control =
-            Self { at, busy, interval, report_every, echo: None, wall: None, report: None };
+        let mut control = Self {
+            at,
+            busy,
+            interval,
+            report_every,
+            echo: None,
+            wall: None,
+            report: None,
+            handover: HandoverFrames::default(),
+        };
         streams.clear();
         while let Some(kind) = reader.u8().ok().filter(|&kind| kind != PADDING) {
             let mut value = reader.with_length()?;
@@ -155,6 +182,8 @@ impl Control {
                 }
                 WALL_CLOCK => control.wall = Some(WallOffset(value.u64()?.cast_signed())),
                 REPORT => control.report = Some(Report::parse(at, value)?),
+                TERM => control.handover.term = Some(Term::saturating(value.varint()?)),
+                RELEASE => control.handover.release = true,
                 OPEN..=TALLY | PAUSE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }

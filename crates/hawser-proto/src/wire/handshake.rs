@@ -1,48 +1,105 @@
 //! The messages of the end-to-end handshake. The parsers take a body without its outer MAC.
 //!
 //! ```text
-//! Initiation  generation:4  current session:8  noise( e, es, ss, Offer )  mac:16
-//! Response    initiation id:8  generation:4  noise( e, ee, se, Offer )  mac:16
-//! Busy        initiation id:8  generation:4                             mac:16
+//! Initiation  generation:4  current session:8  intent:1  term:4    noise( e, es, ss, Offer )  mac:16
+//! Response    initiation id:8  generation:4  term:4  controller:1  noise( e, ee, se, Offer )  mac:16
+//! Busy        initiation id:8  generation:4  term:4  controller:1                             mac:16
 //! ```
 
 use super::packet::SessionId;
 use super::{Reader, duration_bytes, write_field};
-use crate::{DropReason, Rate, TimeDelta};
+use crate::{Console, DropReason, Rate, TimeDelta};
 
 /// The types of an offer's fields.
 const CLOCK_ERROR: u8 = 1;
 const PATH: u8 = 2;
 
+/// Numbers the times for which one console has had control. A later one has a higher term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Term(pub u32);
+
+impl Term {
+    pub fn saturating(value: u64) -> Self {
+        Self(value.try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+/// Why a console sends an initiation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Intent {
+    /// It is in control as far as it knows, or it has just started and is no standby.
+    #[default]
+    Resume = 0,
+    /// It would take over from a controller that has fallen silent.
+    StandBy = 1,
+    /// It has been commanded to take control.
+    Take = 2,
+    /// It only asks who is in control.
+    Watch = 3,
+}
+
+/// What a console asks for. The term is the one in which it had control, or else the last that it was told.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Request {
+    pub intent: Intent,
+    pub term: Term,
+}
+
+/// Who is in control: now in a Busy reply, and in a Response if its session starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Standing {
+    pub term: Term,
+    pub controller: Option<Console>,
+}
+
 /// A handshake initiation. It may be a replay of an old one.
+#[derive(Clone, Copy)]
 pub struct Initiation<'a> {
     pub generation: u32,
     /// The initiator's session, or zero.
     pub current: SessionId,
+    pub request: Request,
     /// The first bytes of the ephemeral key, which are the same in every retransmission.
     pub id: [u8; 8],
-    /// The generation and session as they were sent, for the Noise prologue.
+    /// The fields before the Noise message as they were sent, for the Noise prologue.
     pub head: &'a [u8],
     /// The Noise message.
     pub message: &'a [u8],
 }
 
 impl<'a> Initiation<'a> {
-    /// Length of the generation and the current session.
-    pub const HEAD_LEN: usize = 12;
+    /// Length of the fields before the Noise message.
+    pub const HEAD_LEN: usize = 17;
 
     /// The fields before the Noise message.
-    pub fn head_bytes(generation: u32, current: Option<SessionId>) -> Vec<u8> {
+    pub fn head_bytes(generation: u32, current: Option<SessionId>, request: Request) -> Vec<u8> {
         let current = current.map_or(0, |session| session.0);
-        [&generation.to_be_bytes()[..], &current.to_be_bytes()].concat()
+        [
+            &generation.to_be_bytes()[..],
+            &current.to_be_bytes(),
+            &[request.intent as u8],
+            &request.term.0.to_be_bytes(),
+        ]
+        .concat()
     }
 
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
         let (generation, current) = (reader.u32()?, SessionId(reader.u64()?));
+        let intent = match reader.u8()? {
+            0 => Intent::Resume,
+            1 => Intent::StandBy,
+            2 => Intent::Take,
+            _ => Intent::Watch,
+        };
+        let request = Request { intent, term: Term(reader.u32()?) };
         let message = reader.rest();
         let id = Reader::new(message).array()?;
-        Ok(Self { generation, current, id, head: &signed[..Self::HEAD_LEN], message })
+        Ok(Self { generation, current, request, id, head: &signed[..Self::HEAD_LEN], message })
     }
 }
 
@@ -52,19 +109,24 @@ pub struct Response<'a> {
     pub id: [u8; 8],
     /// The responder's generation.
     pub generation: u32,
+    pub standing: Standing,
     /// The Noise message. It is empty in a Busy reply.
     pub message: &'a [u8],
 }
 
 impl<'a> Response<'a> {
     /// The fields before the Noise message.
-    pub fn head_bytes(id: [u8; 8], generation: u32) -> Vec<u8> {
-        [&id[..], &generation.to_be_bytes()].concat()
+    pub fn head_bytes(id: [u8; 8], generation: u32, standing: Standing) -> Vec<u8> {
+        let controller = standing.controller.map_or(u8::MAX, Console::number);
+        [&id[..], &generation.to_be_bytes(), &standing.term.0.to_be_bytes(), &[controller]].concat()
     }
 
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
-        Ok(Self { id: reader.array()?, generation: reader.u32()?, message: reader.rest() })
+        let (id, generation) = (reader.array()?, reader.u32()?);
+        let standing =
+            Standing { term: Term(reader.u32()?), controller: Console::new(reader.u8()?) };
+        Ok(Self { id, generation, standing, message: reader.rest() })
     }
 }
 

@@ -2,13 +2,14 @@
 
 use super::{DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field};
 use crate::crypto::TAG_LEN;
-use crate::{DropReason, Rate, Time, TimeDelta, TokenClaims};
+use crate::{Console, DropReason, Rate, Time, TimeDelta, TokenClaims};
 
 /// The protocol version. Every Initial carries it.
 pub const VERSION: u8 = 3;
 
 /// The types of a hop report's fields.
 const RECODING_REQUEST: u8 = 1;
+const CONTROLLER: u8 = 2;
 
 /// The X25519 public key that a client has made for one trunk.
 pub type ClientKey = [u8; 32];
@@ -164,6 +165,8 @@ pub struct HopReport {
     pub loss: f64,
     /// The time between this end's ticks, which is longer while it is idle.
     pub tick: TimeDelta,
+    /// From a responder: the console that is in control, or was last. The others may send it only a little.
+    pub controller: Console,
     /// The streams of this end that the relay should recode. Unused entries come last.
     pub recoding: [Option<RecodingRequest>; MAX_RECODED_STREAMS],
 }
@@ -213,6 +216,9 @@ impl HopReport {
                 out.extend((request.sparse > 0).then_some(request.sparse));
             });
         }
+        if self.controller != Console::FIRST {
+            write_field(CONTROLLER, out, |out| out.push(self.controller.number()));
+        }
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
@@ -226,6 +232,7 @@ impl HopReport {
             horizon: reader.duration()?,
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
             tick: TimeDelta::from_millis(reader.u16()?.into()),
+            controller: Console::FIRST,
             recoding: Default::default(),
         };
         let mut requests = report.recoding.iter_mut();
@@ -236,6 +243,8 @@ impl HopReport {
                 let (stream, ratio, horizon) = (value.u8()?, value.u8()?, value.duration()?);
                 let sparse = value.u8().unwrap_or_default();
                 *request = Some(RecodingRequest { stream, ratio, horizon, sparse });
+            } else if kind == CONTROLLER {
+                report.controller = Console::new(value.u8()?).ok_or(DropReason::Malformed)?;
             }
         }
         Ok(report)

@@ -1,7 +1,7 @@
 //! What the parsers do with input that no honest end writes. `crate::vectors` has the honest input.
 
-use super::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
-use super::handshake::Offer;
+use super::control::{Control, Echo, HandoverFrames, HighWaterMark, NameHash, StreamFrame};
+use super::handshake::{Initiation, Intent, Offer, Term};
 use super::hop::{HopReport, RelayStatus};
 use super::packet::{DataPacket, RecodedPacket, StreamNumber};
 use super::report::{Arrival, MAX_ARRIVALS, PathReport, Report};
@@ -19,7 +19,16 @@ const MARK: u8 = 8;
 
 fn bare_control() -> Control {
     let (echo, wall, report) = (None, None, None);
-    Control { at: NOW, busy: true, interval: TICK, report_every: TICK, echo, wall, report }
+    Control {
+        at: NOW,
+        busy: true,
+        interval: TICK,
+        report_every: TICK,
+        echo,
+        wall,
+        report,
+        handover: HandoverFrames::default(),
+    }
 }
 
 /// It has every frame type, and the largest report.
@@ -40,6 +49,7 @@ fn full_control() -> (Control, Vec<StreamFrame>) {
     let control = Control {
         echo: Some(Echo { path: 7, left: Time::from_nanos(MAX_VARINT), arrived: NOW - TICK }),
         wall: Some(WallOffset(i64::MIN)),
+        handover: HandoverFrames { term: Some(Term(u32::MAX)), release: true },
         report: Some(Report {
             clock_offset: Some(-1),
             paths: std::iter::repeat_n(path, MAX_PATHS).collect(),
@@ -129,8 +139,8 @@ fn control_frames_that_are_cut_short_are_malformed_except_between_two_frames() {
     let text = write(&full_control());
     let readable = (0..=text.len()).filter_map(|len| Some((len, parse(&text[..len]).ok()?)));
     let readable = Vec::from_iter(readable);
-    // The fixed fields alone, and then one more for each of the nine frames.
-    assert_eq!(readable.len(), 10);
+    // The fixed fields alone, and then one more for each of the eleven frames.
+    assert_eq!(readable.len(), 12);
     assert!(readable.iter().all(|(len, read)| write(read) == text[..*len]));
 }
 
@@ -220,6 +230,12 @@ fn a_hop_reports_unknown_fields_and_a_fifth_recoding_request_are_skipped() {
     let bytes = [vec![0; 23], [1, 2, 3, 4, 5].map(request).concat()].concat();
     let report = HopReport::read(&mut Reader::new(&bytes)).unwrap();
     assert_eq!(report.recoding.map(|request| request.unwrap().stream), [1, 2, 3, 4]);
+}
+
+#[test]
+fn an_unknown_intent_only_asks_who_is_in_control() {
+    let bytes = [&[0; 12][..], &[200], &[0; 12]].concat();
+    assert_eq!(Initiation::parse(&bytes).unwrap().request.intent, Intent::Watch);
 }
 
 #[test]

@@ -137,6 +137,11 @@ impl Checker {
         self.incident_at(at, Peer::sole(end), change);
     }
 
+    /// One end has several consoles, so an epoch may end although its peer can be heard.
+    pub fn expect_handovers(&mut self) {
+        self.rivals.has_consoles = true;
+    }
+
     /// The receiving application was handed something.
     pub fn got(&mut self, at: Nanos, seen: Seen<'_>) {
         self.got_at(at, Peer::sole(self.source.other()), seen);

@@ -38,6 +38,8 @@ pub(super) struct Rivals {
     holder: usize,
     /// The sender and the receiver of the latest epoch that both announced.
     pair: [usize; 2],
+    /// The rivals are consoles, which may be commanded to take the stream.
+    pub(super) has_consoles: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,7 +54,13 @@ struct HostState {
 impl Default for Rivals {
     fn default() -> Self {
         let own = || vec![HostState { running: true, ..HostState::default() }];
-        Self { hosts: [own(), own()], contested: None, holder: 0, pair: [0; 2] }
+        Self {
+            hosts: [own(), own()],
+            contested: None,
+            holder: 0,
+            pair: [0; 2],
+            has_consoles: false,
+        }
     }
 }
 
@@ -115,7 +123,7 @@ impl Rivals {
     pub(super) fn ended(&mut self, at: Nanos, peer: Peer, ledger: &mut Ledger) {
         self.host(peer).epoch = None;
         if self.contested.is_some_and(|contested| contested != peer.end) {
-            if ledger.some_path_just_worked(at) {
+            if !self.has_consoles && ledger.some_path_just_worked(at) {
                 ledger.add_offence(
                     at,
                     Offence::NeedlessHandover,

@@ -60,7 +60,8 @@ impl<'a> Provisioner<'a> {
             ConnectionConfig {
                 id: scenario.connection_id(stream),
                 key: keys[end as usize].clone(),
-                peer: keys[1 - end as usize].public(),
+                peers: vec![keys[1 - end as usize].public().into()],
+                handover: None,
                 role: transport::role(end),
                 generation: OWN_GENERATION,
                 clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use hawser_proto::{ConnectionConfig, DropReason};
+use hawser_proto::{Connection, ConnectionConfig, DropReason, Time};
 
 use super::World;
 use super::agenda::Step;
@@ -154,6 +154,24 @@ impl World {
         let reseeded = Scenario { seed: own.rng.u64(..), ..self.scenario.clone() };
         self.network.attach(&reseeded, own.number, end, &mut Bottlenecks::default());
         host
+    }
+
+    /// Tells the checkers that consoles will hand the cranes over. They then leave it to the test to judge
+    /// whether there was a reason for each hand-over.
+    pub fn expect_handovers(&mut self) {
+        self.streams.iter_mut().for_each(|stream| stream.checker.expect_handovers());
+    }
+
+    /// Gives a running console a command, such as [`Connection::take`].
+    pub fn command<T>(
+        &mut self,
+        end: usize,
+        command: impl FnOnce(&mut Connection, Time) -> T,
+    ) -> T {
+        let now = self.ends[end].host.clock.read(self.now.at);
+        let outcome = command(self.ends[end].connection().expect("the end is running"), now);
+        self.drive_end(end);
+        outcome
     }
 
     /// Gives an end a new port on a path, as a NAT may, unless it listens there.

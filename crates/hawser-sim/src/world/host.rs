@@ -71,7 +71,8 @@ impl<Process> Host<Process> {
         self.paused = true;
     }
 
-    pub(super) fn is_paused(&self) -> bool {
+    /// Whether its process is stopped.
+    pub fn is_paused(&self) -> bool {
         self.paused
     }
 

@@ -178,7 +178,9 @@ impl Stream {
                 ConnectionEvent::TargetRate(target) => {
                     return self.traffic.set_target(now.elapsed(), target.rate.0);
                 }
-                ConnectionEvent::Alarm(_) | ConnectionEvent::Refused => return,
+                ConnectionEvent::Alarm(_)
+                | ConnectionEvent::Controller(_)
+                | ConnectionEvent::Refused => return,
             },
         };
         self.checker.got_at(now.elapsed(), peer, seen);

@@ -5,6 +5,7 @@
 //! looking at. `-- --nocapture` prints the figures that the journal quotes.
 
 mod clocks;
+mod consoles;
 mod delegation;
 mod idle;
 mod liars;

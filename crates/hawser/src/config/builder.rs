@@ -8,7 +8,7 @@ use std::time::Duration;
 use hawser_proto::{Delivery, Policy, Priority, PrivateKey, PublicKey, Rate, Role, Token};
 
 use super::error::{ConfigError, Table};
-use super::file::{PathEntry, PeerEntry, RelayEntry, Secret};
+use super::file::{ConsoleEntry, PathEntry, PeerEntry, RelayEntry, Secret};
 use super::host::{Host, System};
 use super::resolver::Resolver;
 use super::settings::{Direction, PeerSettings, StreamSettings};
@@ -64,6 +64,36 @@ impl PeerBuilder {
         let key = Some(Secret::Inline(key.clone()));
         let entry = PeerEntry { key, ..PeerEntry::new(name, role, id, public_key) };
         Self { entry, paths: Vec::new(), streams: Vec::new() }
+    }
+
+    /// The responder's end of a connection that any of several [consoles](Self::console) may control.
+    pub fn for_consoles(name: &str, id: u32, key: &PrivateKey) -> Self {
+        let mut peer = Self::new(name, Role::Responder, id, key, key.public());
+        peer.entry.public_key = None;
+        peer
+    }
+
+    /// Lists a console that may control the responder. The responder and each console list them all alike.
+    /// `number` is 0 to 7, and is also in that console's tokens. The first that is listed gets control at the start.
+    pub fn console(mut self, number: u8, name: &str, public_key: PublicKey) -> Self {
+        self.entry.consoles.push(ConsoleEntry {
+            name: name.to_owned(),
+            public_key,
+            number: Some(number),
+        });
+        self
+    }
+
+    /// At a console: whether it starts without asking for control. By default all but the first do.
+    pub fn standby(mut self, standby: bool) -> Self {
+        self.entry.standby = Some(standby);
+        self
+    }
+
+    /// At the responder: lets a standby take over by itself once the controller has been silent for this long.
+    pub fn takeover_after(mut self, silence: Duration) -> Self {
+        self.entry.takeover_after = Some(silence.into());
+        self
     }
 
     /// The interval between packets on an idle connection.

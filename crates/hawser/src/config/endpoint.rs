@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use hawser_proto::{ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Redundancy, TimeDelta};
 
 use super::clock_claims;
+use super::consoles::Consoles;
 use super::error::{ConfigError, Table};
 use super::file::{DEFAULT_DEADLINE, EndpointFile, PeerEntry, ReceiveEntry, SendEntry};
 use super::host::Host;
@@ -101,10 +102,8 @@ impl<H: Host> Resolver<'_, H> {
                 table.error("key", format!("missing; {remedy}"))
             })?,
         };
-        if key.public() == entry.public_key {
-            let message = "this is this end's own public key; give the other end's";
-            return Err(table.error("public_key", message));
-        }
+        let Consoles { peers, handover, names: consoles } =
+            Consoles::of(&table, entry, key.public())?;
         let (mut paths, mut sockets) = (Vec::new(), Vec::<PathSocket>::new());
         for path in &entry.paths {
             let table = table.entry("path", &path.name);
@@ -122,13 +121,21 @@ impl<H: Host> Resolver<'_, H> {
             id: ConnectionId(entry.id),
             role: entry.role,
             key,
-            peer: entry.public_key,
+            peers,
+            handover,
             generation: entry.generation.unwrap_or_default(),
             clock_error: entry.clock_error.or(same_host.then_some(TimeDelta::ZERO)),
             keep_alive: entry.keep_alive.unwrap_or(DEFAULT_KEEP_ALIVE),
             paths,
         };
-        let peer = PeerSettings { name: entry.name.clone(), config, same_host, sockets, streams };
+        let peer = PeerSettings {
+            name: entry.name.clone(),
+            config,
+            consoles,
+            same_host,
+            sockets,
+            streams,
+        };
         clock_claims::warnings(entry, &peer).into_iter().for_each(|warning| self.warn(warning));
         for stream in &peer.streams {
             stream.doubts(&table).for_each(|warning| self.warn(warning));

@@ -76,9 +76,17 @@ pub struct PeerEntry {
     pub id: u32,
     /// This end's private key; by default [`EndpointFile::key`].
     pub key: Option<Secret<PrivateKey>>,
-    /// The other end's public key.
-    #[serde(with = "text")]
-    pub public_key: PublicKey,
+    /// The other end's public key. A responder that lists `consoles` has none.
+    #[serde(default, with = "text::optional")]
+    pub public_key: Option<PublicKey>,
+    /// The consoles that may control the responder. It is the same list at the responder and at each of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub consoles: Vec<ConsoleEntry>,
+    /// At a console: it waits for a command, or for a takeover. By default all but the first in the list do.
+    pub standby: Option<bool>,
+    /// At the responder: a standby takes over once the controller has been silent for this long.
+    #[serde(default, with = "text::optional")]
+    pub takeover_after: Option<TimeDelta>,
     /// The interval between packets on an idle connection; by default
     /// [`DEFAULT_KEEP_ALIVE`](super::DEFAULT_KEEP_ALIVE).
     #[serde(default, with = "text::optional")]
@@ -111,13 +119,16 @@ pub struct PeerEntry {
 
 impl PeerEntry {
     /// A peer with no paths and no streams, and the default of every key that has one.
-    pub fn new(name: &str, role: Role, id: u32, public_key: PublicKey) -> Self {
+    pub fn new(name: &str, role: Role, id: u32, public_key: impl Into<Option<PublicKey>>) -> Self {
         Self {
             name: name.to_owned(),
             role,
             id,
             key: None,
-            public_key,
+            public_key: public_key.into(),
+            consoles: Vec::new(),
+            standby: None,
+            takeover_after: None,
             keep_alive: None,
             generation: None,
             clock_error: None,
@@ -129,6 +140,19 @@ impl PeerEntry {
             paths: Vec::new(),
         }
     }
+}
+
+/// One of a peer's `consoles`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ConsoleEntry {
+    /// What the events and the status call it.
+    pub name: String,
+    /// Its public key.
+    #[serde(with = "text")]
+    pub public_key: PublicKey,
+    /// The number in its tokens, 0 to 7; by default its place in the list.
+    pub number: Option<u8>,
 }
 
 /// One stream of a peer's `send` list.

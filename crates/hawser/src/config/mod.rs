@@ -9,6 +9,7 @@
 
 mod builder;
 mod clock_claims;
+mod consoles;
 mod endpoint;
 mod error;
 mod file;
@@ -34,11 +35,12 @@ use serde::de::DeserializeOwned;
 use zeroize::Zeroizing;
 
 pub use builder::{PathBuilder, PeerBuilder, StreamBuilder};
+pub use consoles::ConsoleNames;
 pub use error::ConfigError;
 pub use file::{
-    DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_CONNECTIONS, DEFAULT_MTU,
-    EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry, RecodeEntry, RelayEntry,
-    RelayFile, Secret, SendEntry, TwoWayEntry,
+    ConsoleEntry, DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_CONNECTIONS,
+    DEFAULT_MTU, EndpointFile, PathEntry, PeerEntry, PoolEntry, ReceiveEntry, RecodeEntry,
+    RelayEntry, RelayFile, Secret, SendEntry, TwoWayEntry,
 };
 pub use hawser_proto::{
     ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Delivery, KEEP_ALIVE_RANGE, MAX_PATHS,

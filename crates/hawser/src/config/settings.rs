@@ -8,6 +8,7 @@ use hawser_proto::{
     ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, TimeDelta,
 };
 
+use super::consoles::ConsoleNames;
 use super::error::ConfigError;
 use super::file::DEFAULT_DEADLINE;
 use super::tunnel::TunnelSettings;
@@ -35,6 +36,8 @@ pub struct PeerSettings {
     pub name: String,
     /// The protocol's configuration.
     pub config: ConnectionConfig,
+    /// The names of the consoles that may control the responder.
+    pub consoles: ConsoleNames,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.
     pub same_host: bool,

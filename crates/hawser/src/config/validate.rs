@@ -36,6 +36,7 @@ impl PeerSettings {
         }
         check_time(&table, "clock_error", config.clock_error.unwrap_or_default())?;
         self.check_paths(&table)?;
+        self.check_consoles(&table)?;
         self.check_streams(&table)
     }
 

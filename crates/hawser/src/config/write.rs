@@ -22,7 +22,8 @@ impl EndpointFile {
             text += &format!("\n[pool.{name}]\n{}", lines(&pool)?);
         }
         for mut peer in peers {
-            let streams = list("send", &take(&mut peer.send))?;
+            let consoles = list("consoles", &take(&mut peer.consoles))?;
+            let streams = consoles + &list("send", &take(&mut peer.send))?;
             let streams = streams + &list("receive", &take(&mut peer.receive))?;
             let streams = streams + &list("two_way", &take(&mut peer.two_way))?;
             let paths = take(&mut peer.paths);

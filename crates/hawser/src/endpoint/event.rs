@@ -75,6 +75,15 @@ pub enum Event {
     LinkDown,
     /// Packets from the other end arrive again.
     LinkUp,
+    /// Another console is in control of the responder, or none is. Each of the peer's streams gets it, at the
+    /// responder and at every console. It comes after the end of the old epoch, and before the new one.
+    #[non_exhaustive]
+    Controller {
+        /// The name of that console.
+        console: Option<String>,
+        /// It is this end.
+        is_this_end: bool,
+    },
     /// A problem of the connection that needs an operator. Each of the peer's streams gets it.
     Alarm(Alarm),
     /// Over a thousand events were waiting, so this many were dropped: changes of the link, alarms,
@@ -162,6 +171,7 @@ impl Event {
                 ConnectionEvent::Refused => Self::Refused,
                 ConnectionEvent::LinkDown => Self::LinkDown,
                 ConnectionEvent::LinkUp => Self::LinkUp,
+                ConnectionEvent::Controller(console) => stream.peer().controller_event(console),
                 ConnectionEvent::Alarm(cause) => {
                     Self::Alarm(Alarm { cause, peer: stream.peer().clone() })
                 }

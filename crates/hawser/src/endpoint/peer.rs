@@ -3,12 +3,13 @@
 use std::fmt;
 use std::sync::Arc;
 
+use hawser_proto::{Console, Role};
 use parking_lot::Mutex;
 
 use super::events::Queue;
-use super::{Events, PeerStats, Receiver, Registry, Sender, Stream};
+use super::{Event, Events, PeerStats, Receiver, Registry, Sender, Stream};
 use crate::Error;
-use crate::config::{Direction, PeerSettings, StreamBuilder};
+use crate::config::{ConsoleNames, Direction, PeerSettings, StreamBuilder};
 use crate::runtime::EndpointControl;
 
 /// The connection to one peer, and its streams.
@@ -21,6 +22,9 @@ struct Shared {
     name: String,
     id: u32,
     paths: Vec<String>,
+    consoles: ConsoleNames,
+    /// This end's number, if it is a console.
+    console: Option<Console>,
     registry: Arc<Registry>,
     state: Mutex<State>,
 }
@@ -90,6 +94,21 @@ impl Peer {
         self.control()?.peer_snapshot(self.name()).map(PeerStats::new)
     }
 
+    /// Takes control of the peer, from whichever [console](crate::PeerBuilder::console) has it. All its streams
+    /// move together, and each gets a new epoch one round trip after this returns.
+    ///
+    /// It waits until the peer has confirmed it, which takes two or three round trips. It fails within three
+    /// seconds if the peer does not, or if another console has just taken control.
+    pub fn take(&self) -> Result<(), Error> {
+        self.control()?.take(self.name())
+    }
+
+    /// Gives control of the peer up. The epochs of its streams end at once. The peer then has no console
+    /// until one [takes](Self::take) it. This waits for the peer to confirm it, for two seconds at most.
+    pub fn release(&self) -> Result<(), Error> {
+        self.control()?.release(self.name())
+    }
+
     /// Closes each stream as [`Stream::close`] does, and then the connection. It does nothing if the
     /// peer is closed already.
     pub fn close(&self) {
@@ -106,6 +125,14 @@ impl Peer {
 
     pub(super) fn path_name(&self, index: usize) -> &str {
         &self.0.paths[index]
+    }
+
+    pub(super) fn controller_event(&self, controller: Option<Console>) -> Event {
+        let Shared { consoles, console: own, .. } = &*self.0;
+        Event::Controller {
+            console: controller.map(|it| consoles.of(it)),
+            is_this_end: own.is_some() && controller == *own,
+        }
     }
 
     /// Sends its events to `queue`.
@@ -151,6 +178,9 @@ impl Peer {
             name: settings.name.clone(),
             id: settings.config.id.0,
             paths: settings.sockets.iter().map(|path| path.name.clone()).collect(),
+            consoles: settings.consoles.clone(),
+            console: (settings.config.role == Role::Initiator)
+                .then(|| settings.config.peers[0].console),
             registry: registry.clone(),
             state: Mutex::default(),
         }));

@@ -16,6 +16,10 @@ use crate::stats::{PeerSnapshot, ProtocolStats, StreamSnapshot, Uplink};
 pub struct PeerStats {
     /// Whether a handshake is complete.
     pub connected: bool,
+    /// The name of the console that is in control, if the connection lists its consoles and one is.
+    pub controller: Option<String>,
+    /// Whether this is a console that is not in control, and that the peer answers.
+    pub standing_by: bool,
     /// Whether recent packets from the peer are arriving.
     pub link_up: bool,
     /// Whether what this end sends would still arrive in time if any one working path failed.
@@ -83,11 +87,13 @@ pub struct StreamStats {
 
 impl PeerStats {
     pub(super) fn new(
-        PeerSnapshot { paths, uplinks, connection, streams, .. }: PeerSnapshot,
+        PeerSnapshot { paths, uplinks, connection, streams, controller, .. }: PeerSnapshot,
     ) -> Self {
         let paths = paths.into_iter().zip(&connection.paths).zip(uplinks);
         Self {
             connected: connection.connected,
+            controller,
+            standing_by: connection.standing_by,
             link_up: connection.link_up,
             survives_a_cut: connection.survives_a_cut,
             clock_uncertainty: connection.clock_uncertainty.map(Duration::from),

@@ -8,6 +8,7 @@
 
 pub mod backlog;
 pub mod clock;
+mod handover;
 pub mod packed;
 pub mod packets;
 pub mod pool;

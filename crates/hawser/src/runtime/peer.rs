@@ -10,10 +10,11 @@ use tracing::Span;
 
 use super::adapter::{PeerKey, StreamKey};
 use super::clock::{boot_offset, now};
+use super::handover::Commander;
 use super::removal::CloseGuard;
 use super::stream::{Adapters, Dispatcher, Stream};
 use crate::Error;
-use crate::config::{ConfigError, Direction, PeerSettings, StreamSettings};
+use crate::config::{ConfigError, ConsoleNames, Direction, PeerSettings, StreamSettings};
 use crate::stats::{ClockSettings, PeerSnapshot, Uplink};
 
 /// Identifies one end of a connection. Every datagram carries the key of the end that it is for.
@@ -29,6 +30,7 @@ pub(super) struct Peer {
     streams: Slab<Stream>,
     /// Once the peer is to be removed, this is held until no stream is closing.
     leaving: Option<CloseGuard>,
+    pub commander: Commander,
     same_host: bool,
     labels: Labels,
 }
@@ -40,6 +42,8 @@ struct Labels {
     keep_alive: TimeDelta,
     opened: Time,
     paths: Vec<String>,
+    /// Present if the connection lists its consoles.
+    consoles: Option<ConsoleNames>,
     /// When each path's token expires, if it has one.
     expiries: Vec<Option<u64>>,
 }
@@ -51,12 +55,14 @@ impl Peer {
             slot,
             streams: Slab::new(),
             leaving: None,
+            commander: Commander::default(),
             same_host: settings.same_host,
             labels: Labels {
                 name: settings.name.clone(),
                 key: key(settings),
                 keep_alive: settings.config.keep_alive,
                 opened: now(),
+                consoles: settings.config.handover.map(|_| settings.consoles.clone()),
                 paths: settings.sockets.iter().map(|socket| socket.name.clone()).collect(),
                 expiries: settings.config.paths.iter().map(|path| expiry(&path.route)).collect(),
             },
@@ -184,7 +190,8 @@ impl Peer {
     }
 
     pub fn snapshot(&self, connection: &Connection, adapters: &Adapters) -> PeerSnapshot {
-        let Labels { name, key: (id, role), keep_alive, opened, paths, expiries } = &self.labels;
+        let Labels { name, key: (id, role), keep_alive, opened, paths, consoles, expiries } =
+            &self.labels;
         let connection = connection.stats();
         let mut streams: Vec<_> = self
             .streams
@@ -199,6 +206,10 @@ impl Peer {
             keep_alive: *keep_alive,
             opened: *opened,
             tokens_expire: expiries.iter().flatten().copied().min(),
+            controller: consoles
+                .as_ref()
+                .zip(connection.controller)
+                .map(|(names, it)| names.of(it)),
             paths: paths.clone(),
             uplinks: vec![Uplink::default(); paths.len()],
             connection,

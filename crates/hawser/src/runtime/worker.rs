@@ -5,12 +5,16 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::mpsc;
 
 use hawser_io::{Inbox, Poller};
-use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Outbox, Time, TimeDelta};
+use hawser_proto::{
+    Connection, ConnectionHandle, Driver, Endpoint, HandoverError, Outbox, Time, TimeDelta,
+};
 
 use super::adapter::{Adapter, PeerKey, StreamKey};
 use super::clock::{Interval, WallClock, entropy, now};
+use super::handover::Command;
 use super::packets::received;
 use super::peer::{Key, Peer, key};
 use super::poll_key::PollKey;
@@ -177,6 +181,22 @@ impl Worker {
         Ok(())
     }
 
+    /// Starts a command to take or to release a peer, and returns where its outcome will come.
+    pub fn command(
+        &mut self,
+        key: Key,
+        command: Command,
+    ) -> Option<mpsc::Receiver<Result<(), HandoverError>>> {
+        let handle = self.find(key)?;
+        Some(
+            self.host
+                .peers
+                .get_mut(handle)
+                .commander
+                .start(self.endpoint.connection_mut(handle), command),
+        )
+    }
+
     /// Starts to close a stream, which keeps `guard` until it has gone.
     pub fn close_stream(&mut self, key: Key, name: &str, guard: CloseGuard) {
         let Some(handle) = self.find(key) else { return };
@@ -282,6 +302,7 @@ impl Driver for Host {
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let peer = self.peers.get_mut(handle);
         peer.take_events(connection, &mut self.adapters);
+        peer.commander.poll(connection);
         peer.remove_closed_streams(connection, &mut self.adapters);
     }
 

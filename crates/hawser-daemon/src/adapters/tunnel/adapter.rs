@@ -23,7 +23,7 @@ use rustc_hash::FxHashMap;
 use super::packet::Headers;
 use super::{Label, Peer, Shared, Table};
 use crate::diagnosis::Fault;
-use crate::log::{self, Logger, Losses, StreamLog, StreamName};
+use crate::log::{self, Logger, Losses, StreamLog};
 
 /// The numbers of its two descriptors.
 const DEVICE: u32 = 0;
@@ -193,10 +193,8 @@ impl Adapter for TunnelAdapter {
         _: Watcher<'_>,
     ) -> Result<(), Error> {
         self.refresh_table();
-        let name = StreamName::new(&peer.name, &stream.name);
-        let paths = peer.sockets.iter().map(|path| path.name.clone()).collect();
         // The protocols in the tunnel find their losses by themselves.
-        let log = StreamLog::new(&self.logger, name, paths, Losses::Summarised);
+        let log = StreamLog::of_stream(&self.logger, peer, stream, Losses::Summarised);
         let class = stream.tunnel_class.expect("it carries no other");
         let peer = (peer.config.id, peer.config.role);
         if stream.direction == Direction::Send {

@@ -184,6 +184,7 @@ fn body(event: &StreamEvent) -> Option<Body<'static>> {
         }
         StreamEvent::Connection(ConnectionEvent::LinkDown) => Body::LinkDown,
         StreamEvent::Connection(ConnectionEvent::LinkUp) => Body::LinkUp,
+        StreamEvent::Connection(ConnectionEvent::Controller(console)) => Body::Controller(console),
         StreamEvent::Connection(
             ConnectionEvent::Alarm(_) | ConnectionEvent::Refused | ConnectionEvent::TargetRate(_),
         )
@@ -222,7 +223,7 @@ mod tests {
             let log = StreamLog::new(
                 &Log::new().0.logger,
                 StreamName::new("crane", "video"),
-                Vec::new(),
+                Default::default(),
                 Losses::Exact,
             );
             let egress = Egress::open(gateway, log).unwrap();

@@ -24,10 +24,11 @@
 //! | 6 link down | zero | zero |
 //! | 7 link up | zero | zero |
 //! | 8 target rate | bits per second | four bytes: 1 if it survives a cut; four bytes: millionths missed |
+//! | 9 controller | the console's number | 1 if a console is in control, otherwise 0 |
 
 use std::ops::Range;
 
-use hawser_proto::{Epoch, Rate, Seq, TargetRate, Time};
+use hawser_proto::{Console, Epoch, Rate, Seq, TargetRate, Time};
 
 /// The length of every frame's header.
 pub const HEADER_LEN: usize = 32;
@@ -45,6 +46,7 @@ const EPOCH_ENDED: u8 = 5;
 const LINK_DOWN: u8 = 6;
 const LINK_UP: u8 = 7;
 const TARGET_RATE: u8 = 8;
+const CONTROLLER: u8 = 9;
 
 /// One datagram from a framed gateway.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,6 +91,8 @@ pub enum Body<'a> {
     LinkUp,
     /// From a sender's gateway: what to send from now on.
     TargetRate(TargetRate),
+    /// This console is now in control, or none is. It comes only if the connection has several consoles, or is released.
+    Controller(Option<Console>),
 }
 
 /// Why a datagram is not a frame.
@@ -121,6 +125,9 @@ impl<'a> Frame<'a> {
             Body::EpochEnded { next, clean } => (EPOCH_ENDED, next.0, u64::from(*clean)),
             Body::LinkDown => (LINK_DOWN, 0, 0),
             Body::LinkUp => (LINK_UP, 0, 0),
+            Body::Controller(console) => {
+                (CONTROLLER, console.unwrap_or_default().number().into(), console.is_some().into())
+            }
             Body::TargetRate(TargetRate { rate, survives_a_cut, missed_ppm }) => {
                 (TARGET_RATE, rate.0, u64::from(*survives_a_cut) << 32 | u64::from(*missed_ppm))
             }
@@ -156,6 +163,10 @@ impl<'a> Frame<'a> {
             EPOCH_ENDED => Body::EpochEnded { next: seq, clean: value != 0 },
             LINK_DOWN => Body::LinkDown,
             LINK_UP => Body::LinkUp,
+            CONTROLLER if value == 0 => Body::Controller(None),
+            CONTROLLER => Body::Controller(Some(
+                number.try_into().ok().and_then(Console::new).ok_or(BadFrame::Overflow)?,
+            )),
             TARGET_RATE => Body::TargetRate(TargetRate {
                 rate: Rate(number),
                 survives_a_cut: value >> 32 != 0,
@@ -202,6 +213,7 @@ mod tests {
             Body::LinkDown,
             Body::LinkUp,
             Body::TargetRate(TargetRate { rate: Rate(9), survives_a_cut: true, missed_ppm: 70 }),
+            Body::Controller(Console::new(3)),
         ];
         for (body, kind) in bodies.into_iter().zip(1..) {
             let bytes = bytes_of(body.clone());
@@ -220,7 +232,7 @@ mod tests {
         };
         assert_eq!(Frame::parse(&good[..HEADER_LEN - 1]), Err(BadFrame::Truncated));
         assert_eq!(with(0, 2), BadFrame::Version(2));
-        assert_eq!(with(1, 9), BadFrame::Kind(9));
+        assert_eq!(with(1, 10), BadFrame::Kind(10));
         assert_eq!(with(31, 2), BadFrame::Overflow);
     }
 }

@@ -1,6 +1,7 @@
-//! The commands that look at running processes: `hawser status`, `hawser top` and `hawser drain`.
+//! The commands for running processes: `hawser status`, `top`, `drain`, `take` and `release`.
 
 pub mod drain;
+pub mod handover;
 pub mod status;
 pub mod top;
 

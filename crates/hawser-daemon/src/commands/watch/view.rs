@@ -150,12 +150,15 @@ fn peers(endpoints: &[(u32, &EndpointStatus)]) -> Table {
 
 fn peer_row(peer: &PeerStatus, columns: &[&str]) -> Vec<Cell> {
     let state = match (peer.link_up, peer.idle) {
+        _ if peer.standing_by => Cell::new("standby", Tone::Good),
         (false, _) => Cell::new("down", Tone::Bad),
         (true, true) => Cell::new("idle", Tone::Good),
         (true, false) => Cell::new("up", Tone::Good),
     };
+    let controller =
+        plain(peer.controller.as_ref().map(|name| format!("held by {name}")).unwrap_or_default());
     let clock = maybe(peer.clock_uncertainty_ms.map(millis));
-    let mut row = vec![plain(&peer.name), plain(""), state];
+    let mut row = vec![plain(&peer.name), controller, state];
     row.extend(["", "", "", ""].map(plain).into_iter().chain([clock]));
     let named = |name| peer.paths.iter().find(|path| path.name == name);
     row.extend(columns.iter().map(|&name| named(name).map_or(plain(""), path_health)));

@@ -57,6 +57,8 @@ impl PeerHistory {
             id: peer.id.0,
             role: peer.role,
             link_up: connection.link_up,
+            controller: peer.controller.clone(),
+            standing_by: connection.standing_by,
             idle: connection.idle,
             clock_uncertainty_ms: connection.clock_uncertainty.map(millis),
             counts: self.counts,

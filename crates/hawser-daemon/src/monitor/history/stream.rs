@@ -120,7 +120,7 @@ fn troubles(
     let up = has_a_path && epoch(stream).is_some();
     let faults = [
         (Fault::Unmatched, unmatched),
-        (Fault::Down, !up),
+        (Fault::Down, !up && !connection.standing_by),
         (Fault::NoListener, stream.failures.no_listener),
         (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
         (Fault::OverTarget, up && over_target),

@@ -24,6 +24,7 @@ fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -
     let mut video = RecvStats { epoch: Some(Epoch(1)), ..Default::default() };
     change(&mut connection, &mut video);
     PeerSnapshot {
+        controller: None,
         uplinks: vec![Default::default(); connection.paths.len()],
         name: name.to_owned(),
         id: ConnectionId(1),

@@ -1,0 +1,274 @@
+//! Two consoles and a crane, as `hawser fleet` writes them: `take`, `release`, and the takeover by a standby.
+//!
+//! Both consoles' applications send commands all the time, and the crane's sends video.
+
+use std::net::UdpSocket;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use hawser_daemon::adapters::udp::frame::{Body, Frame};
+use hawser_daemon::log::Event;
+use hawser_testkit::eventually;
+use rustix::process::Signal;
+
+use crate::docs::blocks;
+use crate::fixture::{Fixture, Service, output};
+
+const INVENTORY: &str = r#"
+tokens_expire = "2100-01-01"
+clock_error = "1ms"
+takeover_after = "3s"
+pool = [
+  { name = "fibre", rate = "20Mbit/s", relays = [{ numbers = "1", address = "127.0.0.1:7301" }] },
+  { name = "5g", rate = "20Mbit/s", relays = [{ numbers = "1", address = "127.0.0.1:7302" }] },
+]
+stream = [
+  { name = "commands", from = "centre", centre_gateway_base = "127.0.0.1:8000", crane_gateway = "127.0.0.1:7310", framed = true, deadline = "1s" },
+  { name = "video", from = "crane", centre_gateway_base = "127.0.0.1:8100", crane_gateway = "127.0.0.1:7311", deadline = "1s" },
+]
+centre.north.hosts.a = "1"
+centre.south.standby.b = "1"
+"#;
+const NAMES: [&str; 2] = ["north.a", "south.b"];
+const FILES: [&str; 2] = ["out/centres/north/a.toml", "out/centres/south/b.toml"];
+const CRANE: &str = "endpoint out/cranes/crane-0001.toml";
+
+/// What the three applications have seen.
+#[derive(Debug, Default)]
+struct Seen {
+    /// At the crane: each controller that it was told of, and the commands since.
+    controllers: Vec<Option<u8>>,
+    commands: u64,
+    /// The commands that came from another console than that.
+    strangers: u64,
+    /// The numbers of the video messages at each console.
+    video: [Vec<u64>; 2],
+}
+
+struct Port {
+    crane: Option<Service>,
+    consoles: [Service; 2],
+    _relays: [Service; 2],
+    seen: Arc<Mutex<Seen>>,
+    stop: Arc<AtomicBool>,
+    applications: Option<JoinHandle<()>>,
+    fixture: Fixture,
+}
+
+impl Port {
+    fn start() -> Self {
+        let fixture = Fixture::new();
+        fixture.write("inventory.toml", INVENTORY);
+        fixture.run("fleet inventory.toml --out out");
+        fixture.edit(FILES[1], ":8001", ":8002");
+        fixture.edit(FILES[1], ":8101", ":8102");
+        let (seen, stop) = (Arc::<Mutex<Seen>>::default(), Arc::<AtomicBool>::default());
+        let sockets = [7310, 8101, 8102].map(|port| UdpSocket::bind(("127.0.0.1", port)).unwrap());
+        let shared = (seen.clone(), stop.clone());
+        let applications = thread::spawn(move || run_applications(&sockets, &shared.0, &shared.1));
+        let port = Self {
+            _relays: ["fibre", "5g"]
+                .map(|it| fixture.start(&format!("relay out/relays/{it}-1.toml"))),
+            crane: Some(fixture.start(CRANE)),
+            consoles: FILES.map(|file| fixture.start(&format!("endpoint {file}"))),
+            applications: Some(applications),
+            seen,
+            stop,
+            fixture,
+        };
+        port.expect_controller(0);
+        port
+    }
+
+    fn command(&self, verb: &str, console: usize) -> String {
+        format!("{verb} crane-0001 --pid {}", self.consoles[console].pid())
+    }
+
+    /// Waits until the crane takes this console's commands, and the console gets its video.
+    fn expect_controller(&self, console: usize) {
+        let before = self.seen.lock().unwrap().video[console].len();
+        eventually("both streams flow", || {
+            let seen = self.seen.lock().unwrap();
+            let is_told = seen.controllers.last() == Some(&Some(console as u8));
+            is_told && seen.commands > 100 && seen.video[console].len() > before + 100
+        });
+    }
+
+    /// Waits until a console has logged this controller.
+    fn expect_line(&self, console: usize, controller: Option<usize>) {
+        let wanted = Event::Controller { console: controller.map(|it| NAMES[it].into()) };
+        self.consoles[console].wait_for(|event| *event == wanted);
+    }
+
+    /// Checks promise 7, and that the crane had exactly these controllers.
+    fn finish(mut self, controllers: &[Option<u8>]) {
+        self.stop.store(true, Ordering::Relaxed);
+        self.applications.take().unwrap().join().unwrap();
+        let seen = self.seen.lock().unwrap();
+        assert_eq!((&seen.controllers[..], seen.strangers), (controllers, 0));
+        let mut video =
+            Vec::from_iter((0..2).flat_map(|console| {
+                seen.video[console].iter().map(move |&it| (it, console as u8))
+            }));
+        video.sort_unstable();
+        assert!(video.is_sorted_by(|one, next| one.0 < next.0), "a video message came twice");
+        let mut viewers = Vec::from_iter(video.into_iter().map(|(_, console)| console));
+        let mut commanders = Vec::from_iter(controllers.iter().flatten().copied());
+        [&mut viewers, &mut commanders].into_iter().for_each(Vec::dedup);
+        assert_eq!(viewers, commanders);
+    }
+}
+
+/// The sockets are the crane's, and then each console's.
+fn run_applications(sockets: &[UdpSocket; 3], seen: &Mutex<Seen>, stop: &AtomicBool) {
+    sockets.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let (sender, mut buffer) = (UdpSocket::bind("127.0.0.1:0").unwrap(), [0; 2_000]);
+    for number in (0_u64..).take_while(|_| !stop.load(Ordering::Relaxed)) {
+        let messages: [(&[u8], u16); 3] =
+            [(&[0; 1_200], 8001), (&[1; 1_200], 8002), (&number.to_be_bytes(), 7311)];
+        messages
+            .into_iter()
+            .for_each(|(bytes, port)| _ = sender.send_to(bytes, ("127.0.0.1", port)));
+        let mut seen = seen.lock().unwrap();
+        while let Ok(len) = sockets[0].recv(&mut buffer) {
+            match Frame::parse(&buffer[..len]).unwrap().body {
+                Body::Controller(console) => {
+                    seen.controllers.push(console.map(|it| it.number()));
+                    seen.commands = 0;
+                }
+                Body::Message { payload, .. }
+                    if seen.controllers.last() == Some(&Some(payload[0])) =>
+                {
+                    seen.commands += 1
+                }
+                Body::Message { .. } => seen.strangers += 1,
+                _ => {}
+            }
+        }
+        for (video, socket) in seen.video.iter_mut().zip(&sockets[1..]) {
+            while let Ok(len) = socket.recv(&mut buffer) {
+                video.push(u64::from_be_bytes(buffer[..len].try_into().unwrap()));
+            }
+        }
+        drop(seen);
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[test]
+fn take_and_release_move_both_streams_and_tell_everyone() {
+    let mut port = Port::start();
+    port.expect_line(1, Some(0));
+    eventually("the status names the controller", || {
+        let status = port.fixture.run("status");
+        status.contains("standby") && status.contains("held by north.a")
+    });
+    port.fixture.refuses("take crane-0001", &["choose one with --pid"]);
+    port.fixture.refuses("take crane-0002", &["no endpoint on this machine is a console"]);
+    port.fixture.refuses(&port.command("release", 1), &["not in control"]);
+
+    port.fixture.run(&port.command("take", 1));
+    port.expect_controller(1);
+    (0..2).for_each(|console| port.expect_line(console, Some(1)));
+
+    // The crane forgets who had it, and the first console in its list still does not get it.
+    port.crane = None;
+    port.fixture.refuses(&port.command("take", 0), &["has not confirmed"]);
+    port.crane = Some(port.fixture.start(CRANE));
+    eventually("the crane names a controller again", || {
+        port.seen.lock().unwrap().controllers.len() == 3
+    });
+    port.expect_controller(1);
+
+    port.fixture.run(&port.command("release", 1));
+    (0..2).for_each(|console| port.expect_line(console, None));
+    port.fixture.run(&port.command("take", 0));
+    port.expect_controller(0);
+    port.finish(&[Some(0), Some(1), Some(1), None, Some(0)]);
+}
+
+#[test]
+fn a_standby_takes_over_from_a_console_that_hangs_and_keeps_the_crane() {
+    let port = Port::start();
+    port.consoles[0].signal(Signal::STOP);
+    port.expect_controller(1);
+    port.consoles[0].signal(Signal::CONT);
+    port.expect_line(0, Some(1));
+    port.expect_controller(1);
+    port.finish(&[Some(0), Some(1)]);
+}
+
+/// The files that `docs/handover.md` makes.
+fn guides_files() -> Fixture {
+    let (fixture, program) = (Fixture::new(), env!("CARGO_BIN_EXE_hawser"));
+    let commands = blocks(include_str!("../../../../docs/handover.md"), "sh").concat();
+    let script = format!("hawser() {{ '{program}' \"$@\"; }}\n{commands}");
+    output(Command::new("sh").args(["-ec", &script]).current_dir(fixture.path("")));
+    fixture
+}
+
+#[test]
+fn a_program_that_links_the_library_takes_the_guides_crane_from_a_service() {
+    let fixture = guides_files();
+    let [crane, north] =
+        ["crane", "north"].map(|name| fixture.start(&format!("endpoint {name}.toml")));
+    let named = |name: Option<&str>| {
+        let wanted = Event::Controller { console: name.map(str::to_owned) };
+        [&crane, &north].into_iter().for_each(|end| _ = end.wait_for(|event| *event == wanted));
+    };
+    named(Some("north"));
+    let south = hawser::Endpoint::open(fixture.path("south.toml")).unwrap();
+    let peer = south.peer("crane-17").unwrap();
+    let mut events = peer.events().unwrap();
+    peer.take().unwrap();
+    named(Some("south"));
+    let mut told = std::iter::from_fn(|| events.recv_timeout(Duration::from_secs(30)).ok());
+    assert!(told.any(|(_, it)| matches!(it, hawser::Event::Controller { is_this_end: true, .. })));
+    assert!(told.any(|(_, it)| matches!(it, hawser::Event::NewEpoch(_))));
+    assert_eq!(peer.stats().unwrap().controller.as_deref(), Some("south"));
+
+    peer.release().unwrap();
+    named(None);
+    assert!(peer.sender("commands").unwrap().send(b"left").is_err());
+    let refusal = peer.release().unwrap_err();
+    assert!(matches!(
+        refusal,
+        hawser::Error::Handover { cause: hawser::HandoverError::NotInControl, .. }
+    ));
+}
+
+#[test]
+fn each_mistake_in_a_list_of_consoles_is_named() {
+    let fixture = guides_files();
+    let [crane, north, south] =
+        ["crane", "north", "south"].map(|it| fixture.read(&format!("{it}.public")));
+    let crane_key = format!("id = 17\npublic_key = '{}'", south.trim());
+    fixture.run("keygen --pool pool.secret");
+    let token = fixture.run("token pool.secret --id 17 --role initiator --rate 20Mbit/s");
+    let relays = format!("relays = ['127.0.0.1:1'], token = '{}' }}", token.trim());
+    let mistakes = [
+        ("crane", "\"responder\"", "\"initiator\"", "the crane decides this"),
+        ("crane", "id = 17", &crane_key, "remove this"),
+        ("crane", "'south'", "'north'", "two consoles have this name"),
+        ("crane", south.trim(), north.trim(), "the same number or key"),
+        ("crane", "'south',", "'south', number = 8,", "at most 8 consoles"),
+        ("crane", "\"2s\"", "\"100ms\"", "give at least 500ms"),
+        ("crane", "listen", "connect", "could reach only one console"),
+        ("crane", "id = 17", "id = 17\nstandby = true", "set this at the console"),
+        ("south", "\"initiator\"", "\"responder\"", "the crane is the responder"),
+        ("south", south.trim(), crane.trim(), "add this console"),
+        ("south", "connect = \"127.0.0.1:7320\" }", &relays, "hawser token --console 1"),
+    ];
+    for (file, from, to, words) in mistakes {
+        fixture.write("wrong.toml", &fixture.read(&format!("{file}.toml")));
+        fixture.edit("wrong.toml", from, to);
+        fixture.refuses("check wrong.toml", &[words]);
+    }
+    fixture.refuses(
+        "token pool.secret --id 1 --role responder --console 1 --rate 1Mbit/s",
+        &["an initiator"],
+    );
+}

@@ -1,0 +1,101 @@
+//! The application's part in a hand-over: its commands at a console, and what both ends tell it.
+
+use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
+use crate::wire::control::HandoverFrames;
+use crate::{Console, HandoverError, Time};
+
+impl Connection {
+    /// Commands this console to take control of the crane, from whichever console it knows to have it.
+    /// The [outcome](Self::poll_outcome) follows within three seconds.
+    pub fn take(&mut self, now: Time) -> Result<(), HandoverError> {
+        let Handshake::Initiator(initiator) = &mut self.handshake else {
+            return Err(HandoverError::NotAConsole);
+        };
+        let had_released = initiator.has_released();
+        initiator.take(now)?;
+        // A session that has carried a Release frame may end at any time.
+        if had_released {
+            self.end_session(now);
+        }
+        self.hurry(now);
+        Ok(())
+    }
+
+    /// Commands this console to give control up. The epochs of its streams end at once, and the
+    /// [outcome](Self::poll_outcome) says whether the crane has heard of it.
+    pub fn release(&mut self, now: Time) -> Result<(), HandoverError> {
+        let Handshake::Initiator(initiator) = &mut self.handshake else {
+            return Err(HandoverError::NotAConsole);
+        };
+        initiator.release(now)?;
+        self.senders.end_session(&mut self.events);
+        self.receivers.end_session(&mut self.events);
+        self.hurry(now);
+        Ok(())
+    }
+
+    fn hurry(&mut self, now: Time) {
+        self.search.restart(now);
+        self.keep_busy(now, BUSY_AFTER_CHANGE);
+        self.activity.tick_now(now);
+    }
+
+    /// How the last command has ended, once it has. It is returned once.
+    pub fn poll_outcome(&mut self) -> Option<Result<(), HandoverError>> {
+        let Handshake::Initiator(initiator) = &mut self.handshake else { return None };
+        initiator.outcome.take()
+    }
+
+    /// Tells the application who is in control, if that is news.
+    pub(super) fn report_controller(&mut self, controller: Option<Console>) {
+        if self.controller.replace(controller) != Some(controller) {
+            self.events.controller(controller);
+        }
+    }
+
+    /// At a console that stands by: until when the crane counts as heard.
+    pub(super) fn standing_by_until(&self) -> Option<Time> {
+        let Handshake::Initiator(initiator) = &self.handshake else { return None };
+        initiator.standing_by_until()
+    }
+
+    pub(super) fn is_standing_by(&self, now: Time) -> bool {
+        self.standing_by_until().is_some_and(|until| now < until)
+    }
+
+    /// Whether its session only serves to carry the Release frame.
+    pub(super) fn is_releasing(&self) -> bool {
+        matches!(&self.handshake, Handshake::Initiator(it) if it.has_released())
+    }
+
+    pub(super) fn handover_frames(&self) -> HandoverFrames {
+        match &self.handshake {
+            Handshake::Initiator(it) => HandoverFrames { term: None, release: it.has_released() },
+            Handshake::Responder(it) => HandoverFrames { term: it.raised_term(), release: false },
+        }
+    }
+
+    /// Takes in what a control packet says about the hand-over. `is_first` is for the first of a session.
+    pub(super) fn handle_handover_frames(
+        &mut self,
+        now: Time,
+        frames: HandoverFrames,
+        is_first: bool,
+    ) {
+        match &mut self.handshake {
+            Handshake::Initiator(initiator) => {
+                let is_alive = self.session.as_ref().is_some_and(|it| it.liveness.is_alive(now));
+                initiator.handle_control(is_first, is_alive, frames.term);
+                if is_first && !initiator.has_released() {
+                    self.report_controller(Some(self.config.peers[0].console));
+                }
+            }
+            Handshake::Responder(responder) if frames.release => {
+                responder.release(now, self.wall);
+                self.end_session(now);
+                self.report_controller(None);
+            }
+            Handshake::Responder(_) => {}
+        }
+    }
+}

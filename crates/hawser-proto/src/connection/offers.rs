@@ -1,0 +1,215 @@
+//! The responder's answers to one console, hardened against replayed initiations.
+//!
+//! A relay can record every initiation that it forwards, and replay them at any rate. So each path
+//! has its own pending session and its own rate limit, and the same initiation always gets the same
+//! response. Replays on one path then cannot block the handshake on the others. The replies have
+//! budgets of their own, so replays cannot use up a thin path either.
+
+use crate::crypto::{Entropy, Secret};
+use crate::handover::SEED_LASTS;
+use crate::handshake::{Agreement, Pair};
+use crate::pacer::ControlBudget;
+use crate::protection::PacketProtection;
+use crate::wire::handshake::{Initiation, Request, Standing, Term};
+use crate::wire::packet::SessionId;
+use crate::{ConnectionConfig, Console, DropReason, PathConfig, Rate, Role, Time, TimeDelta};
+
+/// Minimum interval between answers to one path's initiations: half the initiator's retransmission
+/// interval. A new initiation costs four X25519 operations, and a Response is sent on all paths.
+const ANSWER_EVERY: TimeDelta = TimeDelta::from_millis(10);
+
+/// Answers one console's initiations, and holds the offered sessions until one is confirmed.
+pub struct Offers {
+    pair: Pair,
+    entropy: Entropy,
+    /// Determines the ephemeral key for each initiation. It changes when a session starts, and soon after it
+    /// has made an offer that expires, so that a replay cannot bring that offer back.
+    seed: Secret,
+    seed_expires: Option<Time>,
+    paths: Vec<Path>,
+    /// The highest generation that has had a session.
+    generation: u32,
+}
+
+struct Path {
+    offered: Option<Offered>,
+    /// The replies to this path's initiations that wait for the next poll.
+    response: Option<Vec<u8>>,
+    busy: Option<Vec<u8>>,
+    /// Limit what this path carries: its own Responses, its Busy replies, and the other paths'
+    /// Responses. A reply that is over its budget is dropped, and the initiator asks again.
+    responses: ControlBudget,
+    refusals: ControlBudget,
+    copies: ControlBudget,
+    /// The earliest times for the next response and the next Busy. With one limit for both, a refused
+    /// rival could use up every turn.
+    respond_at: Time,
+    refuse_at: Time,
+}
+
+/// A session that was offered in a response. It starts only when a packet arrives under its keys.
+#[derive(Clone)]
+pub struct Offered {
+    pub generation: u32,
+    pub request: Request,
+    pub term: Term,
+    pub agreement: Agreement,
+    expires: Option<Time>,
+    /// The response's body, which starts with the initiation's id.
+    response: Vec<u8>,
+}
+
+impl Offers {
+    pub fn new(config: &ConnectionConfig, pair: Pair, mut entropy: Entropy) -> Self {
+        let path = |path: &PathConfig| {
+            let budget = ControlBudget::new(Rate(path.rate.0 / config.peers.len() as u64));
+            Path {
+                offered: None,
+                response: None,
+                busy: None,
+                responses: budget.clone(),
+                refusals: budget.clone(),
+                copies: budget,
+                respond_at: Time::default(),
+                refuse_at: Time::default(),
+            }
+        };
+        let (seed, paths) = (entropy.secret(), config.paths.iter().map(path).collect());
+        Self { pair, entropy, seed, seed_expires: None, paths, generation: 0 }
+    }
+
+    pub fn console(&self) -> Console {
+        self.pair.console
+    }
+
+    pub fn read<'a>(&self, body: &'a [u8]) -> Result<Initiation<'a>, DropReason> {
+        Initiation::verify(&self.pair, body)
+    }
+
+    /// Whether a process of this generation may start a session. `taken` says that another is alive.
+    pub fn allows(&self, generation: u32, taken: bool) -> bool {
+        u64::from(generation) >= u64::from(self.generation) + u64::from(taken)
+    }
+
+    pub fn has(&self, session: SessionId) -> bool {
+        self.offers().any(|offered| offered.agreement.session == session)
+    }
+
+    /// Drops the offers and the seed whose time is over.
+    pub fn expire(&mut self, now: Time) {
+        for path in &mut self.paths {
+            path.offered.take_if(|offered| offered.has_expired(now));
+        }
+        if self.seed_expires.take_if(|at| *at <= now).is_some() {
+            self.seed = self.entropy.secret();
+        }
+    }
+
+    /// Queues a Busy reply.
+    pub fn refuse(
+        &mut self,
+        now: Time,
+        path: usize,
+        initiation: &Initiation<'_>,
+        standing: Standing,
+        config: &ConnectionConfig,
+    ) -> Result<(), DropReason> {
+        allow(now, &mut self.paths[path].refuse_at)?;
+        self.paths[path].busy = Some(initiation.busy(config, &self.pair, standing));
+        // A console that stands by has only asked who is in control.
+        let is_rival = standing.controller == Some(self.console());
+        if is_rival { Err(DropReason::NoRoom) } else { Ok(()) }
+    }
+
+    /// Queues a response that offers the initiator a new session in this term, for as long as it `lasts`.
+    pub fn offer(
+        &mut self,
+        now: Time,
+        path: usize,
+        initiation: &Initiation<'_>,
+        (term, lasts): (Term, Option<TimeDelta>),
+        config: &ConnectionConfig,
+    ) -> Result<(), DropReason> {
+        allow(now, &mut self.paths[path].respond_at)?;
+        let earlier = self.offers().find(|offered| offered.response.starts_with(&initiation.id));
+        let offered = match earlier {
+            Some(offered) => offered.clone(),
+            None => {
+                let (agreement, response) =
+                    initiation.respond(config, &self.pair, &self.seed, term)?;
+                let (Initiation { generation, request, .. }, expires) =
+                    (*initiation, lasts.map(|it| now + it));
+                self.seed_expires = self.seed_expires.or(lasts.map(|_| now + SEED_LASTS));
+                Offered { generation, request, term, agreement, expires, response }
+            }
+        };
+        self.paths[path].response = Some(offered.response.clone());
+        self.paths[path].offered = Some(offered);
+        Ok(())
+    }
+
+    /// The offered session whose keys decrypt this control packet.
+    pub fn opened_by(&self, now: Time, path: usize, packet: &[u8]) -> Option<&Offered> {
+        self.offers().find(|offered @ Offered { agreement, .. }| {
+            !offered.has_expired(now)
+                && PacketProtection::could_open(agreement, packet)
+                && PacketProtection::new(agreement, Role::Responder, path)
+                    .open_control(packet, &mut Vec::new())
+                    .is_ok()
+        })
+    }
+
+    /// A process of this generation has started a session.
+    pub fn note_session(&mut self, generation: u32) {
+        self.generation = generation;
+    }
+
+    /// Drops all offers for good. With the old seed, a replayed initiation and control packet would start a
+    /// session again.
+    pub fn discard(&mut self) {
+        self.paths.iter_mut().for_each(|path| path.offered = None);
+        (self.seed, self.seed_expires) = (self.entropy.secret(), None);
+    }
+
+    /// Gives each queued reply to `send`, with the index of a path. That returns the bytes on the
+    /// wire. A Response goes on every path, since any may be cut in one direction. A Busy goes only
+    /// on the path that asked, since a replay can cause one at any time.
+    pub fn send_replies(&mut self, now: Time, mut send: impl FnMut(usize, &[u8]) -> usize) {
+        if self.paths.iter().all(|path| path.response.is_none() && path.busy.is_none()) {
+            return;
+        }
+        let responses = Vec::from_iter(self.paths.iter_mut().map(|path| path.response.take()));
+        for (index, (path, own)) in self.paths.iter_mut().zip(&responses).enumerate() {
+            let mut send_within = |budget: &mut ControlBudget, reply: &Option<Vec<u8>>| {
+                if let Some(reply) = reply.as_ref().filter(|_| budget.has_room(now)) {
+                    budget.spend(now, send(index, reply));
+                }
+            };
+            send_within(&mut path.responses, own);
+            send_within(&mut path.refusals, &path.busy.take());
+            for (asked, response) in responses.iter().enumerate() {
+                if response != own && !responses[..asked].contains(response) {
+                    send_within(&mut path.copies, response);
+                }
+            }
+        }
+    }
+
+    fn offers(&self) -> impl Iterator<Item = &Offered> {
+        self.paths.iter().filter_map(|path| path.offered.as_ref())
+    }
+}
+
+impl Offered {
+    fn has_expired(&self, now: Time) -> bool {
+        self.expires.is_some_and(|at| at <= now)
+    }
+}
+
+fn allow(now: Time, answer_at: &mut Time) -> Result<(), DropReason> {
+    if now < *answer_at {
+        return Err(DropReason::OverRate);
+    }
+    *answer_at = now + ANSWER_EVERY;
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! The crane's decision: which console may start a session.
+
+use crate::Console;
+use crate::wire::handshake::{Intent, Request, Standing, Term};
+
+/// Who is in control, and why. It is kept in memory only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Arbiter {
+    standing: Standing,
+    basis: Basis,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Basis {
+    /// It has had no controller since it started.
+    #[default]
+    Started,
+    /// The controller said that it had control before. One with a later term may still come.
+    Resumed,
+    /// The controller was commanded to take control, or has taken over from a silent one.
+    Granted,
+    /// The last controller gave control up.
+    Released,
+}
+
+/// What the crane knows from its clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Grounds {
+    /// The wall clock. New terms start from it, so that they are above those from before a restart.
+    pub clock: Term,
+    /// The controller has been silent for long enough that this console may take over by itself.
+    pub controller_is_silent: bool,
+}
+
+impl Arbiter {
+    pub fn standing(&self) -> Standing {
+        self.standing
+    }
+
+    pub fn has_had_a_controller(&self) -> bool {
+        self.basis != Basis::Started
+    }
+
+    /// The term that the console would have control in, or `None` if it may not have it.
+    pub fn judge(&self, console: Console, request: Request, grounds: Grounds) -> Option<Term> {
+        let Standing { term, controller } = self.standing;
+        let next = term.next().max(grounds.clock);
+        match (request.intent, self.basis) {
+            (Intent::Watch, _) => None,
+            (Intent::Resume, _) if controller == Some(console) => Some(term.max(request.term)),
+            _ if controller == Some(console) => Some(term),
+            // A command applies only to the state that it was given in.
+            (Intent::Take, _) => (request.term == term).then_some(next),
+            (Intent::StandBy, Basis::Released) => None,
+            (Intent::StandBy, _) => grounds.controller_is_silent.then_some(next),
+            (Intent::Resume, Basis::Started) => Some(request.term.max(term.next())),
+            (Intent::Resume, Basis::Resumed) => (request.term > term).then_some(request.term),
+            (Intent::Resume, Basis::Granted | Basis::Released) => None,
+        }
+    }
+
+    /// Notes that a console has started a session, in the term that [`judge`](Self::judge) gave.
+    pub fn accept(&mut self, console: Console, request: Request, term: Term) {
+        if self.standing.controller != Some(console) {
+            self.basis =
+                if request.intent == Intent::Resume { Basis::Resumed } else { Basis::Granted };
+        }
+        self.standing = Standing { term, controller: Some(console) };
+    }
+
+    /// Notes that a console is refused. If the wall clock was wrong, its old term may be above the present
+    /// one, and it would win after the next restart. So the term is raised above it.
+    pub fn refuse(&mut self, console: Console, request: Request) {
+        let Standing { term, controller } = &mut self.standing;
+        let is_outdated = request.intent == Intent::Resume && *controller != Some(console);
+        if is_outdated && self.basis == Basis::Granted {
+            *term = request.term.next().max(*term);
+        }
+    }
+
+    /// The controller gives control up.
+    pub fn release(&mut self, clock: Term) {
+        self.standing = Standing { term: self.standing.term.next().max(clock), controller: None };
+        self.basis = Basis::Released;
+    }
+}

@@ -1,0 +1,149 @@
+//! A console's side of the hand-over: what it asks the crane for, and what it makes of the answers.
+
+use super::HandoverError;
+use crate::Console;
+use crate::wire::handshake::{Intent, Request, Standing, Term};
+
+/// What one console wants of its crane, and knows of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Candidate {
+    own: Console,
+    /// What it asks for while it has no command to take. The intent is never [`Intent::Take`].
+    usual: Request,
+    /// The controller that the crane last named, once it has answered.
+    known: Option<Option<Console>>,
+    command: Option<Command>,
+    /// It has released control, but the crane still names it and has lost the session that could carry the
+    /// Release frame.
+    needs_session: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Command {
+    /// `from` is the controller that it knew of first. After it has stopped asking, it only waits to hear
+    /// whether its last offer was confirmed.
+    Take {
+        from: Option<Option<Console>>,
+        is_asking: bool,
+    },
+    Release,
+}
+
+/// How a command has ended.
+pub type Outcome = Result<(), HandoverError>;
+
+impl Candidate {
+    pub fn new(own: Console, standby: bool) -> Self {
+        let intent = if standby { Intent::StandBy } else { Intent::Resume };
+        Self {
+            own,
+            usual: Request { intent, term: Term::default() },
+            known: None,
+            command: None,
+            needs_session: false,
+        }
+    }
+
+    /// The fields of its next Initiation. When they change, it needs a new ephemeral key.
+    pub fn request(&self) -> Request {
+        match self.command {
+            // A request to resume could displace another console after a restart. This one holds only in its term.
+            _ if self.needs_session && self.has_released() => {
+                Request { intent: Intent::Take, ..self.usual }
+            }
+            Some(Command::Take { is_asking: true, .. }) => {
+                Request { intent: Intent::Take, ..self.usual }
+            }
+            Some(_) => Request { intent: Intent::Watch, ..self.usual },
+            None => self.usual,
+        }
+    }
+
+    /// Whether it has released control, and no other console has had it since. A session then only
+    /// carries the Release frame.
+    pub fn has_released(&self) -> bool {
+        self.usual.intent == Intent::Watch && !self.is_taking()
+    }
+
+    pub fn is_taking(&self) -> bool {
+        matches!(self.command, Some(Command::Take { .. }))
+    }
+
+    /// Whether the crane has said that it is not this console's, and this console does not ask for it.
+    pub fn is_standing_by(&self) -> bool {
+        self.command.is_none() && self.known.is_some_and(|known| known != Some(self.own))
+    }
+
+    pub fn take(&mut self) -> Outcome {
+        self.start(Command::Take { from: self.known, is_asking: true })
+    }
+
+    pub fn release(&mut self) -> Outcome {
+        if self.command.is_none() && self.usual.intent != Intent::Resume {
+            return Err(HandoverError::NotInControl);
+        }
+        self.start(Command::Release)?;
+        self.usual.intent = Intent::Watch;
+        Ok(())
+    }
+
+    fn start(&mut self, command: Command) -> Outcome {
+        if self.command.is_some() {
+            return Err(HandoverError::InProgress);
+        }
+        self.command = Some(command);
+        Ok(())
+    }
+
+    pub fn stop_asking(&mut self) {
+        if let Some(Command::Take { is_asking, .. }) = &mut self.command {
+            *is_asking = false;
+        }
+    }
+
+    /// The command has had no answer in time.
+    pub fn give_up(&mut self) -> Option<Outcome> {
+        self.command.take().map(|_| Err(HandoverError::NoAnswer))
+    }
+
+    /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
+    pub fn handle_busy(&mut self, Standing { term, controller }: Standing) -> Option<Outcome> {
+        self.known = Some(controller);
+        self.needs_session = controller == Some(self.own) && self.has_released();
+        if self.needs_session {
+            self.usual.term = term;
+        }
+        if controller == Some(self.own) {
+            return None;
+        }
+        let stays_released = self.usual.intent == Intent::Watch && controller.is_none();
+        let intent = if stays_released { Intent::Watch } else { Intent::StandBy };
+        self.usual = Request { intent, term };
+        let outcome = match self.command.as_mut()? {
+            Command::Release => Ok(()),
+            Command::Take { from, .. } => {
+                if *from.get_or_insert(controller) == controller || controller.is_none() {
+                    return None;
+                }
+                Err(HandoverError::Overtaken)
+            }
+        };
+        self.command = None;
+        Some(outcome)
+    }
+
+    /// Takes in the crane's first control packet of a session. A Response alone is only an offer.
+    pub fn handle_confirmation(&mut self, term: Term) -> Option<Outcome> {
+        self.known = Some(Some(self.own));
+        if self.has_released() {
+            return None;
+        }
+        (self.usual, self.needs_session) = (Request { intent: Intent::Resume, term }, false);
+        self.command.take().map(|_| Ok(()))
+    }
+
+    /// Takes in a Term frame.
+    pub fn handle_term(&mut self, term: Term) {
+        self.usual.term = term.max(self.usual.term);
+    }
+}

@@ -1,0 +1,352 @@
+//! Hand-over between consoles that have their own keys. Each [`Port`] is also judged by promise 7 when it is dropped.
+
+mod port;
+mod swarm;
+
+use hawser_proto::{ConnectionEvent, HandoverError};
+
+use self::port::{Port, VIDEO};
+use crate::rig::*;
+
+const A: usize = CONSOLE;
+const B: usize = 2;
+const C: usize = 3;
+const CUT: [bool; 2] = [true; 2];
+const WHOLE: [bool; 2] = [false; 2];
+const VIAS: [Via; 3] = [Via::Relays(1), Via::Relays(3), Via::Direct { listener: End::Receiver }];
+
+fn lossless(seed: u64) -> Setup {
+    Setup::kestrel(seed).losing(0.0)
+}
+
+/// B has taken the crane while A was cut off, so A does not know. A still is.
+fn with_a_stale_console(setup: Setup) -> Port {
+    let mut port = Port::open(setup, 3, None);
+    port.partition(A, CUT);
+    assert_eq!(port.take(B), Ok(()));
+    port.run(2 * SECOND);
+    port
+}
+
+#[test]
+fn the_first_console_gets_control_and_the_standbys_disturb_nothing() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(1).all_via(via), 8, Some(500 * MS));
+        port.run(3 * SECOND);
+        port.expect_controller(Some(A));
+        port.expect_no_miss(0);
+        assert_eq!(port.epochs(CRANE).len(), 2, "{via:?}");
+        assert!(port.consoles.iter().all(|&end| port.alarms(end).is_empty()));
+        let stats = port.connection(B).stats();
+        assert!(
+            stats.standing_by && stats.paths.iter().all(|path| path.obstacle.is_none()),
+            "{stats:?}"
+        );
+    }
+}
+
+#[test]
+fn a_command_moves_both_streams_within_300_ms_and_everyone_is_told() {
+    for (cuts_fibre, via) in [false, true].into_iter().flat_map(|cut| VIAS.map(|via| (cut, via))) {
+        let mut times = Vec::new();
+        for seed in 0..5 {
+            let mut port = Port::open(Setup::kestrel(seed).losing(0.01).all_via(via), 3, None);
+            port.cut_at_cranes(FIBRE, cuts_fibre);
+            for console in [B, C, A, B] {
+                port.run(SECOND);
+                let (since, old) = (port.now(), port.controllers(CRANE).pop().flatten().unwrap());
+                assert_eq!(port.take(console), Ok(()));
+                port.run(500 * MS);
+                times.push(port.moved_after(since, console) / MS);
+                assert_eq!(port.controllers(old).pop(), Some(Some(console)));
+            }
+            assert_eq!(port.controllers(CRANE), [A, B, C, A, B].map(Some));
+        }
+        times.sort_unstable();
+        println!("{via:?}, fibre cut: {cuts_fibre}: {times:?} ms");
+        assert!(times.iter().all(|&time| time <= 300), "{via:?}: {times:?}");
+    }
+}
+
+/// It only prints the figures for the journal, since a burst of losses on every path has no bound.
+#[test]
+#[ignore = "a measurement"]
+fn the_time_of_a_hand_over_at_the_worst_everyday_losses() {
+    for cut in 0..3 {
+        let mut times = Vec::new();
+        for seed in 100..150 {
+            let mut port = Port::open(Setup::kestrel(seed), 3, None);
+            (0..cut).for_each(|path| port.cut_at_cranes(path, true));
+            for console in [B, C, A, B] {
+                port.run(SECOND);
+                let since = port.now();
+                let outcome = port.take(console);
+                port.run(2 * SECOND);
+                times.push(outcome.map_or(u64::MAX, |()| port.moved_after(since, console) / MS));
+            }
+        }
+        times.sort_unstable();
+        let over = times.iter().filter(|&&time| time > 300).count();
+        println!(
+            "{cut} paths cut: median {} ms, worst {} ms, {over} of 200 over 300 ms",
+            times[100], times[199]
+        );
+    }
+}
+
+#[test]
+fn an_idle_crane_stays_idle_beside_its_standbys_and_is_still_taken_at_once() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(2).all_via(via), 3, Some(500 * MS));
+        port.fall_silent();
+        for _ in 0..50 {
+            port.run(100 * MS);
+            assert!(
+                [A, B, C, CRANE].iter().all(|&end| port.connection(end).stats().idle),
+                "{via:?}"
+            );
+        }
+        let since = port.now();
+        port.quiet = false;
+        assert_eq!(port.take(B), Ok(()));
+        port.expect_controller(Some(B));
+        assert!(port.moved_after(since, B) <= 300 * MS);
+    }
+}
+
+#[test]
+fn a_released_crane_has_no_console_and_falls_idle_until_one_takes_it() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(3).all_via(via), 2, Some(500 * MS));
+        assert_eq!(port.release(B), Err(HandoverError::NotInControl));
+        let since = port.now();
+        assert_eq!(port.release(A), Ok(()));
+        assert!(port.now() - since <= 300 * MS);
+        port.expect_controller(None);
+        let (missed, sent) = port.missed_of(MAIN, since + 1..port.now());
+        assert_eq!(missed, sent, "no command follows a release");
+        port.fall_silent();
+        for _ in 0..30 {
+            port.run(100 * MS);
+            assert!([A, B, CRANE].iter().all(|&end| port.connection(end).stats().idle), "{via:?}");
+        }
+        port.quiet = false;
+        assert_eq!(port.take(A), Ok(()));
+        port.expect_controller(Some(A));
+    }
+}
+
+#[test]
+fn a_console_that_has_released_does_not_take_over_after_the_crane_restarts() {
+    let mut port = Port::open(lossless(4), 2, Some(500 * MS));
+    port.partition(B, CUT);
+    assert_eq!(port.release(A), Ok(()));
+    port.start(CRANE);
+    port.run(3 * SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A), None]);
+}
+
+#[test]
+fn a_release_that_is_cut_off_stops_the_commands_and_arrives_later() {
+    let mut port = Port::open(lossless(5), 2, None);
+    port.partition(A, CUT);
+    assert_eq!(port.release(A), Err(HandoverError::NoAnswer));
+    port.partition(A, WHOLE);
+    port.expect_controller(None);
+}
+
+#[test]
+fn a_console_that_has_just_restarted_can_release_too() {
+    let mut port = Port::open(lossless(17), 2, None);
+    port.start(A);
+    assert_eq!(port.release(A), Ok(()));
+    port.expect_controller(None);
+}
+
+#[test]
+fn a_standby_takes_over_after_the_configured_silence_and_never_after_a_shorter_one() {
+    type Fault = fn(&mut Port, bool);
+    let pause: Fault = |port, on| port.change_end(A, if on { Change::Pause } else { Change::Wake });
+    let faults: [Fault; 3] =
+        [pause, |port, on| port.partition(A, [on; 2]), |port, on| port.partition(A, [on, false])];
+    for (fault, via) in faults.into_iter().flat_map(|fault| VIAS.map(|via| (fault, via))) {
+        let mut port = Port::open(lossless(6).all_via(via), 2, Some(SECOND));
+        for silence in [200, 500, 850, 850].map(|ms| ms * MS) {
+            fault(&mut port, true);
+            port.run(silence);
+            fault(&mut port, false);
+            port.run(300 * MS);
+        }
+        assert_eq!(port.controllers(CRANE), [Some(A)], "{via:?}");
+        let since = port.now();
+        fault(&mut port, true);
+        port.run(2 * SECOND);
+        let moved = port.moved_after(since, B);
+        assert!((SECOND..1_700 * MS).contains(&moved), "{via:?}: {moved}");
+        // The old console does not take it back.
+        fault(&mut port, false);
+        port.run(2 * SECOND);
+        port.expect_controller(Some(B));
+    }
+}
+
+#[test]
+fn an_idle_controller_that_dies_is_replaced_too() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(7).all_via(via), 2, Some(SECOND));
+        port.fall_silent();
+        port.change_end(A, Change::Kill);
+        port.run(SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A)]);
+        port.run(1_500 * MS);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B)], "{via:?}");
+    }
+}
+
+#[test]
+fn without_a_configured_time_no_standby_takes_over() {
+    let mut port = Port::open(lossless(8), 2, None);
+    port.change_end(A, Change::Kill);
+    port.run(20 * SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A)]);
+}
+
+#[test]
+fn the_cranes_own_outage_is_no_reason_for_a_takeover() {
+    let mut port = Port::open(lossless(9), 2, Some(SECOND));
+    port.partition(CRANE, CUT);
+    port.run(5 * SECOND);
+    // The standby's route recovers first.
+    port.partition(A, CUT);
+    port.partition(CRANE, WHOLE);
+    port.run(800 * MS);
+    port.partition(A, WHOLE);
+    port.expect_controller(Some(A));
+    assert_eq!(port.controllers(CRANE), [Some(A)]);
+}
+
+#[test]
+fn whoever_restarts_the_controller_keeps_the_crane_and_is_back_within_500_ms() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(10).all_via(via), 3, Some(500 * MS));
+        assert_eq!(port.take(B), Ok(()));
+        for end in [CRANE, B, A, C, CRANE] {
+            port.run(2 * SECOND);
+            let since = port.now();
+            port.start(end);
+            port.expect_controller(Some(B));
+            assert!(port.moved_after(since, B) <= 500 * MS, "{via:?}, end {end}");
+        }
+        assert!(port.controllers(CRANE)[1..].iter().all(|&it| it == Some(B)));
+    }
+}
+
+#[test]
+fn after_a_restart_the_last_controller_wins_although_an_old_one_is_nearer() {
+    for via in VIAS {
+        let mut port = with_a_stale_console(lossless(11).all_via(via));
+        port.change_end(CRANE, Change::Kill);
+        port.partition(A, WHOLE);
+        port.set_cut(B, FIBRE, CUT);
+        port.run(SECOND);
+        port.start(CRANE);
+        port.expect_controller(Some(B));
+        assert_eq!(port.controllers(CRANE), [A, B, B].map(Some), "{via:?}");
+    }
+}
+
+/// Only a disk could prevent this. `docs/security.md` says so.
+#[test]
+fn an_old_console_has_a_restarted_crane_only_until_the_last_one_is_heard() {
+    let mut port = with_a_stale_console(lossless(12));
+    port.partition(B, CUT);
+    port.start(CRANE);
+    port.partition(A, WHOLE);
+    port.run(2 * SECOND);
+    port.partition(B, WHOLE);
+    port.expect_controller(Some(B));
+    assert_eq!(port.controllers(CRANE), [A, B, A, B].map(Some));
+}
+
+#[test]
+fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() {
+    for step in [0, -3_600 * SECOND as i64] {
+        let mut port = with_a_stale_console(lossless(13));
+        port.partition(B, CUT);
+        port.step_wall_clock(CRANE, step);
+        port.start(CRANE);
+        assert_eq!(port.take(C), Ok(()));
+        // With a wrong clock, the crane must hear the old console once. The answer need not arrive.
+        port.partition(B, [step == 0, true]);
+        port.run(SECOND);
+        port.partition(B, CUT);
+        port.start(CRANE);
+        port.run(2 * SECOND);
+        [A, B].into_iter().for_each(|end| port.partition(end, WHOLE));
+        port.expect_controller(Some(C));
+        assert_eq!(port.controllers(CRANE), [A, B, C, C].map(Some), "{step}");
+    }
+}
+
+#[test]
+fn of_two_commands_at_once_one_wins_and_the_other_is_told_that_it_failed() {
+    for (seed, lead) in (0..).zip([0, 1, 5, 10].map(|ms| ms * MS)) {
+        let mut port = Port::open(lossless(seed), 3, None);
+        port.start_take(B).unwrap();
+        port.run(lead);
+        port.start_take(C).unwrap();
+        assert_eq!(port.start_take(C), Err(HandoverError::InProgress));
+        let outcomes = [B, C].map(|end| port.await_outcome(end));
+        let winner = if outcomes[0].is_ok() { B } else { C };
+        assert!(
+            outcomes.contains(&Ok(())) && outcomes.contains(&Err(HandoverError::Overtaken)),
+            "{outcomes:?}"
+        );
+        port.expect_controller(Some(winner));
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(winner)]);
+        assert_eq!(port.controllers(B + C - winner), [Some(A), Some(winner)]);
+    }
+}
+
+#[test]
+fn a_command_that_has_failed_has_no_effect_when_its_packets_come_later() {
+    let mut port = Port::open(Setup::one_clean_path(14).all_via(VIAS[2]), 2, None);
+    port.overhear(0);
+    port.start_take(B).unwrap();
+    // The Initiation has passed. All that follows is held.
+    port.run(5 * MS);
+    port.partition(B, [true, false]);
+    assert_eq!(port.await_outcome(B), Err(HandoverError::NoAnswer));
+    let (from, recorded) = (port.address(B, FIBRE), port.overhear(0));
+    port.change_end(B, Change::Kill);
+    recorded.iter().filter(|it| it.from == from).for_each(|it| _ = port.inject(it));
+    port.run(SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A)]);
+    port.expect_no_miss(0);
+}
+
+#[test]
+fn taking_a_crane_that_is_already_this_consoles_changes_nothing() {
+    let mut port = Port::open(lossless(15), 2, None);
+    assert_eq!(port.take(A), Ok(()));
+    assert_eq!(
+        port.command(CRANE, hawser_proto::Connection::take),
+        Err(HandoverError::NotAConsole)
+    );
+    port.expect_no_miss(0);
+    assert_eq!(port.epochs_of(VIDEO, CRANE).len(), 1);
+}
+
+#[test]
+fn a_console_that_the_crane_no_longer_lists_cannot_take_it() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(16).all_via(via), 2, Some(500 * MS));
+        port.ends[CRANE].config.peers.pop();
+        port.start(CRANE);
+        port.run(SECOND);
+        let since = port.now();
+        assert_eq!(port.take(B), Err(HandoverError::NoAnswer));
+        port.expect_no_miss(since);
+        assert!(!port.events(B).any(|it| matches!(it, ConnectionEvent::NewEpoch(_))));
+    }
+}

@@ -1,0 +1,268 @@
+//! One crane with several consoles, and the judge of promise 7.
+//!
+//! The judge reads only what the applications were told and what the test did to them.
+
+use std::collections::HashMap;
+use std::ops::{Deref, DerefMut};
+
+use hawser_proto::{Connection, ConnectionEvent, Console, Handover, HandoverError, PeerKey};
+use hawser_proto::{PrivateKey, Route, TimeDelta, TokenClaims};
+
+use crate::rig::*;
+
+/// The stream from the crane. [`MAIN`] goes to it.
+pub const VIDEO: usize = 1;
+/// The longest that a command may take to have its effect or to fail.
+pub const COMMAND_TIME: Nanos = 3 * SECOND;
+
+pub struct Port {
+    rig: Rig,
+    /// Each console's end, by its number.
+    pub consoles: Vec<usize>,
+    takeover_after: Option<Nanos>,
+    /// When each command to take was given, at which end, and when it was reported as failed.
+    takes: Vec<(Nanos, usize, Nanos)>,
+    releases: Vec<(Nanos, usize)>,
+    starts: Vec<(Nanos, usize)>,
+}
+
+impl Deref for Port {
+    type Target = Rig;
+
+    fn deref(&self) -> &Rig {
+        &self.rig
+    }
+}
+
+impl DerefMut for Port {
+    fn deref_mut(&mut self) -> &mut Rig {
+        &mut self.rig
+    }
+}
+
+impl Port {
+    /// Every console sends commands all the time, and would take video. Console 0 gets control.
+    pub fn open(setup: Setup, count: u8, takeover_after: Option<Nanos>) -> Self {
+        let mut rig = setup.streams(1, 250).also(Direction::Back, Priority::Normal).build();
+        rig.expect_handovers();
+        let twins = (1..count).map(|_| rig.add_twin(CONSOLE));
+        let consoles = Vec::from_iter([CONSOLE].into_iter().chain(twins));
+        let mut listed = Vec::new();
+        for (number, &end) in (0..).zip(&consoles) {
+            let (console, key) =
+                (Console::new(number).unwrap(), PrivateKey::from_bytes(rig.entropy()));
+            listed.push(PeerKey { console, key: key.public() });
+            let mut config = rig.ends[end].config.clone();
+            (config.key, config.peers[0].console) = (key, console);
+            config.handover = Some(Handover { standby: number > 0, takeover_after: None });
+            for (index, path) in config.paths.iter_mut().enumerate() {
+                if let Route::Relays { token, .. } = &path.route {
+                    path.route = rig.route(index, TokenClaims { console, ..token.claims() });
+                }
+            }
+            rig.ends[end].config = config;
+        }
+        let crane = &mut rig.ends[CRANE].config;
+        crane.peers = listed;
+        crane.handover = Some(Handover {
+            standby: false,
+            takeover_after: takeover_after.map(TimeDelta::from_nanos),
+        });
+        let (takes, releases, starts) = Default::default();
+        Self { rig: rig.open(), consoles, takeover_after, takes, releases, starts }
+    }
+
+    pub fn start_take(&mut self, end: usize) -> Result<(), HandoverError> {
+        self.outcome(end);
+        self.command(end, Connection::take)?;
+        self.takes.push((self.rig.now(), end, Nanos::MAX));
+        Ok(())
+    }
+
+    pub fn start_release(&mut self, end: usize) -> Result<(), HandoverError> {
+        self.outcome(end);
+        self.command(end, Connection::release)?;
+        self.releases.push((self.rig.now(), end));
+        Ok(())
+    }
+
+    /// The outcome of a running console's command, if it has just ended.
+    pub fn outcome(&mut self, end: usize) -> Option<Result<(), HandoverError>> {
+        let outcome = self.ends[end].connection()?.poll_outcome()?;
+        for (_, _, failed_at) in self.takes.iter_mut().filter(|it| it.1 == end && outcome.is_err())
+        {
+            *failed_at = self.rig.now().min(*failed_at);
+        }
+        Some(outcome)
+    }
+
+    pub fn await_outcome(&mut self, end: usize) -> Result<(), HandoverError> {
+        let wait = |_| {
+            self.run(MS);
+            self.outcome(end)
+        };
+        (0..COMMAND_TIME / MS).find_map(wait).expect("the command ends in time")
+    }
+
+    pub fn take(&mut self, end: usize) -> Result<(), HandoverError> {
+        self.start_take(end).and_then(|()| self.await_outcome(end))
+    }
+
+    pub fn release(&mut self, end: usize) -> Result<(), HandoverError> {
+        self.start_release(end).and_then(|()| self.await_outcome(end))
+    }
+
+    /// Starts an end, or kills it and starts it again.
+    pub fn start(&mut self, end: usize) {
+        self.starts.push((self.rig.now(), end));
+        self.rig.start(end);
+    }
+
+    /// Cuts or repairs all of an end's hops: from it, and towards it.
+    pub fn partition(&mut self, end: usize, cut: [bool; 2]) {
+        (0..self.ends[end].config.paths.len()).for_each(|path| self.set_cut(end, path, cut));
+    }
+
+    /// When an end told its application of each controller, and that controller's end.
+    pub fn told(&self, end: usize) -> Vec<(Nanos, Option<usize>)> {
+        let events = self.history().events.iter().filter(|it| it.end == end);
+        let controller = |told: &hawser_sim::world::ToldEvent| match told.event {
+            ConnectionEvent::Controller(console) => Some((told.at, self.end_of(console))),
+            _ => None,
+        };
+        events.filter_map(controller).collect()
+    }
+
+    pub fn controllers(&self, end: usize) -> Vec<Option<usize>> {
+        self.told(end).into_iter().map(|(_, controller)| controller).collect()
+    }
+
+    /// The controller that an end's present process was last told of.
+    pub fn controller_at(&self, end: usize) -> Option<usize> {
+        let (at, controller) = self.told(end).pop()?;
+        controller.filter(|_| at > self.started_at(end, Nanos::MAX))
+    }
+
+    /// When the process began that ran at an end just before this time.
+    fn started_at(&self, end: usize, time: Nanos) -> Nanos {
+        self.starts.iter().rfind(|it| it.1 == end && it.0 < time).map_or(0, |it| it.0)
+    }
+
+    /// Whether the crane may be without a console although all is well. It must have been released, or else have restarted
+    /// with no takeover configured, and with no process left that knew that it had control.
+    pub fn may_be_unheld(&self) -> bool {
+        let (at, Some(last)) = self.told(CRANE).pop().unwrap() else { return true };
+        let mut told =
+            self.told(last).into_iter().filter(|it| it.0 > self.started_at(last, Nanos::MAX));
+        let knew = told.any(|(time, it)| it == Some(last) && time >= at);
+        let gave_up =
+            self.releases.iter().any(|&(time, end)| end == last && time + COMMAND_TIME >= at);
+        let has_restarted = self.started_at(CRANE, Nanos::MAX) >= at;
+        let all_released =
+            self.consoles.iter().all(|&end| self.releases.iter().any(|it| it.1 == end));
+        has_restarted && (gave_up || !knew) && (self.takeover_after.is_none() || all_released)
+    }
+
+    fn end_of(&self, console: Option<Console>) -> Option<usize> {
+        console.map(|console| self.consoles[usize::from(console.number())])
+    }
+
+    /// Demands that every console agrees with the crane on this controller, and that it has both streams whole.
+    #[track_caller]
+    pub fn expect_controller(&mut self, controller: Option<usize>) {
+        self.run(SECOND);
+        for &end in self.consoles.iter().chain([&CRANE]) {
+            assert_eq!(self.controller_at(end), controller, "as end {end} was told");
+        }
+        let since = self.now();
+        self.run(SECOND);
+        let (missed, sent) = self.missed(since..self.now() - 100 * MS);
+        assert_eq!(missed, if controller.is_some() { 0 } else { sent }, "messages missed");
+    }
+
+    /// The time from `since` until both streams have delivered a message in an epoch of this console's.
+    pub fn moved_after(&self, since: Nanos, console: usize) -> Nanos {
+        let first = |stream| {
+            let epochs = self.epochs_of(stream, console);
+            let later =
+                self.history().messages.iter().filter(|it| it.stream == stream && it.at >= since);
+            let own =
+                later.filter(|it| it.delivered_in.is_some_and(|epoch| epochs.contains(&epoch)));
+            own.filter_map(|it| it.delivered_at).min().expect("the stream has moved")
+        };
+        first(MAIN).max(first(VIDEO)) - since
+    }
+
+    /// At any time, all of the crane's epochs are with the one console that it has named, and no other console ever has them.
+    fn expect_one_controller_at_a_time(&self) {
+        let (mut controller, mut open, mut owners) = (None, 0, HashMap::new());
+        let (events, mut life) = (&self.history().events, 0);
+        for told in events.iter().filter(|it| it.end == CRANE) {
+            let started = self.started_at(CRANE, told.at);
+            if std::mem::replace(&mut life, started) != started {
+                (controller, open) = (None, 0);
+            }
+            match told.event {
+                ConnectionEvent::Controller(console) => {
+                    assert_eq!(open, 0, "epochs are open at the hand-over {told:?}");
+                    controller = self.end_of(console);
+                }
+                ConnectionEvent::NewEpoch(epoch) => {
+                    let owner = controller.expect("an epoch has a controller");
+                    assert_eq!(owners.insert(epoch, owner), None, "an epoch begins twice");
+                    open += 1;
+                }
+                ConnectionEvent::EpochEnded { .. } => open -= 1,
+                _ => {}
+            }
+        }
+        for &console in &self.consoles {
+            let mut known = self.epochs(console).into_iter().filter_map(|epoch| owners.get(&epoch));
+            assert!(known.all(|&owner| owner == console), "end {console} has another's epoch");
+        }
+    }
+
+    /// Each change of controller follows a command, a long silence, or a restart of the crane.
+    fn expect_a_reason_for_each_change(&self) {
+        let (mut old, mut was_granted, mut life) = (None, false, 0);
+        for (at, new) in self.told(CRANE) {
+            let started = self.started_at(CRANE, at);
+            if std::mem::replace(&mut life, started) != started {
+                (old, was_granted) = (None, false);
+            }
+            let is_recent = |since: Nanos| (since..since + COMMAND_TIME).contains(&at);
+            let taken = self.takes.iter().any(|&(since, end, failed_at)| {
+                Some(end) == new && is_recent(since) && at <= failed_at
+            });
+            let released = new.is_none()
+                && self.releases.iter().any(|&(since, end)| Some(end) == old && since <= at);
+            let commands = self.history().messages.iter().filter(|it| it.stream == MAIN);
+            let last_heard = commands
+                .filter(|it| it.delivered_at.is_some_and(|time| time < at))
+                .map(|it| it.at)
+                .max();
+            let silence = at - last_heard.unwrap_or(0).max(started);
+            let follows_release = old.is_none() && was_granted;
+            let taken_over = new.is_some()
+                && !follows_release
+                && self.takeover_after.is_some_and(|limit| silence >= limit);
+            // Only the primary, or a console that had control before the restart, asks to resume.
+            let had_control = |end| self.told(end).iter().any(|&(time, it)| time < at && it == new);
+            let resumed = !was_granted && new.is_some_and(|end| end == CONSOLE || had_control(end));
+            assert!(
+                taken || released || taken_over || resumed,
+                "at {at} ns, from {old:?} to {new:?}, after a silence of {silence} ns"
+            );
+            (old, was_granted) = (new, was_granted || !resumed);
+        }
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        if !std::thread::panicking() {
+            self.expect_one_controller_at_a_time();
+            self.expect_a_reason_for_each_change();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Random commands, partitions, pauses and restarts of every party, which overlap freely and then heal.
+//!
+//! `CONSOLE_SEEDS=1000..9000` plays other seeds.
+
+use std::panic::catch_unwind;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+
+use super::port::{COMMAND_TIME, Port};
+use super::{VIAS, WHOLE};
+use crate::rig::*;
+
+const STEPS: usize = 40;
+
+#[test]
+fn no_run_breaks_promise_7_and_each_ends_with_one_controller_that_all_agree_on() {
+    let seeds = std::env::var("CONSOLE_SEEDS").unwrap_or("0..60".into());
+    let [first, end] =
+        <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
+    let runs: Vec<_> = (first..end)
+        .into_par_iter()
+        .map(|seed| catch_unwind(|| play(seed)).map_err(|_| seed))
+        .collect();
+    let failed = Vec::from_iter(runs.iter().filter_map(|run| run.err()));
+    assert_eq!(failed, [0; 0], "these seeds failed");
+    let changes: usize = runs.iter().flatten().sum();
+    println!("{changes} changes of controller in {} runs", runs.len());
+    assert!(changes >= 3 * runs.len());
+}
+
+/// Returns how often the controller changed.
+fn play(seed: u64) -> usize {
+    let rng = &mut Rng::with_seed(seed);
+    let setup = (0..3).fold(Setup::kestrel(seed).losing(0.0), |it, path| {
+        it.via(path, VIAS[rng.usize(..VIAS.len())])
+    });
+    let takeover_after = rng.bool().then(|| rng.u64(500 * MS..2 * SECOND));
+    let mut port = Port::open(setup, rng.u8(2..=4), takeover_after);
+    for _ in 0..STEPS {
+        strike(&mut port, rng);
+        let longest = [10 * MS, 200 * MS, 2 * SECOND][rng.usize(..3)];
+        play_on(&mut port, rng.u64(..longest));
+    }
+    heal(&mut port);
+    play_on(&mut port, COMMAND_TIME + 2 * SECOND);
+    let controller = port.controller_at(CRANE);
+    assert!(controller.is_some() || port.may_be_unheld(), "seed {seed}");
+    port.expect_controller(controller);
+
+    let (last, since) = (port.consoles[rng.usize(..port.consoles.len())], port.now());
+    assert_eq!(port.take(last), Ok(()));
+    port.expect_controller(Some(last));
+    assert!(port.moved_after(since, last) <= 300 * MS);
+    port.told(CRANE).len()
+}
+
+/// Notes each command's outcome soon after it is known.
+fn play_on(port: &mut Port, span: Nanos) {
+    let until = port.now() + span;
+    while port.now() < until {
+        let step = (until - port.now()).min(10 * MS);
+        port.run(step);
+        port.consoles.clone().into_iter().for_each(|end| _ = port.outcome(end));
+    }
+}
+
+fn strike(port: &mut Port, rng: &mut Rng) {
+    let (end, console) =
+        (rng.usize(..port.ends.len()), port.consoles[rng.usize(..port.consoles.len())]);
+    let is_running = |port: &mut Port, end: usize| port.ends[end].connection().is_some();
+    match rng.u8(..16) {
+        0..4 if is_running(port, console) => _ = port.start_take(console),
+        4 | 5 if is_running(port, console) => _ = port.start_release(console),
+        6 | 7 => port.partition(end, [[true, true], [true, false], [false, true]][rng.usize(..3)]),
+        8 => port.set_cut(end, rng.usize(..3), [rng.bool(), rng.bool()]),
+        9 if is_running(port, end) => port.change_end(end, Change::Pause),
+        10 if is_running(port, end) => port.change_end(end, Change::Kill),
+        11 if is_running(port, end) => port.start(end),
+        12 if !port.relays.is_empty() => {
+            let relay = rng.usize(..port.relays.len());
+            port.start_relay(relay);
+        }
+        13 => heal(port),
+        _ => heal_end(port, end),
+    }
+}
+
+fn heal(port: &mut Port) {
+    (0..port.ends.len()).for_each(|end| heal_end(port, end));
+}
+
+fn heal_end(port: &mut Port, end: usize) {
+    port.partition(end, WHOLE);
+    if port.ends[end].host.is_paused() {
+        port.change_end(end, Change::Wake);
+    } else if port.ends[end].connection().is_none() {
+        port.start(end);
+    }
+}

@@ -1,0 +1,157 @@
+//! The consoles that may control one crane: from a peer's `consoles` list to the protocol's keys.
+
+use hawser_proto::{Console, Handover, PeerKey, PublicKey, Role, Route, TimeDelta};
+
+use super::error::{ConfigError, Table};
+use super::file::{ConsoleEntry, PeerEntry};
+use super::settings::PeerSettings;
+use super::text::Text;
+
+/// A controller that restarts is back within this time, and must not lose its crane.
+const SHORTEST_TAKEOVER: TimeDelta = TimeDelta::from_millis(500);
+
+/// The names of a connection's consoles. It is empty if the connection lists none.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ConsoleNames(Vec<(Console, String)>);
+
+impl ConsoleNames {
+    /// The listed name, or else one that is made from the number.
+    pub fn of(&self, console: Console) -> String {
+        let listed = self.0.iter().find(|(number, _)| *number == console);
+        listed.map_or_else(|| format!("console-{}", console.number()), |(_, name)| name.clone())
+    }
+}
+
+/// What a peer's entry says about who is at the other end.
+pub(super) struct Consoles {
+    pub peers: Vec<PeerKey>,
+    pub handover: Option<Handover>,
+    pub names: ConsoleNames,
+}
+
+impl Consoles {
+    /// `own` is this end's public key.
+    pub fn of(table: &Table, entry: &PeerEntry, own: PublicKey) -> Result<Self, ConfigError> {
+        let (listed, names) = check_list(table, &entry.consoles)?;
+        let misplaced = |key, is_given: bool, role, remedy| match is_given {
+            true if listed.is_empty() => {
+                Err(table.error(key, "this needs a list of `consoles`; add one"))
+            }
+            true if entry.role != role => Err(table.error(key, remedy)),
+            _ => Ok(()),
+        };
+        misplaced("standby", entry.standby.is_some(), Role::Initiator, "set this at the console")?;
+        let takeover_after = entry.takeover_after;
+        misplaced(
+            "takeover_after",
+            takeover_after.is_some(),
+            Role::Responder,
+            "the crane decides this; set it there",
+        )?;
+
+        let own_entry = listed.iter().find(|it| it.key == own);
+        let peers = match (entry.public_key, entry.role, own_entry) {
+            (Some(key), ..) if key == own => {
+                let message = "this is this end's own public key; give the other end's";
+                return Err(table.error("public_key", message));
+            }
+            (Some(key), ..) if listed.is_empty() => vec![key.into()],
+            (Some(key), Role::Initiator, Some(&PeerKey { console, .. })) => {
+                vec![PeerKey { console, key }]
+            }
+            (None, Role::Responder, None) if !listed.is_empty() => listed.clone(),
+            (None, Role::Initiator, None) | (_, Role::Responder, Some(_)) if !listed.is_empty() => {
+                let message =
+                    "the crane is the responder, and each console is an initiator; change this";
+                return Err(table.error("role", message));
+            }
+            (Some(_), Role::Initiator, None) => {
+                let message = format!("none has this end's public key, {own}; add this console");
+                return Err(table.error("consoles", message));
+            }
+            (Some(_), Role::Responder, _) => {
+                return Err(
+                    table.error("public_key", "`consoles` has the other ends' keys; remove this")
+                );
+            }
+            (None, ..) => return Err(table.error("public_key", "missing; give the other end's")),
+        };
+        let standby = entry.standby.unwrap_or(own_entry.is_some_and(|it| *it != listed[0]));
+        let handover = (!listed.is_empty()).then_some(Handover { standby, takeover_after });
+        Ok(Self { peers, handover, names })
+    }
+}
+
+fn check_list(
+    table: &Table,
+    entries: &[ConsoleEntry],
+) -> Result<(Vec<PeerKey>, ConsoleNames), ConfigError> {
+    let (mut keys, mut names) = (Vec::new(), ConsoleNames::default());
+    for (index, ConsoleEntry { name, public_key, number }) in entries.iter().enumerate() {
+        let table = table.entry("consoles", name);
+        table.check_name(name)?;
+        if names.0.iter().any(|(_, earlier)| earlier == name) {
+            return Err(table.error("name", "two consoles have this name; rename one"));
+        }
+        let Some(console) = number.or(index.try_into().ok()).and_then(Console::new) else {
+            let message = format!(
+                "out of range; a crane has at most {} consoles, numbered from 0",
+                Console::COUNT
+            );
+            return Err(table.error("number", message));
+        };
+        keys.push(PeerKey { console, key: *public_key });
+        names.0.push((console, name.clone()));
+    }
+    check_keys(table, &keys)?;
+    Ok((keys, names))
+}
+
+fn check_keys(table: &Table, keys: &[PeerKey]) -> Result<(), ConfigError> {
+    let repeats = |(index, one): (usize, &PeerKey)| {
+        keys[..index].iter().any(|other| other.console == one.console || other.key == one.key)
+    };
+    if keys.iter().enumerate().any(repeats) {
+        return Err(table.error("consoles", "two have the same number or key; give each its own"));
+    }
+    Ok(())
+}
+
+impl PeerSettings {
+    pub(super) fn check_consoles(&self, table: &Table) -> Result<(), ConfigError> {
+        let (config, count) = (&self.config, self.config.peers.len());
+        if count == 0 || (count > 1 && config.role == Role::Initiator) {
+            return Err(table.error("public_key", format!("there are {count}; give one")));
+        }
+        check_keys(table, &config.peers)?;
+        if config.handover.and_then(|it| it.takeover_after).is_some_and(|it| it < SHORTEST_TAKEOVER)
+        {
+            let problem = "a console would lose the crane whenever it restarts";
+            return Err(table.error(
+                "takeover_after",
+                format!("{problem}; give at least {}", SHORTEST_TAKEOVER.to_text()),
+            ));
+        }
+        let own =
+            if config.role == Role::Initiator { config.peers[0].console } else { Console::FIRST };
+        for (path, socket) in config.paths.iter().zip(&self.sockets) {
+            let table = table.entry("path", &socket.name);
+            match &path.route {
+                Route::Connect(_) if count > 1 => {
+                    let message = "this could reach only one console; use `listen` or relays";
+                    return Err(table.error("connect", message));
+                }
+                Route::Relays { token, .. } if token.claims().console != own => {
+                    let (theirs, own) = (token.claims().console.number(), own.number());
+                    let remedy = format!("get one with `hawser token --console {own}`");
+                    return Err(table.error(
+                        "token",
+                        format!("this is for console {theirs}, not {own}; {remedy}"),
+                    ));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

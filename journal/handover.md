@@ -1,0 +1,58 @@
+# Hand-over as a command
+
+## The problem
+
+To move a crane to another console, an operator edited two files and raised a `generation`. All consoles shared one key, so the crane could not say which one it obeyed. A relay had one place for the
+console and gave it away on a rival's own claim, and a standby took over after any pause of 150 ms.
+
+## The design
+
+Each console has its own key, number and attachment. Only the crane decides, and it has one session, so promise 7 holds by construction. The hard part is everything around it: a command must not take effect
+after it was reported as failed, and an old console must not come back, although the crane has no disk and a relay can hold and replay any packet.
+
+| question | options | chosen, and why |
+| --- | --- | --- |
+| Who orders the consoles? | a generation in each file; a coordinator; the crane | The crane. It is the only party that every console must reach anyway. |
+| What survives the crane's restart? | a file; the consoles' memory | Each console remembers its *term*, and new terms start from the crane's wall clock. A counter from 0 lets an old term beat a newer command: that is one of the planted bugs below. |
+| How does a standby learn who is in control? | a session of its own; the handshake's Busy reply | Busy. It costs the crane one MAC four times a second and no state, and the crane stays idle. |
+| How is the old console told? | a last packet from the crane; its own next Initiation | The Initiation. It is 100 ms slower, but it is the only way that also works after a partition, so there is one mechanism. |
+| When does a standby's time run? | since the controller's last packet; only while that standby is heard | The second. With the first, every outage of the crane itself ends in a race. It costs 0.3 to 0.6 s more. |
+| What may a standby send through a relay? | a sixteenth of the crane's rate for all; for each | For each. With a shared limit, one standby could keep another from ever taking the crane. |
+| Fresh keys for each offer? | random; from a seed that is replaced | A seed that lasts 500 ms. With random keys, a relay that replays could cancel every offer that the other paths carry. |
+
+[The attack on the draft](version-3-attack.md) found nine faults in the first rules, before any code was written.
+
+## The model
+
+`hawser-proto/src/handover/model.rs` gives the real `Arbiter` and `Candidate` to stateright. They have no clock and no keys for that reason. Any message may arrive any number of times, in any order, or never.
+It checks seven properties, and found no fault in the rules.
+
+| consoles | commands | crane restarts | console restarts | silences | Initiations | states |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | 1 | 1 | 0 | 1 | 4 | 894,000 |
+| 2 | 2 | 0 | 1 | 0 | 4 | 609,000 |
+| 3 | 2 | 0 | 0 | 0 | 4 | 1,278,000 |
+MORE_ROWS
+
+The first three run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
+confirmation, a Response that is taken for control, and terms that restart at 0.
+
+The bounds are small, because each more Initiation multiplies the states by about ten. The model has no time, so the timers and generations are checked only in the simulator. It is a model of the handshake, and not that code.
+
+## In the simulator
+
+`tests/adversity/consoles` has a test for each finding of the attack, and a swarm. Each run of that has two to four consoles and forty random steps: commands, partitions in one or both directions, and pauses, kills and
+restarts of any party. A judge that reads only the applications' events demands one controller at a time, a reason for each change, and agreement at the end.
+
+SWARM_RESULT
+
+| from the command until both streams have delivered | median | worst |
+| --- | --- | --- |
+TIMES
+
+## Wrong guesses
+
+- A standby that asked during the crane's first 100 ms was told, truly, that nobody was in control. So every restart showed all operators a crane with no console. The crane now keeps silent towards standbys for 300 ms.
+- The swarm's first judge took the crane's last event for its present state, also after a restart, and so failed runs in which nobody had the crane. It now reads only the present process's events, and demands a reason for a crane with no console.
+- A release was assumed to have a session to travel in. The swarm found two runs in 1,500 in which a console restarted and released at once, and the crane named it for ever. It now opens a session only to release it.
+  The model has no property about progress, so it could not see this.
