@@ -381,16 +381,20 @@ local function is_initial(tvb, at)
     return fits and tvb(at + HEADER, 1):uint() == VERSION and tvb:raw(at + HEADER + 1, 4) == tvb:raw(at + 1, 4)
 end
 
+-- Whether the bytes from `start` to `stop` are a trunk's datagram: whole records, then zeros and a tag.
+local function is_whole(tvb, start, stop)
+    local at, tag_at = start + FIRST_RECORD_AT, stop - TAG
+    while at + RECORD_HEAD <= tag_at and tvb(at, 1):uint() >= 16 do at = at + RECORD_HEAD + tvb(at + 2, 2):uint() end
+    return at == tag_at or (at < tag_at and not tvb:raw(at, tag_at - at):find("[\1-\255]"))
+end
+
 -- Whether a datagram may begin at `at`, where the opener of the one at `start` comes again.
 local function may_follow(tvb, start, at)
-    local first = tvb(at, 1):uint()
+    local before, first = tvb(start, 1):uint(), tvb(at, 1):uint()
     local type = bits(first, 4, 4)
-    if first % 16 ~= tvb(start, 1):uint() % 16 then return false end
-    if type == COOKIE_REPLY or type == WRONG_VERSION then return tvb:len() - at == FIXED_LENGTHS[type] end
-    if type ~= TRUNK then return is_initial(tvb, at) end
-    -- It has one of the next few packet numbers, or is one of the first in a new trunk.
-    local number = tvb(at + HEADER, PACKET_NUMBER):uint()
-    return number <= 64 or (number - tvb(start + HEADER, PACKET_NUMBER):uint()) % 2 ^ 24 <= 64
+    if first % 16 ~= before % 16 or (bits(before, 4, 4) == TRUNK and not is_whole(tvb, start, at)) then return false end
+    if type == COOKIE_REPLY or type == WRONG_VERSION then return (tvb:len() - at) % FIXED_LENGTHS[type] == 0 end
+    return type == TRUNK or is_initial(tvb, at)
 end
 
 -- A host that offloads UDP segmentation captures a run of datagrams as one. A datagram of unknown length

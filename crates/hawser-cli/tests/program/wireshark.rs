@@ -36,7 +36,9 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     let restarts = r#"do = "kill_sender", at_s = 0.5, for_s = 0.05, every_s = 1"#;
     // With no fibre, and so little room before them, the relays have cause to recode.
     let cut = r#"do = "cut", path = "fibre", at_s = 0"#;
-    let thin = [["= 5 }", "= 5, rate_mbit = 2 }"], ["= 10 }", "= 10, rate_mbit = 2 }"]];
+    // A sender leaves the repairs to a relay that it reaches with no loss, so one of them it does not.
+    let thin =
+        [["= 5 }", "= 5, rate_mbit = 2 }"], ["= 10 }", "= 10, rate_mbit = 2, loss = 0.02 }"]];
     let network =
         LabNetwork::start(readme("--back"), &[LONG_DEADLINE, thin[0], thin[1]], &[restarts, cut]);
     let stderr = network.fixture.read("stderr");
@@ -103,6 +105,13 @@ fn dissect(datagrams: &[String], options: &[&str], fields: &[&str]) -> Vec<Strin
     convert.args(["-q", "-u", "5000,7402", "-r", "^(?<data>[0-9a-f]+)$", "hex", "capture"]);
     output(convert.current_dir(fixture.path("")));
     tshark(&fixture, &[&["-d", "udp.port==7402,hawser"], options].concat(), fields)
+}
+
+/// In connection 0, a few bytes of a body can look like a header.
+#[test]
+fn a_records_body_is_not_taken_for_a_run() {
+    let control = format!("e200000000000146600000756a6a6a6a6a6a6ae2{}", "00".repeat(117));
+    assert_eq!(dissect(&[control], &[], &["hawser.type"]), ["14"]);
 }
 
 #[test]
