@@ -13,8 +13,9 @@ use crate::{TICK, Time, TimeDelta};
 /// A loss has to be reported within this time after its deadline. With a shorter deadline than this,
 /// the first control packet after an outage is in time, and no earlier marks are needed.
 const REPORT_LOSS_WITHIN: TimeDelta = TimeDelta::from_millis(100);
-/// The time between the repeated marks.
-const SPACING: TimeDelta = TimeDelta::from_millis(60);
+/// The time between the repeated marks: the time to report a loss, less a tick by which a mark may be older than
+/// was wanted. The wider it is, the longer the gap between two control packets may be.
+const SPACING: TimeDelta = TimeDelta::from_millis(80);
 
 #[derive(Debug, Default)]
 pub struct MarkHistory {
