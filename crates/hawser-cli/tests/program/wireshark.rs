@@ -34,13 +34,11 @@ fn every_datagram_of_a_lab_is_recognised_and_read() {
     let Some(()) = rerun_in_namespaces() else { return };
     // The restarts bring handshakes into the capture, whenever that starts.
     let restarts = r#"do = "kill_sender", at_s = 0.5, for_s = 0.05, every_s = 1"#;
-    // With no fibre, and so little room before them, the relays have cause to recode.
+    // With no fibre, a relay repairs the losses behind it, and the sender those before the 5G relay.
     let cut = r#"do = "cut", path = "fibre", at_s = 0"#;
-    // A sender leaves the repairs to a relay that it reaches with no loss, so one of them it does not.
-    let thin =
-        [["= 5 }", "= 5, rate_mbit = 2 }"], ["= 10 }", "= 10, rate_mbit = 2, loss = 0.02 }"]];
+    let hops = [["= 5 }", "= 5, loss = 0.02 }"], ["= 10 }", "= 10, rate_mbit = 2 }"]];
     let network =
-        LabNetwork::start(readme("--back"), &[LONG_DEADLINE, thin[0], thin[1]], &[restarts, cut]);
+        LabNetwork::start(readme("--back"), &[LONG_DEADLINE, hops[0], hops[1]], &[restarts, cut]);
     let stderr = network.fixture.read("stderr");
     let host = stderr.split_once("a relay at ").unwrap().1.split_once(':').unwrap().0;
     let mut capture =
