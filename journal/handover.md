@@ -32,9 +32,8 @@ It checks seven properties, and found no fault in the rules.
 | 2 | 1 | 1 | 0 | 1 | 4 | 894,000 |
 | 2 | 2 | 0 | 1 | 0 | 4 | 609,000 |
 | 3 | 2 | 0 | 0 | 0 | 4 | 1,278,000 |
-MORE_ROWS
 
-The first three run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
+These run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
 confirmation, a Response that is taken for control, and terms that restart at 0.
 
 The bounds are small, because each more Initiation multiplies the states by about ten. The model has no time, so the timers and generations are checked only in the simulator. It is a model of the handshake, and not that code.
@@ -44,11 +43,22 @@ The bounds are small, because each more Initiation multiplies the states by abou
 `tests/adversity/consoles` has a test for each finding of the attack, and a swarm. Each run of that has two to four consoles and forty random steps: commands, partitions in one or both directions, and pauses, kills and
 restarts of any party. A judge that reads only the applications' events demands one controller at a time, a reason for each change, and agreement at the end.
 
-SWARM_RESULT
+CI plays 60 runs. The swarm is a test of its own: scenario files, and so `hawser sim --swarm`, cannot describe consoles yet.
 
-| from the command until both streams have delivered | median | worst |
-| --- | --- | --- |
-TIMES
+These are 200 hand-overs each on the customer's paths, with 5% and 10% of the radios' packets lost in bursts of 20.
+
+| from the command until both streams have delivered | median | worst | over 300 ms |
+| --- | --- | --- | --- |
+| all paths work | 51 ms | 56 ms | 0 |
+| the fibre is cut | 162 ms | 244 ms | 0 |
+| only the microwave is left, with an RTT of 80 ms | 251 ms | 374 ms | 22 |
+
+It takes three round trips: the handshake, the key confirmation with the Open frames, and the first message. Opening the streams inside the handshake would save one.
+
+## What five more bytes broke
+
+The longer Initiation made `found/thinner-than-its-chatter` fail on every seed. It had already failed on 15 of 100. On a path of 42 kbit/s, data, hop reports and Initiations can part two control packets by 240 ms, and the repeated marks
+covered only 180 ms. Sending the Initiation through one relay (98 of 100 failed) and holding it for the next control packet (91) did not help. Spacing the four marks by 80 ms in place of 60 did: none of 100 fails.
 
 ## Wrong guesses
 
