@@ -32,8 +32,9 @@ It checks seven properties, and found no fault in the rules.
 | 2 | 1 | 1 | 0 | 1 | 4 | 894,000 |
 | 2 | 2 | 0 | 1 | 0 | 4 | 609,000 |
 | 3 | 2 | 0 | 0 | 0 | 4 | 1,278,000 |
+| 2 | 2 | 1 | 0 | 0 | 5 | 4,427,000 |
 
-These run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
+The first three run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
 confirmation, a Response that is taken for control, and terms that restart at 0.
 
 The bounds are small, because each more Initiation multiplies the states by about ten. The model has no time, so the timers and generations are checked only in the simulator. It is a model of the handshake, and not that code.
@@ -43,7 +44,7 @@ The bounds are small, because each more Initiation multiplies the states by abou
 `tests/adversity/consoles` has a test for each finding of the attack, and a swarm. Each run of that has two to four consoles and forty random steps: commands, partitions in one or both directions, and pauses, kills and
 restarts of any party. A judge that reads only the applications' events demands one controller at a time, a reason for each change, and agreement at the end.
 
-CI plays 60 runs. The swarm is a test of its own: scenario files, and so `hawser sim --swarm`, cannot describe consoles yet.
+All of 2,500 runs pass, with 16,934 changes of controller. CI plays 60. The swarm is a test of its own: scenario files, and so `hawser sim --swarm`, cannot describe consoles yet.
 
 These are 200 hand-overs each on the customer's paths, with 5% and 10% of the radios' packets lost in bursts of 20.
 
@@ -59,6 +60,8 @@ It takes three round trips: the handshake, the key confirmation with the Open fr
 
 The longer Initiation made `found/thinner-than-its-chatter` fail on every seed. It had already failed on 15 of 100. On a path of 42 kbit/s, data, hop reports and Initiations can part two control packets by 240 ms, and the repeated marks
 covered only 180 ms. Sending the Initiation through one relay (98 of 100 failed) and holding it for the next control packet (91) did not help. Spacing the four marks by 80 ms in place of 60 did: none of 100 fails.
+
+`crane/stop-before-video` misses 0.09 to 0.12% against a limit of 0.1%. It had just passed by chance, and now has 0.11%, so it is on the list of known failures again.
 
 ## Wrong guesses
 

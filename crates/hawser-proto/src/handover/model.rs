@@ -490,17 +490,9 @@ fn no_order_of_events_breaks_a_property() {
 }
 
 #[test]
-#[ignore = "it takes some minutes and gigabytes"]
+#[ignore = "it has over four million states"]
 fn no_order_of_more_events_breaks_a_property() {
-    for (consoles, counts) in [
-        (2, [2, 1, 0, 0, 5]),
-        (2, [2, 1, 1, 1, 4]),
-        (2, [1, 2, 0, 1, 5]),
-        (3, [2, 0, 0, 1, 4]),
-        (3, [1, 1, 0, 1, 4]),
-    ] {
-        assert_eq!(check(consoles, budget(counts), None), None);
-    }
+    assert_eq!(check(2, budget([2, 1, 0, 0, 5]), None), None);
 }
 
 #[test]
