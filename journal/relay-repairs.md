@@ -9,7 +9,7 @@ the sender sent 2.9 times the stream through a centre's uplink, for loss that ha
 
 The sender asks for a ratio of sparse repairs in its hop report. The relay runs the sender's own interleavers on the sources that it forwards. It now has a timer, since the last repair of a frame is due long after the frame.
 
-**Who decides.** The sender, because only it knows the other paths. It asks only if the path is active, loses at least 1%, does not stall and has had no queue for 30 s. And it first makes the repairs itself for 0.7 s.
+**Who decides.** The sender, because only it knows the other paths. It asks only if the path is active, loses at least 1%, does not stall and has had no queue for 30 s. It asks only where all the repairs are sparse, because the receiver's count cannot tell them from dense ones. And it first makes the repairs itself for 0.7 s.
 
 **Which hop loses.**
 
@@ -55,6 +55,7 @@ So the sender's uplink carries a sixth less, for a few more misses. Those come f
   | `slow-catch-up` | 0.049% | 0.068% | 0.046% |
 - A sender far over its token's rate got twice that rate, because the relay's own drops looked like loss behind it. Sparse repairs now count against the sender's token.
 - The receiver counts the relay's packets as a share of the sender's. The first version took that for a share of the symbols. With both sparse and dense repairs, the sender then made the dense ones again, and the wire ratio of `fibre-cut` rose from 2.90 to 3.01.
+  Two better formulas gave 2.85 with twice the misses, and 2.95. So in that scenario the sender keeps the sparse repairs, and its row above no longer applies.
 - We suspected the relay's estimate of the time that a repair takes on its hop. Halving it changed nothing (0.0601% against 0.0607%), and nor did a last chance 0.8 ms later (0.0598%).
 
 ## Left

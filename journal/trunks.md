@@ -42,6 +42,8 @@ A record has a head of 4 bytes. Short records share a datagram, datagrams are pa
 - A trunk with one connection is usually a radio, and pads at most 16 bytes.
 - A datagram grows past its longest record only up to 1,232 bytes, which every IPv6 path passes. The ends find a hop's true MTU from lost *records*, so they would not notice a hop that drops only packed datagrams.
   The price: a control packet no longer shares a datagram with a symbol of over about 1,000 bytes. The test of that sharing now uses messages of up to 900 bytes, where it used 1,000.
+- **A wrong guess:** we thought that the order within one send could not matter. But a short source then came after the dense repairs that include it. The receiver decoded it, and a relay kept those repairs, so that its
+  combinations reached back twice as far and a quarter were late. The promised scenarios did not show it, but one lossy path missed three times as much as before. Now all sources go first, at the price of a second run.
 - Jumbo frames are used only in a shared trunk whose path has a large `mtu`.
 - A shared trunk's datagrams get one more byte of padding, so that the last is always shorter. Otherwise the kernel may join two trunks into one run, and steer both to the first one's thread.
 

@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use crate::crypto::SHORT_TAG_LEN;
+use crate::wire::Kind;
 use crate::wire::trunk::{HEAD_LEN, RecordHead};
 use crate::{Outbox, Transmit};
 
@@ -46,7 +47,9 @@ pub struct Layout {
     last: usize,
     len: usize,
     has_data: bool,
+    has_source: bool,
     alone: bool,
+    is_padded: bool,
 }
 
 impl Packer {
@@ -86,9 +89,10 @@ impl Packer {
     ) {
         let Outbox { bytes, transmits, layouts, scratch } = outbox;
         self.fill(is_shared, layouts);
-        let (run, size) = arrange(is_shared, self.room, layouts);
-        for (index, layout) in layouts.drain(..).enumerate() {
-            let range = self.assemble(layout, if index < run { size } else { layout.len }, bytes);
+        let size = arrange(is_shared, self.room, layouts);
+        for layout in layouts.drain(..) {
+            let range =
+                self.assemble(layout, if layout.is_padded { size } else { layout.len }, bytes);
             transmits.push(seal(&mut bytes[range.clone()], range, scratch));
         }
         self.records.clear();
@@ -107,6 +111,7 @@ impl Packer {
         for index in 0..self.records.len() {
             let Waiting { ref range, head, .. } = self.records[index];
             let (len, has_data, alone) = (range.len(), head.kind.has_symbols(), head.alone);
+            let has_source = head.kind == Kind::Source;
             let fits = |it: &&mut Layout| {
                 !it.alone && it.len + len <= room && (data_may_share || !(has_data && it.has_data))
             };
@@ -117,8 +122,17 @@ impl Packer {
                 Some(layout) => {
                     self.records[std::mem::replace(&mut layout.last, index)].next = Some(index);
                     (layout.len, layout.has_data) = (layout.len + len, layout.has_data | has_data);
+                    layout.has_source |= has_source;
                 }
-                None => layouts.push(Layout { first: index, last: index, len, has_data, alone }),
+                None => layouts.push(Layout {
+                    first: index,
+                    last: index,
+                    len,
+                    has_data,
+                    has_source,
+                    alone,
+                    is_padded: false,
+                }),
             }
         }
     }
@@ -141,8 +155,8 @@ impl Packer {
     }
 }
 
-/// Orders the datagrams for the fewest sends. Returns how many of the first are padded, and to what size.
-fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> (usize, usize) {
+/// Orders the datagrams for the fewest sends. Marks those that are padded, and returns their size.
+fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> usize {
     // `room` is the least of all the connections, so a record of one with a larger MTU may exceed it.
     let may_pad = |it: &&Layout| !it.alone && it.len <= room;
     let size = layouts.iter().filter(may_pad).map(|layout| layout.len).max().unwrap_or_default();
@@ -150,20 +164,26 @@ fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> (usize, usiz
     let count = layouts.iter().filter(|layout| is_in_run(layout)).count();
     // A path that is too thin for a run keeps its order, in which urgent packets come first.
     if count < 2 {
-        return (0, size);
+        return size;
     }
-    layouts.sort_by_key(|it| if is_in_run(it) { None } else { Some(Reverse(it.len)) });
-    let run = if count == layouts.len() { count - 1 } else { count };
+    // A repair must not overtake a short source, although that costs a second run. A receiver would decode
+    // the source, and a relay would keep the repair and with it symbols that are too old.
+    let sources_first = layouts.iter().any(|it| it.has_source && !is_in_run(it));
+    layouts.sort_by_key(|it| {
+        (sources_first && !it.has_source, (!is_in_run(it)).then_some(Reverse(it.len)))
+    });
+    if let [others @ .., _] = layouts {
+        others.iter_mut().for_each(|it| it.is_padded = is_in_run(it));
+    }
     // With one byte more, the last datagram is always shorter and ends the run. The next trunk may go to
     // the same address, but to another thread there, and the kernel steers a run as a whole.
-    (run, if is_shared { (size + 1).min(room) } else { size })
+    if is_shared { (size + 1).min(room) } else { size }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Console;
-    use crate::wire::Kind;
     use crate::wire::trunk::TrunkDatagram;
 
     /// The bytes of records that fit an MTU of 1,400 over IPv4.
@@ -206,6 +226,13 @@ mod tests {
         let packed = pack(false, ROOM, &data(&[100, 1_245, 1_245, 500, 1_249]));
         let full = |len| (1_253, vec![len]);
         assert_eq!(packed, [full(1_245), full(1_245), full(1_249), (608, vec![100, 500])]);
+    }
+
+    #[test]
+    fn repairs_do_not_overtake_a_short_source() {
+        let bodies = [&data(&[1_245, 500])[..], &[(Kind::Repair, 1_249, false); 2]].concat();
+        let order = pack(false, ROOM, &bodies).into_iter().flat_map(|(_, lens)| lens);
+        assert_eq!(Vec::from_iter(order), [1_245, 500, 1_249, 1_249]);
     }
 
     #[test]

@@ -103,7 +103,9 @@ impl Recoding {
         plan: Plan,
     ) -> Result<Work, DropReason> {
         let buffer = self.buffer_for(packet, plan.mode);
-        buffer.sparse.take_if(|sparse| kind == Kind::Source && plan.sparse == 0.0 && sparse.due().is_none());
+        buffer
+            .sparse
+            .take_if(|sparse| kind == Kind::Source && plan.sparse == 0.0 && sparse.due().is_none());
         let kept_for =
             if buffer.sparse.is_some() { plan.window.duration } else { plan.window.last_chance };
         buffer.recoder.retire_stamped_before((arrived - kept_for).as_nanos());
