@@ -33,6 +33,10 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 
 ### The runtime
 
+- The livelock is fixed (27f3e52), and so is finding 6 (aca3a7f). Each has a test in virtual time.
+- Every `.toml` of the reported bugs passes unchanged in `sim`, at 03499c7.
+- 2,000 more days of `port-days.py`, from seed 7,100,000, at 03499c7: 0.0008% missed, against 0.0010% for 0.1.0 and 0.0019% for e54722b (each ± 0.0001 or 0.0002).
+  **The wire ratio rose to 3.14**, from 3.02 and 2.94. Nearly all of that came with the new controller (72b6548), and is there with recoding off too.
 - Finding 7 is fixed: no reload or stop waits for a dead peer. Three tests in `program/reload.rs` fail at e54722b.
 - The flood of the log was real, and epochs and link changes could cause it too. Each stream now has a limit on them.
 
@@ -49,7 +53,19 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 
 ## Issue 21: the endpoint and the wire format
 
-Not begun.
+**Open, because it waits for issue 14.** The [endpoint](endpoint.md) landed at 27f3e52 with no change in the simulator's results, and [version 3](trunks.md) at aca3a7f.
+
+| bar | reached | at |
+| --- | --- | --- |
+| the draft attacked on paper | [done](version-3-attack.md), and the code was [reviewed](review-of-0.2.md) afterwards | |
+| every scenario that passed still passes in `sim` | yes; the tests play them | main |
+| the same in `lab` | **not tried**, apart from the scenarios in the tests and in the table of issue 14 | |
+| `port-days.py` no worse | fewer misses, but **more bytes**: see issue 20 | 03499c7 |
+| relays' loads within twice the mean | at most 6 of 125 groups on one of 32 relays, where the mean is 3.9, and 8 after a relay's death | aca3a7f |
+| an unknown version is named at both sides; unknown frames and fields are skipped | `adversity/trunks.rs` in virtual time, and `wire/tests.rs`. No test has real processes of two versions | 0b28d60 |
+| `kestrel-trunked --streams 250`: 0.15 sends a message at the centre | **not shown**: 0.139, 0.162 and 0.133, but the machine was 91% busy and only 70 to 78% were on time | 03499c7 |
+
+Left: `hawser lab` with 2,000 or 4,000 nearly idle cranes did not come up on one busy machine. Whether the lab or Hawser is at fault is not known.
 
 ### Processor time in the simulator
 
@@ -60,6 +76,30 @@ Done at 7cb231b. With the livelock put back, 46 cranes on one simulated thread m
 An idle connection with six streams takes 1.08 times the instructions of one with one, at a631b10 and again at 17f16a3. No test guards that figure. The bar is 1.2, and e54722b took 1.93: see [idle-streams](idle-streams.md).
 
 ## Issue 14: forty cranes a core
+
+**Open. No bar for processor time is met.** [Trunks](trunks.md) and [relays that make the repairs](relay-repairs.md) exist, and `frontier/relays-add-the-repairs` passes with a sender's ratio of 2.30.
+
+### Processor time
+
+By turns with 0.1.0, three runs each, on a quiet 32-core EPYC without GFNI. The runs took 12 s, with the fibre cut after 4 s. 0.1.0 cannot carry 250 cranes on that machine, so they have 96.
+Each end had three threads in version 3, and six in 0.1.0. Times are µs for each message.
+
+| case | 0.1.0 | 03499c7 | bar | reached |
+| --- | --- | --- | --- | --- |
+| `250-cranes-trunked`, all roles | 51.0, 48.7, 48.3 | 31.0, 32.3, 31.6 | 0.43 | **0.65** |
+| the same, on time | 99.992, 99.995, 99.992% | 99.937, **99.433**, 99.989% | 99.9% | **two runs of three** |
+| the same, sends at the centre and at the relays | | 0.087 and 0.74 | 0.1 and 0.7 | met, and **not met** |
+| the same, median delay | 29.0 to 29.3 ms | 30.7 to 31.0 ms | 1.5 ms more | **1.4 to 2.0 ms more** |
+| `250-cranes-video-up` | 49.7, 50.2, 49.6 | 31.9, 33.2, 30.7 | 0.5 | **0.64** |
+| one crane's receiver | 39.5, 41.3, 38.7 | 48.6, 48.6, 43.8 | 0.6 | **1.23** |
+| `250-cranes` with no shared hop, 150 cranes | 49.7, 49.6, 50.4 | 56.8, 56.9, 56.7 | | **1.14** |
+| the same, missed; the machine is 80 to 85% busy | 0.011, 0.011, 0.012% | 0.026, 0.015, 0.024% | 0.03% (issue 20) | met, in three runs where five are asked for |
+| the same, the sender's memory | 77 to 78 MiB | 92 to 93 MiB | 1.25 (issue 20) | 1.19 |
+
+The profiles are flat: no function of ours takes over 6% of a role. The kernel has about 60% of a relay's time and a third of an end's. AES-GCM has about a sixth of an end's, much of it the fixed cost of a call for a short tag.
+
+Not tried: 4,000 idle cranes; a pacer that may get 4 ms ahead; late repairs that wait for the next frame; keeping a source's plain text, which is now decrypted twice; a cheaper short tag; one send for a
+control packet and the packet beside it; anything for a lone receiver. The run with `--veth` printed no result on that machine, and was not diagnosed.
 
 ### Overload of senders and receivers
 
