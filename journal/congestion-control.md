@@ -39,7 +39,5 @@ two limits, a stall stops the repairs at once, and leaves the rate for sources a
   shrinks just before the queue is gone.
 
 ## What is left
-- **There is no slow start.** The first message must be on time on a good link, so the configured rate is trusted until a report contradicts it.
-  A link with a fifth of the stream's rate gets a queue of about 0.8 s, once. Losses are reported late meanwhile, unless another path works.
+- Slow start, ECN and paths with no configured rate [came later](worse-than-copies.md#a-rate-that-nobody-knows).
 - The repair limit has since been [replaced](worse-than-copies.md).
-- ECN, a path with no configured rate, a target rate for the application, and a second design to compare with are not built.

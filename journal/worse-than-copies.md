@@ -54,6 +54,21 @@ What is built is `path/repair_limit.rs`, with these changes from that list:
 | `cut-hspa-campus` | 0.19 | 0.16 | 0.43 |
 
 ## An urgent stream beside video that does not fit
-In `stop-before-video` the status stream missed 1.15. It now misses 0.09 to 0.12, against a limit of 0.1. It took four changes: a thin urgent stream passes the
+In `stop-before-video` the status stream missed 1.15. It now misses about 0.06. It took five changes: a thin urgent stream passes the
 congestion window; beside a higher priority the queue may use only 40% of the slack, and the window allows none; a step in delay is not excused on a path
-that is known to be full; and the capacity grows half as fast.
+that is known to be full; the capacity grows half as fast; and it does not grow at all while it is unused and congestion keeps coming back.
+
+That last rule held the capacity for 10 s after any congestion at first. `video-fits-overload` then passed, at 0.19 against its limit of 0.2, but 2 of 3,000 runs of the
+swarm no longer recovered from a short fault. Holding it for half as long as the congestion had lasted kept streams down after a receiver's slow spell of 2 s.
+It is now held only once congestion has come and gone for over 3 s. That file now passes because the target rate follows what a congested path has carried.
+
+## A rate that nobody knows
+- **With no `rate`** a path has only a ceiling. That needed no new rule: sources are few enough, and repairs already climb from a proven rate.
+- **The first queue.** A link with a tenth of its `rate` got a queue of over 300 ms before the first report came, and loss reports waited in it. A lone
+  path now has slow start. With it on every path that had no active neighbour, streams stayed down after a slow spell of the receiver. Its initial window is what a ninth of its rate drains before reports would be late. With the window as a share of the configured rate
+  times the RTT, a half was enough for `late-reports`, and 0.35 for `deep-queue-taken-for-a-route`.
+  That window alone cost a slow stream on a long, true path its first messages, so it is now at least a quarter of the rate for one round trip, and repairs stay out of it.
+  The cost is on a true link that is alone: a first burst above a quarter of its rate may wait for up to a round trip. Swarm seed 5136 missed 13 messages so.
+  A train of padded packets before the first message would avoid that, and was not built.
+- **ECN.** A mark counts as congestion at once, if there is some delay with it. It withdraws repairs, as a loss beside a queue does, and slows sources only when
+  the queue is long. The link model does not mark, so this has only a unit test.

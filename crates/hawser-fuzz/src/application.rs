@@ -19,7 +19,7 @@ pub fn streams(tape: &mut Tape<'_>) -> [SendConfig; NAMES.len()] {
         deadline: TimeDelta::from_millis(tape.pick(&[60, 5, 1_000, 60_000])),
         priority: tape.pick(&[Priority::Normal, Priority::High, Priority::Low]),
         redundancy: Redundancy {
-            policy: tape.pick(&Policy::ALL),
+            policy: Some(tape.pick(&Policy::ALL)),
             target_miss: tape.pick(&[None, Some(1e-2), Some(1e-6)]),
             budget: tape.pick(&[None, Some(1.2), Some(10.0)]),
         },

@@ -217,8 +217,8 @@ pub struct RelayAddress {
 /// How much redundancy a sender adds, and on which paths.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Redundancy {
-    /// The scheduling policy.
-    pub policy: Policy,
+    /// The scheduling policy. By default it [follows the deadline](Policy::for_deadline).
+    pub policy: Option<Policy>,
     /// The fraction of messages that may miss the deadline with one path cut.
     pub target_miss: Option<f64>,
     /// The overhead budget: the most bytes on the wire for each byte of messages.
@@ -226,10 +226,9 @@ pub struct Redundancy {
 }
 
 /// How the sender spreads source and repair symbols over the paths.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Policy {
     /// Sources and repairs, spread over the paths in proportion to their rates.
-    #[default]
     Proportional,
     /// A copy of every source on every path, with no FEC. It is the baseline for comparisons.
     Copies,
@@ -240,6 +239,13 @@ pub enum Policy {
 impl Policy {
     /// Every policy.
     pub const ALL: [Self; 3] = [Self::Proportional, Self::Copies, Self::Lean];
+
+    /// The default for a stream with this deadline. From 250 ms on there is time to notice a cut and to
+    /// send again on another path, so the stream need not pay for that beforehand.
+    pub fn for_deadline(deadline: TimeDelta) -> Self {
+        const TIME_TO_REACT: TimeDelta = TimeDelta::from_millis(250);
+        if deadline >= TIME_TO_REACT { Self::Lean } else { Self::Proportional }
+    }
 
     /// Its name in configuration files and on the command line.
     pub fn name(self) -> &'static str {

@@ -22,6 +22,9 @@ pub struct Options {
     pub budget: Option<f64>,
     /// The share of messages that may miss the deadline with one path cut.
     pub target_miss: Option<f64>,
+    /// Whether the ends are told their paths' rates. If not, they know only a ceiling of 1 Gbit/s.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rates: Option<bool>,
 }
 
 impl Options {
@@ -32,13 +35,14 @@ impl Options {
             recode: self.recode.or(others.recode),
             budget: self.budget.or(others.budget),
             target_miss: self.target_miss.or(others.target_miss),
+            rates: self.rates.or(others.rates),
         }
     }
 
     /// What senders are told.
     pub fn redundancy(&self) -> Redundancy {
         let Self { policy, target_miss, budget, .. } = *self;
-        Redundancy { policy: policy.unwrap_or_default(), target_miss, budget }
+        Redundancy { policy, target_miss, budget }
     }
 
     /// What relays are told.
@@ -82,6 +86,9 @@ pub fn recv_config(scenario: &Scenario, stream: impl Into<StreamRef>) -> RecvCon
 
 /// The rate of an end's own hop, for its configuration and its token.
 pub fn rate(scenario: &Scenario, stream: usize, path: usize, end: End) -> Rate {
+    if scenario.transport.rates == Some(false) {
+        return Rate(1_000_000_000);
+    }
     let hop = match end {
         End::Sender => Hop::Near,
         End::Receiver => Hop::Far,

@@ -65,6 +65,16 @@ scenarios!(promises:
     uplink = "uplink",
 );
 
+#[test]
+fn with_no_rates_given_the_promise_holds_from_two_seconds_on() {
+    for name in ["promises/fibre-cut", "promises/short-fades"] {
+        let mut scenario =
+            shipped(name).with(Overrides { streams: Some(4), ..Overrides::default() }).unwrap();
+        (scenario.transport.rates, scenario.expect.from_s) = (Some(false), Some(2.0));
+        assert_passes(&scenario);
+    }
+}
+
 scenarios!(faults:
     blackout = "blackout",
     hostile = "hostile",

@@ -22,7 +22,7 @@ pub struct Args {
     /// Scale the scenario's groups to this many streams in all
     #[arg(long, value_name = "N")]
     streams: Option<usize>,
-    /// What goes on which path: proportional (the default), copies or lean
+    /// What goes on which path: proportional, copies or lean; by default it follows the deadline
     #[arg(long, value_name = "NAME")]
     policy: Option<Policy>,
     /// Whether relays add recoded datagrams; they do by default
@@ -34,13 +34,17 @@ pub struct Args {
     /// The share of messages that may miss the deadline with one path cut
     #[arg(long, value_name = "SHARE")]
     target_miss: Option<f64>,
+    /// Do not tell the ends their paths' rates
+    #[arg(long)]
+    no_rates: bool,
 }
 
 impl Args {
     /// The scenario in `file`, as these options change it.
     pub fn load(&self, file: &Path) -> anyhow::Result<Scenario> {
         let Self { seed, seconds, streams, policy, recode, budget, target_miss, .. } = *self;
-        let transport = Options { policy, recode, budget, target_miss };
+        let transport =
+            Options { policy, recode, budget, target_miss, rates: self.no_rates.then_some(false) };
         Ok(Scenario::load(file)?.with(Overrides { seed, seconds, streams, transport })?)
     }
 }

@@ -69,7 +69,7 @@ fn leaner_stream(
     let mut streams = Vec::from_iter(streams.iter().zip(rows));
     streams.sort_by_key(|(stream, _)| std::cmp::Reverse(stream.priority));
     streams.into_iter().find_map(|(stream, row)| {
-        let redundancy = Redundancy { policy: Policy::Lean, ..stream.redundancy };
+        let redundancy = Redundancy { policy: Some(Policy::Lean), ..stream.redundancy };
         let lean = Row::of_stream(config, &SendConfig { redundancy, ..stream.clone() });
         let line = format!("`policy = \"lean\"` for {}", stream.name);
         let price = "the other paths then take over only after a cut is noticed";

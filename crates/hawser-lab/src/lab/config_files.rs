@@ -124,7 +124,7 @@ impl ConfigWriter<'_> {
             gateway: Some(gateway),
             deadline: Some(deadline),
             priority: Some(priority),
-            policy: Some(policy),
+            policy,
             target_miss,
             budget,
             feedback: self.0.scenario.stream(stream).traffic.adapts,

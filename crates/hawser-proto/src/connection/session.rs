@@ -131,7 +131,10 @@ impl Session {
             self.liveness.expect_answer(now + answer_time);
         }
         let peer_interval = if busy { TICK } else { self.liveness.peer_interval() };
-        self.paths.iter_mut().for_each(|path| path.estimator.peer_interval = peer_interval);
+        let usable = self.paths.iter().filter(|path| path.state() != PathState::Down).count();
+        for path in &mut self.paths {
+            (path.estimator.peer_interval, path.is_alone) = (peer_interval, usable == 1);
+        }
         let reports_arrive = self.liveness.unheard_for(now) <= REPORT_SILENCE;
         let mut changed = false;
         for rank in 0..self.paths.first().map_or(0, |path| path.states().len()) {

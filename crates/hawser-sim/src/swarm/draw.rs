@@ -76,6 +76,7 @@ fn candidate(seed: u64, also: usize, mix: Option<Mix>, dice: &mut Dice) -> Scena
             recode: dice.maybe(0.1, |_| false),
             budget: dice.maybe(0.1, |dice| dice.uniform(1.5, 4.0)),
             target_miss: dice.maybe(0.1, |dice| dice.scale(1e-6, 0.05)),
+            rates: None,
         },
         sender_thread: None,
         receiver_thread: None,

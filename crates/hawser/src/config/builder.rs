@@ -8,13 +8,10 @@ use std::time::Duration;
 use hawser_proto::{Delivery, Policy, Priority, PrivateKey, PublicKey, Rate, Role, Token};
 
 use super::error::{ConfigError, Table};
-use super::file::{ConsoleEntry, PathEntry, PeerEntry, RelayEntry, Secret};
+use super::file::{ConsoleEntry, DEFAULT_RATE, PathEntry, PeerEntry, RelayEntry, Secret};
 use super::host::{Host, System};
 use super::resolver::Resolver;
 use super::settings::{Direction, PeerSettings, StreamSettings};
-
-/// The rate of a path with no relay, unless it is given.
-const DEFAULT_RATE: Rate = Rate(100_000_000);
 
 /// Builds the settings of the connection to one peer. Each method is a key of a `[[peer]]` table in
 /// `docs/configuration.md`. The values are checked by [`add_peer`](crate::Endpoint::add_peer).
@@ -188,7 +185,7 @@ impl PathBuilder {
 
     /// The most that the connection may send on this end's hop, in bits per second.
     pub fn rate(mut self, bits_per_second: u64) -> Self {
-        self.entry.rate = Rate(bits_per_second);
+        self.entry.rate = Some(Rate(bits_per_second));
         self
     }
 
@@ -285,7 +282,7 @@ impl StreamBuilder {
 
     /// What a send stream puts on which path.
     pub fn policy(mut self, policy: Policy) -> Self {
-        self.0.redundancy.policy = policy;
+        self.0.redundancy.policy = Some(policy);
         self
     }
 

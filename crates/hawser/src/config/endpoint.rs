@@ -184,7 +184,7 @@ impl SendEntry {
         StreamSettings {
             deadline: deadline.unwrap_or(DEFAULT_DEADLINE),
             priority: priority.unwrap_or_default(),
-            redundancy: Redundancy { policy: policy.unwrap_or_default(), target_miss, budget },
+            redundancy: Redundancy { policy, target_miss, budget },
             gateway: gateway.map(|address| GatewaySettings {
                 address,
                 framed: self.feedback,

@@ -245,15 +245,19 @@ pub struct TwoWayEntry {
     pub delivery: Option<Delivery>,
 }
 
+/// The ceiling of a path with no relay, unless its `rate` is given.
+pub const DEFAULT_RATE: Rate = Rate(100_000_000);
+
 /// A `[[peer.path]]` table. It has exactly one of `pool`, `relays`, `connect` and `listen`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PathEntry {
     /// What this endpoint calls it.
     pub name: String,
-    /// What the connection may send on this end's hop.
-    #[serde(with = "text")]
-    pub rate: Rate,
+    /// The most that the connection may send on this end's hop; by default its token's rate, or
+    /// 100 Mbit/s with no relay.
+    #[serde(default, with = "text::optional")]
+    pub rate: Option<Rate>,
     /// Of this end's hop; by default [`DEFAULT_MTU`].
     pub mtu: Option<u16>,
     /// A claim of the minimum one-way delay from initiator to responder.
@@ -288,7 +292,7 @@ impl PathEntry {
     pub fn new(name: &str, rate: Rate) -> Self {
         Self {
             name: name.to_owned(),
-            rate,
+            rate: Some(rate),
             mtu: None,
             min_delay: None,
             min_delay_back: None,

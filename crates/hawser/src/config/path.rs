@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use hawser_proto::{PathConfig, RelayAddress, Route, Token};
 
 use super::error::Table;
+use super::file::DEFAULT_RATE;
 use super::resolver::Resolver;
 use super::settings::PathSocket;
 use super::text::Text;
@@ -35,8 +36,12 @@ impl<H: Host> Resolver<'_, H> {
         let shared_interface = path.shared_interface.unwrap_or(self.shared_interface);
         let min_delay = path.min_delay.unwrap_or_default();
         let min_delay_back = path.min_delay_back.unwrap_or(min_delay);
+        let rate = path.rate.unwrap_or(match &route {
+            Route::Relays { token, .. } => token.claims().rate,
+            _ => DEFAULT_RATE,
+        });
         Ok((
-            PathConfig { rate: path.rate, mtu, min_delay, min_delay_back, route },
+            PathConfig { rate, mtu, min_delay, min_delay_back, route },
             PathSocket { name, bind, interface, shared_interface, dscp: path.dscp },
         ))
     }
@@ -154,7 +159,8 @@ impl<H: Host> Resolver<'_, H> {
         path: &PathEntry,
     ) -> Result<Token, ConfigError> {
         let refuse = |problem: &str| {
-            let (id, role, rate) = (peer.id, peer.role.to_text(), path.rate.to_text());
+            let (id, role, rate) =
+                (peer.id, peer.role.to_text(), path.rate.unwrap_or(DEFAULT_RATE).to_text());
             let command = format!("hawser token SECRET_FILE --id {id} --role {role} --rate {rate}");
             table.error("token", format!("{problem}; get one with `{command}`"))
         };
@@ -170,7 +176,7 @@ impl<H: Host> Resolver<'_, H> {
         if claims.role != peer.role {
             return Err(refuse(&format!("this is the {}'s", claims.role.to_text())));
         }
-        if claims.rate < path.rate {
+        if path.rate.is_some_and(|rate| claims.rate < rate) {
             let allowed = claims.rate.to_text();
             return Err(refuse(&format!("this allows {allowed}, less than the path's rate")));
         }

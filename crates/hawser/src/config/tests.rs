@@ -159,7 +159,7 @@ fn an_endpoint_resolves_to_what_its_file_says() {
     assert_eq!((centre.config.role, centre.config.keep_alive), (Role::Initiator, millis(100)));
     assert_eq!((video.direction, video.deadline), (Direction::Send, millis(80)));
     assert_eq!(video.priority, Priority::Low);
-    assert_eq!((video.redundancy.policy, video.redundancy.budget), (Policy::Lean, Some(2.5)));
+    assert_eq!((video.redundancy.policy, video.redundancy.budget), (Some(Policy::Lean), Some(2.5)));
     let [fibre, radio] = &centre.config.paths[..] else { panic!("{centre:?}") };
     assert_eq!((fibre.mtu, fibre.min_delay_back), (DEFAULT_MTU, TimeDelta::from_micros(7_500)));
     assert_eq!((radio.rate, radio.min_delay_back), (Rate(1_500_000), millis(20)));
@@ -182,6 +182,15 @@ fn an_endpoint_resolves_to_what_its_file_says() {
         two_way: None,
     };
     assert_eq!(commands.gateway, Some(gateway));
+}
+
+#[test]
+fn a_path_with_no_rate_has_its_tokens_or_the_default() {
+    let text = endpoint_text();
+    let lines =
+        Vec::from_iter(text.lines().filter(|line| !line.trim_start().starts_with("rate =")));
+    let paths = endpoint(&lines.join("\n")).peers.remove(0).config.paths;
+    assert_eq!([paths[0].rate, paths[1].rate], [CLAIMS.rate, Rate(100_000_000)]);
 }
 
 #[test]

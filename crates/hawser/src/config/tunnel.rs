@@ -240,8 +240,7 @@ impl ClassEntry {
         stream.tunnel_class = Some(index);
         if direction == Direction::Send {
             stream.priority = self.priority.unwrap_or_default();
-            stream.redundancy =
-                Redundancy { policy: self.policy.unwrap_or_default(), ..stream.redundancy };
+            stream.redundancy = Redundancy { policy: self.policy, ..stream.redundancy };
         } else {
             stream.delivery = self.delivery.unwrap_or(Delivery::Unordered);
         }

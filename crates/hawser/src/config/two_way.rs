@@ -53,10 +53,7 @@ impl TwoWayEntry {
         };
         let send = StreamSettings {
             priority: self.priority.unwrap_or_default(),
-            redundancy: Redundancy {
-                policy: self.policy.unwrap_or_default(),
-                ..Default::default()
-            },
+            redundancy: Redundancy { policy: self.policy, ..Default::default() },
             ..stream(sends, Direction::Send)
         };
         let delivery = self.delivery.unwrap_or_default();

@@ -120,7 +120,7 @@ impl StreamSettings {
         let Redundancy { policy, target_miss, budget } = self.redundancy;
         let senders_keys = [
             ("priority", self.priority != Priority::default()),
-            ("policy", policy != Redundancy::default().policy),
+            ("policy", policy.is_some()),
             ("target_miss", target_miss.is_some()),
             ("budget", budget.is_some()),
         ];

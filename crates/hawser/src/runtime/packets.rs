@@ -10,8 +10,8 @@ pub fn received(socket: usize, datagram: Datagram<'_>) -> Received<'_> {
     Received { envelope: Envelope { socket, from, to, arrived, congested }, bytes }
 }
 
-/// One of the datagrams in `outbox`, for a socket.
+/// One of the datagrams in `outbox`, for a socket. It may be marked in place of being dropped (RFC 3168).
 pub fn outgoing<'a>(outbox: &'a Outbox, transmit: &Transmit) -> Outgoing<'a> {
     let Transmit { to, from, ref range, .. } = *transmit;
-    Outgoing { bytes: &outbox.bytes()[range.clone()], to, from, ecn: Ecn::NotEct }
+    Outgoing { bytes: &outbox.bytes()[range.clone()], to, from, ecn: Ecn::Ect0 }
 }

@@ -16,7 +16,7 @@ fn on_time(sender: &PeerSettings, receiver: &PeerSettings) -> f64 {
     let [video, received] = [sender, receiver].map(|end| end.stream("video").unwrap());
     assert_eq!(video.deadline, received.deadline);
     scenario.deadline_ms = millis(video.deadline);
-    scenario.transport.policy = Some(video.redundancy.policy);
+    scenario.transport.policy = video.redundancy.policy;
     scenario.transport.target_miss = video.redundancy.target_miss;
     scenario.transport.budget = video.redundancy.budget;
 

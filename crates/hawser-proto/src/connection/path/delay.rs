@@ -27,6 +27,8 @@ pub struct Interval {
     /// The share of its packets that was lost, and the longest queueing delay of the others.
     pub loss: f64,
     pub peak_queue: TimeDelta,
+    /// Some packet had the ECN mark CE.
+    pub is_marked: bool,
 }
 
 /// What one path had delivered when the receiver wrote a report.
@@ -35,6 +37,8 @@ pub struct Delivered {
     pub at: Time,
     pub bytes: u64,
     pub counters: LossCounters,
+    /// The packets with the ECN mark CE.
+    pub marked: u64,
 }
 
 #[derive(Debug, Default)]
@@ -101,6 +105,7 @@ impl DelayEstimator {
         let arrived = end.counters.arrived.saturating_sub(start.counters.arrived).min(covered);
         Some(Interval {
             loss: 1.0 - arrived as f64 / covered as f64,
+            is_marked: end.marked > start.marked,
             peak_queue: above(most, base),
             queue: above(least, base),
             base_fell: above(old_base, base),

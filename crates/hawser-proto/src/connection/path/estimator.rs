@@ -166,7 +166,8 @@ impl Estimator {
                 self.rtts.push(rtt);
             }
         }
-        let delivered = Delivered { at: control.at, bytes: path.bytes, counters };
+        let delivered =
+            Delivered { at: control.at, bytes: path.bytes, counters, marked: path.congested };
         feedback.interval = self.delay.end_interval(delivered, report.clock_offset);
 
         let before = std::mem::replace(&mut self.counters, counters);

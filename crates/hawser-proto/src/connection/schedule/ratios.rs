@@ -113,7 +113,7 @@ impl Planner<'_> {
         let paths: Paths<'_> = self.paths.iter().filter(|it| !it.is_down() && works(it)).collect();
         let mut ratios = Ratios::default();
         let Some(first) = paths.first() else { return ratios };
-        if self.goal.redundancy.policy == Policy::Lean && self.can_lean(&paths) {
+        if self.goal.redundancy.policy == Some(Policy::Lean) && self.can_lean(&paths) {
             ratios[first.index] = LEAN_RATIO;
             return ratios;
         }

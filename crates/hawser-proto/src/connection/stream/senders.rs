@@ -445,7 +445,7 @@ impl Senders {
     /// Runs the allocation again for every stream, and tells the paths what the streams need.
     pub fn reallocate(&mut self, now: Time, session: &mut Session) {
         let only_copies =
-            self.senders.iter().all(|it| it.config.redundancy.policy == Policy::Copies);
+            self.senders.iter().all(|it| it.config.redundancy.policy == Some(Policy::Copies));
         let streams: ArrayVec<_, { 2 * MAX_STREAMS }> =
             self.open().map(SendStream::summary).collect();
         session.paths.iter_mut().for_each(|path| path.set_streams(&streams, !only_copies));
