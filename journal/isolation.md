@@ -45,7 +45,7 @@ each attack but `short-records`, at 0b28d60 on a quiet EPYC, the neighbour misse
 connection's records were queued one by one, 11,000 in a burst, and that time is in nobody's slice.
 
 Dropping the rest of a datagram once the queue is full did not help; that figure was measured with it. The slices emptied the queue between bursts. Now a datagram may add only one
-record of under 32 bytes to a connection's queue. `short-records` is the worst that this leaves.
+record of under 32 bytes to a connection's queue. `short-records` is the worst that this leaves. In three runs at 859be34, those two added 0.13 to 0.26 ms.
 
 ### Why three rules
 

@@ -42,5 +42,6 @@ and 0.87. It was left out.
   packets for each message, where they sent 1.4, and take about five seconds to come down. A step before any loss would need a period of 10 ms, and a burst of
   frames would then be taken for overload. The test first asked for 85% whole in every second after the first. It now asks for 85% delivered over ten
   seconds, the first included, and for 85% whole from the sixth.
+- Near its capacity a real relay refuses more than it must: offered 250,000 packets a second, it carried 199,000, and offered 225,000 it carried 223,000.
 - **A relay does not know priorities.** It refuses a connection with its commands. They go by the other paths.
 - Fewer than eight connections that fill a thread are left to the fair queue, which gives each a part.

@@ -133,18 +133,18 @@ Left: the proxies copy each datagram twice, which is about a quarter of their ti
 
 ### The relay
 
-By turns with 0.1.0, three runs each, on a quiet EPYC without GFNI. [The figures](../docs/performance.md#version-3-against-010) are for 0b28d60.
+By turns with 0.1.0, three runs each, on a quiet EPYC without GFNI. [The figures](../docs/performance.md#version-3-against-010) are for 859be34.
 
 | bar | reached |
 | --- | --- |
-| 4,000 streams: 1.5 bare forwards a packet | **not reliably**: 1.66, 1.51, 1.39 (0.1.0: 1.46, 1.60, 1.51) |
-| recoding all: 2 cores at window 64, 4 at 256 | **not measured** on a quiet machine with GFNI. Window 64 took 2.8 cores on a very busy one, and 3.6 to 3.8 without GFNI (0.1.0: 4.2 to 4.6) |
-| the same at 256 without GFNI: 8 cores | **no**: 404,000 to 429,000 a second on 6.9 to 7.2 cores. The relay refused the rest as overload |
-| overload: 85% on time, whole connections, says so, recovers in 1 s | With real ends in virtual time: 93% over ten seconds, but 80% in the worst second. Whole again within 1 s. See [the entry](relay-overload.md) |
+| 4,000 streams: 1.5 bare forwards a packet | **no**: 1.29, 1.56, 1.53, on the same cores as 0.1.0 (1.24, 1.78, 1.64) |
+| recoding all: 2 cores at window 64, 4 at 256 | **not measured** on a quiet machine with GFNI. Window 64 took 2.8 cores on a very busy one, and 4.1 to 4.5 without GFNI (0.1.0: 4.6 to 5.3) |
+| the same at 256 without GFNI: 8 cores | **no**: 408,000 to 455,000 a second on 7.1 to 7.5 cores. The relay refused the rest as overload |
+| overload: 85% on time, whole connections, says so, recovers in 1 s | A real relay under the benchmark's load: 94, 86 and 86%, and 242 to 250 of 250 streams whole from 0.5 s after. With real ends in virtual time: 93% over ten seconds, but 80% in the worst second. Whole again within 1 s. See [the entry](relay-overload.md) |
 | overload: high-priority streams first | **no**: a relay does not know priorities |
-| a neighbour keeps 99.9% and gains at most 1 ms | 20 of 21 attacks, in one run each. `packed-records` added 5.9 ms, and has been fixed since |
+| a neighbour keeps 99.9% and gains at most 1 ms | all 22 attacks. `packed-records` added 5.9 ms before its fix. It and two others had three runs at 859be34, and the rest one at 0b28d60 |
 
-Not tried: a relay's overload with real ends as processes; the dead cranes of `hawser bench neighbours`; `examples/flood.rs` against version 3, which only compiles.
+Not tried: a relay's overload with real ends as processes; the dead cranes of `hawser bench neighbours`. Left: near its capacity a relay refuses connections while a tenth of its time is idle.
 
 ## Issue 16: the whole port
 
