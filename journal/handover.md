@@ -33,6 +33,8 @@ It checks seven properties, and found no fault in the rules.
 | 2 | 2 | 0 | 1 | 0 | 4 | 609,000 |
 | 3 | 2 | 0 | 0 | 0 | 4 | 1,278,000 |
 | 2 | 2 | 1 | 0 | 0 | 5 | 4,427,000 |
+| 2 | 2 | 1 | 1 | 1 | 4 | 32,052,000 |
+| 2 | 1 | 2 | 0 | 1 | 5 | 16,619,000 |
 
 The first three run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
 confirmation, a Response that is taken for control, and terms that restart at 0.

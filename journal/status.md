@@ -227,7 +227,7 @@ At f05bdba; [the entry](tunnel.md) has the figures, and `program/tunnel/` the te
 - Built: `consoles`, `hawser take` and `release`, the calls in Rust, C and Python, takeover after a silence, tokens and fleets. See [the journal](handover.md).
 - Within 300 ms (the bar), in virtual time: at worst 56 ms, and 244 ms with the fibre cut. With only the microwave left, 22 of 200 took longer, up to 374 ms. Not timed on real processes, and not tried with many cranes at once.
 - Promise 7: `tests/adversity/consoles` with a swarm of its own, a stateright model that finds five planted bugs, and `program/handover.rs` on real processes. Scenario files, the main swarm, the lab and the fuzzers have one console.
-- Not tested: `hawser_take` in C and `take` in Python, beyond building them; the relay's limit for a console that is not in control. C and Python can list consoles only in a file.
+- C and Python can list consoles only in a file, and their tests have one console. `crane/stop-before-video` is a known failure again: five more bytes in the handshake tipped it over its limit.
 - Left: a reload that changes `consoles` restarts the connection. There is no command for many cranes. After a crane's restart an old console can hold it until the last one is heard (`docs/security.md`).
 
 ### A new user's stumbles, and the container

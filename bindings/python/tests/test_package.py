@@ -98,6 +98,15 @@ class Connected(unittest.TestCase):
         self.assertTrue(target.bits_per_second > 0 and self.sender.target_rate() > 0)
         self.assertFalse(target.survives_a_cut)
 
+    def test_a_release_and_a_take_are_told_to_the_crane(self):
+        receiver = self.at_crane.receiver("commands")
+        self.assertRaises(hawser.Error, self.at_crane.take)
+        self.at_console.release()
+        self.at_console.take()
+        told = (event.console for event in receiver if isinstance(event, hawser.Controller))
+        self.assertEqual([next(told), next(told)], [None, "console-0"])
+        self.assertNotEqual(self.sender.wait_for_epoch(TIMEOUT), self.epoch)
+
     def test_closing_ends_a_loop_in_another_thread(self):
         seen = []
         reader = threading.Thread(target=seen.extend, args=[self.at_crane.receiver("commands")])

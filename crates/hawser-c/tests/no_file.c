@@ -119,6 +119,9 @@ int main(int argc, char **argv) {
     assert(hawser_get_stream_stats(centre, "crane", "video", &of_stream) == HAWSER_OK);
     assert(of_stream.received == 2 && of_stream.sent == 0 && of_stream.lost == 0);
 
+    assert(hawser_take(crane, "centre") == HAWSER_OK);
+    assert(hawser_release(centre, "crane") == HAWSER_FAILED && says("this end is the responder"));
+
     char warnings[8] = "old";
     assert(hawser_warnings(crane, warnings, sizeof warnings) == HAWSER_OK && strcmp(warnings, "old"));
     assert(hawser_reload(crane) == HAWSER_FAILED && says("not opened from a file"));

@@ -490,9 +490,11 @@ fn no_order_of_events_breaks_a_property() {
 }
 
 #[test]
-#[ignore = "it has over four million states"]
+#[ignore = "it has 53 million states, and takes minutes"]
 fn no_order_of_more_events_breaks_a_property() {
-    assert_eq!(check(2, budget([2, 1, 0, 0, 5]), None), None);
+    for counts in [[2, 1, 0, 0, 5], [2, 1, 1, 1, 4], [1, 2, 0, 1, 5]] {
+        assert_eq!(check(2, budget(counts), None), None);
+    }
 }
 
 #[test]

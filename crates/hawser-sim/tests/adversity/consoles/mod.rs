@@ -3,7 +3,8 @@
 mod port;
 mod swarm;
 
-use hawser_proto::{ConnectionEvent, HandoverError};
+use hawser_proto::testing::{HopPayload, TestHops};
+use hawser_proto::{ConnectionEvent, HandoverError, Outbox};
 
 use self::port::{Port, VIDEO};
 use crate::rig::*;
@@ -349,4 +350,38 @@ fn a_console_that_the_crane_no_longer_lists_cannot_take_it() {
         port.expect_no_miss(since);
         assert!(!port.events(B).any(|it| matches!(it, ConnectionEvent::NewEpoch(_))));
     }
+}
+
+#[test]
+fn a_standby_that_floods_its_relay_costs_the_controller_nothing() {
+    let mut port = Port::open(Setup::one_clean_path(18), 2, None);
+    port.change_end(B, Change::Kill);
+    let (from, since) = (port.address(B, FIBRE), port.now());
+    let (mut hops, mut outbox) = (TestHops::new(&port.ends[B].config, [7; 32]), Outbox::default());
+    let junk = HopPayload { kind: kind::SOURCE, path: FIBRE, body: vec![0xab; 1_200] };
+    let mut passed = 0;
+    for millis in 0..2_000 {
+        let (now, crane) = (port.ends[B].host.clock.read(port.now()), port.address(CRANE, FIBRE));
+        for datagram in port.overhear(MS) {
+            passed += usize::from(
+                datagram.to == crane && datagram.bytes.windows(64).any(|it| it == [0xab; 64]),
+            );
+            if datagram.to == from {
+                hops.receive(now, datagram.from, &datagram.bytes);
+            }
+        }
+        if millis % 20 == 0 {
+            hops.poll(now, &mut outbox);
+        }
+        // This is about its token's rate. With the commands, it is more than the crane's hop takes.
+        (0..4 + millis % 2).for_each(|_| hops.send(&junk, &mut outbox));
+        for (transmit, bytes) in outbox.iter() {
+            _ = port.inject(&Datagram { from, to: transmit.to, bytes: bytes.into() });
+        }
+        outbox.clear();
+    }
+    // A sixteenth of 45 Mbit/s is 280 of them a second.
+    assert!((400..600).contains(&passed), "{passed}");
+    port.expect_no_miss(since);
+    assert_eq!(port.alarms(CRANE), []);
 }
