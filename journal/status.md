@@ -166,7 +166,26 @@ the lab cannot hand over a crane that has a stream going back.
 
 ## Issue 22: real radios
 
-Not begun.
+Measured in the simulator at d8b6d78, unless noted. [The entry](worse-than-copies.md) has the reasons.
+
+| bar | reached |
+| --- | --- |
+| `congestion/`, `recorded/` and `crane/` pass | All but `jitter-spells`: 0.03 to 0.05% against 0.025. In shortened runs one draft had 0.016, while `shared-radios` missed 0.26 against its 0.2. `tight-radios` (wire ratio) and both `video-fits-` files have little margin. |
+| The three cellular `cut-` files: 0.46, 0.51, 0.17% | Met: 0.44, 0.49, 0.16. No recording misses more than copies. |
+| Why copies miss more than they did | Not found. |
+| `--against-copies` passes | **Not met.** 7 of 300 fresh networks are worse (3 are allowed; e54722b had 28 of 500). Six are within a factor of 2.1; network 2184 misses 2.4% where copies miss none. |
+| `promises/` with no rates, from 2 s | 9 of 10, with 8 streams. `thin-backhaul` misses 0.022% against 0.02: the sender does not know which hop is thin. |
+| A bounded start | Only on a path whose neighbours are all down. `late-reports` passes, and the first excuse is gone. The second remains: the swarm still draws an overstated link as a fault. `upload-overfills-a-direct-path` still fails. |
+| ECN | Sent and answered, with a unit test only. There is no switch for a network that drops ECT packets. |
+| Long deadlines are `lean` | From 250 ms. `bulk-is-cheap` costs 1.39. With the fibre cut it still costs two copies. |
+| The swarm's 38 seeds | **Not met.** Shortly before d8b6d78, 20 passed, 12 missed more after healing, 5 reported late, and one did not load. |
+| At most 100 constants and 30 special cases | **Not met.** About 130 constants. Special cases were not counted again, and some were added. |
+| `port-days.py` is no worse | 0.0006 ± 0.0001% on 800 days, against 0.0011% for 0.1.0. The wire ratio is 3.14, against 3.01. |
+| `lab`, kernel queues, fairness among twelve cranes, `lean` in `congestion/` | Not tried. |
+
+- `reported/swarm/seed-31153781` passes on its own seed and failed on the two others that we tried, with and without the bounded start.
+- `library::endpoints_hold_many_peers_with_streams_in_both_directions` timed out once on an overloaded machine, and we did not find out why.
+
 
 ### The target rate and the cost of a file
 
