@@ -72,3 +72,9 @@ It is now held only once congestion has come and gone for over 3 s. That file no
   A train of padded packets before the first message would avoid that, and was not built.
 - **ECN.** A mark counts as congestion at once, if there is some delay with it. It withdraws repairs, as a loss beside a queue does, and slows sources only when
   the queue is long. The link model does not mark, so this has only a unit test.
+
+## What it costs
+On the days of `port-days.py` the wire ratio rose from 2.94 at e54722b to 3.14, and 0.1.0 has 3.01. On 400 of those days it was 3.04 after [the work on urgency](urgency.md),
+and 3.10 with the repair limit. We did not measure each rule alone. Four rules send more: the second path keeps a whole copy until the quickest has shown that it is clean,
+and for 2 s after the quickest fails; the rate for a cut is proven at the start; and every path gets a whole copy while one is congested. A day lasts 12 s and always has a fault,
+so it weighs these heavily. Over the 60 s of `frontier/everyday` the ratio rose from 2.77 to 2.83.
