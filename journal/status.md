@@ -140,7 +140,7 @@ By turns with 0.1.0, three runs each, on a quiet EPYC without GFNI. [The figures
 | 4,000 streams: 1.5 bare forwards a packet | **no**: 1.29, 1.56, 1.53, on the same cores as 0.1.0 (1.24, 1.78, 1.64) |
 | recoding all: 2 cores at window 64, 4 at 256 | **not measured** on a quiet machine with GFNI. Window 64 took 2.8 cores on a very busy one, and 4.1 to 4.5 without GFNI (0.1.0: 4.6 to 5.3) |
 | the same at 256 without GFNI: 8 cores | **no**: 408,000 to 455,000 a second on 7.1 to 7.5 cores. The relay refused the rest as overload |
-| overload: 85% on time, whole connections, says so, recovers in 1 s | A real relay under the benchmark's load: 94, 86 and 86%, and 242 to 250 of 250 streams whole from 0.5 s after. With real ends in virtual time: 93% over ten seconds, but 80% in the worst second. Whole again within 1 s. See [the entry](relay-overload.md) |
+| overload: 85% on time, whole connections, says so, recovers in 1 s | A real relay under the benchmark's load: 94, 86 and 86%, and 242 to 250 of 250 streams whole from 0.5 s after. With real ends in virtual time: at least 99% in each of ten seconds at ab17e2d (80% in the worst at 16a8cb9). Whole again within 1 s. See [the entry](relay-overload.md) |
 | overload: high-priority streams first | **no**: a relay does not know priorities |
 | a neighbour keeps 99.9% and gains at most 1 ms | all 22 attacks. `packed-records` added 5.9 ms before its fix. It and two others had three runs at 859be34, and the rest one at 0b28d60 |
 
