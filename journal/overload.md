@@ -37,6 +37,7 @@ The first row misses the aim. A paused stream still costs a sender about 13% of 
 - **An overload can hide in the fair queue.** Heavy connections are all deferred, so the sockets are emptied and nothing seems to wait. One starved connection must not count as a full thread, or
   a hostile crane could have its neighbours paused. It counts if over a quarter are starved, and at least three.
 - **Shedding by size dropped control frames**, since they rode in data packets. It now goes by the kind of record, in the fair queue too.
+- **A slow host left too small a figure for the capacity**, and a peer could inflate it with false losses. [The review](review-of-0.2.md) has both.
 
 ## What is left
 - With the fibre cut, the overloaded sender above reported 29 losses late, of about 700,000.

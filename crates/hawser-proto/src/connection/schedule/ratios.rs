@@ -237,7 +237,9 @@ pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     let limit = |path: &PathEstimate| {
         // A path that needs repairs, and has no other to take them, keeps them unless it is expected to
         // stall again.
-        let keeps = paths.len() == 1 && !path.expects_stalls && !path.is_clean();
+        let is_only = |other: &PathEstimate| other.is_active() == (other.index == path.index);
+        let is_alone = paths.len() == 1 || paths.iter().all(is_only);
+        let keeps = is_alone && !path.expects_stalls && !path.is_clean();
         let useful = if path.may_stall() && !keeps {
             1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
         } else {
