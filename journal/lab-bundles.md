@@ -69,7 +69,7 @@ Otherwise there are two causes, and both show with no transport running.
    first layout put all of a host's consoles on one other host, which was the worst choice. `scripts/lab-host` now spreads them over 15.
 2. **Every machine freezes once in 120 s**, for 20 to 100 ms, at a phase of its own. Machines of 2, 4, 6 and 8 cores did so alike. All bundles to and from it are late together. A
    crane's three paths all end on one host, so no redundancy covers it. With two hosts for each crane, that alone is about 0.1% of the messages, at any number of
-   cranes. **So on these machines a long run will more often fail the 99.9% than pass it**, and the figure without the stalled seconds is the one that judges the transport.
+   cranes. **So on these machines a long run will more often fail the 99.9% than pass it**, and the figure without the stalled seconds is the one that judges the transport. A set of 208 machines [was much worse](scale.md#why-4000-failed).
 
 ## Why 400 cranes failed in 0.1
 

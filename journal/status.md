@@ -148,21 +148,31 @@ Not tried: a relay's overload with real ends as processes; the dead cranes of `h
 
 ## Issue 16: the whole port
 
+**Open. The whole port ran, with no breach of safety, and no step passed.** Each figure is one run. [`docs/scale.md`](../docs/scale.md) has the rest, and [`scale.md`](scale.md) the causes.
+
 The lab has bundles, any mix of roles, stalls by second, host and pair, the figure without stalled seconds, `lab bare`, and the faults.
-[`lab-bundles.md`](lab-bundles.md) has every rehearsal. None had more than 16 machines.
 
 | bar | reached | at |
 | --- | --- | --- |
-| 4,000 cranes crossing once; 2,000 crossing twice | not tried | |
-| 400 cranes crossing once | **fails**: 0.73% missed, and 0.13% with two threads at each end; 0.17% and 0.023% without the stalled seconds. No breach | wire version 3, before 72b6548 |
-| 128 cranes crossing twice | **fails**: 0.29%; 0.012% without the stalled seconds | the same |
-| faults at full load | with 200 cranes: a centre was back in 247 ms, 50 cranes were handed over in 243 ms, one relay host was destroyed and one paused. No breach. **The cranes that kept their relays missed 0.145%** | before version 3 |
+| 4,000 cranes crossing once pass the scenario | **fails**: 1.70% missed, the worst crane 63%, and 168,607 losses reported late. 0.016% without the stalled seconds, which were 62% of all | 03499c7 |
+| 2,000 crossing twice, with shared pools | **fails**: 1.16%, the worst crane 24%. **0.136% without the stalled seconds**, which were 61%. No smaller step was run at this commit | 03499c7 |
+| 400 crossing once | **fails**: 0.288%; 0.0064% without the stalled seconds, which were 21% | 03499c7 |
+| the cost for each crane is within 25% of that at 400 | met: 3% less at 4,000, and 13% more at 2,000 | 03499c7 |
+| no breach with the fibre cut, a relay's machine destroyed and another paused | met at 4,000. Each of those machines had one small relay | 03499c7 |
+| the 99.9% for cranes that kept two paths | **fails**: 1.10% missed | 03499c7 |
+| a centre is back within 2 s | met: 873 ms, for a third of 4,000 | 03499c7 |
+| 100 cranes are handed over at once | 310 ms, by a higher generation, to new senders on the same machines. `hawser take` was not tried at this size | 03499c7 |
 | a relay with over 1,000 connections carries them again within a second | **fails**: 2.0 to 2.5 s in `relay-restart.toml`, on one machine. The emulator was over 400 ms late and dropped datagrams, so it does not show whose fault that is | 6e78c1c |
 | why 400 failed in 0.1 | not proved; probably retransmissions in the test network's tunnels | |
-| `docs/scale.md` | not rewritten; it waits for the large runs | |
+| `docs/scale.md` | rewritten from these runs | |
 
-Each test machine freezes for 20 to 100 ms once in 120 s, which alone costs about 0.1% of the messages. A hand-over's new senders run on the old ones' machines, and
-the lab cannot hand over a crane that has a stream going back.
+The runs used groups of one, so they do not show what trunks save. Six of 208 machines were left out beforehand, for lost bundles or stolen time. Half of the rest still had over 5% of their time stolen in the run of 4,000.
+
+Left:
+
+- **A crane whose link is cut sends an Initial to every relay of the pool at every tick.** It is reproduced and not fixed.
+- The misses at 2,000 outside the stalls are not explained. Nor is it known how much a slow recovery, or the pausing of streams, adds to a stall.
+- Not tried: any commit after 03499c7; machines with cores of their own; groups of 32 across machines. The lab cannot hand over a crane that has a stream going back.
 
 ## Issue 22: real radios
 
