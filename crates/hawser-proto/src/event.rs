@@ -62,7 +62,8 @@ pub enum ConnectionEvent {
         /// The epoch that ended.
         epoch: Epoch,
         /// At the receiver, every message before this number was delivered or reported as lost. At
-        /// the sender it is only the number of messages sent.
+        /// the sender it is only the number of messages sent. An unordered stream may have delivered some
+        /// later numbers too, and does not report the gaps between those.
         next: Seq,
         /// The sender closed the epoch and sent nothing from `next` on. Otherwise the fate of the
         /// rest is unknown.

@@ -2,7 +2,7 @@
 import asyncio
 import sys
 
-CRANE = "10.77.0.2"
+CRANE = "10.88.0.2"
 OPC_UA = f"opc.tcp://{CRANE}:4840"
 
 

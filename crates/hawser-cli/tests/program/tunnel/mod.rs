@@ -49,7 +49,7 @@ impl Tunnel {
 
     fn start(&self) -> Ends {
         let ends = Ends { centre: self.start_end("centre"), _crane: self.start_end("crane") };
-        reaches("centre", "10.77.0.2");
+        reaches("centre", "10.88.0.2");
         ends
     }
 
@@ -64,7 +64,7 @@ impl Tunnel {
             let text = self.fixture.read(file).replace("id = 1", "id = 34");
             text[..text.rfind("[[peer.path]]").unwrap()].to_owned()
         };
-        let own = first_path_only("crane.toml").replace("10.77.0.2/", "10.77.0.3/");
+        let own = first_path_only("crane.toml").replace("10.88.0.2/", "10.88.0.3/");
         self.fixture.write("second.toml", &own.replace("10.1.0.2", "10.3.0.2"));
         self.fixture.edit("centre.toml", "metrics", "threads = 4\nmetrics");
         let centre = first_path_only("centre.toml");
@@ -122,8 +122,8 @@ fn dscps_and_ports_choose_the_stream_and_a_full_packet_is_not_split() {
     let mtu: u16 = on("crane", "cat /sys/class/net/hawser0/mtu").trim().parse().unwrap();
 
     let to_port =
-        |port| format!("echo | ip netns exec crane socat -u - udp-sendto:10.77.0.1:{port}");
-    let ping = |tos| format!("ip netns exec crane ping -c 1 -W 0.3 -Q {tos} 10.77.0.1 || true");
+        |port| format!("echo | ip netns exec crane socat -u - udp-sendto:10.88.0.1:{port}");
+    let ping = |tos| format!("ip netns exec crane ping -c 1 -W 0.3 -Q {tos} 10.88.0.1 || true");
     for (class, send) in [
         ("urgent", ping(0xb8)),
         ("urgent", to_port(502)),
@@ -140,7 +140,7 @@ fn dscps_and_ports_choose_the_stream_and_a_full_packet_is_not_split() {
     let sources = || endpoint("crane").peers[0].paths[0].send.figures.counts.sources;
     let (before, messages) = (sources(), sent("bulk"));
     run(&format!(
-        "ip netns exec crane ping -c 20 -i 0.01 -W 1 -M do -Q 0x20 -s {} 10.77.0.1",
+        "ip netns exec crane ping -c 20 -i 0.01 -W 1 -M do -Q 0x20 -s {} 10.88.0.1",
         mtu - 28
     ));
     eventually("they are counted", || sent("bulk") == messages + 20);
@@ -151,12 +151,12 @@ fn dscps_and_ports_choose_the_stream_and_a_full_packet_is_not_split() {
 fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
     let Some(()) = may_make_devices() else { return };
     let tunnel = Tunnel::new();
-    let second_table = tunnel.second_crane("'10.77.0.3', 'fd77::3'");
+    let second_table = tunnel.second_crane("'10.88.0.3', 'fd77::3'");
     for (file, own) in [("centre.toml", "fd77::1/64"), ("second.toml", "fd77::3/64")] {
         tunnel.fixture.edit(file, "addresses = [", &format!("addresses = ['{own}', "));
     }
     tunnel.fixture.edit("second.toml", "allowed = [", "allowed = ['fd77::1', '10.50.0.0/24', ");
-    tunnel.fixture.edit("crane.toml", "[\"10.77.0.1\"]", "['10.77.0.0/24']");
+    tunnel.fixture.edit("crane.toml", "[\"10.88.0.1\"]", "['10.88.0.0/24']");
     let (ends, _second) = (tunnel.start(), tunnel.start_end("second"));
     let epochs = || {
         let mut epochs = Vec::from_iter(endpoint("crane").streams().map(|it| it.epoch.clone()));
@@ -167,7 +167,7 @@ fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
     let before = epochs();
 
     // The PLC is not the first crane's yet.
-    assert!(!pings("plc", "10.77.0.1"));
+    assert!(!pings("plc", "10.88.0.1"));
     let is_named = |address| {
         let diagnoses = endpoint("centre").diagnoses;
         diagnoses.iter().any(|it| it.fault == Fault::NotAllowed && it.message.contains(address))
@@ -178,7 +178,7 @@ fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
     tunnel.append("centre.toml", &second_table);
     assert_eq!(ends.centre.reload(), Ok(changes(6, 0, 0)));
     // The kernel picks the queue by the flow, so most of these begin on another crane's thread.
-    for arguments in ["10.77.0.3", "10.50.0.1", "-M do -s 1232 fd77::3", "-s 9000 10.77.0.2"] {
+    for arguments in ["10.88.0.3", "10.50.0.1", "-M do -s 1232 fd77::3", "-s 9000 10.88.0.2"] {
         reaches("centre", arguments);
     }
     reaches("second", "10.50.0.1");
@@ -186,10 +186,10 @@ fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
     // The second crane poses as the first, and as the PLC. Nothing of that reaches the centre's host.
     let echoes = || on("centre", "awk '/^Icmp: [0-9]/ { print $2 }' /proc/net/snmp");
     let heard = echoes();
-    for address in ["10.77.0.2", "10.50.0.1"] {
+    for address in ["10.88.0.2", "10.50.0.1"] {
         let dropped = endpoint("centre").messages.not_allowed;
         on("second", &format!("ip address add {address} dev lo"));
-        let spoof = format!("-I {address} 10.77.0.1");
+        let spoof = format!("-I {address} 10.88.0.1");
         eventually("it is dropped", || {
             assert!(!pings("second", &spoof));
             endpoint("centre").messages.not_allowed > dropped
@@ -240,8 +240,8 @@ fn an_ethernet_tunnel_carries_broadcasts_and_takes_only_the_allowed_mac_addresse
     let Some(()) = may_make_devices() else { return };
     let tunnel = Tunnel::new();
     for (file, old, allowed) in [
-        ("crane.toml", "[\"10.77.0.1\"]", "['00:00:00:00:00:00/0']"),
-        ("centre.toml", "[\"10.77.0.2\"]", "['02:00:00:00:01:00/40']"),
+        ("crane.toml", "[\"10.88.0.1\"]", "['00:00:00:00:00:00/0']"),
+        ("centre.toml", "[\"10.88.0.2\"]", "['02:00:00:00:01:00/40']"),
     ] {
         tunnel.fixture.edit(file, old, allowed);
         tunnel.fixture.edit(file, "[tunnel]", "[tunnel]\nethernet = true");
@@ -250,14 +250,14 @@ fn an_ethernet_tunnel_carries_broadcasts_and_takes_only_the_allowed_mac_addresse
     let _ends = ["centre", "crane", "second"].map(|host| tunnel.start_end(host));
     on("crane", "ip link set hawser0 address 02:00:00:00:01:07");
     on("second", "ip link set hawser0 address 02:00:00:00:01:08");
-    reaches("centre", "-s 3000 10.77.0.2");
+    reaches("centre", "-s 3000 10.88.0.2");
     eventually("the second crane's answers are dropped", || {
-        assert!(!pings("centre", "10.77.0.3"));
+        assert!(!pings("centre", "10.88.0.3"));
         let diagnoses = endpoint("centre").diagnoses;
         diagnoses.iter().any(|it| it.message.contains("02:00:00:00:01:08"))
     });
     on("second", "ip link set hawser0 address 02:00:00:00:02:08");
-    reaches("centre", "10.77.0.3");
+    reaches("centre", "10.88.0.3");
 }
 
 #[test]
@@ -279,7 +279,7 @@ fn a_device_that_cannot_be_made_or_changed_is_named_and_disturbs_nothing() {
     let good = tunnel.fixture.read("centre.toml");
     for (from, to, words) in [
         ("allowed = [", "allowed = ['10.60.0.0/24', '10.3.0.0/24', ", "cannot route 10.3.0.0/24"),
-        ("10.77.0.1/24", "10.78.0.1/24", "restart the service"),
+        ("10.88.0.1/24", "10.78.0.1/24", "restart the service"),
     ] {
         // Were any of the file to take effect, the streams of this class would start again.
         tunnel.fixture.write("centre.toml", &good.replace(from, to).replace("200ms", "300ms"));
@@ -289,7 +289,7 @@ fn a_device_that_cannot_be_made_or_changed_is_named_and_disturbs_nothing() {
     }
     tunnel.fixture.write("centre.toml", &good);
     assert_eq!(ends.centre.reload(), Ok(changes(0, 0, 0)));
-    reaches("centre", "10.77.0.2");
+    reaches("centre", "10.88.0.2");
 
     on("centre", "ip link delete hawser0");
     ends.centre.wait_for(|it| matches!(it, Event::Alarm { alarm: Fault::NoInterface, .. }));
@@ -298,11 +298,11 @@ fn a_device_that_cannot_be_made_or_changed_is_named_and_disturbs_nothing() {
 #[test]
 fn a_mistake_in_a_tunnels_file_is_named_with_its_remedy() {
     for (from, to, words) in [
-        ("[\"10.77.0.1\"]", "['10.77.0.1/24']", ["peer[centre].allowed", "write 10.77.0.0/24"]),
-        ("[\"10.77.0.1\"]", "['10.77.0.1', '10.77.0.1']", ["allowed", "also allowed to"]),
-        ("[\"10.77.0.1\"]", "['02:00:00:00:00:01']", ["allowed", "the wrong kind"]),
-        ("[\"10.77.0.1\"]", "['10.77.0']", ["allowed", "such as \"10.0.7.0/24\""]),
-        ("[\"10.77.0.1\"]", "['10.0.0.0/8']", ["path[path-1].interface", "into the tunnel itself"]),
+        ("[\"10.88.0.1\"]", "['10.88.0.1/24']", ["peer[centre].allowed", "write 10.88.0.0/24"]),
+        ("[\"10.88.0.1\"]", "['10.88.0.1', '10.88.0.1']", ["allowed", "also allowed to"]),
+        ("[\"10.88.0.1\"]", "['02:00:00:00:00:01']", ["allowed", "the wrong kind"]),
+        ("[\"10.88.0.1\"]", "['10.88.0']", ["allowed", "such as \"10.0.7.0/24\""]),
+        ("[\"10.88.0.1\"]", "['10.0.0.0/8']", ["path[path-1].interface", "into the tunnel itself"]),
         ("dscp = [46]", "dscp = [184]", ["tunnel.class[urgent].dscp", "0 to 63"]),
         ("dscp = [1, 8], ", "", ["tunnel.class[bulk]", "matches nothing"]),
         ("\"other\",", "'other', ports = [22],", ["tunnel.class[other]", "add a last one"]),

@@ -27,20 +27,20 @@ const SERVERS: [(u16, &str); 5] = [
 
 /// What each client at the centre prints for each success, and its command.
 const CLIENTS: [(&str, &str); 6] = [
-    ("bytes from", "ping -i 0.05 -Q 0xb8 10.77.0.2"),
+    ("bytes from", "ping -i 0.05 -Q 0xb8 10.88.0.2"),
     (
         "still here",
         "ssh -F none -i id -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null -p 2222 \
-         fitter@10.77.0.2 'while sleep 0.05; do echo still here; done'",
+         fitter@10.88.0.2 'while sleep 0.05; do echo still here; done'",
     ),
-    ("4711", "stdbuf -oL mbpoll -l 50 -o 10 10.77.0.2"),
+    ("4711", "stdbuf -oL mbpoll -l 50 -o 10 10.88.0.2"),
     ("hoist", "python3 machines.py opcua-client"),
     (
         "0x",
-        "ffmpeg -v error -rtsp_transport udp -analyzeduration 0.2M -i rtsp://10.77.0.2:8554/hook \
+        "ffmpeg -v error -rtsp_transport udp -analyzeduration 0.2M -i rtsp://10.88.0.2:8554/hook \
          -flush_packets 1 -f framecrc -",
     ),
-    ("Mbits/sec", "iperf3 --client 10.77.0.2 --reverse --dscp 8 -t 100 -i 0.1 -f m --forceflush"),
+    ("Mbits/sec", "iperf3 --client 10.88.0.2 --reverse --dscp 8 -t 100 -i 0.1 -f m --forceflush"),
 ];
 
 #[test]
@@ -75,7 +75,7 @@ fn ping_ssh_modbus_opc_ua_and_a_camera_go_on_beside_a_download_without_reconnect
         }
     };
     let connections = || {
-        let all = on("centre", "ss -Htn state established dst 10.77.0.2");
+        let all = on("centre", "ss -Htn state established dst 10.88.0.2");
         BTreeSet::from_iter(all.lines().map(|it| it.split_whitespace().nth(2).unwrap().to_owned()))
     };
 

@@ -10,6 +10,7 @@ use hawser::runtime::clock::entropy;
 use hawser_io::{Options, Outgoing, Poller, Socket};
 use hawser_proto::{Time, TimeDelta};
 
+use super::ports::FlowSocket;
 use crate::adapters::intake::{Intake, Submit};
 use crate::adapters::source_for;
 
@@ -43,7 +44,7 @@ enum End {
     Server {
         address: SocketAddr,
         /// Each flow has a socket of its own, so that the server sees each client as another port.
-        flows: Table<Socket>,
+        flows: Table<FlowSocket>,
     },
 }
 
@@ -103,7 +104,7 @@ impl Flows {
                 }
                 End::Server { address, flows } => {
                     let Some(flow) = flows.touch(|flow| flow.id == key) else { continue };
-                    intake.read(&mut flow.end, stream, |datagram, submit| {
+                    intake.read(&mut flow.end.0, stream, |datagram, submit| {
                         if (datagram.from.ip(), datagram.from.port())
                             == (address.ip(), address.port())
                         {
@@ -138,7 +139,7 @@ impl Flows {
                     },
                 };
                 // Opening a socket takes time, and the receiver's own check came before it.
-                now() <= valid_until && flow.end.send([(*address, bytes)]) == 0
+                now() <= valid_until && flow.end.0.send([(*address, bytes)]) == 0
             }
         }
     }
@@ -154,7 +155,7 @@ impl Flows {
             let socket = match &mut self.end {
                 End::Clients { socket, .. } => Some(&mut **socket),
                 End::Server { flows, .. } => {
-                    flows.0.iter_mut().find(|flow| flow.id == key).map(|flow| &mut flow.end)
+                    flows.0.iter_mut().find(|flow| flow.id == key).map(|flow| &mut flow.end.0)
                 }
             };
             if socket.is_some_and(|socket| socket.audit_drops().unwrap_or(false)) {
@@ -171,10 +172,10 @@ impl AsFd for Flows {
     }
 }
 
-fn open_towards(server: SocketAddr, id: u64, poller: &Poller) -> io::Result<Socket> {
+fn open_towards(server: SocketAddr, id: u64, poller: &Poller) -> io::Result<FlowSocket> {
     let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
-    let socket = Socket::bind(source_for(server), &options)?;
-    poller.add(&socket, id).map(|()| socket)
+    let socket = FlowSocket::bind(source_for(server), &options)?;
+    poller.add(&socket.0, id).map(|()| socket)
 }
 
 /// At most [`MAX_FLOWS`] flows. There are usually so few that a search is quicker than a hash.

@@ -5,6 +5,7 @@
 //! a NAT. A message is its flow's id, 8 bytes in big-endian order, and then the datagram.
 
 mod flows;
+mod ports;
 
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::runtime::backlog::{StreamEvent, only};

@@ -9,8 +9,8 @@ use hawser_proto::{MAX_PATHS, PrivateKey};
 use super::File;
 use crate::secrets::{self, PRIVATE, PUBLIC};
 
-const CENTRE_ADDRESS: &str = "10.77.0.1";
-const CRANE_ADDRESS: &str = "10.77.0.2";
+const CENTRE_ADDRESS: &str = "10.88.0.1";
+const CRANE_ADDRESS: &str = "10.88.0.2";
 
 /// The files of a crane that has one path to each of the centre's `hosts`, and of that centre.
 pub(super) fn plan(hosts: &[String], port: u16, metrics: u16) -> anyhow::Result<Vec<File>> {
