@@ -47,6 +47,7 @@ The misses were also higher late in the run, after the cut, which fits both.
 
 An end connects to relays in their order until two are usable, and it keeps trying the unusable ones before those. When its own link is cut, none is usable. So it walks through the
 whole pool, and then sends an Initial to every relay at every tick, for as long as the link is down. Small pools had hidden this.
+Since these runs, it calls all but the first four only every 400 ms.
 
 We reproduced it on one machine, with two cranes at 200 messages a second, for 30 s, with the fibre cut after 1 s:
 

@@ -170,7 +170,7 @@ The runs used groups of one, so they do not show what trunks save. Six of 208 ma
 
 Left:
 
-- **A crane whose link is cut sends an Initial to every relay of the pool at every tick.** It is reproduced and not fixed.
+- In those runs, a crane whose link was cut sent an Initial to every relay of the pool at every tick. It now calls all but four of them only every 400 ms. That is tested in virtual time only.
 - The misses at 2,000 outside the stalls are not explained. Nor is it known how much a slow recovery, or the pausing of streams, adds to a stall.
 - Not tried: any commit after 03499c7; machines with cores of their own; groups of 32 across machines. The lab cannot hand over a crane that has a stream going back.
 
@@ -234,6 +234,9 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 - A program by a reader who has not seen the code: not tried yet.
 
 ## Issue 15: all of a crane's traffic
+
+The outside check found that a late two-way reply could reach another client, through a port that was used again. That is fixed in 4baf93c, except across a restart of the forwarding process.
+It also found that an unordered stream does not number the gaps behind its last messages when its sender dies. Only the pages were changed for that; reporting those gaps is not built.
 
 ### Two-way UDP, steady latency and the bindings
 

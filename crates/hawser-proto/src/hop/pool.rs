@@ -21,6 +21,9 @@ use crate::{DropReason, Obstacle, RelayAddress, Role, TICK, Time, TimeDelta};
 const WANTED_RELAYS: usize = 2;
 /// An initiator that finds the responder at no relay tries at most this many live relays.
 const MAX_SEARCHED_RELAYS: usize = 4;
+/// A silent relay further down the order is called only this often. While an end's own link is down, the
+/// whole pool is silent.
+const DISTANT_RETRY: TimeDelta = TimeDelta::from_millis(400);
 /// Silence from the active relay after which the client sends Initials. That relay forwards a
 /// control packet every tick, so this is two missed packets.
 const ACTIVE_SILENCE_LIMIT: TimeDelta = TimeDelta::from_millis(45);
@@ -94,6 +97,8 @@ struct Member {
     /// When the client was made, and the last tick at which it was wanted.
     wanted_since: Time,
     wanted_until: Time,
+    /// When it was last called while it was silent.
+    called_at: Time,
     /// Whether the configuration still lists this relay. An unlisted relay is kept while it is the
     /// active one.
     listed: bool,
@@ -175,6 +180,7 @@ impl Pool {
                     wanted: false,
                     client: None,
                     wanted_since: Time::default(),
+                    called_at: Time::default(),
                     wanted_until: Time::default(),
                     listed: true,
                     back_off_until: Time::default(),
@@ -251,9 +257,13 @@ impl Pool {
                 };
                 let silence_limit =
                     if index == self.active { ACTIVE_SILENCE_LIMIT } else { STANDBY_SILENCE_LIMIT };
-                if skips_silent && index != self.active && !client.heard_within(now, silence_limit)
-                {
-                    continue;
+                if index != self.active && !client.heard_within(now, silence_limit) {
+                    let is_distant =
+                        index >= MAX_SEARCHED_RELAYS && now - member.wanted_since > REPLACE_AFTER;
+                    if skips_silent || (is_distant && now - member.called_at < DISTANT_RETRY) {
+                        continue;
+                    }
+                    member.called_at = now;
                 }
                 let report = HopReport { migrating: self.migrating_to == Some(index), ..report };
                 bytes += client.tick(now, &mut self.context, report, silence_limit, trunks);

@@ -218,3 +218,13 @@ fn a_token_stops_working_when_it_expires_unless_it_was_renewed() {
         assert_eq!(missed, if renewed { 0 } else { sent });
     }
 }
+
+#[test]
+fn a_crane_whose_link_is_cut_does_not_call_its_whole_pool_at_every_tick() {
+    let mut rig = Setup::kestrel(3).via(FIBRE, Via::Relays(32)).streams(1, 200).open();
+    rig.cut_at_cranes(FIBRE, true);
+    rig.run(20 * SECOND);
+    let crane = rig.address(CRANE, FIBRE);
+    let sent = rig.overhear(SECOND).iter().filter(|it| it.from == crane).count();
+    assert!(sent < 500, "{sent} datagrams in a second");
+}
