@@ -31,6 +31,9 @@ const TARGET_LOAD: f64 = 0.96;
 /// While a thread is full, it pauses more streams at this load, before it falls behind again. What a
 /// stream costs rises for seconds after an overload, as its sender regains trust in its paths.
 const MAX_LOAD: f64 = 0.99;
+/// While streams are paused, turns begin no more often than this. With short turns a thread is always busy long
+/// before it is full, because each turn has a fixed cost. Its load would then show no room to resume them.
+const OVERLOADED_TURN: TimeDelta = TimeDelta::from_millis(4);
 /// Below this load the fixed costs hide what a message costs, so the thread's capacity is not known.
 const LOW_LOAD: f64 = 0.5;
 /// A resumption has failed if the thread falls behind within this time. The next then needs a load that
@@ -80,6 +83,13 @@ pub(super) struct PauseTimes {
 }
 
 impl Endpoint {
+    /// The earliest time for the next turn, whatever input comes, if there is such a limit now. It does not
+    /// apply while there is input left to read, or while the endpoint [is behind](Self::is_behind).
+    pub fn rests_until(&self) -> Option<Time> {
+        let has_paused = self.overload.is_full && !self.overload.paused.is_empty();
+        has_paused.then_some(self.turn_began + OVERLOADED_TURN)
+    }
+
     /// Call it at the end of each turn.
     pub(super) fn watch_load(&mut self) {
         let Some(interval) = self.measure_turn() else { return };

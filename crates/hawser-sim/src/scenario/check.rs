@@ -299,6 +299,7 @@ fn check_thread(table: &Table, thread: &ThreadKeys) -> Checked {
     table.within("packet_us", thread.packet_us, 0.0..=1e4)?;
     table.within("send_us", thread.send_us, 0.0..=1e4)?;
     table.within("message_us", thread.message_us, 0.0..=1e4)?;
+    table.within("batch_us", thread.batch_us, 0.0..=1e4)?;
     table.within("work_ns", thread.work_ns, 0.0..=1e4)?;
     table.within("socket_kib", thread.socket_kib as f64, 1.0..=1e6)?;
     thread.preempted.iter().try_for_each(|preempted| {

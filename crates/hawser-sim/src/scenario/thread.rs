@@ -20,6 +20,9 @@ pub struct ThreadKeys {
     pub send_us: f64,
     /// The time to seal a message that is sent, or to hand over one that was received.
     pub message_us: f64,
+    /// The time for each batch of one connection's messages, read or handed over. A thread that is
+    /// always busy can then still take more, in longer turns.
+    pub batch_us: f64,
     /// The time for each unit of the protocol's counted work, which is mostly decoding.
     pub work_ns: f64,
     /// The size of each receive buffer.
@@ -45,6 +48,7 @@ impl Default for ThreadKeys {
             packet_us: 0.6,
             send_us: 2.0,
             message_us: 2.0,
+            batch_us: 0.0,
             work_ns: 1.0,
             socket_kib: 4096,
             preempted: None,

@@ -219,7 +219,8 @@ impl Thread {
         }
         let timer = self.endpoint.next_wakeup().map_or(NEVER, |at| self.core.clock.when(at));
         let wanted = if self.has_input { 0 } else { timer };
-        wanted.max(self.core.at).max(self.turn_began + SHORTEST_TURN)
+        let rested = self.endpoint.rests_until().map_or(0, |at| self.core.clock.when(at));
+        wanted.max(rested).max(self.core.at).max(self.turn_began + SHORTEST_TURN)
     }
 
     fn run_task(&mut self, origin: Nanos, ends: &mut [EndHost], apps: Applications<'_>) {
@@ -299,6 +300,7 @@ impl ThreadDriver<'_, '_> {
 
     fn feed(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let host = self.core.members[handle.0].host;
+        self.spend(self.core.keys.batch_us);
         // The application must know of a new epoch before a message gets a number in it.
         while let Some((scope, event)) = connection.poll_queued_event() {
             self.tell(host, scope, Event::Connection(event));
@@ -319,12 +321,14 @@ impl Driver for ThreadDriver<'_, '_> {
     }
 
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
-        let end = self.core.members[handle.0].host;
+        let (end, mut has_delivered) = (self.core.members[handle.0].host, false);
         while let Some((scope, event)) = connection.poll_event(self.now()) {
             let is_delivery = matches!(event, Event::Delivered { .. });
             self.tell(end, scope, event);
             self.spend(if is_delivery { self.core.keys.message_us } else { 0.0 });
+            has_delivered |= is_delivery;
         }
+        self.spend(if has_delivered { self.core.keys.batch_us } else { 0.0 });
     }
 
     fn send(&mut self, outbox: &Outbox) {

@@ -103,6 +103,10 @@ impl Work for Worker {
         if !caught_up || self.endpoint.is_behind() {
             return AT_ONCE;
         }
+        if let Some(until) = self.endpoint.rests_until() {
+            std::thread::sleep((until - now()).into());
+            return AT_ONCE;
+        }
         let next = self.maintenance.next().min(began + self.look_every);
         self.endpoint.next_wakeup().map_or(next, |time| time.min(next))
     }
