@@ -10,7 +10,7 @@ use crate::{Priority, Time, TimeDelta};
 /// The load is measured over intervals of at least this long.
 pub(super) const INTERVAL: TimeDelta = TimeDelta::from_millis(50);
 /// A turn is behind if some of its input has waited for longer than this.
-const MAX_WAIT: TimeDelta = TimeDelta::from_millis(10);
+const MAX_WAIT: TimeDelta = TimeDelta::from_millis(15);
 /// An interval is behind if such turns fill this share of it.
 const BEHIND_SHARE: f64 = 0.7;
 /// A connection is *starved* once it has been deferred for more intervals than this, without a break.
@@ -20,7 +20,7 @@ const FLOOD_SHARE: f64 = 0.25;
 /// After so many intervals behind, data that has waited this long is dropped unread. Otherwise the
 /// queue would grow until everything was late, including the reports of losses.
 const SHED_FROM: u32 = 2;
-const SHED_AFTER: TimeDelta = TimeDelta::from_millis(15);
+const SHED_AFTER: TimeDelta = TimeDelta::from_millis(20);
 
 /// A thread's load, as of the end of the last interval.
 #[derive(Clone, Copy, Debug, Default)]

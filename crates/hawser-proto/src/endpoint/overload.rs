@@ -110,14 +110,15 @@ impl Endpoint {
         let running = self.running();
         let starved = self.starved(&running);
         let is_behind = behind_for >= PAUSE_AFTER || is_widespread(&starved, &running);
-        let late = if is_behind { &running } else { &starved };
         self.overload.is_full |= is_behind;
+        let late = if is_behind { &running } else { &starved };
         // In a flood, pausing would only finish the attacker's work.
         let may_pause = self.overload.unchanged_for >= PAUSE_TAKES && !is_flooded;
         if may_pause && !late.is_empty() {
             let late_rate = self.total_rate(late);
             let rate = self.overload.next_step(self.clock, late_rate, unread);
-            self.pause(late, rate, &running);
+            // On a full thread, a connection starves because of the others, so priority decides among all.
+            self.pause(if self.overload.is_full { &running } else { late }, rate, &running);
         } else if may_pause && self.overload.is_full && busy > MAX_LOAD {
             self.pause(&running, (busy - TARGET_LOAD) * self.total_rate(&running), &running);
         } else if self.overload.unchanged_for >= RESUME_TAKES && behind_for == 0 {
@@ -144,10 +145,13 @@ impl Endpoint {
         classes.filter(|&class| self.rate(class) >= 1.0).collect()
     }
 
+    /// The classes of the starved connections. High priority is paused only if the whole thread is behind.
     fn starved(&self, running: &[Class]) -> Vec<Class> {
         let is_starved = |class: &Class| {
             let Slot { load, pause_times, .. } = &self.slots[class.handle.0];
-            load.is_starved() && pause_times.paused.is_none_or(|at| self.clock - at > CATCH_UP)
+            class.priority != Priority::High
+                && load.is_starved()
+                && pause_times.paused.is_none_or(|at| self.clock - at > CATCH_UP)
         };
         running.iter().copied().filter(is_starved).collect()
     }
