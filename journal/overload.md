@@ -29,7 +29,7 @@ The first row misses the aim. A paused stream still costs a sender about 13% of 
 
 ## What we got wrong
 - **The first trigger was too quick.** At 4 ms of waiting for 150 ms, a cut of the fibre paused an eighth of the cranes on a thread that was 82% busy. That cost 1.6%, where doing nothing cost less.
-  It is now 10 ms for 200 ms.
+  It is now 15 ms for 200 ms.
 - **A stream's cost is not steady.** After an overload its sender sends few repairs, and more for seconds afterwards. So a receiver that had resumed streams up to 93% fell behind again, and
   paused half of the rest. It now pauses a few at 99%, before it is behind.
 - **A paused stream's losses came late.** With only 50 control packets a second on a path, a burst of 20 packets lasts 400 ms. Repeating the marks every 5 ms on all paths mended that, and cost
@@ -39,7 +39,26 @@ The first row misses the aim. A paused stream still costs a sender about 13% of 
 - **Shedding by size dropped control frames**, since they rode in data packets. It now goes by the kind of record, in the fair queue too.
 - **A slow host left too small a figure for the capacity**, and a peer could inflate it with false losses. [The review](review-of-0.2.md) has both.
 
+## On real processes it is much worse
+`scale/250-cranes` with no cut and one thread at one end, in `hawser lab` on a quiet 32-core EPYC. The figures are cranes' worth on time, in three short runs. A sender's thread carries
+about 44 cranes, and a receiver's between 28 and 36. No run had a breach. Two of the receiver's runs at 8478ddb reported some losses late.
+
+| thread | cranes | at 8478ddb | with turns of 4 ms and a wait of 15 ms |
+| --- | --- | --- | --- |
+| sender | 36 | 23.6, 23.1, 36.0 | 36.0, 36.0, 36.0 |
+| sender | 70 | 12.6, 14.1, 23.1 | 28.1, 26.0, 26.1 |
+| sender | 96 | 10.6, 8.8, 15.2 | not run |
+| receiver | 36 | 25.6, 17.2, 23.7 | 22.3, 29.4, 36.0 |
+| receiver | 70 | 18.2, 14.9, 12.7 | 24.1, 24.9, 17.4 |
+| receiver | 96 | 6.9, 6.4, 6.4 | not run |
+
+The simulator's costs had no fixed part. A real thread uses a whole core from 28 cranes on, and takes more in longer turns. So its load never showed room, and it paused streams that it could
+have carried, for good. The key `batch_us` reproduces that. While streams are paused, a thread now takes a turn only every 4 ms, so that its load means something again. We also tried to
+probe for room by resuming streams while no input waited. Each probe that failed hurt all the streams, and commands too, so we dropped it. The simulator's figures above are from before these changes.
+
 ## What is left
+- **The 85% is not met on real processes**: about 60% at a sender. In two of three runs a receiver just over its capacity kept no crane whole. There is no run without pausing to compare with.
+- With `batch_us = 100`, a simulated receiver does not recover within a second, and reports losses late at the start. Only the sender's half of that test is in the suite.
 - With the fibre cut, the overloaded sender above reported 29 losses late, of about 700,000.
 - All streams miss messages for the first half second or so.
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.

@@ -111,7 +111,7 @@ A full thread [pauses streams](overload.md). The figures are from the simulator,
 | whole connections, high priority first, an alarm, recovery within a second | `hawser-sim/tests/overload.rs` tests each |
 | losses reported in time | in three runs of four. The sender with the fibre cut reported 29 of about 700,000 late |
 | senders do not answer with more bytes | they send 100 and 104% of what they sent at the receiver's capacity, for twice the messages |
-| on real processes | **not measured.** Two runs on a machine that was saturated as a whole had no breach, and say nothing more |
+| on real processes | **not met.** Of 70 cranes, a sender's thread that carries about 44 keeps 26 to 28 on time, and a receiver's that carries 28 to 36 keeps 17 to 25. Recovery was not measured there |
 
 The suspicion of issue 20 was right: shedding went by a datagram's size. It now goes by the kind of record, and never takes a control packet.
 To measure on real processes, add `[receiver_thread]` or `[sender_thread]` with `connections = 1000` to `scale/250-cranes.toml`, and raise `--streams` in `hawser lab`.

@@ -11,7 +11,9 @@ use crate::{Priority, Time, TimeDelta};
 pub(super) const INTERVAL: TimeDelta = TimeDelta::from_millis(50);
 /// A turn is behind if some of its input has waited for longer than this.
 const MAX_WAIT: TimeDelta = TimeDelta::from_millis(15);
-/// An interval is behind if such turns fill this share of it.
+/// From this wait on it is *slow*. A thread that keeps up can be that, so it costs only low priority.
+const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
+/// An interval is behind, or slow, if such turns fill this share of it.
 const BEHIND_SHARE: f64 = 0.7;
 /// A connection is *starved* once it has been deferred for more intervals than this, without a break.
 const STARVED_AFTER: u32 = 4;
@@ -29,6 +31,8 @@ pub(super) struct Load {
     pub busy: f64,
     /// How many intervals in a row it has been behind. A stall of any length is only one.
     pub behind_for: u32,
+    /// The same for being slow.
+    pub slow_for: u32,
     /// The share of its packets that it had no time to read.
     pub unread: f64,
     pub is_flooded: bool,
@@ -38,12 +42,14 @@ pub(super) struct Load {
 #[derive(Default)]
 pub(super) struct Meter {
     began: Time,
-    /// The time in all turns, and in those that were behind.
+    /// The time in all turns, in those that were behind, and in those that were slow.
     busy: TimeDelta,
     behind: TimeDelta,
+    slow: TimeDelta,
     /// The part of `busy` that went to starved connections. They only use up what is left.
     spare: TimeDelta,
     turn_is_behind: bool,
+    turn_is_slow: bool,
     /// The packets that connections have taken in and the times that they were served.
     steps: u64,
     /// The packets that a full socket dropped, and those that the endpoint shed.
@@ -103,16 +109,21 @@ impl Endpoint {
     pub(super) fn measure_turn(&mut self) -> Option<TimeDelta> {
         let (meter, turn) = (&mut self.meter, self.clock - self.turn_began);
         meter.busy = meter.busy + turn;
+        if std::mem::take(&mut meter.turn_is_slow) {
+            meter.slow = meter.slow + turn;
+        }
         if std::mem::take(&mut meter.turn_is_behind) {
             meter.behind = meter.behind + turn;
         }
         let interval = Some(self.clock - meter.began).filter(|&it| it >= INTERVAL)?;
         let dropped = self.drops.overflowed + self.drops.refused().map(|it| it.1).sum::<u64>();
         let next = Meter { began: self.clock, dropped_before: dropped, ..Meter::default() };
-        let Meter { busy, behind, spare, steps, overflowed, shed, dropped_before, .. } =
+        let Meter { busy, behind, slow, spare, steps, overflowed, shed, dropped_before, .. } =
             std::mem::replace(meter, next);
         let is_behind = behind >= interval.scaled(BEHIND_SHARE);
+        let is_slow = slow >= interval.scaled(BEHIND_SHARE);
         self.load = Load {
+            slow_for: if is_slow { self.load.slow_for.saturating_add(1) } else { 0 },
             busy: (self.load.busy + (busy - spare).as_secs_f64() / interval.as_secs_f64()) / 2.0,
             behind_for: if is_behind { self.load.behind_for.saturating_add(1) } else { 0 },
             unread: (overflowed + shed) as f64 / (overflowed + shed + steps).max(1) as f64,
@@ -162,6 +173,7 @@ impl Meter {
     /// Notes that a datagram or a message had waited for so long when the thread got to it.
     pub fn note_wait(&mut self, waited: TimeDelta) {
         self.turn_is_behind |= waited > MAX_WAIT;
+        self.turn_is_slow |= waited > SLOW_WAIT;
     }
 }
 

@@ -98,7 +98,11 @@ impl Endpoint {
         overload.caution = (overload.caution - RETRY_RISE * interval.as_secs_f64()).max(0.0);
         overload.is_full &= !overload.paused.is_empty();
         // An endpoint that has time to spare does not visit its connections.
-        if self.load.behind_for > 0 || self.fair_queue.is_busy() || !overload.paused.is_empty() {
+        if self.load.behind_for > 0
+            || self.load.slow_for > 0
+            || self.fair_queue.is_busy()
+            || !overload.paused.is_empty()
+        {
             tracing::trace!(load = ?self.load, "measured the load");
             self.measure_connections();
             self.pause_or_resume();
@@ -106,10 +110,13 @@ impl Endpoint {
     }
 
     fn pause_or_resume(&mut self) {
-        let Load { busy, behind_for, unread, is_flooded } = self.load;
+        let Load { busy, behind_for, slow_for, unread, is_flooded } = self.load;
         let running = self.running();
         let starved = self.starved(&running);
-        let is_behind = behind_for >= PAUSE_AFTER || is_widespread(&starved, &running);
+        let has_low = running.iter().any(|class| class.priority == Priority::Low);
+        let is_behind = behind_for >= PAUSE_AFTER
+            || (has_low && slow_for >= PAUSE_AFTER)
+            || is_widespread(&starved, &running);
         self.overload.is_full |= is_behind;
         let late = if is_behind { &running } else { &starved };
         // In a flood, pausing would only finish the attacker's work.
