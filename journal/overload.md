@@ -55,6 +55,7 @@ about 44 cranes, and a receiver's between 28 and 36. No run had a breach. Two of
 The simulator's costs had no fixed part. A real thread uses a whole core from 28 cranes on, and takes more in longer turns. So its load never showed room, and it paused streams that it could
 have carried, for good. The key `batch_us` reproduces that. While streams are paused, a thread now takes a turn only every 4 ms, so that its load means something again. We also tried to
 probe for room by resuming streams while no input waited. Each probe that failed hurt all the streams, and commands too, so we dropped it. The simulator's figures above are from before these changes.
+After the last column was measured, the load up to which streams resume went from 96 to 93%, because a simulated receiver kept pausing and resuming the last ones.
 
 ## What is left
 - **The 85% is not met on real processes**: about 60% at a sender. In two of three runs a receiver just over its capacity kept no crane whole. There is no run without pausing to compare with.

@@ -47,7 +47,7 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 - The swarm draws [unlike streams](swarm.md#unlike-streams). Its new demand fails 15 of 1,000 runs at e54722b.
 - **The bar is not met.** [200,000 fresh runs](swarm.md#200000-runs-with-unlike-streams) at c12671f have no safety breach, but 49 fail the new demand. In 19 of them an upload
   fills a queue that it has had no report of. Other failures: 22 with more misses after healing, 14 stalls, 5 and 4 that heal too slowly or too poorly, and 1 late loss report.
-- Not tried: a large swarm on any later commit.
+- 15,000 more runs at 8478ddb had no breach, and one failure of the new demand. No later commit has had a large swarm.
 - Needs a second reader: the new demand is lowered to what a `target_miss` leaves, and a bulk stream or a log is left out of `recovers_fully`.
 - Left: no demand catches a bug that strikes a stream alone after a silence (finding 2).
 

@@ -27,7 +27,7 @@ const FIRST_STEP: f64 = 1.0 / 8.0;
 const LARGEST_DOUBLED_STEP: f64 = 1.0 / 3.0;
 const LARGEST_STEP: f64 = 1.0 / 2.0;
 /// Streams resume until the thread is expected to be this busy.
-const TARGET_LOAD: f64 = 0.96;
+const TARGET_LOAD: f64 = 0.93;
 /// While a thread is full, it pauses more streams at this load, before it falls behind again. What a
 /// stream costs rises for seconds after an overload, as its sender regains trust in its paths.
 const MAX_LOAD: f64 = 0.99;
