@@ -65,3 +65,8 @@ After the last column was measured, the load up to which streams resume went fro
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.
 - A flood of refused packets switches the pausing off. A peer can claim high priority for all its streams.
 - A paused stream's target rate does not fall.
+
+## What does not fill a thread
+
+Beside 1,000 dead cranes, the thread fell behind while they were being found dead. It then paused the one live stream, which had the highest rate: 25 to 41% of its messages were lost, and none with pausing off.
+So a connection whose peer is not heard is not counted. And a thread with under 4,000 messages a second is never taken to be full. That figure is a guess, and was not tuned.

@@ -25,6 +25,8 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 - `bulk-starves-commands` passed in `lab` three times of three, at 9b5b191.
 - An end [backs off](isolation.md#backing-off) from a dead peer. **The bars are not surely met.** At 9b5b191, the one quiet run of three kept 100% beside 20 messages a second, and
   gained 1.01 and 0.55 ms with none. The two disturbed runs missed up to 2.8%, and gained up to 2.8 ms.
+  With pausing under overload (93812d3), a neighbour of 1,000 dead cranes was paused in their place, and missed 25 to 41%. Dead peers no longer count as load. Three runs of a
+  debug build on a busy machine then missed 0, 0 and 9%, with a p99 of 43 to 57 ms. That fix has no test of its own.
   To try next: an initiator starts a key exchange for each dead peer, even when no hop is heard. X25519 was an eighth of the profile.
 - Left: a stream that has only dense repairs is poorly protected in its last milliseconds before a silence.
 - Left: an end that dials a direct path finds a peer that was dead for over 10 s only at its next keep-alive.

@@ -29,10 +29,12 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
     let role = |id: u32, is_crane: bool| {
         if id.is_multiple_of(3) == is_crane { Responder } else { Initiator }
     };
+    // Each is in a group of its own, so that they spread over those threads.
+    let ids = || (0..24).map(|group| 32 * group);
     let open = |is_crane| {
         Endpoint::with_settings(settings(
             2,
-            (0..24).map(|id| {
+            ids().map(|id| {
                 let mut peer = peer(id, role(id, is_crane), &paths);
                 peer.streams.push(stream("back", peer.streams[0].direction.reverse()));
                 peer
@@ -47,7 +49,7 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
         };
         [Line::new(id, from, to), Line::named(id, "back", to, from)]
     };
-    exercise(&mut Vec::from_iter((0..24).flat_map(lines)));
+    exercise(&mut Vec::from_iter(ids().flat_map(lines)));
     assert_eq!(cranes.control().snapshot().unwrap().peers.len(), 24);
 }
 

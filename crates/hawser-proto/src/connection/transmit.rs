@@ -158,8 +158,13 @@ impl Connection {
         self.hops[index].link.handle_path_health(now, health);
     }
 
+    /// Whether the peer has been heard lately, on any path.
+    pub(crate) fn has_live_peer(&self, now: Time) -> bool {
+        self.confirmed_session().is_some_and(|it| it.liveness.link_is_up(now))
+    }
+
     fn hop_report(&self, now: Time, index: usize) -> HopReport {
-        let hears_peer = self.confirmed_session().is_some_and(|it| it.liveness.link_is_up(now));
+        let hears_peer = self.has_live_peer(now);
         // A console that stands by must not make its relays wake the crane.
         let hears_peer = hears_peer || self.is_standing_by(now);
         let mut report = HopReport::new(&self.config, &self.config.paths[index], hears_peer);

@@ -15,6 +15,9 @@ use crate::{Priority, Time, TimeDelta};
 
 /// Streams are paused once the thread has been behind for so many intervals.
 const PAUSE_AFTER: u32 = 4;
+/// Fewer messages than this fill no thread. If it is behind all the same, the cause is its host or other
+/// work, and a pause would only lose more.
+const MIN_FULL_RATE: f64 = 4_000.0;
 /// A pause has had its effect after so many intervals, since it takes a round trip.
 const PAUSE_TAKES: u32 = 3;
 /// The same for a resumption, which the sender notices only by the lack of Pause frames.
@@ -114,9 +117,10 @@ impl Endpoint {
         let running = self.running();
         let starved = self.starved(&running);
         let has_low = running.iter().any(|class| class.priority == Priority::Low);
-        let is_behind = behind_for >= PAUSE_AFTER
+        let is_behind = (behind_for >= PAUSE_AFTER
             || (has_low && slow_for >= PAUSE_AFTER)
-            || is_widespread(&starved, &running);
+            || is_widespread(&starved, &running))
+            && self.total_rate(&running) >= MIN_FULL_RATE;
         self.overload.is_full |= is_behind;
         let late = if is_behind { &running } else { &starved };
         // In a flood, pausing would only finish the attacker's work.
@@ -145,7 +149,9 @@ impl Endpoint {
 
     /// The classes that have messages and are not paused, connection by connection.
     fn running(&self) -> Vec<Class> {
-        let classes = self.slots.iter().flat_map(|(slot, Slot { connection, .. })| {
+        // Dead peers' messages are hardly sent. If they counted, a live peer would be paused in their place.
+        let alive = self.slots.iter().filter(|(_, slot)| slot.connection.has_live_peer(self.clock));
+        let classes = alive.flat_map(|(slot, Slot { connection, .. })| {
             let running = Priority::ALL.into_iter().filter(|&it| !connection.has_paused(it));
             running.map(move |priority| Class { handle: ConnectionHandle(slot), priority })
         });
