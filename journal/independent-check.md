@@ -167,3 +167,69 @@ The figures above are from one stream for each crane. Now each crane has one con
 commands from its console, and status back. Every check applies to each stream by itself. The status has two receiving
 hosts, so its epochs are followed for each host, and the generation that counts is the receiver's. Its clean end on SIGTERM
 is not checked, because the consoles stop first.
+
+## A third outside check, of 0.2
+
+A reviewer who had read only the brief and the documents wrote another harness, for what is new in 0.2. It is not in this repository.
+**At 503f556 one promise is broken: `hawser take` can report success and do nothing.** No run gave wrong bytes,
+a repeat, a wrong order or a silently late message on a stream.
+
+### Promises checked
+
+| | promise | source |
+| --- | --- | --- |
+| 1 | Rows 1 to 3, 5, 6 and 12 to 14 above hold for cranes that share trunks, and behind relays that recode | README; changelog |
+| 2 | An unordered stream delivers or reports each number once. A steady stream delivers nothing early | configuration |
+| 3 | A sender that keeps running numbers each datagram or logs it as refused. What it sheds is never delivered | configuration; operations |
+| 4 | A reload, a rotation of secrets or a fault of another process ends no epoch of a stream that it does not change | operations |
+| 5 | An overloaded end reports what it pauses as lost, and resumes every stream afterwards | runtime |
+| 6 | Two-way UDP keeps bytes and order, and a reply does not reach another client | configuration |
+| 7 | The tunnel keeps bytes, repeats nothing and drops a false source address. TCP through it is intact | tunnel |
+| 8 | One console controls a crane at a time, and gets its video. Each command is from the console last named | hand-over |
+| 9 | `take` and `release` return when the crane has confirmed them. Only a long silence of the controller moves the crane by itself | hand-over |
+
+### What was run
+
+Ten cranes, with ids 27 to 36 and so in two groups, each ran in its own network namespace. They reached one centre through three pools of two relays.
+The paths took 8, 25 and 40 ms. The radios lost 5% in bursts of 20, between relay and crane, and one datagram in 500 was replayed or damaged. Each crane had six
+streams, a two-way entry and the tunnel. Three cranes had over 3,000 messages a second. Clients recorded every send and arrival. The seeds were fixed.
+
+| run | seed | first result | at 503f556 |
+| --- | --- | --- | --- |
+| kills, pauses and cuts of ends and relays | 1 | finding 4, at b3bbce4 | kept |
+| reloads, also during faults | 2 | finding 4, at b3bbce4 | finding 4 |
+| ends and relays starved of processor time | 3 | finding 3, at b3bbce4 and 6cad3eb | kept |
+| faults during a fibre cut, with relays that add repairs | 4 | finding 4, at b3bbce4 | kept |
+| the same with `recode = { all = 16 }` | 5 | kept | kept |
+| the same with one crane's traffic | 7 | kept | kept |
+| secrets rotated, interfaces made again, a shared `listen` port | 8 | kept | kept |
+| three consoles and four cranes, in 19 situations | 6 | kept | **finding 1** |
+| 3,000 two-way clients, and a server that answers after 1 s | | finding 2, at b3bbce4 | kept, also with 12,000 and 8 s |
+| the first checker, with 8 cranes | 1 | safety and progress kept, at b3bbce4 | safety and progress kept |
+
+Seeds 5 to 8 first ran on the hand-over work just before it landed. The final runs of seeds 1 to 8 delivered 4.8 million messages on streams.
+A real record was falsified in 13 ways, such as changed bytes, a late message, missing loss reports and a wrong controller. Each was caught.
+
+### Findings
+
+1. **A take can succeed and do nothing. Not fixed.** South takes the crane, and north takes it back before it has heard of that. North's command prints
+   "this console is in control" and exits with 0, but south keeps the crane. It happened twice in one run, and again in a small test with 40 ms on north's path.
+   With no delay, the command fails as it should. The crane still had one controller, and named it correctly.
+2. **A two-way reply reached another client. Fixed in 4baf93c.** With over 256 clients, 34 of 3,000 got another's late reply. The page now names two exceptions.
+3. **Paused streams did not resume.** At b3bbce4, 99 flows were still paused 10 s after the load had gone. At 6cad3eb ten were, on a machine that was itself overloaded.
+   The final run passed, on a quieter machine, so it does not show how much the later changes helped. One stream of low priority took 9 s to come back.
+4. **An unordered stream can end with gaps that have no number.** If its epoch does not end cleanly, some numbers below the highest delivered one are neither delivered nor reported.
+   The program is unchanged, and the configuration page now says so. The check is unchanged too, so it still reports this. In the final run every number below `next` was accounted for.
+5. **Two false diagnoses**, not fixed. A relay logs `wrong_token` after one or two damaged datagrams. Once, under overload, an end logged `mtu_too_high` for a link with no such limit.
+
+Two small programs, in Rust and in C, were written from the library's page, and exchanged 200 messages through a relay and a direct path at the first try.
+The page did not say how to give a token in Rust, and now does. The counter `repaired` can mislead: it showed 188 of the 200, with no loss on either path.
+
+### Not covered
+
+- Rates and time limits. Other work loaded the machine. At 503f556 the first checker had 99.4% with a path cut, 85% for bystanders and 73% beside a crane that stops reading.
+  Its own proxies were late for 13% of datagrams, so this shows neither that Hawser is at fault nor that it is not. Progress meant a delivery within about 10 s of the last fault.
+- Different clocks, lying relays, attackers, more than ten cranes, and real networks.
+- The library, Python and GStreamer under faults; Ethernet and IPv6 tunnels; the target rate; the order in which an overloaded end pauses streams.
+- Which kind of repair a relay made, or whether a starved relay refused connections. Counters show only that relays recoded, by tens of thousands in the final runs.
+- For the tunnel and two-way UDP, clients see no numbers. So losses were not matched with reports, and any nearby `late` line excused a late packet.
