@@ -71,3 +71,8 @@ covered only 180 ms. Sending the Initiation through one relay (98 of 100 failed)
 - The swarm's first judge took the crane's last event for its present state, also after a restart, and so failed runs in which nobody had the crane. It now reads only the present process's events, and demands a reason for a crane with no console.
 - A release was assumed to have a session to travel in. The swarm found two runs in 1,500 in which a console restarted and released at once, and the crane named it for ever. It now opens a session only to release it.
   The model has no property about progress, so it could not see this.
+
+## A take that was confirmed too soon
+
+A command to take was also done if the console turned out to be in control already, and any control packet of its session was taken as proof. The outside check gave that command just after another console had
+taken the crane. The old session's last packets were still on their way, so the command succeeded and changed nothing. The proof is now a report of a packet that left after the command. The model did not cover this shortcut.

@@ -84,8 +84,8 @@ impl Connection {
     ) {
         match &mut self.handshake {
             Handshake::Initiator(initiator) => {
-                let is_alive = self.session.as_ref().is_some_and(|it| it.liveness.is_alive(now));
-                initiator.handle_control(is_first, is_alive, frames.term);
+                let answered = self.session.as_ref().and_then(|it| it.answered);
+                initiator.handle_control(is_first, answered, frames.term);
                 if is_first && !initiator.has_released() {
                     self.report_controller(Some(self.config.peers[0].console));
                 }

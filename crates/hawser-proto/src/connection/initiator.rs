@@ -30,6 +30,8 @@ pub struct InitiatorState {
     candidate: Candidate,
     /// The present command's times: when it stops asking, and when it fails.
     command: Option<[Time; 2]>,
+    /// When the last command to take was given.
+    take_at: Time,
     pub outcome: Option<Result<(), HandoverError>>,
     /// The term in the Response that started the session.
     offered_term: Term,
@@ -70,6 +72,7 @@ impl InitiatorState {
         Self {
             candidate: Candidate::new(pair.console, config.handover.is_some_and(|it| it.standby)),
             command: None,
+            take_at: Time::default(),
             outcome: None,
             offered_term: Term::default(),
             refused_at: Time::default(),
@@ -86,6 +89,7 @@ impl InitiatorState {
 
     pub fn take(&mut self, now: Time) -> Result<(), HandoverError> {
         self.candidate.take()?;
+        self.take_at = now;
         (self.command, self.outcome, self.attempt) = (Some([now + TAKE_FOR; 2]), None, None);
         Ok(())
     }
@@ -122,10 +126,11 @@ impl InitiatorState {
     }
 
     /// Takes in a control packet of the session, which may be its first and may have a Term frame.
-    pub fn handle_control(&mut self, is_first: bool, is_alive: bool, term: Option<Term>) {
+    pub fn handle_control(&mut self, is_first: bool, answered: Option<Time>, term: Option<Term>) {
         let offered = self.offered_term;
-        // A command to take is also done if the console turns out to be in control already.
-        if is_first || (is_alive && self.candidate.is_taking()) {
+        // A command to take is also done if the console turns out to be in control already. Only an
+        // answer to a packet from after the command shows that: an older one may still be on its way.
+        if is_first || (answered >= Some(self.take_at) && self.candidate.is_taking()) {
             self.update(|it| it.handle_confirmation(offered));
         }
         if let Some(term) = term {

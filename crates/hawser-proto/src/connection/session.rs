@@ -31,6 +31,8 @@ pub struct Session {
     pub role: Role,
     /// A control packet has come, so the peer has this session's keys.
     pub confirmed: bool,
+    /// When the newest packet left that the peer has reported. The peer still had this session after that.
+    pub answered: Option<Time>,
     pub liveness: Liveness,
     pub clock: ClockBound,
     pub paths: Vec<Path>,
@@ -50,6 +52,7 @@ impl Session {
         Self {
             role: config.role,
             confirmed: false,
+            answered: None,
             liveness: Liveness::new(now),
             clock: ClockBound::new(claims, agreement.offer.clock_error),
             paths: (0..config.paths.len()).map(path).collect(),
@@ -80,6 +83,7 @@ impl Session {
             let are_fragmented = self.paths.iter().any(|path| path.reduced_mtu().is_some());
             self.paths.iter_mut().for_each(|path| path.set_messages_are_fragmented(are_fragmented));
         }
+        self.answered = self.answered.max(answers);
         let earliest = self.clock.earliest(now, control.at, self.liveness.deadline);
         self.liveness.handle_control(now, control, answers.max(earliest));
     }

@@ -338,6 +338,21 @@ fn taking_a_crane_that_is_already_this_consoles_changes_nothing() {
     assert_eq!(port.epochs_of(VIDEO, CRANE).len(), 1);
 }
 
+/// The crane's last packets of the old session are still on their way when the command is given.
+#[test]
+fn a_console_that_has_just_lost_the_crane_is_not_told_that_it_has_it() {
+    for seed in 0..8 {
+        let mut port = Port::open(lossless(seed), 2, None);
+        port.start_take(B).unwrap();
+        while port.controller_at(CRANE) != Some(B) {
+            port.run(MS);
+        }
+        let outcome = port.take(A);
+        port.run(SECOND);
+        port.expect_controller(Some(if outcome.is_ok() { A } else { B }));
+    }
+}
+
 #[test]
 fn a_console_that_the_crane_no_longer_lists_cannot_take_it() {
     for via in VIAS {
