@@ -171,7 +171,7 @@ is not checked, because the consoles stop first.
 ## A third outside check, of 0.2
 
 A reviewer who had read only the brief and the documents wrote another harness, for what is new in 0.2. It is not in this repository.
-**At 503f556 one promise is broken: `hawser take` can report success and do nothing.** No run gave wrong bytes,
+**At d274698, the last change of the code, `hawser take` can report success and do nothing, and the overload run fails.** No run gave wrong bytes,
 a repeat, a wrong order or a silently late message on a stream.
 
 ### Promises checked
@@ -210,6 +210,9 @@ streams, a two-way entry and the tunnel. Three cranes had over 3,000 messages a 
 Seeds 5 to 8 first ran on the hand-over work just before it landed. The final runs of seeds 1 to 8 delivered 4.8 million messages on streams.
 A real record was falsified in 13 ways, such as changed bytes, a late message, missing loss reports and a wrong controller. Each was caught.
 
+One more change followed, d274698, to the rules for overload. Seeds 1 to 3 and the small test of finding 1 were repeated on it; the other runs were not.
+Seeds 1 and 2 showed only finding 4. Seed 3 failed, with finding 3. Finding 1 is still there.
+
 ### Findings
 
 1. **A take can succeed and do nothing. Not fixed.** South takes the crane, and north takes it back before it has heard of that. North's command prints
@@ -217,9 +220,10 @@ A real record was falsified in 13 ways, such as changed bytes, a late message, m
    With no delay, the command fails as it should. The crane still had one controller, and named it correctly.
 2. **A two-way reply reached another client. Fixed in 4baf93c.** With over 256 clients, 34 of 3,000 got another's late reply. The page now names two exceptions.
 3. **Paused streams did not resume.** At b3bbce4, 99 flows were still paused 10 s after the load had gone. At 6cad3eb ten were, on a machine that was itself overloaded.
-   The final run passed, on a quieter machine, so it does not show how much the later changes helped. One stream of low priority took 9 s to come back.
+   At 503f556 the run passed, on a quieter machine. **At d274698 it failed again:** five streams of low priority had not resumed, though their losses were numbered.
+   Other work shared the machine, so we cannot tell whether that change or the load is the cause. This is open.
 4. **An unordered stream can end with gaps that have no number.** If its epoch does not end cleanly, some numbers below the highest delivered one are neither delivered nor reported.
-   The program is unchanged, and the configuration page now says so. The check is unchanged too, so it still reports this. In the final run every number below `next` was accounted for.
+   The program is unchanged, and the configuration page now says so. The check is unchanged too, so it still reports this. In the last runs every number below `next` was accounted for.
 5. **Two false diagnoses**, not fixed. A relay logs `wrong_token` after one or two damaged datagrams. Once, under overload, an end logged `mtu_too_high` for a link with no such limit.
 
 Two small programs, in Rust and in C, were written from the library's page, and exchanged 200 messages through a relay and a direct path at the first try.
