@@ -221,7 +221,7 @@ Seeds 1 and 2 showed only finding 4. Seed 3 failed, with finding 3. Finding 1 is
 2. **A two-way reply reached another client. Fixed in 4baf93c.** With over 256 clients, 34 of 3,000 got another's late reply. The page now names two exceptions.
 3. **Paused streams did not resume.** At b3bbce4, 99 flows were still paused 10 s after the load had gone. At 6cad3eb ten were, on a machine that was itself overloaded.
    At 503f556 the run passed, on a quieter machine. **At d274698 it failed again:** five streams of low priority had not resumed, though their losses were numbered.
-   Other work shared the machine, so we cannot tell whether that change or the load is the cause. This is open.
+   In the last five seconds the centre was 48 to 59% busy and hardly waited for a core, so it had room. Half of the video streams took 6 s to resume. This is open.
 4. **An unordered stream can end with gaps that have no number.** If its epoch does not end cleanly, some numbers below the highest delivered one are neither delivered nor reported.
    The program is unchanged, and the configuration page now says so. The check is unchanged too, so it still reports this. In the last runs every number below `next` was accounted for.
 5. **Two false diagnoses**, not fixed. A relay logs `wrong_token` after one or two damaged datagrams. Once, under overload, an end logged `mtu_too_high` for a link with no such limit.
