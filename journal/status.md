@@ -3,6 +3,17 @@
 For each open issue: its bars, the figure reached, the commit that it was measured at, and what was noticed and left.
 The work started from e54722b. Version 0.1.0 is 53175ca.
 
+**Every issue is still open, and this is not ready for a port.** Start with these:
+
+1. **On real processes, a well-filled thread misses more than 0.1.0 did.** See the last table of [the processor time](#processor-time). The cause is not diagnosed. Measure first with pausing switched off: that baseline has never been run.
+2. **After an overload, paused streams can stay paused for over 10 s**, with the thread only half busy. [The outside check](independent-check.md) saw it at d274698.
+3. The new controller sends more bytes (3.14 against 3.02), and is worse than e54722b on some workloads: see [the review](review-of-0.2.md) and issue 22.
+4. Several scenario files pass with no margin, so any change of a packet's size can tip them: `stop-before-video`, `tight-radios` and both `video-fits-` files.
+5. Tests on real processes failed when other work starved the machine: `many_peers`, `independent`, the GStreamer test and three in `program`. They pass with the machine to themselves.
+
+Not yet read by a second person: the ids in `endpoints_hold_many_peers…`, now 32 apart so that they use several threads again; `relay_overload.rs`, which was loosened before it landed;
+the removed excuse in `deep-queue-taken-for-a-route`; and the rig's clocks for ends on a thread. The type `Standing` has a name that the style guide forbids.
+
 ## Issue 20: fix what the redesign broke
 
 ### Paths and scheduling
@@ -97,6 +108,16 @@ Each end had three threads in version 3, and six in 0.1.0. Times are µs for eac
 | `250-cranes` with no shared hop, 150 cranes | 49.7, 49.6, 50.4 | 56.8, 56.9, 56.7 | | **1.14** |
 | the same, missed; the machine is 80 to 85% busy | 0.011, 0.011, 0.012% | 0.026, 0.015, 0.024% | 0.03% (issue 20) | met, in three runs where five are asked for |
 | the same, the sender's memory | 77 to 78 MiB | 92 to 93 MiB | 1.25 (issue 20) | 1.19 |
+
+The same again at 75f839d, after the packer was mended and the overload rules were changed. **It is worse, and issue 20's bar for a nearly full machine is not met.**
+
+| case | 0.1.0 | 75f839d |
+| --- | --- | --- |
+| `250-cranes-trunked`, 96 cranes, µs | 49.2, 50.4, 49.9 | 34.4, 33.6, 32.9, which is **0.67** |
+| the same, missed | 0.006, 0.007, 0.008% | **0.38, 0.21, 1.18%**, with the receiver's threads about 75% busy |
+| the same, sends at the centre and at the relays | | 0.09 and **0.88** |
+| `250-cranes`, 150 cranes, µs | 51.1, 51.3, 51.0 | 57.1, 56.5, 57.2 |
+| the same, missed | 0.021, 0.032, 0.015% | **0.087, 0.084, 0.036%** |
 
 The profiles are flat: no function of ours takes over 6% of a role. The kernel has about 60% of a relay's time and a third of an end's. AES-GCM has about a sixth of an end's, much of it the fixed cost of a call for a short tag.
 
@@ -233,7 +254,8 @@ Each has a test in `program/modems.rs`, between namespaces with a real NAT. [The
 - `Peer`, owned messages with their age, `Duration`, `generate_key`, and C structures with a size. `config`, `runtime` and `stats` are hidden from the reference, but the
   compiler does not keep a program from using them.
 - Unordered delivery has tests of the reassembler and through real relays, and is in the fuzz targets. The simulator's checker knows only ordered streams.
-- A program by a reader who has not seen the code: not tried yet.
+- A reader who had not seen the code wrote a program in Rust and one in C from the guide, and both worked at the first try. The guide did not say how to give a relay's token, and now does.
+- Left: the `repaired` counter misled that reader. `wrong_token` is raised by one or two damaged handshakes, and `mtu_too_high` was once raised falsely.
 
 ## Issue 15: all of a crane's traffic
 
@@ -261,7 +283,8 @@ At f05bdba; [the entry](tunnel.md) has the figures, and `program/tunnel/` the te
 - Built: `consoles`, `hawser take` and `release`, the calls in Rust, C and Python, takeover after a silence, tokens and fleets. See [the journal](handover.md).
 - Within 300 ms (the bar), in virtual time: at worst 56 ms, and 244 ms with the fibre cut. With only the microwave left, 22 of 200 took longer, up to 374 ms. Not timed on real processes, and not tried with many cranes at once.
 - Promise 7: `tests/adversity/consoles` with a swarm of its own, a stateright model that finds five planted bugs, and `program/handover.rs` on real processes. Scenario files, the main swarm, the lab and the fuzzers have one console.
-- C and Python can list consoles only in a file, and their tests have one console. `crane/stop-before-video` is a known failure again: five more bytes in the handshake tipped it over its limit.
+- C and Python can list consoles only in a file, and their tests have one console.
+- The outside check found that `hawser take` could succeed and change nothing. That is fixed in 75f839d.
 - Left: a reload that changes `consoles` restarts the connection. There is no command for many cranes. After a crane's restart an old console can hold it until the last one is heard (`docs/security.md`).
 
 ### A new user's stumbles, and the container
