@@ -237,3 +237,8 @@ The page did not say how to give a token in Rust, and now does. The counter `rep
 - The library, Python and GStreamer under faults; Ethernet and IPv6 tunnels; the target rate; the order in which an overloaded end pauses streams.
 - Which kind of repair a relay made, or whether a starved relay refused connections. Counters show only that relays recoded, by tens of thousands in the final runs.
 - For the tunnel and two-way UDP, clients see no numbers. So losses were not matched with reports, and any nearby `late` line excused a late packet.
+
+## Repeated after the last fix
+
+The same scripts were run once more on the code of 75f839d, by the author of the last fixes. The runs with faults, with an overload, with consoles and with many two-way clients kept every promise that they check.
+The overload run had failed at d274698, and nothing has changed there since, so that fault stands. The other five runs were stopped or not begun.
