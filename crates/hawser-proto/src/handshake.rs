@@ -10,7 +10,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
-use crate::wire::handshake::{Initiation, Offer, PathOffer, Request, Response, Standing, Term};
+use crate::wire::handshake::{ControlState, Initiation, Offer, PathOffer, Request, Response, Term};
 use crate::wire::packet::{DATA_OVERHEAD, SessionId};
 use crate::wire::{MAX_IP_OVERHEAD, split_tag, trunk};
 use crate::{ConnectionConfig, Console, DropReason, MTU_RANGE, PeerKey, PublicKey};
@@ -161,16 +161,16 @@ impl<'a> Initiation<'a> {
         let mut noise =
             noise(config, pair, self.head, ephemeral, |builder| builder.build_responder());
         let offer = read_offer(&mut noise, config, self.message)?;
-        let standing = Standing { term, controller: Some(pair.console) };
-        let mut response = Response::head_bytes(self.id, config.generation, standing);
+        let control = ControlState { term, controller: Some(pair.console) };
+        let mut response = Response::head_bytes(self.id, config.generation, control);
         append_offer(&mut noise, config, &mut response);
         response.extend(pair.secret.mac(RESPONSE_LABEL, &[&response]));
         Ok((agree(&mut noise, offer), response))
     }
 
     /// The body of a Busy reply.
-    pub fn busy(&self, config: &ConnectionConfig, pair: &Pair, standing: Standing) -> Vec<u8> {
-        let mut busy = Response::head_bytes(self.id, config.generation, standing);
+    pub fn busy(&self, config: &ConnectionConfig, pair: &Pair, control: ControlState) -> Vec<u8> {
+        let mut busy = Response::head_bytes(self.id, config.generation, control);
         busy.extend(pair.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
     }

@@ -16,7 +16,7 @@ use crate::testing::TestEnd;
 use crate::wire::control::{
     Control, Echo, HandoverFrames, HighWaterMark, NameHash, StreamFrame, Tally,
 };
-use crate::wire::handshake::{self, Initiation, Intent, Standing, Term};
+use crate::wire::handshake::{self, ControlState, Initiation, Intent, Term};
 use crate::wire::hop::{Attach, Cookie, HopReport, RecodingRequest, RelayStatus};
 use crate::wire::packet::StreamNumber;
 use crate::wire::report::{Arrival, PathReport, Report};
@@ -269,14 +269,14 @@ fn a_session() {
 
     let initiation = Initiation::verify(&pair, &initiation).unwrap();
     assert_eq!(initiation.request, request);
-    let released = Standing { term: Term(6), controller: None };
+    let released = ControlState { term: Term(6), controller: None };
     assert_eq!(initiation.busy(&responder, &pair, released), vector("busy"));
     let seed = Secret::new(key("responder-seed"));
     let (theirs, response) = initiation.respond(&responder, &pair, &seed, TERM).unwrap();
     assert_eq!(response, vector("response"));
 
     let reply = initiator.verify(&own, &response).unwrap();
-    assert_eq!(reply.standing, Standing { term: TERM, controller: Some(CONSOLE) });
+    assert_eq!(reply.control, ControlState { term: TERM, controller: Some(CONSOLE) });
     let ours = initiator.finish(&caller, &reply).unwrap().expect("a response, and not Busy");
     for Agreement { session, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("session-secret"));

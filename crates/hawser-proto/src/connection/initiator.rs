@@ -232,9 +232,9 @@ impl InitiatorState {
         if session.is_some() || agreement.is_some() {
             self.attempt = None;
         }
-        let standing = reply.standing;
+        let control = reply.control;
         if let Some(agreement) = agreement {
-            self.offered_term = standing.term;
+            self.offered_term = control.term;
             // The command must not be reported as failed while a held confirmation could still start this session.
             if let Some([_, fails_at]) =
                 self.command.as_mut().filter(|_| self.candidate.is_taking())
@@ -244,13 +244,13 @@ impl InitiatorState {
             return Ok(Reply::Agreed(agreement));
         }
         self.refused_at = now;
-        self.update(|it| it.handle_busy(standing));
-        if standing.controller == Some(self.pair.console) {
+        self.update(|it| it.handle_busy(control));
+        if control.controller == Some(self.pair.console) {
             self.meet_rival(now);
         } else {
             self.rival = None;
         }
-        Ok(Reply::Busy(standing.controller))
+        Ok(Reply::Busy(control.controller))
     }
 
     fn meet_rival(&mut self, now: Time) {

@@ -10,7 +10,7 @@ use crate::handover::SEED_LASTS;
 use crate::handshake::{Agreement, Pair};
 use crate::pacer::ControlBudget;
 use crate::protection::PacketProtection;
-use crate::wire::handshake::{Initiation, Request, Standing, Term};
+use crate::wire::handshake::{ControlState, Initiation, Request, Term};
 use crate::wire::packet::SessionId;
 use crate::{ConnectionConfig, Console, DropReason, PathConfig, Rate, Role, Time, TimeDelta};
 
@@ -111,13 +111,13 @@ impl Offers {
         now: Time,
         path: usize,
         initiation: &Initiation<'_>,
-        standing: Standing,
+        control: ControlState,
         config: &ConnectionConfig,
     ) -> Result<(), DropReason> {
         allow(now, &mut self.paths[path].refuse_at)?;
-        self.paths[path].busy = Some(initiation.busy(config, &self.pair, standing));
+        self.paths[path].busy = Some(initiation.busy(config, &self.pair, control));
         // A console that stands by has only asked who is in control.
-        let is_rival = standing.controller == Some(self.console());
+        let is_rival = control.controller == Some(self.console());
         if is_rival { Err(DropReason::NoRoom) } else { Ok(()) }
     }
 

@@ -77,12 +77,12 @@ impl Responder {
     }
 
     pub fn controller(&self) -> Option<Console> {
-        self.arbiter.standing().controller
+        self.arbiter.control().controller
     }
 
     /// The term, if it has risen since the session was offered.
     pub fn raised_term(&self) -> Option<Term> {
-        Some(self.arbiter.standing().term).filter(|&term| term != self.offered_term)
+        Some(self.arbiter.control().term).filter(|&term| term != self.offered_term)
     }
 
     /// Says so if this path recently carried an initiation with a wrong MAC.
@@ -124,7 +124,7 @@ impl Responder {
         let Some(term) = verdict else {
             self.arbiter.refuse(console, request);
             let wakes = request.intent != Intent::Watch && is_controller;
-            return (wakes, offers.refuse(now, path, &initiation, self.arbiter.standing(), config));
+            return (wakes, offers.refuse(now, path, &initiation, self.arbiter.control(), config));
         };
         let lasts = match request.intent {
             _ if is_controller => None,

@@ -1,12 +1,12 @@
 //! The crane's decision: which console may start a session.
 
 use crate::Console;
-use crate::wire::handshake::{Intent, Request, Standing, Term};
+use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
 /// Who is in control, and why. It is kept in memory only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Arbiter {
-    standing: Standing,
+    control: ControlState,
     basis: Basis,
 }
 
@@ -33,8 +33,8 @@ pub struct Grounds {
 }
 
 impl Arbiter {
-    pub fn standing(&self) -> Standing {
-        self.standing
+    pub fn control(&self) -> ControlState {
+        self.control
     }
 
     pub fn has_had_a_controller(&self) -> bool {
@@ -43,7 +43,7 @@ impl Arbiter {
 
     /// The term that the console would have control in, or `None` if it may not have it.
     pub fn judge(&self, console: Console, request: Request, grounds: Grounds) -> Option<Term> {
-        let Standing { term, controller } = self.standing;
+        let ControlState { term, controller } = self.control;
         let next = term.next().max(grounds.clock);
         match (request.intent, self.basis) {
             (Intent::Watch, _) => None,
@@ -61,17 +61,17 @@ impl Arbiter {
 
     /// Notes that a console has started a session, in the term that [`judge`](Self::judge) gave.
     pub fn accept(&mut self, console: Console, request: Request, term: Term) {
-        if self.standing.controller != Some(console) {
+        if self.control.controller != Some(console) {
             self.basis =
                 if request.intent == Intent::Resume { Basis::Resumed } else { Basis::Granted };
         }
-        self.standing = Standing { term, controller: Some(console) };
+        self.control = ControlState { term, controller: Some(console) };
     }
 
     /// Notes that a console is refused. If the wall clock was wrong, its old term may be above the present
     /// one, and it would win after the next restart. So the term is raised above it.
     pub fn refuse(&mut self, console: Console, request: Request) {
-        let Standing { term, controller } = &mut self.standing;
+        let ControlState { term, controller } = &mut self.control;
         let is_outdated = request.intent == Intent::Resume && *controller != Some(console);
         if is_outdated && self.basis == Basis::Granted {
             *term = request.term.next().max(*term);
@@ -80,7 +80,7 @@ impl Arbiter {
 
     /// The controller gives control up.
     pub fn release(&mut self, clock: Term) {
-        self.standing = Standing { term: self.standing.term.next().max(clock), controller: None };
+        self.control = ControlState { term: self.control.term.next().max(clock), controller: None };
         self.basis = Basis::Released;
     }
 }

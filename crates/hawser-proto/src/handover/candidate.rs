@@ -2,7 +2,7 @@
 
 use super::HandoverError;
 use crate::Console;
-use crate::wire::handshake::{Intent, Request, Standing, Term};
+use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
 /// What one console wants of its crane, and knows of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -107,7 +107,10 @@ impl Candidate {
     }
 
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
-    pub fn handle_busy(&mut self, Standing { term, controller }: Standing) -> Option<Outcome> {
+    pub fn handle_busy(
+        &mut self,
+        ControlState { term, controller }: ControlState,
+    ) -> Option<Outcome> {
         self.known = Some(controller);
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {

@@ -23,7 +23,7 @@ use stateright::{Checker, Model, Property};
 use super::candidate::Outcome;
 use super::{Arbiter, Candidate, Grounds};
 use crate::Console;
-use crate::wire::handshake::{Intent, Request, Standing, Term};
+use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
 /// What may happen in one run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -93,7 +93,7 @@ struct Initiation {
 enum Message {
     Initiation(Initiation),
     Response { keys: Keys, term: Term },
-    Busy { id: u8, standing: Standing },
+    Busy { id: u8, control: ControlState },
     ToCrane { keys: Keys, release: bool },
     ToConsole { keys: Keys, tenure: Tenure },
 }
@@ -257,12 +257,12 @@ impl Handover {
             return;
         }
         state.crane.arbiter.refuse(console, request);
-        let standing = state.crane.arbiter.standing();
+        let control = state.crane.arbiter.control();
         let is_later = request.intent == Intent::Resume
-            && standing.controller.is_some()
+            && control.controller.is_some()
             && order > state.crane.order;
         state.check(!is_later, Breach::LaterRefused);
-        state.network.insert(Message::Busy { id, standing });
+        state.network.insert(Message::Busy { id, control });
     }
 
     fn confirm(&self, state: &mut State, keys: Keys) -> Option<()> {
@@ -272,7 +272,7 @@ impl Handover {
         let judged = state.crane.arbiter.judge(console, request, state.grounds(offered));
         let term = if self.has(Bug::NoCheckAtConfirmation) { offered } else { judged? };
         let Crane { controller_is_silent, is_released, .. } = state.crane;
-        let old = state.crane.arbiter.standing().controller;
+        let old = state.crane.arbiter.control().controller;
         match request.intent {
             Intent::Resume if old == Some(console) => {
                 state.crane.order = order.max(state.crane.order)
@@ -324,7 +324,7 @@ impl Handover {
                 } else if state.crane.session == Some(keys) {
                     state.crane.controller_is_silent = false;
                     let tenure = Tenure {
-                        term: state.crane.arbiter.standing().term,
+                        term: state.crane.arbiter.control().term,
                         order: state.crane.order,
                     };
                     state.network.insert(Message::ToConsole { keys, tenure });
@@ -344,16 +344,16 @@ impl Handover {
                     );
                 }
             }
-            Message::Busy { id, standing } => {
+            Message::Busy { id, control } => {
                 let console = state.initiation(id).console;
                 let process = state.console(console);
                 if process.session.take().is_some() {
                     process.attempt = None;
                 }
-                if standing.controller != Some(console) {
-                    process.knew = standing.controller;
+                if control.controller != Some(console) {
+                    process.knew = control.controller;
                 }
-                state.update(console, |it| it.handle_busy(standing));
+                state.update(console, |it| it.handle_busy(control));
             }
             Message::ToConsole { keys, tenure } => {
                 let console = state.initiation(keys.initiation).console;

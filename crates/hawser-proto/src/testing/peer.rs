@@ -13,7 +13,7 @@ use crate::hop::{FirstHop, Trunks};
 use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
 use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
-use crate::wire::handshake::{Initiation, Offer, Request, Response, Standing, Term};
+use crate::wire::handshake::{ControlState, Initiation, Offer, Request, Response, Term};
 use crate::wire::hop::{HopReport, RecodingRequest};
 use crate::wire::packet::{DataPacket, SessionId, SessionTag, StreamNumber};
 use crate::wire::report::{PathReport, Report};
@@ -323,8 +323,8 @@ impl TestPeer {
         let mut noise =
             noise(&self.config, &self.pair, head, self.entropy.secret(), |it| it.build_responder());
         noise.read_message(message, &mut vec![0; message.len()]).ok()?;
-        let standing = Standing { term: Term(1), controller: Some(self.pair.console) };
-        let head = Response::head_bytes(id, self.config.generation, standing);
+        let control = ControlState { term: Term(1), controller: Some(self.pair.console) };
+        let head = Response::head_bytes(id, self.config.generation, control);
         let response = [head, write_message(&mut noise, offer)].concat();
         self.start_session(noise);
         Some(self.sign("response", &response))

@@ -51,7 +51,7 @@ pub struct Request {
 
 /// Who is in control: now in a Busy reply, and in a Response if its session starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Standing {
+pub struct ControlState {
     pub term: Term,
     pub controller: Option<Console>,
 }
@@ -109,24 +109,24 @@ pub struct Response<'a> {
     pub id: [u8; 8],
     /// The responder's generation.
     pub generation: u32,
-    pub standing: Standing,
+    pub control: ControlState,
     /// The Noise message. It is empty in a Busy reply.
     pub message: &'a [u8],
 }
 
 impl<'a> Response<'a> {
     /// The fields before the Noise message.
-    pub fn head_bytes(id: [u8; 8], generation: u32, standing: Standing) -> Vec<u8> {
-        let controller = standing.controller.map_or(u8::MAX, Console::number);
-        [&id[..], &generation.to_be_bytes(), &standing.term.0.to_be_bytes(), &[controller]].concat()
+    pub fn head_bytes(id: [u8; 8], generation: u32, control: ControlState) -> Vec<u8> {
+        let controller = control.controller.map_or(u8::MAX, Console::number);
+        [&id[..], &generation.to_be_bytes(), &control.term.0.to_be_bytes(), &[controller]].concat()
     }
 
     pub fn parse(signed: &'a [u8]) -> Result<Self, DropReason> {
         let mut reader = Reader::new(signed);
         let (id, generation) = (reader.array()?, reader.u32()?);
-        let standing =
-            Standing { term: Term(reader.u32()?), controller: Console::new(reader.u8()?) };
-        Ok(Self { id, generation, standing, message: reader.rest() })
+        let control =
+            ControlState { term: Term(reader.u32()?), controller: Console::new(reader.u8()?) };
+        Ok(Self { id, generation, control, message: reader.rest() })
     }
 }
 
