@@ -296,11 +296,11 @@ typedef struct hawser_stream_stats {
   uint64_t failed;
   // At a receiver: messages that arrived in time.
   uint64_t received;
-  // Those of them that FEC recovered.
+  // At a receiver: packets that no path brought in time, and that FEC recovered.
   uint64_t repaired;
-  // Those of them that then became losses, because the program did not read them in time.
+  // Received messages that then became losses, because the program did not read them in time.
   uint64_t expired;
-  // Those of them that were reported as late.
+  // Received messages that were reported as late.
   uint64_t late;
   // At a receiver: messages that did not arrive in time.
   uint64_t lost;

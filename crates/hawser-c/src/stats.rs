@@ -64,11 +64,11 @@ pub struct hawser_stream_stats {
     pub failed: u64,
     /// At a receiver: messages that arrived in time.
     pub received: u64,
-    /// Those of them that FEC recovered.
+    /// At a receiver: packets that no path brought in time, and that FEC recovered.
     pub repaired: u64,
-    /// Those of them that then became losses, because the program did not read them in time.
+    /// Received messages that then became losses, because the program did not read them in time.
     pub expired: u64,
-    /// Those of them that were reported as late.
+    /// Received messages that were reported as late.
     pub late: u64,
     /// At a receiver: messages that did not arrive in time.
     pub lost: u64,

@@ -139,11 +139,9 @@ impl Application {
                 }
                 Event::Connection(ConnectionEvent::EpochEnded { epoch, next, .. }) => {
                     let (live, covered) = self.live.remove(&stream).expect("it has an epoch");
-                    // An unordered stream may have delivered the numbers from `next` on.
-                    let ahead = self.ahead.get_mut(&stream).map(std::mem::take);
-                    assert!(
-                        live == epoch && (next == covered || ahead.is_some() && next < covered)
-                    );
+                    assert_eq!((live, covered), (epoch, next));
+                    let ahead = self.ahead.get(&stream);
+                    assert!(ahead.is_none_or(BTreeSet::is_empty), "a gap below {ahead:?}");
                 }
                 Event::Connection(_) => {}
             }

@@ -61,9 +61,8 @@ pub enum ConnectionEvent {
     EpochEnded {
         /// The epoch that ended.
         epoch: Epoch,
-        /// At the receiver, every message before this number was delivered or reported as lost. At
-        /// the sender it is only the number of messages sent. An unordered stream may have delivered some
-        /// later numbers too, and does not report the gaps between those.
+        /// At the receiver, every message before this number was delivered or reported as lost, and no
+        /// later one was. At the sender it is only the number of messages sent.
         next: Seq,
         /// The sender closed the epoch and sent nothing from `next` on. Otherwise the fate of the
         /// rest is unknown.

@@ -1,12 +1,20 @@
-//! The queue of events for the application, apart from deliveries and losses.
+//! The queue of events for the application, apart from the deliveries and losses of running epochs.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use crate::{Alarm, ConnectionEvent, Console, Scope, StreamId};
+use crate::{Alarm, ConnectionEvent, Console, Event, Scope, Seq, StreamId};
 
 /// Events that wait to be polled.
 #[derive(Debug, Default)]
-pub struct EventQueue(VecDeque<(Scope, ConnectionEvent)>);
+pub struct EventQueue(VecDeque<(Scope, Entry)>);
+
+#[derive(Debug)]
+enum Entry {
+    Event(ConnectionEvent),
+    /// At least one range. They take one place in the queue, and the decoder's size bounds them.
+    Losses(VecDeque<Range<Seq>>),
+}
 
 impl EventQueue {
     /// Only a driver that never polls fills the queue. The oldest event is then dropped, so the
@@ -14,22 +22,29 @@ impl EventQueue {
     const CAPACITY: usize = 4_096;
 
     pub fn push(&mut self, stream: StreamId, event: ConnectionEvent) {
-        self.push_scoped(Scope::Stream(stream), event);
+        self.push_scoped(Scope::Stream(stream), Entry::Event(event));
+    }
+
+    /// Queues the last losses of an epoch that is ending.
+    pub fn report_losses(&mut self, stream: StreamId, losses: VecDeque<Range<Seq>>) {
+        if !losses.is_empty() {
+            self.push_scoped(Scope::Stream(stream), Entry::Losses(losses));
+        }
     }
 
     pub fn alarm(&mut self, alarm: Alarm) {
-        self.push_scoped(Scope::Connection, ConnectionEvent::Alarm(alarm));
+        self.push_scoped(Scope::Connection, Entry::Event(ConnectionEvent::Alarm(alarm)));
     }
 
     pub fn controller(&mut self, controller: Option<Console>) {
-        self.push_scoped(Scope::Connection, ConnectionEvent::Controller(controller));
+        self.push_scoped(Scope::Connection, Entry::Event(ConnectionEvent::Controller(controller)));
     }
 
-    fn push_scoped(&mut self, scope: Scope, event: ConnectionEvent) {
+    fn push_scoped(&mut self, scope: Scope, entry: Entry) {
         if self.0.len() == Self::CAPACITY {
             self.0.pop_front();
         }
-        self.0.push_back((scope, event));
+        self.0.push_back((scope, entry));
     }
 
     /// Queues `LinkDown` or `LinkUp`, unless `reported_down` shows that the stream has been told.
@@ -46,7 +61,15 @@ impl EventQueue {
         self.0.is_empty()
     }
 
-    pub fn pop(&mut self) -> Option<(Scope, ConnectionEvent)> {
-        self.0.pop_front()
+    pub fn pop(&mut self) -> Option<(Scope, Event<'static>)> {
+        let (scope, mut losses) = match self.0.pop_front()? {
+            (scope, Entry::Event(event)) => return Some((scope, Event::Connection(event))),
+            (scope, Entry::Losses(losses)) => (scope, losses),
+        };
+        let first = losses.pop_front()?;
+        if !losses.is_empty() {
+            self.0.push_front((scope, Entry::Losses(losses)));
+        }
+        Some((scope, Event::Lost(first)))
     }
 }

@@ -57,16 +57,17 @@ pub struct SendStats {
 }
 
 /// The counters of a stream that this end receives. Every message number that it has reported is
-/// counted in exactly one of `received`, `repaired` and `lost`.
+/// counted in exactly one of `received` and `lost`.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RecvStats {
     /// Which stream.
     pub stream: StreamId,
     /// Its epoch, while it has one.
     pub epoch: Option<Epoch>,
-    /// Delivered messages that arrived as source symbols.
+    /// Delivered messages.
     pub received: u64,
-    /// Delivered messages that FEC recovered.
+    /// Packets of the stream that no path brought in time, and that FEC recovered. A long message has several.
+    /// Each is counted one deadline later, when it is clear that a repair had not merely overtaken it.
     pub repaired: u64,
     /// Messages reported lost.
     pub lost: u64,

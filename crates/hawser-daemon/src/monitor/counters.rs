@@ -86,7 +86,7 @@ macro_rules! counters {
 
 counters! {
     /// What became of a stream's messages. Once the last one's deadline has passed, a sender's `sent`
-    /// equals its receiver's `received + repaired + lost`.
+    /// equals its receiver's `received + lost`.
     pub struct Messages from (stats, failures) =>
         Source<(&SendStats, Failures), (&RecvStats, Failures)>;
 
@@ -101,12 +101,12 @@ counters! {
     /// Messages that the sender did not accept, and so did not number.
     refused as "refused_messages_total" { Sender: failures.refused }
 
-    /// Messages that arrived in time as source symbols.
+    /// Messages that arrived in time.
     received as "messages_total" ["outcome" = "received"] { Receiver: stats.received }
-    /// Messages that FEC recovered in time.
-    repaired as "messages_total" ["outcome" = "repaired"] { Receiver: stats.repaired }
     /// Messages that did not arrive in time.
     lost as "messages_total" ["outcome" = "lost"] { Receiver: stats.lost }
+    /// Packets that no path brought in time, and that FEC recovered.
+    repaired as "repaired_packets_total" { Receiver: stats.repaired }
 
     /// Messages that arrived in time, but could not be given to the application.
     undelivered as "delivery_failures_total" ["reason" = "undelivered"] { Receiver: failures.lost }
@@ -180,7 +180,7 @@ impl From<Direction> for Kind {
 impl Messages {
     /// The messages whose outcome this end knows.
     pub(super) fn numbered(&self) -> u64 {
-        self.sent + self.received + self.repaired + self.lost
+        self.sent + self.received + self.lost
     }
 
     /// The messages that this end knows to have missed their deadline.

@@ -45,9 +45,9 @@ use crate::handshake::{Agreement, Pair};
 use crate::hop::{FirstHop, Trunks};
 use crate::wire::control::StreamFrame;
 use crate::{
-    Accepted, ConnectionConfig, ConnectionEvent, ConnectionStats, Console, Event, MAX_MESSAGE,
-    RecvConfig, Role, Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time,
-    TimeDelta, WallOffset, Work,
+    Accepted, ConnectionConfig, ConnectionStats, Console, Event, MAX_MESSAGE, RecvConfig, Role,
+    Route, Scope, SendConfig, SendError, Seq, StreamError, StreamId, Time, TimeDelta, WallOffset,
+    Work,
 };
 
 /// How long it stays busy after a change that the peer or a relay has to answer.
@@ -263,12 +263,13 @@ impl Connection {
         };
         match delivery {
             Some((stream, event)) => Some((Scope::Stream(stream), event)),
-            None => self.events.pop().map(|(scope, event)| (scope, Event::Connection(event))),
+            None => self.events.pop(),
         }
     }
 
-    /// Returns the next event that is already queued. That is never a delivery or a loss.
-    pub fn poll_queued_event(&mut self) -> Option<(Scope, ConnectionEvent)> {
+    /// Returns the next event that is already queued. That is never a delivery, and it is a loss only at the
+    /// end of an epoch.
+    pub fn poll_queued_event(&mut self) -> Option<(Scope, Event<'static>)> {
         self.events.pop()
     }
 

@@ -26,6 +26,7 @@
 //! | a connection's path | [`pool`], with its [`order`] | [`listener`], or a relay's entry |
 
 mod attachment;
+mod bad_tokens;
 mod client;
 mod first_hop;
 mod link;

@@ -10,6 +10,7 @@ use subtle::ConstantTimeEq;
 
 use super::RENEW_AFTER;
 use super::attachment::{Attached, Attachment, Request};
+use super::bad_tokens::BadTokens;
 use super::link::{Link, Opening};
 use crate::crypto::{Secret, key_exchange};
 use crate::pacer::Pacer;
@@ -60,6 +61,7 @@ pub struct TrunkServer {
     /// Limits cookie replies, which anyone can cause with a replay, if they use a path's bandwidth.
     cookie_replies: Option<Pacer>,
     version_replies: Pacer,
+    bad_tokens: BadTokens,
     /// The bytes on the wire of the answers that it has sent since the owner last took this.
     pub reply_bytes: usize,
 }
@@ -108,6 +110,7 @@ impl TrunkServer {
             unsealed: Vec::new(),
             cookie_replies: cookie_rate.map(Pacer::new),
             version_replies: Pacer::new(VERSION_REPLY_RATE),
+            bad_tokens: BadTokens::default(),
             reply_bytes: 0,
         }
     }
@@ -134,9 +137,14 @@ impl TrunkServer {
         let has_cookie = header.kind == DatagramType::InitialWithCookie;
         let with_cookie = has_cookie.then(|| InitialWithCookie::read(&mut reader)).transpose()?;
         let holder = (header.connection, header.towards.peer());
-        let secret = self.check_token(unix_seconds, initial.claims, holder, |key| {
+        let checked = self.check_token(unix_seconds, initial.claims, holder, |key| {
             key.verifies("initial", &[signed], mac)
-        })?;
+        });
+        if checked == Err(DropReason::WrongToken) {
+            return Err(self.bad_tokens.note_failure(now, initial.claims));
+        }
+        let secret = checked?;
+        self.bad_tokens.note_success(initial.claims);
         Ok(Caller { header, envelope, initial, with_cookie, secret })
     }
 

@@ -16,7 +16,7 @@ use crate::time::as_seconds;
 pub struct Diagnostics {
     /// Messages that a sender numbered, but put on no path.
     pub shed: u64,
-    /// Messages delivered that had to be decoded.
+    /// Symbols that no path brought in time, and that FEC recovered.
     pub repaired: u64,
     /// How often a sender was woken by its timer.
     pub sender_wakeups: u64,

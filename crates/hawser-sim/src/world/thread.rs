@@ -303,7 +303,7 @@ impl ThreadDriver<'_, '_> {
         self.spend(self.core.keys.batch_us);
         // The application must know of a new epoch before a message gets a number in it.
         while let Some((scope, event)) = connection.poll_queued_event() {
-            self.tell(host, scope, Event::Connection(event));
+            self.tell(host, scope, event);
         }
         for &stream in &self.apps.connections[self.ends[host].connection].streams {
             let (now, stream) = (self.true_time(), &mut self.apps.streams[stream]);

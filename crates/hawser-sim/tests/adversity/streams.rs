@@ -169,6 +169,6 @@ fn a_loss_is_reported_within_100_ms_beside_31_other_streams() {
         }
         let stats = rig.connection(CRANE).stats();
         let told = &stats.receivers[MAIN];
-        assert!(told.received + told.repaired + told.lost >= sent, "round {round}");
+        assert!(told.received + told.lost >= sent, "round {round}");
     }
 }

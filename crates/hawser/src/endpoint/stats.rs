@@ -75,11 +75,11 @@ pub struct StreamStats {
     pub target: Option<TargetRate>,
     /// At a receiver: messages that arrived in time.
     pub received: u64,
-    /// Those of them that FEC recovered.
+    /// At a receiver: packets that no path brought in time, and that FEC recovered.
     pub repaired: u64,
-    /// Those of them that then became losses, because the application did not read them in time.
+    /// Received messages that then became losses, because the application did not read them in time.
     pub expired: u64,
-    /// Those of them that were reported as [late](crate::Event::Late).
+    /// Received messages that were reported as [late](crate::Event::Late).
     pub late: u64,
     /// At a receiver: messages that did not arrive in time.
     pub lost: u64,
@@ -135,7 +135,7 @@ impl StreamStats {
             shed: send.shed,
             target: send.target.map(TargetRate::new),
             failed: stream.failures.refused,
-            received: recv.received + recv.repaired,
+            received: recv.received,
             repaired: recv.repaired,
             expired: stream.failures.lost,
             late: stream.failures.late,

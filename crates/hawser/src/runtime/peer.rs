@@ -2,8 +2,7 @@
 
 use hawser_io::Inbox;
 use hawser_proto::{
-    Connection, ConnectionId, Event, RecvConfig, Role, Route, SendConfig, Time, TimeDelta,
-    WallOffset,
+    Connection, ConnectionId, RecvConfig, Role, Route, SendConfig, Time, TimeDelta, WallOffset,
 };
 use slab::Slab;
 use tracing::Span;
@@ -42,7 +41,6 @@ struct Labels {
     keep_alive: TimeDelta,
     opened: Time,
     paths: Vec<String>,
-    /// Present if the connection lists its consoles.
     consoles: Option<ConsoleNames>,
     /// When each path's token expires, if it has one.
     expiries: Vec<Option<u64>>,
@@ -226,7 +224,7 @@ impl Peer {
     fn dispatch_queued_events(&self, connection: &mut Connection, adapters: &mut Adapters) {
         let mut dispatcher = Dispatcher::new(&self.streams, adapters);
         while let Some((scope, event)) = connection.poll_queued_event() {
-            dispatcher.dispatch(scope, Event::Connection(event));
+            dispatcher.dispatch(scope, event);
         }
     }
 

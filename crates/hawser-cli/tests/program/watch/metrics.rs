@@ -30,7 +30,7 @@ fn sum(target: &Target, start: &str) -> f64 {
 }
 
 #[test]
-fn received_repaired_and_lost_add_up_to_sent_across_a_blackout() {
+fn received_and_lost_add_up_to_sent_across_a_blackout() {
     let quickstart = Quickstart::new();
     let mut services = quickstart.start();
     let [sender, receiver] = [SENDER, RECEIVER].map(|end| quickstart.target(end));
@@ -46,7 +46,7 @@ fn received_repaired_and_lost_add_up_to_sent_across_a_blackout() {
     eventually("they are reported lost", || (outcome("lost") > 0.0).then_some(()));
     drop(traffic);
 
-    let delivered = || outcome("received") + outcome("repaired");
+    let delivered = || outcome("received");
     eventually("every message is accounted for", || {
         let accounted =
             [sum(&receiver, "hawser_stream_messages_total"), delivered() + outcome("lost")];

@@ -73,6 +73,8 @@ pub struct Feedback {
     /// The largest size among the packets that it covers, and among those that it says arrived.
     pub largest_covered: usize,
     pub largest_arrived: usize,
+    /// The largest size among the control packets that it covers, which include the MTU probes.
+    pub largest_control: usize,
     /// The one-way delays of the packets that it names, by the receiver's clock bound.
     pub delays: ArrayVec<TimeDelta, MAX_ARRIVALS>,
     /// The measurement interval that it ends.
@@ -155,6 +157,9 @@ impl Estimator {
             data_packets += u64::from(packet.is_data);
             feedback.newest_departure = Some(packet.departure);
             feedback.largest_covered = feedback.largest_covered.max(packet.size);
+            if !packet.is_data {
+                feedback.largest_control = feedback.largest_control.max(packet.size);
+            }
         });
         if let Some(departure) = feedback.newest_departure {
             self.unverified_since.take_if(|since| *since <= departure);

@@ -12,6 +12,9 @@ use crate::{TICK, Time, TimeDelta};
 const PROBE_AFTER: u32 = 2;
 /// ...and after this many it is known not to pass.
 const BLACK_HOLE_AFTER: u32 = 8;
+/// The operator is told only after this many probes of that size were lost. The loss of data is no
+/// proof, since an overloaded peer drops data and keeps control packets.
+const PROVED_AFTER: u32 = 12;
 /// The search sends one probe at each tick at first. Later it only watches for the MTU to rise.
 const FAST_PROBES: u32 = 64;
 const SLOW_PROBE_INTERVAL: TimeDelta = TimeDelta::from_millis(100);
@@ -43,6 +46,8 @@ struct Search {
     passed_lately: usize,
     /// How many reports have shown the loss of a packet of the size that fails.
     failures: u32,
+    /// How many of them showed the loss of a probe.
+    lost_probes: u32,
     probes: u32,
     next_probe: Time,
 }
@@ -50,7 +55,15 @@ struct Search {
 impl Search {
     fn new(fails: usize, passes: usize) -> Self {
         let next_probe = Time::default();
-        Self { fails, passes, passed_lately: passes, failures: 1, probes: 0, next_probe }
+        Self {
+            fails,
+            passes,
+            passed_lately: passes,
+            failures: 1,
+            lost_probes: 0,
+            probes: 0,
+            next_probe,
+        }
     }
 }
 
@@ -70,7 +83,7 @@ impl MtuDiscovery {
     }
 
     pub fn handle_feedback(&mut self, feedback: &Feedback) {
-        let Feedback { largest_covered, largest_arrived, .. } = *feedback;
+        let Feedback { largest_covered, largest_arrived, largest_control, .. } = *feedback;
         self.search.take_if(|search| largest_arrived >= search.fails);
         if largest_arrived == 0 {
             return;
@@ -80,6 +93,8 @@ impl MtuDiscovery {
             search.passed_lately = search.passed_lately.max(largest_arrived);
             search.failures =
                 search.failures.saturating_add((largest_covered >= search.fails).into());
+            search.lost_probes =
+                search.lost_probes.saturating_add((largest_control >= search.fails).into());
         } else if largest_covered > largest_arrived {
             self.search = Some(Search::new(largest_covered, largest_arrived));
         }
@@ -89,6 +104,12 @@ impl MtuDiscovery {
     pub fn limit(&self) -> Option<usize> {
         let search = self.search.as_ref().filter(|search| search.failures >= BLACK_HOLE_AFTER)?;
         Some(search.passes)
+    }
+
+    /// The [limit](Self::limit), once the probes have proved it.
+    pub fn proved_limit(&self) -> Option<usize> {
+        self.limit()
+            .filter(|_| self.search.as_ref().is_some_and(|it| it.lost_probes >= PROVED_AFTER))
     }
 
     /// Whether a packet has been lost and none as large has arrived since.
@@ -112,5 +133,25 @@ impl MtuDiscovery {
             return Some(search.fails);
         }
         Some(search.passes + ((search.fails - search.passes) >> (1 + search.probes % HALVINGS)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_data_alone_is_not_reported_as_a_lower_mtu_but_lost_probes_are() {
+        let mut mtu = MtuDiscovery::new(1_400);
+        let report = |largest_control| Feedback {
+            largest_covered: 1_300,
+            largest_arrived: 100,
+            largest_control,
+            ..Feedback::default()
+        };
+        (0..100).for_each(|_| mtu.handle_feedback(&report(100)));
+        assert_eq!(mtu.proved_limit(), None);
+        (0..PROVED_AFTER).for_each(|_| mtu.handle_feedback(&report(1_300)));
+        assert_eq!(mtu.proved_limit(), Some(100));
     }
 }

@@ -1,5 +1,7 @@
 //! The streams that this end receives: accepting them, and polling each for deliveries.
 
+use std::collections::VecDeque;
+
 use super::reassembler::Step;
 use super::recv::RecvStream;
 use super::set::StreamSet;
@@ -244,7 +246,10 @@ impl Receivers {
 
     fn end_epoch(&mut self, index: usize, clean: bool, events: &mut EventQueue) {
         let receiver = &mut self.receivers[index];
-        if let Some(stream) = receiver.stream.take() {
+        if let Some(mut stream) = receiver.stream.take() {
+            let gaps = VecDeque::from_iter(std::iter::from_fn(|| stream.close_gap()));
+            receiver.stats.lost += gaps.iter().map(|gap| gap.end.0 - gap.start.0).sum::<u64>();
+            events.report_losses(receiver.stats.stream, gaps);
             self.dropped_rows += stream.dropped_rows();
             let (epoch, next) = (stream.parameters.epoch, stream.next());
             events.push(receiver.stats.stream, ConnectionEvent::EpochEnded { epoch, next, clean });
@@ -275,8 +280,7 @@ impl Receivers {
     /// Each stream's priority and its counts.
     pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
         self.receivers.iter().map(|&Receiver { priority, sources, ref stats, .. }| {
-            let handled = stats.received + stats.repaired;
-            (priority, MessageCounts { handled, lost: stats.lost, sources })
+            (priority, MessageCounts { handled: stats.received, lost: stats.lost, sources })
         })
     }
 
@@ -309,7 +313,9 @@ impl Receivers {
             }
         }
         for index in self.awake.iter() {
-            match self.receivers[index].stream.as_mut().is_some_and(|stream| stream.tick(now)) {
+            let Receiver { stream, stats, .. } = &mut self.receivers[index];
+            stats.repaired += stream.as_mut().map_or(0, |stream| stream.take_repaired());
+            match stream.as_mut().is_some_and(|stream| stream.tick(now)) {
                 true => self.ready.insert(index),
                 false => self.awake.remove(index),
             }
@@ -351,8 +357,8 @@ impl Receivers {
             &mut self.receivers[index];
         let stream = stream.as_ref()?;
         match step {
-            Step::Deliver { seq, valid_until, repaired } => {
-                *(if repaired { &mut stats.repaired } else { &mut stats.received }) += 1;
+            Step::Deliver { seq, valid_until } => {
+                stats.received += 1;
                 let (payload, sent_at) =
                     (stream.payload(), valid_until - stream.parameters.deadline);
                 stats.delays.record(now - sent_at);

@@ -1,6 +1,7 @@
 //! One epoch of a stream at its receiver: packets go into the decoder, and messages come out.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use hawser_codec::{Added, Decoder, Equation, MAX_SPAN, Origins, Work};
 
@@ -46,6 +47,8 @@ pub struct RecvStream {
     /// The decoder is to drop the symbols before this one. That may take it several calls.
     forget_before: u64,
     reassembler: Reassembler,
+    /// The symbols in the decoder that FEC has recovered, and whose source has not come since. Ascending.
+    decoded: VecDeque<u64>,
     verdict: Verdict,
 }
 
@@ -80,6 +83,7 @@ impl RecvStream {
             progress: VecDeque::new(),
             forget_before: FIRST_NUMBER,
             reassembler: Reassembler::new(&parameters, opened, delivery),
+            decoded: VecDeque::new(),
             verdict: Verdict::default(),
             parameters,
         }
@@ -118,6 +122,9 @@ impl RecvStream {
                 liveness.handle_packet(now, sent_at);
             }
             self.solve_if_cheap();
+        } else if let Ok(index) = self.decoded.binary_search(&number) {
+            // A repair has only overtaken it.
+            self.decoded.remove(index);
         }
         Ok(())
     }
@@ -191,7 +198,13 @@ impl RecvStream {
     /// Decodes symbols, up to the decoder's call limit. A symbol counts as decoded only if it
     /// authenticates. One that does not came from a false equation, which only a relay can write.
     fn solve(&mut self) {
-        let solved = self.decoder.solve(|number, padded| self.reassembler.check(number, padded));
+        let solved = self.decoder.solve(|number, padded| {
+            let len = self.reassembler.check(number, padded)?;
+            if number >= self.reassembler.head() {
+                self.decoded.insert(self.decoded.partition_point(|&it| it < number), number);
+            }
+            Some(len)
+        });
         // With no relay involved the sender is at fault, and its repairs would fail again.
         if let Some(Origins(paths)) = solved.err().filter(|&origins| origins != SENDERS_OWN) {
             let Verdict { guilty, suspect } = &mut self.verdict;
@@ -252,6 +265,18 @@ impl RecvStream {
 
     pub fn next(&self) -> Seq {
         self.reassembler.next()
+    }
+
+    /// See [`Reassembler::close_gap`].
+    pub fn close_gap(&mut self) -> Option<Range<Seq>> {
+        self.reassembler.close_gap()
+    }
+
+    /// Counts the recovered symbols that the decoder has dropped since the last call. Their sources did
+    /// not come in time.
+    pub fn take_repaired(&mut self) -> u64 {
+        let start = self.decoder.window().start;
+        self.decoded.drain(..self.decoded.partition_point(|&it| it < start)).count() as u64
     }
 
     /// Checks a sample of a relay's packets. Returns `None` if that is no longer possible.

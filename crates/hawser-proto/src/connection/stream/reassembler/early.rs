@@ -42,10 +42,7 @@ enum Content {
 /// The result of one bounded piece of work.
 pub enum Found {
     /// A complete message, whose bytes are in [`Early::payload`].
-    Message {
-        label: Label,
-        repaired: bool,
-    },
+    Message(Label),
     /// No message yet, but there is more to read.
     Progress,
     Nothing,
@@ -81,7 +78,7 @@ impl Early {
             if self.opened.is_used_up() {
                 self.read.insert(self.number, Content::Finished { until: Seq(seq.0 + 1) });
             }
-            return Found::Message { label, repaired: self.opened.repaired };
+            return Found::Message(label);
         }
         self.opened.discard();
         self.read.insert(self.number, Content::Fragment { seq, begins, ends });
@@ -113,7 +110,6 @@ impl Early {
 
     /// Decrypts the fragments again, which is cheaper overall than keeping the text of each.
     fn assemble(&mut self, label: Label, symbols: Range<u64>, opener: &mut Opener<'_>) -> Found {
-        let mut repaired = false;
         self.payload.clear();
         for number in symbols.clone() {
             opener.open(number, &mut self.opened);
@@ -125,11 +121,10 @@ impl Early {
                 }
                 _ => return Found::Progress,
             }
-            repaired |= self.opened.repaired;
         }
         let finished = Content::Finished { until: Seq(label.seq.0 + 1) };
         self.read.extend(symbols.map(|number| (number, finished)));
-        Found::Message { label, repaired }
+        Found::Message(label)
     }
 
     /// Forgets a symbol that the reassembler has reached. If nothing in it is left to deliver,
@@ -157,6 +152,11 @@ impl Early {
     /// The lowest delivered number that the reassembler has not passed.
     pub fn first_delivered(&self) -> Option<Seq> {
         self.delivered.keys().next().copied()
+    }
+
+    /// Forgets the lowest delivered range, and returns it.
+    pub fn pop_delivered(&mut self) -> Option<Range<Seq>> {
+        self.delivered.pop_first().map(|(start, end)| start..end)
     }
 
     /// Forgets the delivered range that starts at `seq`, if there is one, and returns its end.

@@ -44,7 +44,6 @@ pub enum Step {
     Deliver {
         seq: Seq,
         valid_until: Time,
-        repaired: bool,
     },
     Lose(Range<Seq>),
     /// The sender closed the epoch, and every number is accounted for.
@@ -74,7 +73,8 @@ pub struct Reassembler {
     /// A fragmented message that is partly reassembled, in `assembly`.
     partial: Option<Partial>,
     assembly: Vec<u8>,
-    ready: Option<Ready>,
+    /// A complete message that is next in order.
+    ready: Option<Label>,
     /// Where the bytes of `ready`, or else of the last delivered message, are.
     payload: Payload,
     /// Only for a stream that delivers out of order.
@@ -86,8 +86,6 @@ pub struct Reassembler {
     latest: HighWaterMark,
     closing: bool,
     gives_up_at: Option<Time>,
-    /// Numbers of the symbols from `head` on that FEC recovered, ascending.
-    decoded: VecDeque<u64>,
     scratch: Vec<u8>,
     /// The work that has not yet been taken.
     work: Work,
@@ -104,14 +102,6 @@ struct Partial {
     seq: Seq,
     /// The value that `head` must have when the next fragment is read.
     head: u64,
-    repaired: bool,
-}
-
-/// A complete message that is next in order.
-#[derive(Clone, Copy)]
-struct Ready {
-    label: Label,
-    repaired: bool,
 }
 
 impl Reassembler {
@@ -140,7 +130,6 @@ impl Reassembler {
             latest: HighWaterMark { at: opened, symbol: FIRST_NUMBER, seq: Seq(0) },
             closing: false,
             gives_up_at: None,
-            decoded: VecDeque::new(),
             scratch: Vec::new(),
             work: Work(0),
         }
@@ -208,9 +197,6 @@ impl Reassembler {
     /// Authenticates a decoded symbol, and returns its length without padding.
     pub fn check(&mut self, number: u64, padded: &[u8]) -> Option<usize> {
         let len = self.authenticate(number, padded)?;
-        if number >= self.head {
-            self.decoded.insert(self.decoded.partition_point(|&earlier| earlier < number), number);
-        }
         self.note_symbol(number);
         Some(len)
     }
@@ -278,12 +264,24 @@ impl Reassembler {
             };
             let newest = self.marks.partition_point(has_expired).checked_sub(1);
             if let Some(mark) = newest.map(|index| self.marks[index]).filter(has_expired) {
-                self.ready.take_if(|ready| ready.label.seq < mark.seq);
+                self.ready.take_if(|ready| ready.seq < mark.seq);
                 self.lost_until = self.lost_until.max(mark.seq);
                 self.expired = mark.symbol;
             }
         }
         if self.next < self.lost_until { self.report_losses() } else { Step::Wait }
+    }
+
+    /// Call it when the epoch ends, until it returns `None`. It reports the gaps below the messages that
+    /// were delivered early, so that [`Self::next`] is above every delivered number.
+    pub fn close_gap(&mut self) -> Option<Range<Seq>> {
+        loop {
+            let delivered = self.early.as_mut()?.pop_delivered()?;
+            let gap = std::mem::replace(&mut self.next, delivered.end)..delivered.start;
+            if !gap.is_empty() {
+                return Some(gap);
+            }
+        }
     }
 
     /// Until when a message is within its deadline, if it can still be handed over.
@@ -299,7 +297,7 @@ impl Reassembler {
     /// The next step for the message that is ready. There is none if no message is, or if it can no
     /// longer be delivered.
     fn deliver_ready(&mut self, now: Time, clock: &ClockBound) -> Option<Step> {
-        let Ready { label, repaired } = self.ready?;
+        let label = self.ready?;
         let (seq, after) = (label.seq, Seq(label.seq.0 + 1));
         let in_time = self.in_time(now, label, clock).filter(|_| !self.is_delivered(seq));
         let Some(valid_until) = in_time else {
@@ -317,17 +315,17 @@ impl Reassembler {
         }
         (self.ready, self.next, self.lost_until) = (None, after, after);
         self.work += EVENT_WORK;
-        Some(Step::Deliver { seq, valid_until, repaired })
+        Some(Step::Deliver { seq, valid_until })
     }
 
     /// Looks for a message behind the missing symbol at `head`, if the stream asks for that.
     fn deliver_early(&mut self, now: Time, decoder: &Decoder, clock: &ClockBound) -> Step {
-        let Self { early: Some(early), keys, latest, decoded, work, .. } = self else {
+        let Self { early: Some(early), keys, latest, work, .. } = self else {
             return Step::Wait;
         };
-        let mut opener = Opener { decoder, keys, latest: *latest, decoded, work };
-        let (label, repaired) = match early.find(self.head, &mut opener) {
-            Found::Message { label, repaired } => (label, repaired),
+        let mut opener = Opener { decoder, keys, latest: *latest, work };
+        let label = match early.find(self.head, &mut opener) {
+            Found::Message(label) => label,
             Found::Progress => return Step::Continue,
             Found::Nothing => return Step::Wait,
         };
@@ -338,7 +336,7 @@ impl Reassembler {
                 early.note_delivered(label.seq);
                 self.payload = Payload::Early;
                 self.work += EVENT_WORK;
-                Step::Deliver { seq: label.seq, valid_until, repaired }
+                Step::Deliver { seq: label.seq, valid_until }
             }
             _ => Step::Continue,
         }
@@ -368,9 +366,8 @@ impl Reassembler {
         }
         // Symbols are read in order, so any earlier message that is not complete is lost.
         self.lost_until = label.seq;
-        let repaired = self.opened.repaired || partial.as_ref().is_some_and(|it| it.repaired);
         if piece.begins && piece.ends {
-            self.ready = Some(Ready { label, repaired });
+            self.ready = Some(label);
             self.payload = Payload::Opened(piece.bytes);
             return true;
         }
@@ -382,9 +379,9 @@ impl Reassembler {
         }
         self.assembly.extend_from_slice(&self.opened.text[piece.bytes]);
         if piece.ends {
-            (self.ready, self.payload) = (Some(Ready { label, repaired }), Payload::Assembly);
+            (self.ready, self.payload) = (Some(label), Payload::Assembly);
         } else {
-            self.partial = Some(Partial { seq: label.seq, head: self.head + 1, repaired });
+            self.partial = Some(Partial { seq: label.seq, head: self.head + 1 });
         }
         true
     }
@@ -400,11 +397,10 @@ impl Reassembler {
             Some(until) => self.lost_until = self.lost_until.max(until),
             None if number < self.expired => {}
             None => {
-                let Self { keys, latest, decoded, work, opened, .. } = self;
-                Opener { decoder, keys, latest: *latest, decoded, work }.open(number, opened);
+                let Self { keys, latest, work, opened, .. } = self;
+                Opener { decoder, keys, latest: *latest, work }.open(number, opened);
             }
         }
-        while self.decoded.pop_front_if(|decoded| *decoded <= number).is_some() {}
         true
     }
 

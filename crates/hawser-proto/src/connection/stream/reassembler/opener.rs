@@ -1,6 +1,5 @@
 //! Decrypts the decoder's symbols, and reads their pieces.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use hawser_codec::{Decoder, Work};
@@ -22,8 +21,6 @@ pub struct Opener<'a> {
     pub keys: &'a mut Keyring,
     /// Truncated timestamps and message numbers are expanded relative to this.
     pub latest: HighWaterMark,
-    /// The symbols that FEC recovered, ascending.
-    pub decoded: &'a VecDeque<u64>,
     pub work: &'a mut Work,
 }
 
@@ -34,7 +31,6 @@ pub struct Opened {
     at: usize,
     /// The label of the next piece.
     label: Label,
-    pub repaired: bool,
 }
 
 /// A whole message or a fragment, by its place in [`Opened::text`].
@@ -49,7 +45,6 @@ impl Opener<'_> {
     pub fn open(&mut self, number: u64, opened: &mut Opened) {
         let symbol = self.decoder.symbol(number).unwrap_or_default();
         *self.work += OPEN_WORK + Work((symbol.len() / OPEN_BYTES_PER_UNIT) as u64);
-        opened.repaired = self.decoded.binary_search(&number).is_ok();
         let sealed = Sealed::parse(symbol, self.latest.at).ok();
         match sealed.and_then(|it| it.open(self.keys, number, self.latest.seq, &mut opened.text)) {
             Some(label) => (opened.label, opened.at) = (label, FIRST_PIECE),
@@ -84,6 +79,6 @@ impl Opened {
 impl Default for Opened {
     fn default() -> Self {
         let label = Label { seq: Seq(0), sent_at: Time::default() };
-        Self { text: Vec::new(), at: 0, label, repaired: false }
+        Self { text: Vec::new(), at: 0, label }
     }
 }

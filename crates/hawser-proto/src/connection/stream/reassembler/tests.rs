@@ -156,6 +156,27 @@ fn an_unordered_stream_delivers_a_long_message_when_its_last_missing_part_comes(
 }
 
 #[test]
+fn an_unordered_stream_whose_epoch_ends_reports_the_gaps_below_its_last_delivery() {
+    let mut fixture = Fixture::with(Delivery::Unordered);
+    for seq in [0, 7, 3, 2, 6] {
+        fixture.arrive(seq, seq, 10, WHOLE, "up");
+    }
+    assert_eq!(fixture.reported(20).len(), 5);
+    let gaps = Vec::from_iter(std::iter::from_fn(|| fixture.reassembler.close_gap()));
+    assert_eq!(gaps, [Seq(1)..Seq(2), Seq(4)..Seq(6)]);
+    assert_eq!(fixture.reassembler.next(), Seq(8));
+}
+
+#[test]
+fn an_unordered_stream_whose_sender_dies_reports_its_gaps_with_no_mark() {
+    let mut fixture = Fixture::with(Delivery::Unordered);
+    fixture.arrive(1, 1, 10, WHOLE, "up");
+    fixture.arrive(4, 4, 12, WHOLE, "down");
+    assert_eq!(fixture.reported(20), ["1 up", "4 down"]);
+    assert_eq!(fixture.reported(70), ["lost 0..1", "lost 2..4"]);
+}
+
+#[test]
 fn an_unordered_stream_delivers_nothing_late() {
     let mut fixture = Fixture::with(Delivery::Unordered);
     fixture.arrive(1, 1, 30, WHOLE, "up");
