@@ -1,6 +1,7 @@
 //! From the data classes of `python/hawser/_config.py` to the builders.
 
 use std::fmt::Display;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -17,13 +18,24 @@ pub struct PeerConfig<'py> {
     role: String,
     id: u32,
     key: String,
-    public_key: String,
+    public_key: Option<String>,
     paths: Vec<Bound<'py, PyAny>>,
     streams: Vec<Bound<'py, PyAny>>,
     keep_alive: Option<f64>,
     generation: u32,
     clock_error: Option<f64>,
     same_host: bool,
+    consoles: Vec<Bound<'py, PyAny>>,
+    standby: Option<bool>,
+    takeover_after: Option<f64>,
+    state_directory: Option<PathBuf>,
+}
+
+#[derive(FromPyObject)]
+struct ConsoleConfig {
+    name: String,
+    public_key: String,
+    number: Option<u8>,
 }
 
 #[derive(FromPyObject)]
@@ -68,8 +80,19 @@ impl PeerConfig<'_> {
             "responder" => Role::Responder,
             _ => return Err(ConfigError::new_err("role: expected \"initiator\" or \"responder\"")),
         };
-        let (key, public_key) = (parse(&self.key, "key")?, parse(&self.public_key, "public_key")?);
-        let mut peer = PeerBuilder::new(&self.name, role, self.id, &key, public_key);
+        let key = parse(&self.key, "key")?;
+        let mut peer = match &self.public_key {
+            Some(it) => PeerBuilder::new(&self.name, role, self.id, &key, parse(it, "public_key")?),
+            None if role == Role::Responder => PeerBuilder::for_consoles(&self.name, self.id, &key),
+            None => return Err(ConfigError::new_err("public_key: missing; give the other end's")),
+        };
+        for (place, console) in (0..=u8::MAX).zip(self.consoles) {
+            let ConsoleConfig { name, public_key, number } = console.extract()?;
+            peer = peer.console(number.unwrap_or(place), &name, parse(&public_key, "public_key")?);
+        }
+        peer = self.standby.into_iter().fold(peer, PeerBuilder::standby);
+        peer = time(self.takeover_after, "takeover_after")?.fold(peer, PeerBuilder::takeover_after);
+        peer = self.state_directory.into_iter().fold(peer, PeerBuilder::state_directory);
         peer = peer.generation(self.generation);
         peer = time(self.keep_alive, "keep_alive")?.fold(peer, PeerBuilder::keep_alive);
         peer = time(self.clock_error, "clock_error")?.fold(peer, PeerBuilder::clock_error);

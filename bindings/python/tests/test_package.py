@@ -48,6 +48,27 @@ def next_event(receiver):
             return event
 
 
+class SeveralConsoles(unittest.TestCase):
+    def test_a_standby_takes_the_crane_and_its_commands_arrive(self):
+        south_key = hawser.generate_key()
+        keys = dict(north=CONSOLE_KEY, south=south_key)
+        consoles = [hawser.Console(name, hawser.public_key(key)) for name, key in keys.items()]
+        with hawser.Endpoint() as crane, hawser.Endpoint() as north, hawser.Endpoint() as south:
+            paths, streams = [Path("direct", listen=ADDRESS)], [Receive("commands", deadline=DEADLINE)]
+            peer = crane.add_peer(
+                "centre", role="responder", id=7, key=CRANE_KEY, consoles=consoles, paths=paths, streams=streams
+            )
+            events = peer.receiver("commands")
+            for endpoint, (name, key) in zip([north, south], keys.items()):
+                console = add_crane(endpoint, [Send("commands", deadline=DEADLINE)], key=key, consoles=consoles)
+                console.take()
+                sender = console.sender("commands")
+                sender.wait_for_epoch(TIMEOUT)
+                sender.send(name.encode())
+                self.assertEqual(next(it for it in events if isinstance(it, hawser.Controller)).console, name)
+                self.assertEqual(next(it for it in events if isinstance(it, hawser.Message)).data, name.encode())
+
+
 class Connected(unittest.TestCase):
     def setUp(self):
         self.crane = self.enterContext(hawser.Endpoint())

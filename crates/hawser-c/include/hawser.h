@@ -164,6 +164,18 @@ typedef struct hawser_stream_config {
   double budget;
 } hawser_stream_config;
 
+// One console that may control a responder.
+typedef struct hawser_console_config {
+  // Set this to `sizeof (hawser_console_config)`.
+  size_t size;
+  // 0 to 7. It is also in that console's tokens.
+  uint8_t number;
+  // What the events call it.
+  const char *name;
+  // Its public key.
+  const char *public_key;
+} hawser_console_config;
+
 // The connection to one peer. The fields are the keys of `[[peer]]` in docs/configuration.md.
 // Here and in its paths and streams, a field that is zero or null has its default.
 typedef struct hawser_peer_config {
@@ -177,7 +189,7 @@ typedef struct hawser_peer_config {
   uint32_t id;
   // This end's private key, from `hawser_generate_key` or `hawser keygen`.
   const char *key;
-  // The peer's public key.
+  // The peer's public key. It is null at a responder that lists `consoles`.
   const char *public_key;
   // The interval between packets on an idle connection, in microseconds.
   uint32_t keep_alive_us;
@@ -195,6 +207,16 @@ typedef struct hawser_peer_config {
   const struct hawser_stream_config *streams;
   // How many.
   size_t stream_count;
+  // The consoles that may control the responder, listed alike at every end. See docs/handover.md.
+  const struct hawser_console_config *consoles;
+  // How many.
+  size_t console_count;
+  // At a console: 1 to start as a standby, and -1 not to. By default all but the first in the list do.
+  int32_t standby;
+  // At the responder: a standby takes over once the controller has been silent for this many microseconds.
+  uint32_t takeover_after_us;
+  // At the responder: where it saves who is in control.
+  const char *state_directory;
 } hawser_peer_config;
 
 // What a stream tells its application. The fields that its kind does not name are zero. It and all

@@ -4,6 +4,7 @@
 use std::ffi::c_char;
 use std::fmt::Display;
 use std::mem::offset_of;
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -26,7 +27,7 @@ pub struct hawser_peer_config {
     pub id: u32,
     /// This end's private key, from `hawser_generate_key` or `hawser keygen`.
     pub key: *const c_char,
-    /// The peer's public key.
+    /// The peer's public key. It is null at a responder that lists `consoles`.
     pub public_key: *const c_char,
     /// The interval between packets on an idle connection, in microseconds.
     pub keep_alive_us: u32,
@@ -44,6 +45,29 @@ pub struct hawser_peer_config {
     pub streams: *const hawser_stream_config,
     /// How many.
     pub stream_count: usize,
+    /// The consoles that may control the responder, listed alike at every end. See docs/handover.md.
+    pub consoles: *const hawser_console_config,
+    /// How many.
+    pub console_count: usize,
+    /// At a console: 1 to start as a standby, and -1 not to. By default all but the first in the list do.
+    pub standby: i32,
+    /// At the responder: a standby takes over once the controller has been silent for this many microseconds.
+    pub takeover_after_us: u32,
+    /// At the responder: where it saves who is in control.
+    pub state_directory: *const c_char,
+}
+
+/// One console that may control a responder.
+#[repr(C)]
+pub struct hawser_console_config {
+    /// Set this to `sizeof (hawser_console_config)`.
+    pub size: usize,
+    /// 0 to 7. It is also in that console's tokens.
+    pub number: u8,
+    /// What the events call it.
+    pub name: *const c_char,
+    /// Its public key.
+    pub public_key: *const c_char,
 }
 
 /// One path. It has exactly one of `relays`, `connect` and `listen`.
@@ -111,6 +135,10 @@ unsafe impl Extensible for hawser_peer_config {
     const FIRST_SIZE: usize = offset_of!(Self, stream_count) + size_of::<usize>();
 }
 // SAFETY: as above.
+unsafe impl Extensible for hawser_console_config {
+    const FIRST_SIZE: usize = offset_of!(Self, public_key) + size_of::<usize>();
+}
+// SAFETY: as above.
 unsafe impl Extensible for hawser_path_config {
     const FIRST_SIZE: usize = offset_of!(Self, interface) + size_of::<usize>();
 }
@@ -131,9 +159,28 @@ impl hawser_peer_config {
                 "responder" => Role::Responder,
                 _ => return Err(failed("role: expected \"initiator\" or \"responder\"")),
             };
-            let (key, public_key) =
-                (parse(self.key, "key")?, parse(self.public_key, "public_key")?);
-            let mut peer = PeerBuilder::new(name, role, self.id, &key, public_key)
+            let key = parse(self.key, "key")?;
+            let consoles = sized::read_all(self.consoles, self.console_count, "consoles")?;
+            let is_crane = role == Role::Responder && !consoles.is_empty();
+            let mut peer = match is_crane && self.public_key.is_null() {
+                true => PeerBuilder::for_consoles(name, self.id, &key),
+                false => PeerBuilder::new(
+                    name,
+                    role,
+                    self.id,
+                    &key,
+                    parse(self.public_key, "public_key")?,
+                ),
+            };
+            for hawser_console_config { number, name, public_key, .. } in consoles {
+                let (name, key) = (text(name, "name")?, parse(public_key, "public_key")?);
+                peer = peer.console(number, name, key);
+            }
+            let state_directory = optional::<PathBuf>(self.state_directory, "state_directory")?;
+            peer = peer
+                .with(nonzero(self.standby), |peer, standby| peer.standby(standby > 0))
+                .with(micros(self.takeover_after_us), PeerBuilder::takeover_after)
+                .with(state_directory, PeerBuilder::state_directory)
                 .generation(self.generation)
                 .with(micros(self.keep_alive_us), PeerBuilder::keep_alive)
                 .with(micros(self.clock_error_us), PeerBuilder::clock_error)

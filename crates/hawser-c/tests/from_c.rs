@@ -81,6 +81,15 @@ fn misuse_lateness_and_closing_are_all_reported() {
 }
 
 #[test]
+fn a_standby_with_no_file_takes_a_crane() {
+    let address = hawser_testkit::reserve_address();
+    run(&format!(
+        r#"cc -std=c99 $STRICT "$HERE/tests/consoles.c" $(pkg-config --cflags --libs hawser)
+        timeout 60 ./a.out {address}"#
+    ));
+}
+
+#[test]
 fn a_program_with_no_file_adds_and_removes_peers_and_streams() {
     let address = hawser_testkit::reserve_address();
     run(&format!(

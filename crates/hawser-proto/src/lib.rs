@@ -69,6 +69,7 @@ pub use relay::{Backlog, Relay};
 pub use stats::*;
 pub use time::*;
 pub use types::*;
+pub use wire::handshake::{ControlState, Term};
 pub use wire::hop::VERSION as PROTOCOL_VERSION;
 pub use wire::token::TokenClaims;
 pub use wire::{CONNECTION_ID_OFFSET, addressee};

@@ -17,15 +17,28 @@
 #![doc = include_str!("../examples/two_way.rs")]
 //! ```
 
-// These are for Hawser's own services and tests. They may change with any version.
+// Without the feature `internals`, what only the services use is unused.
+#![cfg_attr(not(feature = "internals"), allow(dead_code, unused_imports))]
+
+#[cfg(feature = "internals")]
 #[doc(hidden)]
 pub mod config;
+#[cfg(feature = "internals")]
 #[doc(hidden)]
 pub mod runtime;
+#[cfg(feature = "internals")]
 #[doc(hidden)]
 pub mod stats;
-#[doc(hidden)]
-pub use runtime::clock::now;
+
+#[cfg(not(feature = "internals"))]
+mod config;
+#[cfg(not(feature = "internals"))]
+mod runtime;
+#[cfg(not(feature = "internals"))]
+mod stats;
+
+#[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+use runtime::clock::now;
 
 mod endpoint;
 mod error;

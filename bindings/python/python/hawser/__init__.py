@@ -4,7 +4,7 @@ Every message is handed over intact, in order and within its deadline, or is rep
 Start with `Endpoint`. docs/python.md is the guide.
 """
 
-from ._config import Path, Receive, Send
+from ._config import Console, Path, Receive, Send
 from ._errors import (
     Closed,
     ConfigError,
@@ -43,6 +43,7 @@ __all__ = [
     "Closed",
     "ConfigError",
     "ConfigWarning",
+    "Console",
     "Controller",
     "Endpoint",
     "EpochEnded",

@@ -1,4 +1,4 @@
-"""Paths and streams. The fields are the keys of docs/configuration.md, and `None` is a key's default.
+"""Paths, streams and consoles. The fields are the keys of docs/configuration.md, and `None` is a key's default.
 
 Every time is in seconds.
 """
@@ -57,3 +57,13 @@ class Receive:
     """Hand over each message as soon as it has arrived."""
     steady_latency: float | None = None
     """Hold each message until it is this old, as a jitter buffer does."""
+
+
+@dataclass(frozen=True)
+class Console:
+    """One that may control a responder. Every end lists them alike; see docs/handover.md."""
+
+    name: str
+    public_key: str
+    number: int | None = None
+    """0 to 7, as in its tokens. By default it is its place in the list."""

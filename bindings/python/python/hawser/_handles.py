@@ -9,7 +9,7 @@ from os import PathLike
 from typing import Literal, NamedTuple, Self
 
 from . import _events, _native
-from ._config import Path, Receive, Send
+from ._config import Console, Path, Receive, Send
 from ._errors import Closed, ConfigWarning, NoEpoch
 from ._events import Event
 from ._stats import PathStats, PeerStats, StreamStats
@@ -36,18 +36,22 @@ class Endpoint:
         role: Literal["initiator", "responder"],
         id: int,
         key: str,
-        public_key: str,
+        public_key: str | None = None,
         paths: Iterable[Path],
         streams: Iterable[Send | Receive] = (),
         keep_alive: float | None = None,
         generation: int = 0,
         clock_error: float | None = None,
         same_host: bool = False,
+        consoles: Iterable[Console] = (),
+        standby: bool | None = None,
+        takeover_after: float | None = None,
+        state_directory: str | PathLike[str] | None = None,
     ) -> "Peer":
         """Starts a connection. It blocks while DNS names are looked up, but does not wait for the peer.
 
         `key` is this end's private key, and `public_key` is the peer's. The two ends have the same `id`,
-        different roles, and their paths in the same order.
+        different roles, and their paths in the same order. A responder that lists `consoles` has no `public_key`.
         """
         config = dict(
             name=name,
@@ -61,6 +65,10 @@ class Endpoint:
             generation=generation,
             clock_error=clock_error,
             same_host=same_host,
+            consoles=list(consoles),
+            standby=standby,
+            takeover_after=takeover_after,
+            state_directory=state_directory,
         )
         peer = Peer(self, self._native.add_peer(config))
         self._native.warn(ConfigWarning, 2)

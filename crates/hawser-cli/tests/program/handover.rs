@@ -60,9 +60,19 @@ struct Port {
 
 impl Port {
     fn start() -> Self {
+        Self::start_with("")
+    }
+
+    /// With more keys for the crane's peer.
+    fn start_with(keys: &str) -> Self {
         let fixture = Fixture::new();
         fixture.write("inventory.toml", INVENTORY);
         fixture.run("fleet inventory.toml --out out");
+        fixture.edit(
+            "out/cranes/crane-0001.toml",
+            "takeover_after",
+            &format!("{keys}\ntakeover_after"),
+        );
         fixture.edit(FILES[1], ":8001", ":8002");
         fixture.edit(FILES[1], ":8101", ":8102");
         let (seen, stop) = (Arc::<Mutex<Seen>>::default(), Arc::<AtomicBool>::default());
@@ -199,6 +209,59 @@ fn a_standby_takes_over_from_a_console_that_hangs_and_keeps_the_crane() {
     port.expect_line(0, Some(1));
     port.expect_controller(1);
     port.finish(&[Some(0), Some(1)]);
+}
+
+#[test]
+fn a_crane_that_saves_its_state_gives_an_old_console_nothing_after_a_crash() {
+    let mut port = Port::start_with("state_directory = 'state'");
+    let saved = |port: &Port| port.fixture.read("out/cranes/state/controller-1");
+    eventually("the first controller is saved", || !saved(&port).is_empty());
+    let first = saved(&port);
+    // The first console never hears that it has lost the crane.
+    port.consoles[0].signal(Signal::STOP);
+    port.fixture.run(&port.command("take", 1));
+    port.expect_controller(1);
+    eventually("the second is saved", || saved(&port) != first);
+
+    port.crane = None;
+    port.consoles[1].signal(Signal::STOP);
+    port.fixture.edit("out/cranes/crane-0001.toml", "takeover_after", "#");
+    port.crane = Some(port.fixture.start(CRANE));
+    port.consoles[0].signal(Signal::CONT);
+    port.expect_line(0, Some(1));
+    port.consoles[1].signal(Signal::CONT);
+    eventually("the crane names a controller again", || {
+        port.seen.lock().unwrap().controllers.len() == 3
+    });
+    port.expect_controller(1);
+    port.finish(&[Some(0), Some(1), Some(1)]);
+}
+
+#[test]
+fn one_command_takes_many_cranes_and_names_each_that_fails() {
+    let fixture = Fixture::new();
+    let pools = INVENTORY.split_once("stream = [").unwrap().0;
+    let stream = "stream = [{ name = 'video', from = 'centre', centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7310' }]";
+    let centres = "centre.north.hosts.a = '1-3, 40'\ncentre.south.standby.b = '1-3, 40'";
+    let inventory = format!("{}{stream}\n{centres}", pools.replace("takeover_after", "#"));
+    fixture.write("inventory.toml", &inventory);
+    fixture.run("fleet inventory.toml --out out");
+    let _relays = ["fibre", "5g"].map(|it| fixture.start(&format!("relay out/relays/{it}-1.toml")));
+    let cranes =
+        [1, 2, 40].map(|it| fixture.start(&format!("endpoint out/cranes/crane-{it:04}.toml")));
+    let _console = fixture.start(&format!("endpoint {}", FILES[1]));
+    let all_name = |name: Option<&str>| {
+        let wanted = Event::Controller { console: name.map(str::to_owned) };
+        cranes.iter().for_each(|crane| _ = crane.wait_for(|event| *event == wanted));
+    };
+    fixture.refuses("take crane-0001 crane-0004", &["is a console of `crane-0004`"]);
+    eventually("it has heard of the cranes", || {
+        fixture.run("status").matches("standby").count() >= 3
+    });
+    fixture.refuses("take --all", &["peer `crane-0003`: the peer has not confirmed"]);
+    all_name(Some(NAMES[1]));
+    assert_eq!(fixture.run("release crane-0001 crane-0002 crane-0040").lines().count(), 3);
+    all_name(None);
 }
 
 /// The files that `docs/handover.md` makes.

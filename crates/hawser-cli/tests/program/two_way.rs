@@ -116,6 +116,23 @@ fn nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restar
     assert_eq!(replies.find(|reply| reply != b"hello").unwrap(), b"");
 }
 
+/// With ports chosen at random, about 14 of these flows would have the port of one that was open at a crash.
+#[test]
+fn a_forwarder_that_has_crashed_uses_none_of_its_old_ports_again() {
+    let quickstart = prepare();
+    let server = socket(quickstart.address(SERVER));
+    let _running = (quickstart.start_relays(), quickstart.start_end("sender"));
+    let mut flows = HashSet::new();
+    for life in 0..5 {
+        let _forwarder = quickstart.start_end("receiver");
+        let clients = Vec::from_iter((0..200).map(|_| client(&quickstart, 1)));
+        for (index, client) in clients.iter().enumerate() {
+            let flow = ask(client, &server, format!("{life} {index}").as_bytes());
+            assert!(flows.insert(flow), "{flow} is used again");
+        }
+    }
+}
+
 #[test]
 fn a_reload_changes_the_entry_and_a_wrong_one_is_named() {
     let quickstart = prepare();
@@ -156,4 +173,16 @@ fn dig_asks_dnsmasq() {
     let options = ["+short", "+notcp", "+timeout=2", "+tries=15", "@127.0.0.1", "-p", &port];
     let answer = output(Command::new("dig").args(options).arg("plc.crane"));
     assert_eq!(answer.lines().last(), Some("192.0.2.17"), "{answer}");
+}
+
+#[test]
+fn init_writes_a_pair_that_carries_a_reply() {
+    let quickstart = Quickstart::with("--two-way");
+    let (server, _services) = (socket(quickstart.address(1)), quickstart.start());
+    let client = socket(([127, 0, 0, 1], 0));
+    client.connect(quickstart.address(0)).unwrap();
+    eventually("a reply arrives", || {
+        server.send_to(b"reply", ask(&client, &server, b"request")).unwrap();
+        receive(&client).is_some_and(|(bytes, _)| bytes == b"reply")
+    });
 }

@@ -7,10 +7,11 @@ use std::time::SystemTime;
 
 use hawser::config::text::{self, Text};
 use hawser::config::{self, ConfigError};
-use hawser_proto::{Console, Policy, Priority, Rate, TimeDelta};
+use hawser_proto::{Console, Delivery, Policy, Priority, Rate, TimeDelta};
 use serde::Deserialize;
 
 use super::numbers::Numbers;
+use super::tunnel::Tunnel;
 
 const FROM_VERSION_0_1: &str = "this inventory is for version 0.1. A crane's streams now share one \
     connection: remove each stream's `id_base` and `rates`, give each pool one `rate` for all the \
@@ -35,8 +36,11 @@ pub struct Inventory {
     pub metrics: Option<SocketAddr>,
     #[serde(rename = "pool")]
     pub pools: Vec<Pool>,
-    #[serde(rename = "stream")]
+    #[serde(default, rename = "stream")]
     pub streams: Vec<Stream>,
+    #[serde(default)]
+    pub two_way: Vec<TwoWay>,
+    pub tunnel: Option<Tunnel>,
     #[serde(rename = "centre")]
     pub centres: BTreeMap<String, Centre>,
     #[serde(default, rename = "exception")]
@@ -107,6 +111,30 @@ pub struct Stream {
     pub budget: Option<f64>,
     #[serde(default)]
     pub feedback: bool,
+    #[serde(default, with = "text::optional")]
+    pub delivery: Option<Delivery>,
+}
+
+/// Two-way UDP that every crane has.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TwoWay {
+    pub name: String,
+    /// Where the clients are. The server is at the other end.
+    pub clients: Side,
+    /// With clients at the centre, they send to this port plus the crane's number. Otherwise it is the one server.
+    #[serde(with = "text")]
+    pub centre_address: SocketAddr,
+    #[serde(with = "text")]
+    pub crane_address: SocketAddr,
+    #[serde(default, with = "text::optional")]
+    pub deadline: Option<TimeDelta>,
+    #[serde(default, with = "text::optional")]
+    pub priority: Option<Priority>,
+    #[serde(default, with = "text::optional")]
+    pub policy: Option<Policy>,
+    #[serde(default, with = "text::optional")]
+    pub delivery: Option<Delivery>,
 }
 
 /// Where an end of a connection is.
@@ -188,10 +216,19 @@ impl Inventory {
         })?;
         check_names("pool", inventory.pools.iter().map(|pool| &pool.name))?;
         check_names("stream", inventory.streams.iter().map(|stream| &stream.name))?;
+        check_names("two_way", inventory.two_way.iter().map(|entry| &entry.name))?;
+        if inventory.streams.is_empty()
+            && inventory.two_way.is_empty()
+            && inventory.tunnel.is_none()
+        {
+            let message = "there is none; add a [[stream]], a [[two_way]] or a [tunnel]";
+            return Err(ConfigError::new("stream", message));
+        }
         check_names("centre", inventory.centres.keys())?;
         let cranes = inventory.check_cranes()?;
         inventory.check_standbys(&cranes)?;
         inventory.check_ports(&cranes)?;
+        inventory.tunnel.iter().try_for_each(|tunnel| tunnel.check(&cranes))?;
         Ok(inventory)
     }
 
@@ -263,13 +300,17 @@ impl Inventory {
 
     fn check_ports(&self, cranes: &[u16]) -> Result<(), ConfigError> {
         let last = cranes.iter().copied().max().unwrap_or_default();
-        for Stream { name, centre_gateway_base, .. } in &self.streams {
-            if centre_gateway_base.port().checked_add(last).is_none() {
+        let streams = self
+            .streams
+            .iter()
+            .map(|it| (format!("stream[{}].centre_gateway_base", it.name), it.centre_gateway_base));
+        let listening = self.two_way.iter().filter(|it| it.clients == Side::Centre);
+        let pairs =
+            listening.map(|it| (format!("two_way[{}].centre_address", it.name), it.centre_address));
+        for (key, base) in streams.chain(pairs) {
+            if base.port().checked_add(last).is_none() {
                 let message = format!("crane {last}'s port would be over 65535; lower this");
-                return Err(ConfigError::new(
-                    format!("stream[{name}].centre_gateway_base"),
-                    message,
-                ));
+                return Err(ConfigError::new(key, message));
             }
         }
         Ok(())

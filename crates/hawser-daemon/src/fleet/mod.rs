@@ -8,6 +8,7 @@ mod keys;
 mod numbers;
 mod output;
 mod plan;
+mod tunnel;
 
 pub use inventory::Inventory;
 pub use keys::FleetKey;

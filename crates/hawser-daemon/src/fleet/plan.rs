@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use hawser::config::{
     self, ConfigError, ConsoleEntry, EndpointFile, Host, PathEntry, PeerEntry, PoolEntry,
-    ReceiveEntry, RelayEntry, RelayFile, Secret, SendEntry,
+    ReceiveEntry, RelayEntry, RelayFile, Secret, SendEntry, TwoWayEntry,
 };
 use hawser_proto::{ConnectionId, Console, Role, TokenClaims};
 use zeroize::Zeroizing;
 
-use super::inventory::{CentreHost, Inventory, Pool, Relays, Side, Stream};
+use super::inventory::{CentreHost, Inventory, Pool, Relays, Side, Stream, TwoWay};
 use super::keys::FleetKey;
 use crate::secrets;
 
@@ -129,11 +129,14 @@ impl<'a> Fleet<'a> {
         cranes: impl Iterator<Item = u16>,
     ) -> EndpointFile {
         let side = host.map_or(Side::Crane, |_| Side::Centre);
-        let peers = cranes.map(|crane| self.peer(side, host, crane)).collect();
+        let cranes = Vec::from_iter(cranes);
+        let peers = cranes.iter().map(|&crane| self.peer(side, host, crane)).collect();
+        let own_number = cranes.first().copied().filter(|_| side == Side::Crane);
+        let tunnel = self.inventory.tunnel.as_ref().map(|tunnel| tunnel.entry(own_number));
         let (metrics, pools) = (self.inventory.metrics, self.pools[&side].clone());
         // A centre may well reach all its pools through one switch. A crane must not.
         let shared_interface = side == Side::Centre;
-        EndpointFile { metrics, shared_interface, pools, peers, ..EndpointFile::default() }
+        EndpointFile { metrics, shared_interface, pools, tunnel, peers, ..EndpointFile::default() }
     }
 
     /// One side's end of a crane's connection. Nothing here depends on the other cranes.
@@ -174,6 +177,8 @@ impl<'a> Fleet<'a> {
             clock_error: inventory.clock_error,
             send: sent.iter().map(|stream| stream.send_entry(side, crane)).collect(),
             receive: received.iter().map(|stream| stream.receive_entry(side, crane)).collect(),
+            two_way: inventory.two_way.iter().map(|pair| pair.entry(side, crane)).collect(),
+            allowed: inventory.tunnel.iter().flat_map(|it| it.allowed(side, crane)).collect(),
             paths: inventory
                 .pools
                 .iter()
@@ -225,9 +230,9 @@ impl Stream {
     }
 
     fn receive_entry(&self, side: Side, crane: u16) -> ReceiveEntry {
-        let &Self { deadline, framed, frame_id, .. } = self;
+        let &Self { deadline, framed, frame_id, delivery, .. } = self;
         let (name, gateway) = (self.name.clone(), Some(self.gateway(side, crane)));
-        ReceiveEntry { name, gateway, deadline, framed, frame_id, ..ReceiveEntry::default() }
+        ReceiveEntry { name, gateway, deadline, framed, frame_id, delivery }
     }
 
     fn gateway(&self, side: Side, crane: u16) -> SocketAddr {
@@ -236,6 +241,22 @@ impl Stream {
             Side::Crane => self.crane_gateway,
             Side::Centre => SocketAddr::new(base.ip(), base.port() + crane),
         }
+    }
+}
+
+impl TwoWay {
+    fn entry(&self, side: Side, crane: u16) -> TwoWayEntry {
+        let &Self { centre_address: centre, deadline, priority, policy, delivery, .. } = self;
+        let (listen, forward_to) = match (side, self.clients) {
+            (Side::Centre, Side::Centre) => {
+                (Some((centre.ip(), centre.port() + crane).into()), None)
+            }
+            (Side::Centre, Side::Crane) => (None, Some(centre)),
+            (Side::Crane, Side::Crane) => (Some(self.crane_address), None),
+            (Side::Crane, Side::Centre) => (None, Some(self.crane_address)),
+        };
+        let name = self.name.clone();
+        TwoWayEntry { name, listen, forward_to, deadline, priority, policy, delivery }
     }
 }
 

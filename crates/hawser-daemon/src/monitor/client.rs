@@ -89,15 +89,20 @@ impl Target {
         self.ask(if draining { "PUT" } else { "DELETE" }, "/drain").map(drop)
     }
 
-    /// Whether it is an endpoint that could take or release this peer.
-    pub fn is_console_of(&self, peer: &str) -> bool {
-        self.get(&format!("/control/{peer}")).is_ok()
+    /// The peers that it could take or release, each with whether it lists its consoles.
+    pub fn cranes(&self) -> io::Result<Vec<(String, bool)>> {
+        Ok(serde_json::from_str(&self.get("/control")?)?)
     }
 
-    /// Makes an endpoint [take](hawser::Peer::take) or [release](hawser::Peer::release) a peer. It must have been
-    /// found on this machine, and the caller must be root or its user.
-    pub fn set_in_control(&self, peer: &str, in_control: bool) -> io::Result<()> {
-        self.ask(if in_control { "PUT" } else { "DELETE" }, &format!("/control/{peer}")).map(drop)
+    /// Makes an endpoint [take](hawser::Endpoint::take) or [release](hawser::Endpoint::release) these peers, and
+    /// returns each one's error. It must have been found on this machine, and the caller must be root or its user.
+    pub fn set_in_control(
+        &self,
+        peers: &[&str],
+        in_control: bool,
+    ) -> io::Result<Vec<Option<String>>> {
+        let method = if in_control { "PUT" } else { "DELETE" };
+        Ok(serde_json::from_str(&self.ask(method, &format!("/control?{}", peers.join(",")))?)?)
     }
 
     fn ask(&self, method: &str, page: &str) -> io::Result<String> {

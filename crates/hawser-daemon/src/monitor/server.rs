@@ -24,6 +24,8 @@ pub(super) const SOCKET_PREFIX: &str = "hawser/";
 /// The time for a request to come, and again for its answer to be taken.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
 const LONGEST_REQUEST: usize = 8 << 10;
+/// An operator's request can name 8,000 cranes.
+const LONGEST_COMMAND: usize = 512 << 10;
 /// The peers that have series of their own, unless a scrape asks for another number.
 const NAMED_PEERS: usize = 20;
 
@@ -122,7 +124,7 @@ impl Handler {
 
     fn serve(&self, connection: &Connection) -> io::Result<()> {
         let socket = || TimedSocket::new(connection.socket(), CLIENT_TIMEOUT);
-        let (method, target) = read_request(&mut socket())?;
+        let (method, target) = read_request(&mut socket(), self.trusted)?;
         let answer = connection.while_busy(|| self.answer(&method, &target));
         let Answer { status, kind, body } = answer.ok_or(io::ErrorKind::ConnectionAborted)?;
         let mut text = format!(
@@ -138,13 +140,11 @@ impl Handler {
 
     fn answer(&self, method: &str, target: &str) -> Answer {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        if let Some(peer) = path.strip_prefix("/control/") {
-            return self.control(method, peer);
-        }
         match (method, path) {
             ("GET" | "HEAD", "/metrics" | "/status" | "/health" | "/ready") => {
                 self.page(path, query)
             }
+            (_, "/control") => self.control(method, query),
             ("PUT" | "DELETE", "/drain") if self.trusted => self.drain(method == "PUT"),
             (_, "/drain") => {
                 plain("403 Forbidden", "only root or the relay's user, on its machine")
@@ -167,31 +167,26 @@ impl Handler {
                 kind: "text/plain; version=0.0.4; charset=utf-8",
                 body: metrics::render(&status.with_worst(peers.unwrap_or(NAMED_PEERS))),
             },
-            "/status" => {
-                let status = status.with_worst(peers.unwrap_or(usize::MAX));
-                let body = serde_json::to_string(&status).expect("its maps' keys are strings");
-                Answer { status: "200 OK", kind: "application/json", body }
-            }
+            "/status" => json(&status.with_worst(peers.unwrap_or(usize::MAX))),
             "/ready" if !status.is_ready() => plain("503 Service Unavailable", "not ready"),
             _ => plain("200 OK", "ok"),
         }
     }
 
-    fn control(&self, method: &str, peer: &str) -> Answer {
-        let control = match &self.subject {
-            Subject::Endpoint(control) if control.is_console_of(peer) => control,
-            _ => return plain("404 Not Found", "it is not a console of that peer"),
+    /// A GET lists the cranes of this console. The other methods take or release those in the query, which has
+    /// commas between their names. They give each one's error, or null.
+    fn control(&self, method: &str, query: &str) -> Answer {
+        let Subject::Endpoint(control) = &self.subject else {
+            return plain("404 Not Found", "only an endpoint can be a console");
         };
-        let outcome = match method {
-            "GET" => Ok(()),
-            "PUT" if self.trusted => control.take(peer),
-            "DELETE" if self.trusted => control.release(peer),
+        let cranes = Vec::from_iter(query.split(','));
+        let outcomes = match method {
+            "GET" => return json(&control.cranes()),
+            "PUT" if self.trusted => control.take(&cranes),
+            "DELETE" if self.trusted => control.release(&cranes),
             _ => return plain("403 Forbidden", "only root or the endpoint's user, on its machine"),
         };
-        outcome.map_or_else(
-            |error| plain("409 Conflict", &error.to_string()),
-            |()| plain("200 OK", "ok"),
-        )
+        json(&Vec::from_iter(outcomes.into_iter().map(|it| Some(it.err()?.to_string()))))
     }
 
     fn drain(&self, draining: bool) -> Answer {
@@ -209,9 +204,15 @@ fn plain(status: &'static str, line: &str) -> Answer {
     Answer { status, kind: TEXT, body: format!("{line}\n") }
 }
 
+fn json(value: &impl serde::Serialize) -> Answer {
+    let body = serde_json::to_string(value).expect("its maps' keys are strings");
+    Answer { status: "200 OK", kind: "application/json", body }
+}
+
 /// The request's method and target.
-fn read_request(client: &mut impl Read) -> io::Result<(String, String)> {
-    let (mut bytes, mut filled) = ([0; LONGEST_REQUEST], 0);
+fn read_request(client: &mut impl Read, is_trusted: bool) -> io::Result<(String, String)> {
+    let longest = if is_trusted { LONGEST_COMMAND } else { LONGEST_REQUEST };
+    let (mut bytes, mut filled) = (vec![0; longest], 0);
     loop {
         match client.read(&mut bytes[filled..])? {
             0 => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -140,6 +140,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
             clock_error: None,
             paths: paths.iter().map(config).collect(),
         },
+        state_directory: None,
         same_host: false,
         sockets: paths.iter().enumerate().map(socket).collect(),
         streams: vec![stream(STREAM, direction)],

@@ -1,8 +1,9 @@
 //! The application's part in a hand-over: its commands at a console, and what both ends tell it.
 
 use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
+use crate::handover::Arbiter;
 use crate::wire::control::HandoverFrames;
-use crate::{Console, HandoverError, Time};
+use crate::{Console, ControlState, HandoverError, Time};
 
 impl Connection {
     /// Commands this console to take control of the crane, from whichever console it knows to have it.
@@ -44,6 +45,20 @@ impl Connection {
     pub fn poll_outcome(&mut self) -> Option<Result<(), HandoverError>> {
         let Handshake::Initiator(initiator) = &mut self.handshake else { return None };
         initiator.outcome.take()
+    }
+
+    /// At a responder that has had a controller: what it should remember across a restart.
+    pub fn control_state(&self) -> Option<ControlState> {
+        let Handshake::Responder(responder) = &self.handshake else { return None };
+        responder.arbiter.to_save()
+    }
+
+    /// Gives a responder that has just been added the last [`control_state`](Self::control_state) from before
+    /// its restart. No console that has lost control can then get it back by itself.
+    pub fn restore_control_state(&mut self, control: ControlState) {
+        if let Handshake::Responder(responder) = &mut self.handshake {
+            responder.arbiter = Arbiter::restored(control);
+        }
     }
 
     /// Tells the application who is in control, if that is news.

@@ -24,7 +24,7 @@ const LONGEST_COUNTED_GAP: TimeDelta = TimeDelta::from_millis(300);
 const SUSPECT_FOR: TimeDelta = TimeDelta::from_millis(500);
 
 pub struct Responder {
-    arbiter: Arbiter,
+    pub arbiter: Arbiter,
     callers: Vec<Caller>,
     /// The term in the Response that started the session.
     offered_term: Term,

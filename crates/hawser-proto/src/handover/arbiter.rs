@@ -3,7 +3,7 @@
 use crate::Console;
 use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
-/// Who is in control, and why. It is kept in memory only.
+/// Who is in control, and why.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Arbiter {
     control: ControlState,
@@ -33,6 +33,17 @@ pub struct Grounds {
 }
 
 impl Arbiter {
+    /// For a crane that has saved its state before a restart. The last change may not have been saved, so a
+    /// console with a later term can still resume.
+    pub fn restored(control: ControlState) -> Self {
+        Self { control, basis: control.controller.map_or(Basis::Released, |_| Basis::Resumed) }
+    }
+
+    /// What [`restored`](Self::restored) needs, once there has been a controller.
+    pub fn to_save(self) -> Option<ControlState> {
+        self.has_had_a_controller().then_some(self.control)
+    }
+
     pub fn control(&self) -> ControlState {
         self.control
     }

@@ -14,6 +14,8 @@
 //! | [`Breach::TakenBack`] | a console never resumes in the place of one that got control later |
 //! | [`Breach::LaterRefused`] | nor is it refused in favour of one that got control earlier |
 //!
+//! A crane that saves its state keeps all of these across its restart. One that does not keeps them within each life.
+//!
 //! It assumes that the crane's wall clock has passed all its terms by the time that it has restarted.
 
 use std::collections::BTreeSet;
@@ -34,6 +36,8 @@ struct Budget {
     silences: u8,
     /// Different Initiations, of all consoles together.
     initiations: u8,
+    /// The crane saves who is in control.
+    saves: bool,
 }
 
 struct Handover {
@@ -50,6 +54,7 @@ enum Bug {
     NoCheckAtConfirmation,
     ResponseMeansControl,
     TermsRestartAtZero,
+    SavedStateIsIgnored,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -279,8 +284,9 @@ impl Handover {
             }
             _ if old == Some(console) => {}
             Intent::Resume => {
+                let is_first = old.is_none() && state.crane.order == 0;
                 state.check(
-                    !is_released && (old.is_none() || order > state.crane.order),
+                    !is_released && (is_first || order > state.crane.order),
                     Breach::TakenBack,
                 );
                 state.crane.order = order;
@@ -451,7 +457,14 @@ impl Model for Handover {
             }
             Action::RestartCrane => {
                 spend(&mut state.left.crane_restarts)?;
-                (state.crane, state.clock) = (Crane::default(), Term(2 * state.clock.0));
+                let Crane { arbiter, order, is_released, .. } = std::mem::take(&mut state.crane);
+                if let Some(saved) = arbiter.to_save().filter(|_| state.left.saves) {
+                    (state.crane.order, state.crane.is_released) = (order, is_released);
+                    if !self.has(Bug::SavedStateIsIgnored) {
+                        state.crane.arbiter = Arbiter::restored(saved);
+                    }
+                }
+                state.clock = Term(2 * state.clock.0);
                 state.new_seed();
             }
             Action::FallSilent => {
@@ -479,7 +492,7 @@ fn check(consoles: u8, budget: Budget, bug: Option<Bug>) -> Option<(Breach, Vec<
 const fn budget(
     [commands, crane_restarts, console_restarts, silences, initiations]: [u8; 5],
 ) -> Budget {
-    Budget { commands, crane_restarts, console_restarts, silences, initiations }
+    Budget { commands, crane_restarts, console_restarts, silences, initiations, saves: false }
 }
 
 #[test]
@@ -487,6 +500,14 @@ fn no_order_of_events_breaks_a_property() {
     for (consoles, counts) in [(2, [1, 1, 0, 1, 4]), (2, [2, 0, 1, 0, 4]), (3, [2, 0, 0, 0, 4])] {
         assert_eq!(check(consoles, budget(counts), None), None);
     }
+}
+
+#[test]
+fn a_crane_that_saves_its_state_is_not_taken_back_after_a_restart() {
+    let saving = Budget { saves: true, ..budget([1, 1, 0, 1, 4]) };
+    assert_eq!(check(2, saving, None), None);
+    let found = check(2, saving, Some(Bug::SavedStateIsIgnored));
+    assert_eq!(found.map(|found| found.0), Some(Breach::TakenBack));
 }
 
 #[test]

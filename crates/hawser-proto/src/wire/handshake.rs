@@ -19,11 +19,11 @@ const PATH: u8 = 2;
 pub struct Term(pub u32);
 
 impl Term {
-    pub fn saturating(value: u64) -> Self {
+    pub(crate) fn saturating(value: u64) -> Self {
         Self(value.try_into().unwrap_or(u32::MAX))
     }
 
-    pub fn next(self) -> Self {
+    pub(crate) fn next(self) -> Self {
         Self(self.0.saturating_add(1))
     }
 }
@@ -52,7 +52,9 @@ pub struct Request {
 /// Who is in control: now in a Busy reply, and in a Response if its session starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ControlState {
+    /// It rises at each change of controller.
     pub term: Term,
+    /// There is none after a release, and before the first console.
     pub controller: Option<Console>,
 }
 

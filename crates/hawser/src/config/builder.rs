@@ -93,6 +93,13 @@ impl PeerBuilder {
         self
     }
 
+    /// At the responder: where it saves who is in control, so that no other console gets control after its
+    /// restart. By default it is systemd's `StateDirectory`, if the service has one.
+    pub fn state_directory(mut self, directory: impl AsRef<Path>) -> Self {
+        self.entry.state_directory = Some(directory.as_ref().to_owned());
+        self
+    }
+
     /// The interval between packets on an idle connection.
     pub fn keep_alive(mut self, interval: Duration) -> Self {
         self.entry.keep_alive = Some(interval.into());
@@ -129,8 +136,8 @@ impl PeerBuilder {
         self
     }
 
-    #[doc(hidden)]
-    pub fn build(self) -> Result<PeerSettings, ConfigError> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn build(self) -> Result<PeerSettings, ConfigError> {
         self.build_with_warnings().map(|(peer, _)| peer)
     }
 
@@ -298,8 +305,8 @@ impl StreamBuilder {
         self
     }
 
-    #[doc(hidden)]
-    pub fn settings(self) -> StreamSettings {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn settings(self) -> StreamSettings {
         self.0
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 
-use hawser_proto::{ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Redundancy, TimeDelta};
+use hawser_proto::{
+    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Redundancy, Role, TimeDelta,
+};
 
 use super::clock_claims;
 use super::consoles::Consoles;
@@ -128,7 +130,12 @@ impl<H: Host> Resolver<'_, H> {
             keep_alive: entry.keep_alive.unwrap_or(DEFAULT_KEEP_ALIVE),
             paths,
         };
+        let is_crane = entry.role == Role::Responder && handover.is_some();
         let peer = PeerSettings {
+            state_directory: self
+                .host
+                .state_directory(entry.state_directory.as_deref())
+                .filter(|_| is_crane),
             name: entry.name.clone(),
             config,
             consoles,

@@ -16,15 +16,15 @@ pub struct ConfigError {
 impl ConfigError {
     /// `message` says what is wrong with `key` and, after a semicolon, the remedy. The key is empty
     /// if the fault is the whole file's.
-    #[doc(hidden)]
-    pub fn new(key: impl fmt::Display, message: impl AsRef<str>) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn new(key: impl fmt::Display, message: impl AsRef<str>) -> Self {
         let (key, message) = (redact(&key.to_string()), redact(message.as_ref()));
         Self { file: None, line: None, key, message, outage: false }
     }
 
     /// Names the file.
-    #[doc(hidden)]
-    pub fn in_file(self, file: impl AsRef<Path>) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn in_file(self, file: impl AsRef<Path>) -> Self {
         Self { file: Some(file.as_ref().to_owned()), ..self }
     }
 

@@ -21,6 +21,10 @@ pub trait Host {
     fn look_up(&self, name: &str) -> io::Result<Vec<SocketAddr>>;
     /// Announces the names that will be looked up, so that the host can resolve them in parallel.
     fn prepare(&self, _names: &[&str]) {}
+    /// Where state is saved, if anywhere. `given` is what the file says.
+    fn state_directory(&self, given: Option<&Path>) -> Option<PathBuf> {
+        given.map(Path::to_owned)
+    }
     /// Seconds since 1970.
     fn unix_seconds(&self) -> u64;
 }
@@ -44,6 +48,11 @@ impl System {
 }
 
 impl Host for System {
+    fn state_directory(&self, given: Option<&Path>) -> Option<PathBuf> {
+        let of_systemd = || std::env::split_paths(&std::env::var_os("STATE_DIRECTORY")?).next();
+        given.map(|it| self.directory.join(it)).or_else(of_systemd)
+    }
+
     fn read(&self, file: &Path) -> io::Result<Zeroizing<String>> {
         std::fs::read_to_string(self.directory.join(file)).map(Zeroizing::new)
     }

@@ -45,6 +45,22 @@ impl Prefix {
         self.truncated(self.len)
     }
 
+    /// The same address, with another length.
+    pub fn with_len(self, len: u8) -> Self {
+        Self { len: len.min(self.address_bits), ..self }
+    }
+
+    /// Its address alone.
+    pub fn address(self) -> Self {
+        self.with_len(self.address_bits)
+    }
+
+    /// The `nth` range of the same size after this one, if there are so many.
+    pub fn nth_after(self, nth: u16) -> Option<Self> {
+        let step = 1_u128.checked_shl(u128::BITS - u32::from(self.len))?;
+        Some(Self { bits: self.bits.checked_add(step.checked_mul(nth.into())?)?, ..self })
+    }
+
     /// Whether every address of `other` is in this range.
     pub fn contains(self, other: Self) -> bool {
         other.len >= self.len && other.truncated(self.len) == self.network()

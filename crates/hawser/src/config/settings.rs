@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 
 use hawser_proto::{
     ConnectionConfig, Delivery, Priority, Redundancy, RelayConfig, Role, TimeDelta,
@@ -38,6 +39,8 @@ pub struct PeerSettings {
     pub config: ConnectionConfig,
     /// The names of the consoles that may control the responder.
     pub consoles: ConsoleNames,
+    /// Where a responder that lists its consoles saves who is in control.
+    pub state_directory: Option<PathBuf>,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.
     pub same_host: bool,
@@ -123,8 +126,8 @@ impl Direction {
     }
 
     /// The other direction.
-    #[doc(hidden)]
-    pub fn reverse(self) -> Self {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn reverse(self) -> Self {
         match self {
             Self::Send => Self::Receive,
             Self::Receive => Self::Send,

@@ -102,6 +102,10 @@ impl Host for Remembering<'_> {
         Ok(addresses)
     }
 
+    fn state_directory(&self, given: Option<&Path>) -> Option<PathBuf> {
+        self.system.state_directory(given)
+    }
+
     fn prepare(&self, names: &[&str]) {
         self.system.prepare(names);
     }

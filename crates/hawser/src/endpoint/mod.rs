@@ -94,8 +94,8 @@ impl Endpoint {
         Ok(endpoint)
     }
 
-    #[doc(hidden)]
-    pub fn with_settings(settings: EndpointSettings) -> Result<Self, Error> {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn with_settings(settings: EndpointSettings) -> Result<Self, Error> {
         let EndpointSettings { threads, peers, warnings, tunnel, .. } = settings;
         if tunnel.is_some() {
             let message = "the library has none; run this file with `hawser endpoint`";
@@ -126,6 +126,16 @@ impl Endpoint {
     /// Every peer, sorted by name.
     pub fn peers(&self) -> Vec<Peer> {
         self.registry.peers()
+    }
+
+    /// [Takes](Peer::take) many peers at once, by their names. It returns each one's outcome, in the same order.
+    pub fn take(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
+        self.engine.control.take(peers)
+    }
+
+    /// [Releases](Peer::release) many peers at once, in the same way.
+    pub fn release(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
+        self.engine.control.release(peers)
     }
 
     /// One queue for the events of all streams, present and future. It leaves out the streams that
@@ -172,8 +182,8 @@ impl Endpoint {
         self.origin.lock().warnings.clone()
     }
 
-    #[doc(hidden)]
-    pub fn control(&self) -> EndpointControl {
+    #[cfg_attr(feature = "internals", visibility::make(pub), doc(hidden))]
+    pub(crate) fn control(&self) -> EndpointControl {
         self.engine.control.clone()
     }
 

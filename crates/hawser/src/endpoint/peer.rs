@@ -100,13 +100,13 @@ impl Peer {
     /// It waits until the peer has confirmed it, which takes two or three round trips. It fails within three
     /// seconds if the peer does not, or if another console has just taken control.
     pub fn take(&self) -> Result<(), Error> {
-        self.control()?.take(self.name())
+        self.control()?.take(&[self.name()]).remove(0)
     }
 
     /// Gives control of the peer up. The epochs of its streams end at once. The peer then has no console
     /// until one [takes](Self::take) it. This waits for the peer to confirm it, for two seconds at most.
     pub fn release(&self) -> Result<(), Error> {
-        self.control()?.release(self.name())
+        self.control()?.release(&[self.name()]).remove(0)
     }
 
     /// Closes each stream as [`Stream::close`] does, and then the connection. It does nothing if the

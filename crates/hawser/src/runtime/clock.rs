@@ -65,7 +65,7 @@ impl WallClock {
     const STEP: u64 = 10_000;
 
     /// Reads the present offset.
-    #[expect(clippy::new_without_default, reason = "it reads the clock")]
+    #[allow(clippy::new_without_default, reason = "it reads the clock")]
     pub fn new() -> Self {
         Self {
             reported: WallOffset(hawser_io::wall_offset()),

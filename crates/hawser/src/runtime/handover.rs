@@ -1,49 +1,85 @@
-//! Commands to take and to release a peer, from any thread.
+//! Commands to take and to release peers, from any thread, and a crane's memory of its controller.
 
 use std::sync::mpsc;
 
-use hawser_proto::{Connection, HandoverError, Time};
+use hawser_proto::{Connection, HandoverError, Role, Time};
 
 use super::clock::now;
 use super::control::EndpointControl;
+use super::control_file::ControlFile;
 use super::peer::key;
+use super::pool::WorkerHandle;
 use crate::Error;
+use crate::config::{ConfigError, PeerSettings};
 
 /// [`Connection::take`] or [`Connection::release`].
 pub(super) type Command = fn(&mut Connection, Time) -> Result<(), HandoverError>;
 type Outcome = Result<(), HandoverError>;
 
 impl EndpointControl {
-    /// See [`Peer::take`](crate::Peer::take).
-    pub fn take(&self, peer: &str) -> Result<(), Error> {
-        self.command(peer, Connection::take)
+    /// See [`Endpoint::take`](crate::Endpoint::take).
+    pub fn take(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
+        self.command(peers, Connection::take)
     }
 
-    /// See [`Peer::release`](crate::Peer::release).
-    pub fn release(&self, peer: &str) -> Result<(), Error> {
-        self.command(peer, Connection::release)
+    /// See [`Endpoint::release`](crate::Endpoint::release).
+    pub fn release(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
+        self.command(peers, Connection::release)
     }
 
-    /// Whether this endpoint is a console of a peer of this name. It does not wait for a worker.
-    pub fn is_console_of(&self, peer: &str) -> bool {
-        self.peers.lock().get(peer).is_some_and(|it| it.config.role == crate::Role::Initiator)
+    /// The peers that this endpoint is a console of, each with whether it lists its consoles. It does not
+    /// wait for a worker.
+    pub fn cranes(&self) -> Vec<(String, bool)> {
+        let peers = self.peers.lock();
+        let cranes = peers.values().filter(|it| it.config.role == Role::Initiator);
+        cranes.map(|it| (it.name.clone(), it.config.handover.is_some())).collect()
     }
 
-    fn command(&self, name: &str, command: Command) -> Result<(), Error> {
-        let no_peer = || Error::NoPeer(name.to_owned());
-        let key = self.peers.lock().get(name).map(key).ok_or_else(no_peer)?;
-        let outcome = self.worker(key).call(move |it| it.command(key, command))?;
-        // The worker drops its end of the channel if the peer is closed meanwhile.
-        let outcome = outcome.and_then(|outcome| outcome.recv().ok()).ok_or_else(no_peer)?;
-        outcome.map_err(|cause| Error::Handover { peer: name.to_owned(), cause })
+    /// Each worker starts all its commands in one turn, and only then are the outcomes awaited.
+    fn command(&self, names: &[&str], command: Command) -> Vec<Result<(), Error>> {
+        let keys = Vec::from_iter(names.iter().map(|&name| self.peers.lock().get(name).map(key)));
+        let started = WorkerHandle::call_all(&self.workers, move |worker| {
+            Vec::from_iter(keys.iter().map(|&key| worker.command(key?, command)))
+        });
+        let outcome = |(index, &name): (usize, &&str)| {
+            let started = started.as_ref().map_err(|_| Error::Stopped)?;
+            let outcome = started.iter().find_map(|of_worker| of_worker[index].as_ref());
+            // The worker drops its end of the channel if the peer is closed meanwhile.
+            let outcome = outcome.and_then(|outcome| outcome.recv().ok());
+            let outcome = outcome.ok_or_else(|| Error::NoPeer(name.to_owned()))?;
+            outcome.map_err(|cause| Error::Handover { peer: name.to_owned(), cause })
+        };
+        names.iter().enumerate().map(outcome).collect()
     }
 }
 
-/// The thread that waits for a peer's command to end, if one does.
-#[derive(Default)]
-pub(super) struct Commander(Option<mpsc::SyncSender<Outcome>>);
+/// One peer's part in hand-overs, beside its connection.
+pub(super) struct Handovers {
+    /// At a console: the thread that waits for a command to end.
+    waiting: Option<mpsc::SyncSender<Outcome>>,
+    /// At a crane that has a `state_directory`.
+    file: Option<ControlFile>,
+}
 
-impl Commander {
+impl Handovers {
+    pub fn new(peer: &PeerSettings) -> Result<Self, Error> {
+        let open = |directory: &std::path::PathBuf| {
+            ControlFile::open(directory, &peer.config).map_err(|cause| {
+                let problem = format!("cannot write in {}: {cause}", directory.display());
+                let place = format!("peer[{}].state_directory", peer.name);
+                ConfigError::new(place, problem + "; give one that this user may write in")
+            })
+        };
+        Ok(Self { waiting: None, file: peer.state_directory.as_ref().map(open).transpose()? })
+    }
+
+    /// Call it before the connection's first turn.
+    pub fn restore(&self, connection: &mut Connection) {
+        if let Some(state) = self.file.as_ref().and_then(ControlFile::state) {
+            connection.restore_control_state(state);
+        }
+    }
+
     pub fn start(
         &mut self,
         connection: &mut Connection,
@@ -52,16 +88,19 @@ impl Commander {
         self.poll(connection);
         let (reply, outcome) = mpsc::sync_channel(1);
         match command(connection, now()) {
-            Ok(()) => self.0 = Some(reply),
+            Ok(()) => self.waiting = Some(reply),
             refusal => _ = reply.send(refusal),
         }
         outcome
     }
 
     pub fn poll(&mut self, connection: &mut Connection) {
-        if let Some((outcome, reply)) = connection.poll_outcome().zip(self.0.as_ref()) {
+        if let Some((outcome, reply)) = connection.poll_outcome().zip(self.waiting.as_ref()) {
             _ = reply.send(outcome);
-            self.0 = None;
+            self.waiting = None;
+        }
+        if let Some((file, state)) = self.file.as_ref().zip(connection.control_state()) {
+            file.save(state);
         }
     }
 }

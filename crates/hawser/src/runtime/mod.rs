@@ -15,6 +15,7 @@ pub mod pool;
 
 mod adapter;
 mod control;
+mod control_file;
 mod engine;
 mod peer;
 mod poll_key;

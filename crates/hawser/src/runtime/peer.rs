@@ -9,7 +9,7 @@ use tracing::Span;
 
 use super::adapter::{PeerKey, StreamKey};
 use super::clock::{boot_offset, now};
-use super::handover::Commander;
+use super::handover::Handovers;
 use super::removal::CloseGuard;
 use super::stream::{Adapters, Dispatcher, Stream};
 use crate::Error;
@@ -29,7 +29,7 @@ pub(super) struct Peer {
     streams: Slab<Stream>,
     /// Once the peer is to be removed, this is held until no stream is closing.
     leaving: Option<CloseGuard>,
-    pub commander: Commander,
+    pub handovers: Handovers,
     same_host: bool,
     labels: Labels,
 }
@@ -48,12 +48,12 @@ struct Labels {
 
 impl Peer {
     /// A peer with no streams yet.
-    pub fn new(slot: PeerKey, settings: &PeerSettings) -> Self {
+    pub fn new(slot: PeerKey, settings: &PeerSettings, handovers: Handovers) -> Self {
         Self {
             slot,
             streams: Slab::new(),
             leaving: None,
-            commander: Commander::default(),
+            handovers,
             same_host: settings.same_host,
             labels: Labels {
                 name: settings.name.clone(),

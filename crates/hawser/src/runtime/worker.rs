@@ -14,7 +14,7 @@ use hawser_proto::{
 
 use super::adapter::{Adapter, PeerKey, StreamKey};
 use super::clock::{Interval, WallClock, entropy, now};
-use super::handover::Command;
+use super::handover::{Command, Handovers};
 use super::packets::received;
 use super::peer::{Key, Peer, key};
 use super::poll_key::PollKey;
@@ -137,10 +137,11 @@ impl Worker {
         if self.find(key(settings)).is_some() {
             return Err(Error::DuplicatePeer(settings.name.clone()));
         }
-        let entropy = entropy()?;
+        let (entropy, handovers) = (entropy()?, Handovers::new(settings)?);
         let sockets = self.host.sockets.acquire_all(settings, &self.host.adapters.poller)?;
         let handle = self.endpoint.add(now(), settings.config.clone(), &sockets, entropy);
-        let peer = Peer::new(PeerKey(handle.0 as u32), settings);
+        handovers.restore(self.endpoint.connection_mut(handle));
+        let peer = Peer::new(PeerKey(handle.0 as u32), settings, handovers);
         self.endpoint.set_wall_offset(handle, peer.wall_offset(self.wall.offset()));
         *self.host.peers.place(handle) = Some(peer);
         self.start_streams(handle, settings).inspect_err(|_| self.remove_peer(key(settings)))
@@ -196,7 +197,7 @@ impl Worker {
             self.host
                 .peers
                 .get_mut(handle)
-                .commander
+                .handovers
                 .start(self.endpoint.connection_mut(handle), command),
         )
     }
@@ -306,7 +307,7 @@ impl Driver for Host {
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let peer = self.peers.get_mut(handle);
         peer.take_events(connection, &mut self.adapters);
-        peer.commander.poll(connection);
+        peer.handovers.poll(connection);
         peer.remove_closed_streams(connection, &mut self.adapters);
     }
 

@@ -30,8 +30,13 @@ pub struct Services {
 
 impl Quickstart {
     pub fn new() -> Self {
+        Self::with("")
+    }
+
+    /// With more arguments for `hawser init`.
+    pub fn with(arguments: &str) -> Self {
         let (fixture, port) = (Fixture::new(), reserve_ports());
-        fixture.run(&format!("init --port {port} --metrics-port {port}"));
+        fixture.run(&format!("init --port {port} --metrics-port {port} {arguments}"));
         Self { fixture, port }
     }
 

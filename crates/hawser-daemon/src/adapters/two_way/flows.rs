@@ -104,7 +104,7 @@ impl Flows {
                 }
                 End::Server { address, flows } => {
                     let Some(flow) = flows.touch(|flow| flow.id == key) else { continue };
-                    intake.read(&mut flow.end.0, stream, |datagram, submit| {
+                    intake.read(&mut flow.end.socket, stream, |datagram, submit| {
                         if (datagram.from.ip(), datagram.from.port())
                             == (address.ip(), address.port())
                         {
@@ -139,7 +139,7 @@ impl Flows {
                     },
                 };
                 // Opening a socket takes time, and the receiver's own check came before it.
-                now() <= valid_until && flow.end.0.send([(*address, bytes)]) == 0
+                now() <= valid_until && flow.end.socket.send([(*address, bytes)]) == 0
             }
         }
     }
@@ -149,13 +149,16 @@ impl Flows {
     pub fn maintain(&mut self) -> bool {
         match &mut self.end {
             End::Clients { flows, .. } => flows.expire(now()),
-            End::Server { flows, .. } => flows.expire(now()),
+            End::Server { flows, .. } => {
+                flows.expire(now());
+                flows.0.iter_mut().for_each(|flow| _ = flow.end.renew(now()));
+            }
         }
         for key in self.unaudited.drain(..) {
             let socket = match &mut self.end {
                 End::Clients { socket, .. } => Some(&mut **socket),
                 End::Server { flows, .. } => {
-                    flows.0.iter_mut().find(|flow| flow.id == key).map(|flow| &mut flow.end.0)
+                    flows.0.iter_mut().find(|flow| flow.id == key).map(|flow| &mut flow.end.socket)
                 }
             };
             if socket.is_some_and(|socket| socket.audit_drops().unwrap_or(false)) {
@@ -175,7 +178,7 @@ impl AsFd for Flows {
 fn open_towards(server: SocketAddr, id: u64, poller: &Poller) -> io::Result<FlowSocket> {
     let options = Options { buffer: REPLY_BUFFER, ..Intake::socket_options() };
     let socket = FlowSocket::bind(source_for(server), &options)?;
-    poller.add(&socket.0, id).map(|()| socket)
+    poller.add(&socket.socket, id).map(|()| socket)
 }
 
 /// At most [`MAX_FLOWS`] flows. There are usually so few that a search is quicker than a hash.

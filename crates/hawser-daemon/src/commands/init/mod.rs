@@ -56,6 +56,9 @@ pub struct Args {
     /// The first of five TCP ports, on which they serve their metrics; by default 50 above --port
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=65531))]
     metrics_port: Option<u16>,
+    /// Carry requests and their replies, in place of one stream
+    #[arg(long, conflicts_with = "tunnel")]
+    two_way: bool,
     /// Write a crane and its centre with an IP tunnel between them instead, for two machines
     #[arg(long)]
     tunnel: bool,
@@ -68,11 +71,14 @@ pub struct Args {
 type File = (String, String, u32);
 
 pub fn run(
-    Args { directory, port, metrics_port, tunnel, centre }: Args,
+    Args { directory, port, metrics_port, two_way, tunnel, centre }: Args,
 ) -> anyhow::Result<ExitCode> {
     let metrics_port = metrics_port.unwrap_or(port + 50);
-    let files =
-        if tunnel { tunnel::plan(&centre, port, metrics_port)? } else { plan(port, metrics_port)? };
+    let files = if tunnel {
+        tunnel::plan(&centre, port, metrics_port)?
+    } else {
+        plan(port, metrics_port, two_way)?
+    };
     // Check first, so that a failure does not leave a mix of new and old files.
     if let Some(file) = files.iter().map(|(name, ..)| directory.join(name)).find(|f| f.exists()) {
         return Err(secrets::exists(&file));
@@ -96,10 +102,13 @@ pub fn run(
         println!("  hawser endpoint {}", directory.join(end).display());
     }
     println!("\nA datagram sent to 127.0.0.1:{port} then comes out at 127.0.0.1:{}.", port + 1);
+    if two_way {
+        println!("A reply to it goes back to its sender.");
+    }
     Ok(ExitCode::SUCCESS)
 }
 
-fn plan(port: u16, metrics_port: u16) -> anyhow::Result<Vec<File>> {
+fn plan(port: u16, metrics_port: u16, two_way: bool) -> anyhow::Result<Vec<File>> {
     let mut files = Vec::new();
     let mut pools = Vec::new();
     let metrics = |own: u16| own - port + metrics_port;
@@ -117,7 +126,8 @@ fn plan(port: u16, metrics_port: u16) -> anyhow::Result<Vec<File>> {
         (SENDER, &sender, receiver.public(), port),
         (RECEIVER, &receiver, sender.public(), port + 1),
     ] {
-        let mut text = peer_text(&end, public_key, gateway, metrics(gateway));
+        let stream = if two_way { two_way_text } else { stream_text }(end.direction, gateway);
+        let mut text = peer_text(&end, public_key, &stream, metrics(gateway));
         let End { name: end, role, .. } = end;
         for (index, ((path, rate, _), (secret, port))) in PATHS.iter().zip(&pools).enumerate() {
             let token = secret.issue(TokenClaims::new(CONNECTION, role, *rate, expires));
@@ -153,9 +163,8 @@ secrets = [{{ file = "keys/{path}.secret" }}]
     )
 }
 
-fn peer_text(end: &End, public_key: PublicKey, port: u16, metrics: u16) -> String {
+fn peer_text(end: &End, public_key: PublicKey, stream: &str, metrics: u16) -> String {
     let (name, peer, role) = (end.name, end.peer, end.role.to_text());
-    let stream = stream_text(end.direction, port);
     format!(
         r#"# An endpoint with one peer and one stream. Run it with `hawser endpoint`.
 # File names start from this directory.
@@ -232,6 +241,22 @@ name = "video"
 deadline = "60ms"
 
 {application}"#
+    )
+}
+
+fn two_way_text(direction: Direction, port: u16) -> String {
+    let key = match direction {
+        Direction::Send => "# Clients send their requests here, and get the replies.\nlisten",
+        Direction::Receive => "# The server that gets the requests.\nforward_to",
+    };
+    format!(
+        r#"[[peer.two_way]]
+name = "service"
+
+# For a request, and again for its reply.
+deadline = "60ms"
+
+{key} = "127.0.0.1:{port}""#
     )
 }
 

@@ -1,9 +1,10 @@
 //! `hawser take` and `hawser release`
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, bail};
 use hawser::config::text::check_name;
@@ -11,70 +12,141 @@ use hawser::config::text::check_name;
 use super::local;
 use crate::monitor::Target;
 
-/// Once one console of the crane has answered, the machine's other processes get this long to say that they
+/// Once every crane has a console, the machine's other processes get this long to say that they
 /// are one too. A process that is paused must not hold up a hand-over.
 const OTHERS_WAIT: Duration = Duration::from_millis(50);
+/// With `--all`, any process may have more cranes, so they all get this long.
+const ALL_WAIT: Duration = Duration::from_secs(1);
 
-/// Take control of a crane, with all its streams, from whichever console has it
+/// Take control of cranes, with all their streams, from whichever consoles have them
 ///
-/// Run it on the console's machine, as root or as the endpoint's user. It returns when the crane has
-/// confirmed it. The crane must list this console in its `consoles`.
+/// Run it on the console's machine, as root or as the endpoint's user. It returns when each crane has
+/// confirmed it, and fails if one has not. Each crane must list this console in its `consoles`.
 #[derive(clap::Args)]
 pub struct Take {
     #[command(flatten)]
-    crane: Crane,
+    cranes: Cranes,
 }
 
-/// Give up control of a crane, which then has no console until one takes it
+/// Give up control of cranes, which then have no console until one takes them
 ///
 /// Run it on the console's machine, as root or as the endpoint's user. The console stops sending at once. The
-/// command returns when the crane has confirmed it.
+/// command returns when each crane has confirmed it, and fails if one has not.
 #[derive(clap::Args)]
 pub struct Release {
     #[command(flatten)]
-    crane: Crane,
+    cranes: Cranes,
 }
 
 #[derive(clap::Args)]
-struct Crane {
-    /// The crane's `name` in the console's file
-    #[arg(value_name = "CRANE")]
-    name: String,
-    /// The endpoint's process id; needed only if this machine runs several consoles of that crane
+struct Cranes {
+    /// Each crane's `name` in the console's file
+    #[arg(value_name = "CRANE", required_unless_present = "all")]
+    names: Vec<String>,
+    /// Every crane that lists this machine's endpoints among its consoles
+    #[arg(long, conflicts_with = "names")]
+    all: bool,
+    /// The endpoint's process id; needed only if this machine runs several consoles of one crane
     #[arg(long)]
     pid: Option<u32>,
 }
 
-pub fn take(Take { crane }: Take) -> anyhow::Result<ExitCode> {
-    crane.find_console()?.set_in_control(&crane.name, true)?;
-    println!("this console is in control of {}", crane.name);
-    Ok(ExitCode::SUCCESS)
+/// The machine's processes, and the index of the one that is each crane's console.
+struct Consoles {
+    processes: Vec<Target>,
+    of_crane: BTreeMap<String, usize>,
+    /// Those that have not answered.
+    silent: Vec<Target>,
 }
 
-pub fn release(Release { crane }: Release) -> anyhow::Result<ExitCode> {
-    crane.find_console()?.set_in_control(&crane.name, false)?;
-    println!("this console has released {}", crane.name);
-    Ok(ExitCode::SUCCESS)
+pub fn take(Take { cranes }: Take) -> anyhow::Result<ExitCode> {
+    cranes.command(true, "is in control of")
 }
 
-impl Crane {
-    fn find_console(&self) -> anyhow::Result<Target> {
-        let Self { name, pid } = self;
-        check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
-        let (found, consoles) = mpsc::channel();
-        for target in local()?.into_iter().filter(|it| pid.is_none() || it.pid() == *pid) {
-            let (found, name) = (found.clone(), name.clone());
-            thread::spawn(move || target.is_console_of(&name).then(|| found.send(target)));
+pub fn release(Release { cranes }: Release) -> anyhow::Result<ExitCode> {
+    cranes.command(false, "has released")
+}
+
+impl Cranes {
+    fn command(&self, in_control: bool, success: &str) -> anyhow::Result<ExitCode> {
+        let consoles = self.find_consoles()?;
+        let mut errors = Vec::new();
+        for (name, error) in consoles.set_in_control(in_control) {
+            match error {
+                Some(error) => errors.push(error),
+                None => println!("this console {success} {name}"),
+            }
         }
-        drop(found);
-        let Ok(first) = consoles.recv() else {
+        let skipped = consoles.silent.iter().filter(|_| self.all);
+        errors
+            .extend(skipped.map(|it| format!("{it} does not answer, so its cranes were left out")));
+        if errors.is_empty() { Ok(ExitCode::SUCCESS) } else { Err(anyhow!(errors.join("\n"))) }
+    }
+
+    /// Nothing is commanded unless each crane has exactly one console here.
+    fn find_consoles(&self) -> anyhow::Result<Consoles> {
+        let Self { names, all, pid } = self;
+        for name in names {
+            check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
+        }
+        let processes =
+            Vec::from_iter(local()?.into_iter().filter(|it| pid.is_none() || it.pid() == *pid));
+        let (answer, answers) = mpsc::channel();
+        for (index, process) in processes.iter().cloned().enumerate() {
+            let answer = answer.clone();
+            thread::spawn(move || answer.send((index, process.cranes().unwrap_or_default())));
+        }
+        drop(answer);
+        let (mut of_crane, mut silent) = (BTreeMap::new(), processes.clone());
+        let mut until = all.then(|| Instant::now() + ALL_WAIT);
+        while let Some((index, cranes)) = match until {
+            Some(until) => answers.recv_timeout(until - Instant::now()).ok(),
+            None => answers.recv().ok(),
+        } {
+            silent.retain(|it| *it != processes[index]);
+            let is_wanted =
+                |(name, is_listed): &(_, bool)| (*all && *is_listed) || names.contains(name);
+            for (name, _) in cranes.into_iter().filter(is_wanted) {
+                if let Some(other) = of_crane.insert(name.clone(), index) {
+                    let (one, other) = (&processes[index], &processes[other]);
+                    bail!("both {one} and {other} are consoles of `{name}`; choose one with --pid");
+                }
+            }
+            if names.iter().all(|name| of_crane.contains_key(name)) {
+                until.get_or_insert(Instant::now() + OTHERS_WAIT);
+            }
+        }
+        let missing = names.iter().find(|&name| !of_crane.contains_key(name));
+        if missing.is_some() || of_crane.is_empty() {
+            let crane =
+                missing.map_or("a crane with `consoles`".into(), |name| format!("`{name}`"));
             bail!(
-                "no endpoint on this machine is a console of `{name}`; `hawser status` lists their peers"
-            )
-        };
-        if let Ok(second) = consoles.recv_timeout(OTHERS_WAIT) {
-            bail!("both {first} and {second} are consoles of `{name}`; choose one with --pid");
+                "no endpoint on this machine is a console of {crane}; `hawser status` lists their peers"
+            );
         }
-        Ok(first)
+        Ok(Consoles { processes, of_crane, silent })
+    }
+}
+
+impl Consoles {
+    /// Commands all the processes at once. Returns each crane with its error.
+    fn set_in_control(&self, in_control: bool) -> Vec<(&str, Option<String>)> {
+        let mut by_process = BTreeMap::<_, Vec<&str>>::new();
+        self.of_crane.iter().for_each(|(name, &it)| by_process.entry(it).or_default().push(name));
+        let command = |process: &Target, names: &[&str]| {
+            process.set_in_control(names, in_control).unwrap_or_else(|error| {
+                names.iter().map(|name| Some(format!("peer `{name}`: {error}"))).collect()
+            })
+        };
+        thread::scope(|scope| {
+            let start = |(&index, names): (&usize, _)| {
+                let names: &Vec<_> = names;
+                scope.spawn(move || command(&self.processes[index], names))
+            };
+            let threads = Vec::from_iter(by_process.iter().map(start));
+            let errors =
+                threads.into_iter().flat_map(|it| it.join().expect("asking does not panic"));
+            by_process.values().flatten().copied().zip(errors).collect()
+        })
     }
 }
