@@ -122,21 +122,29 @@ impl Inbox {
     }
 
     /// The datagrams, in the order in which they came.
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Datagram<'_>> {
-        self.runs.iter().flat_map(|run| {
-            let slot = &self.bytes[run.start..];
-            // An empty datagram is still a datagram.
-            (0..run.len.max(1)).step_by(run.segment).map(move |start| Datagram {
-                bytes: &slot[start..run.len.min(start + run.segment)],
-                from: run.from,
-                to: run.to,
-                ecn: run.ecn,
-                arrived: run.arrived,
-                arrived_by: run.arrived_by,
-                dropped_before: if start == 0 { run.dropped_before } else { 0 },
-                starts_run: start == 0,
-            })
-        })
+        // With `flat_map` this is not inlined, and copying each datagram's addresses took 3% of a relay.
+        let (mut runs, mut start) = (&self.runs[..], 0);
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                let (run, later) = runs.split_first()?;
+                let (end, starts_run) = (run.len.min(start + run.segment), start == 0);
+                let bytes = &self.bytes[run.start + start..run.start + end];
+                (runs, start) = if end == run.len { (later, 0) } else { (runs, end) };
+                Some(Datagram {
+                    bytes,
+                    from: run.from,
+                    to: run.to,
+                    ecn: run.ecn,
+                    arrived: run.arrived,
+                    arrived_by: run.arrived_by,
+                    dropped_before: if starts_run { run.dropped_before } else { 0 },
+                    starts_run,
+                })
+            },
+        )
     }
 
     /// Replaces the batch with copies of these datagrams, as if a socket had brought them. `drained`

@@ -125,6 +125,9 @@ struct Run {
     /// The length of the first datagram, and of all together.
     segment: usize,
     len: usize,
+    /// All its bytes, if they follow one another in memory. The kernel checks and copies each piece
+    /// separately, and allocates for more than eight.
+    whole: Option<libc::iovec>,
     control: Control,
 }
 
@@ -169,6 +172,7 @@ impl<'s, 'a> Batch<'s, 'a> {
         self.counts
     }
 
+    #[inline]
     fn push(&mut self, datagram: Outgoing<'a>) {
         let Outgoing { bytes, to, from, ecn } = datagram;
         let (place, len) = (self.datagrams.len(), bytes.len());
@@ -177,6 +181,8 @@ impl<'s, 'a> Batch<'s, 'a> {
         match self.runs.last_mut() {
             Some(run) if run.takes(&datagram) && self.socket.segments.load(Relaxed) => {
                 run.datagrams.end += 1;
+                run.whole.take_if(|whole| whole.iov_base.wrapping_byte_add(run.len) != iov_base);
+                run.whole.iter_mut().for_each(|whole| whole.iov_len += len);
                 run.len += len;
             }
             _ => self.runs.push(Run {
@@ -187,6 +193,7 @@ impl<'s, 'a> Batch<'s, 'a> {
                 datagrams: place..place + 1,
                 segment: len,
                 len,
+                whole: Some(libc::iovec { iov_base, iov_len: len }),
                 control: Control::new(&datagram, self.socket.options.dscp),
             }),
         }
@@ -262,11 +269,14 @@ impl<'s, 'a> Batch<'s, 'a> {
         let mut header: libc::msghdr = unsafe { mem::zeroed() };
         header.msg_name = ptr::from_ref(&run.address).cast_mut().cast();
         header.msg_namelen = RawAddress::LEN;
-        header.msg_iovlen = places.len() as _;
         let Control { words, len, len_without_segment } = &run.control;
         header.msg_control = words.as_ptr().cast_mut().cast();
         header.msg_controllen = *if places.len() > 1 { len } else { len_without_segment } as _;
-        header.msg_iov = self.datagrams[places].as_ptr().cast_mut();
+        let pieces = match &run.whole {
+            Some(whole) if places == run.datagrams => std::slice::from_ref(whole),
+            _ => &self.datagrams[places],
+        };
+        (header.msg_iov, header.msg_iovlen) = (pieces.as_ptr().cast_mut(), pieces.len() as _);
         libc::mmsghdr { msg_hdr: header, msg_len: 0 }
     }
 
@@ -281,6 +291,7 @@ impl<'s, 'a> Batch<'s, 'a> {
 }
 
 impl Run {
+    #[inline]
     fn takes(&self, &Outgoing { bytes, to, from, ecn }: &Outgoing<'_>) -> bool {
         let count = self.datagrams.len();
         let all_full = self.len == self.segment * count;

@@ -17,6 +17,8 @@ use hawser_sim::time::{MILLI, Nanos};
 /// Interval between reads of the sockets. Delivery times come from kernel timestamps, so this adds
 /// no delay. The smallest usual buffer does not overflow in this time.
 const ROUND: Nanos = 8 * MILLI;
+/// A round takes at least this long for each socket. A thread has thousands only if they are idle.
+const ROUND_PER_CRANE: Nanos = 16_000;
 
 /// Running totals for a host's cranes. They are only for showing progress; the checker does not use
 /// them.
@@ -60,7 +62,7 @@ pub fn listen(
         if last {
             return Ok(drops);
         }
-        timer.wait(Some(began + ROUND))?;
+        timer.wait(Some(began + ROUND.max(cranes.len() as u64 * ROUND_PER_CRANE)))?;
     }
 }
 

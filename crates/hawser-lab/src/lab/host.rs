@@ -24,7 +24,7 @@ use super::plan::Plan;
 use super::proxy::{Proxy, ProxyCommand};
 use super::record::{Record, StreamRecord};
 use super::run_state::{self, RunState};
-use super::services::{self, Service};
+use super::services::{self, MOST_CONNECTING, Service};
 use super::shared_checker::SharedChecker;
 use super::usage::{Job, Reading, Ticks, Usage};
 use super::{Progress, Settings};
@@ -150,9 +150,7 @@ impl<'a> Host<'a> {
         let listen = |cranes| scope.spawn(|| crane::listen(cranes, run_state, counters));
         let listeners = run_state::round_robin(cranes.into_values().collect(), threads);
         let listeners = Vec::from_iter(listeners.into_iter().map(listen));
-        for service in processes.services.iter_mut().filter(|service| !service.starts_later) {
-            self.follow(scope, service.job, service.process.start()?);
-        }
+        self.start_services(scope, &mut processes)?;
 
         let origin = self.await_start(&mut processes)?;
         let consoles = layout.sources.iter().map(|(&stream, &gateway)| {
@@ -203,16 +201,55 @@ impl<'a> Host<'a> {
         Ok(Processes { services, proxies, timer: Poller::new()? })
     }
 
+    /// Starts the relays, and then the ends in the order of their streams, as quickly as they connect.
+    fn start_services<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        processes: &mut Processes,
+    ) -> Result<()> {
+        let order = |service: &Service| (service.streams().next(), service.job == Job::Receiver);
+        processes.services.sort_by_key(order);
+        let mut connecting = Vec::new();
+        for index in 0..processes.services.len() {
+            let service = &processes.services[index];
+            let (job, streams) = (service.job, Vec::from_iter(service.streams()));
+            if service.starts_later {
+                continue;
+            }
+            // In a cluster the other hosts may not have started yet.
+            if job == Job::Receiver && self.clocks.is_none() {
+                self.await_ends(processes, || {
+                    let log = self.log();
+                    connecting.retain(|&main| !log.senders_up.contains(&StreamRef::from(main)));
+                    (connecting.len() + streams.len()).saturating_sub(MOST_CONNECTING)
+                })?;
+                connecting.extend(streams);
+            }
+            self.follow(scope, job, processes.services[index].process.start()?);
+        }
+        Ok(())
+    }
+
+    /// Waits until no ends are `down`.
+    fn await_ends(&self, processes: &mut Processes, mut down: impl FnMut() -> usize) -> Result<()> {
+        let (give_up, ticks) = (now() + DRIVER_TIMEOUT, Ticks::now());
+        while let down @ 1.. = down() {
+            ensure!(
+                now() < give_up,
+                "{down} ends of streams did not come up; the machine was {:.0}% busy meanwhile",
+                ticks.since().busy * 100.0
+            );
+            self.wait_until(processes, now() + TICK)?;
+        }
+        Ok(())
+    }
+
     /// Chooses the start time of the scenario's clock, and tells the threads and proxies.
     fn await_start(&self, processes: &mut Processes) -> Result<Nanos> {
         let origin = match self.clocks {
             Some(clocks) => clocks.origin,
             None => {
-                let give_up = now() + DRIVER_TIMEOUT;
-                while let down @ 1.. = self.ends_down() {
-                    ensure!(now() < give_up, "{down} ends of streams did not come up");
-                    self.wait_until(processes, now() + TICK)?;
-                }
+                self.await_ends(processes, || self.ends_down())?;
                 now() + LEAD
             }
         };

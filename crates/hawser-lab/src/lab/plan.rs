@@ -15,7 +15,10 @@ use hawser_sim::time::{self, Nanos};
 const LONGEST_MESSAGE: usize = frame::MAX_DATAGRAM - frame::HEADER_LEN;
 
 /// However little a busy connection sends, its reports and heartbeats cost about this many messages a second.
-const LEAST_WORK: f64 = 600.0;
+const AWAKE_WORK: f64 = 600.0;
+/// The same for an idle connection, and how long a message keeps one awake.
+const IDLE_WORK: f64 = 60.0;
+const AWAKE_S: f64 = 0.5;
 
 /// All that decides what a lab plays.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -248,7 +251,8 @@ impl Plan {
     pub(super) fn work(&self, mains: &[usize]) -> f64 {
         let pps = |stream| self.scenario.stream(stream).traffic.pps;
         let connection = |main| self.scenario.streams_of(main).map(pps).sum::<f64>();
-        mains.iter().map(|&main| connection(main).max(LEAST_WORK)).sum()
+        let work = |pps: f64| (pps * AWAKE_S * AWAKE_WORK).clamp(IDLE_WORK, AWAKE_WORK).max(pps);
+        mains.iter().map(|&main| work(connection(main))).sum()
     }
 }
 

@@ -23,6 +23,9 @@ use hawser_sim::time::SECOND;
 /// The most messages a second in a process that has a shared hop. That hop is one link, so one of the
 /// proxy's threads must carry it, and this takes up to two thirds of a slow core.
 const MOST_SHARED: f64 = 256_000.0;
+/// The most cranes that connect at once on one machine, and so the most in a process. One that is
+/// connecting sends and receives 400 datagrams a second, and 2,000 of them fill 16 cores for good.
+pub const MOST_CONNECTING: usize = 256;
 
 /// One endpoint or relay.
 pub struct Service {
@@ -53,6 +56,14 @@ pub fn target_of<'a>(services: &'a mut [Service], incident: &Incident) -> Option
 }
 
 impl Service {
+    /// The main streams that have an end in it, in order.
+    pub fn streams(&self) -> impl Iterator<Item = usize> {
+        self.targets.iter().filter_map(|target| match *target {
+            scenario::Process::End { stream, .. } => Some(stream),
+            scenario::Process::Relay { .. } => None,
+        })
+    }
+
     /// Applies the change. After a restart, returns the new process's output.
     pub fn apply(&mut self, change: Change) -> Result<Option<BufReader<ChildStdout>>> {
         match change {
@@ -174,11 +185,12 @@ fn process_groups(plan: &Plan, layout: &Layout, end: End) -> Vec<Endpoint> {
     });
     let named: BTreeSet<_> = named.collect();
     let (mut process_groups, mut work) = (BTreeMap::<_, Vec<_>>::new(), 0.0);
-    for &stream in layout.streams(end) {
+    for (place, &stream) in layout.streams(end).iter().enumerate() {
         let centre = (0..plan.centres).find(|&c| plan.centre_streams(c).contains(&stream));
+        let site = if end == End::Sender { centre } else { Some(place / MOST_CONNECTING) };
         let key = match named.get(&stream) {
             Some(_) => (Some(stream), None, 0),
-            None => (None, centre.filter(|_| end == End::Sender), (work / MOST_SHARED) as usize),
+            None => (None, site, (work / MOST_SHARED) as usize),
         };
         if plan.scenario.shares(Hop::beside(end)) {
             work += plan.work(&[stream]);

@@ -66,6 +66,8 @@ pub struct Link<Tag> {
     bottleneck: Option<Attachment<Tag>>,
     last_due: Nanos,
     in_flight: Queue<Tag>,
+    /// What [`poll_together`](Self::poll_together) has taken from a link that has an attacker.
+    polled: Queue<Tag>,
     replayers: Vec<Replayer<Tag>>,
     forgers: Vec<Forger<Tag>>,
     holders: Vec<Holder<Tag>>,
@@ -104,6 +106,7 @@ impl<Tag: Copy> Link<Tag> {
             bottleneck: plan.radio.as_ref().and_then(|_| shared.attach(scenario, id)),
             last_due: now,
             in_flight: Queue::default(),
+            polled: Queue::default(),
             replayers,
             forgers,
             holders,
@@ -173,11 +176,28 @@ impl<Tag: Copy> Link<Tag> {
         self.poll_injected(now, &mut deliver);
     }
 
+    /// Like [`poll`](Self::poll), but lends all the datagrams at once, so that one system call can send
+    /// them from where they are. Call [`free_buffers`](Self::free_buffers) afterwards.
+    pub fn poll_together(&mut self, now: Nanos) -> impl Iterator<Item = (Nanos, Tag, &[u8])> {
+        if self.replayers.is_empty() && self.forgers.is_empty() && self.holders.is_empty() {
+            self.leave_bottleneck(now);
+            return self.in_flight.take_due(now);
+        }
+        let mut polled = std::mem::take(&mut self.polled);
+        self.poll(now, |due, tag, datagram| _ = polled.push(due, tag, datagram));
+        self.polled = polled;
+        self.polled.take_due(Nanos::MAX)
+    }
+
+    /// Lets this thread's links use again the memory of the datagrams that have left.
+    pub fn free_buffers(&mut self) {
+        self.in_flight.free_buffers();
+        self.polled.free_buffers();
+    }
+
     /// The first half of [`poll`](Self::poll): the datagrams that were offered to the link.
     pub fn poll_carried(&mut self, now: Nanos, mut deliver: impl FnMut(Nanos, Tag, &[u8])) {
-        while let Some(Outcome { item: (entry, datagram), departure }) = self.poll_bottleneck(now) {
-            self.leave_queue(entry, departure.ok_or(Dropped::QueueFull), &datagram);
-        }
+        self.leave_bottleneck(now);
         while let Some((due, tag, datagram)) = self.in_flight.pop(now) {
             let origin = self.origin.unwrap_or(Nanos::MAX);
             if self.holders.iter_mut().any(|holder| holder.takes(origin, due, tag, datagram)) {
@@ -217,6 +237,12 @@ impl<Tag: Copy> Link<Tag> {
             (change, before) = (next.map_or(Nanos::MAX, |next| change - elapsed + next), after);
         }
         departure
+    }
+
+    fn leave_bottleneck(&mut self, now: Nanos) {
+        while let Some(Outcome { item: (entry, datagram), departure }) = self.poll_bottleneck(now) {
+            self.leave_queue(entry, departure.ok_or(Dropped::QueueFull), &datagram);
+        }
     }
 
     /// The bottleneck's next outcome for this link, with its time on the driver's clock.

@@ -77,15 +77,32 @@ impl<Tag: Copy> Queue<Tag> {
 
     /// The first datagram, if it is due by `now`.
     pub(super) fn pop(&mut self, now: Nanos) -> Option<(Nanos, Tag, &[u8])> {
-        while let Some(Buffer { mut bytes, .. }) = self.buffers.pop_front_if(|it| it.waiting == 0) {
-            bytes.clear();
-            SPARE.with_borrow_mut(|spare| spare.push(bytes));
-            self.first += 1;
-        }
+        self.free_buffers();
         let Waiting { due, tag, buffer, position } =
             self.waiting.pop_front_if(|it| it.due <= now)?;
         let buffer = &mut self.buffers[buffer - self.first];
         buffer.waiting -= 1;
         Some((due, tag, &buffer.bytes[position.start as usize..position.end as usize]))
+    }
+
+    /// Takes out the datagrams that are due by `now`. Their buffers are used again after
+    /// [`free_buffers`](Self::free_buffers).
+    pub(super) fn take_due(&mut self, now: Nanos) -> impl Iterator<Item = (Nanos, Tag, &[u8])> {
+        let Self { waiting, buffers, first } = self;
+        let due = waiting.iter().take_while(|it| it.due <= now);
+        let count = due.map(|it| buffers[it.buffer - *first].waiting -= 1).count();
+        let (buffers, first) = (&*buffers, *first);
+        waiting.drain(..count).map(move |Waiting { due, tag, buffer, position }| {
+            let position = position.start as usize..position.end as usize;
+            (due, tag, &buffers[buffer - first].bytes[position])
+        })
+    }
+
+    pub(super) fn free_buffers(&mut self) {
+        while let Some(Buffer { mut bytes, .. }) = self.buffers.pop_front_if(|it| it.waiting == 0) {
+            bytes.clear();
+            SPARE.with_borrow_mut(|spare| spare.push(bytes));
+            self.first += 1;
+        }
     }
 }

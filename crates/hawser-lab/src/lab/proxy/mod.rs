@@ -25,7 +25,7 @@ use self::hop::EmulatedHop;
 pub use self::hop::MOST_ADDRESSES;
 pub use self::port::{Aliases, BUFFER, MOST_READS};
 use self::relay_side::RelaySide;
-use self::router::Router;
+use self::router::{MOST_HOPS, Router};
 use self::stats::Meter;
 pub use self::stats::ProxyStats;
 use super::cluster::tunnel::Tunnels;
@@ -166,7 +166,7 @@ pub fn serve() -> Result<()> {
     }
 }
 
-/// Makes the hops, shares them among one router for each thread, and notes their `places`.
+/// Makes the hops, shares them among at least one router for each thread, and notes their `places`.
 fn routers<'a>(
     common: &Setup,
     setup: &'a Hops,
@@ -184,7 +184,8 @@ fn routers<'a>(
     }
 
     let (mut routers, mut bottlenecks) = (Vec::new(), Bottlenecks::default());
-    for shares in run_state::round_robin(shares, common.threads) {
+    let count = common.threads.max(shares.len().div_ceil(MOST_HOPS / scenario.paths.len()));
+    for shares in run_state::round_robin(shares, count) {
         let (mut hops, mut users) = (Vec::new(), Vec::new());
         for (process, streams, paths) in shares {
             for &path in paths {

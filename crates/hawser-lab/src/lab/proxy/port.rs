@@ -5,7 +5,6 @@
 //! So one system call serves many links, and the payload never has to be read.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::ops::Range;
 
 use anyhow::{Context, Result};
 use hawser_io::{Datagram, Inbox, Options, Socket};
@@ -18,8 +17,6 @@ use hawser_sim::time::Nanos;
 
 /// The receive buffer. It holds a busy shared hop's traffic through a stall of over 50 ms.
 pub const BUFFER: usize = 64 << 20;
-/// Once this many bytes are waiting they are sent, while they are still in the cache.
-const FLUSH_BYTES: usize = 256 << 10;
 /// The most batches that one turn reads from a socket, so that an overloaded thread still sends.
 pub const MOST_READS: usize = 32;
 
@@ -44,21 +41,26 @@ impl Aliases {
     }
 }
 
-/// The socket, and what waits to leave it.
+/// See the module.
 pub struct Port {
     socket: Socket,
     aliases: Aliases,
     /// The job of the processes that send to it.
     facing: Job,
-    bytes: Vec<u8>,
-    departures: Vec<Departure>,
+    /// When the datagrams that are being sent were due.
+    dues: Vec<Nanos>,
 }
 
-struct Departure {
-    due: Nanos,
-    alias: u32,
-    to: SocketAddr,
-    position: Range<usize>,
+/// A datagram whose time has come.
+pub struct Departure<'a> {
+    /// That time.
+    pub due: Nanos,
+    /// The number of the alias that it is to come from.
+    pub alias: u32,
+    /// Its destination.
+    pub to: SocketAddr,
+    /// Its payload.
+    pub bytes: &'a [u8],
 }
 
 impl Port {
@@ -67,7 +69,7 @@ impl Port {
         let options = Options { destinations: true, buffer: BUFFER, ..Options::default() };
         let socket =
             Socket::bind(anywhere(0), &options).context("the proxy cannot open a socket")?;
-        Ok(Self { socket, aliases, facing, bytes: Vec::new(), departures: Vec::new() })
+        Ok(Self { socket, aliases, facing, dues: Vec::new() })
     }
 
     /// Its port number.
@@ -95,30 +97,13 @@ impl Port {
         Ok(())
     }
 
-    /// Queues a datagram, which is to come from the alias with the number `alias`.
-    pub fn push(&mut self, due: Nanos, alias: u32, to: SocketAddr, datagram: &[u8]) {
-        let position = self.bytes.len()..self.bytes.len() + datagram.len();
-        self.bytes.extend_from_slice(datagram);
-        self.departures.push(Departure { due, alias, to, position });
-    }
-
-    /// Sends what is queued, if that is much.
-    pub fn flush_if_full(&mut self, meter: &mut Meter) {
-        if self.bytes.len() >= FLUSH_BYTES {
-            self.flush(meter);
-        }
-    }
-
-    /// Sends what is queued. Consecutive datagrams between the same addresses leave as a GSO run.
-    pub fn flush(&mut self, meter: &mut Meter) {
-        if self.departures.is_empty() {
-            return;
-        }
-        let datagrams = self.departures.iter().map(|Departure { alias, to, position, .. }| {
-            (Some(self.aliases.address(*alias).into()), *to, &self.bytes[position.clone()])
+    /// Sends datagrams. Consecutive ones between the same addresses leave as a GSO run.
+    pub fn send<'a>(&mut self, departures: impl Iterator<Item = Departure<'a>>, meter: &mut Meter) {
+        let datagrams = departures.map(|Departure { due, alias, to, bytes }| {
+            self.dues.push(due);
+            (Some(self.aliases.address(alias).into()), to, bytes)
         });
         meter.stats.drops += self.socket.send_each_from(datagrams) as u64;
-        meter.left(hawser_io::now(), self.departures.drain(..).map(|departure| departure.due));
-        self.bytes.clear();
+        meter.left(hawser_io::now(), self.dues.drain(..));
     }
 }
