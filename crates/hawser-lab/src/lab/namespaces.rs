@@ -2,8 +2,8 @@
 //! software, as it must for a network card that cannot.
 //!
 //! On loopback a run crosses uncut, which flatters long runs. Here the lab moves into a network
-//! namespace of its own, and each proxy gets another. Only a shared hop joins runs again (GRO): a
-//! radio delivers its datagrams singly. The gateways stay on loopback.
+//! namespace of its own, and each proxy gets another. The transport gets runs that are joined again (GRO)
+//! only on a shared hop: a radio delivers its datagrams singly. The gateways stay on loopback.
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
@@ -67,17 +67,18 @@ impl Namespaces {
             format!("/proc/{}/fd/{}", process::id(), self.proxies[hop as usize].as_raw_fd());
         run(&format!("ip link add {hop} {keys} type veth peer name {hop} {keys} netns {other}"))?;
 
-        let (subnet, gro) = (1 + hop as u8, if scenario.shares(hop) { "on" } else { "off" });
-        let configure = |own: u8, beyond: &str| {
+        let subnet = 1 + hop as u8;
+        let configure = |own: u8, joins_runs: bool, beyond: &str| {
+            let gro = if joins_runs { "on" } else { "off" };
             run(&format!("ethtool -K {hop} tso off tx-udp-segmentation off gro {gro}"))?;
             run(&format!("ip address add 10.0.{subnet}.{own}/24 dev {hop}"))?;
             run(&format!("ip link set {hop} up"))?;
             run(&format!("ip route add {beyond} via 10.0.{subnet}.{}", 3 - own))
         };
         let aliases = format!("{}/{}", aliases(HOME, hop).0, Aliases::PREFIX_LEN);
-        configure(1, &aliases)?;
+        configure(1, scenario.shares(hop), &aliases)?;
         self.inside(hop, || {
-            configure(2, &HOME.to_string())?;
+            configure(2, true, &HOME.to_string())?;
             run(&format!("ip route add local {aliases} dev lo"))
         })
     }
@@ -93,7 +94,12 @@ fn enter_new() -> Result<File> {
 fn run(line: &str) -> Result<()> {
     let mut words = line.split(' ');
     let output = Command::new(words.next().unwrap_or_default()).args(words).output();
-    let output = output.with_context(|| format!("cannot run `{line}`; install that program"))?;
-    ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr));
+    let output = output
+        .with_context(|| format!("--veth cannot run `{line}`; install iproute2 and ethtool"))?;
+    ensure!(
+        output.status.success(),
+        "--veth needs a kernel with veth devices, and `{line}` failed: {}",
+        String::from_utf8_lossy(&output.stderr).trim()
+    );
     Ok(())
 }
