@@ -15,6 +15,8 @@ mod x86;
 
 use std::sync::LazyLock;
 
+use crate::coefficient;
+
 /// A factor, and the bytes that it multiplies.
 pub type Term<'a> = (u8, &'a [u8]);
 
@@ -67,11 +69,13 @@ pub struct Kernel {
     name: &'static str,
     run: unsafe fn(&mut [u8], &[Term<'_>]),
     run_many: unsafe fn(&mut [u8], &[&[u8]], &[u8]),
+    coefficients: unsafe fn(u16, &[u64], &mut [u8]),
 }
 
 impl Kernel {
     /// The portable kernel. Tests compare the vector kernels with it.
-    pub const SCALAR: Self = Self { name: "scalar", run: scalar, run_many: scalar_many };
+    pub const SCALAR: Self =
+        Self { name: "scalar", run: scalar, run_many: scalar_many, coefficients };
 
     /// The kernels that this processor supports, fastest first.
     pub fn available() -> impl Iterator<Item = Self> {
@@ -104,8 +108,14 @@ impl Kernel {
         unsafe { (self.run)(sum, terms) }
     }
 
+    /// Writes the [`coefficient`] of each of `numbers` for `seed`, then for the next seed, and so on.
+    pub(crate) fn write_coefficients(self, seed: u16, numbers: &[u64], factors: &mut [u8]) {
+        // SAFETY: as for `add_terms`.
+        unsafe { (self.coefficients)(seed, numbers, factors) }
+    }
+
     /// Adds multiples of the same `terms` to many sums, and fetches each term only once. `factors` has the
-    /// first term's factor for each sum, then the second's, and so on. The `sums` follow one another, and each
+    /// first sum's factor for each term, then the second's, and so on. The `sums` follow one another, and each
     /// has the same whole number of cache lines.
     pub(crate) fn add_to_sums(self, sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
         if !sums.is_empty() && !factors.is_empty() {
@@ -115,12 +125,20 @@ impl Kernel {
     }
 }
 
-fn scalar_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
-    let count = factors.len() / terms.len();
-    for (term, factors) in terms.iter().zip(factors.chunks(count)) {
-        for (sum, &factor) in sums.chunks_mut(sums.len() / count).zip(factors) {
-            scalar(sum, &[(factor, term)]);
+/// The compiler makes vector code of this, with the instructions of the function that it is inlined in.
+#[inline(always)]
+fn coefficients(seed: u16, numbers: &[u64], factors: &mut [u8]) {
+    for (step, factors) in factors.chunks_mut(numbers.len().max(1)).enumerate() {
+        for (factor, &number) in factors.iter_mut().zip(numbers) {
+            *factor = coefficient(seed.wrapping_add(step as u16), number);
         }
+    }
+}
+
+fn scalar_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
+    let len = sums.len() / (factors.len() / terms.len());
+    for (sum, factors) in sums.chunks_mut(len).zip(factors.chunks(terms.len())) {
+        factors.iter().zip(terms).for_each(|(&factor, term)| scalar(sum, &[(factor, term)]));
     }
 }
 
@@ -190,6 +208,17 @@ mod tests {
                 let expected = std::array::from_fn(|byte| long_multiply(factor, byte as u8));
                 assert_eq!(sum, expected, "{} times {factor}", kernel.name());
             }
+        }
+    }
+
+    #[test]
+    fn every_kernel_writes_the_same_coefficients() {
+        let numbers = Vec::from_iter((0..77).map(|step| (1 << 32) - 40 + step));
+        let row = |seed| numbers.iter().map(move |&number| coefficient(seed, number));
+        for kernel in Kernel::available() {
+            let mut factors = vec![0; 2 * numbers.len()];
+            kernel.write_coefficients(u16::MAX, &numbers, &mut factors);
+            assert!(row(u16::MAX).chain(row(0)).eq(factors), "{}", kernel.name());
         }
     }
 

@@ -11,6 +11,7 @@ pub(super) fn kernel() -> Option<Kernel> {
         name: "neon",
         run: neon,
         run_many: neon_many,
+        coefficients: super::coefficients,
     })
 }
 

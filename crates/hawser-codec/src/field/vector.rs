@@ -102,7 +102,7 @@ pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
     unsafe {
         let mut blocks = [[V::load(&[0; W]).operand(); N]; PASS];
         for start in (0..len).step_by(block_len) {
-            for (first, factors) in (0..).step_by(PASS).zip(factors.chunks(PASS * count)) {
+            for first in (0..terms.len()).step_by(PASS) {
                 for (block, term) in blocks.iter_mut().zip(&terms[first..]) {
                     prepare::<V, W, N>(block, term.get(start..).unwrap_or_default());
                 }
@@ -110,16 +110,14 @@ pub(super) unsafe fn add_to_sums<V: Vector<W>, const W: usize, const N: usize>(
                 let next = terms.get(first + PASS..).filter(|next| !next.is_empty());
                 let (next, from) = next.map_or((terms, start + block_len), |next| (next, start));
                 let mut next = next[..next.len().min(PASS)].chunks(PASS.div_ceil(count));
-                for (index, sum) in sums.chunks_exact_mut(len).enumerate() {
+                for (sum, factors) in sums.chunks_exact_mut(len).zip(factors.chunks(terms.len())) {
                     for term in next.next().unwrap_or_default() {
                         for offset in (0..block_len).step_by(LINE) {
                             term.get(from + offset).into_iter().for_each(prefetch);
                         }
                     }
                     let mut totals = [V::load(&[0; W]); N];
-                    for (block, &factor) in
-                        blocks.iter().zip(factors[index..].iter().step_by(count))
-                    {
+                    for (block, &factor) in blocks.iter().zip(&factors[first..]) {
                         let factor = V::factor(factor);
                         for (total, &operand) in totals.iter_mut().zip(block) {
                             *total = total.add(V::product(operand, factor));

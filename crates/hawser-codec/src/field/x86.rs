@@ -3,25 +3,34 @@
 use std::arch::x86_64::*;
 
 use super::vector::{self, Vector};
-use super::{Kernel, NIBBLE_PRODUCTS, Term};
+use super::{Kernel, NIBBLE_PRODUCTS, Term, coefficients};
 
 /// The kernels that this processor supports, fastest first.
 pub(super) fn kernels() -> impl Iterator<Item = Kernel> {
     let has_gfni = is_x86_feature_detected!("gfni");
     let has_avx2 = is_x86_feature_detected!("avx2");
-    let has_avx512 = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
+    let has_avx512 = is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq");
     [
         (has_gfni && has_avx512).then_some(Kernel {
             name: "gfni-avx512",
             run: gfni_avx512,
             run_many: gfni_avx512_many,
+            coefficients: avx512_coefficients,
         }),
         (has_gfni && has_avx2).then_some(Kernel {
             name: "gfni-avx2",
             run: gfni_avx2,
             run_many: gfni_avx2_many,
+            coefficients: avx2_coefficients,
         }),
-        has_avx2.then_some(Kernel { name: "avx2", run: avx2, run_many: avx2_many }),
+        has_avx2.then_some(Kernel {
+            name: "avx2",
+            run: avx2,
+            run_many: avx2_many,
+            coefficients: avx2_coefficients,
+        }),
     ]
     .into_iter()
     .flatten()
@@ -62,6 +71,16 @@ fn avx2(sum: &mut [u8], terms: &[Term<'_>]) {
 fn avx2_many(sums: &mut [u8], terms: &[&[u8]], factors: &[u8]) {
     // SAFETY: as above.
     unsafe { vector::add_to_sums::<Avx2<Shuffle>, 32, 10>(sums, terms, factors) }
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512dq")]
+fn avx512_coefficients(seed: u16, numbers: &[u64], factors: &mut [u8]) {
+    coefficients(seed, numbers, factors);
+}
+
+#[target_feature(enable = "avx2")]
+fn avx2_coefficients(seed: u16, numbers: &[u64], factors: &mut [u8]) {
+    coefficients(seed, numbers, factors);
 }
 
 #[derive(Clone, Copy)]

@@ -4,6 +4,7 @@
 //! hundreds of them takes a few bytes. Equations are combined with random weights. The same weights
 //! are applied to their coefficients, which are then listed in the header.
 
+mod choice;
 mod partial_sums;
 mod selection;
 
@@ -12,6 +13,7 @@ use std::ops::Range;
 
 use arrayvec::ArrayVec;
 
+use self::choice::Choice;
 use self::partial_sums::PartialSums;
 use self::selection::Selection;
 use crate::buffer::{Buffer, BufferPool, LINE};
@@ -37,6 +39,8 @@ const PRECOMPUTED_DISCOUNT: usize = 4;
 pub struct Recoder {
     capacity: usize,
     held: VecDeque<Held>,
+    /// The last choice, for as long as it has every entry and they are all sources.
+    kept: Option<Choice>,
     partial_sums: PartialSums,
     spares: BufferPool,
     meter: WorkMeter,
@@ -59,15 +63,6 @@ struct Held {
     precomputed: bool,
 }
 
-/// The totals of the entries that are marked as chosen.
-#[derive(Default)]
-struct Chosen {
-    count: usize,
-    precomputed: usize,
-    /// The length of the longest payload.
-    longest: usize,
-}
-
 impl Recoder {
     /// Holds up to `capacity` entries, and then drops the oldest. It allocates only as entries are
     /// added.
@@ -75,6 +70,7 @@ impl Recoder {
         Self {
             capacity,
             held: VecDeque::new(),
+            kept: None,
             partial_sums: PartialSums::default(),
             spares: BufferPool::default(),
             meter: WorkMeter::new(Work::UNLIMITED),
@@ -116,7 +112,7 @@ impl Recoder {
         if !symbol.is_empty() && number < u64::MAX && self.make_room() {
             self.meter.add(Work::terms(2, symbol.len()));
             let bytes = self.spares.copy_of(symbol);
-            self.held.push_back(Held::new(stamp, number, bytes));
+            self.push(Held::new(stamp, number, bytes));
         }
     }
 
@@ -132,19 +128,20 @@ impl Recoder {
             bytes.append(header);
             bytes.append(payload);
             let (header_len, width) = (header.len() as u16, width as u16);
-            self.held.push_back(Held { header_len, width, ..Held::new(stamp, span.start, bytes) });
+            self.push(Held { header_len, width, ..Held::new(stamp, span.start, bytes) });
         }
     }
 
     /// Drops the oldest entries, as long as their stamps are below `stamp`.
     pub fn retire_stamped_before(&mut self, stamp: u64) {
-        while let Some(oldest) = self.held.pop_front_if(|oldest| oldest.stamp < stamp) {
-            self.spares.give(oldest.bytes);
+        while self.held.front().is_some_and(|oldest| oldest.stamp < stamp) {
+            self.drop_oldest();
         }
     }
 
     /// Drops everything.
     pub fn clear(&mut self) {
+        self.kept = None;
         self.held.drain(..).for_each(|held| self.spares.give(held.bytes));
     }
 
@@ -155,28 +152,38 @@ impl Recoder {
     pub fn write_recoded(&mut self, seed: u16, room: usize, out: &mut Vec<u8>) -> bool {
         self.meter.begin_call();
         self.meter.add(Work::steps(ENTRY_STEPS * self.held.len()));
-        let (seeded, mut chosen) = self.choose_sources(room);
-        let listed = self.choose_equations(&seeded, &mut chosen, room);
-        let longest = chosen.longest;
-        if longest == 0 {
+        let kept = self.kept.take().filter(|kept| kept.fits(room));
+        let mut choice = kept.unwrap_or_else(|| Choice::of_sources(&mut self.held, room));
+        let has_all = choice.count == self.held.len();
+        let listed =
+            if has_all { Selection::default() } else { self.choose_equations(&mut choice, room) };
+        if choice.longest == 0 {
             return false;
         }
-        let partial = self.partial_sums.draw(seed, chosen.precomputed, &mut self.held);
+        let saved = choice.precomputed;
+        let partial = self.partial_sums.draw(seed, &mut choice.precomputed, &mut self.held);
+        let (Choice { seeded, count, longest, .. }, len) = (&choice, self.held.len());
         let seed = partial.map_or(seed, |(seed, _)| seed);
         let is_owed = |held: &Held| held.chosen && !(held.precomputed && partial.is_some());
+        // If the partial sum has all the entries between the oldest few and the newest, those are not visited.
+        let oldest = self.held.iter().take_while(|held| is_owed(held)).count();
+        let newest = self.held.range(oldest..).rev().take_while(|held| is_owed(held)).count();
+        let skips = partial.is_some() && oldest + choice.precomputed + newest == len;
+        let skipped = oldest..if skips { len - newest } else { oldest };
         // An equation's weight comes from its index in the queue, with a different seed from the
         // one for sources.
         let owed = || {
-            self.held.iter().zip(0..).filter(|(held, _)| is_owed(held)).map(|(held, index)| {
+            let entries =
+                (0..skipped.start).chain(skipped.end..len).map(|at| (&self.held[at], at as u64));
+            entries.filter(|(held, _)| is_owed(held)).map(|(held, index)| {
                 let (seed, key) =
                     if held.is_source() { (seed, held.first) } else { (!seed, index) };
                 (coefficient(seed, key), held)
             })
         };
 
-        let saved =
-            partial.map_or(0, |_| chosen.precomputed - chosen.precomputed / PRECOMPUTED_DISCOUNT);
-        self.meter.add(Work::terms(chosen.count.saturating_sub(saved), longest));
+        let saved = partial.map_or(0, |_| saved - saved / PRECOMPUTED_DISCOUNT);
+        self.meter.add(Work::terms(count.saturating_sub(saved), *longest));
         // Writing a set of symbols takes up to a step for each symbol of its span.
         self.meter.add(Work::steps(seeded.width() + 2 * listed.width()));
 
@@ -199,6 +206,7 @@ impl Recoder {
         out.extend_from_slice(partial.map_or(&[], |(_, sum)| sum));
         out.resize(start + longest, 0);
         field::add_terms(&mut out[start..], terms);
+        self.kept = has_all.then_some(choice);
         true
     }
 
@@ -218,12 +226,7 @@ impl Recoder {
         let held = self.held.iter().filter(|held| {
             steps += 1;
             let is_named = held.is_source() && runs.iter().any(|run| run.contains(&held.first));
-            let is_new = is_named && seeded.reaches(held.span()) && !seeded.contains(held.first);
-            let is_chosen = is_new && held.bytes.len() <= room;
-            if is_chosen {
-                seeded.insert_all(held.span());
-            }
-            is_chosen
+            is_named && held.bytes.len() <= room && seeded.try_insert(held.first)
         });
         let chosen = ArrayVec::<_, MAX_SPARSE_DEGREE>::from_iter(held.take(degree));
         let longest = chosen.iter().map(|held| held.bytes.len()).max().unwrap_or_default();
@@ -239,56 +242,12 @@ impl Recoder {
         longest > 0
     }
 
-    /// Marks one copy of each source that fits. Returns their numbers.
-    fn choose_sources(&mut self, room: usize) -> (Selection, Chosen) {
-        let (mut seeded, mut chosen) = (Selection::default(), Chosen::default());
-        // Sources mostly arrive in order, so collect a run of those just before the selection, and
-        // insert it at once.
-        let mut run = 0..0;
-        for held in self.held.iter_mut().rev() {
-            held.chosen = held.is_source() && max_header_len(1) + held.bytes.len() <= room;
-            if !held.chosen {
-                continue;
-            }
-            if held.first + 1 == run.start && seeded.span().end - held.first <= MAX_NAMED as u64 {
-                run.start -= 1;
-            } else {
-                seeded.insert_all(run);
-                held.chosen = seeded.reaches(held.span()) && !seeded.contains(held.first);
-                if held.chosen {
-                    seeded.insert_all(held.span());
-                }
-                run = seeded.span().start..seeded.span().start;
-            }
-            chosen.add(held, held.bytes.len());
-        }
-        seeded.insert_all(run);
-        if SEED_LEN + seeded.wire_len() + chosen.longest > room && !seeded.is_empty() {
-            // A single run always fits, so some remain.
-            seeded.shrink_to(room - SEED_LEN - chosen.longest);
-            chosen = Chosen::default();
-            for held in self.held.iter_mut().filter(|held| held.chosen) {
-                held.chosen = seeded.contains(held.first);
-                chosen.add(held, held.bytes.len());
-            }
-        }
-        (seeded, chosen)
-    }
-
     /// Marks the equations that fit beside the sources. Returns their symbols.
-    fn choose_equations(
-        &mut self,
-        seeded: &Selection,
-        chosen: &mut Chosen,
-        room: usize,
-    ) -> Selection {
-        let mut listed = Selection::default();
-        if chosen.count == self.held.len() {
-            return listed;
-        }
+    fn choose_equations(&mut self, choice: &mut Choice, room: usize) -> Selection {
+        let (Choice { seeded, count, longest, .. }, mut listed) = (choice, Selection::default());
         let room = room.saturating_sub(SEED_LEN + seeded.wire_len());
         for held in self.held.iter_mut().rev().filter(|held| !held.is_source()) {
-            let len = chosen.longest.max(held.payload().len());
+            let len = held.payload().len().max(*longest);
             let near = seeded.reaches(held.first..held.first + 1) && listed.reaches(held.span());
             if !near || len + symbol_set::FIXED_LEN >= room {
                 continue;
@@ -304,8 +263,7 @@ impl Recoder {
             if !equation.runs().all(|run| seeded.contains_all(run))
                 && listed.try_list(&equation, room - len, &mut self.meter)
             {
-                held.chosen = true;
-                chosen.add(held, len);
+                (held.chosen, *count, *longest) = (true, *count + 1, len);
             }
         }
         listed
@@ -313,22 +271,21 @@ impl Recoder {
 
     /// Drops the oldest entry if the queue is full. False if there can be no room at all.
     fn make_room(&mut self) -> bool {
-        if self.held.len() == self.capacity
-            && let Some(oldest) = self.held.pop_front()
-        {
-            self.spares.give(oldest.bytes);
+        if self.held.len() == self.capacity {
+            self.drop_oldest();
         }
         self.capacity > 0
     }
-}
 
-impl Chosen {
-    /// Counts an entry with a payload of `len` bytes, if it is chosen.
-    fn add(&mut self, held: &Held, len: usize) {
-        if held.chosen {
-            self.count += 1;
-            self.precomputed += usize::from(held.precomputed);
-            self.longest = self.longest.max(len);
+    fn push(&mut self, mut held: Held) {
+        self.kept.take_if(|kept| !kept.try_add(&mut held));
+        self.held.push_back(held);
+    }
+
+    fn drop_oldest(&mut self) {
+        if let Some(oldest) = self.held.pop_front() {
+            self.kept.take_if(|kept| !kept.try_remove(&oldest));
+            self.spares.give(oldest.bytes);
         }
     }
 }

@@ -8,9 +8,9 @@
 use std::collections::VecDeque;
 
 use super::Held;
+use crate::MAX_NAMED;
 use crate::buffer::{Buffer, LINE};
 use crate::field::Kernel;
-use crate::{MAX_NAMED, coefficient};
 
 #[derive(Default)]
 pub(super) struct PartialSums {
@@ -36,38 +36,38 @@ impl PartialSums {
     }
 
     /// Takes a seed and its partial sum, unless a source in that sum is no longer held and chosen.
-    /// `chosen` is the number of precomputed entries that are. The sum may end in zeros.
+    /// `chosen` is the number of precomputed entries that are, and is kept true. The sum may end in zeros.
     pub fn draw(
         &mut self,
         seed: u16,
-        mut chosen: usize,
+        chosen: &mut usize,
         held: &mut VecDeque<Held>,
     ) -> Option<(u16, &[u8])> {
         if self.size > 0 && self.left == 0 {
             self.fill(seed, held);
-            chosen = self.sources;
+            *chosen = self.sources;
         }
         // Discard only this sum, so that no traffic pattern can force a new pass for every packet.
         self.left = self.left.checked_sub(1)?;
         let (seed, len) =
             (self.first_seed.wrapping_add(self.left as u16), self.sums.len() / self.size);
-        (chosen == self.sources).then(|| (seed, &self.sums[self.left * len..][..len]))
+        (*chosen == self.sources).then(|| (seed, &self.sums[self.left * len..][..len]))
     }
 
     fn fill(&mut self, seed: u16, held: &mut VecDeque<Held>) {
         let (mut terms, mut longest): ([&[u8]; MAX_NAMED], _) = ([&[]; MAX_NAMED], 0);
         (self.left, self.first_seed, self.sources) = (self.size, seed, 0);
-        self.factors.clear();
+        let mut numbers = [0; MAX_NAMED];
         for (index, held) in held.iter_mut().enumerate() {
             // Skip the oldest entries: they will be dropped before the last sum is used.
             held.precomputed = held.chosen && held.is_source() && index + 1 >= self.size;
             if held.precomputed {
-                let factor = |step| coefficient(seed.wrapping_add(step as u16), held.first);
-                self.factors.extend((0..self.size).map(factor));
-                terms[self.sources] = &held.bytes;
+                (terms[self.sources], numbers[self.sources]) = (&held.bytes, held.first);
                 (longest, self.sources) = (longest.max(held.bytes.len()), self.sources + 1);
             }
         }
+        self.factors.resize(self.size * self.sources, 0);
+        Kernel::best().write_coefficients(seed, &numbers[..self.sources], &mut self.factors);
         self.sums.truncate(0);
         self.sums.pad_to(self.size * longest.next_multiple_of(LINE));
         Kernel::best().add_to_sums(&mut self.sums, &terms[..self.sources], &self.factors);

@@ -52,6 +52,25 @@ impl Selection {
         self.members.insert_all(run);
     }
 
+    /// Adds a number, unless it is a member already or is out of reach.
+    pub fn try_insert(&mut self, number: u64) -> bool {
+        let is_new = self.reaches(number..number + 1) && !self.contains(number);
+        if is_new {
+            self.insert_all(number..number + 1);
+        }
+        is_new
+    }
+
+    /// Takes out a member.
+    pub fn remove(&mut self, number: u64) {
+        self.members.remove_all(number..number + 1);
+        let Range { start, end } = self.span;
+        self.span.start = self.members.first_present(start..end).unwrap_or(end);
+        if number + 1 == end {
+            self.span.end = self.runs().last().map_or(end, |run| run.end);
+        }
+    }
+
     /// Adds the symbols of an equation that the selection [reaches](Self::reaches), if the set and
     /// a coefficient for each member then fit in `room` bytes.
     pub fn try_list(
