@@ -11,8 +11,7 @@ The work started from e54722b. Version 0.1.0 is 53175ca.
 4. Several scenario files pass with no margin, so any change of a packet's size can tip them: `stop-before-video`, `tight-radios` and both `video-fits-` files.
 5. Tests on real processes failed when other work starved the machine: `many_peers`, `independent`, the GStreamer test and three in `program`. They pass with the machine to themselves.
 
-Not yet read by a second person: the ids in `endpoints_hold_many_peers…`, now 32 apart so that they use several threads again; `relay_overload.rs`, which was loosened before it landed;
-the removed excuse in `deep-queue-taken-for-a-route`; and the rig's clocks for ends on a thread. The type `Standing` has a name that the style guide forbids.
+Not yet read by a second person: `relay_overload.rs`, which was loosened before it landed. The type `Standing` has a name that the style guide forbids.
 
 ## Issue 20: fix what the redesign broke
 
@@ -41,8 +40,6 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
   To try next: an initiator starts a key exchange for each dead peer, even when no hop is heard. X25519 was an eighth of the profile.
 - Left: a stream that has only dense repairs is poorly protected in its last milliseconds before a silence.
 - Left: an end that dials a direct path finds a peer that was dead for over 10 s only at its next keep-alive.
-- Left: the test of 32 streams' marks, as first landed, also passed at e54722b. Its replacement in 0c247eb has had no second reader.
-- Left: the checker still excuses a receiver's epoch that an Open has ended (`abandon_epoch`), which hid finding 8.
 
 ### The runtime
 
@@ -61,8 +58,19 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 - **The bar is not met.** [200,000 fresh runs](swarm.md#200000-runs-with-unlike-streams) at c12671f have no safety breach, but 49 fail the new demand. In 19 of them an upload
   fills a queue that it has had no report of. Other failures: 22 with more misses after healing, 14 stalls, 5 and 4 that heal too slowly or too poorly, and 1 late loss report.
 - 15,000 more runs at 8478ddb had no breach, and one failure of the new demand. No later commit has had a large swarm.
-- Needs a second reader: the new demand is lowered to what a `target_miss` leaves, and a bulk stream or a log is left out of `recovers_fully`.
 - Left: no demand catches a bug that strikes a stream alone after a silence (finding 2).
+
+### A second reader's verdicts on changed tests
+
+| change | verdict |
+| --- | --- |
+| The new demand was lowered to what a `target_miss` leaves | **Undone.** The issue asks for 99.9% whenever the stream has it alone, and the seed that led to the change passes that now. |
+| A bulk stream and a log are left out of `recovers_fully` | Sound. The test adds up all streams' misses, which a bulk stream's would swamp. A log sends too few messages in the time compared. But nothing demands that a bulk stream's rate returns. |
+| The checker's `abandon_epoch` | Sound, and it did not hide finding 8: it applies only with rival hosts, where promise 6 allows "the rest unknown". The rig hid it, by never asking for the messages that an ended epoch left without a number. **It asks now.** |
+| The test of 32 streams' marks (0c247eb) | Sound. The limit of 100 ms is the same, it has three times the rounds, and `copies` keeps repairs from standing in for the marks. |
+| The ids in `endpoints_hold_many_peers…` | Sound, and stricter: the same 24 peers, now in 24 groups. |
+| The rig's clocks for ends on a thread | Sound. One thread has one clock, and the other tests keep their random draws. Those ends get the scenario's clock, so such tests have no random drift. |
+| The excuse removed from `deep-queue-taken-for-a-route` | Stricter. It also passes on seeds 2 to 6. |
 
 ## Issue 21: the endpoint and the wire format
 

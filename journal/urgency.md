@@ -68,3 +68,36 @@ failure of the quickest path, the second now keeps a whole copy.
   `mtu-of-a-bad-path` went from 0.35 to 0.
 - **Samples of recoded packets** wait in eight places for each stream, so those for a silent stream block no others.
 - **The four recoding requests** go to the four busiest streams, and only those count on the relay.
+
+## Lower effort, and one more repeat
+**The problem.** In 39 of 125,000 swarm runs at 9acc6c6, other streams cost a stream of high priority its 99.9%. Strict priority in the sender's queue is not enough,
+because the other streams also reach it in three ways outside that queue.
+
+| how | rule |
+| --- | --- |
+| An upload keeps a short queue in the network full. The controller takes 120 ms to believe it, and never sees a queue of 3 ms. `copies` has no controller | Low priority is *lower effort*: it slows down at the first report of a queue, under any policy (`path/lower_effort.rs`) |
+| A full packet blocks a thin path for longer than the commands' slack, and a burst of 2 ms takes much of a short slack | A stream leaves such a path to the higher priorities while a better one works. Lower effort gets ahead of its rate by a sixteenth of the slack at most |
+| Until a report comes, no sender can know of the queue. Each packet in front also shortens the time between a command and its last repeat | Where other streams are most of the traffic, a small urgent stream gets one more repeat, as its last. Its repeats then do not wait for a proven rate |
+
+With the first two rules, 13 of 45 failing seeds still failed. A stream that waited for a report also hid the time at which another stream's repeat was due, so that repeat could leave late.
+
+**What it costs.** An upload offers 48 Mbit/s on one path of 40, beside 100 commands a second, for 10 s. These are single runs, with the share of the upload that came and the commands that missed.
+
+| path | before | no lower bound on the limit | chosen |
+| --- | --- | --- | --- |
+| clean | 79%, 0 | 79%, 0 | 79%, 0 |
+| 2 ms of jitter, 5% lost in fades | 74%, 5 | 69%, 5 | 70%, 5 |
+| 3 ms of jitter, 5% lost at random | 75%, 0 | 31%, 0 | 62%, 0 |
+| 6 ms of jitter, 1% lost | 73%, 0 | 14%, 0 | 43%, 0 |
+| 20 Mbit/s that swings by half | 35%, 110 | 26%, 21 | 27%, 44 |
+| 20 Mbit/s that stalls | 37%, 69 | 33%, 74 | 34%, 81 |
+| 20 Mbit/s shared with TCP in one queue | 20%, 0 | 3%, 1 | 6%, 2 |
+
+So an upload pays on a jittery path and beside TCP, where the commands gain nothing. An operator who minds that gives it normal priority, which these limits leave alone.
+
+| option that lost | why |
+| --- | --- |
+| A slow start for low priority | Not built. `bulk-starves-commands` needs its full rate within half a second, so the rate must double in each round trip, and that overfills a queue of 10 ms as well |
+| Backing off after three lossy intervals, whatever the delay | Too late for a queue of 3 ms, and on a path that loses by itself the limit never rose again |
+| Two such intervals with a queue | The upload kept 62 and 51% on the two jittery paths, but three of eight seeds still failed |
+| The extra repeat at three quarters of the window | A fade of 10 ms took all four packets when the window was 12 ms |

@@ -213,7 +213,7 @@ impl Connection {
             }
         }
         let path = &self.session.as_ref()?.paths[index];
-        let data_at = self.senders.next_due(index).map(|due| due.max(path.pacing.data_wakeup()));
+        let data_at = self.senders.next_due(now, path);
         let times = [data_at, path.control.next_extra(), path.estimator.overdue_at()];
         times.into_iter().flatten().filter(|&at| at > now).min()
     }

@@ -238,14 +238,20 @@ impl Ledger {
         self.unsettled().is_empty() || self.outages.kill_after(self.last_send).is_some()
     }
 
+    /// The messages that will never get a number although they should, with the first one's index and time.
+    pub(super) fn unexcused(&self) -> Option<(u64, u64, Nanos)> {
+        let (count, index, sent) = self.unnumbered.filter(|it| it.0 > self.unplaced)?;
+        Some((count - self.unplaced, index, sent))
+    }
+
     pub(super) fn finish(mut self, at: Nanos) -> Verdict {
         self.pass_over(at, self.verdict.sent);
         while !self.entries.is_empty() {
             self.retire_first(at);
         }
-        if let Some((count, index, sent)) = self.unnumbered.filter(|u| u.0 > self.unplaced) {
+        if let Some((count, index, sent)) = self.unexcused() {
             let detail = format!("from message {index}, sent at {} s", as_seconds(sent));
-            self.add_offence(at, Offence::Missing, count - self.unplaced, detail);
+            self.add_offence(at, Offence::Missing, count, detail);
         }
         self.end_gap(self.last_send);
         // A stream that has sent nothing since had no chance to resume.

@@ -241,11 +241,13 @@ impl Checker {
         self.ledger.is_settled()
     }
 
-    /// Whether each running receiver has reported every number that a sender gave out in its epoch.
+    /// Whether each running receiver has reported every number that a sender gave out in its epoch, and
+    /// no earlier epoch has left messages without a number and without an excuse.
     /// This needs the sending application to be [told](Self::numbered) its numbers.
     pub fn has_seen_every_number(&self) -> bool {
         let mut live = self.epochs.iter().flatten().filter(|live| !live.orphaned);
         live.all(|live| live.next == self.sent_epochs.get(live.id).map_or(0, |sent| sent.next))
+            && self.ledger.unexcused().is_none()
     }
 
     /// The findings so far. The counts of messages are complete only at the [end](Self::finish).

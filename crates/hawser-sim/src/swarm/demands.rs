@@ -33,15 +33,13 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
             ..AlsoExpect::default()
         }
     };
-    // An operator who allows more misses gets less redundancy.
-    let on_time = ON_TIME.min(1.0 - scenario.transport.target_miss.unwrap_or(0.0));
     for also in &mut scenario.streams[0].also {
         // A bulk stream may find no room, and a log sends too seldom to show anything.
         also.expect = match also.name.as_str() {
             BULK | LOG => AlsoExpect::default(),
             _ => demands(&also.traffic, also.deadline_ms.unwrap_or(scenario.deadline_ms)),
         };
-        also.expect.as_if_alone = (also.priority == Priority::High).then_some(on_time);
+        also.expect.as_if_alone = (also.priority == Priority::High).then_some(ON_TIME);
     }
     let traffic = &scenario.streams[0].traffic;
     let AlsoExpect { stall_ms, heal_ms, healed_on_time, .. } =

@@ -43,7 +43,7 @@ impl Applications<'_> {
         if let Some(history) = &mut self.history {
             history.event(now.at, listener.end, stream, epoch, &event);
         }
-        if let Event::Connection(event) = event {
+        if !matches!(event, Event::Delivered { .. }) {
             tracing::debug!(stream, ?event, "told the application");
         }
         if let Event::Connection(ConnectionEvent::Alarm(alarm)) = event {

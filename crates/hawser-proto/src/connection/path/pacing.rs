@@ -10,6 +10,8 @@ use crate::{Rate, Time, TimeDelta};
 /// How far ahead of its rate a path may get. A video frame then leaves in one or two system calls, and
 /// waits no longer in the link's queue than it would have waited here.
 const BURST: TimeDelta = TimeDelta::from_millis(2);
+/// Lower effort may get ahead by only one part in this many of the most urgent stream's slack.
+const LOWER_EFFORT_BURST_PARTS: u64 = 16;
 /// Control packets do not wait for the controller, so they can run ahead of its rate. Beyond this
 /// they are not counted, or data would still wait for them long after the rate has risen.
 const MAX_DEBT: TimeDelta = TimeDelta::from_millis(50);
@@ -26,6 +28,11 @@ pub struct Pacing {
     /// such backlog unless the path has been congested.
     repairs: Pacer,
     repair_backlog: Option<TimeDelta>,
+    /// The same at the limit for [lower effort](super::lower_effort), if there is one, and how far ahead
+    /// of either rate such streams may get.
+    lower_effort: Pacer,
+    lower_effort_limit: Option<Rate>,
+    lower_effort_burst: TimeDelta,
     /// The earliest time for the next control packet.
     control_at: Time,
     /// Limits MTU probes.
@@ -41,6 +48,9 @@ impl Pacing {
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
             repairs: Pacer::new(rate),
             repair_backlog: None,
+            lower_effort: Pacer::new(rate),
+            lower_effort_limit: None,
+            lower_effort_burst: BURST,
             control_at: Time::default(),
             probe_budget: ControlBudget::new(rate),
             frames_budget: ControlBudget::new(rate),
@@ -54,6 +64,28 @@ impl Pacing {
     pub fn set_repair_limit(&mut self, rate: Rate, backlog: Option<TimeDelta>) {
         self.repairs.set_rate(rate);
         self.repair_backlog = backlog;
+    }
+
+    pub fn set_lower_effort_limit(&mut self, limit: Option<Rate>) {
+        self.lower_effort_limit = limit;
+        limit.into_iter().for_each(|rate| self.lower_effort.set_rate(rate));
+    }
+
+    pub fn lower_effort_limit(&self) -> Option<Rate> {
+        self.lower_effort_limit
+    }
+
+    pub fn set_slack(&mut self, slack: TimeDelta) {
+        self.lower_effort_burst = (slack / LOWER_EFFORT_BURST_PARTS).min(BURST);
+    }
+
+    pub fn has_room_for_lower_effort(&self, now: Time) -> bool {
+        self.backlog(now).max(self.lower_effort.backlog(now)) <= self.lower_effort_burst
+    }
+
+    pub fn lower_effort_wakeup(&self) -> Time {
+        let backlog = self.lower_effort_burst / 4;
+        self.controlled.drained_to(backlog).max(self.lower_effort.drained_to(backlog))
     }
 
     /// The allocation keeps to the repair limit on average. This also keeps repairs out of a burst.
@@ -104,6 +136,7 @@ impl Pacing {
         self.link.spend(now, bytes);
         self.controlled.admit(now, bytes, MAX_DEBT);
         self.repairs.admit(now, bytes, MAX_DEBT);
+        self.lower_effort.admit(now, bytes, MAX_DEBT);
         let clear_at = self.link.drained_to(BURST) + self.link.time_for(gap_bytes);
         self.control_at = self.control_at.max(clear_at);
         self.link.drained_to(TimeDelta::ZERO)

@@ -44,3 +44,5 @@ impl RepairProfile {
 pub const COPY_LAGS: &[Lags] = &[Lags::AT_ONCE];
 /// A staggered copy: the new symbol, coded with one older symbol that is near its deadline.
 pub const STAGGERED_LAGS: &[Lags] = &[Lags::AT_ONCE, Lags::optional_from(0.72)];
+/// An urgent symbol's extra repeat. It is the last, and uses some of the margin after the last chance.
+pub const EXTRA_REPEAT_LAGS: &[Lags] = &[Lags::between(1.04, 1.04)];

@@ -55,6 +55,8 @@ pub struct Goal {
     pub redundancy: Redundancy,
     /// It has high priority.
     pub urgent: bool,
+    /// The other streams together send more than it does.
+    pub is_minority: bool,
     pub allowance: Allowance,
     /// How long after its RTT a path with fast reports is known to be cut.
     pub detection_delay: TimeDelta,

@@ -6,6 +6,7 @@ use super::send::SendStream;
 use super::set::StreamSet;
 use super::sharing::{self, FairQueue};
 use crate::connection::path::{Hop, Path};
+use crate::connection::schedule::Room;
 use crate::connection::session::Session;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
@@ -492,7 +493,10 @@ impl Senders {
             turns.extend(stream.map(|stream| (fair_queue.rank(stream, index), sender)));
         }
         turns.sort_unstable();
-        turns.into_iter().find_map(|(_, sender)| {
+        turns.into_iter().find_map(|((priority, ..), sender)| {
+            let waits =
+                path.is_lower_effort(priority) && !path.pacing.has_room_for_lower_effort(now);
+            let room = if waits { Room::Urgent } else { room };
             let popped = self.senders[sender].stream_mut()?.pop(now, index, (room, backlog));
             popped.then_some(NextPacket { sender })
         })
@@ -523,9 +527,20 @@ impl Senders {
         size > 0
     }
 
-    /// When a path will next have a packet to send.
-    pub fn next_due(&self, index: usize) -> Option<Time> {
-        self.streams(self.live).filter_map(|stream| stream.queue(index).next_due()).min()
+    /// When a path will next have a packet to send. A stream that waits for a report has no such time,
+    /// and must not hide that of another stream.
+    pub fn next_due(&self, now: Time, path: &Path) -> Option<Time> {
+        let due = |stream: &SendStream| {
+            let due = stream.queue(path.index).next_due()?;
+            let is_lower_effort = path.is_lower_effort(stream.priority);
+            let pacing = &path.pacing;
+            Some(due.max(if is_lower_effort {
+                pacing.lower_effort_wakeup()
+            } else {
+                pacing.data_wakeup()
+            }))
+        };
+        self.streams(self.live).filter_map(due).filter(|&at| at > now).min()
     }
 
     pub fn stats(&self) -> Vec<SendStats> {

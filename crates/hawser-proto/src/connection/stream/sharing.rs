@@ -15,6 +15,7 @@ pub type Streams<'a> = ArrayVec<&'a mut SendStream, { 2 * MAX_STREAMS }>;
 /// fairness.
 pub fn reallocate(now: Time, streams: &mut Streams<'_>, paths: &[Path], order: &[usize]) {
     choose_recoded(streams);
+    let total_rate = streams.iter().map(|stream| stream.budget.stream_rate()).sum();
     let mut usages = [UsedCapacity::default(); MAX_PATHS];
     for class in streams.chunk_by_mut(|a, b| a.priority == b.priority) {
         class.sort_by(|a, b| a.budget.stream_rate().total_cmp(&b.budget.stream_rate()));
@@ -22,7 +23,7 @@ pub fn reallocate(now: Time, streams: &mut Streams<'_>, paths: &[Path], order: &
         let count = class.len();
         for (rank, stream) in class.iter_mut().enumerate() {
             usages.iter_mut().for_each(|usage| usage.sharers = count - rank);
-            stream.reallocate(now, paths, order, &usages);
+            stream.reallocate(now, paths, order, &usages, total_rate);
             for (index, usage) in usages.iter_mut().enumerate().take(paths.len()) {
                 usage.used += stream.allocation(index).ratio() * stream.budget.stream_rate();
             }

@@ -1,0 +1,75 @@
+//! The rate at which streams of low priority may send beside more urgent ones.
+//!
+//! The [congestion controller](super::congestion) is patient, because a delay may be no queue, and
+//! sending less would then only lose messages. Meanwhile an upload keeps a short queue full, and that
+//! queue drops the commands too. So low priority is *lower effort* (RFC 6297): it gives way at the
+//! first sign of a queue, whatever the cause and whatever the policy. See `journal/urgency.md`.
+
+use super::congestion::{DRAIN_TIME, MIN_CAPACITY, MIN_QUEUE, OVERFLOW_LOSS};
+use super::delay::Interval;
+use super::recent::Recent;
+use crate::{Rate, Time, TimeDelta};
+
+/// After a queue, the limit is this share of the delivery rate. It is back at that rate after this
+/// time, on the curve of CUBIC (RFC 9438).
+const BACKOFF: f64 = 0.8;
+const RECOVERY: TimeDelta = TimeDelta::from_millis(600);
+
+/// All rates are in bits a second.
+#[derive(Debug, Default)]
+pub struct LowerEffort {
+    delivery_rates: Recent<f64>,
+    /// The highest delivery rate of any interval.
+    best_rate: f64,
+    /// When the last interval with a queue ended, and the delivery rate then.
+    queued: Option<(Time, f64)>,
+}
+
+impl LowerEffort {
+    /// Returns the limit, if there is one. `rate` is the controller's, and `loss` the path's usual loss rate.
+    pub fn handle_interval(
+        &mut self,
+        now: Time,
+        interval: Interval,
+        (rate, loss): (Rate, f64),
+    ) -> Option<Rate> {
+        self.delivery_rates.push(interval.delivery_rate);
+        // The highest counts, so that a short stall does not lower the limit for long.
+        let delivered = self.delivery_rates.newest(usize::MAX).fold(MIN_CAPACITY, f64::max);
+        self.best_rate = self.best_rate.max(delivered);
+        // A short queue drops packets before it can stand. Those drops soon become the usual loss.
+        let overflows = interval.loss > loss.min(OVERFLOW_LOSS) + OVERFLOW_LOSS;
+        if interval.queue > if overflows { MIN_QUEUE / 3 } else { MIN_QUEUE } {
+            self.queued = Some((now, delivered));
+        }
+
+        let (queued_at, delivered) = self.queued?;
+        let progress = (now - queued_at).as_secs_f64() / RECOVERY.as_secs_f64();
+        let share = 1.0 + (1.0 - BACKOFF) * (progress - 1.0).powi(3);
+        let drain = 1.0 - interval.queue.as_secs_f64() / DRAIN_TIME.as_secs_f64();
+        // Jitter or other traffic does not end when this sender gives way, so it does so only twice.
+        let least = self.best_rate.min(rate.0 as f64) * BACKOFF * BACKOFF;
+        Some(Rate((delivered * share * drain).max(least) as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn it_gives_way_at_once_but_not_without_end_and_returns_when_the_queue_is_gone() {
+        let (mut limiter, mut now, mut mbit) = (LowerEffort::default(), Time::default(), 10);
+        let mut after = |intervals, queue_ms| {
+            for _ in 0..intervals {
+                now += TimeDelta::from_millis(20);
+                let (queue, delivery_rate) = (TimeDelta::from_millis(queue_ms), mbit as f64 * 1e6);
+                let interval = Interval { queue, delivery_rate, ..Interval::default() };
+                let limit = limiter.handle_interval(now, interval, (Rate(10_000_000), 0.0));
+                mbit = limit.map_or(10, |limit| (limit.0 / 1_000_000).min(10));
+            }
+            mbit
+        };
+        assert_eq!([after(50, 2), after(1, 4), after(500, 4), after(100, 0)], [10, 7, 6, 10]);
+    }
+}
