@@ -25,7 +25,6 @@ Findings 1, 2, 3, 5, 11 and 14, the delay step and two suspicions are fixed, eac
 - Left: a path that drops one stream stays `Active` and raises no alarm. An urgent stream keeps its promise there, but a slow stream of normal
   priority is not repeated.
 - Left: a stream with a shorter deadline and no lower priority still shortens the queue for the video, even when it is nearly silent.
-- Left: the sender leaves its dense repairs to a relay that recodes, also when the loss is on the first hop. It is not told which hop loses.
 
 ### Connections and the work budget
 

@@ -366,3 +366,16 @@ Smaller swarms before that one found three causes, which are fixed.
 In the last case the commands did well alone only by accident. Their path became suspect every few packets, and each time they were sent again, far over the budget.
 **A wrong fix** was to stop that while a stream is over its budget. It met the demand, by making the commands miss 1.6% alone too. We did not keep it. That a thin stream with fast reports
 raises so many false alarms is not diagnosed.
+
+# Clearing the swarm
+At 9acc6c6, 65 of 125,000 runs failed (from seed 200,000,000): 39 the new demand, 19 with more misses after healing, and 8 by a stall or slow healing.
+[Urgency](urgency.md#lower-effort-and-one-more-repeat) has the rules for the first kind. The others are below. Each file is in `tests/found/`, and fails at 9acc6c6.
+
+| file | cause | fix |
+| --- | --- | --- |
+| `refused-rival-locks-out-another` | A refused rival called every 60 ms, took its trunk for silent, and opened a new one each time. A higher generation's cookie was then always too old, so **the hand-over never happened** | A refusal shows that the trunk works |
+| `migration-to-a-rival` | A relay says that the responder is present also if that is a refused rival. The sender left a working relay for it, and waited 310 ms | After such a move, one overdue report is enough to go back |
+| `relays-blamed-for-a-long-path` | The sender blamed each relay in turn for a delay that `min_delay` had announced | Such a path's relay is blamed only when reports stop |
+| `restart-at-the-third-relay` | A restarted receiver comes to the first two relays. The third said for 500 ms that it was still present | The initiator leaves a distant relay for the one that brought the Response |
+| `idle-caller-misses-a-restart` | An idle end opened a new trunk to a restarted listener, and slept on with the old session | A listener wakes a client that gets a new attachment |
+| `relay-repairs-a-clean-hop` | The sender left all its dense repairs to the relay, although the first hop lost packets | It keeps half, unless the relay says that the first hop is clean |

@@ -87,17 +87,18 @@ With the first two rules, 13 of 45 failing seeds still failed. A stream that wai
 | --- | --- | --- | --- |
 | clean | 79%, 0 | 79%, 0 | 79%, 0 |
 | 2 ms of jitter, 5% lost in fades | 74%, 5 | 69%, 5 | 70%, 5 |
-| 3 ms of jitter, 5% lost at random | 75%, 0 | 31%, 0 | 62%, 0 |
-| 6 ms of jitter, 1% lost | 73%, 0 | 14%, 0 | 43%, 0 |
-| 20 Mbit/s that swings by half | 35%, 110 | 26%, 21 | 27%, 44 |
-| 20 Mbit/s that stalls | 37%, 69 | 33%, 74 | 34%, 81 |
-| 20 Mbit/s shared with TCP in one queue | 20%, 0 | 3%, 1 | 6%, 2 |
+| 3 ms of jitter, 5% lost at random | 75%, 0 | 31%, 0 | 69%, 0 |
+| 6 ms of jitter, 1% lost | 73%, 0 | 14%, 0 | 59%, 0 |
+| 20 Mbit/s that swings by half | 35%, 110 | 26%, 21 | 28%, 39 |
+| 20 Mbit/s that stalls | 37%, 69 | 33%, 74 | 34%, 57 |
+| 20 Mbit/s shared with TCP in one queue | 20%, 0 | 3%, 1 | 12%, 4 |
 
 So an upload pays on a jittery path and beside TCP, where the commands gain nothing. An operator who minds that gives it normal priority, which these limits leave alone.
 
 | option that lost | why |
 | --- | --- |
 | A slow start for low priority | Not built. `bulk-starves-commands` needs its full rate within half a second, so the rate must double in each round trip, and that overfills a queue of 10 ms as well |
+| A lower bound from the best delivery rate (bd82aa7) | **A mistake that reached main.** A light stream was held to the mean rate that it had happened to send, and stalled in about 50 of 150,000 swarm runs. The bound is now 64% of the controller's rate, so with no `rate` the limit acts only once the controller has measured one |
 | Backing off after three lossy intervals, whatever the delay | Too late for a queue of 3 ms, and on a path that loses by itself the limit never rose again |
 | Two such intervals with a queue | The upload kept 62 and 51% on the two jittery paths, but three of eight seeds still failed |
 | The extra repeat at three quarters of the window | A fade of 10 ms took all four packets when the window was 12 ms |

@@ -66,7 +66,7 @@ impl Connection {
         hop.stats.recv.bytes += if arrival.is_duplicate { 0 } else { packet.size as u64 };
         let outcome = match head.kind {
             Kind::Initiation => self.handle_initiation(now, (path, console), body),
-            Kind::Response => self.handle_response(now, body),
+            Kind::Response => self.handle_response(now, path, body),
             Kind::Control => self.handle_control_packet(now, (path, console), body, packet),
             // A relay must not be blamed for what it has mixed from another console's records.
             _ if !self.is_peer(console) => Err(DropReason::WrongEpoch),
@@ -113,12 +113,15 @@ impl Connection {
         outcome
     }
 
-    fn handle_response(&mut self, now: Time, body: &[u8]) -> Result<(), DropReason> {
+    fn handle_response(&mut self, now: Time, path: usize, body: &[u8]) -> Result<(), DropReason> {
         let Handshake::Initiator(initiator) = &mut self.handshake else {
             return Err(DropReason::Malformed);
         };
         match initiator.handle_reply(now, &self.config, self.session.as_deref(), body)? {
-            Reply::Agreed(agreement) => self.start_session(now, agreement),
+            Reply::Agreed(agreement) => {
+                self.hops[path].link.follow_new_responder();
+                self.start_session(now, agreement);
+            }
             Reply::Busy(controller) => {
                 if initiator.must_ask_again() {
                     self.activity.tick_now(now);

@@ -149,8 +149,11 @@ impl Connection {
         let Some(session) = &self.session else { return };
         let path = &session.paths[index];
         let heard = path.incoming.is_heard(now, session.liveness.peer_interval());
+        let unreported = path.estimator.overdue_at().is_some_and(|overdue| now >= overdue);
         let health = PathHealth {
-            failing: path.failing_for(now) > TimeDelta::ZERO,
+            // No other relay is in time either, on a path that is known to be too long.
+            failing: path.failing_for(now) > TimeDelta::ZERO && (unreported || !path.is_too_long()),
+            unreported,
             unheard: !heard && self.receivers.longest_deadline().is_some(),
             another_works: session.has_active_path(),
             polluted: path.quarantined_by_peer || path.incoming.pollution.is_quarantined(now),

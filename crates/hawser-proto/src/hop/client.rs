@@ -60,6 +60,8 @@ pub struct HopClient {
     statuses_until: Time,
     /// The server's last answer was that another process holds this end's attachment.
     pub taken: bool,
+    /// That answer came after the last tick.
+    was_just_refused: bool,
     /// See [`Trunk::wrong_version`](super::trunk::Trunk::wrong_version).
     pub wrong_version: bool,
 }
@@ -87,6 +89,7 @@ impl HopClient {
             status: RelayStatus::default(),
             statuses_until: now,
             taken: false,
+            was_just_refused: false,
             wrong_version: false,
         }
     }
@@ -146,7 +149,7 @@ impl HopClient {
             self.statuses_until = self.statuses_until.max(now) + STATUS_INTERVAL;
             let status = RelayStatus::read(&mut Reader::new(record.body))?;
             if status.taken {
-                self.taken = true;
+                (self.taken, self.was_just_refused) = (true, true);
                 return Ok(());
             }
             self.status = status;
@@ -185,7 +188,10 @@ impl HopClient {
         trunk.tick(now, context);
         self.wrong_version = trunk.wrong_version;
         let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
-        let trunk_is_heard = trunk.heard_within(now, silence_limit);
+        // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
+        // server would take a rival's cookie for a replay, since that is older.
+        let trunk_is_heard =
+            std::mem::take(&mut self.was_just_refused) || trunk.heard_within(now, silence_limit);
         let is_attached = self.attached_in == trunk.openings && !self.taken;
 
         let mut bytes = 0;

@@ -278,6 +278,13 @@ impl FirstHop {
         }
     }
 
+    /// Initiator only, after a Response that begins a session. See [`Pool::follow_new_responder`].
+    pub fn follow_new_responder(&mut self) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.follow_new_responder();
+        }
+    }
+
     /// Initiator only, at each tick: tries another relay if the path fails although its relay answers.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         if let Side::Client(pool) = &mut self.side {

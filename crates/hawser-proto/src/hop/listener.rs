@@ -121,8 +121,10 @@ impl Listener {
         let slot = &mut self.attachments[usize::from(console.number())];
         let attached = self.server.attach(now, request, slot, outbox)?;
         if attached != Attached::Contested {
-            self.wake_requested |= attached == Attached::NewProcess;
-            self.send_status(now, console, STATUS, outbox);
+            // If it is this end that has restarted, an idle client still believes in the old session.
+            let wake = attached == Attached::NewProcess;
+            self.wake_requested |= wake;
+            self.send_status(now, console, RelayStatus { wake, ..STATUS }, outbox);
             return Ok(());
         }
         // An idle client must now show that it is alive.

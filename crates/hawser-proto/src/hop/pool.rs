@@ -59,6 +59,8 @@ const IDLE_RETRY_TICKS: u32 = 5;
 #[derive(Clone, Copy, Debug)]
 pub struct PathHealth {
     pub failing: bool,
+    /// A report of its packets is overdue. A path that only loses or delays them is still reported.
+    pub unreported: bool,
     /// This end receives streams, and nothing from the peer arrives on this path.
     pub unheard: bool,
     pub another_works: bool,
@@ -75,6 +77,9 @@ pub struct Pool {
     active: usize,
     migrated_at: Time,
     probation_until: Time,
+    /// Packets were reported when the path was last checked, and when the initiator last migrated.
+    is_reported: bool,
+    left_a_working_relay: bool,
     /// The relay that has been asked to reserve capacity.
     migrating_to: Option<usize>,
     /// When the active relay will be blamed, if the path goes on failing.
@@ -124,6 +129,8 @@ impl Pool {
             active: 0,
             migrated_at: Time::default(),
             probation_until: Time::default(),
+            is_reported: false,
+            left_a_working_relay: false,
             migrating_to: None,
             blame_at: None,
             nothing_works: false,
@@ -335,6 +342,7 @@ impl Pool {
         let Some(next) = &mut self.members[best].client else { return };
         if !serving || (asked == Some(best) && next.status.carrying) {
             (self.active, self.migrated_at) = (best, now);
+            self.left_a_working_relay = serving && self.is_reported;
             self.probation_until =
                 if serving && !self.nothing_works { now + PROBATION } else { now };
         } else {
@@ -375,16 +383,29 @@ impl Pool {
         self.active = self.last;
     }
 
+    /// A responder that has restarted is only at the first relays. One further down still says for a
+    /// while that it is present, so the initiator leaves that for the relay that brought the Response.
+    pub fn follow_new_responder(&mut self) {
+        if self.active >= WANTED_RELAYS {
+            self.follow();
+        }
+    }
+
     /// Initiator only, at each tick: makes the active relay the last choice for a while, if it has lied
     /// or if it is to blame for the path's failure.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         self.nothing_works = health.failing && !health.another_works;
+        self.is_reported = !health.unreported;
         let Some(member) = self.members.get_mut(self.active) else { return };
         // A silent relay is replaced anyway, and the fault may be in the link to it.
         let faults = member.faults(now).filter(|faults| !faults.silent);
         let withholds = health.unheard && faults.as_ref().is_some_and(|it| !it.peer_absent);
         let health = PathHealth { failing: health.failing || withholds, ..health };
-        let patience = match faults.filter(|_| now - self.migrated_at >= MIGRATION_SETTLES_AFTER) {
+        let has_settled = now - self.migrated_at >= MIGRATION_SETTLES_AFTER;
+        let patience = match faults {
+            // The responder that is present at the new relay may be a rival, who has no session.
+            Some(_) if !has_settled && self.left_a_working_relay && health.unreported => Some(TICK),
+            _ if !has_settled => None,
             Some(_) if health.polluted => Some(TimeDelta::ZERO),
             Some(_) if health.failing && now < self.probation_until => {
                 Some(BLAME_ON_PROBATION_AFTER)

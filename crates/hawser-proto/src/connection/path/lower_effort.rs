@@ -5,7 +5,7 @@
 //! queue drops the commands too. So low priority is *lower effort* (RFC 6297): it gives way at the
 //! first sign of a queue, whatever the cause and whatever the policy. See `journal/urgency.md`.
 
-use super::congestion::{DRAIN_TIME, MIN_CAPACITY, MIN_QUEUE, OVERFLOW_LOSS};
+use super::congestion::{DRAIN_TIME, MIN_QUEUE, OVERFLOW_LOSS};
 use super::delay::Interval;
 use super::recent::Recent;
 use crate::{Rate, Time, TimeDelta};
@@ -19,8 +19,6 @@ const RECOVERY: TimeDelta = TimeDelta::from_millis(600);
 #[derive(Debug, Default)]
 pub struct LowerEffort {
     delivery_rates: Recent<f64>,
-    /// The highest delivery rate of any interval.
-    best_rate: f64,
     /// When the last interval with a queue ended, and the delivery rate then.
     queued: Option<(Time, f64)>,
 }
@@ -35,8 +33,7 @@ impl LowerEffort {
     ) -> Option<Rate> {
         self.delivery_rates.push(interval.delivery_rate);
         // The highest counts, so that a short stall does not lower the limit for long.
-        let delivered = self.delivery_rates.newest(usize::MAX).fold(MIN_CAPACITY, f64::max);
-        self.best_rate = self.best_rate.max(delivered);
+        let delivered = self.delivery_rates.newest(usize::MAX).fold(0.0, f64::max);
         // A short queue drops packets before it can stand. Those drops soon become the usual loss.
         let overflows = interval.loss > loss.min(OVERFLOW_LOSS) + OVERFLOW_LOSS;
         if interval.queue > if overflows { MIN_QUEUE / 3 } else { MIN_QUEUE } {
@@ -47,8 +44,9 @@ impl LowerEffort {
         let progress = (now - queued_at).as_secs_f64() / RECOVERY.as_secs_f64();
         let share = 1.0 + (1.0 - BACKOFF) * (progress - 1.0).powi(3);
         let drain = 1.0 - interval.queue.as_secs_f64() / DRAIN_TIME.as_secs_f64();
-        // Jitter or other traffic does not end when this sender gives way, so it does so only twice.
-        let least = self.best_rate.min(rate.0 as f64) * BACKOFF * BACKOFF;
+        // Jitter or other traffic does not end when this sender gives way, and what an application happened
+        // to send is not the capacity. So a much lower rate is left to the controller.
+        let least = rate.0 as f64 * BACKOFF * BACKOFF;
         Some(Rate((delivered * share * drain).max(least) as u64))
     }
 }
