@@ -1,10 +1,13 @@
 //! Cryptographic primitives: keyed BLAKE3 for key derivation and for the MACs of handshake
-//! messages, X25519 for key exchange, and AES-128-GCM for all other packets.
+//! messages, X25519 for key exchange, SipHash-2-4 for the tags of short inputs, and AES-128-GCM for all
+//! the rest.
 
 use std::fmt;
+use std::hash::Hasher;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::MontgomeryPoint;
+use siphasher::sip::SipHasher24;
 use subtle::ConstantTimeEq;
 use zeroize::Zeroizing;
 
@@ -13,6 +16,9 @@ pub const TAG_LEN: usize = 16;
 /// The length of a [`Cipher::short_tag`]. 64 bits are enough, because a forged packet can only cost
 /// redundancy: each symbol has its own full tag.
 pub const SHORT_TAG_LEN: usize = 8;
+/// A short tag of up to this many bytes is made with SipHash. A call of GMAC has a fixed cost, which
+/// SipHash reaches at about this length.
+const MAX_SIPHASH_INPUT: usize = 256;
 
 /// 32 secret bytes, wiped when dropped and never printed.
 #[derive(Clone)]
@@ -104,19 +110,26 @@ pub fn key_exchange(private: &Secret, public: &[u8; 32]) -> Secret {
     Secret::new(MontgomeryPoint(*public).mul_clamped(*private.bytes()).0)
 }
 
-/// One AES-128-GCM key. The caller must never use the same `counter` twice: it is the nonce.
-pub struct Cipher(LessSafeKey);
+/// The two halves of a secret, as an AES-128-GCM key and a SipHash key. The caller must never use the same
+/// `counter` twice: it is the nonce.
+pub struct Cipher {
+    gcm: LessSafeKey,
+    siphash: Zeroizing<[u8; 16]>,
+}
 
 impl Cipher {
     pub fn new(secret: &Secret) -> Self {
         let key = UnboundKey::new(&AES_128_GCM, &secret.bytes()[..16]);
-        Self(LessSafeKey::new(key.expect("16 bytes are an AES-128 key")))
+        Self {
+            gcm: LessSafeKey::new(key.expect("16 bytes are an AES-128 key")),
+            siphash: Zeroizing::new(std::array::from_fn(|i| secret.bytes()[16 + i])),
+        }
     }
 
     /// Encrypts `text` in place, and also authenticates `associated_data`.
     pub fn seal(&self, counter: u64, associated_data: &[u8], text: &mut [u8]) -> [u8; TAG_LEN] {
         let tag =
-            self.0.seal_in_place_separate_tag(nonce(counter), Aad::from(associated_data), text);
+            self.gcm.seal_in_place_separate_tag(nonce(counter), Aad::from(associated_data), text);
         let tag = tag.expect("a datagram is within GCM's limits");
         tag.as_ref().try_into().expect("a GCM tag is 16 bytes")
     }
@@ -131,25 +144,31 @@ impl Cipher {
     ) -> bool {
         let Some((sealed, tag)) = sealed.split_last_chunk::<TAG_LEN>() else { return false };
         text.resize(sealed.len(), 0);
-        self.0
+        self.gcm
             .open_separate_gather(nonce(counter), Aad::from(associated_data), sealed, tag, text)
             .is_ok()
     }
 
-    /// Authenticates without encrypting: GMAC, truncated to 64 bits.
+    /// Authenticates without encrypting: SipHash, or GMAC truncated to 64 bits.
     pub fn short_tag(&self, counter: u64, bytes: &[u8]) -> [u8; SHORT_TAG_LEN] {
-        let tag = self.seal(counter, bytes, &mut []);
-        std::array::from_fn(|i| tag[i])
+        self.short_tag_with(counter, bytes, [])
     }
 
-    /// The same for `bytes` and eight `unsent` bytes that both sides know. Those are GCM's plaintext,
-    /// so that `bytes` need not be copied to join them.
-    pub fn short_tag_with(
+    /// The same for `bytes` and `unsent` bytes that both sides know. Those are GCM's plaintext, so that
+    /// `bytes` need not be copied to join them. One `counter` must always go with the same `N`.
+    pub fn short_tag_with<const N: usize>(
         &self,
         counter: u64,
         bytes: &[u8],
-        mut unsent: [u8; 8],
+        mut unsent: [u8; N],
     ) -> [u8; SHORT_TAG_LEN] {
+        if bytes.len() <= MAX_SIPHASH_INPUT {
+            let mut hasher = SipHasher24::new_with_key(&self.siphash);
+            [&counter.to_be_bytes(), &unsent[..], bytes]
+                .into_iter()
+                .for_each(|it| hasher.write(it));
+            return hasher.finish().to_le_bytes();
+        }
         let tag = self.seal(counter, bytes, &mut unsent);
         std::array::from_fn(|i| tag[i])
     }

@@ -7,7 +7,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use hawser_codec::Encoder;
 
-use crate::crypto::{KeyPair, Secret, key_exchange};
+use crate::crypto::{Cipher, KeyPair, Secret, key_exchange};
 use crate::handshake::{Agreement, Initiator, Pair};
 use crate::hop::{Answer, Attached, Link, Opening, Request, TrunkServer, sort_relays};
 use crate::protection::{PacketProtection, StreamParameters};
@@ -150,6 +150,15 @@ fn hop_report() -> HopReport {
         controller: CONSOLE,
         recoding: [Some(request), None, None, None],
         ..report
+    }
+}
+
+#[test]
+fn the_length_of_its_input_decides_how_a_tag_is_made() {
+    let cipher = Cipher::new(&Secret::new(key("pool-secret")));
+    for len in [256, 257] {
+        let tag = cipher.short_tag_with(7, &vec![0; len], *b"text");
+        assert_eq!(tag[..], vector(&format!("tag-{len}")));
     }
 }
 

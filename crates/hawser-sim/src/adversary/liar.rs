@@ -10,11 +10,13 @@ use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use base64::Engine;
 use curve25519_dalek::MontgomeryPoint;
 use hawser_proto::PoolSecret;
+use siphasher::sip::SipHasher24;
 
 use super::kind;
 use super::record::{HEAD_LEN, TAG_LEN, records};
 use crate::time::Nanos;
 
+const MAX_SIPHASH_INPUT: usize = 256;
 const HEADER_LEN: usize = 5;
 /// The bit of a header's first byte that is set in a packet towards the responder.
 const TO_RECEIVER: u8 = 8;
@@ -61,7 +63,7 @@ pub struct Liar {
 }
 
 struct HopKey {
-    key: LessSafeKey,
+    key: [u8; 32],
     next_packet_number: u64,
 }
 
@@ -89,7 +91,6 @@ impl Liar {
         let shared = client.mul_clamped(derive(&self.pool_secret, "pool key", &[])).0;
         let secret = derive(&shared, "trunk", &[claims, client_key, cookie]);
         let key = derive(&secret, "key", &[&[u8::from(datagram[0] & TO_RECEIVER == 0)]]);
-        let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, &key[..16]).expect("16 bytes"));
         self.keys.entry(from).or_default().insert(0, HopKey { key, next_packet_number: 0 });
     }
 
@@ -146,7 +147,7 @@ fn derive(key: &[u8], label: &str, parts: &[&[u8]]) -> [u8; 32] {
 }
 
 /// The tag of a datagram to a client, as the specification has it.
-fn tag(key: &LessSafeKey, packet_number: u64, datagram: &[u8]) -> [u8; TAG_LEN] {
+fn tag(key: &[u8; 32], packet_number: u64, datagram: &[u8]) -> [u8; TAG_LEN] {
     let (mut bytes, mut read) = (datagram[..HEAD_LEN].to_vec(), HEAD_LEN);
     for record in records(datagram) {
         let is_lean = [kind::SOURCE, kind::REPAIR].contains(&record.kind);
@@ -155,6 +156,12 @@ fn tag(key: &LessSafeKey, packet_number: u64, datagram: &[u8]) -> [u8; TAG_LEN] 
         read += 4 + record.body.len();
     }
     bytes.extend(&datagram[read..datagram.len() - TAG_LEN]);
+    let (gcm_key, siphash_key) = key.split_last_chunk().expect("16 bytes");
+    if bytes.len() <= MAX_SIPHASH_INPUT {
+        let input = [&packet_number.to_be_bytes(), &bytes[..]].concat();
+        return SipHasher24::new_with_key(siphash_key).hash(&input).to_le_bytes();
+    }
+    let key = LessSafeKey::new(UnboundKey::new(&AES_128_GCM, gcm_key).expect("16 bytes"));
     let mut nonce = [0; 12];
     nonce[4..].copy_from_slice(&packet_number.to_be_bytes());
     let nonce = Nonce::assume_unique_for_key(nonce);
