@@ -27,7 +27,7 @@ pub struct EncodingWindow {
     pub duration: TimeDelta,
     /// The age at which a symbol's last repair is planned. It leaves time to wait behind a frame.
     pub last_chance: TimeDelta,
-    /// How early a repair may be sent, to share a system call with packets that leave anyway.
+    /// How early a repair may be sent, or how late a small copy, to share a system call with packets that leave anyway.
     pub batching: TimeDelta,
     /// The time between two repairs of a frame, allowing for the sources that go before them.
     spacing: TimeDelta,
@@ -38,7 +38,8 @@ impl EncodingWindow {
     /// the clock bound is loose, so it is always left something to send.
     const MIN_DURATION_PARTS: u64 = 8;
     const MIN_MARGIN: TimeDelta = TimeDelta::from_micros(1_500);
-    const MAX_BATCHING: TimeDelta = TimeDelta::from_millis(2);
+    /// The time between two frames of a console with four cameras at 60 frames a second.
+    const MAX_BATCHING: TimeDelta = TimeDelta::from_micros(4_200);
 
     /// `delay` is a small packet's one-way delay. A full one takes `packet_time` longer on each of
     /// the two hops.
@@ -46,7 +47,7 @@ impl EncodingWindow {
         let spacing = packet_time * 2;
         let duration = (max_delay - delay - spacing).max(max_delay / Self::MIN_DURATION_PARTS);
         let margin = (duration / 16).max(Self::MIN_MARGIN).min(duration / 4);
-        let batching = (duration / 8).min(Self::MAX_BATCHING);
+        let batching = (duration / 4).min(Self::MAX_BATCHING);
         Self { duration, last_chance: duration - margin, batching, spacing }
     }
 
@@ -54,8 +55,8 @@ impl EncodingWindow {
     pub fn with_last_chance(last_chance: TimeDelta, packet_time: TimeDelta) -> Self {
         let duration = last_chance + (last_chance / 15).max(Self::MIN_MARGIN);
         let window = Self::new(duration + packet_time * 2, TimeDelta::ZERO, packet_time);
-        // A relay has packets to send more often than a sender, so more of its repairs would leave early.
-        Self { last_chance, batching: window.batching / 2, ..window }
+        // A relay's repairs are the last chance against a long fade, and lose most by leaving early.
+        Self { last_chance, batching: window.batching / 4, ..window }
     }
 
     fn age_at(self, lag: f32) -> TimeDelta {
@@ -109,6 +110,13 @@ impl Interleaver {
     /// Adds the symbol to every branch, so it will be in that many repairs.
     pub fn push_to_all(&mut self, symbol: Symbol, window: EncodingWindow) {
         self.branches.iter_mut().for_each(|branch| branch.push(symbol, window));
+        self.queued += self.branches.len();
+    }
+
+    /// The same, but it waits for packets that leave anyway, for at most [`EncodingWindow::batching`].
+    pub fn push_to_next_send(&mut self, symbol: Symbol, window: EncodingWindow) {
+        let from = symbol.sent_at + window.batching;
+        self.branches.iter_mut().for_each(|branch| branch.queue.push_back((symbol, from)));
         self.queued += self.branches.len();
     }
 

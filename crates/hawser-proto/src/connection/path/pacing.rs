@@ -7,9 +7,11 @@
 use crate::pacer::{ControlBudget, Pacer};
 use crate::{Rate, Time, TimeDelta};
 
-/// How far ahead of its rate a path may get. A video frame then leaves in one or two system calls, and
-/// waits no longer in the link's queue than it would have waited here.
-const BURST: TimeDelta = TimeDelta::from_millis(2);
+/// How far ahead of its rate a path may get. A video frame then leaves in one system call, and waits no
+/// longer in the link's queue than it would have waited here.
+const BURST: TimeDelta = TimeDelta::from_millis(4);
+/// A path that has used its burst goes on when this much of it is left.
+const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
 /// Lower effort may get ahead by only one part in this many of the most urgent stream's slack.
 const LOWER_EFFORT_BURST_PARTS: u64 = 16;
 /// Control packets do not wait for the controller, so they can run ahead of its rate. Beyond this
@@ -109,7 +111,7 @@ impl Pacing {
 
     /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.
     pub fn data_wakeup(&self) -> Time {
-        self.controlled.drained_to(BURST / 4)
+        self.controlled.drained_to(RESUME_AT)
     }
 
     pub fn control_at(&self) -> Time {
