@@ -140,7 +140,8 @@ impl Overload {
         };
         let new = || Period { first_arrival: now - waited, last_batch: now, ..Period::default() };
         let Some(period) = &mut self.period else {
-            self.period = Some(new());
+            // Until it is late it still recodes, and that work says nothing about what it can forward.
+            self.period = self.is_late.then(new);
             return;
         };
         let batch = (now - std::mem::replace(&mut period.last_batch, now)).min(LONGEST_BATCH);
