@@ -46,6 +46,8 @@ pub struct RecvStream {
     progress: VecDeque<(Time, u64)>,
     /// The decoder is to drop the symbols before this one. That may take it several calls.
     forget_before: u64,
+    /// The symbols from this one on are within their deadline until this time.
+    in_time: (u64, Time),
     reassembler: Reassembler,
     /// The symbols in the decoder that FEC has recovered, and whose source has not come since. Ascending.
     decoded: VecDeque<u64>,
@@ -82,6 +84,7 @@ impl RecvStream {
             named: FIRST_NUMBER,
             progress: VecDeque::new(),
             forget_before: FIRST_NUMBER,
+            in_time: (FIRST_NUMBER, Time::default()),
             reassembler: Reassembler::new(&parameters, opened, delivery),
             decoded: VecDeque::new(),
             verdict: Verdict::default(),
@@ -181,12 +184,23 @@ impl RecvStream {
         stats: &mut RecvPathStats,
     ) -> Result<Added, DropReason> {
         let added = self.decoder.add_equation(equation, origins);
-        let oldest = self.reassembler.valid_until(now, equation.span().start, &self.decoder, clock);
         stats.repairs += 1;
         stats.late_repairs +=
-            u64::from(added == Added::Stale || oldest.is_some_and(|until| until < now));
+            u64::from(added == Added::Stale || self.is_late(now, equation.span().start, clock));
         stats.useful_repairs += u64::from(added == Added::Innovative);
         if added == Added::TooCostly { Err(DropReason::OverBudget) } else { Ok(added) }
+    }
+
+    /// Whether a known symbol is past its deadline. An old symbol is seldom in the cache, so this reads it
+    /// only if the last answer does not cover it.
+    fn is_late(&mut self, now: Time, number: u64, clock: &ClockBound) -> bool {
+        let (from, until) = self.in_time;
+        if number >= from && now <= until {
+            return false;
+        }
+        let until = self.reassembler.valid_until(now, number, &self.decoder, clock);
+        self.in_time = until.map_or(self.in_time, |until| (number, until));
+        until.is_some_and(|until| until < now)
     }
 
     fn solve_if_cheap(&mut self) {
