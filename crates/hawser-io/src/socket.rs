@@ -274,6 +274,18 @@ impl Socket {
         })
     }
 
+    /// Makes the kernel drop each new datagram and count it, or ends that. It costs the reader nothing, and
+    /// [`audit_drops`](Self::audit_drops) finds the count.
+    pub fn set_discarding(&self, discarding: bool) -> io::Result<()> {
+        if !discarding {
+            return self.inner.detach_filter();
+        }
+        let code = (libc::BPF_RET | libc::BPF_K) as u16;
+        let mut keep_no_bytes = libc::sock_filter { code, jt: 0, jf: 0, k: 0 };
+        let program = libc::sock_fprog { len: 1, filter: &mut keep_no_bytes };
+        set_option(&self.inner, SOL_SOCKET, libc::SO_ATTACH_FILTER, program)
+    }
+
     /// Gives the group a classic BPF program, which needs no privilege. The kernel's first member gets
     /// the datagrams of index `first`.
     fn steer(&self, count: u32, key: SteeringKey, first: u32) -> io::Result<()> {
@@ -318,6 +330,26 @@ mod tests {
 
     use super::*;
     use crate::Inbox;
+
+    #[test]
+    fn every_discarded_datagram_is_counted_in_its_place() {
+        let options = Options { coalesce: false, ..Options::default() };
+        let mut socket = Socket::bind(([127, 0, 0, 1], 0).into(), &options).unwrap();
+        let (mut inbox, to) = (crate::Inbox::new().unwrap(), socket.local_addr());
+        socket.send([(to, &b"before"[..])]);
+        socket.set_discarding(true).unwrap();
+        socket.send([(to, &b"one of a run"[..]); 10]);
+        assert!(socket.audit_drops().unwrap());
+        socket.recv(&mut inbox).unwrap();
+        assert_eq!((inbox.iter().count(), inbox.dropped_after()), (1, 10));
+
+        socket.send([(to, &b"alone"[..])]);
+        socket.set_discarding(false).unwrap();
+        socket.send([(to, &b"after"[..])]);
+        socket.recv(&mut inbox).unwrap();
+        let read = Vec::from_iter(inbox.iter().map(|it| (it.dropped_before, it.bytes)));
+        assert_eq!(read, [(1, &b"after"[..])]);
+    }
 
     #[test]
     fn after_a_new_send_buffer_a_socket_sends_and_receives_at_the_same_address() {

@@ -17,6 +17,10 @@ use crate::TimeDelta;
 
 /// The time that one connection may use in one turn. A video frame of 100 datagrams fits in it.
 pub const SLICE: TimeDelta = TimeDelta::from_micros(150);
+/// In a long turn every connection needs more, and queueing their datagrams would only add to the thread's work.
+/// So a slice is longer by this many times the mean use of the other connections, in this turn or the last, up to the second figure.
+const FAIR_SHARES: u64 = 4;
+const MAX_EXTRA: TimeDelta = TimeDelta::from_millis(1);
 /// The most bytes that wait for one connection from one socket: as many as the socket holds.
 const QUEUE_BYTES: usize = 4 << 20;
 /// The memory that a queued datagram takes beside its bytes.
@@ -28,6 +32,11 @@ const MAX_SPARES: usize = 1_024;
 pub struct FairQueue<K, L> {
     /// The time that each connection has used in this turn.
     used: FxHashMap<K, TimeDelta>,
+    /// The time that all have used in this turn, and in the last one all but the costliest.
+    total: TimeDelta,
+    last_total: TimeDelta,
+    /// How many connections share the thread.
+    sharers: usize,
     /// Each deferred connection's queues. There is one for each socket, so that a flood on one path
     /// cannot push out the datagrams of another.
     deferred: FxHashMap<K, VecDeque<Queue<L>>>,
@@ -71,6 +80,9 @@ impl<K, L> Default for FairQueue<K, L> {
     fn default() -> Self {
         Self {
             used: FxHashMap::default(),
+            total: TimeDelta::ZERO,
+            last_total: TimeDelta::ZERO,
+            sharers: 0,
             deferred: FxHashMap::default(),
             order: VecDeque::new(),
             spares: Vec::new(),
@@ -81,16 +93,33 @@ impl<K, L> Default for FairQueue<K, L> {
 impl<K: Copy + Eq + Hash, L> FairQueue<K, L> {
     /// Gives every connection that is not deferred a new slice.
     pub fn begin_turn(&mut self) {
-        self.used.clear();
+        let costliest = self.used.drain().map(|(_, used)| used).max().unwrap_or_default();
+        self.last_total = std::mem::take(&mut self.total) - costliest;
+    }
+
+    /// Says how many connections the thread has. Until this is called, a slice is never made longer.
+    pub fn set_sharers(&mut self, count: usize) {
+        self.sharers = count;
     }
 
     /// Counts time that a connection has used, and defers the connection if that ends its slice.
     pub fn charge(&mut self, connection: K, time: TimeDelta) {
         let used = self.used.entry(connection).or_default();
-        *used = *used + time;
-        if *used >= SLICE {
+        (*used, self.total) = (*used + time, self.total + time);
+        if *used < SLICE {
+            return;
+        }
+        let others = ((self.total - *used).max(self.last_total) * FAIR_SHARES).as_nanos();
+        let extra = TimeDelta::from_nanos(others.checked_div(self.sharers as u64).unwrap_or(0));
+        if *used >= SLICE + extra.min(MAX_EXTRA) {
             self.defer(connection);
         }
+    }
+
+    /// Defers a connection, and gives it no more time in this turn.
+    pub fn end_slice(&mut self, connection: K) {
+        self.used.insert(connection, SLICE);
+        self.defer(connection);
     }
 
     /// Defers a connection, unless it is deferred already.
@@ -208,6 +237,24 @@ mod tests {
         assert_eq!([(); 4].map(|()| fair.next_connection().unwrap()), ['b', 'c', 'b', 'c']);
         fair.remove('b');
         assert_eq!([(); 2].map(|()| fair.next_connection().unwrap()), ['c', 'c']);
+    }
+
+    #[test]
+    fn a_slice_grows_with_what_the_others_use_and_not_with_its_own_use() {
+        let mut fair = FairQueue::<u32, ()>::default();
+        fair.set_sharers(4);
+        (0..4).for_each(|connection| fair.charge(connection, SLICE / 2));
+        fair.begin_turn();
+        (0..4).for_each(|connection| fair.charge(connection, SLICE * 2));
+        assert!(!fair.is_busy());
+
+        fair.charge(0, SLICE * 100);
+        fair.remove(0);
+        fair.begin_turn();
+        fair.charge(0, SLICE * 5);
+        fair.begin_turn();
+        fair.charge(0, SLICE);
+        assert!(fair.is_deferred(0));
     }
 
     #[test]

@@ -18,6 +18,8 @@ const BATCHES: usize = 8;
 pub(super) struct Intake {
     log: StreamLog,
     pub failures: Failures,
+    /// They are not while the socket drops the datagrams of a paused stream.
+    pub drops_are_failures: bool,
     /// Refused messages that are not in the log yet. A line for each would flood it.
     unlogged: Option<(u64, SendError)>,
 }
@@ -32,7 +34,7 @@ pub(super) struct Submit<'a, 'b> {
 
 impl Intake {
     pub fn new(log: StreamLog) -> Self {
-        Self { log, failures: Failures::default(), unlogged: None }
+        Self { log, failures: Failures::default(), drops_are_failures: true, unlogged: None }
     }
 
     /// With GRO the kernel counts a dropped run as one, and the rest would be silently missing.
@@ -78,7 +80,7 @@ impl Intake {
         if dropped > 0 {
             match sink.skip(now, dropped.into()) {
                 Ok(first) => {
-                    self.failures.lost += u64::from(dropped);
+                    self.failures.lost += if self.drops_are_failures { dropped.into() } else { 0 };
                     self.log.write(StreamEvent::shed(first, dropped.into()));
                 }
                 Err(why) => self.refuse(dropped.into(), why),

@@ -76,9 +76,11 @@ pub struct Connection {
     wall: Option<WallOffset>,
     events: EventQueue,
     /// The longest that a message has waited to get here, since the endpoint last asked.
-    message_wait: TimeDelta,
+    message_wait: Option<TimeDelta>,
     /// When a path next has something to send.
     transmit_at: Option<Time>,
+    /// Something has happened since the last transmission that may need another.
+    has_changed: bool,
     /// Buffers for the control frames of one packet: as bytes, and those about streams as values.
     frames: Vec<u8>,
     stream_frames: Vec<StreamFrame>,
@@ -126,8 +128,9 @@ impl Connection {
             claims: ClockClaims::new(&config.paths, config.role),
             wall: None,
             events: EventQueue::default(),
-            message_wait: TimeDelta::ZERO,
+            message_wait: None,
             transmit_at: None,
+            has_changed: true,
             frames: Vec::new(),
             stream_frames: Vec::new(),
             entropy,
@@ -188,7 +191,7 @@ impl Connection {
             return Err(SendError::TooLong);
         }
         self.note_message(now, stream);
-        self.message_wait = self.message_wait.max(now - sent_at);
+        self.message_wait = self.message_wait.max(Some(now - sent_at));
         let session = self.session.as_ref().ok_or(SendError::NoEpoch)?;
         self.senders.send(now, stream, sent_at.min(now), message, &session.paths)
     }
@@ -197,7 +200,7 @@ impl Connection {
     /// Returns the first number.
     pub fn skip(&mut self, now: Time, stream: StreamId, count: u64) -> Result<Seq, SendError> {
         self.note_message(now, stream);
-        self.senders.skip(stream, count)
+        self.senders.skip(now, stream, count)
     }
 
     /// Keeps the connection busy until the peer has had time to report the message as lost.
@@ -294,9 +297,22 @@ impl Connection {
 
     /// When to poll again, if no message or datagram comes first.
     pub fn next_wakeup(&self) -> Time {
-        let deliver_at = self.receivers.next_poll();
-        let times = [self.transmit_at, deliver_at.filter(|_| self.session.is_some())];
-        times.into_iter().flatten().fold(self.activity.next_tick(), Time::min)
+        let deliver_at = self.receivers.next_poll().filter(|_| self.session.is_some());
+        deliver_at.into_iter().fold(self.next_transmit(), Time::min)
+    }
+
+    /// Call it for each change that may give it something to send. Most packets make no such change.
+    pub(crate) fn transmit_at_once(&mut self) {
+        self.has_changed = true;
+    }
+
+    /// Whether [`poll_transmit`](Self::poll_transmit) may have anything to do.
+    pub(crate) fn may_transmit(&self, now: Time) -> bool {
+        self.has_changed || self.next_transmit() <= now
+    }
+
+    fn next_transmit(&self) -> Time {
+        self.transmit_at.into_iter().fold(self.activity.next_tick(), Time::min)
     }
 
     /// Sets the wall clock's offset. Call this at the start, once a second, and at once after a

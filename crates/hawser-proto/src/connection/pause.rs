@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::wire::packet::DataPacket;
-use crate::{Alarm, Priority, TimeDelta};
+use crate::{Alarm, Priority, StreamId, Time, TimeDelta};
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct MessageCounts {
@@ -21,6 +21,12 @@ impl Connection {
             self.events.alarm(Alarm::Overloaded);
         }
         (self.senders.paused_from, self.receivers.paused_from) = (priority, priority);
+    }
+
+    /// Whether either end is overloaded, and has paused a stream that this end sends. Its messages need not be
+    /// read then: it is enough to [`skip`](Self::skip) them, at least once in 20 ms.
+    pub fn is_paused(&self, now: Time, stream: StreamId) -> bool {
+        self.senders.is_paused(now, stream)
     }
 
     /// Whether this end has paused the streams of this priority.
@@ -52,7 +58,7 @@ impl Connection {
     }
 
     /// The longest that a message has waited between its application and here, since the last call.
-    pub(crate) fn take_message_wait(&mut self) -> TimeDelta {
-        std::mem::take(&mut self.message_wait)
+    pub(crate) fn take_message_wait(&mut self) -> Option<TimeDelta> {
+        self.message_wait.take()
     }
 }

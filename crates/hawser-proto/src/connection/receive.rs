@@ -5,11 +5,11 @@ use super::path::Packet;
 use super::responder::Situation;
 use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
 use crate::hop::{Arrival, Trunks};
-use crate::wire::control::{Control, StreamFrame};
+use crate::wire::control::{Control, HandoverFrames, StreamFrame};
 use crate::wire::packet::{DataPacket, RecodedPacket};
 use crate::wire::trunk::{Record, Records, counted_size};
 use crate::wire::{Header, Kind};
-use crate::{Console, DropReason, Envelope, Received, Role, Time};
+use crate::{Console, DropReason, Envelope, Received, Role, TICK, Time};
 
 impl Connection {
     /// Handles a datagram that opens a trunk, or that answers such a one.
@@ -22,7 +22,7 @@ impl Connection {
     ) -> Result<(), DropReason> {
         let hop = self.hops.get_mut(header.path).ok_or(DropReason::UnknownConnection)?;
         let outcome = hop.link.handle_opening(now, header, received, trunks);
-        self.wake_if_asked(now, header.path);
+        self.answer_hop(now, header.path);
         outcome
     }
 
@@ -54,7 +54,7 @@ impl Connection {
         let hop = self.hops.get_mut(path).ok_or(DropReason::UnknownConnection)?;
         let outcome = hop.link.handle_record(now, arrival, record, trunks);
         let Ok(Some(console)) = outcome else {
-            self.wake_if_asked(now, path);
+            self.answer_hop(now, path);
             return outcome.map(drop);
         };
         let Record { head, body } = record;
@@ -64,6 +64,9 @@ impl Connection {
             congested: head.congested || envelope.congested,
         };
         hop.stats.recv.bytes += if arrival.is_duplicate { 0 } else { packet.size as u64 };
+        if matches!(head.kind, Kind::Initiation | Kind::Response) {
+            self.transmit_at_once();
+        }
         let outcome = match head.kind {
             Kind::Initiation => self.handle_initiation(now, (path, console), body),
             Kind::Response => self.handle_response(now, path, body),
@@ -78,7 +81,9 @@ impl Connection {
         outcome
     }
 
-    fn wake_if_asked(&mut self, now: Time, path: usize) {
+    /// Call it after a packet of the hop itself.
+    fn answer_hop(&mut self, now: Time, path: usize) {
+        self.transmit_at_once();
         if self.hops[path].link.take_wake_request() {
             self.search.restart(now);
             self.keep_busy(now, BUSY_AFTER_CHANGE);
@@ -153,6 +158,7 @@ impl Connection {
             && let Some(agreement) = responder.confirm(situation, (path, console), body)
         {
             self.start_session(now, agreement);
+            self.transmit_at_once();
             self.hops.iter_mut().for_each(|hop| hop.link.set_controller(console));
             self.report_controller(Some(console));
         }
@@ -173,6 +179,7 @@ impl Connection {
         if self.config.role == Role::Responder && !link.arrived_via_active_relay() {
             link.follow();
             path.incoming.set_relay(link.next_hop());
+            self.transmit_at_once();
         }
     }
 
@@ -181,7 +188,15 @@ impl Connection {
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let control = Control::parse(&self.frames, &mut self.stream_frames)?;
         let was_confirmed = session.confirmed;
+        // An end that only receives has no use for a report before its next tick.
+        let is_routine = was_confirmed
+            && !(self.activity.is_idle() || self.activity.is_busy(now) || self.senders.any_awake())
+            && (control.interval, control.report_every) == (TICK, TICK)
+            && control.handover == HandoverFrames::default();
         session.handle_control(now, path, &control, self.wall, &mut self.events);
+        if !is_routine {
+            self.transmit_at_once();
+        }
         if control.busy {
             self.activity.keep_awake(now);
         }

@@ -19,6 +19,7 @@ const MARKS_AT_RISK: f64 = 0.01;
 impl Connection {
     /// Sends whatever is due and the paths have room for.
     pub(crate) fn poll_transmit(&mut self, now: Time, trunks: &mut Trunks) {
+        self.has_changed = false;
         self.send_due(now, trunks);
         self.hops.iter_mut().for_each(|hop| hop.link.seal(trunks));
     }

@@ -8,28 +8,39 @@ use crate::connection::MessageCounts;
 use crate::{Priority, Time, TimeDelta};
 
 /// The load is measured over intervals of at least this long.
-pub(super) const INTERVAL: TimeDelta = TimeDelta::from_millis(50);
-/// A turn is behind if some of its input has waited for longer than this.
-const MAX_WAIT: TimeDelta = TimeDelta::from_millis(15);
+const INTERVAL: TimeDelta = TimeDelta::from_millis(25);
+/// The time over which the busy share and the rates of messages are averaged. Frames make one interval uneven.
+const MEMORY: TimeDelta = TimeDelta::from_millis(100);
+/// An interval is *behind* if its standing wait is longer than this, or if a socket has overflowed.
+pub(super) const MAX_WAIT: TimeDelta = TimeDelta::from_millis(15);
 /// From this wait on it is *slow*. A thread that keeps up can be that, so it costs only low priority.
-const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
-/// An interval is behind, or slow, if such turns fill this share of it.
-const BEHIND_SHARE: f64 = 0.7;
+pub(super) const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
+/// A slower growth of the wait is taken for noise.
+const MIN_GROWTH: f64 = 0.02;
 /// A connection is *starved* once it has been deferred for more intervals than this, without a break.
-const STARVED_AFTER: u32 = 4;
+const STARVED_AFTER: u32 = 8;
 /// With more than this many refused packets for each step of work, the thread is being flooded.
 const FLOOD_SHARE: f64 = 0.25;
 /// After so many intervals behind, data that has waited this long is dropped unread. Otherwise the
-/// queue would grow until everything was late, including the reports of losses.
-const SHED_FROM: u32 = 2;
-const SHED_AFTER: TimeDelta = TimeDelta::from_millis(20);
+/// queue would grow until the reports of losses were late too. Senders take such drops for loss on their
+/// paths and answer with more repairs, so this is a last resort.
+const SHED_FROM: u32 = 4;
+const SHED_AFTER: TimeDelta = TimeDelta::from_millis(50);
 
 /// A thread's load, as of the end of the last interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Load {
     /// The share of the time that it is busy, over the last few intervals.
     pub busy: f64,
-    /// How many intervals in a row it has been behind. A stall of any length is only one.
+    /// The *standing wait*: how long the oldest input had waited, in the turn in which that was least.
+    /// A burst or a stall does not raise it, unless a queue stays behind (as in CoDel, RFC 8289).
+    pub wait: TimeDelta,
+    /// How fast that has grown in the last interval. It is the share of its input that the thread cannot keep
+    /// up with, and is negative while it catches up.
+    pub growth: f64,
+    /// How many intervals in a row it has grown. A stall of any length is only one.
+    pub growing_for: u32,
+    /// How many intervals in a row it has been behind.
     pub behind_for: u32,
     /// The same for being slow.
     pub slow_for: u32,
@@ -42,14 +53,13 @@ pub(super) struct Load {
 #[derive(Default)]
 pub(super) struct Meter {
     began: Time,
-    /// The time in all turns, in those that were behind, and in those that were slow.
+    /// The time in all turns.
     busy: TimeDelta,
-    behind: TimeDelta,
-    slow: TimeDelta,
     /// The part of `busy` that went to starved connections. They only use up what is left.
     spare: TimeDelta,
-    turn_is_behind: bool,
-    turn_is_slow: bool,
+    /// The longest wait in the present turn, if it has had input, and the least such of all its turns.
+    turn_wait: Option<TimeDelta>,
+    standing_wait: Option<TimeDelta>,
     /// The packets that connections have taken in and the times that they were served.
     steps: u64,
     /// The packets that a full socket dropped, and those that the endpoint shed.
@@ -76,7 +86,6 @@ impl Endpoint {
     /// Says how many datagrams a path's socket has dropped for want of room. With a small buffer, that is
     /// the only sign of an overload.
     pub fn note_overflow(&mut self, datagrams: u64) {
-        self.meter.turn_is_behind |= datagrams > 0;
         self.meter.overflowed += datagrams;
     }
 
@@ -95,6 +104,14 @@ impl Endpoint {
         sheds
     }
 
+    /// Call it for each input that leaves a deferred connection's queue. If many are deferred, the sockets are
+    /// emptied and the thread's queue is here. A few may only be costly, or hostile.
+    pub(super) fn note_deferred_wait(&mut self, input: Input) {
+        if self.fair_queue.deferred_count() > (self.unpaused_count() / 4).max(2) {
+            self.meter.note_wait(self.clock - input.envelope().arrived);
+        }
+    }
+
     /// Call it after each slice of a deferred connection.
     pub(super) fn note_slice(&mut self, handle: ConnectionHandle, time: TimeDelta) {
         let load = &mut self.slots[handle.0].load;
@@ -109,23 +126,23 @@ impl Endpoint {
     pub(super) fn measure_turn(&mut self) -> Option<TimeDelta> {
         let (meter, turn) = (&mut self.meter, self.clock - self.turn_began);
         meter.busy = meter.busy + turn;
-        if std::mem::take(&mut meter.turn_is_slow) {
-            meter.slow = meter.slow + turn;
-        }
-        if std::mem::take(&mut meter.turn_is_behind) {
-            meter.behind = meter.behind + turn;
-        }
+        meter.standing_wait = meter.standing_wait.into_iter().chain(meter.turn_wait.take()).min();
         let interval = Some(self.clock - meter.began).filter(|&it| it >= INTERVAL)?;
         let dropped = self.drops.overflowed + self.drops.refused().map(|it| it.1).sum::<u64>();
         let next = Meter { began: self.clock, dropped_before: dropped, ..Meter::default() };
-        let Meter { busy, behind, slow, spare, steps, overflowed, shed, dropped_before, .. } =
+        let Meter { busy, spare, standing_wait, steps, overflowed, shed, dropped_before, .. } =
             std::mem::replace(meter, next);
-        let is_behind = behind >= interval.scaled(BEHIND_SHARE);
-        let is_slow = slow >= interval.scaled(BEHIND_SHARE);
+        let (old, wait) = (self.load, standing_wait.unwrap_or_default());
+        let share = |time: TimeDelta| time.as_secs_f64() / interval.as_secs_f64();
+        let count = |count: u32, is_so: bool| if is_so { count.saturating_add(1) } else { 0 };
+        let growth = share(wait) - share(old.wait);
         self.load = Load {
-            slow_for: if is_slow { self.load.slow_for.saturating_add(1) } else { 0 },
-            busy: (self.load.busy + (busy - spare).as_secs_f64() / interval.as_secs_f64()) / 2.0,
-            behind_for: if is_behind { self.load.behind_for.saturating_add(1) } else { 0 },
+            busy: old.busy + weight(interval) * (share(busy - spare) - old.busy),
+            wait,
+            growth,
+            growing_for: count(old.growing_for, growth >= MIN_GROWTH),
+            behind_for: count(old.behind_for, wait > MAX_WAIT || overflowed > 0),
+            slow_for: count(old.slow_for, wait > SLOW_WAIT),
             unread: (overflowed + shed) as f64 / (overflowed + shed + steps).max(1) as f64,
             is_flooded: (dropped - dropped_before - shed) as f64 > FLOOD_SHARE * steps as f64,
         };
@@ -137,8 +154,6 @@ impl Endpoint {
         for (slot, Slot { connection, load, .. }) in &mut self.slots {
             let (messages, since) =
                 (connection.messages_by_priority(), self.clock - load.counted_at);
-            // Frames make one interval's count uneven, so it is averaged with the earlier ones.
-            let weight = (since.as_secs_f64() / (2.0 * INTERVAL.as_secs_f64())).min(1.0);
             let rate_of = |new: u64, old: u64| new.saturating_sub(old) as f64 / since.as_secs_f64();
             for (index, priority) in Priority::ALL.into_iter().enumerate() {
                 let (new, old) = (messages[index], load.messages[index]);
@@ -152,7 +167,7 @@ impl Endpoint {
                 };
                 let latest =
                     rate_of(new.handled, old.handled) + rate_of(new.lost, old.lost).min(most_lost);
-                load.rates[index] += weight * (latest - load.rates[index]);
+                load.rates[index] += weight(since) * (latest - load.rates[index]);
                 if !is_paused {
                     load.running_rates[index] = load.rates[index];
                 }
@@ -164,6 +179,11 @@ impl Endpoint {
     }
 }
 
+/// The weight of a measurement over this time, in an average over the last [`MEMORY`].
+fn weight(time: TimeDelta) -> f64 {
+    (time.as_secs_f64() / MEMORY.as_secs_f64()).min(1.0)
+}
+
 impl Meter {
     /// Counts a packet that a connection has taken in, or one time that it was served.
     pub fn count_step(&mut self) {
@@ -172,8 +192,7 @@ impl Meter {
 
     /// Notes that a datagram or a message had waited for so long when the thread got to it.
     pub fn note_wait(&mut self, waited: TimeDelta) {
-        self.turn_is_behind |= waited > MAX_WAIT;
-        self.turn_is_slow |= waited > SLOW_WAIT;
+        self.turn_wait = self.turn_wait.max(Some(waited));
     }
 }
 

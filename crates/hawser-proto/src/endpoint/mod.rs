@@ -131,7 +131,9 @@ impl Endpoint {
     /// A connection, to change. The next call of [`serve`](Self::serve) serves it.
     pub fn connection_mut(&mut self, handle: ConnectionHandle) -> &mut Connection {
         self.list(handle);
-        &mut self.slots[handle.0].connection
+        let connection = &mut self.slots[handle.0].connection;
+        connection.transmit_at_once();
+        connection
     }
 
     /// Changes a path's socket, and its pool, token or address. The streams' epochs continue. Returns
@@ -144,11 +146,10 @@ impl Endpoint {
         socket: usize,
         route: Route,
     ) -> usize {
-        self.list(handle);
+        let old = self.connection_mut(handle).sockets().nth(path);
         let connection = &mut self.slots[handle.0].connection;
-        let old = connection.sockets().nth(path).expect("the connection has this path");
         connection.set_route(now, (path, socket), route, &mut self.trunks);
-        old
+        old.expect("the connection has this path")
     }
 
     /// Sets a connection's wall offset: at the start, once a second, and at once after a step of the wall

@@ -9,41 +9,48 @@
 
 use std::cmp::Reverse;
 
-use super::load::Load;
+use super::load::{Load, MAX_WAIT, SLOW_WAIT};
 use super::{ConnectionHandle, Endpoint, Slot};
 use crate::{Priority, Time, TimeDelta};
 
-/// Streams are paused once the thread has been behind for so many intervals.
-const PAUSE_AFTER: u32 = 4;
+/// Streams are paused if the standing wait is growing, and would pass the limit within this time. A pause
+/// at a receiver takes about that long to have its effect.
+const FORECAST: TimeDelta = TimeDelta::from_millis(75);
+/// A shorter wait costs fewer messages than a pause would. The limit is [`MAX_WAIT`] instead if streams are paused
+/// already, and [`SLOW_WAIT`] if some that run have low priority.
+const WAIT_LIMIT: TimeDelta = TimeDelta::from_millis(25);
+/// They are also paused once the thread has been behind for so many intervals.
+const PAUSE_AFTER: u32 = 8;
+/// The connections' rates are measured from this standing wait on.
+const WATCH_FROM: TimeDelta = TimeDelta::from_millis(3);
 /// Fewer messages than this fill no thread. If it is behind all the same, the cause is its host or other
 /// work, and a pause would only lose more.
 const MIN_FULL_RATE: f64 = 4_000.0;
 /// A pause has had its effect after so many intervals, since it takes a round trip.
-const PAUSE_TAKES: u32 = 3;
+const PAUSE_TAKES: u32 = 5;
 /// The same for a resumption, which the sender notices only by the lack of Pause frames.
-const RESUME_TAKES: u32 = 4;
+const RESUME_TAKES: u32 = 8;
 /// How long a starved connection is given to catch up, before more of its streams are paused.
 const CATCH_UP: TimeDelta = TimeDelta::from_millis(200);
-/// The share of the messages that the first step pauses. Each step doubles it, up to the second figure.
-/// A step is larger if the thread leaves more of its packets unread, up to the third.
-const FIRST_STEP: f64 = 1.0 / 8.0;
-const LARGEST_DOUBLED_STEP: f64 = 1.0 / 3.0;
-const LARGEST_STEP: f64 = 1.0 / 2.0;
+/// A step pauses the share of the messages that the thread cannot keep up with, and this share of the rest,
+/// so that it catches up. It never pauses more than the second figure.
+const CATCH_UP_SHARE: f64 = 0.12;
+const LARGEST_STEP: f64 = 0.6;
 /// Streams resume until the thread is expected to be this busy.
 const TARGET_LOAD: f64 = 0.93;
 /// While a thread is full, it pauses more streams at this load, before it falls behind again. What a
 /// stream costs rises for seconds after an overload, as its sender regains trust in its paths.
-const MAX_LOAD: f64 = 0.99;
+const MAX_LOAD: f64 = 0.98;
 /// While streams are paused, turns begin no more often than this. With short turns a thread is always busy long
 /// before it is full, because each turn has a fixed cost. Its load would then show no room to resume them.
 const OVERLOADED_TURN: TimeDelta = TimeDelta::from_millis(4);
 /// Below this load the fixed costs hide what a message costs, so the thread's capacity is not known.
 const LOW_LOAD: f64 = 0.5;
-/// A resumption has failed if the thread falls behind within this time. The next then needs a load that
-/// is lower by the margin, and that limit rises again by so much in each second.
-const TRIAL: TimeDelta = TimeDelta::from_millis(1_000);
-const RETRY_MARGIN: f64 = 0.05;
-const RETRY_RISE: f64 = 0.025;
+/// Each step that pauses streams lowers the target load by the first figure, down to the second. It rises
+/// again by the third in each second.
+const TARGET_FALL: f64 = 0.03;
+const LOWEST_TARGET: f64 = 0.8;
+const TARGET_RISE: f64 = 0.1;
 
 /// The streams that one thread has paused.
 #[derive(Default)]
@@ -54,12 +61,9 @@ pub(super) struct Overload {
     is_full: bool,
     /// How many intervals have passed since streams were last paused or resumed.
     unchanged_for: u32,
-    /// The share of the messages that the last step paused, or zero if the thread has caught up since.
-    step: f64,
     /// The rate that would fill the thread.
     capacity: f64,
-    last_resumption: Option<Resumption>,
-    /// How far below [`TARGET_LOAD`] the load must be for streams to resume.
+    /// How far below [`TARGET_LOAD`] the target is now.
     caution: f64,
 }
 
@@ -68,14 +72,6 @@ pub(super) struct Overload {
 struct Class {
     handle: ConnectionHandle,
     priority: Priority,
-}
-
-#[derive(Clone, Copy)]
-struct Resumption {
-    at: Time,
-    /// The thread's load before it, and the rate that it added.
-    busy: f64,
-    rate: f64,
 }
 
 /// When a connection last had streams paused, and resumed.
@@ -93,16 +89,21 @@ impl Endpoint {
         has_paused.then_some(self.turn_began + OVERLOADED_TURN)
     }
 
+    /// About how many connections have no streams paused.
+    pub(super) fn unpaused_count(&self) -> usize {
+        self.slots.len().saturating_sub(self.overload.paused.len())
+    }
+
     /// Call it at the end of each turn.
     pub(super) fn watch_load(&mut self) {
         let Some(interval) = self.measure_turn() else { return };
         let overload = &mut self.overload;
         overload.unchanged_for = overload.unchanged_for.saturating_add(1);
-        overload.caution = (overload.caution - RETRY_RISE * interval.as_secs_f64()).max(0.0);
+        overload.caution = (overload.caution - TARGET_RISE * interval.as_secs_f64()).max(0.0);
         overload.is_full &= !overload.paused.is_empty();
         // An endpoint that has time to spare does not visit its connections.
         if self.load.behind_for > 0
-            || self.load.slow_for > 0
+            || self.load.wait > WATCH_FROM
             || self.fair_queue.is_busy()
             || !overload.paused.is_empty()
         {
@@ -113,26 +114,37 @@ impl Endpoint {
     }
 
     fn pause_or_resume(&mut self) {
-        let Load { busy, behind_for, slow_for, unread, is_flooded } = self.load;
+        let Load { busy, wait, growth, growing_for, behind_for, slow_for, unread, is_flooded } =
+            self.load;
         let running = self.running();
         let starved = self.starved(&running);
         let has_low = running.iter().any(|class| class.priority == Priority::Low);
-        let is_behind = (behind_for >= PAUSE_AFTER
-            || (has_low && slow_for >= PAUSE_AFTER)
-            || is_widespread(&starved, &running))
+        let limit = match (has_low, self.overload.is_full) {
+            (true, _) => SLOW_WAIT,
+            (false, true) => MAX_WAIT,
+            (false, false) => WAIT_LIMIT,
+        };
+        let forecast = wait + FORECAST.scaled(growth) - FORECAST.scaled(-growth);
+        let stays_behind = (behind_for >= PAUSE_AFTER && (forecast > MAX_WAIT || unread > 0.0))
+            || (has_low && slow_for >= PAUSE_AFTER);
+        let is_behind = ((growing_for >= 2 && forecast > limit) || stays_behind)
             && self.total_rate(&running) >= MIN_FULL_RATE;
         self.overload.is_full |= is_behind;
         let late = if is_behind { &running } else { &starved };
         // In a flood, pausing would only finish the attacker's work.
         let may_pause = self.overload.unchanged_for >= PAUSE_TAKES && !is_flooded;
         if may_pause && !late.is_empty() {
-            let late_rate = self.total_rate(late);
-            let rate = self.overload.next_step(self.clock, late_rate, unread);
+            let excess = growth.max(unread);
+            let share = (excess + CATCH_UP_SHARE * (1.0 - excess)).min(LARGEST_STEP);
+            let rate = share * self.total_rate(late);
+            self.overload.lower_target();
             // On a full thread, a connection starves because of the others, so priority decides among all.
             self.pause(if self.overload.is_full { &running } else { late }, rate, &running);
         } else if may_pause && self.overload.is_full && busy > MAX_LOAD {
-            self.pause(&running, (busy - TARGET_LOAD) * self.total_rate(&running), &running);
-        } else if self.overload.unchanged_for >= RESUME_TAKES && behind_for == 0 {
+            self.overload.lower_target();
+            let rate = (busy - self.overload.target()) * self.total_rate(&running);
+            self.pause(&running, rate, &running);
+        } else if self.overload.unchanged_for >= RESUME_TAKES && behind_for + slow_for == 0 {
             let running_rate = self.total_rate(&running);
             let room = self.overload.room(busy, running_rate);
             if self.resume(room) {
@@ -212,8 +224,7 @@ impl Endpoint {
         }
         let paused = self.overload.paused.len();
         if paused < before {
-            let resumption = Resumption { at: self.clock, busy: self.load.busy, rate };
-            (self.overload.last_resumption, self.overload.unchanged_for) = (Some(resumption), 0);
+            self.overload.unchanged_for = 0;
             tracing::debug!(paused, "resumed streams");
         }
         paused < before
@@ -248,33 +259,24 @@ impl Endpoint {
     }
 }
 
-/// Whether so many connections are `starved` that the thread is full. A few may only be costly, or hostile.
-fn is_widespread(starved: &[Class], running: &[Class]) -> bool {
-    let connections = |classes: &[Class]| classes.chunk_by(|a, b| a.handle == b.handle).count();
-    connections(starved) > (connections(running) / 4).max(2)
-}
-
 impl Overload {
     pub fn remove(&mut self, handle: ConnectionHandle) {
         self.paused.retain(|class| class.handle != handle);
     }
 
-    /// The rate to pause next, of the `late_rate`. The first step after a resumption only takes that back.
-    fn next_step(&mut self, now: Time, late_rate: f64, unread: f64) -> f64 {
-        if let Some(failed) = self.last_resumption.take().filter(|it| now - it.at < TRIAL) {
-            self.caution = TARGET_LOAD - failed.busy + RETRY_MARGIN;
-            return failed.rate;
-        }
-        self.step = (2.0 * self.step).clamp(FIRST_STEP, LARGEST_DOUBLED_STEP);
-        self.step.max(unread).min(LARGEST_STEP) * late_rate
+    fn target(&self) -> f64 {
+        TARGET_LOAD - self.caution
+    }
+
+    fn lower_target(&mut self) {
+        self.caution = (self.caution + TARGET_FALL).min(TARGET_LOAD - LOWEST_TARGET);
     }
 
     /// The rate that may be added to a thread that has caught up, and is so `busy` with `running_rate`.
     fn room(&mut self, busy: f64, running_rate: f64) -> f64 {
-        self.step = 0.0;
         if busy > LOW_LOAD {
             self.capacity = running_rate / busy;
         }
-        if busy <= TARGET_LOAD - self.caution { self.capacity * (TARGET_LOAD - busy) } else { 0.0 }
+        self.capacity * (self.target() - busy).max(0.0)
     }
 }

@@ -16,6 +16,13 @@ pub enum Input {
     Record((usize, Arrival, Envelope), RecordHead),
 }
 
+impl Input {
+    pub fn envelope(self) -> Envelope {
+        let (Self::Opening(_, envelope) | Self::Record((.., envelope), _)) = self;
+        envelope
+    }
+}
+
 impl Endpoint {
     /// Takes in datagrams, all of which were read from their sockets before this call. If anything is
     /// dropped, returns the first reason. All are counted in [`drops`](Self::drops).
@@ -101,8 +108,8 @@ impl Endpoint {
         bytes: &[u8],
     ) -> Result<(), DropReason> {
         if self.fair_queue.is_deferred(handle) {
-            let (Input::Opening(_, envelope) | Input::Record((.., envelope), _)) = input;
-            self.drops.overflowed += self.fair_queue.push(handle, envelope.socket, input, bytes);
+            let socket = input.envelope().socket;
+            self.drops.overflowed += self.fair_queue.push(handle, socket, input, bytes);
             self.clock = driver.now();
             return Ok(());
         }

@@ -22,6 +22,7 @@ impl Endpoint {
     pub fn begin_turn(&mut self, now: Time) {
         (self.turn_began, self.clock) = (now, now);
         self.fair_queue.begin_turn();
+        self.fair_queue.set_sharers(self.unpaused_count());
     }
 
     /// Lets `feed` give a connection the messages of all its streams, and transmits them at once, while
@@ -36,7 +37,7 @@ impl Endpoint {
         let _span = driver.span(handle).entered();
         let connection = &mut self.slots[handle.0].connection;
         feed(driver, connection);
-        self.meter.note_wait(connection.take_message_wait());
+        connection.take_message_wait().into_iter().for_each(|it| self.meter.note_wait(it));
         self.transmit(driver.now(), handle);
         let connection = &self.slots[handle.0].connection;
         self.timers.set(handle.0, Some(connection.next_wakeup()));
@@ -89,7 +90,7 @@ impl Endpoint {
             return;
         }
         if !self.serve_connection(driver, handle) {
-            self.fair_queue.charge(handle, SLICE);
+            self.fair_queue.end_slice(handle);
         }
         self.charge(driver, handle);
         self.flush_if_full(driver);
@@ -99,7 +100,9 @@ impl Endpoint {
     /// has stopped at its limit of work for one poll.
     fn serve_connection(&mut self, driver: &mut impl Driver, handle: ConnectionHandle) -> bool {
         let _span = driver.span(handle).entered();
-        self.transmit(self.clock, handle);
+        if self.slots[handle.0].connection.may_transmit(self.clock) {
+            self.transmit(self.clock, handle);
+        }
         let connection = &mut self.slots[handle.0].connection;
         driver.take_events(handle, connection);
         self.timers.set(handle.0, Some(connection.next_wakeup()));
@@ -133,6 +136,7 @@ impl Endpoint {
         let until = self.clock + SLICE;
         if !std::mem::take(&mut self.slots[handle.0].needs_serving) {
             while let Some((input, bytes)) = self.fair_queue.pop(handle) {
+                self.note_deferred_wait(input);
                 if self.sheds(handle, input) {
                     continue;
                 }

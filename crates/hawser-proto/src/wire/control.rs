@@ -55,7 +55,7 @@ pub struct Control {
 }
 
 /// The frames about who is in control.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HandoverFrames {
     /// From the responder: its term, which has risen since the handshake.
     pub term: Option<Term>,

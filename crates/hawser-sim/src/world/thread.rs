@@ -308,7 +308,10 @@ impl ThreadDriver<'_, '_> {
         for &stream in &self.apps.connections[self.ends[host].connection].streams {
             let (now, stream) = (self.true_time(), &mut self.apps.streams[stream]);
             let end = &mut self.ends[host].streams[stream.place];
-            let read = end.ingress.waiting.len() as f64;
+            // A gateway lets the kernel drop a paused stream's messages, and reads only their count.
+            let clock = self.core.clock.read(now.at);
+            let is_paused = end.id.is_some_and(|id| connection.is_paused(clock, id));
+            let read = if is_paused { 1.0 } else { end.ingress.waiting.len() as f64 };
             let sealed = stream.send_waiting(now, &self.core.clock, end, connection) as f64;
             self.spend(read * self.core.keys.read_us + sealed * self.core.keys.message_us);
         }

@@ -71,6 +71,10 @@ pub trait Adapter: Send {
     /// If `empty_at` is known, everything that waits there came after that time.
     fn read(&mut self, _descriptor: u32, _empty_at: Option<Time>, _waiting: &mut Vec<StreamKey>) {}
 
+    /// Adds to `waiting` the send streams that are to be fed although no descriptor is readable. It is called
+    /// in each turn.
+    fn poll(&mut self, _now: Time, _waiting: &mut Vec<StreamKey>) {}
+
     /// Gives a send stream its waiting messages, or a bounded number of them. All earlier events of
     /// the stream have been handled.
     fn feed(&mut self, stream: &mut SendStream<'_>);
@@ -156,6 +160,11 @@ impl Sink<'_> {
     /// Takes a message whose deadline runs from `sent_at`.
     pub fn send(&mut self, now: Time, sent_at: Time, bytes: &[u8]) -> Result<Accepted, SendError> {
         self.connection.send(now, self.id, sent_at, bytes)
+    }
+
+    /// Whether an overloaded end has paused the stream. Its messages are only numbered then.
+    pub fn is_paused(&self, now: Time) -> bool {
+        self.connection.is_paused(now, self.id)
     }
 
     /// Uses `count` numbers for messages that were dropped on their way here, so that the receiver

@@ -94,6 +94,7 @@ impl Work for Worker {
                 PollKey::Socket(_) => {}
             }
         }
+        adapters.iter_mut().for_each(|adapter| adapter.poll(began, &mut self.waiting));
         if self.maintenance.is_due(now()) {
             adapters.iter_mut().for_each(|adapter| adapter.maintain(&mut self.waiting));
             self.maintain_sockets();

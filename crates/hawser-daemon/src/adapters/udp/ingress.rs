@@ -24,6 +24,8 @@ pub(super) struct Ingress {
     kept: KeptSockets,
     /// Whether datagrams have arrived since the socket's drop counter was last read.
     unaudited: bool,
+    /// The stream is paused, so the kernel drops the datagrams and they are only counted.
+    is_discarding: bool,
 }
 
 /// Passes sockets from the streams that a reload stops to those that it starts at the same address.
@@ -52,6 +54,7 @@ impl Ingress {
             socket: Some(socket),
             kept: kept.clone(),
             unaudited: false,
+            is_discarding: false,
         })
     }
 
@@ -65,11 +68,29 @@ impl Ingress {
 
     pub fn feed(&mut self, stream: &mut SendStream<'_>) {
         self.unaudited = true;
+        let was_discarding = self.is_discarding;
+        self.set_discarding(stream.sink.is_paused(hawser::now()));
+        if was_discarding {
+            self.audit_drops();
+        }
         if let Some(socket) = &mut self.socket {
+            self.intake.drops_are_failures = !was_discarding;
             self.intake.read(socket, stream, |datagram, submit| {
                 self.feedback.iter_mut().for_each(|it| it.set_application(datagram.from));
                 submit.send(datagram.bytes);
             });
+        }
+    }
+
+    /// While this is so, the socket is never readable. Call `feed` at intervals.
+    pub fn is_discarding(&self) -> bool {
+        self.is_discarding
+    }
+
+    /// If the kernel refuses, the datagrams are read as usual.
+    fn set_discarding(&mut self, wanted: bool) {
+        if let Some(socket) = self.socket.as_ref().filter(|_| wanted != self.is_discarding) {
+            self.is_discarding ^= socket.set_discarding(wanted).is_ok();
         }
     }
 
@@ -100,6 +121,7 @@ impl Ingress {
     }
 
     pub fn release(&mut self, watcher: Watcher<'_>) {
+        self.set_discarding(false);
         if let Some(socket) = self.socket.take().inspect(|socket| watcher.unwatch(socket))
             && let Some(place) = self.kept.0.lock().get_mut(&self.address)
         {

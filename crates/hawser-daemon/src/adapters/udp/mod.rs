@@ -7,11 +7,13 @@ mod feedback;
 pub mod frame;
 mod ingress;
 
+use std::collections::VecDeque;
+
 use hawser::config::{PeerSettings, StreamSettings};
 use hawser::runtime::{Adapter, SendStream, StreamKey, Watcher};
 use hawser::stats::Failures;
 use hawser::{Direction, Error};
-use hawser_proto::Event;
+use hawser_proto::{Event, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
@@ -20,11 +22,16 @@ pub(crate) use self::ingress::KeptSockets;
 use super::{cannot_open, gateway_of, log_ready};
 use crate::log::{Logger, Losses, StreamLog};
 
+/// With the time to the worker's next turn, this is about one tick of the protocol.
+const COUNT_DISCARDED_EVERY: TimeDelta = TimeDelta::from_millis(15);
+
 /// One worker's streams that have a `gateway`. Each has a socket of its own.
 pub(crate) struct UdpAdapter {
     logger: Logger,
     kept: KeptSockets,
     senders: FxHashMap<StreamKey, Ingress>,
+    /// The senders whose sockets drop their datagrams, each with the time to count them again.
+    discarding: VecDeque<(Time, StreamKey)>,
     receivers: FxHashMap<StreamKey, Egress>,
     /// All receivers share one batch, so that it stays in the cache.
     batch: Deliveries,
@@ -34,8 +41,8 @@ pub(crate) struct UdpAdapter {
 
 impl UdpAdapter {
     pub fn new(logger: Logger, kept: KeptSockets) -> Self {
-        let (senders, receivers, batch) = Default::default();
-        Self { logger, kept, senders, receivers, batch, unflushed: None }
+        let (senders, discarding, receivers, batch) = Default::default();
+        Self { logger, kept, senders, discarding, receivers, batch, unflushed: None }
     }
 
     fn sender(&mut self, key: StreamKey) -> &mut Ingress {
@@ -82,10 +89,21 @@ impl Adapter for UdpAdapter {
     fn remove_stream(&mut self, key: StreamKey, watcher: Watcher<'_>) {
         self.senders.remove(&key).iter_mut().for_each(|ingress| ingress.release(watcher));
         self.receivers.remove(&key);
+        self.discarding.retain(|&(_, other)| other != key);
+    }
+
+    fn poll(&mut self, now: Time, waiting: &mut Vec<StreamKey>) {
+        while let Some((_, key)) = self.discarding.pop_front_if(|(due, _)| *due <= now) {
+            waiting.push(key);
+        }
     }
 
     fn feed(&mut self, stream: &mut SendStream<'_>) {
-        self.sender(stream.key).feed(stream);
+        let (key, ingress) = (stream.key, self.sender(stream.key));
+        ingress.feed(stream);
+        if ingress.is_discarding() && self.discarding.iter().all(|&(_, other)| other != key) {
+            self.discarding.push_back((hawser::now() + COUNT_DISCARDED_EVERY, key));
+        }
     }
 
     fn handle_event(&mut self, key: StreamKey, event: Event<'_>) {

@@ -188,9 +188,10 @@ impl Senders {
         paths: &[Path],
     ) -> Result<Accepted, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
-        if self.senders[index].check_pause(now, self.paused_from) {
-            return self.skip(stream, 1).map(|seq| Accepted { seq, shed: true });
+        if self.senders[index].is_paused(now, self.paused_from) {
+            return self.skip(now, stream, 1).map(|seq| Accepted { seq, shed: true });
         }
+        self.senders[index].was_paused = false;
         let competing = self.competing_bytes(index, message.len(), paths.len());
         let (stream, stats) = self.senders[index].accepting()?;
         let seq = stream.next_seq();
@@ -222,9 +223,13 @@ impl Senders {
         competing
     }
 
-    pub fn skip(&mut self, stream: StreamId, count: u64) -> Result<Seq, SendError> {
+    pub fn skip(&mut self, now: Time, stream: StreamId, count: u64) -> Result<Seq, SendError> {
         let index = self.position(stream).ok_or(SendError::NoEpoch)?;
-        let (stream, stats) = self.senders[index].accepting()?;
+        let sender = &mut self.senders[index];
+        sender.was_paused = sender.is_paused(now, self.paused_from);
+        let by_this_end = sender.has_priority_from(self.paused_from);
+        let (stream, stats) = sender.accepting()?;
+        stats.paused += if by_this_end { count } else { 0 };
         let first = stream.next_seq();
         stream.skip(count);
         stats.sent += count;
@@ -254,6 +259,16 @@ impl Senders {
         let running = self.awake.iter().map(|it| &self.senders[it]);
         let running = running.filter(|it| !it.was_paused);
         running.filter_map(Sender::stream).any(SendStream::has_active_path)
+    }
+
+    /// Whether any stream may not be idle.
+    pub fn any_awake(&self) -> bool {
+        self.awake.iter().next().is_some()
+    }
+
+    /// Whether either end has paused a stream.
+    pub fn is_paused(&self, now: Time, stream: StreamId) -> bool {
+        self.position(stream).is_some_and(|it| self.senders[it].is_paused(now, self.paused_from))
     }
 
     /// Whether it has streams with messages, and all of them are paused.
@@ -558,11 +573,13 @@ impl Senders {
 
 impl Sender {
     /// Whether a message that comes now is only to be numbered.
-    fn check_pause(&mut self, now: Time, paused_from: Option<Priority>) -> bool {
-        let by_this_end = paused_from.is_some_and(|from| self.config.priority >= from);
-        self.stats.paused += u64::from(by_this_end && self.accepting().is_ok());
-        self.was_paused = by_this_end || self.paused_until.is_some_and(|until| now < until);
-        self.was_paused
+    fn is_paused(&self, now: Time, paused_from: Option<Priority>) -> bool {
+        self.has_priority_from(paused_from) || self.paused_until.is_some_and(|until| now < until)
+    }
+
+    /// Whether it has this priority or a lower one.
+    fn has_priority_from(&self, from: Option<Priority>) -> bool {
+        from.is_some_and(|from| self.config.priority >= from)
     }
 
     fn stream(&self) -> Option<&SendStream> {
