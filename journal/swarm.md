@@ -379,3 +379,4 @@ At 9acc6c6, 65 of 125,000 runs failed (from seed 200,000,000): 39 the new demand
 | `restart-at-the-third-relay` | A restarted receiver comes to the first two relays. The third said for 500 ms that it was still present | The initiator leaves a distant relay for the one that brought the Response |
 | `idle-caller-misses-a-restart` | An idle end opened a new trunk to a restarted listener, and slept on with the old session | A listener wakes a client that gets a new attachment |
 | `relay-repairs-a-clean-hop` | The sender left all its dense repairs to the relay, although the first hop lost packets | It keeps half, unless the relay says that the first hop is clean |
+| `held-packet-says-idle` | A packet that had been held for a second said that the sender was idle, so the link counted as up during a blackout | A packet that is too old to be of use excuses no silence |

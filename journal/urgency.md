@@ -79,6 +79,7 @@ because the other streams also reach it in three ways outside that queue.
 | A full packet blocks a thin path for longer than the commands' slack, and a burst of 2 ms takes much of a short slack | A stream leaves such a path to the higher priorities while a better one works. Lower effort gets ahead of its rate by a sixteenth of the slack at most |
 | Until a report comes, no sender can know of the queue. Each packet in front also shortens the time between a command and its last repeat | Where other streams are most of the traffic, a small urgent stream gets one more repeat, as its last. Its repeats then do not wait for a proven rate |
 
+Such an urgent stream, small or not, also passes the congestion window and the repair limit, which the others have used up.
 With the first two rules, 13 of 45 failing seeds still failed. A stream that waited for a report also hid the time at which another stream's repeat was due, so that repeat could leave late.
 
 **What it costs.** An upload offers 48 Mbit/s on one path of 40, beside 100 commands a second, for 10 s. These are single runs, with the share of the upload that came and the commands that missed.

@@ -68,7 +68,9 @@ impl Liveness {
         self.handle_packet(now, control.at);
         if self.is_newest(control) {
             (self.newest, self.newest_arrived_at) = (control.at, now);
-            self.interval = control.interval.clamp(TICK, *KEEP_ALIVE_RANGE.end());
+            // A packet that is too old to be of use does not excuse the silence after it.
+            let longest = if self.heard_at == now { *KEEP_ALIVE_RANGE.end() } else { TICK };
+            self.interval = control.interval.clamp(TICK, longest);
             if self.interval == TICK {
                 (self.answer_due, self.deaf_until) = (None, Time::default());
             } else if self.answer_due.take_if(|due| *due <= self.alive_at).is_some() {

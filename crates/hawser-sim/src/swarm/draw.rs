@@ -2,7 +2,7 @@
 //!
 //! Most of it may be as bad as it likes. But the promises are owed only where physics and the
 //! operator's claims allow, so one path must be fit to carry all streams once the faults are over,
-//! and what the transport is told is true.
+//! and what the transport is told of it is true.
 
 use hawser_proto::Policy;
 
@@ -144,14 +144,15 @@ fn path(
     }
 }
 
-/// A bottleneck with a deep queue, which swings and stalls. The checker counts on it while it has
-/// half its mean capacity, so that half must be the rate that the transport is told. A hop that
-/// carries less than that is a fault, and is drawn as one.
+/// A bottleneck with a deep queue, which swings and stalls. It often carries less than the transport
+/// is told. That is no fault, so losses must still be reported in time over it.
 fn radio(dice: &mut Dice, path: &Path, streams: usize) -> Radio {
     let hop = dice.pick(&Hop::BOTH);
     Radio {
         hop,
-        mean_mbit: Some(round(path.hop_rate_mbit(hop) * streams as f64 * dice.scale(2.01, 4.0))),
+        mean_mbit: Some(
+            round(path.hop_rate_mbit(hop) * streams as f64 * dice.scale(0.1, 4.0)).max(0.1),
+        ),
         swing: dice.maybe(0.5, |dice| Swing {
             by: dice.uniform(0.1, 0.9),
             every_ms: dice.0.u64(20..1_000),
