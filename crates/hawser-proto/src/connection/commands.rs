@@ -1,9 +1,14 @@
 //! The application's part in a hand-over: its commands at a console, and what both ends tell it.
 
+use super::initiator::{REPEAT_EVERY, REPEAT_FOR};
 use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
 use crate::handover::Arbiter;
+use crate::pacer::Pacer;
 use crate::wire::control::HandoverFrames;
-use crate::{Console, ControlState, HandoverError, Time};
+use crate::{Console, ControlState, HandoverError, TICK, Time, TimeDelta};
+
+/// Repeated control packets use at most about an eighth of the path's rate: one packet in the time of this many bytes.
+const BYTES_FOR_EACH_REPEAT: usize = 2_000;
 
 impl Connection {
     /// Commands this console to take control of the crane, from whichever console it knows to have it.
@@ -81,6 +86,22 @@ impl Connection {
     /// Whether its session only serves to carry the Release frame.
     pub(super) fn is_releasing(&self) -> bool {
         matches!(&self.handshake, Handshake::Initiator(it) if it.has_released())
+    }
+
+    pub(super) fn repeat_initiation_at(&self) -> Option<Time> {
+        let Handshake::Initiator(initiator) = &self.handshake else { return None };
+        initiator.repeat_at()
+    }
+
+    /// The interval between control packets on a path, if this console is in a hurry to open a crane's streams there.
+    pub(super) fn repeat_interval(&self, now: Time, path: usize) -> Option<TimeDelta> {
+        let Handshake::Initiator(initiator) = &self.handshake else { return None };
+        initiator.offered_on.filter(|&(on, at)| on == path && now - at < REPEAT_FOR)?;
+        let is_opening = self.confirmed_session().is_none()
+            || self.senders.is_opening()
+            || self.receivers.is_opening();
+        let interval = Pacer::new(self.config.paths[path].rate).time_for(BYTES_FOR_EACH_REPEAT);
+        (is_opening && interval < TICK).then_some(interval.max(REPEAT_EVERY))
     }
 
     pub(super) fn handover_frames(&self) -> HandoverFrames {

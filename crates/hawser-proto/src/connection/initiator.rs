@@ -24,6 +24,11 @@ const STANDBY_SILENCE: TimeDelta = TimeDelta::from_millis(1_100);
 /// For how long a command to take is sent, and for how long the answer to a release is awaited.
 const TAKE_FOR: TimeDelta = TimeDelta::from_secs(1);
 const RELEASE_FOR: TimeDelta = TimeDelta::from_secs(2);
+/// A hand-over takes three round trips, so on a slow path it cannot wait a tick for each lost packet. A command
+/// to take repeats its initiation, and then its control packets, at this interval and each for at most this long.
+/// `journal/handover.md` has the measurements.
+pub const REPEAT_EVERY: TimeDelta = TimeDelta::from_millis(2);
+pub const REPEAT_FOR: TimeDelta = TimeDelta::from_millis(200);
 
 pub struct InitiatorState {
     pair: Pair,
@@ -32,6 +37,10 @@ pub struct InitiatorState {
     command: Option<[Time; 2]>,
     /// When the last command to take was given.
     take_at: Time,
+    /// When its initiation was last repeated.
+    repeated_at: Time,
+    /// The path that brought the Response to that command first, and when.
+    pub offered_on: Option<(usize, Time)>,
     pub outcome: Option<Result<(), HandoverError>>,
     /// The term in the Response that started the session.
     offered_term: Term,
@@ -73,6 +82,8 @@ impl InitiatorState {
             candidate: Candidate::new(pair.console, config.handover.is_some_and(|it| it.standby)),
             command: None,
             take_at: Time::default(),
+            repeated_at: Time::default(),
+            offered_on: None,
             outcome: None,
             offered_term: Term::default(),
             refused_at: Time::default(),
@@ -89,7 +100,7 @@ impl InitiatorState {
 
     pub fn take(&mut self, now: Time) -> Result<(), HandoverError> {
         self.candidate.take()?;
-        self.take_at = now;
+        (self.take_at, self.repeated_at) = (now, now);
         (self.command, self.outcome, self.attempt) = (Some([now + TAKE_FOR; 2]), None, None);
         Ok(())
     }
@@ -113,6 +124,10 @@ impl InitiatorState {
 
     pub fn has_released(&self) -> bool {
         self.candidate.has_released()
+    }
+
+    pub fn is_taking(&self) -> bool {
+        self.candidate.is_taking()
     }
 
     /// Whether a command to take waits for an initiation with the term that a Busy has just brought.
@@ -198,6 +213,20 @@ impl InitiatorState {
             *alarmed = true;
             events.alarm(Alarm::PeerTaken);
         }
+    }
+
+    /// When to repeat the initiation between two ticks, if a command to take still waits for its Response.
+    pub fn repeat_at(&self) -> Option<Time> {
+        let waits = self.is_taking() && self.attempt.is_some() && self.paths_due == u8::MAX;
+        Some(self.repeated_at + REPEAT_EVERY).filter(|&at| waits && at - self.take_at < REPEAT_FOR)
+    }
+
+    pub fn poll_repeat(&mut self, now: Time) -> bool {
+        let is_due = self.repeat_at().is_some_and(|at| at <= now);
+        if is_due {
+            self.repeated_at = now;
+        }
+        is_due
     }
 
     /// The initiation, if this path carries it at this tick.

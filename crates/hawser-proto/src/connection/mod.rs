@@ -312,7 +312,8 @@ impl Connection {
     }
 
     fn next_transmit(&self) -> Time {
-        self.transmit_at.into_iter().fold(self.activity.next_tick(), Time::min)
+        let times = [self.transmit_at, self.repeat_initiation_at()];
+        times.into_iter().flatten().fold(self.activity.next_tick(), Time::min)
     }
 
     /// Sets the wall clock's offset. Call this at the start, once a second, and at once after a

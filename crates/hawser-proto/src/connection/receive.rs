@@ -125,6 +125,7 @@ impl Connection {
         match initiator.handle_reply(now, &self.config, self.session.as_deref(), body)? {
             Reply::Agreed(agreement) => {
                 self.hops[path].link.follow_new_responder();
+                initiator.offered_on = initiator.is_taking().then_some((path, now));
                 self.start_session(now, agreement);
             }
             Reply::Busy(controller) => {

@@ -97,7 +97,7 @@ impl Session {
             paths: self.paths.iter().map(|path| path.report(now, arrivals)).collect(),
         };
         Control {
-            report_every: self.paths[index].estimator.report_interval(),
+            report_every: self.paths[index].estimator.report_interval().min(template.report_every),
             echo: self.next_echo(index),
             report: Some(report),
             ..template.clone()

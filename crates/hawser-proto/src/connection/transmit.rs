@@ -101,12 +101,16 @@ impl Connection {
     /// Sends each hop's own packets, and those of the handshake.
     fn poll_hops(&mut self, now: Time, tick: bool, trunks: &mut Trunks) {
         let mut sent = [0; MAX_PATHS];
+        let repeats = match &mut self.handshake {
+            Handshake::Initiator(initiator) => initiator.poll_repeat(now),
+            Handshake::Responder(_) => false,
+        };
         for (index, bytes) in sent.iter_mut().enumerate().take(self.hops.len()) {
             if tick && self.config.role == Role::Initiator {
                 self.check_relay(now, index);
             }
-            *bytes =
-                self.hops[index].link.take_reply_bytes() + self.poll_hop(now, index, tick, trunks);
+            *bytes = self.hops[index].link.take_reply_bytes()
+                + self.poll_hop(now, index, (tick, repeats), trunks);
         }
         if let Handshake::Responder(responder) = &mut self.handshake {
             responder.send_replies(now, |index, console, reply| {
@@ -127,16 +131,23 @@ impl Connection {
 
     /// Sends what this end asks of one hop, and the initiation. Returns the bytes on the wire. Replies
     /// are not charged to the same budget, because anyone can cause those with a replay.
-    fn poll_hop(&mut self, now: Time, index: usize, tick: bool, trunks: &mut Trunks) -> usize {
-        let tick = tick && self.hops[index].control_budget.has_room(now);
-        if !tick && !self.hops[index].link.has_pending_packets() {
+    fn poll_hop(
+        &mut self,
+        now: Time,
+        index: usize,
+        (tick, repeats): (bool, bool),
+        trunks: &mut Trunks,
+    ) -> usize {
+        let has_room = (tick || repeats) && self.hops[index].control_budget.has_room(now);
+        let tick = tick && has_room;
+        if !has_room && !self.hops[index].link.has_pending_packets() {
             return 0;
         }
         let report = self.hop_report(now, index);
         let hop = &mut self.hops[index];
         let mut bytes = hop.link.poll(now, tick, report, trunks);
         if let Handshake::Initiator(initiator) = &self.handshake
-            && let Some(initiation) = initiator.initiation(index).filter(|_| tick)
+            && let Some(initiation) = initiator.initiation(index).filter(|_| has_room)
             && !(self.activity.is_idle() && hop.link.is_silent(now))
         {
             bytes += hop.link.broadcast((Kind::Initiation, Console::FIRST), initiation, trunks);
@@ -184,6 +195,7 @@ impl Connection {
     /// priority. Returns when to do this again.
     fn fill_path(&mut self, now: Time, index: usize, trunks: &mut Trunks) -> Option<Time> {
         let early = !self.activity.is_idle() && self.activity.next_tick() - now <= CONTROL_EARLY;
+        let repeat = self.repeat_interval(now, index);
         loop {
             let path = &mut self.session.as_mut()?.paths[index];
             let control_due = path.control.is_due(now);
@@ -207,7 +219,7 @@ impl Connection {
                     path.pacing.frames_budget.spend(now, self.frames.len());
                 }
                 path.control.handle_stream_frames(next_frame, self.stream_frames.len());
-                let fast_reports = path.incoming.wanted_report_interval(now);
+                let fast_reports = repeat.or(path.incoming.wanted_report_interval(now));
                 path.control.handle_sent(now, !control_due, fast_reports);
             }
             let Some(packet) = packet else { break };
@@ -225,13 +237,13 @@ impl Connection {
     /// Writes one path's control frames to `self.frames`. Returns the position of the first stream
     /// frame that did not fit.
     fn write_frames(&mut self, now: Time, index: usize) -> usize {
-        let handover = self.handover_frames();
+        let (handover, repeat) = (self.handover_frames(), self.repeat_interval(now, index));
         let Some(session) = &mut self.session else { return 0 };
         let template = Control {
             at: now,
             busy: self.activity.is_busy(now),
             interval: self.activity.announced_interval(now),
-            report_every: TICK,
+            report_every: repeat.unwrap_or(TICK),
             echo: None,
             wall: self.wall.filter(|_| self.config.clock_error.is_some()),
             report: None,

@@ -165,6 +165,11 @@ impl Receivers {
         })
     }
 
+    /// Whether the peer may still wait for some stream's Accept.
+    pub fn is_opening(&self) -> bool {
+        self.receivers.iter().any(|it| it.stream.is_some() && !it.confirmed)
+    }
+
     pub fn longest_deadline(&self) -> Option<TimeDelta> {
         self.open().map(|stream| stream.parameters.deadline).max()
     }

@@ -271,6 +271,11 @@ impl Senders {
         self.position(stream).is_some_and(|it| self.senders[it].is_paused(now, self.paused_from))
     }
 
+    /// Whether some stream waits for the peer's answer to its Open.
+    pub fn is_opening(&self) -> bool {
+        self.senders.iter().any(|it| matches!(it.state, State::Opening(_)) && !it.stats.refused)
+    }
+
     /// Whether it has streams with messages, and all of them are paused.
     pub fn is_all_paused(&self) -> bool {
         let mut awake = self.awake.iter().map(|it| &self.senders[it]).peekable();
