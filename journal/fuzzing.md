@@ -15,6 +15,7 @@ An input is a script of moves. Every field is honest unless the script says othe
 | --- | --- | --- |
 | `peer` | the other end, in either role, with three streams each way: any offer, control frame, symbol, equation or counter | every number is covered once, ascending; nothing is delivered past `valid_until`; MTUs; the next wake-up is in the future; epochs start at a bounded rate |
 | `liar` | every relay between two real ends, which may restart | each delivery is the message that was sent, and its `valid_until` is true |
+| `consoles` | every relay between a real crane and three real consoles, which take, release and restart | promise 7; the crane changes hands only by a command that has not failed, or by a takeover |
 | `relay` | six callers with good passes | nothing for outsiders; no amplification; streams are not crossed; all is forgotten in the end |
 | `decoder` | true and false equations, under AddressSanitizer | true ones solve rightly and pass audits; a wrong result is blamed on a false one |
 | `parsers` | raw bytes | limits; what is read and written again reads the same |

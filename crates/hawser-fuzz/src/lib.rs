@@ -8,6 +8,7 @@
 
 mod application;
 mod config;
+mod consoles;
 mod decoder;
 mod fixture;
 mod forge;
@@ -18,6 +19,7 @@ mod relay;
 mod tape;
 
 pub use config::config;
+pub use consoles::consoles;
 pub use decoder::decoder;
 pub use liar::liar;
 pub use parsers::parsers;

@@ -9,6 +9,7 @@ mod docs;
 mod fleet;
 mod generations;
 mod handover;
+mod handover_time;
 mod lab;
 mod links;
 mod log;

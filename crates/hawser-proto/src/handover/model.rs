@@ -146,6 +146,7 @@ enum Action {
     Ask(Console),
     Take(Console),
     Release(Console),
+    StopAsking(Console),
     GiveUp(Console),
     RestartConsole(Console),
     RestartCrane,
@@ -405,8 +406,10 @@ impl Model for Handover {
         use Action::*;
         actions.extend(state.network.iter().copied().map(Deliver));
         for console in (0..self.consoles).filter_map(Console::new) {
-            actions
-                .extend([Ask, Take, Release, GiveUp, RestartConsole].map(|action| action(console)));
+            actions.extend(
+                [Ask, Take, Release, StopAsking, GiveUp, RestartConsole]
+                    .map(|action| action(console)),
+            );
         }
         actions.extend([RestartCrane, FallSilent]);
     }
@@ -442,6 +445,10 @@ impl Model for Handover {
                 let frame = process.session.map(|keys| Message::ToCrane { keys, release: true });
                 state.network.extend(frame);
             }
+            Action::StopAsking(console) => state.update(console, |it| {
+                it.stop_asking();
+                None
+            }),
             // It waits for longer than the crane keeps its offers and their seed.
             Action::GiveUp(console) => {
                 state.console(console).candidate.is_taking().then_some(())?;

@@ -177,9 +177,12 @@ impl ForwardingEntry {
         {
             let (rate, bytes) =
                 (next.claims.rate.min(next.report.rate), counted_size(next.address, body.len()));
+            // A console that has not heard that it has lost control fills this with its messages. It learns the
+            // truth only by an Initiation.
+            let slack = if head.kind == Kind::Initiation { next.report.mtu.into() } else { 0 };
             let standby = &mut self.ends[author.0].standby;
             standby.set_rate(Rate(rate.0 / STANDBY_RATE_DIVISOR));
-            if !standby.admit(now, bytes, INBOUND_BURST) {
+            if !standby.admit(now, bytes, INBOUND_BURST + standby.time_for(slack)) {
                 return Err(DropReason::OverRate);
             }
         }

@@ -3,7 +3,10 @@
 use std::ops::RangeInclusive;
 
 use super::trace::Format;
-use super::{Action, Also, ClockKeys, Direction, Fault, Group, Hop, HopKeys, Path, Radio};
+use super::{
+    Action, Also, ClockKeys, Direction, End, Fault, Group, Hop, HopKeys, OWN_GENERATION, Path,
+    Radio,
+};
 use super::{MAIN_NAME, Scenario, ScenarioError, Shape, ThreadKeys, TrafficKeys};
 use crate::adversary::lies;
 
@@ -133,7 +136,20 @@ impl Scenario {
                 table.within("hold_s", hold_s, SECONDS)?;
                 table.within("release_ms", release_ms, 1e-3..=1e6)
             }
-            Action::Rival { end, stream, ref cut, .. } => {
+            Action::Rival { end, stream, generation, ref cut, takes } => {
+                let rivals = self.faults.iter().filter(
+                    |it| matches!(it.action, Action::Rival { stream: s, .. } if s == stream),
+                );
+                let is_lone_console = end == End::Sender && rivals.count() == 1;
+                let outranks = generation > OWN_GENERATION && fault.for_s.is_none();
+                let remedy = "is for a sender's only rival, with generation 2 and no `for_s`";
+                table.require("takes", !takes || (is_lone_console && outranks), remedy)?;
+                let sender_listens = self.paths.iter().any(|it| it.listener() == Some(End::Sender));
+                table.require(
+                    "takes",
+                    !(takes && sender_listens),
+                    "needs paths without `sender_listens`",
+                )?;
                 table.require(
                     "every_s",
                     fault.every_s.is_none(),

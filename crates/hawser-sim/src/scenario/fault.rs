@@ -127,6 +127,9 @@ pub enum Action {
         generation: u32,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         cut: Vec<String>,
+        /// It is a second console, with a key of its own. Its operator commands it to take the crane.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        takes: bool,
     },
 }
 
@@ -284,6 +287,7 @@ impl fmt::Display for Action {
             Self::Replay { path, .. } => write!(f, "replays on {path}"),
             Self::Garbage { path, .. } => write!(f, "forgeries on {path}"),
             Self::Hold { path, .. } => write!(f, "{path} holds datagrams back"),
+            Self::Rival { stream, takes: true, .. } => write!(f, "a console takes crane {stream}"),
             Self::Rival { end, stream, generation, .. } => {
                 write!(f, "rival of {end} {stream}, generation {generation}")
             }

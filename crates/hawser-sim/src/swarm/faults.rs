@@ -106,10 +106,16 @@ fn restart_beside_a_slow_path(dice: &mut Dice, scenario: &Scenario, faults_s: f6
 fn rivals(dice: &mut Dice, scenario: &Scenario, faults_s: f64) -> Vec<Fault> {
     let (end, stream) = (dice.pick(&End::BOTH), any_stream(dice, scenario));
     let count = dice.pick(&[1, 1, 1, 2]);
+    let sender_listens = scenario.paths.iter().any(|path| path.sender_listens);
+    // Half of the rivals that could be a second console are one.
+    let takes =
+        end == End::Sender && count == 1 && !sender_listens && scenario.seed.is_multiple_of(2);
     let rival = |_| {
         let generation = dice.0.u32(0..=OWN_GENERATION + 1);
+        let generation = if takes { OWN_GENERATION + 1 } else { generation };
         let cut = scenario.paths.iter().filter(|_| dice.chance(0.3)).map(|path| path.name.clone());
-        let action = Action::Rival { end, stream, generation, cut: cut.collect() };
+        let cut = cut.collect();
+        let action = Action::Rival { end, stream, generation, cut, takes };
         let at_s = dice.uniform(0.0, faults_s * 0.9);
         let for_s = dice.maybe(0.5, |dice| dice.uniform(0.01, faults_s - at_s));
         Fault { action, at_s, for_s: for_s.filter(|_| generation <= OWN_GENERATION), every_s: None }

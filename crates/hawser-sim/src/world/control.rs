@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use hawser_proto::{Connection, ConnectionConfig, DropReason, Time};
+use hawser_proto::{Connection, ConnectionConfig, Console, DropReason, Handover, Time};
+use hawser_proto::{PeerKey, PrivateKey, TokenClaims};
 
 use super::World;
 use super::agenda::Step;
 use super::end::EndHost;
 use super::history::{Datagram, History, Tap};
+use super::host::random_bytes;
 use super::network::{Node, Route};
 use crate::checker::Checker;
 use crate::link::Bottlenecks;
@@ -19,8 +21,13 @@ impl World {
     /// Adds what a fault needs from the start. The world holds the scenario's `streams`.
     pub(super) fn prepare(&mut self, action: &Action, streams: &Range<usize>) {
         match *action {
-            Action::Rival { end, stream, generation, ref cut } if streams.contains(&stream) => {
+            Action::Rival { end, stream, generation, ref cut, takes }
+                if streams.contains(&stream) =>
+            {
                 let rival = self.add_rival(stream - streams.start, end, generation);
+                if takes {
+                    self.make_console(rival);
+                }
                 for path in 0..self.scenario.paths.len() {
                     self.set_cut(rival, path, [cut.contains(&self.scenario.paths[path].name); 2]);
                 }
@@ -154,6 +161,26 @@ impl World {
         let reseeded = Scenario { seed: own.rng.u64(..), ..self.scenario.clone() };
         self.network.attach(&reseeded, own.number, end, &mut Bottlenecks::default());
         host
+    }
+
+    /// Gives a sender's rival a key and tokens of its own, and lists both senders as the receiver's consoles.
+    fn make_console(&mut self, rival: usize) {
+        let ends = &mut self.connections[self.ends[rival].connection];
+        let (first, crane) = (ends.hosts(End::Sender)[0], ends.hosts(End::Receiver)[0]);
+        let console = Console::new(1).expect("a crane may have eight");
+        let key = PrivateKey::from_bytes(random_bytes(&mut ends.rng));
+        self.ends[crane].config.peers.push(PeerKey { console, key: key.public() });
+        for (end, standby) in [(first, false), (crane, false), (rival, true)] {
+            self.ends[end].config.handover = Some(Handover { standby, takeover_after: None });
+        }
+        let EndHost { config, is_to_take, .. } = &mut self.ends[rival];
+        (config.key, config.peers[0].console, *is_to_take) = (key, console, true);
+        for (index, path) in config.paths.iter_mut().enumerate() {
+            if let hawser_proto::Route::Relays { token, .. } = &mut path.route {
+                let secret = &self.relays[self.network.relay_index(index, 0)].config.secrets[0];
+                *token = secret.issue(TokenClaims { console, ..token.claims() });
+            }
+        }
     }
 
     /// Tells the checkers that consoles will hand the cranes over. They then leave it to the test to judge

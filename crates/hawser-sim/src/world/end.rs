@@ -31,6 +31,8 @@ pub struct EndHost {
     pub(super) thread: Option<usize>,
     /// What the process is given when it starts.
     pub config: ConnectionConfig,
+    /// It is a console whose operator gives the command to take the crane, again and again until that succeeds.
+    pub(super) is_to_take: bool,
     /// The main stream, and then the `also` streams. The process adds them all when it starts.
     pub(super) streams: Vec<StreamEnd>,
 }
@@ -127,6 +129,7 @@ impl EndHost {
             end,
             place: 0,
             thread: None,
+            is_to_take: false,
             config,
             streams: streams.map(|stream| StreamEnd::new(scenario, stream, end)).collect(),
         }
@@ -249,7 +252,14 @@ impl EndHost {
     ) -> Nanos {
         let now = self.host.clock.read(now);
         let Some(process) = self.host.running() else { return NEVER };
-        process.connection();
+        let connection = process.connection();
+        if self.is_to_take {
+            self.is_to_take = connection.poll_outcome() != Some(Ok(()));
+        }
+        if self.is_to_take {
+            // It is refused while the last one is in progress.
+            _ = connection.take(now);
+        }
         let (streams, send, handle) = (&mut self.streams[..], &mut send, &mut handle);
         process.endpoint.begin_turn(now);
         process.endpoint.serve(&mut SimDriver { now, streams, send, handle });

@@ -69,6 +69,19 @@ fn a_command_moves_both_streams_within_300_ms_and_everyone_is_told() {
     }
 }
 
+/// Its messages are far more than a relay passes for a console that is not in control.
+#[test]
+fn a_console_that_sends_much_still_hears_soon_that_it_has_lost_the_crane() {
+    for seed in 0..10 {
+        let mut port = Port::open(Setup::one_clean_path(seed), 2, None);
+        port.traffic[MAIN] = Traffic { per_second: 30_000, lengths: 100..=100 };
+        port.run(200 * MS);
+        assert_eq!(port.take(B), Ok(()));
+        port.run(200 * MS);
+        assert_eq!(port.controller_at(A), Some(B), "seed {seed}");
+    }
+}
+
 /// It only prints the figures for the journal, since a burst of losses on every path has no bound.
 #[test]
 #[ignore = "a measurement"]
