@@ -285,6 +285,11 @@ impl Connection {
         self.session.is_some() && self.budgets.is_unfinished()
     }
 
+    /// When it stops waiting for a missing symbol, or for a message's steady age.
+    pub(crate) fn next_delivery(&self) -> Option<Time> {
+        self.receivers.next_poll().filter(|_| self.session.is_some())
+    }
+
     /// All the work that it has counted.
     pub(crate) fn work(&self) -> Work {
         self.budgets.total()
@@ -297,8 +302,7 @@ impl Connection {
 
     /// When to poll again, if no message or datagram comes first.
     pub fn next_wakeup(&self) -> Time {
-        let deliver_at = self.receivers.next_poll().filter(|_| self.session.is_some());
-        deliver_at.into_iter().fold(self.next_transmit(), Time::min)
+        self.next_delivery().into_iter().fold(self.next_transmit(), Time::min)
     }
 
     /// Call it for each change that may give it something to send. Most packets make no such change.

@@ -83,10 +83,14 @@ impl Connection {
 
     /// Call it after a packet of the hop itself.
     fn answer_hop(&mut self, now: Time, path: usize) {
-        self.transmit_at_once();
-        if self.hops[path].link.take_wake_request() {
+        let link = &mut self.hops[path].link;
+        let (must_wake, has_answers) = (link.take_wake_request(), link.has_pending_packets());
+        if must_wake {
             self.search.restart(now);
             self.keep_busy(now, BUSY_AFTER_CHANGE);
+        }
+        if must_wake || has_answers {
+            self.transmit_at_once();
         }
     }
 
@@ -189,10 +193,12 @@ impl Connection {
         let session = self.session.as_mut().ok_or(DropReason::WrongEpoch)?;
         let control = Control::parse(&self.frames, &mut self.stream_frames)?;
         let was_confirmed = session.confirmed;
-        // An end that only receives has no use for a report before its next tick.
+        // An end that is not sending has no use for a report before its next tick.
+        let is_idle = self.activity.is_idle();
         let is_routine = was_confirmed
-            && !(self.activity.is_idle() || self.activity.is_busy(now) || self.senders.any_awake())
-            && (control.interval, control.report_every) == (TICK, TICK)
+            && !(self.activity.is_busy(now) || self.senders.any_awake() || self.search.is_on())
+            && !(is_idle && control.busy)
+            && (control.interval, control.report_every) == (session.liveness.peer_interval(), TICK)
             && control.handover == HandoverFrames::default();
         session.handle_control(now, path, &control, self.wall, &mut self.events);
         if !is_routine {
@@ -215,6 +221,7 @@ impl Connection {
             };
         }
         if changed {
+            self.has_changed = true;
             // Answer at once: the peer needs the answer to finish its restart.
             self.activity.keep_awake(now);
             self.activity.tick_now(now);

@@ -44,6 +44,11 @@ impl Search {
         self.first_call = now;
     }
 
+    /// Whether the peer is missing.
+    pub fn is_on(&self) -> bool {
+        self.missing_since.is_some()
+    }
+
     pub fn is_calling(&self, now: Time) -> bool {
         self.missing_since.is_some() && now - self.first_call < CALL_FOR
     }

@@ -60,6 +60,8 @@ pub struct Endpoint {
     /// When this turn began, and the last reading of the clock.
     turn_began: Time,
     clock: Time,
+    /// See [`has_time_to_spare`](Self::has_time_to_spare).
+    is_urgent: bool,
     meter: Meter,
     load: Load,
     overload: Overload,

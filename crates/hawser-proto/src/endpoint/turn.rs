@@ -16,11 +16,15 @@ const FLUSH_BYTES: usize = 512 << 10;
 /// When an endpoint that has work left asks for its next turn. It is not zero, so that simulated time
 /// always advances.
 const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
+/// A missing symbol is urgent for this long before its stream stops waiting for it. That time is set by the
+/// next message, which may be a few frames newer.
+const URGENT_WITHIN: TimeDelta = TimeDelta::from_millis(12);
 
 impl Endpoint {
     /// Starts a turn, in which each connection that is not deferred has a new slice.
     pub fn begin_turn(&mut self, now: Time) {
         (self.turn_began, self.clock) = (now, now);
+        self.is_urgent = false;
         self.fair_queue.begin_turn();
         self.fair_queue.set_sharers(self.unpaused_count());
     }
@@ -37,6 +41,7 @@ impl Endpoint {
         let _span = driver.span(handle).entered();
         let connection = &mut self.slots[handle.0].connection;
         feed(driver, connection);
+        self.is_urgent = true;
         connection.take_message_wait().into_iter().for_each(|it| self.meter.note_wait(it));
         self.transmit(driver.now(), handle);
         let connection = &self.slots[handle.0].connection;
@@ -76,6 +81,12 @@ impl Endpoint {
         self.timers.earliest().into_iter().chain(soon).min()
     }
 
+    /// Whether the last turn had no message to send, and found no missing symbol near its deadline. The next
+    /// packets may then gather for longer, and cost fewer wake-ups.
+    pub fn has_time_to_spare(&self) -> bool {
+        !self.is_urgent
+    }
+
     /// Whether the last turn has left work waiting. The next one should begin at once.
     pub fn is_behind(&self) -> bool {
         self.fair_queue.is_busy()
@@ -105,6 +116,7 @@ impl Endpoint {
         }
         let connection = &mut self.slots[handle.0].connection;
         driver.take_events(handle, connection);
+        self.is_urgent |= connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
         self.timers.set(handle.0, Some(connection.next_wakeup()));
         !connection.has_unfinished_poll()
     }

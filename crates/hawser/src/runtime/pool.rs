@@ -34,6 +34,12 @@ pub trait Work: Send + 'static {
     /// adds.
     const LONGEST_TURN: TimeDelta;
 
+    /// Whether the last turn has shown that the next input can wait for [`LONGEST_TURN`](Self::LONGEST_TURN),
+    /// however light the load.
+    fn has_time_to_spare(&self) -> bool {
+        false
+    }
+
     /// The poller that the thread waits on.
     fn poller(&mut self) -> &mut Poller;
 
@@ -174,7 +180,10 @@ fn run<W: Work>(mut worker: W, waker: &Waker, commands: &mpsc::Receiver<Command<
         if next_turn != AT_ONCE {
             tempo.worked((done - woke).as_nanos());
         }
-        let turn = TimeDelta::from_nanos(tempo.turn());
+        let turn = match worker.has_time_to_spare() {
+            true => W::LONGEST_TURN,
+            false => TimeDelta::from_nanos(tempo.turn()),
+        };
 
         if called {
             waker.clear();

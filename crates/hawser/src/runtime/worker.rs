@@ -64,6 +64,10 @@ struct Peers(Vec<Option<Peer>>);
 impl Work for Worker {
     const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(1);
 
+    fn has_time_to_spare(&self) -> bool {
+        self.endpoint.has_time_to_spare()
+    }
+
     fn poller(&mut self) -> &mut Poller {
         &mut self.host.adapters.poller
     }
