@@ -24,6 +24,8 @@ const ARRIVALS_IN_REPORT: usize = 32;
 const REPORT_SILENCE: TimeDelta = TimeDelta::from_millis(70);
 /// The longest RTT that an idle peer is given to answer, so that a restart is noticed in time.
 const MAX_ANSWER_TIME: TimeDelta = TimeDelta::from_millis(200);
+/// On a path that may lose this share, one mark in each tick is too few to report every loss in time.
+const MARKS_AT_RISK: f64 = 0.01;
 
 pub struct Session {
     pub agreement: Agreement,
@@ -154,6 +156,25 @@ impl Session {
         changed
     }
 
+    /// Whether the marks of each tick may be too few for the peer. They are enough if a path that works loses
+    /// next to nothing. If the `peer_is_missing`, no path is known to work, so none may have shown any loss.
+    pub fn are_marks_at_risk(&self, peer_is_missing: bool) -> bool {
+        if peer_is_missing {
+            return self.paths.iter().any(|it| it.estimator.loss.recent.loss() >= MARKS_AT_RISK);
+        }
+        let mut active = self.paths.iter().filter(|path| path.state() == PathState::Active);
+        active.all(|path| path.estimator.loss.plausible() >= MARKS_AT_RISK)
+    }
+
+    /// Asks for a control packet on every path, or only on the quickest that is active.
+    pub fn repeat_marks(&mut self, only_on_one: bool) {
+        let is_active = |&&index: &&usize| self.paths[index].state() == PathState::Active;
+        match self.order.iter().find(is_active).filter(|_| only_on_one) {
+            Some(&index) => self.paths[index].control.request(),
+            None => self.paths.iter_mut().for_each(|path| path.control.request()),
+        }
+    }
+
     pub fn has_active_path(&self) -> bool {
         self.paths.iter().any(|path| path.state() == PathState::Active)
     }
@@ -214,11 +235,16 @@ impl TailTimer {
         self.last_message = Some(now);
     }
 
-    /// Whether extra control packets are due. While no path is `carrying_data`, no symbols follow
+    /// Whether extra control packets are due. They begin only in a call that `may_start` them. While no path is `carrying_data`, no symbols follow
     /// the messages either.
-    pub fn poll(&mut self, now: Time, tick: bool, carrying_data: impl FnOnce() -> bool) -> bool {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        may_start: bool,
+        carrying_data: impl FnOnce() -> bool,
+    ) -> bool {
         let due = self.next.take_if(|at| *at <= now).is_some();
-        if let Some(quiet) = self.last_message.filter(|_| tick || due).map(|last| now - last)
+        if let Some(quiet) = self.last_message.filter(|_| may_start || due).map(|last| now - last)
             && quiet < Self::TAIL.end
             && (quiet >= Self::TAIL.start || !carrying_data())
         {

@@ -8,13 +8,11 @@ use crate::hop::{PathHealth, Trunks};
 use crate::wire::Kind;
 use crate::wire::control::Control;
 use crate::wire::hop::HopReport;
-use crate::{Console, MAX_PATHS, PathState, Role, TICK, Time, TimeDelta};
+use crate::{Console, MAX_PATHS, Role, TICK, Time, TimeDelta};
 
 /// No more stream frames are added to a control packet once it has this many bytes of frames. It
 /// then fits the smallest MTU. The other streams follow in the next packet.
 const FRAMES_ROOM: usize = 420;
-/// On a path that may lose this share, one mark in each tick is too few to report every loss in time.
-const MARKS_AT_RISK: f64 = 0.01;
 
 impl Connection {
     /// Sends whatever is due and the paths have room for.
@@ -45,16 +43,11 @@ impl Connection {
         let Some(session) = &mut self.session else { return };
         // With no reports no path is known to be active, but every path carries data.
         let carrying_data = || self.search.has_backed_off(now) || self.senders.has_active_path();
-        if session.tail.poll(now, tick.is_some(), carrying_data) {
-            // A pause lasts, and one end is short of time. So only the quickest path repeats its marks, and
-            // only if it loses packets.
-            let is_active = |&&index: &&usize| session.paths[index].state() == PathState::Active;
-            match session.order.iter().find(is_active).filter(|_| self.senders.is_all_paused()) {
-                Some(&index) if session.paths[index].estimator.loss.plausible() < MARKS_AT_RISK => {
-                }
-                Some(&index) => session.paths[index].control.request(),
-                None => session.paths.iter_mut().for_each(|path| path.control.request()),
-            }
+        let starts_tail =
+            tick.is_some() && session.are_marks_at_risk(self.search.has_backed_off(now));
+        if session.tail.poll(now, starts_tail, carrying_data) {
+            // A pause lasts, and one end is short of time. So only the quickest path repeats its marks.
+            session.repeat_marks(self.senders.is_all_paused());
         }
         let overdue = Some(session.liveness.overdue_at()).filter(|_| self.activity.is_idle());
         let mut wakeups = [session.tail.next(), overdue, None];

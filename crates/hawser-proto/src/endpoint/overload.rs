@@ -26,6 +26,8 @@ const WATCH_FROM: TimeDelta = TimeDelta::from_millis(3);
 /// Fewer messages than this fill no thread. If it is behind all the same, the cause is its host or other
 /// work, and a pause would only lose more.
 const MIN_FULL_RATE: f64 = 4_000.0;
+/// Most of the cost of a slower stream is its control packets, which a pause does not stop.
+const MIN_PAUSED_RATE: f64 = 100.0;
 /// A pause has had its effect after so many intervals, since it takes a round trip.
 const PAUSE_TAKES: u32 = 5;
 /// The same for a resumption, which the sender notices only by the lack of Pause frames.
@@ -159,7 +161,7 @@ impl Endpoint {
         }
     }
 
-    /// The classes that have messages and are not paused, connection by connection.
+    /// The classes that are worth pausing and are not paused, connection by connection.
     fn running(&self) -> Vec<Class> {
         // Dead peers' messages are hardly sent. If they counted, a live peer would be paused in their place.
         let alive = self.slots.iter().filter(|(_, slot)| slot.connection.has_live_peer(self.clock));
@@ -167,7 +169,7 @@ impl Endpoint {
             let running = Priority::ALL.into_iter().filter(|&it| !connection.has_paused(it));
             running.map(move |priority| Class { handle: ConnectionHandle(slot), priority })
         });
-        classes.filter(|&class| self.rate(class) >= 1.0).collect()
+        classes.filter(|&class| self.rate(class) >= MIN_PAUSED_RATE).collect()
     }
 
     /// The classes of the starved connections. High priority is paused only if the whole thread is behind.
@@ -277,6 +279,7 @@ impl Overload {
         if busy > LOW_LOAD {
             self.capacity = running_rate / busy;
         }
-        self.capacity * (self.target() - busy).max(0.0)
+        // What fills a thread that has so few messages is not they, so a pause does not help it.
+        (self.capacity * (self.target() - busy).max(0.0)).max(MIN_FULL_RATE - running_rate)
     }
 }

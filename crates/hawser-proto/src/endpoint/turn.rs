@@ -116,7 +116,8 @@ impl Endpoint {
         }
         let connection = &mut self.slots[handle.0].connection;
         driver.take_events(handle, connection);
-        self.is_urgent |= connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
+        self.is_urgent |=
+            connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
         self.timers.set(handle.0, Some(connection.next_wakeup()));
         !connection.has_unfinished_poll()
     }
