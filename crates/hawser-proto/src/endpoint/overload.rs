@@ -49,10 +49,10 @@ const OVERLOADED_TURN: TimeDelta = TimeDelta::from_millis(4);
 /// Below this load the fixed costs hide what a message costs, so the thread's capacity is not known.
 const LOW_LOAD: f64 = 0.5;
 /// Each step that pauses streams lowers the target load by the first figure, down to the second. It rises
-/// again by the third in each second.
+/// again by the third in each second, so it is back within one.
 const TARGET_FALL: f64 = 0.03;
 const LOWEST_TARGET: f64 = 0.8;
-const TARGET_RISE: f64 = 0.1;
+const TARGET_RISE: f64 = 0.15;
 
 /// The streams that one thread has paused.
 #[derive(Default)]
