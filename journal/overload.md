@@ -39,7 +39,7 @@ The first row misses the aim. A paused stream still costs a sender about 13% of 
 - **Shedding by size dropped control frames**, since they rode in data packets. It now goes by the kind of record, in the fair queue too.
 - **A slow host left too small a figure for the capacity**, and a peer could inflate it with false losses. [The review](review-of-0.2.md) has both.
 
-## On real processes it is much worse
+## On real processes it was much worse
 `scale/250-cranes` with no cut and one thread at one end, in `hawser lab` on a quiet 32-core EPYC. The figures are cranes' worth on time, in three short runs. A sender's thread carries
 about 44 cranes, and a receiver's between 28 and 36. No run had a breach. Two of the receiver's runs at 8478ddb reported some losses late.
 
@@ -57,16 +57,37 @@ have carried, for good. The key `batch_us` reproduces that. While streams are pa
 probe for room by resuming streams while no input waited. Each probe that failed hurt all the streams, and commands too, so we dropped it. The simulator's figures above are from before these changes.
 After the last column was measured, the load up to which streams resume went from 96 to 93%, because a simulated receiver kept pausing and resuming the last ones.
 
+## Why a full thread missed more than 0.1.0
+At 75f839d, threads that were three quarters busy missed 0.2 to 1.2%, where 0.1.0 missed 0.007%. Traces of the load, interval by interval, showed four causes.
+
+1. **A late receiver made its senders send more.** Its reports were late and it shed stale packets, so the senders took all their paths for bad. The wire ratio rose to 4.7, and a short stall became an overload.
+2. **The fair queue deferred everyone.** In a long turn every connection needs more than 150 µs. Each datagram was then copied into a queue, which is more work at the worst time.
+3. **Streams stayed paused.** Each pause lowered the target load, and that took up to 19 s to return.
+4. **A paused stream cost 30 to 45% of a running one**: its messages were read one by one, and every control packet caused a transmit.
+
+Since d90223d, a thread measures its *standing wait* as CoDel does, and pauses by how fast that grows. The growth is the share of its input that it cannot keep up with, so one step is about enough, and a stall is not taken for
+overload. A slice grows with what the other connections use. Shedding begins at 50 ms and not at 20. The kernel drops a paused stream's datagrams and gives only their count. The target load returns within a second (a8cb20f).
+With 96 cranes on three threads at each end, three runs by turns with 0.1.0 then had 99.993, 99.994 and 99.993% on time, the same as 0.1.0.
+
+## What an attack on that change found
+Each has a test in `overload.rs` that fails at a8cb20f.
+
+| finding | cause | now |
+| --- | --- | --- |
+| Streams of few but long messages were never paused, and commands beside them fell to 20% or to nothing | Load was counted in messages, and a stream with under 100 a second was thought too cheap to pause | A long message counts as one packet for each 1,400 bytes |
+| With sockets of 208 KiB, stalls of 2 ms or a few large datagrams from an outsider paused most streams | Any overflow counted as overload | It counts only if the thread had no time to spare |
+| With such sockets, streams stayed paused | The rest of 4 ms between turns overflowed them | The rest ends before a socket is half full |
+| Three costly cranes that claimed high priority had their neighbours paused | A quarter of the connections being deferred counted as a full thread | It takes more than half |
+| A lone costly crane of high priority raised no alarm | Only a pause raised it | A second of starvation does too |
+
 ## What is left
-- **The 85% is not met on real processes**: about 60% at a sender. In two of three runs a receiver just over its capacity kept no crane whole. There is no run without pausing to compare with.
-- With `batch_us = 100`, a simulated receiver does not recover within a second, and reports losses late at the start. Only the sender's half of that test is in the suite.
-- With the fibre cut, the overloaded sender above reported 29 losses late, of about 700,000.
-- All streams miss messages for the first half second or so.
+- All streams miss messages for the first few tenths of a second of an overload.
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.
-- A flood of refused packets switches the pausing off. A peer can claim high priority for all its streams.
+- A flood of refused packets switches the pausing off.
+- Peers that claim high priority, and fill a thread merely by being read, still get their neighbours paused first. Taking priority away from a large stream would mend that, and would break it for an honest one.
 - A paused stream's target rate does not fall.
 
 ## What does not fill a thread
 
 Beside 1,000 dead cranes, the thread fell behind while they were being found dead. It then paused the one live stream, which had the highest rate: 25 to 41% of its messages were lost, and none with pausing off.
-So a connection whose peer is not heard is not counted. And a thread with under 4,000 messages a second is never taken to be full. That figure is a guess, and was not tuned.
+So a connection whose peer is not heard is not counted. And a thread with under 4,000 packets a second is never taken to be full. That figure is a guess, and was not tuned.

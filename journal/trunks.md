@@ -56,12 +56,33 @@ A record has a head of 4 bytes. Short records share a datagram, datagrams are pa
 | path, on a source | everything | the stream's number, the symbol's number, its length and its own tag |
 | path, on a repair | everything | everything, and the stream's number |
 
-A source is now decrypted when it arrives, or compared with the copy that is already held. It is decrypted again when it is delivered. Keeping the plain text would save that pass, and has not been tried.
+A source is now decrypted when it arrives, or compared with the copy that is already held. It is decrypted again when it is delivered. Leaving out the first pass saved 0.6 µs of the receiver's 10, which is the most that keeping the plain text could gain.
+
+**Short tags are SipHash.** Most tags now cover a few dozen bytes, and AES-GCM has a large fixed cost for each call, most of all when its key is not in the cache.
+
+| a tag over a short input, ns | key in the cache | not in the cache |
+| --- | --- | --- |
+| AES-GCM of aws-lc-rs | 121 | 658 |
+| **SipHash-2-4** (2522b4f) | 37 | 54 |
+
+GHASH and AES from separate crates were no quicker than the first row. Inputs of over 256 bytes stay with AES-GCM, which is quicker for each byte.
 
 The stream's whole number is in the path tag because its byte is used again after 256 epochs. A relay could hold a packet until then, and so move the new stream's window.
 
 **A hole that the draft had:** towards a client, the bytes that the hop tag covers were themselves a valid datagram with the same tag. Anyone on the path could send that first, and use up the packet number.
 A record that is cut short now makes the datagram invalid.
+
+## A frame leaves in one send
+
+Since 0bc24c7 a path's pacer may get 4 ms ahead, and late repairs and the copies of small messages wait for the next frame. The relays' sends fell from 0.90 to 0.71 for each message. The port's days missed the same 0.0009%.
+
+A relay could gather its own repairs in the same way, but they are the ones with the least time left:
+
+| a relay's repairs may be moved by | `long-fades` missed |
+| --- | --- |
+| **about 1 ms**, as before | 0.0636% |
+| 2.1 ms | 0.0675% |
+| 4.2 ms | 0.0732% |
 
 ## What it costs
 

@@ -32,6 +32,16 @@ The guess was that any pause would save time. It was wrong: 100 µs is dearer th
 millisecond costs about a tenth more misses in long fades, and misses come before cores, so it is 250 µs. A busy
 thread now stretches it (`endpoint-speed.md`).
 
+## Longer turns while nothing is urgent
+
+One crane's receiver spends most of its time on waking, and at 03499c7 it took 1.23 times what 0.1.0 took. But most of its packets have 20 to 50 ms to spare. Since 49e0c09, an end takes a turn only every millisecond
+unless it has a message to send, or a missing packet is within 12 ms of its deadline. It also transmits nothing in answer to a routine control packet. The lone receiver then took 31.4, 32.7 and 29.3 µs, against 37.7, 42.4 and 36.5 for 0.1.0.
+
+**A wrong guess:** we thought that only a missing packet could be urgent. With a deadline of 10 ms on a path of 8 ms, every packet is, and over half were lost to the sleep. A stream whose last message had under 4 ms to spare now
+keeps the turns short.
+
+Turns of 2 ms saved 8% of all roles' time, and added 3 ms to the median delay, where 1.5 ms is allowed.
+
 ## GRO at a gateway's ingress
 
 What overflows the ingress socket must become numbered losses, by the kernel's count of drops. A small socket was sent

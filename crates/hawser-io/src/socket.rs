@@ -89,6 +89,27 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    /// How much of [`buffer`](Self::buffer) the kernel grants this process, for receiving.
+    pub fn granted_buffer(&self) -> io::Result<usize> {
+        let socket = socket2::Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+        set_buffers(&socket, self.buffer)?;
+        // Linux reports twice the size, since it counts its own bookkeeping.
+        Ok(socket.recv_buffer_size()? / 2)
+    }
+}
+
+fn set_buffers(socket: &socket2::Socket, bytes: usize) -> io::Result<()> {
+    let bytes = c_int::try_from(bytes).unwrap_or(c_int::MAX);
+    for (privileged, plain) in
+        [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)]
+    {
+        set_option(socket, SOL_SOCKET, privileged, bytes)
+            .or_else(|_| set_option(socket, SOL_SOCKET, plain, bytes))?;
+    }
+    Ok(())
+}
+
 impl Socket {
     /// Opens a socket at `address`. Port 0 takes any free port.
     pub fn bind(address: SocketAddr, options: &Options) -> io::Result<Self> {
@@ -223,13 +244,7 @@ impl Socket {
                 set_option(&inner, libc::IPPROTO_IPV6, libc::IPV6_TCLASS, class)?;
             }
         }
-        let buffer = c_int::try_from(options.buffer).unwrap_or(c_int::MAX);
-        for (privileged, plain) in
-            [(libc::SO_RCVBUFFORCE, libc::SO_RCVBUF), (libc::SO_SNDBUFFORCE, libc::SO_SNDBUF)]
-        {
-            set_option(&inner, SOL_SOCKET, privileged, buffer)
-                .or_else(|_| set_option(&inner, SOL_SOCKET, plain, buffer))?;
-        }
+        set_buffers(&inner, options.buffer)?;
         // Not `SO_TIMESTAMPNS`, which gives a datagram that has no timestamp the time of the read.
         let stamps = libc::SOF_TIMESTAMPING_RX_SOFTWARE | libc::SOF_TIMESTAMPING_SOFTWARE;
         set_option(&inner, SOL_SOCKET, libc::SO_TIMESTAMPING, stamps)?;

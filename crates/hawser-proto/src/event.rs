@@ -132,9 +132,9 @@ pub enum Alarm {
         "the peer is taken by another initiator; stop that one, or raise this one's generation"
     )]
     PeerTaken,
-    /// This end's thread cannot keep up, and has paused some of the connection's streams. Their
-    /// messages are reported as lost until it has room for them again.
-    #[error("this host is overloaded and has paused streams of this peer; give it more threads")]
+    /// This end's thread cannot keep up, and has paused some of the connection's streams, or is far
+    /// behind with them. Their messages are reported as lost until it has room for them again.
+    #[error("this host is overloaded and loses this peer's messages; give it more threads")]
     Overloaded,
     /// The peer has paused a stream that this end sends, for the same reason.
     #[error("the peer is overloaded and has paused a stream; give it more threads")]

@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use hawser_sim::Outcome;
-use hawser_sim::scenario::{End, Expect, Scenario};
+use hawser_sim::scenario::{End, Expect, Scenario, Shape};
 use rayon::prelude::*;
 
 /// The most cranes that each end's thread carries whole.
@@ -91,6 +91,19 @@ fn every_cranes_commands_go_before_any_video() {
 }
 
 #[test]
+fn a_few_long_messages_count_as_many_packets() {
+    let commands = "[[streams.also]]\nname = 'commands'\npriority = 'high'
+        traffic = 'steady'\npps = 50\nbytes = 64\nexpect = { worst_stream_on_time = 0.999 }";
+    at_both_ends(|end, capacity| {
+        let mut scenario = port(end, 3 * capacity, commands, "");
+        let traffic = &mut scenario.streams[0].traffic;
+        (traffic.shape, traffic.pps, traffic.bytes) = (Shape::Steady, 60.0, 40_000);
+        let outcome = play(&scenario);
+        assert!(outcome.report.whole_streams >= capacity as u64 / 2, "{end}: {outcome}");
+    });
+}
+
+#[test]
 fn uploads_are_paused_before_any_video() {
     let upload = "[[streams.also]]\nname = 'upload'\npriority = 'low'
         traffic = 'steady'\npps = 4000\nbytes = 300";
@@ -145,6 +158,59 @@ fn stalls_a_cut_and_a_flood_pause_nothing_on_a_thread_that_has_room() {
             assert_eq!(alarms(&outcome, "this host"), 0, "{end}, {trouble}: {outcome}");
         }
     });
+}
+
+/// Without privileges, Linux gives a socket 208 KiB. These threads are three times slower.
+const SMALL_SOCKETS: &str = "socket_kib = 70";
+
+#[test]
+fn bursts_that_overflow_small_sockets_pause_nothing_on_a_thread_that_has_room() {
+    let trouble = format!("{SMALL_SOCKETS}\npreempted = {{ for_ms = 2, every_ms = 20 }}");
+    let capacity = CAPACITY[End::Receiver as usize];
+    let outcome = hawser_sim::run(&port(End::Receiver, capacity * 65 / 100, "", &trouble));
+    assert!(outcome.diagnostics.socket_overflows > 1_000, "{outcome}");
+    assert_eq!(alarms(&outcome, "this host"), 0, "{outcome}");
+}
+
+#[test]
+fn a_receiver_with_small_sockets_recovers_too() {
+    let capacity = CAPACITY[End::Receiver as usize];
+    let (staying, leaving) = (capacity * 65 / 100, capacity * 135 / 100);
+    let others = format!(
+        "[[streams]]\ncount = {leaving}\ntraffic = 'console'\npps = 2000\nbytes = 1200\nuntil_s = 2"
+    );
+    let mut scenario = port(End::Receiver, staying, &others, SMALL_SOCKETS);
+    scenario.expect.from_s = Some(3.0);
+    let outcome = hawser_sim::run(&scenario);
+    assert!(alarms(&outcome, "this host is overloaded") > 0, "{outcome}");
+    assert!(outcome.report.breaches == 0 && outcome.report.on_time >= 0.999, "{outcome}");
+}
+
+#[test]
+fn costly_cranes_that_claim_high_priority_get_no_neighbour_paused() {
+    for costly in [1, 3] {
+        let pps = 60_000 / costly;
+        let others = format!(
+            "[[streams]]\ncount = {costly}\ntraffic = 'steady'\npps = 1\nbytes = 64\nuntil_s = 1
+            [[streams.also]]\nname = 'costly'\npriority = 'high'
+            traffic = 'steady'\npps = {pps}\nbytes = 64"
+        );
+        let mut scenario = port(End::Receiver, 5, &others, "");
+        scenario.paths.iter_mut().for_each(|path| path.rate_mbit = 200.0);
+        let outcome = hawser_sim::run(&scenario);
+        assert!(outcome.report.on_time >= 0.999, "{costly}: {outcome}");
+        assert!(alarms(&outcome, "this host is overloaded") >= costly, "{costly}: {outcome}");
+    }
+}
+
+#[test]
+fn a_receiver_does_not_sleep_through_a_tight_deadline() {
+    let text = "about = 'A test.'\nseed = 1\nseconds = 2\ndeadline_ms = 9.2
+        [[streams]]\ncount = 1\ntraffic = 'steady'\npps = 3000\nbytes = 200
+        [[paths]]\nname = 'fibre'\nrate_mbit = 45\nnear = { delay_ms = 2 }\nfar = { delay_ms = 6 }
+        [expect]\nfrom_s = 0.5\non_time = 0.999
+        [receiver_thread]";
+    play(&text.parse().unwrap_or_else(|error| panic!("{error}")));
 }
 
 #[test]

@@ -290,6 +290,11 @@ impl Connection {
         self.receivers.next_poll().filter(|_| self.session.is_some())
     }
 
+    /// Whether the last message of some stream came only just in time.
+    pub(crate) fn is_tight(&self) -> bool {
+        self.receivers.is_tight()
+    }
+
     /// All the work that it has counted.
     pub(crate) fn work(&self) -> Work {
         self.budgets.total()

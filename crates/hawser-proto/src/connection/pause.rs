@@ -12,15 +12,22 @@ pub(crate) struct MessageCounts {
     pub lost: u64,
     /// The source packets that have arrived on all paths, whether they were read or not.
     pub sources: u64,
+    /// The bytes of those packets, and of the messages that this end has taken to send.
+    pub bytes: u64,
 }
 
 impl Connection {
     /// Pauses the streams of this priority and below, in both directions, and resumes the others.
     pub(crate) fn pause_from(&mut self, priority: Option<Priority>) {
         if priority.is_some() && self.senders.paused_from.is_none() {
-            self.events.alarm(Alarm::Overloaded);
+            self.report_overload();
         }
         (self.senders.paused_from, self.receivers.paused_from) = (priority, priority);
+    }
+
+    /// Tells the application that this end has too little time for the connection.
+    pub(crate) fn report_overload(&mut self) {
+        self.events.alarm(Alarm::Overloaded);
     }
 
     /// Whether either end is overloaded, and has paused a stream that this end sends. Its messages need not be
@@ -35,17 +42,15 @@ impl Connection {
     }
 
     /// For each priority, all the messages of its streams so far.
-    pub(crate) fn messages_by_priority(&self) -> [MessageCounts; Priority::ALL.len()] {
+    pub(crate) fn message_counts(&self) -> [MessageCounts; Priority::ALL.len()] {
         let mut sums = [MessageCounts::default(); Priority::ALL.len()];
-        for (priority, sent) in self.senders.message_counts() {
-            sums[priority as usize].handled = sums[priority as usize].handled.saturating_add(sent);
-        }
-        for (priority, MessageCounts { handled, lost, sources }) in self.receivers.message_counts()
-        {
+        let streams = self.senders.message_counts().chain(self.receivers.message_counts());
+        for (priority, MessageCounts { handled, lost, sources, bytes }) in streams {
             let sum = &mut sums[priority as usize];
             sum.handled = sum.handled.saturating_add(handled);
             sum.lost = sum.lost.saturating_add(lost);
             sum.sources += sources;
+            sum.bytes += bytes;
         }
         sums
     }
@@ -53,7 +58,7 @@ impl Connection {
     /// Counts a source packet as load, before the endpoint decides whether to read it.
     pub(crate) fn count_source(&mut self, body: &[u8]) {
         if let Ok(packet) = DataPacket::parse(body) {
-            self.receivers.count_source(packet.stream);
+            self.receivers.count_source(packet.stream, body.len());
         }
     }
 

@@ -11,14 +11,19 @@ use crate::{Priority, Time, TimeDelta};
 const INTERVAL: TimeDelta = TimeDelta::from_millis(25);
 /// The time over which the busy share and the rates of messages are averaged. Frames make one interval uneven.
 const MEMORY: TimeDelta = TimeDelta::from_millis(100);
-/// An interval is *behind* if its standing wait is longer than this, or if a socket has overflowed.
+/// An interval is *behind* if its standing wait is longer than this.
 pub(super) const MAX_WAIT: TimeDelta = TimeDelta::from_millis(15);
+/// It is also behind if a socket has overflowed while the thread was at least this busy. A burst can overflow
+/// the socket of a thread that has time to spare, and a pause would not help that.
+const OVERFLOW_LOAD: f64 = 0.95;
 /// From this wait on it is *slow*. A thread that keeps up can be that, so it costs only low priority.
 pub(super) const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
 /// A slower growth of the wait is taken for noise.
 const MIN_GROWTH: f64 = 0.02;
 /// A connection is *starved* once it has been deferred for more intervals than this, without a break.
 const STARVED_AFTER: u32 = 8;
+/// After so many it raises an alarm, even if it has no stream that may be paused.
+const ALARM_AFTER: u32 = 40;
 /// With more than this many refused packets for each step of work, the thread is being flooded.
 const FLOOD_SHARE: f64 = 0.25;
 /// After so many intervals behind, data that has waited this long is dropped unread. Otherwise the
@@ -26,6 +31,8 @@ const FLOOD_SHARE: f64 = 0.25;
 /// paths and answer with more repairs, so this is a last resort.
 const SHED_FROM: u32 = 4;
 const SHED_AFTER: TimeDelta = TimeDelta::from_millis(50);
+/// A long message counts as one packet for so many bytes.
+const PACKET_BYTES: f64 = 1_400.0;
 
 /// A thread's load, as of the end of the last interval.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +53,8 @@ pub(super) struct Load {
     pub slow_for: u32,
     /// The share of its packets that it had no time to read.
     pub unread: f64,
+    /// The bytes that it reads from the paths' sockets in a second.
+    pub byte_rate: f64,
     pub is_flooded: bool,
 }
 
@@ -62,6 +71,7 @@ pub(super) struct Meter {
     standing_wait: Option<TimeDelta>,
     /// The packets that connections have taken in and the times that they were served.
     steps: u64,
+    bytes: usize,
     /// The packets that a full socket dropped, and those that the endpoint shed.
     overflowed: u64,
     shed: u64,
@@ -72,14 +82,27 @@ pub(super) struct Meter {
 /// One connection's load. It is kept up to date only while the thread is short of time.
 #[derive(Default)]
 pub(super) struct ConnectionLoad {
-    /// For each priority, its messages a second, and its count of them at `counted_at`.
-    pub rates: [f64; Priority::ALL.len()],
-    messages: [MessageCounts; Priority::ALL.len()],
+    classes: [ClassLoad; Priority::ALL.len()],
     counted_at: Time,
-    /// For each priority, its rate when it was last not paused.
-    running_rates: [f64; Priority::ALL.len()],
     /// For how many intervals it has been deferred without a break.
     deferred_for: u32,
+}
+
+/// The load of a connection's streams of one priority.
+#[derive(Default)]
+struct ClassLoad {
+    counts: MessageCounts,
+    /// See [`ConnectionLoad::rate`].
+    rate: f64,
+    /// Over the last times in which it was not paused. The length of a paused stream's messages is not known.
+    running: Rates,
+}
+
+/// For each second. A packet is a short message, or one part of a long one.
+#[derive(Clone, Copy, Default)]
+struct Rates {
+    messages: f64,
+    packets: f64,
 }
 
 impl Endpoint {
@@ -104,10 +127,10 @@ impl Endpoint {
         sheds
     }
 
-    /// Call it for each input that leaves a deferred connection's queue. If many are deferred, the sockets are
-    /// emptied and the thread's queue is here. A few may only be costly, or hostile.
+    /// Call it for each input that leaves a deferred connection's queue. If most are deferred, the sockets are
+    /// emptied and the thread's queue is here. A minority may only be costly, or hostile.
     pub(super) fn note_deferred_wait(&mut self, input: Input) {
-        if self.fair_queue.deferred_count() > (self.unpaused_count() / 4).max(2) {
+        if self.fair_queue.deferred_count() > (self.unpaused_count() / 2).max(2) {
             self.meter.note_wait(self.clock - input.envelope().arrived);
         }
     }
@@ -130,12 +153,13 @@ impl Endpoint {
         let interval = Some(self.clock - meter.began).filter(|&it| it >= INTERVAL)?;
         let dropped = self.drops.overflowed + self.drops.refused().map(|it| it.1).sum::<u64>();
         let next = Meter { began: self.clock, dropped_before: dropped, ..Meter::default() };
-        let Meter { busy, spare, standing_wait, steps, overflowed, shed, dropped_before, .. } =
-            std::mem::replace(meter, next);
+        let meter = std::mem::replace(meter, next);
+        let Meter { busy, spare, standing_wait, steps, bytes, shed, dropped_before, .. } = meter;
         let (old, wait) = (self.load, standing_wait.unwrap_or_default());
         let share = |time: TimeDelta| time.as_secs_f64() / interval.as_secs_f64();
         let count = |count: u32, is_so: bool| if is_so { count.saturating_add(1) } else { 0 };
         let growth = share(wait) - share(old.wait);
+        let overflowed = if share(busy - spare) >= OVERFLOW_LOAD { meter.overflowed } else { 0 };
         self.load = Load {
             busy: old.busy + weight(interval) * (share(busy - spare) - old.busy),
             wait,
@@ -144,6 +168,7 @@ impl Endpoint {
             behind_for: count(old.behind_for, wait > MAX_WAIT || overflowed > 0),
             slow_for: count(old.slow_for, wait > SLOW_WAIT),
             unread: (overflowed + shed) as f64 / (overflowed + shed + steps).max(1) as f64,
+            byte_rate: bytes as f64 / interval.as_secs_f64(),
             is_flooded: (dropped - dropped_before - shed) as f64 > FLOOD_SHARE * steps as f64,
         };
         Some(interval)
@@ -152,29 +177,19 @@ impl Endpoint {
     /// Call it at the end of an interval.
     pub(super) fn measure_connections(&mut self) {
         for (slot, Slot { connection, load, .. }) in &mut self.slots {
-            let (messages, since) =
-                (connection.messages_by_priority(), self.clock - load.counted_at);
-            let rate_of = |new: u64, old: u64| new.saturating_sub(old) as f64 / since.as_secs_f64();
-            for (index, priority) in Priority::ALL.into_iter().enumerate() {
-                let (new, old) = (messages[index], load.messages[index]);
-                // A peer can claim any number of losses at no cost. So they count only as far as its
-                // sources show them, or, while it is asked to send none, as far as they did before.
-                let is_paused = connection.has_paused(priority);
-                let most_lost = if is_paused {
-                    load.running_rates[index]
-                } else {
-                    rate_of(new.sources, old.sources)
-                };
-                let latest =
-                    rate_of(new.handled, old.handled) + rate_of(new.lost, old.lost).min(most_lost);
-                load.rates[index] += weight(since) * (latest - load.rates[index]);
-                if !is_paused {
-                    load.running_rates[index] = load.rates[index];
-                }
+            let since = self.clock - std::mem::replace(&mut load.counted_at, self.clock);
+            for (priority, counts) in Priority::ALL.into_iter().zip(connection.message_counts()) {
+                load.classes[priority as usize].measure(
+                    counts,
+                    since,
+                    connection.has_paused(priority),
+                );
             }
-            (load.messages, load.counted_at) = (messages, self.clock);
             let is_deferred = self.fair_queue.is_deferred(ConnectionHandle(slot));
             load.deferred_for = if is_deferred { load.deferred_for.saturating_add(1) } else { 0 };
+            if load.deferred_for == ALARM_AFTER {
+                connection.report_overload();
+            }
         }
     }
 }
@@ -190,6 +205,11 @@ impl Meter {
         self.steps += 1;
     }
 
+    /// Counts a datagram from a path's socket.
+    pub fn count_bytes(&mut self, bytes: usize) {
+        self.bytes += bytes;
+    }
+
     /// Notes that a datagram or a message had waited for so long when the thread got to it.
     pub fn note_wait(&mut self, waited: TimeDelta) {
         self.turn_wait = self.turn_wait.max(Some(waited));
@@ -197,8 +217,36 @@ impl Meter {
 }
 
 impl ConnectionLoad {
+    /// The packets a second that its streams of this priority have, or would have if they were not paused.
+    pub fn rate(&self, priority: Priority) -> f64 {
+        self.classes[priority as usize].rate
+    }
+
     /// Whether it cannot keep up in the slices that the fair queue gives it.
     pub fn is_starved(&self) -> bool {
         self.deferred_for > STARVED_AFTER
+    }
+}
+
+impl ClassLoad {
+    /// Takes in the counts so far. The last ones were from `since` ago.
+    fn measure(&mut self, new: MessageCounts, since: TimeDelta, is_paused: bool) {
+        let old = std::mem::replace(&mut self.counts, new);
+        let rate_of = |new: u64, old: u64| new.saturating_sub(old) as f64 / since.as_secs_f64();
+        let (handled, lost) = (rate_of(new.handled, old.handled), rate_of(new.lost, old.lost));
+        let average = |mean: f64, latest: f64| mean + weight(since) * (latest - mean);
+        // A peer can claim any number of losses at no cost. So they count only as far as its
+        // sources show them, or, while it is asked to send none, as far as they did before.
+        if is_paused {
+            let Rates { messages, packets } = self.running;
+            let latest = (handled + lost) * packets / messages.max(1.0);
+            self.rate = average(self.rate, latest).min(packets.max(handled));
+        } else {
+            let messages = handled + lost.min(rate_of(new.sources, old.sources));
+            let packets = (rate_of(new.bytes, old.bytes) / PACKET_BYTES).max(messages);
+            self.running.messages = average(self.running.messages, messages);
+            self.running.packets = average(self.running.packets, packets);
+            self.rate = self.running.packets;
+        }
     }
 }

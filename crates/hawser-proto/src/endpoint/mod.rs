@@ -62,6 +62,7 @@ pub struct Endpoint {
     clock: Time,
     /// See [`has_time_to_spare`](Self::has_time_to_spare).
     is_urgent: bool,
+    tight_until: Time,
     meter: Meter,
     load: Load,
     overload: Overload,

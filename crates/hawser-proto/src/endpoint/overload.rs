@@ -5,7 +5,7 @@
 //! lowest priority first. A paused stream's sender only numbers its messages, so they are reported as
 //! lost in time and cost little. Streams resume as the thread's [load](super::load) leaves room for them.
 //!
-//! Rates here are messages a second. `journal/overload.md` has the measurements behind the constants.
+//! Rates here are source packets a second. `journal/overload.md` has the measurements behind the constants.
 
 use std::cmp::Reverse;
 
@@ -23,7 +23,7 @@ const WAIT_LIMIT: TimeDelta = TimeDelta::from_millis(25);
 const PAUSE_AFTER: u32 = 8;
 /// The connections' rates are measured from this standing wait on.
 const WATCH_FROM: TimeDelta = TimeDelta::from_millis(3);
-/// Fewer messages than this fill no thread. If it is behind all the same, the cause is its host or other
+/// Fewer packets than this fill no thread. If it is behind all the same, the cause is its host or other
 /// work, and a pause would only lose more.
 const MIN_FULL_RATE: f64 = 4_000.0;
 /// Most of the cost of a slower stream is its control packets, which a pause does not stop.
@@ -67,6 +67,7 @@ pub(super) struct Overload {
     capacity: f64,
     /// How far below [`TARGET_LOAD`] the target is now.
     caution: f64,
+    socket_size: Option<usize>,
 }
 
 /// The streams of one connection that have one priority, in both directions.
@@ -84,11 +85,19 @@ pub(super) struct PauseTimes {
 }
 
 impl Endpoint {
+    /// Says how many bytes each path's socket holds, so that the endpoint never rests until one overflows.
+    pub fn set_socket_size(&mut self, bytes: usize) {
+        self.overload.socket_size = Some(bytes);
+    }
+
     /// The earliest time for the next turn, whatever input comes, if there is such a limit now. It does not
     /// apply while there is input left to read, or while the endpoint [is behind](Self::is_behind).
     pub fn rests_until(&self) -> Option<Time> {
         let has_paused = self.overload.is_full && !self.overload.paused.is_empty();
-        has_paused.then_some(self.turn_began + OVERLOADED_TURN)
+        // One of the sockets may get most of the bytes, and they come in bursts.
+        let half_full = self.overload.socket_size.map(|it| it as f64 / 2.0 / self.load.byte_rate);
+        let share = half_full.map_or(1.0, |it| (it / OVERLOADED_TURN.as_secs_f64()).min(1.0));
+        has_paused.then(|| self.turn_began + OVERLOADED_TURN.scaled(share))
     }
 
     /// About how many connections have no streams paused.
@@ -116,8 +125,9 @@ impl Endpoint {
     }
 
     fn pause_or_resume(&mut self) {
-        let Load { busy, wait, growth, growing_for, behind_for, slow_for, unread, is_flooded } =
-            self.load;
+        let Load {
+            busy, wait, growth, growing_for, behind_for, slow_for, unread, is_flooded, ..
+        } = self.load;
         let running = self.running();
         let starved = self.starved(&running);
         let has_low = running.iter().any(|class| class.priority == Priority::Low);
@@ -154,7 +164,7 @@ impl Endpoint {
             }
             if busy <= LOW_LOAD && room > 0.0 && !self.overload.paused.is_empty() {
                 // The figure may be from a time when the host was slow. It doubles until a stream fits.
-                self.overload.capacity *= 2.0;
+                self.overload.capacity = (2.0 * self.overload.capacity).max(MIN_FULL_RATE);
             } else {
                 self.make_room(room, &running);
             }
@@ -253,7 +263,7 @@ impl Endpoint {
     }
 
     fn rate(&self, class: Class) -> f64 {
-        self.slots[class.handle.0].load.rates[class.priority as usize]
+        self.slots[class.handle.0].load.rate(class.priority)
     }
 
     fn total_rate(&self, classes: &[Class]) -> f64 {

@@ -34,6 +34,7 @@ impl Endpoint {
         self.clock = driver.now();
         let outcomes = datagrams.into_iter().map(|received| {
             self.meter.note_wait(self.clock - received.envelope.arrived);
+            self.meter.count_bytes(received.bytes.len());
             self.route(driver, received).unwrap_or_else(|reason| {
                 self.drops.count(Err(reason));
                 // Anyone can send such a datagram, so no connection is charged for it.

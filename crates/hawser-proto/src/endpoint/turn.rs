@@ -19,6 +19,8 @@ const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
 /// A missing symbol is urgent for this long before its stream stops waiting for it. That time is set by the
 /// next message, which may be a few frames newer.
 const URGENT_WITHIN: TimeDelta = TimeDelta::from_millis(12);
+/// After a message that came only just in time, turns stay short for this long. The next one may need that.
+const TIGHT_FOR: TimeDelta = TimeDelta::from_millis(250);
 
 impl Endpoint {
     /// Starts a turn, in which each connection that is not deferred has a new slice.
@@ -81,10 +83,10 @@ impl Endpoint {
         self.timers.earliest().into_iter().chain(soon).min()
     }
 
-    /// Whether the last turn had no message to send, and found no missing symbol near its deadline. The next
-    /// packets may then gather for longer, and cost fewer wake-ups.
+    /// Whether the last turn had no message to send, and no message or missing symbol is near its deadline.
+    /// The next packets may then gather for longer, and cost fewer wake-ups.
     pub fn has_time_to_spare(&self) -> bool {
-        !self.is_urgent
+        !self.is_urgent && self.clock >= self.tight_until
     }
 
     /// Whether the last turn has left work waiting. The next one should begin at once.
@@ -118,6 +120,9 @@ impl Endpoint {
         driver.take_events(handle, connection);
         self.is_urgent |=
             connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
+        if connection.is_tight() {
+            self.tight_until = self.clock + TIGHT_FOR;
+        }
         self.timers.set(handle.0, Some(connection.next_wakeup()));
         !connection.has_unfinished_poll()
     }

@@ -25,6 +25,10 @@ use crate::time::{MILLI, Nanos};
 const BATCHES: usize = 8;
 /// A thread that is not behind begins a turn no more often than this.
 const SHORTEST_TURN: Nanos = 250_000;
+/// The same while its endpoint has time to spare.
+const LONGEST_TURN: Nanos = MILLI;
+/// A longer turn makes no timer later than this.
+const TIMER_SLACK: Nanos = 500_000;
 /// The cost of a turn with nothing to do.
 const TURN_US: f64 = 2.0;
 
@@ -178,8 +182,10 @@ impl World {
 
 impl Thread {
     fn new(end: End, keys: ThreadKeys, clock: Clock, paths: usize) -> Self {
+        let mut endpoint = Endpoint::default();
+        endpoint.set_socket_size(keys.socket_kib << 10);
         Self {
-            endpoint: Endpoint::default(),
+            endpoint,
             end,
             core: Core { keys, clock, at: 0, members: Vec::new(), unsent: VecDeque::new() },
             sockets: (0..paths).map(|_| PathSocket::default()).collect(),
@@ -220,7 +226,11 @@ impl Thread {
         let timer = self.endpoint.next_wakeup().map_or(NEVER, |at| self.core.clock.when(at));
         let wanted = if self.has_input { 0 } else { timer };
         let rested = self.endpoint.rests_until().map_or(0, |at| self.core.clock.when(at));
-        wanted.max(rested).max(self.core.at).max(self.turn_began + SHORTEST_TURN)
+        let spared = match self.endpoint.has_time_to_spare() {
+            true => (self.turn_began + LONGEST_TURN).min(timer.saturating_add(TIMER_SLACK)),
+            false => 0,
+        };
+        wanted.max(rested).max(spared).max(self.core.at).max(self.turn_began + SHORTEST_TURN)
     }
 
     fn run_task(&mut self, origin: Nanos, ends: &mut [EndHost], apps: Applications<'_>) {

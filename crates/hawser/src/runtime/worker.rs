@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::mpsc;
 
-use hawser_io::{Inbox, Poller};
+use hawser_io::{Inbox, Options, Poller};
 use hawser_proto::{
     Connection, ConnectionHandle, Driver, Endpoint, HandoverError, Outbox, Time, TimeDelta,
 };
@@ -125,9 +125,11 @@ impl Worker {
             adapter.start(watcher)?;
         }
         let limits = adapters.all.iter().filter_map(|adapter| adapter.look_every());
+        let mut endpoint = Endpoint::default();
+        endpoint.set_socket_size(Options::default().granted_buffer()?);
         Ok(Self {
             look_every: limits.fold(LOOK_EVERY, TimeDelta::min),
-            endpoint: Endpoint::default(),
+            endpoint,
             host: Host { adapters, sockets, peers: Peers::default() },
             inbox: Inbox::new()?,
             waiting: Vec::new(),

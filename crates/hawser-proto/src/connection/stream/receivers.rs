@@ -23,6 +23,8 @@ use crate::{
 const ANSWER_TICKS: u8 = 2;
 /// The least time between two tallies of a stream.
 const TALLY_INTERVAL: TimeDelta = TimeDelta::from_millis(250);
+/// A stream whose messages arrive with less time left than this cannot wait for a longer turn of its thread.
+const MIN_SLACK: TimeDelta = TimeDelta::from_millis(4);
 
 pub struct Receivers {
     /// Most urgent first.
@@ -63,8 +65,11 @@ struct Receiver {
     reopen_at: Time,
     /// The application has been told that the link is down.
     link_down: bool,
-    /// See [`MessageCounts::sources`].
+    /// See [`MessageCounts::sources`] and [`MessageCounts::bytes`].
     sources: u64,
+    source_bytes: u64,
+    /// Its last message had less than [`MIN_SLACK`] left.
+    is_tight: bool,
     stats: RecvStats,
 }
 
@@ -106,6 +111,8 @@ impl Receivers {
             reopen_at: Time::default(),
             link_down: false,
             sources: 0,
+            source_bytes: 0,
+            is_tight: false,
             stats: RecvStats { stream, ..RecvStats::default() },
         });
         Ok(())
@@ -284,15 +291,21 @@ impl Receivers {
 
     /// Each stream's priority and its counts.
     pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
-        self.receivers.iter().map(|&Receiver { priority, sources, ref stats, .. }| {
-            (priority, MessageCounts { handled: stats.received, lost: stats.lost, sources })
-        })
+        self.receivers.iter().map(
+            |&Receiver { priority, sources, source_bytes, ref stats, .. }| {
+                let (handled, lost) = (stats.received, stats.lost);
+                (priority, MessageCounts { handled, lost, sources, bytes: source_bytes })
+            },
+        )
     }
 
-    /// Counts a source packet that carries this stream byte.
-    pub fn count_source(&mut self, tag: u8) {
+    /// Counts a source packet of `len` bytes that carries this stream byte.
+    pub fn count_source(&mut self, tag: u8, len: usize) {
         let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
-        self.receivers.iter_mut().find(has_tag).into_iter().for_each(|it| it.sources += 1);
+        if let Some(receiver) = self.receivers.iter_mut().find(has_tag) {
+            receiver.sources += 1;
+            receiver.source_bytes += len as u64;
+        }
     }
 
     pub fn tick(
@@ -358,12 +371,13 @@ impl Receivers {
         if let Step::Finish = step {
             self.end_epoch(index, true, events);
         }
-        let Receiver { stream, stats, lost: lost_in_epoch, priority, .. } =
+        let Receiver { stream, stats, lost: lost_in_epoch, priority, is_tight, .. } =
             &mut self.receivers[index];
         let stream = stream.as_ref()?;
         match step {
             Step::Deliver { seq, valid_until } => {
                 stats.received += 1;
+                *is_tight = valid_until - now < MIN_SLACK;
                 let (payload, sent_at) =
                     (stream.payload(), valid_until - stream.parameters.deadline);
                 stats.delays.record(now - sent_at);
@@ -437,6 +451,11 @@ impl Receivers {
     /// When some stream will stop waiting for a missing symbol, or for the work budget.
     pub fn next_poll(&self) -> Option<Time> {
         self.next_poll
+    }
+
+    /// Whether the last message of some stream came only just in time.
+    pub fn is_tight(&self) -> bool {
+        self.receivers.iter().any(|receiver| receiver.is_tight)
     }
 
     pub fn dropped_rows(&self) -> u64 {

@@ -5,6 +5,7 @@ use arrayvec::ArrayVec;
 use super::send::SendStream;
 use super::set::StreamSet;
 use super::sharing::{self, FairQueue};
+use crate::connection::MessageCounts;
 use crate::connection::path::{Hop, Path};
 use crate::connection::schedule::Room;
 use crate::connection::session::Session;
@@ -202,9 +203,12 @@ impl Senders {
         Ok(Accepted { seq, shed })
     }
 
-    /// Each stream's priority, and the messages that it has numbered.
-    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, u64)> {
-        self.senders.iter().map(|sender| (sender.config.priority, sender.stats.sent))
+    /// Each stream's priority, and its counts.
+    pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
+        self.senders.iter().map(|Sender { config, stats, .. }| {
+            let (handled, bytes) = (stats.sent, stats.message_bytes);
+            (config.priority, MessageCounts { handled, bytes, ..MessageCounts::default() })
+        })
     }
 
     /// For each path, the bytes of other streams that would go before a new message of one stream.
