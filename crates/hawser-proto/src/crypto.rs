@@ -5,6 +5,7 @@
 use std::fmt;
 use std::hash::Hasher;
 
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::MontgomeryPoint;
 use siphasher::sip::SipHasher24;
 use subtle::ConstantTimeEq;
@@ -112,28 +113,25 @@ pub fn key_exchange(private: &Secret, public: &[u8; 32]) -> Secret {
 /// The two halves of a secret, as an AES-128-GCM key and a SipHash key. The caller must never use the same
 /// `counter` twice: it is the nonce.
 pub struct Cipher {
-    key: [u8; 16],
+    gcm: LessSafeKey,
     siphash: Zeroizing<[u8; 16]>,
 }
 
 impl Cipher {
     pub fn new(secret: &Secret) -> Self {
+        let key = UnboundKey::new(&AES_128_GCM, &secret.bytes()[..16]);
         Self {
-            key: secret.prefix(),
+            gcm: LessSafeKey::new(key.expect("16 bytes are an AES-128 key")),
             siphash: Zeroizing::new(std::array::from_fn(|i| secret.bytes()[16 + i])),
         }
     }
 
     /// Encrypts `text` in place, and also authenticates `associated_data`.
     pub fn seal(&self, counter: u64, associated_data: &[u8], text: &mut [u8]) -> [u8; TAG_LEN] {
-        match *V {
-            1 => aegis::aegis128l::Aegis128L::<16>::new(&self.key, &nonce(counter))
-                .encrypt_in_place(text, associated_data),
-            2 => aegis::aegis128x2::Aegis128X2::<16>::new(&self.key, &nonce(counter))
-                .encrypt_in_place(text, associated_data),
-            _ => aegis::aegis128x4::Aegis128X4::<16>::new(&self.key, &nonce(counter))
-                .encrypt_in_place(text, associated_data),
-        }
+        let tag =
+            self.gcm.seal_in_place_separate_tag(nonce(counter), Aad::from(associated_data), text);
+        let tag = tag.expect("a datagram is within GCM's limits");
+        tag.as_ref().try_into().expect("a GCM tag is 16 bytes")
     }
 
     /// Decrypts `sealed`, which ends with its tag, into `text`. Returns whether it is authentic.
@@ -145,17 +143,10 @@ impl Cipher {
         text: &mut Vec<u8>,
     ) -> bool {
         let Some((sealed, tag)) = sealed.split_last_chunk::<TAG_LEN>() else { return false };
-        text.clear();
-        text.extend_from_slice(sealed);
-        match *V {
-            1 => aegis::aegis128l::Aegis128L::<16>::new(&self.key, &nonce(counter))
-                .decrypt_in_place(text, tag, associated_data),
-            2 => aegis::aegis128x2::Aegis128X2::<16>::new(&self.key, &nonce(counter))
-                .decrypt_in_place(text, tag, associated_data),
-            _ => aegis::aegis128x4::Aegis128X4::<16>::new(&self.key, &nonce(counter))
-                .decrypt_in_place(text, tag, associated_data),
-        }
-        .is_ok()
+        text.resize(sealed.len(), 0);
+        self.gcm
+            .open_separate_gather(nonce(counter), Aad::from(associated_data), sealed, tag, text)
+            .is_ok()
     }
 
     /// Authenticates without encrypting: SipHash, or GMAC truncated to 64 bits.
@@ -192,10 +183,10 @@ pub fn tags_are_equal(one: &[u8; SHORT_TAG_LEN], other: &[u8; SHORT_TAG_LEN]) ->
     u64::from_ne_bytes(*one).ct_eq(&u64::from_ne_bytes(*other)).into()
 }
 
-fn nonce(counter: u64) -> [u8; 16] {
-    let mut nonce = [0; 16];
-    nonce[8..].copy_from_slice(&counter.to_be_bytes());
-    nonce
+fn nonce(counter: u64) -> Nonce {
+    let mut nonce = [0; 12];
+    nonce[4..].copy_from_slice(&counter.to_be_bytes());
+    Nonce::assume_unique_for_key(nonce)
 }
 
 /// A sequence of keys with automatic key update. The packet or symbol number selects the key. So,
@@ -224,6 +215,3 @@ impl Keyring {
         &slot.get_or_insert_with(|| (generation, derive())).1
     }
 }
-
-static V: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("AEG").map_or(2, |v| v.parse().unwrap()));
