@@ -80,6 +80,11 @@ Each has a test in `overload.rs` that fails at a8cb20f.
 | Three costly cranes that claimed high priority had their neighbours paused | A quarter of the connections being deferred counted as a full thread | It takes more than half |
 | A lone costly crane of high priority raised no alarm | Only a pause raised it | A second of starvation does too |
 
+## A thread that waits for its core
+On virtual machines with eight cores that were 60% busy, ends paused streams while their threads were under 45% busy: 275 alarms in 30 s, and most of the misses of 400 cranes. The longest stalls were only 8 to 17 ms.
+A thread that shares its core for 70 ms sees its wait grow twice in a row, just as in an overload. But that ends by itself, and the pause costs far more than the wait.
+The growth now counts only if the thread ran for three quarters of the interval, by its own processor time. In the test of it, three such moments cost a sender's 24 cranes about 1,200 messages, where they had cost about 10,700. A lasting want of a core still pauses streams, after 200 ms.
+
 ## What is left
 - All streams miss messages for the first few tenths of a second of an overload.
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.

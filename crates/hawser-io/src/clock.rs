@@ -12,6 +12,11 @@ pub fn now() -> u64 {
     read(libc::CLOCK_MONOTONIC) as u64
 }
 
+/// Nanoseconds in which the calling thread has run on a processor. Unlike [`now`], it takes a system call.
+pub fn processor_time() -> u64 {
+    read(libc::CLOCK_THREAD_CPUTIME_ID) as u64
+}
+
 /// Wall time minus monotonic time, in nanoseconds. Time daemons slew both clocks equally, so it
 /// changes only when the wall clock is stepped.
 pub fn wall_offset() -> i64 {
@@ -45,7 +50,7 @@ fn time_namespace_offset() -> Option<i64> {
 
 fn read(clock: libc::clockid_t) -> i64 {
     let mut time = sys::timespec(0);
-    // SAFETY: `time` is valid for writing. The call cannot fail for the two clocks that we use.
+    // SAFETY: `time` is valid for writing. The call cannot fail for the clocks that we use.
     unsafe { libc::clock_gettime(clock, &mut time) };
     sys::nanos(time)
 }

@@ -40,7 +40,7 @@ mod tun;
 mod unreachable;
 mod uplink;
 
-pub use clock::{boot_offset, now, wall_offset};
+pub use clock::{boot_offset, now, processor_time, wall_offset};
 pub use ecn::Ecn;
 pub use poller::{Poller, Waker};
 pub use recv::{Datagram, Inbox};

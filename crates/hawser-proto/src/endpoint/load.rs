@@ -3,7 +3,7 @@
 //! [`overload`](super::overload) acts on the measurement at the end of each interval.
 
 use super::route::Input;
-use super::{ConnectionHandle, Endpoint, Slot};
+use super::{ConnectionHandle, Driver, Endpoint, Slot};
 use crate::connection::MessageCounts;
 use crate::{Priority, Time, TimeDelta};
 
@@ -20,6 +20,9 @@ const OVERFLOW_LOAD: f64 = 0.95;
 pub(super) const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
 /// A slower growth of the wait is taken for noise.
 const MIN_GROWTH: f64 = 0.02;
+/// If the thread had a processor for less than this share of an interval, the wait grew because other programs had
+/// its core. That is usually over before a pause would have its effect.
+const MIN_RUNNING: f64 = 0.75;
 /// A connection is *starved* once it has been deferred for more intervals than this, without a break.
 const STARVED_AFTER: u32 = 8;
 /// After so many it raises an alarm, even if it has no stream that may be paused.
@@ -45,7 +48,7 @@ pub(super) struct Load {
     /// How fast that has grown in the last interval. It is the share of its input that the thread cannot keep
     /// up with, and is negative while it catches up.
     pub growth: f64,
-    /// How many intervals in a row it has grown. A stall of any length is only one.
+    /// How many intervals in a row it has grown for want of time, and not of a core. A stall of any length is only one.
     pub growing_for: u32,
     /// How many intervals in a row it has been behind.
     pub behind_for: u32,
@@ -77,6 +80,8 @@ pub(super) struct Meter {
     shed: u64,
     /// The endpoint's count of dropped packets when the interval began.
     dropped_before: u64,
+    /// The thread's processor time then.
+    ran_before: Option<TimeDelta>,
 }
 
 /// One connection's load. It is kept up to date only while the thread is short of time.
@@ -146,25 +151,28 @@ impl Endpoint {
     }
 
     /// Adds the turn that has just ended to the load. Returns the length of the interval, if that has ended too.
-    pub(super) fn measure_turn(&mut self) -> Option<TimeDelta> {
+    pub(super) fn measure_turn(&mut self, driver: &mut impl Driver) -> Option<TimeDelta> {
         let (meter, turn) = (&mut self.meter, self.clock - self.turn_began);
         meter.busy = meter.busy + turn;
         meter.standing_wait = meter.standing_wait.into_iter().chain(meter.turn_wait.take()).min();
         let interval = Some(self.clock - meter.began).filter(|&it| it >= INTERVAL)?;
         let dropped = self.drops.overflowed + self.drops.refused().map(|it| it.1).sum::<u64>();
-        let next = Meter { began: self.clock, dropped_before: dropped, ..Meter::default() };
+        let ran_before = driver.processor_time();
+        let next =
+            Meter { began: self.clock, dropped_before: dropped, ran_before, ..Meter::default() };
         let meter = std::mem::replace(meter, next);
         let Meter { busy, spare, standing_wait, steps, bytes, shed, dropped_before, .. } = meter;
         let (old, wait) = (self.load, standing_wait.unwrap_or_default());
         let share = |time: TimeDelta| time.as_secs_f64() / interval.as_secs_f64();
         let count = |count: u32, is_so: bool| if is_so { count.saturating_add(1) } else { 0 };
         let growth = share(wait) - share(old.wait);
+        let ran = ran_before.zip(meter.ran_before).map_or(busy, |(new, old)| new - old);
         let overflowed = if share(busy - spare) >= OVERFLOW_LOAD { meter.overflowed } else { 0 };
         self.load = Load {
             busy: old.busy + weight(interval) * (share(busy - spare) - old.busy),
             wait,
             growth,
-            growing_for: count(old.growing_for, growth >= MIN_GROWTH),
+            growing_for: count(old.growing_for, growth >= MIN_GROWTH && share(ran) >= MIN_RUNNING),
             behind_for: count(old.behind_for, wait > MAX_WAIT || overflowed > 0),
             slow_for: count(old.slow_for, wait > SLOW_WAIT),
             unread: (overflowed + shed) as f64 / (overflowed + shed + steps).max(1) as f64,

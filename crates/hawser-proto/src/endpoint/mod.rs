@@ -20,13 +20,19 @@ use self::timers::Timers;
 use crate::hop::Trunks;
 use crate::{
     Connection, ConnectionConfig, ConnectionId, Drops, FairQueue, Outbox, Role, Route, Time,
-    WallOffset, Work,
+    TimeDelta, WallOffset, Work,
 };
 
 /// What an [`Endpoint`] needs from its host during a turn.
 pub trait Driver {
     /// Reads the monotonic clock. The endpoint measures each connection's share of the thread by it.
     fn now(&mut self) -> Time;
+
+    /// How long the thread has run on a processor so far, if the host can tell. It is less than the time in
+    /// its turns when other programs share its core. The endpoint asks 40 times a second.
+    fn processor_time(&mut self) -> Option<TimeDelta> {
+        None
+    }
 
     /// Calls [`Connection::poll_event`] until it returns `None`, and gives the events to the application.
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection);

@@ -10,7 +10,7 @@
 use std::cmp::Reverse;
 
 use super::load::{Load, MAX_WAIT, SLOW_WAIT};
-use super::{ConnectionHandle, Endpoint, Slot};
+use super::{ConnectionHandle, Driver, Endpoint, Slot};
 use crate::{Priority, Time, TimeDelta};
 
 /// Streams are paused if the standing wait is growing, and would pass the limit within this time. A pause
@@ -106,8 +106,8 @@ impl Endpoint {
     }
 
     /// Call it at the end of each turn.
-    pub(super) fn watch_load(&mut self) {
-        let Some(interval) = self.measure_turn() else { return };
+    pub(super) fn watch_load(&mut self, driver: &mut impl Driver) {
+        let Some(interval) = self.measure_turn(driver) else { return };
         let overload = &mut self.overload;
         overload.unchanged_for = overload.unchanged_for.saturating_add(1);
         overload.caution = (overload.caution - TARGET_RISE * interval.as_secs_f64()).max(0.0);

@@ -74,7 +74,7 @@ impl Endpoint {
         }
         self.flush(driver);
         self.give_slices(driver);
-        self.watch_load();
+        self.watch_load(driver);
     }
 
     /// When to begin the next turn, if no datagram or message comes first.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Event, Outbox};
-use hawser_proto::{Scope, Time, Work};
+use hawser_proto::{Scope, Time, TimeDelta, Work};
 
 use super::applications::Applications;
 use super::clock::Clock;
@@ -54,6 +54,8 @@ struct Core {
     clock: Clock,
     /// The true time up to which it is busy.
     at: Nanos,
+    /// The time that it has spent on work.
+    ran: Nanos,
     /// At the index of each connection's handle.
     members: Vec<Member>,
     /// Oldest first.
@@ -187,7 +189,7 @@ impl Thread {
         Self {
             endpoint,
             end,
-            core: Core { keys, clock, at: 0, members: Vec::new(), unsent: VecDeque::new() },
+            core: Core { keys, clock, at: 0, ran: 0, members: Vec::new(), unsent: VecDeque::new() },
             sockets: (0..paths).map(|_| PathSocket::default()).collect(),
             tasks: VecDeque::new(),
             turn_began: 0,
@@ -297,6 +299,7 @@ impl ThreadDriver<'_, '_> {
         let nanos = (micros * 1e3) as Nanos;
         self.apps.diagnostics.thread_busy_ns += nanos;
         self.core.at += nanos;
+        self.core.ran += nanos;
         let elapsed = self.true_time().elapsed();
         self.core.at += self.core.keys.preempted.map_or(0, |preempted| preempted.wait(elapsed));
     }
@@ -331,6 +334,10 @@ impl ThreadDriver<'_, '_> {
 impl Driver for ThreadDriver<'_, '_> {
     fn now(&mut self) -> Time {
         self.core.clock.read(self.core.at)
+    }
+
+    fn processor_time(&mut self) -> Option<TimeDelta> {
+        Some(TimeDelta::from_nanos(self.core.ran))
     }
 
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {

@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 
+use hawser_proto::Alarm;
 use hawser_sim::adversary::{HopPacket, Lie, lies};
-use hawser_sim::scenario::ThreadKeys;
+use hawser_sim::scenario::{Preempted, ThreadKeys};
 
 use crate::rig::*;
 
@@ -49,6 +50,24 @@ fn a_thread_that_was_very_slow_for_two_seconds_resumes_every_stream() {
         slow_down(&mut rig, end, 100.0, 2 * SECOND);
         assert_eq!(still_missing(&mut rig, 0..4), 4, "the {end} was overloaded");
         assert_eq!(still_missing(&mut rig, 0..8), 0, "at the {end}");
+    }
+}
+
+/// On a host with other busy programs, a thread often gets too little of its core for a moment.
+#[test]
+fn a_thread_that_waits_for_its_core_for_a_moment_pauses_nothing() {
+    const CRANES: usize = 24;
+    for end in End::BOTH {
+        let mut rig = port(end, CRANES);
+        rig.run(SECOND);
+        for _ in 0..3 {
+            rig.thread_keys(end).preempted = Some(Preempted { for_ms: 4.0, every_ms: 5.0 });
+            rig.run(70 * MS);
+            rig.thread_keys(end).preempted = None;
+            rig.run(430 * MS);
+        }
+        let alarms = Vec::from_iter((0..rig.ends.len()).flat_map(|host| rig.alarms(host)));
+        assert!(!alarms.contains(&Alarm::Overloaded), "at the {end}");
     }
 }
 

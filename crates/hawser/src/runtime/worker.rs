@@ -311,6 +311,10 @@ impl Driver for Host {
         now()
     }
 
+    fn processor_time(&mut self) -> Option<TimeDelta> {
+        Some(TimeDelta::from_nanos(hawser_io::processor_time()))
+    }
+
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let peer = self.peers.get_mut(handle);
         peer.take_events(connection, &mut self.adapters);
