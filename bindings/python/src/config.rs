@@ -53,6 +53,7 @@ struct PathConfig {
     interface: Option<String>,
     shared_interface: bool,
     dscp: Option<u8>,
+    ecn: bool,
 }
 
 #[derive(FromPyObject)]
@@ -129,7 +130,7 @@ impl PathConfig {
         path = time(self.min_delay_back, "min_delay_back")?.fold(path, PathBuilder::min_delay_back);
         path = optional(self.bind, "bind")?.fold(path, PathBuilder::bind);
         path = self.interface.as_deref().into_iter().fold(path, PathBuilder::interface);
-        path = self.dscp.into_iter().fold(path, PathBuilder::dscp);
+        path = self.dscp.into_iter().fold(path, PathBuilder::dscp).ecn(self.ecn);
         Ok(if self.shared_interface { path.shared_interface() } else { path })
     }
 }

@@ -134,6 +134,8 @@ typedef struct hawser_path_config {
   uint8_t dscp;
   // The path is meant to leave by the same interface as others that say so.
   bool shared_interface;
+  // Do not send datagrams as ECN-capable. Some networks drop those.
+  bool no_ecn;
   // The local IP address to send from.
   const char *bind;
   // The network interface to send through.

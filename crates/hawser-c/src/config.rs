@@ -99,6 +99,8 @@ pub struct hawser_path_config {
     pub dscp: u8,
     /// The path is meant to leave by the same interface as others that say so.
     pub shared_interface: bool,
+    /// Do not send datagrams as ECN-capable. Some networks drop those.
+    pub no_ecn: bool,
     /// The local IP address to send from.
     pub bind: *const c_char,
     /// The network interface to send through.
@@ -226,6 +228,7 @@ impl hawser_path_config {
                 .with(optional(self.bind, "bind")?, PathBuilder::bind)
                 .with(interface.transpose()?, PathBuilder::interface)
                 .with(self.shared_interface.then_some(()), |path, ()| path.shared_interface())
+                .with(self.no_ecn.then_some(false), PathBuilder::ecn)
                 .with(nonzero(self.dscp), PathBuilder::dscp))
         }
     }

@@ -197,6 +197,8 @@ pub struct RecvPathStats {
     pub bytes: u64,
     /// Packets from the peer that arrived.
     pub arrived: u64,
+    /// Packets that arrived with the ECN mark CE, "congestion experienced", from either hop.
+    pub ecn_marks: u64,
     /// Packets from the peer that were lost.
     pub missing: u64,
     /// Loss bursts.

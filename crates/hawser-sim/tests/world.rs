@@ -153,6 +153,24 @@ fn each_path_carries_its_share_of_the_rates() {
 }
 
 #[test]
+fn ecn_marks_from_either_hop_stop_the_repairs_before_a_short_queue_overflows() {
+    for hop in ["near", "far"] {
+        let overflowed = |marks: &str| {
+            let text = format!(
+                "about = ''\nseed = 1\nseconds = 10\ndeadline_ms = 100\nexpect = {{}}
+                streams = [{{ count = 4, traffic = 'steady', pps = 1000, bytes = 1200 }}]
+                faults = [{{ do = 'degrade', path = 'a', hop = '{hop}', at_s = 0, set.rate_mbit = 16 }}]
+                [[paths]]\nname = 'a'\nrate_mbit = 40\nqueue_ms = 8\n{marks}
+                near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 5, loss = 0.05, burst_ms = 20 }}"
+            );
+            assert_passes(&text.parse().unwrap()).paths[0].overflowed
+        };
+        let (with, without) = (overflowed("mark_ms = 4"), overflowed(""));
+        assert!(with * 2 < without, "{hop}: {with} datagrams dropped, and {without} with no marks");
+    }
+}
+
+#[test]
 fn plain_copies_break_the_promise() {
     let mut scenario = shipped("promises/fibre-cut");
     scenario.transport.policy = Some(Policy::Copies);

@@ -30,6 +30,7 @@ class Path:
     interface: str | None = None
     shared_interface: bool = False
     dscp: int | None = None
+    ecn: bool = True
 
 
 @dataclass(frozen=True)

@@ -157,6 +157,15 @@ fn check(fixture: &Fixture, options: &str) -> String {
     String::from_utf8(outcome.stderr).unwrap()
 }
 
+/// The keys of a path through the centre's relay: at the crane, and at the centre.
+fn relay_keys(fixture: &Fixture) -> [String; 2] {
+    [CRANE, CONSOLE].map(|role| {
+        let token =
+            fixture.run(&format!("token secret --id 33 --role {} --rate 9Mbit/s", role.to_text()));
+        format!("relays = ['10.9.0.1:7002']\ntoken = '{}'\n", token.trim())
+    })
+}
+
 fn firewall(rule: &str) {
     run(&format!("ip netns exec router nft add rule ip t firewall {rule}"));
 }
@@ -182,11 +191,7 @@ fn a_path_through_a_relay_leaves_a_dead_port_too_whether_it_is_busy_or_idle() {
         "relay.toml",
         "listen = '10.9.0.1:7002'\nmetrics = '127.0.0.1:9741'\nsecrets = [{ file = 'secret' }]",
     );
-    let [at_crane, at_centre] = [CRANE, CONSOLE].map(|role| {
-        let token =
-            fixture.run(&format!("token secret --id 33 --role {} --rate 9Mbit/s", role.to_text()));
-        format!("relays = ['10.9.0.1:7002']\ntoken = '{}'\n", token.trim())
-    });
+    let [at_crane, at_centre] = relay_keys(&fixture);
     let _relay = within("centre", || fixture.start("relay relay.toml"));
     let modem = ("5g", [&(at_crane + "interface = 'wwan0'"), &*at_centre]);
     let mut port = Port::start(&fixture, "", &[&[FIBRE, modem]]);
@@ -205,6 +210,38 @@ fn a_path_through_a_relay_leaves_a_dead_port_too_whether_it_is_busy_or_idle() {
     port.loads.clear();
     eventually("it is idle", || status("crane").peers[0].idle);
     kill_every_open_port();
+}
+
+#[test]
+fn ecn_marks_pass_a_relay_and_ecn_can_be_turned_off_where_a_router_drops_it() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    fixture.run("keygen --pool secret");
+    let relay_file = "listen = '10.9.0.1:7002'\nsecrets = [{ file = 'secret' }]";
+    let [at_crane, at_centre] = relay_keys(&fixture);
+    let start = |ecn: &str| {
+        fixture.write("relay.toml", &format!("{ecn}\nmetrics = '127.0.0.1:9741'\n{relay_file}"));
+        let relay = within("centre", || fixture.start("relay relay.toml"));
+        let modem = ("5g", [&*format!("{at_crane}interface = 'wwan0'\n{ecn}"), &*at_centre]);
+        (relay, Port::start(&fixture, "", &[&[FIBRE, modem]]))
+    };
+    let marks = |host, name| path(host, 1, name).receive.figures.counts.ecn_marks;
+
+    let running = start("");
+    wait_for_modem(true);
+    assert_eq!([marks("centre", "5g"), marks("crane", "5g")], [0, 0]);
+    firewall("ip ecn ect0 ip ecn set ce");
+    // The router is on the crane's hop, so the marks reach the centre only inside the relay's records.
+    eventually("both ends count marks", || marks("centre", "5g").min(marks("crane", "5g")) > 0);
+    assert_eq!(marks("centre", "fibre"), 0);
+    running.1.assert_undisturbed();
+
+    firewall("ip ecn != not-ect drop");
+    wait_for_modem(false);
+    drop(running);
+    let (_relay, port) = start("ecn = false");
+    wait_for_modem(true);
+    port.assert_undisturbed();
 }
 
 #[test]

@@ -61,6 +61,7 @@ pub struct Pool {
     #[serde(default, with = "text::optional")]
     pub min_delay: Option<TimeDelta>,
     pub dscp: Option<u8>,
+    pub ecn: Option<bool>,
     pub centre_interface: Option<String>,
     pub crane_interface: Option<String>,
     /// These three are for each relay.

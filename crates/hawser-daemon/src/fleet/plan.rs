@@ -118,6 +118,7 @@ impl<'a> Fleet<'a> {
             max_connections: pool.max_connections,
             max_rate: pool.max_rate,
             dscp: pool.dscp,
+            ecn: pool.ecn,
             ..RelayFile::new(listen, versions.into_iter().map(secret).collect())
         })
     }
@@ -208,6 +209,7 @@ impl<'a> Fleet<'a> {
                 Side::Crane => pool.crane_interface.clone(),
             },
             dscp: pool.dscp,
+            ecn: pool.ecn,
             ..PathEntry::new(&pool.name, rate)
         }
     }

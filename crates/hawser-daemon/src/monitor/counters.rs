@@ -148,6 +148,8 @@ counters! {
     missing as "path_missing_total" { Receiver: path.missing }
     /// Bursts of packet loss.
     bursts as "path_bursts_total" { Receiver: path.bursts }
+    /// Packets that arrived with the ECN mark CE.
+    ecn_marks as "path_ecn_marks_total" { Receiver: path.ecn_marks }
     /// The times that the path's relay was proved to send false symbols, and was quarantined.
     quarantines as "path_quarantines_total" { Receiver: path.quarantines }
 }

@@ -55,7 +55,7 @@ impl Relay {
         let sockets = Socket::bind_group(address, &options, threads, STEERING_KEY)
             .map_err(|cause| Error::Bind { place: "listen".to_owned(), address, cause })?;
         let address = sockets[0].local_addr();
-        let workers = Worker::for_each(sockets, &settings.config)?;
+        let workers = Worker::for_each(sockets, &settings.config, settings.ecn)?;
         let pool = WorkerPool::start("relay", workers, OnPanic::Abort)?;
         Ok(Self { address, settings, pool })
     }
@@ -79,6 +79,7 @@ impl Relay {
             ("threads", old.threads == new.threads),
             ("metrics", old.metrics == new.metrics),
             ("dscp", old.dscp == new.dscp),
+            ("ecn", old.ecn == new.ecn),
         ];
         if let Some((key, _)) = fixed.into_iter().find(|(_, same)| !same) {
             return Err(Error::NeedsRestart(key));

@@ -29,6 +29,8 @@ pub(super) struct Worker {
     place: usize,
     poller: Poller,
     socket: Socket,
+    /// Datagrams are sent as ECN-capable.
+    ecn: bool,
     inbox: Inbox,
     outbox: Outbox,
     /// Every worker's queue. The kernel steers a GRO run by its first datagram, so the rest of a
@@ -75,7 +77,7 @@ impl Work for Worker {
 
 impl Worker {
     /// A worker for each socket of a steered group.
-    pub fn for_each(sockets: Vec<Socket>, config: &RelayConfig) -> io::Result<Vec<Self>> {
+    pub fn for_each(sockets: Vec<Socket>, config: &RelayConfig, ecn: bool) -> io::Result<Vec<Self>> {
         let queues = sockets.iter().map(|_| BatchQueue::new(QUEUE_BYTES));
         let queues: Arc<[_]> = queues.collect::<io::Result<_>>()?;
         let worker = |(place, socket)| {
@@ -87,6 +89,7 @@ impl Worker {
                 place,
                 poller,
                 socket,
+                ecn,
                 inbox: Inbox::new()?,
                 outbox: Outbox::default(),
                 queues: queues.clone(),
@@ -151,7 +154,7 @@ impl Worker {
         let transmits = self.outbox.transmits();
         if !transmits.is_empty() {
             let dropped =
-                self.socket.send_each(transmits.iter().map(|it| outgoing(&self.outbox, it)));
+                self.socket.send_each(transmits.iter().map(|it| outgoing(&self.outbox, it, self.ecn)));
             self.counts.datagrams.note_sent(transmits.len(), dropped);
         }
         self.outbox.clear();

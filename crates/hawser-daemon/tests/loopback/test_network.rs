@@ -49,6 +49,7 @@ pub fn start_relay_at(listen: SocketAddr, threads: usize) -> Relay {
         threads,
         metrics: None,
         dscp: None,
+        ecn: true,
         drain,
         config,
         warnings: vec![],
@@ -124,6 +125,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         interface: None,
         shared_interface: false,
         dscp: None,
+        ecn: true,
     };
     let direction = if role == Role::Initiator { Direction::Send } else { Direction::Receive };
     PeerSettings {

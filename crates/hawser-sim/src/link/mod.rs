@@ -130,6 +130,11 @@ impl<Tag: Copy> Link<Tag> {
         self.forgers.iter_mut().for_each(|forger| forger.start(origin));
     }
 
+    /// Whether a datagram that is offered now gets the ECN mark CE. The driver carries the mark in its tag.
+    pub fn marks(&self, now: Nanos) -> bool {
+        self.plan.marks_above.is_some_and(|queue| self.idle_at > now + queue)
+    }
+
     /// Takes a datagram in.
     pub fn offer(&mut self, now: Nanos, tag: Tag, datagram: &[u8]) {
         self.advance_to(now);

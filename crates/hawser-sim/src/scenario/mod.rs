@@ -285,6 +285,7 @@ impl Scenario {
             ("recovers_fully", self.expect.recovers_fully),
             ("as_if_alone", self.also_tables().any(|also| also.expect.as_if_alone.is_some())),
             ("ipv6", self.paths.iter().any(|path| path.ipv6)),
+            ("mark_ms", self.paths.iter().any(|path| path.mark_ms.is_some())),
         ];
         keys.into_iter().filter_map(|(key, used)| used.then_some(key)).chain(faults).next()
     }

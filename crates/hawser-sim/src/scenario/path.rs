@@ -19,6 +19,8 @@ pub struct Path {
     /// The drop-tail queue in front of each hop's rate limit.
     #[serde(default = "default_queue_ms")]
     pub queue_ms: f64,
+    /// A datagram that finds a longer queue than this there gets the ECN mark CE.
+    pub mark_ms: Option<f64>,
     /// The largest datagram, with its headers.
     #[serde(default = "default_mtu")]
     pub mtu: u16,

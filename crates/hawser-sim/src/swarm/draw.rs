@@ -128,6 +128,7 @@ fn path(
         name: format!("p{number}"),
         rate_mbit,
         queue_ms: dice.pick(&[10.0, 10.0, 10.0, 3.0, 50.0, deep_ms]),
+        mark_ms: None,
         shared_mtu: None,
         mtu: dice.pick(&[1_500, 1_500, 1_500, 1_400, 1_280, 576, 9_000, odd_mtu]),
         relays,

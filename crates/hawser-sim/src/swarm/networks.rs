@@ -82,6 +82,7 @@ fn path(dice: &mut Dice, index: usize, group: &Group, deadline_ms: f64) -> Path 
         name: format!("p{index}"),
         rate_mbit,
         queue_ms: dice.pick(&[10.0, 10.0, 50.0, 100.0, 500.0]),
+        mark_ms: None,
         shared_mtu: None,
         mtu: 1_500,
         relays: dice.pick(&[0, 1, 1, 1, 1, 1]),

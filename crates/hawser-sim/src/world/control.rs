@@ -228,7 +228,7 @@ impl World {
 
     /// Puts a datagram straight into its addressee's socket, as an attacker next to it can.
     pub fn inject(&mut self, datagram: &Datagram) -> Result<(), DropReason> {
-        let (route, bytes) = (Route { from: datagram.from, to: datagram.to }, &datagram.bytes);
+        let (route, bytes) = (Route::new(datagram.from, datagram.to), &datagram.bytes);
         let node = self.network.addressee(route, bytes).ok_or(DropReason::UnknownConnection)?;
         let outcome = self.receive(node, self.now.at, route, bytes);
         self.drive(node);

@@ -28,17 +28,24 @@ pub(super) enum Node {
     Relay(usize),
 }
 
-/// The addresses of a datagram.
+/// What matters of a datagram's IP and UDP headers.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Route {
     pub(super) from: SocketAddr,
     pub(super) to: SocketAddr,
+    /// It has the ECN mark CE.
+    congested: bool,
 }
 
 impl Route {
+    pub(super) fn new(from: SocketAddr, to: SocketAddr) -> Self {
+        Self { from, to, congested: false }
+    }
+
     /// A datagram with these addresses, as a process reads it from the socket with this number.
     pub(super) fn received(self, socket: usize, arrived: Time, bytes: &[u8]) -> Received<'_> {
-        let envelope = Envelope { socket, from: self.from, to: None, arrived, congested: false };
+        let Self { from, congested, .. } = self;
+        let envelope = Envelope { socket, from, to: None, arrived, congested };
         Received { envelope, bytes }
     }
 
@@ -208,7 +215,7 @@ impl Network {
     pub(super) fn send_on_hop(&mut self, now: Nanos, hop: usize, to: SocketAddr, datagram: &[u8]) {
         let from = self.hops[hop].address;
         self.tap.iter_mut().for_each(|tap| tap.sent(now, None, from, to, datagram));
-        self.offer(2 * hop + UP, now, Route { from, to }, datagram);
+        self.offer(2 * hop + UP, now, Route::new(from, to), datagram);
     }
 
     pub(super) fn send_from_relay(
@@ -218,7 +225,7 @@ impl Network {
         to: SocketAddr,
         datagram: &[u8],
     ) {
-        let route = Route { from: self.relay_addresses[relay], to };
+        let route = Route::new(self.relay_addresses[relay], to);
         self.tap.iter_mut().for_each(|tap| tap.sent(now, Some(relay), route.from, to, datagram));
         match self.locate(to) {
             Some((Node::End(end), path)) => {
@@ -240,7 +247,7 @@ impl Network {
         found.map(|(node, _)| node)
     }
 
-    fn drop_stray(&mut self, Route { from, to }: Route, datagram: &[u8]) {
+    fn drop_stray(&mut self, Route { from, to, .. }: Route, datagram: &[u8]) {
         if let Some(tap) = &mut self.tap {
             tap.strays.push(Datagram { from, to, bytes: datagram.into() });
         }
@@ -292,7 +299,10 @@ impl Network {
             *longest = wire_len(route.to, datagram).max(*longest);
         }
         if !self.hops[link / 2].cut[link % 2] {
-            self.with_link(link, |link| link.offer(now, route, datagram));
+            self.with_link(link, |link| {
+                let congested = route.congested || link.marks(now);
+                link.offer(now, Route { congested, ..route }, datagram);
+            });
         }
     }
 

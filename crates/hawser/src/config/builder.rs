@@ -238,6 +238,12 @@ impl PathBuilder {
         self
     }
 
+    /// Whether datagrams are sent as ECN-capable, which is the default. Some networks drop those.
+    pub fn ecn(mut self, ecn: bool) -> Self {
+        self.entry.ecn = Some(ecn);
+        self
+    }
+
     fn new(name: &str, rate: Rate) -> Self {
         Self { entry: PathEntry::new(name, rate), listen: None }
     }

@@ -288,6 +288,8 @@ pub struct PathEntry {
     pub shared_interface: Option<bool>,
     /// The DSCP to mark datagrams with, 0 to 63.
     pub dscp: Option<u8>,
+    /// Datagrams are sent as ECN-capable; by default true.
+    pub ecn: Option<bool>,
 }
 
 impl PathEntry {
@@ -308,6 +310,7 @@ impl PathEntry {
             interface: None,
             shared_interface: None,
             dscp: None,
+            ecn: None,
         }
     }
 }
@@ -383,6 +386,8 @@ pub struct RelayFile {
     pub recode: Option<RecodeEntry>,
     /// The DSCP to mark datagrams with, 0 to 63.
     pub dscp: Option<u8>,
+    /// Datagrams are sent as ECN-capable; by default true.
+    pub ecn: Option<bool>,
     /// The longest that it waits for its connections to move before it stops; by default
     /// [`DEFAULT_DRAIN`].
     #[serde(default, with = "text::optional")]
@@ -401,6 +406,7 @@ impl RelayFile {
             max_rate: None,
             recode: None,
             dscp: None,
+            ecn: None,
             drain: None,
         }
     }

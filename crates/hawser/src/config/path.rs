@@ -40,9 +40,10 @@ impl<H: Host> Resolver<'_, H> {
             Route::Relays { token, .. } => token.claims().rate,
             _ => DEFAULT_RATE,
         });
+        let ecn = path.ecn.unwrap_or(true);
         Ok((
             PathConfig { rate, mtu, min_delay, min_delay_back, route },
-            PathSocket { name, bind, interface, shared_interface, dscp: path.dscp },
+            PathSocket { name, bind, interface, shared_interface, dscp: path.dscp, ecn },
         ))
     }
 

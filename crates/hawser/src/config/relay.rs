@@ -32,8 +32,8 @@ impl RelayFile {
             recode,
         };
         let &Self { listen, threads, metrics, dscp, .. } = self;
-        let drain = self.drain.unwrap_or(DEFAULT_DRAIN);
-        let settings = RelaySettings { listen, threads, metrics, dscp, drain, config, warnings };
+        let (ecn, drain) = (self.ecn.unwrap_or(true), self.drain.unwrap_or(DEFAULT_DRAIN));
+        let settings = RelaySettings { listen, threads, metrics, dscp, ecn, drain, config, warnings };
         settings.validate()?;
         Ok(settings)
     }

@@ -183,6 +183,8 @@ pub struct PathSocket {
     pub shared_interface: bool,
     /// The DSCP to mark datagrams with, below 64.
     pub dscp: Option<u8>,
+    /// Datagrams are sent as ECN-capable.
+    pub ecn: bool,
 }
 
 /// A relay's file, checked and ready to run.
@@ -194,6 +196,8 @@ pub struct RelaySettings {
     pub threads: Option<NonZeroUsize>,
     /// The DSCP to mark datagrams with, below 64.
     pub dscp: Option<u8>,
+    /// Datagrams are sent as ECN-capable.
+    pub ecn: bool,
     /// The longest to wait for its connections to move before it stops.
     pub drain: TimeDelta,
     /// Where metrics are served, if the operator says.

@@ -10,8 +10,10 @@ pub fn received(socket: usize, datagram: Datagram<'_>) -> Received<'_> {
     Received { envelope: Envelope { socket, from, to, arrived, congested }, bytes }
 }
 
-/// One of the datagrams in `outbox`, for a socket. It may be marked in place of being dropped (RFC 3168).
-pub fn outgoing<'a>(outbox: &'a Outbox, transmit: &Transmit) -> Outgoing<'a> {
+/// One of the datagrams in `outbox`, for a socket. With `ecn`, a router may mark it in place of
+/// dropping it (RFC 3168).
+pub fn outgoing<'a>(outbox: &'a Outbox, transmit: &Transmit, ecn: bool) -> Outgoing<'a> {
     let Transmit { to, from, ref range, .. } = *transmit;
-    Outgoing { bytes: &outbox.bytes()[range.clone()], to, from, ecn: Ecn::Ect0 }
+    let ecn = if ecn { Ecn::Ect0 } else { Ecn::NotEct };
+    Outgoing { bytes: &outbox.bytes()[range.clone()], to, from, ecn }
 }

@@ -41,6 +41,7 @@ struct Binding {
     address: SocketAddr,
     interface: Option<String>,
     dscp: Option<u8>,
+    ecn: bool,
 }
 
 /// A binding, and the index of the paths that connect from it. The paths of one connection never
@@ -160,10 +161,9 @@ impl Sockets {
             }
             waiting.push(place);
         }
-        let datagram = |&place: &usize| outgoing(outbox, &transmits[place]);
         for slot in self.loaded.drain(..) {
-            let Slot { kind, waiting, .. } = &mut self.slots[slot];
-            let datagrams = waiting.iter().map(datagram);
+            let Slot { key: (binding, _), kind, waiting, .. } = &mut self.slots[slot];
+            let datagrams = waiting.iter().map(|&it| outgoing(outbox, &transmits[it], binding.ecn));
             let sent = match kind {
                 Kind::Connecting(ports) => ports.send(datagrams),
                 Kind::Listening(listener) => self.listeners.send(listener, datagrams),
@@ -200,11 +200,11 @@ impl Sockets {
 
 impl Binding {
     fn of(path: &PathSocket) -> Self {
-        Self { address: path.bind, interface: path.interface.clone(), dscp: path.dscp }
+        Self { address: path.bind, interface: path.interface.clone(), dscp: path.dscp, ecn: path.ecn }
     }
 
     fn options(&self) -> Options {
-        let Self { address, interface, dscp } = self.clone();
+        let Self { address, interface, dscp, .. } = self.clone();
         // A socket that listens on all addresses must answer from the one that was called.
         let destinations = address.port() != 0 && address.ip().is_unspecified();
         Options { interface, dscp, destinations, ecn: true, many_peers: true, ..Options::default() }
