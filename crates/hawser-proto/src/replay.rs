@@ -117,12 +117,6 @@ pub struct LossEstimate<const MEMORY: u32 = 8_000> {
 }
 
 impl<const MEMORY: u32> LossEstimate<MEMORY> {
-    /// Starts from a prior: `datagrams` packets with this loss rate and remaining burst duration.
-    pub fn assuming(datagrams: f64, loss: f64, burst_left: TimeDelta) -> Self {
-        let missing = datagrams * loss;
-        Self { datagrams, missing, bursts: 0.0, left: missing * burst_left.as_secs_f64() }
-    }
-
     /// Adds the difference between two readings of the same counters, taken `elapsed` apart.
     pub fn update(&mut self, before: LossCounters, after: LossCounters, elapsed: TimeDelta) {
         // Signed, because a reordered packet reduces `missing`.

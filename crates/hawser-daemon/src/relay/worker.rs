@@ -77,7 +77,11 @@ impl Work for Worker {
 
 impl Worker {
     /// A worker for each socket of a steered group.
-    pub fn for_each(sockets: Vec<Socket>, config: &RelayConfig, ecn: bool) -> io::Result<Vec<Self>> {
+    pub fn for_each(
+        sockets: Vec<Socket>,
+        config: &RelayConfig,
+        ecn: bool,
+    ) -> io::Result<Vec<Self>> {
         let queues = sockets.iter().map(|_| BatchQueue::new(QUEUE_BYTES));
         let queues: Arc<[_]> = queues.collect::<io::Result<_>>()?;
         let worker = |(place, socket)| {
@@ -153,8 +157,9 @@ impl Worker {
     fn flush(&mut self) {
         let transmits = self.outbox.transmits();
         if !transmits.is_empty() {
-            let dropped =
-                self.socket.send_each(transmits.iter().map(|it| outgoing(&self.outbox, it, self.ecn)));
+            let dropped = self
+                .socket
+                .send_each(transmits.iter().map(|it| outgoing(&self.outbox, it, self.ecn)));
             self.counts.datagrams.note_sent(transmits.len(), dropped);
         }
         self.outbox.clear();

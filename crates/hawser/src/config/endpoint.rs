@@ -246,8 +246,8 @@ fn check_ports(peers: &[PeerSettings]) -> Result<(), ConfigError> {
     for peer in peers {
         let table = Table::of_peer(&peer.name);
         for socket in &peer.sockets {
-            let earlier =
-                listeners.insert((socket.bind, &socket.interface, socket.dscp, socket.ecn), &peer.name);
+            let earlier = listeners
+                .insert((socket.bind, &socket.interface, socket.dscp, socket.ecn), &peer.name);
             if earlier.is_none_or(|earlier| *earlier == peer.name) {
                 let remedy =
                     ". Different peers can share one, with the same `interface`, `dscp` and `ecn`";

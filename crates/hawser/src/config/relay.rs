@@ -33,7 +33,8 @@ impl RelayFile {
         };
         let &Self { listen, threads, metrics, dscp, .. } = self;
         let (ecn, drain) = (self.ecn.unwrap_or(true), self.drain.unwrap_or(DEFAULT_DRAIN));
-        let settings = RelaySettings { listen, threads, metrics, dscp, ecn, drain, config, warnings };
+        let settings =
+            RelaySettings { listen, threads, metrics, dscp, ecn, drain, config, warnings };
         settings.validate()?;
         Ok(settings)
     }

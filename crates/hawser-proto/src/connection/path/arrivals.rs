@@ -5,13 +5,11 @@
 use arrayvec::ArrayVec;
 
 use crate::wire::report::{Arrival, MAX_ARRIVALS};
-use crate::{Time, TimeDelta};
+use crate::{TICK, Time, TimeDelta};
 
 /// One packet is sampled in each slot of this length. It is the largest, so that the peer also
 /// learns which sizes pass.
 const SLOT: TimeDelta = TimeDelta::from_millis(4);
-/// An older sample has been in two reports already.
-const MAX_AGE: TimeDelta = TimeDelta::from_millis(45);
 
 /// What the path layer counts of a packet.
 #[derive(Clone, Copy)]
@@ -65,7 +63,8 @@ impl Arrivals {
 
     /// The newest sample is always included, because an idle peer's packets are far apart.
     pub fn recent(&self, now: Time, most: usize) -> ArrayVec<Arrival, MAX_ARRIVALS> {
-        let old = self.samples.iter().take_while(|sample| now - sample.at > MAX_AGE).count();
+        let was_reported_twice = |sample: &&Arrival| now - sample.at > TICK * 2 + SLOT;
+        let old = self.samples.iter().take_while(was_reported_twice).count();
         let count = (self.samples.len() - old).clamp(1, most);
         self.samples[self.samples.len().saturating_sub(count)..].iter().copied().collect()
     }

@@ -1,7 +1,7 @@
 //! A path as streams with different deadlines see it.
 //!
 //! A delay that is late for one stream is in time for another. So each deadline has its own
-//! [`Standing`] on each path, and no stream changes how a path is judged for the others. What a path
+//! [`DeadlineState`] on each path, and no stream changes how a path is judged for the others. What a path
 //! has only one of, such as its queue and its relay, follows the stream that [`most_urgent`] picks.
 
 use super::estimator::Feedback;
@@ -10,8 +10,6 @@ use crate::{Priority, Time, TimeDelta};
 
 /// How many intervals the share of late packets is averaged over: about 10 s.
 const LATE_MEMORY: f64 = 500.0;
-/// A packet counts as late from this much after the deadline. A stall outlasts that, and jitter does not.
-const STALL_MARGIN: TimeDelta = TimeDelta::from_millis(5);
 /// A stall is over after this time with no late packet...
 const STALL_ENDS_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// ...and a path is expected to stall again only if two stalls come within this time.
@@ -43,21 +41,21 @@ pub fn most_urgent(streams: &[StreamSummary], min_delay: TimeDelta) -> Option<Ti
 
 /// How one path serves the streams that have one deadline.
 #[derive(Debug)]
-pub struct Standing {
+pub struct DeadlineState {
     pub max_delay: TimeDelta,
     pub state: StateMachine,
-    /// The share of packets that arrive after `max_delay`.
-    pub late: f64,
+    /// The share of packets that have arrived after `max_delay`.
+    late: f64,
     /// The samples of the open measurement interval, and how many of them were late.
     samples: u32,
     late_samples: u32,
     /// When the last interval with a late packet ended.
     late_at: Option<Time>,
-    /// The last stall was not the first.
+    /// The last stall came within [`STALLS_RECUR_WITHIN`] of another.
     stalls_recur: bool,
 }
 
-impl Standing {
+impl DeadlineState {
     pub fn new(max_delay: TimeDelta, state: StateMachine) -> Self {
         Self {
             max_delay,
@@ -73,7 +71,7 @@ impl Standing {
     pub fn handle_feedback(&mut self, now: Time, feedback: &Feedback) {
         for &delay in &feedback.delays {
             self.samples += 1;
-            self.late_samples += u32::from(delay > self.max_delay + STALL_MARGIN);
+            self.late_samples += u32::from(delay > self.max_delay);
         }
         if feedback.interval.is_none() || self.samples == 0 {
             return;
@@ -89,9 +87,11 @@ impl Standing {
         }
     }
 
-    /// Whether more late packets are expected. After a single stall that is over, they are not.
-    pub fn expects_stalls(&self, now: Time) -> bool {
-        self.stalls_recur || self.late_at.is_some_and(|late| now - late <= STALL_ENDS_AFTER)
+    /// The share of packets that are expected to arrive after `max_delay`. After a single stall that is
+    /// over, none are.
+    pub fn late(&self, now: Time) -> f64 {
+        let is_stalling = self.late_at.is_some_and(|late| now - late <= STALL_ENDS_AFTER);
+        if is_stalling || self.stalls_recur { self.late } else { 0.0 }
     }
 }
 

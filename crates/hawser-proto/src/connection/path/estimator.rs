@@ -4,11 +4,13 @@
 
 use arrayvec::ArrayVec;
 
+use super::congestion::MIN_QUEUE;
 use super::control::CONTROL_EARLY;
 use super::delay::{DelayEstimator, Delivered, Interval};
 use super::loss::LossEstimator;
 use super::recent::Recent;
 use super::sent::{SentPacket, SentPackets};
+use super::state::DOWN_AFTER;
 use crate::replay::LossCounters;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::Control;
@@ -17,11 +19,6 @@ use crate::{Rate, TICK, Time, TimeDelta};
 
 /// The time between reports on a path that has fast reports. See [`Estimator::set_fast_reports`].
 pub const FAST_REPORT_INTERVAL: TimeDelta = TimeDelta::from_millis(3);
-/// The least allowance for jitter before a report is overdue.
-const MIN_JITTER_ALLOWANCE: TimeDelta = TimeDelta::from_millis(4);
-/// Reports that are read closer together than this give one RTT sample. They have waited in a queue,
-/// or for this process to run, and must not push all the true samples out of the filter.
-const MIN_RTT_SPACING: TimeDelta = TimeDelta::from_millis(1);
 /// A path that loses more than this share of about this many packets is failing.
 const FAILING_LOSS: f64 = 0.5;
 const FAILING_LOSS_MEMORY: f64 = 128.0;
@@ -29,9 +26,9 @@ const FAILING_LOSS_MEMORY: f64 = 128.0;
 /// this, because those repairs may not be enough.
 const MAX_UNCOVERED_BURST: u64 = 2;
 /// A path is also failing if it has lost this many sources and repairs in a row. Control packets that
-/// still pass would hide that in the loss rate of a slow stream. The verdict lasts for this time.
+/// still pass would hide that in the loss rate of a slow stream. The verdict lasts until the path can
+/// go down.
 const FAILING_DATA_RUN: u64 = 6;
-const DATA_RUN_MEMORY: TimeDelta = TimeDelta::from_millis(500);
 /// How long past its deadline a packet is remembered, waiting for a report.
 const REPORT_WAIT: TimeDelta = TimeDelta::from_secs(2);
 
@@ -166,7 +163,9 @@ impl Estimator {
             // An idle peer's report may have waited for a whole keep-alive interval.
             let idle = control.interval > TICK;
             let rtt = if idle { newest_rtt } else { Some(now - departure) };
-            if let Some(rtt) = rtt.filter(|_| now - self.rtt_sampled_at >= MIN_RTT_SPACING) {
+            // Reports that are read closer together than any are sent give one sample. They have waited in a
+            // queue, or for this process to run, and must not push all the true samples out of the filter.
+            if let Some(rtt) = rtt.filter(|_| now - self.rtt_sampled_at >= FAST_REPORT_INTERVAL) {
                 self.rtt_sampled_at = now;
                 self.rtts.push(rtt);
             }
@@ -212,7 +211,7 @@ impl Estimator {
         } else if self.delay.standing().is_some_and(|delay| delay >= max_delay) {
             Some(Failure::Late)
         } else if self.short_term_loss >= FAILING_LOSS
-            || (self.lost_data.0 >= FAILING_DATA_RUN && now - self.lost_data.1 < DATA_RUN_MEMORY)
+            || (self.lost_data.0 >= FAILING_DATA_RUN && now - self.lost_data.1 <= DOWN_AFTER)
             || (self.in_burst && self.fast_reports_since.is_some())
         {
             Some(Failure::Lossy)
@@ -228,7 +227,7 @@ impl Estimator {
         let fast = self.fast_reports_since.is_some_and(|since| sent > since + TICK * 2);
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
-        let usual = TICK + (rtt / 2).max(MIN_JITTER_ALLOWANCE + CONTROL_EARLY);
+        let usual = TICK + (rtt / 2).max(MIN_QUEUE + CONTROL_EARLY);
         Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
     }
 

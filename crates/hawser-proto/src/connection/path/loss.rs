@@ -10,12 +10,12 @@ use crate::{Time, TimeDelta};
 const UPDATE_INTERVAL: TimeDelta = TimeDelta::from_millis(100);
 /// How many packets must have been counted before a low loss rate is believed.
 const MIN_EVIDENCE: f64 = 1_000.0;
-/// The loss rate and remaining burst duration that a new path is assumed to have: the worst that
-/// the 99.9% promise covers.
+/// The loss rate that a new path is assumed to have: the worst that the 99.9% promise covers. The assumption
+/// fades out over [`MIN_EVIDENCE`] packets. On a clean path its repairs would only be in the way of sources.
 const INITIAL_LOSS: f64 = 0.05;
-const INITIAL_BURST: TimeDelta = TimeDelta::from_millis(10);
-/// A path that has lost nothing yet may still lose a burst of this many packets.
+/// Any path may lose a burst that has not been seen yet: so many packets, with this remaining duration.
 const UNSEEN_BURST: f64 = 12.0;
+const UNSEEN_BURST_LEFT: TimeDelta = TimeDelta::from_millis(10);
 /// The weight of a new sample in the mean of what the relay adds.
 const RECODED_GAIN: f64 = 0.25;
 
@@ -37,7 +37,7 @@ impl LossEstimator {
     pub fn new(now: Time) -> Self {
         Self {
             recent: LossEstimate::default(),
-            long_term: LossEstimate::assuming(MIN_EVIDENCE, INITIAL_LOSS, INITIAL_BURST),
+            long_term: LossEstimate::default(),
             recoded: 0.0,
             updated: (now, LossCounters::default(), 0),
             outage_until: Time::default(),
@@ -74,13 +74,14 @@ impl LossEstimator {
 
     /// A loss rate that rises quickly and falls slowly.
     pub fn cautious(&self) -> f64 {
-        self.long_term.loss().max(self.recent.loss())
+        let assumed = INITIAL_LOSS * (1.0 - self.long_term.evidence() / MIN_EVIDENCE);
+        self.long_term.loss().max(self.recent.loss()).max(assumed)
     }
 
     /// The recent loss rate, but no less than one burst in all the packets that have been counted. A
     /// clean fibre shows what it is in a few seconds, and a path that fades has usually faded by then.
     pub fn plausible(&self) -> f64 {
-        self.recent.loss().max(UNSEEN_BURST / self.long_term.evidence())
+        self.recent.loss().max(UNSEEN_BURST / (UNSEEN_BURST + self.long_term.evidence()))
     }
 
     /// The recent loss rate, once it rests on enough packets.
@@ -90,6 +91,8 @@ impl LossEstimator {
 
     /// The mean time for which a burst goes on after a lost packet.
     pub fn burst_left(&self) -> TimeDelta {
-        self.long_term.burst_left()
+        let lost = self.long_term.loss() * self.long_term.evidence();
+        let unseen = UNSEEN_BURST / (UNSEEN_BURST + lost);
+        self.long_term.burst_left().scaled(1.0 - unseen) + UNSEEN_BURST_LEFT.scaled(unseen)
     }
 }

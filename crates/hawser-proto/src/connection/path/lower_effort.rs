@@ -5,14 +5,13 @@
 //! queue drops the commands too. So low priority is *lower effort* (RFC 6297): it gives way at the
 //! first sign of a queue, whatever the cause and whatever the policy. See `journal/urgency.md`.
 
-use super::congestion::{DRAIN_TIME, MIN_QUEUE, OVERFLOW_LOSS};
+use super::congestion::{BACKOFF, DELAY_NOISE, DRAIN_TIME, MIN_QUEUE, OVERFLOW_LOSS};
 use super::delay::Interval;
 use super::recent::Recent;
 use crate::{Rate, Time, TimeDelta};
 
-/// After a queue, the limit is this share of the delivery rate. It is back at that rate after this
+/// After a queue, the limit is [`BACKOFF`] of the delivery rate. It is back at that rate after this
 /// time, on the curve of CUBIC (RFC 9438).
-const BACKOFF: f64 = 0.8;
 const RECOVERY: TimeDelta = TimeDelta::from_millis(600);
 
 /// All rates are in bits a second.
@@ -36,7 +35,7 @@ impl LowerEffort {
         let delivered = self.delivery_rates.newest(usize::MAX).fold(0.0, f64::max);
         // A short queue drops packets before it can stand. Those drops soon become the usual loss.
         let overflows = interval.loss > loss.min(OVERFLOW_LOSS) + OVERFLOW_LOSS;
-        if interval.queue > if overflows { MIN_QUEUE / 3 } else { MIN_QUEUE } {
+        if interval.queue > if overflows { DELAY_NOISE } else { MIN_QUEUE } {
             self.queued = Some((now, delivered));
         }
 
@@ -68,6 +67,6 @@ mod tests {
             }
             mbit
         };
-        assert_eq!([after(50, 2), after(1, 4), after(500, 4), after(100, 0)], [10, 7, 6, 10]);
+        assert_eq!([after(50, 2), after(1, 4), after(500, 4), after(100, 0)], [10, 7, 7, 10]);
     }
 }

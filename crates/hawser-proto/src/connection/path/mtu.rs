@@ -15,8 +15,8 @@ const BLACK_HOLE_AFTER: u32 = 8;
 /// The operator is told only after this many probes of that size were lost. The loss of data is no
 /// proof, since an overloaded peer drops data and keeps control packets.
 const PROVED_AFTER: u32 = 12;
-/// The search sends one probe at each tick at first. Later it only watches for the MTU to rise.
-const FAST_PROBES: u32 = 64;
+/// The search sends one probe at each tick, until it has confirmed a size. Later it only watches for the
+/// MTU to change.
 const SLOW_PROBE_INTERVAL: TimeDelta = TimeDelta::from_millis(100);
 /// Every third probe has the size that fails. The others add half of the range between the size that
 /// passes and that one, then a quarter, and so on, down to nothing. A probe is never declared lost.
@@ -124,7 +124,7 @@ impl MtuDiscovery {
             return None;
         }
         search.probes = search.probes.wrapping_add(1);
-        let fast = search.probes < FAST_PROBES;
+        let fast = search.probes < CONFIRM_WITHIN;
         search.next_probe = now + if fast { TICK * 3 / 4 } else { SLOW_PROBE_INTERVAL };
         if search.probes.is_multiple_of(CONFIRM_WITHIN) && search.passed_lately > 0 {
             search.passes = std::mem::take(&mut search.passed_lately);

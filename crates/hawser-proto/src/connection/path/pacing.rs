@@ -4,6 +4,7 @@
 //! rate. Control packets go before data and do not wait for the controller, because the peer needs
 //! them to report losses in time.
 
+use super::MAX_SLACK;
 use crate::pacer::{ControlBudget, Pacer};
 use crate::{Rate, Time, TimeDelta};
 
@@ -14,9 +15,6 @@ const BURST: TimeDelta = TimeDelta::from_millis(4);
 const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
 /// Lower effort may get ahead by only one part in this many of the most urgent stream's slack.
 const LOWER_EFFORT_BURST_PARTS: u64 = 16;
-/// Control packets do not wait for the controller, so they can run ahead of its rate. Beyond this
-/// they are not counted, or data would still wait for them long after the rate has risen.
-const MAX_DEBT: TimeDelta = TimeDelta::from_millis(50);
 /// Data is paced at this share of the rate, so that a link with a slow clock builds no queue.
 const CLOCK_MARGIN: f64 = 0.995;
 
@@ -136,9 +134,11 @@ impl Pacing {
 
     fn sent(&mut self, now: Time, bytes: usize, gap_bytes: usize) -> Time {
         self.link.spend(now, bytes);
-        self.controlled.admit(now, bytes, MAX_DEBT);
-        self.repairs.admit(now, bytes, MAX_DEBT);
-        self.lower_effort.admit(now, bytes, MAX_DEBT);
+        // Control packets do not wait for the controller, so they can run ahead of its rate. Their debt is
+        // bounded, or data would still wait for them long after the rate has risen.
+        self.controlled.admit(now, bytes, MAX_SLACK);
+        self.repairs.admit(now, bytes, MAX_SLACK);
+        self.lower_effort.admit(now, bytes, MAX_SLACK);
         let clear_at = self.link.drained_to(BURST) + self.link.time_for(gap_bytes);
         self.control_at = self.control_at.max(clear_at);
         self.link.drained_to(TimeDelta::ZERO)

@@ -9,10 +9,9 @@ use crate::{Time, TimeDelta};
 
 /// Duration of the first quarantine. It doubles with each further false packet.
 const FIRST_QUARANTINE: TimeDelta = TimeDelta::from_secs(4);
-const LONGEST_QUARANTINE: TimeDelta = TimeDelta::from_secs(64);
-/// How long every packet is sampled after a suspicion or a quarantine. After that, the quarantine
-/// duration is reset.
-const SAMPLE_ALL_FOR: TimeDelta = TimeDelta::from_secs(60);
+/// The longest quarantine. For the same time after a suspicion or a quarantine, every packet is sampled.
+/// After that, the quarantine duration is reset.
+const SUSPECT_FOR: TimeDelta = TimeDelta::from_secs(64);
 /// At other times one packet in this many is sampled. That finds a relay that sends many false
 /// packets before one of them is needed for decoding.
 const SAMPLE_EVERY: u32 = 16;
@@ -80,7 +79,7 @@ impl PollutionCheck {
     /// Records that this path and another both contributed to a false symbol. That only increases
     /// sampling. If it caused a quarantine, a malicious relay could get an honest one quarantined.
     pub fn suspect(&mut self, now: Time) {
-        self.sample_all_until = self.sample_all_until.max(now + SAMPLE_ALL_FOR);
+        self.sample_all_until = self.sample_all_until.max(now + SUSPECT_FOR);
     }
 
     /// Quarantines the path after a proven false packet. Returns whether a new quarantine began.
@@ -88,9 +87,9 @@ impl PollutionCheck {
         let is_new = !self.is_quarantined(now);
         let earlier =
             if now < self.sample_all_until { self.quarantine_for } else { TimeDelta::ZERO };
-        self.quarantine_for = (earlier * 2).clamp(FIRST_QUARANTINE, LONGEST_QUARANTINE);
+        self.quarantine_for = (earlier * 2).clamp(FIRST_QUARANTINE, SUSPECT_FOR);
         self.quarantined_until = now + self.quarantine_for;
-        self.sample_all_until = self.quarantined_until + SAMPLE_ALL_FOR;
+        self.sample_all_until = self.quarantined_until + SUSPECT_FOR;
         is_new
     }
 }

@@ -4,12 +4,11 @@
 //! little beyond a rate that the path has been seen to carry. After congestion they try a higher rate
 //! only as quickly as that is worth the risk. See `journal/worse-than-copies.md`.
 
+use super::congestion::BACKOFF;
 use crate::TimeDelta;
 
 /// Repairs may exceed the proven rate by this factor.
-const UNPROVEN_FACTOR: f64 = 1.2;
-/// The share of the delivery rate that repairs may fill after congestion.
-const HEADROOM: f64 = 0.85;
+pub const UNPROVEN_FACTOR: f64 = 1.3;
 /// The growth in one second, as a share of the limit. The first attempt adds this many times the loss
 /// rate: the congestion may be over, and a path that loses more has more need of repairs.
 const GROWTH: f64 = 0.03;
@@ -54,7 +53,7 @@ impl RepairLimit {
 
     /// Call it after each congested interval.
     pub fn lower_to(&mut self, delivery_rate: f64) {
-        let limit = (delivery_rate * HEADROOM).min(self.backoff.map_or(f64::MAX, |it| it.limit));
+        let limit = (delivery_rate * BACKOFF).min(self.backoff.map_or(f64::MAX, |it| it.limit));
         let is_first_attempt =
             self.backoff.is_none_or(|it| it.is_first_attempt && it.grown_for <= RELAPSE_AFTER);
         self.backoff = Some(Backoff { limit, grown_for: TimeDelta::ZERO, is_first_attempt });
@@ -68,7 +67,7 @@ impl RepairLimit {
         self.backoff.take_if(|backoff| recent > backoff.limit * OUT_OF_DATE);
         if let Some(Backoff { limit, grown_for, is_first_attempt }) = &mut self.backoff {
             let growth = GROWTH + if *is_first_attempt { GROWTH_PER_LOSS * loss } else { 0.0 };
-            *limit = limit.max(sustained * HEADROOM) * (1.0 + growth * elapsed.as_secs_f64());
+            *limit = limit.max(sustained * BACKOFF) * (1.0 + growth * elapsed.as_secs_f64());
             *grown_for = *grown_for + elapsed;
         }
     }
@@ -92,7 +91,7 @@ mod tests {
     fn a_rate_that_has_failed_twice_is_approached_slowly() {
         let mut limit = RepairLimit::default();
         limit.grow(TimeDelta::ZERO, 50.0, 0.0, 0.0);
-        assert_eq!(limit.rate(1.0), 60.0);
+        assert_eq!(limit.rate(1.0), 65.0);
         limit.lower_to(100.0);
         assert!(seconds_to_recover(&mut limit) < 0.5);
         limit.lower_to(100.0);

@@ -12,13 +12,13 @@
 
 use crate::{PathState, TICK, Time, TimeDelta};
 
-const DOWN_AFTER: TimeDelta = TimeDelta::from_millis(500);
+pub const DOWN_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// The hold-down time doubles each time the path goes down, so that a flapping path does no more
 /// harm than a dead one. This is route flap damping (RFC 2439).
 const MIN_HOLD_DOWN: TimeDelta = TimeDelta::from_millis(100);
 const MAX_HOLD_DOWN: TimeDelta = TimeDelta::from_secs(2);
-/// After being active for this long, a path's earlier failures are forgotten.
-const FORGET_AFTER: TimeDelta = TimeDelta::from_secs(10);
+/// A failure or congestion that has not come back for this long is forgotten.
+pub const FAULT_MEMORY: TimeDelta = TimeDelta::from_secs(10);
 
 /// What a transition needs to know about the other paths.
 #[derive(Clone, Copy, Debug)]
@@ -73,7 +73,7 @@ impl StateMachine {
         let Context { another_is_active, reports_arrive } = context;
 
         if std::mem::replace(&mut self.healthy, healthy) != healthy {
-            if !healthy && self.state == Active && now - self.entered_at >= FORGET_AFTER {
+            if !healthy && self.state == Active && now - self.entered_at >= FAULT_MEMORY {
                 self.hold_down = TimeDelta::ZERO;
             }
             if healthy && self.has_worked && now - self.health_since > TICK {

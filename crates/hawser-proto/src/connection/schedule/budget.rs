@@ -1,16 +1,15 @@
 //! A stream's rate, and what it has cost against the operator's overhead budget.
 
-use crate::{Time, TimeDelta};
+use crate::{TICK, Time, TimeDelta};
 
 /// Rates are averaged over this time. It evens out frames, and still follows a camera that is
 /// switched on.
 const RATE_MEMORY: TimeDelta = TimeDelta::from_millis(250);
-/// Bytes over the budget are a debt, which is paid back over this many seconds.
-const REPAY_SECONDS: f64 = 2.0;
-/// The budget is overdrawn once the debt is so many seconds of the stream...
+/// Bytes over the budget are a debt, which is paid back over this many seconds. A debt of more than this
+/// many seconds of the stream is forgotten.
+const REPAY_SECONDS: f64 = 1.5;
+/// The budget is overdrawn once the debt is so many seconds of the stream.
 const OVERDRAWN_SECONDS: f64 = 0.4;
-/// ...and a debt beyond this is forgotten.
-const MAX_DEBT_SECONDS: f64 = 1.0;
 /// The share of a source packet that is message, for a message of 1,200 bytes.
 const FULL_EFFICIENCY: f64 = 0.93;
 
@@ -20,6 +19,9 @@ pub struct Budget {
     limit: Option<f64>,
     since_tick: Bytes,
     ticked_at: Option<Time>,
+    /// The time that the rates are averaged over. It starts at the first message, so that a new stream is not
+    /// taken for a slow one, and given more repairs than its paths have room for.
+    memory: TimeDelta,
     /// Bytes a second.
     message_rate: f64,
     source_rate: f64,
@@ -68,12 +70,16 @@ impl Budget {
     pub fn tick(&mut self, now: Time) {
         let Some(then) = self.ticked_at.replace(now) else { return };
         let Bytes { messages, sources, wire } = std::mem::take(&mut self.since_tick);
-        let (memory, elapsed) = (RATE_MEMORY.as_secs_f64(), (now - then).as_secs_f64());
-        self.message_rate = (self.message_rate * memory + messages) / (memory + elapsed);
-        self.source_rate = (self.source_rate * memory + sources) / (memory + elapsed);
+        let time = (self.memory + (now - then)).max(TICK);
+        let mean = |rate, bytes| (rate * self.memory.as_secs_f64() + bytes) / time.as_secs_f64();
+        (self.message_rate, self.source_rate) =
+            (mean(self.message_rate, messages), mean(self.source_rate, sources));
+        if self.source_rate > 0.0 {
+            self.memory = time.min(RATE_MEMORY);
+        }
         if let Some(limit) = self.limit {
             // Spending less earns no credit: the budget is a rate, and not a quota.
-            let most = self.source_rate * MAX_DEBT_SECONDS;
+            let most = self.source_rate * REPAY_SECONDS;
             self.debt = (self.debt + wire - limit * messages).clamp(0.0, most);
         }
     }

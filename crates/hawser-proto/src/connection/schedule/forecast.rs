@@ -4,6 +4,7 @@
 //! be right only to within a small factor, and they mostly err towards sending more.
 
 use super::estimate::PathEstimate;
+use super::ratios::MAX_RATIO;
 
 /// Of the symbols that every path loses, staggered copies leave this share missing if bursts are
 /// very short...
@@ -12,18 +13,13 @@ const STAGGERED_FLOOR: f64 = 0.2;
 const STAGGERED_SLOPE: f64 = 1.8;
 /// Dense repairs start to help once the window is this many times the remaining burst duration.
 const DENSE_BREAK_EVEN: f64 = 3.0;
-/// A whole extra copy is assumed to leave at most this share of the misses, so that the answer is
-/// finite on a hopeless path.
-const WORST_FACTOR: f64 = 0.9;
-/// The most repairs for each symbol.
-const MAX_REPAIRS: f64 = 2.0;
 
 /// The repairs for each symbol that bring the miss rate down to `target`, beyond one copy on each
 /// of `paths`. The first 1.0 is sent on the first path, and any more on the second.
 pub fn repairs_for(paths: &[&PathEstimate], target: f64) -> f64 {
     let (first, others) = paths.split_first().expect("there is a path to forecast for");
     // Late counts as lost, except on the first path: its own repairs would be late too.
-    let all_lost = first.loss * others.iter().map(|path| path.loss + path.late).product::<f64>();
+    let all_lost = first.loss * others.iter().map(|path| path.failure()).product::<f64>();
     let staggered = match others {
         [] => 1.0,
         _ => (STAGGERED_FLOOR + STAGGERED_SLOPE * persistence(first).sqrt()).min(1.0),
@@ -36,12 +32,12 @@ pub fn repairs_for(paths: &[&PathEstimate], target: f64) -> f64 {
     let (mut miss, mut repairs) = (all_lost * staggered, 2.0 * all_lost);
     for factor in [sparse.min(dense), lost_again(others.first().unwrap_or(first)).sqrt()] {
         if miss > target {
-            let factor = factor.clamp(f64::EPSILON, WORST_FACTOR);
+            let factor = factor.clamp(f64::EPSILON, 1.0 - f64::EPSILON);
             repairs += ((target / miss).ln() / factor.ln()).min(1.0);
             miss *= factor;
         }
     }
-    repairs.min(MAX_REPAIRS)
+    repairs.min(MAX_RATIO - 1.0)
 }
 
 /// The chance that the burst which took a source symbol still lasts at the symbol's last chance.

@@ -2,11 +2,10 @@
 //!
 //! This models the queue that the path would have if it carried every symbol.
 
+use super::estimate::LOSSY;
 use crate::{Time, TimeDelta};
 
-/// Bursts overflow if more than this share of the symbols would expire in the queue.
-const MAX_EXPIRED: f64 = 0.005;
-/// The share is averaged over this many symbols, which is enough to hold a few keyframes.
+/// The share of symbols that would expire in the queue is averaged over this many symbols, which is enough to hold a few keyframes.
 const MEMORY: f64 = 4_000.0;
 
 #[derive(Default)]
@@ -27,7 +26,8 @@ impl BurstOverflow {
         self.expired += (f64::from(u8::from(!fits)) - self.expired) / MEMORY;
     }
 
+    /// Whether the queue would lose as much as a lossy path does.
     pub fn overflows(&self) -> bool {
-        self.expired > MAX_EXPIRED
+        self.expired > LOSSY
     }
 }

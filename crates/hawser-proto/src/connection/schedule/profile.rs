@@ -40,8 +40,6 @@ impl RepairProfile {
 
 // The lags are from the search in `journal/repair-shape.md`.
 
-/// A plain copy, sent at once.
-pub const COPY_LAGS: &[Lags] = &[Lags::AT_ONCE];
 /// A staggered copy: the new symbol, coded with one older symbol that is near its deadline.
 pub const STAGGERED_LAGS: &[Lags] = &[Lags::AT_ONCE, Lags::optional_from(0.72)];
 /// An urgent symbol's extra repeat. It is the last, and uses some of the margin after the last chance.

@@ -33,16 +33,11 @@ const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
 /// ...and a share counts as proportional if it is within this factor.
 const PROPORTION_TOLERANCE: f64 = 1.05;
 /// No path has a use for more than a source and two repeats.
-const MAX_RATIO: f64 = 3.0;
+pub const MAX_RATIO: f64 = 3.0;
 /// A path that may stall gets repairs only for what it loses: so many for each lost packet.
 const STALLING_REPAIRS_PER_LOSS: f64 = 10.0;
-/// Over its budget, a path that is not active keeps this share of its ratio, to show if it works.
-const MIN_PROBING_SHARE: f64 = 0.1;
 
-/// What the quickest path carries under `lean`, and the capacity that it needs for that.
-const LEAN_RATIO: f64 = 1.05;
-const LEAN_CAPACITY: f64 = LEAN_RATIO * 1.1;
-/// The capacity that the second path needs, to send the live window as well after a cut.
+/// The capacity that a path needs to carry a stream alone, and to resend its live window as well.
 const FAILOVER_CAPACITY: f64 = 1.25;
 
 /// A ratio for each path, by its index in the configuration.
@@ -88,26 +83,22 @@ impl Planner<'_> {
         } else if self.paths.iter().any(|path| !path.is_active() && !path.is_down()) {
             survive(self.fill(PathEstimate::is_active));
         }
-        self.probe(&mut ratios);
         if self.goal.allowance.overdrawn {
             self.keep_within_budget(&mut ratios);
         }
         ratios
     }
 
-    /// Repairs go only a little beyond a proven rate. So the other paths prove the rate that a cut of
-    /// the quickest would need beforehand, while a queue on them does no harm.
-    fn probe(&self, ratios: &mut Ratios) {
-        let Some(quickest) = self.paths.first().filter(|_| self.goal.allowance.ratio.is_infinite())
-        else {
-            return;
-        };
-        let needs = self.fill(|path| path.index != quickest.index);
-        for path in self.paths.iter().filter(|path| !path.congested) {
-            if path.repair_capacity < needs[path.index].min(path.capacity) {
-                ratios[path.index] = ratios[path.index].max(needs[path.index]);
-            }
-        }
+    /// Whether a failure of the quickest path must be detected in time to resend its symbols. That is so if
+    /// the others carry less than a copy, or only repairs while that path is on trial.
+    pub fn depends_on_resending(&self, usual: &Ratios) -> bool {
+        let paths: Paths<'_> = self.paths.iter().filter(|path| !path.is_down()).collect();
+        let [first, others @ ..] = &paths[..] else { return false };
+        let cover: f64 = others.iter().map(|path| usual[path.index]).sum();
+        let capacity: f64 = others.iter().map(|path| path.capacity).sum();
+        let is_on_trial =
+            others.first().is_some_and(|it| self.copies(&paths) == 1 && !self.trusts(first, it));
+        (cover < 1.0 && capacity > 1.0) || is_on_trial
     }
 
     /// The ratios for the case that exactly the paths work for which `works` is true.
@@ -116,13 +107,13 @@ impl Planner<'_> {
         let mut ratios = Ratios::default();
         let Some(first) = paths.first() else { return ratios };
         if self.goal.redundancy.policy == Some(Policy::Lean) && self.can_lean(&paths) {
-            ratios[first.index] = LEAN_RATIO;
+            ratios[first.index] = 1.0 + MIN_REPAIRS;
             return ratios;
         }
 
         // Each path that carries a copy needs all of it: a path with less than the whole stream
         // cannot cover for another. A budget cuts the last copy short, and never the first.
-        let mut copies = Paths::from_iter(paths[..self.copies(&paths)].iter().copied());
+        let copies = &paths[..self.copies(&paths)];
         let mut left = self.goal.allowance.ratio;
         let mut give = |path: &PathEstimate, wanted: f64| {
             ratios[path.index] += wanted.min(left);
@@ -130,10 +121,9 @@ impl Planner<'_> {
         };
         copies.iter().for_each(|path| give(path, 1.0));
 
-        copies.sort_by_key(|path| path.stalls());
         let others_repair = copies.len() == 1 && paths.len() > 1;
-        let repairs = if others_repair { 0.0 } else { self.repairs(&copies) }.max(MIN_REPAIRS);
-        let second = copies.get(1).filter(|path| !path.stalls()).unwrap_or(&copies[0]);
+        let repairs = if others_repair { 0.0 } else { self.repairs(copies) }.max(MIN_REPAIRS);
+        let second = copies.get(1).unwrap_or(&copies[0]);
         give(copies[0], repairs.min(1.0));
         give(second, repairs - repairs.min(1.0));
 
@@ -146,23 +136,46 @@ impl Planner<'_> {
 
     /// How many of the quickest paths carry a whole copy.
     fn copies(&self, paths: &[&PathEstimate]) -> usize {
-        let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
         let [first, second, _, ..] = paths else { return paths.len() };
         // A path that is short of room cannot be counted on, whatever it has lost so far.
-        if paths.iter().any(|path| path.congested) {
+        if first.congested || second.congested {
             return paths.len();
         }
-        let failure = |path: &PathEstimate| path.loss + path.late;
-        let mut miss = (first.plausible_loss + first.late) * failure(second);
-        if miss * ONE_COPY_GAIN <= target && !first.may_flap {
+        // A path that is clean so far, but new or lately failed, is *on trial*. Resending after a failure
+        // then misses less than more copies would, with fewer bytes. See `journal/worse-than-copies.md`.
+        let may_be_on_trial = self.is_one_copy_enough(first.recent_loss + first.late, second)
+            && self.can_resend(first, second);
+        if self.trusts(first, second) || may_be_on_trial {
             return 1;
         }
+        let mut miss = (first.plausible_loss + first.late) * second.failure();
         let further = paths[2..].iter().take_while(|path| {
-            let needed = miss > target;
-            miss *= failure(path);
+            let needed = miss > self.target();
+            miss *= path.failure();
             needed
         });
         2 + further.count()
+    }
+
+    fn target(&self) -> f64 {
+        self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET)
+    }
+
+    /// Whether `first` has shown that repairs on the other paths are enough to cover it.
+    fn trusts(&self, first: &PathEstimate, second: &PathEstimate) -> bool {
+        self.is_one_copy_enough(first.plausible_loss + first.late, second) && !first.may_flap
+    }
+
+    /// `failure` is the share of its packets that the quickest path does not deliver in time.
+    fn is_one_copy_enough(&self, failure: f64, second: &PathEstimate) -> bool {
+        failure * second.failure() * ONE_COPY_GAIN <= self.target()
+    }
+
+    /// Whether `second` has the time and the room to resend the live window, after fast reports have shown a cut of
+    /// `first`. The oldest symbol may use half of the guard time.
+    fn can_resend(&self, first: &PathEstimate, second: &PathEstimate) -> bool {
+        first.rtt + self.goal.detection_delay <= second.window.duration + GUARD / 2
+            && second.capacity > FAILOVER_CAPACITY
     }
 
     /// The repairs for each symbol, beside a whole copy on each of `paths`.
@@ -176,6 +189,7 @@ impl Planner<'_> {
         };
         // Bursts that overflow get only dense repairs, and in long fades it takes more of those.
         let forced_dense = paths.len() <= 2
+            && repairs > MIN_REPAIRS
             && paths.iter().any(|path| path.bursts_overflow)
             && RepairProfile::of(paths[0]).dense_share == 0.0;
         repairs + if forced_dense { FORCED_DENSE_REPAIRS } else { 0.0 }
@@ -211,7 +225,8 @@ impl Planner<'_> {
         let excess = ratios.iter().sum::<f64>() - allowance;
         let theirs: f64 = inactive().map(|index| ratios[index]).sum();
         if excess > 0.0 {
-            let share = (1.0 - excess / theirs).max(MIN_PROBING_SHARE);
+            // They keep a little, to show if they work.
+            let share = (1.0 - excess / theirs).max(MIN_REPAIRS);
             inactive().for_each(|index| ratios[index] *= share);
         }
         // With a budget for two whole copies, it is better to stay in debt than to cut into either.
@@ -221,14 +236,12 @@ impl Planner<'_> {
         }
     }
 
-    /// Whether the first path can carry the stream alone, with the second quick enough to resend
-    /// the live window after a cut is detected. The oldest symbol may use half of the guard time.
+    /// Whether the first path can carry the stream alone, and the second take over after a cut.
     fn can_lean(&self, paths: &[&PathEstimate]) -> bool {
         let [first, second, ..] = paths else { return false };
         first.proven_loss.is_some_and(|loss| loss + first.late < CLEAN_LOSS)
-            && first.capacity > LEAN_CAPACITY
-            && second.capacity > FAILOVER_CAPACITY
-            && first.rtt + self.goal.detection_delay <= second.window.duration + GUARD / 2
+            && first.capacity > FAILOVER_CAPACITY
+            && self.can_resend(first, second)
     }
 }
 
@@ -237,12 +250,7 @@ impl Planner<'_> {
 pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     // The margin that protects a congested path from repairs does not apply to its first copy.
     let limit = |path: &PathEstimate| {
-        // A path that needs repairs, and has no other to take them, keeps them unless it is expected to
-        // stall again.
-        let is_only = |other: &PathEstimate| other.is_active() == (other.index == path.index);
-        let is_alone = paths.len() == 1 || paths.iter().all(is_only);
-        let keeps = is_alone && !path.expects_stalls && !path.is_clean();
-        let useful = if path.may_stall() && !keeps {
+        let useful = if path.may_stall() {
             1.0 + path.proven_loss.unwrap_or(path.loss) * STALLING_REPAIRS_PER_LOSS
         } else {
             MAX_RATIO
@@ -256,7 +264,9 @@ pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
     }
     let mut excess: f64 = relied_on(paths).map(|path| excesses[path.index]).sum();
     for path in relied_on(paths) {
-        let taken = (limit(path) - ratios[path.index]).clamp(0.0, excess);
+        // More than a path would need if it were alone is only in the way of its sources.
+        let most = limit(path).min(1.0 + repairs_for(&[path], PROMISE_TARGET));
+        let taken = (most - ratios[path.index]).clamp(0.0, excess);
         ratios[path.index] += taken;
         excess -= taken;
     }

@@ -200,7 +200,12 @@ impl Sockets {
 
 impl Binding {
     fn of(path: &PathSocket) -> Self {
-        Self { address: path.bind, interface: path.interface.clone(), dscp: path.dscp, ecn: path.ecn }
+        Self {
+            address: path.bind,
+            interface: path.interface.clone(),
+            dscp: path.dscp,
+            ecn: path.ecn,
+        }
     }
 
     fn options(&self) -> Options {

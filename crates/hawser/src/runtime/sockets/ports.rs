@@ -192,7 +192,8 @@ mod tests {
     /// Each of 30 flows is answered from a time of its own. The clock is virtual.
     #[test]
     fn a_silent_flow_moves_at_least_every_four_seconds_and_an_answered_one_never() {
-        let binding = Binding { address: ([127, 0, 0, 1], 0).into(), interface: None, dscp: None, ecn: true };
+        let binding =
+            Binding { address: ([127, 0, 0, 1], 0).into(), interface: None, dscp: None, ecn: true };
         let poller = Poller::new().unwrap();
         let mut ports = Ports::open(binding, 0, &poller).unwrap();
         let start = ports.now;
