@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 
 use super::budget::Allowance;
-use super::estimate::{CLEAN_LOSS, PathEstimate, relied_on};
+use super::estimate::{CLEAN_LOSS, LOSSY, PathEstimate, relied_on};
 use super::forecast::repairs_for;
 use super::profile::RepairProfile;
 use crate::{GUARD, MAX_PATHS, Policy, Redundancy, TimeDelta};
@@ -89,18 +89,6 @@ impl Planner<'_> {
         ratios
     }
 
-    /// Whether a failure of the quickest path must be detected in time to resend its symbols. That is so if
-    /// the others carry less than a copy, or only repairs while that path is on trial.
-    pub fn depends_on_resending(&self, usual: &Ratios) -> bool {
-        let paths: Paths<'_> = self.paths.iter().filter(|path| !path.is_down()).collect();
-        let [first, others @ ..] = &paths[..] else { return false };
-        let cover: f64 = others.iter().map(|path| usual[path.index]).sum();
-        let capacity: f64 = others.iter().map(|path| path.capacity).sum();
-        let is_on_trial =
-            others.first().is_some_and(|it| self.copies(&paths) == 1 && !self.trusts(first, it));
-        (cover < 1.0 && capacity > 1.0) || is_on_trial
-    }
-
     /// The ratios for the case that exactly the paths work for which `works` is true.
     fn fill(&self, works: impl Fn(&PathEstimate) -> bool) -> Ratios {
         let paths: Paths<'_> = self.paths.iter().filter(|it| !it.is_down() && works(it)).collect();
@@ -141,41 +129,19 @@ impl Planner<'_> {
         if first.congested || second.congested {
             return paths.len();
         }
-        // A path that is clean so far, but new or lately failed, is *on trial*. Resending after a failure
-        // then misses less than more copies would, with fewer bytes. See `journal/worse-than-copies.md`.
-        let may_be_on_trial = self.is_one_copy_enough(first.recent_loss + first.late, second)
-            && self.can_resend(first, second);
-        if self.trusts(first, second) || may_be_on_trial {
+        let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
+        // A path that is new, or may be flapping, counts as lossy.
+        let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
+        let mut miss = (loss + first.late) * second.failure();
+        if miss * ONE_COPY_GAIN <= target {
             return 1;
         }
-        let mut miss = (first.plausible_loss + first.late) * second.failure();
         let further = paths[2..].iter().take_while(|path| {
-            let needed = miss > self.target();
+            let needed = miss > target;
             miss *= path.failure();
             needed
         });
         2 + further.count()
-    }
-
-    fn target(&self) -> f64 {
-        self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET)
-    }
-
-    /// Whether `first` has shown that repairs on the other paths are enough to cover it.
-    fn trusts(&self, first: &PathEstimate, second: &PathEstimate) -> bool {
-        self.is_one_copy_enough(first.plausible_loss + first.late, second) && !first.may_flap
-    }
-
-    /// `failure` is the share of its packets that the quickest path does not deliver in time.
-    fn is_one_copy_enough(&self, failure: f64, second: &PathEstimate) -> bool {
-        failure * second.failure() * ONE_COPY_GAIN <= self.target()
-    }
-
-    /// Whether `second` has the time and the room to resend the live window, after fast reports have shown a cut of
-    /// `first`. The oldest symbol may use half of the guard time.
-    fn can_resend(&self, first: &PathEstimate, second: &PathEstimate) -> bool {
-        first.rtt + self.goal.detection_delay <= second.window.duration + GUARD / 2
-            && second.capacity > FAILOVER_CAPACITY
     }
 
     /// The repairs for each symbol, beside a whole copy on each of `paths`.
@@ -236,12 +202,13 @@ impl Planner<'_> {
         }
     }
 
-    /// Whether the first path can carry the stream alone, and the second take over after a cut.
+    /// Whether the first path can carry the stream alone, and the second has the time and the room to
+    /// resend the live window after a cut is detected. The oldest symbol may use half of the guard time.
     fn can_lean(&self, paths: &[&PathEstimate]) -> bool {
         let [first, second, ..] = paths else { return false };
         first.proven_loss.is_some_and(|loss| loss + first.late < CLEAN_LOSS)
-            && first.capacity > FAILOVER_CAPACITY
-            && self.can_resend(first, second)
+            && first.capacity.min(second.capacity) > FAILOVER_CAPACITY
+            && first.rtt + self.goal.detection_delay <= second.window.duration + GUARD / 2
     }
 }
 
