@@ -380,3 +380,17 @@ At 9acc6c6, 65 of 125,000 runs failed (from seed 200,000,000): 39 the new demand
 | `idle-caller-misses-a-restart` | An idle end opened a new trunk to a restarted listener, and slept on with the old session | A listener wakes a client that gets a new attachment |
 | `relay-repairs-a-clean-hop` | The sender left all its dense repairs to the relay, although the first hop lost packets | It keeps half, unless the relay says that the first hop is clean |
 | `held-packet-says-idle` | A packet that had been held for a second said that the sender was idle, so the link counted as up during a blackout | A packet that is too old to be of use excuses no silence |
+| `burst-overflows-a-short-queue` | The pacer's burst had just been raised to 4 ms. A queue of 3 ms then dropped the end of every long message, with no fault | The burst is halved on a fast path, and on one that keeps losing packets with its whole bursts. Counting only reports that had lost the *whole* end left 17 such failures in 200,000 runs |
+| `longer-route-limits-the-repairs` | A route that became 6 ms longer counted as congestion, and the limits stayed after the base delay had followed | The controller starts again if that delay is the same for all packets |
+
+## Limits that outlive a fault
+Most failures to heal had one cause. A fault of a tenth of a second lowered the capacity or the repair limit, and those regrow over seconds. They must be slow, because
+[each overshoot costs more than the repairs save](worse-than-copies.md). So the sender needs to learn that the link is fast again without overshooting.
+
+Packets that leave back to back tell it that. If they arrive at twice the rate that the path delivered at its last queue, and eight intervals have had no queue, the controller starts again
+(`path/trains.rs`; `found/held-path-stays-slow` and `short-fault-limits-the-repairs`). It sends no extra packet. Of 54 seeds that had healed badly or stalled, 12 still failed.
+
+- **A path with over 1 ms of jitter never gives that proof, so a real radio still heals slowly.** We first allowed 3 ms. That changed none of the 11 recordings, but in a shared cell a train is fast
+  while the other cranes are silent, and `video-fits-overload` missed 0.24% in place of 0.12. With 1.5 ms it still did.
+- A token bucket passes a short train at any speed, so it gives a false proof. That costs one overshoot, and a queue at the same rate is then never dismissed again. The link model has no token bucket, so this has only a unit test.
+- Rejected without building: trying the old rate once after every congestion. A link that has really shrunk would pay an overshoot each time.

@@ -80,6 +80,7 @@ because the other streams also reach it in three ways outside that queue.
 | Until a report comes, no sender can know of the queue. Each packet in front also shortens the time between a command and its last repeat | Where other streams are most of the traffic, a small urgent stream gets one more repeat, as its last. Its repeats then do not wait for a proven rate |
 
 Such an urgent stream, small or not, also passes the congestion window and the repair limit, which the others have used up.
+Whether a stream is small enough to be repeated is judged without the other urgent streams.
 With the first two rules, 13 of 45 failing seeds still failed. A stream that waited for a report also hid the time at which another stream's repeat was due, so that repeat could leave late.
 
 **What it costs.** An upload offers 48 Mbit/s on one path of 40, beside 100 commands a second, for 10 s. These are single runs, with the share of the upload that came and the commands that missed.
@@ -87,12 +88,12 @@ With the first two rules, 13 of 45 failing seeds still failed. A stream that wai
 | path | before | no lower bound on the limit | chosen |
 | --- | --- | --- | --- |
 | clean | 79%, 0 | 79%, 0 | 79%, 0 |
-| 2 ms of jitter, 5% lost in fades | 74%, 5 | 69%, 5 | 70%, 5 |
-| 3 ms of jitter, 5% lost at random | 75%, 0 | 31%, 0 | 69%, 0 |
+| 2 ms of jitter, 5% lost in fades | 74%, 5 | 69%, 5 | 71%, 5 |
+| 3 ms of jitter, 5% lost at random | 75%, 0 | 31%, 0 | 53%, 0 |
 | 6 ms of jitter, 1% lost | 73%, 0 | 14%, 0 | 59%, 0 |
-| 20 Mbit/s that swings by half | 35%, 110 | 26%, 21 | 28%, 39 |
-| 20 Mbit/s that stalls | 37%, 69 | 33%, 74 | 34%, 57 |
-| 20 Mbit/s shared with TCP in one queue | 20%, 0 | 3%, 1 | 12%, 4 |
+| 20 Mbit/s that swings by half | 35%, 110 | 26%, 21 | 27%, 24 |
+| 20 Mbit/s that stalls | 37%, 69 | 33%, 74 | 35%, 61 |
+| 20 Mbit/s shared with TCP in one queue | 20%, 0 | 3%, 1 | 10%, 1 |
 
 So an upload pays on a jittery path and beside TCP, where the commands gain nothing. An operator who minds that gives it normal priority, which these limits leave alone.
 
@@ -100,6 +101,7 @@ So an upload pays on a jittery path and beside TCP, where the commands gain noth
 | --- | --- |
 | A slow start for low priority | Not built. `bulk-starves-commands` needs its full rate within half a second, so the rate must double in each round trip, and that overfills a queue of 10 ms as well |
 | A lower bound from the best delivery rate (bd82aa7) | **A mistake that reached main.** A light stream was held to the mean rate that it had happened to send, and stalled in about 50 of 150,000 swarm runs. The bound is now 64% of the controller's rate, so with no `rate` the limit acts only once the controller has measured one |
+| Backing off at any level queue of 1 ms, with no loss | The upload fell to 47% on the path with fades, where it has 71% |
 | Backing off after three lossy intervals, whatever the delay | Too late for a queue of 3 ms, and on a path that loses by itself the limit never rose again |
 | Two such intervals with a queue | The upload kept 62 and 51% on the two jittery paths, but three of eight seeds still failed |
 | The extra repeat at three quarters of the window | A fade of 10 ms took all four packets when the window was 12 ms |

@@ -14,6 +14,8 @@ const MIN_INTERVAL: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() * 3 / 4);
 /// The base delay rises by one part in this many of the time that passes, until a sample lowers it
 /// again. At 1 ms a second it outruns clock drift.
 const BASE_DELAY_AGEING: u64 = 1_000;
+/// A control packet has about this size on the wire.
+const SHORT_PACKET_BITS: f64 = 1_600.0;
 
 /// What was measured between two reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +26,8 @@ pub struct Interval {
     pub base_fell: TimeDelta,
     /// What arrived in bits a second, the relay's recoded packets included.
     pub delivery_rate: f64,
+    /// The highest rate at which packets arrived that had left back to back.
+    pub train_rate: f64,
     /// The share of its packets that was lost, and the longest queueing delay of the others.
     pub loss: f64,
     pub peak_queue: TimeDelta,
@@ -46,6 +50,7 @@ pub struct DelayEstimator {
     /// The start of the open interval, and its samples so far.
     start: Option<Delivered>,
     samples: Option<Samples>,
+    train_rate: f64,
     /// The raw delay with no queue, in nanoseconds, and when it was last updated.
     base: Option<(i64, Time)>,
     /// One-way delays by the receiver's clock bound: each interval's mean, and its least.
@@ -77,6 +82,14 @@ impl DelayEstimator {
         samples.count += 1;
     }
 
+    /// Adds a sample that ends a train of so many `bits`. With no queue, the train would take `time`.
+    pub fn add_train(&mut self, bits: f64, time: TimeDelta, raw_delay: i64) {
+        let Some((base, _)) = self.base else { return };
+        let time = time + TimeDelta::between_nanos(base, raw_delay) + TICK / BASE_DELAY_AGEING;
+        // The base delay includes the time that a short packet takes at the bottleneck.
+        self.train_rate = self.train_rate.max((bits - SHORT_PACKET_BITS) / time.as_secs_f64());
+    }
+
     /// Ends the open interval, if it is long enough and has a sample. `offset` is the least that
     /// the receiver's clock can be ahead of the sender's, in nanoseconds.
     pub fn end_interval(&mut self, end: Delivered, offset: Option<i64>) -> Option<Interval> {
@@ -105,6 +118,7 @@ impl DelayEstimator {
         let arrived = end.counters.arrived.saturating_sub(start.counters.arrived).min(covered);
         Some(Interval {
             loss: 1.0 - arrived as f64 / covered as f64,
+            train_rate: std::mem::take(&mut self.train_rate),
             is_marked: end.marked > start.marked,
             peak_queue: above(most, base),
             queue: above(least, base),

@@ -8,6 +8,7 @@ use super::congestion::MIN_QUEUE;
 use super::control::CONTROL_EARLY;
 use super::delay::{DelayEstimator, Delivered, Interval};
 use super::loss::LossEstimator;
+use super::pacing::BURST;
 use super::recent::Recent;
 use super::sent::{SentPacket, SentPackets};
 use super::state::DOWN_AFTER;
@@ -72,6 +73,9 @@ pub struct Feedback {
     pub largest_arrived: usize,
     /// The largest size among the control packets that it covers, which include the MTU probes.
     pub largest_control: usize,
+    /// Whether it covers the end of a whole burst, and whether it shows a loss.
+    pub ends_burst: bool,
+    pub has_loss: bool,
     /// The one-way delays of the packets that it names, by the receiver's clock bound.
     pub delays: ArrayVec<TimeDelta, MAX_ARRIVALS>,
     /// The measurement interval that it ends.
@@ -134,14 +138,22 @@ impl Estimator {
         let mut newest_rtt = None;
         for arrival in &path.arrivals {
             if arrival.at > self.last_arrival
-                && let Some(SentPacket { departure, size, .. }) = self.sent.get(arrival.number)
+                && let Some(packet @ SentPacket { departure, size, .. }) =
+                    self.sent.get(arrival.number)
             {
                 self.last_arrival = arrival.at;
                 newest_rtt = Some(now - departure - (control.at - arrival.at));
                 feedback.largest_arrived = feedback.largest_arrived.max(size);
                 // The second hop takes longer for a larger packet, and that is not a queue.
-                let departure = departure + self.link_rate.time_for(size);
+                let second_hop = self.link_rate.time_for(size);
+                let departure = departure + second_hop;
                 self.delay.add_sample(departure, arrival.at);
+                let bits = packet.queued().as_secs_f64() * self.link_rate.0 as f64;
+                self.delay.add_train(
+                    bits,
+                    packet.queued() + second_hop,
+                    arrival.at.nanos_after(departure),
+                );
                 let raw = arrival.at.nanos_after(departure);
                 let delay = report.clock_offset.map(|offset| TimeDelta::between_nanos(offset, raw));
                 feedback.delays.extend(delay);
@@ -149,9 +161,10 @@ impl Estimator {
         }
         let counters = path.counters;
         let oldest = self.sent.oldest_in_flight();
-        let mut data_packets = 0;
+        let (mut data_packets, mut ends_burst, link_rate) = (0, false, self.link_rate);
         self.sent.cover(counters.next, |packet| {
             data_packets += u64::from(packet.is_data);
+            ends_burst |= packet.queued() > BURST * 3 / 4 + link_rate.time_for(packet.size);
             feedback.newest_departure = Some(packet.departure);
             feedback.largest_covered = feedback.largest_covered.max(packet.size);
             if !packet.is_data {
@@ -180,6 +193,7 @@ impl Estimator {
         {
             feedback.largest_arrived = feedback.largest_arrived.max(feedback.largest_covered);
         }
+        (feedback.ends_burst, feedback.has_loss) = (ends_burst, counters.missing > before.missing);
         self.in_burst = counters.missing > before.missing + MAX_UNCOVERED_BURST;
         if data_packets > 0 {
             let all_lost = counters.missing >= before.missing + data_packets;

@@ -35,7 +35,10 @@ impl LowerEffort {
         let delivered = self.delivery_rates.newest(usize::MAX).fold(0.0, f64::max);
         // A short queue drops packets before it can stand. Those drops soon become the usual loss.
         let overflows = interval.loss > loss.min(OVERFLOW_LOSS) + OVERFLOW_LOSS;
-        if interval.queue > if overflows { DELAY_NOISE } else { MIN_QUEUE } {
+        // Jitter spreads the delays, and a full queue does not.
+        let is_flat = interval.peak_queue - interval.queue < interval.queue / 8;
+        let is_full = overflows || (is_flat && interval.loss > 0.0);
+        if interval.queue > if is_full { DELAY_NOISE } else { MIN_QUEUE } {
             self.queued = Some((now, delivered));
         }
 
@@ -61,7 +64,8 @@ mod tests {
             for _ in 0..intervals {
                 now += TimeDelta::from_millis(20);
                 let (queue, delivery_rate) = (TimeDelta::from_millis(queue_ms), mbit as f64 * 1e6);
-                let interval = Interval { queue, delivery_rate, ..Interval::default() };
+                let interval =
+                    Interval { queue, peak_queue: queue * 2, delivery_rate, ..Interval::default() };
                 let limit = limiter.handle_interval(now, interval, (Rate(10_000_000), 0.0));
                 mbit = limit.map_or(10, |limit| (limit.0 / 1_000_000).min(10));
             }

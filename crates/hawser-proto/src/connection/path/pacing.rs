@@ -5,12 +5,18 @@
 //! them to report losses in time.
 
 use super::MAX_SLACK;
+use super::estimator::Feedback;
 use crate::pacer::{ControlBudget, Pacer};
 use crate::{Rate, Time, TimeDelta};
 
 /// How far ahead of its rate a path may get. A video frame then leaves in one system call, and waits no
 /// longer in the link's queue than it would have waited here.
-const BURST: TimeDelta = TimeDelta::from_millis(4);
+pub(super) const BURST: TimeDelta = TimeDelta::from_millis(4);
+/// A fast path needs only half that time for a frame of this size, with its repairs.
+const FRAME_BYTES: usize = 23_000;
+/// A shorter queue drops the end of every such burst. The burst is halved once the reports' evidence
+/// for that adds up to this.
+const SHORT_QUEUE_AFTER: i32 = 8;
 /// A path that has used its burst goes on when this much of it is left.
 const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
 /// Lower effort may get ahead by only one part in this many of the most urgent stream's slack.
@@ -20,6 +26,8 @@ const CLOCK_MARGIN: f64 = 0.995;
 
 #[derive(Debug)]
 pub struct Pacing {
+    /// See [`SHORT_QUEUE_AFTER`].
+    bursts_cut_short: i32,
     /// The first hop's queue, at the configured rate.
     link: Pacer,
     /// The same at the controller's rate.
@@ -44,6 +52,7 @@ pub struct Pacing {
 impl Pacing {
     pub fn new(rate: Rate) -> Self {
         Self {
+            bursts_cut_short: 0,
             link: Pacer::new(rate),
             controlled: Pacer::new(rate.scaled(CLOCK_MARGIN)),
             repairs: Pacer::new(rate),
@@ -104,7 +113,24 @@ impl Pacing {
     }
 
     pub fn has_room_for_data(&self, now: Time) -> bool {
-        self.backlog(now) <= BURST
+        self.backlog(now) <= self.burst()
+    }
+
+    fn burst(&self) -> TimeDelta {
+        let most = if self.bursts_cut_short < SHORT_QUEUE_AFTER { BURST } else { BURST / 2 };
+        self.link.time_for(FRAME_BYTES).clamp(BURST / 2, most)
+    }
+
+    pub fn handle_feedback(&mut self, feedback: &Feedback) {
+        let count = self.bursts_cut_short
+            + match (feedback.ends_burst, feedback.has_loss) {
+                (true, true) => 2,
+                (true, false) => -1,
+                // A path that loses packets anyway says little about its queue.
+                (false, true) if self.bursts_cut_short < SHORT_QUEUE_AFTER => -1,
+                (false, _) => 0,
+            };
+        self.bursts_cut_short = count.max(-4 * SHORT_QUEUE_AFTER);
     }
 
     /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.
@@ -139,7 +165,7 @@ impl Pacing {
         self.controlled.admit(now, bytes, MAX_SLACK);
         self.repairs.admit(now, bytes, MAX_SLACK);
         self.lower_effort.admit(now, bytes, MAX_SLACK);
-        let clear_at = self.link.drained_to(BURST) + self.link.time_for(gap_bytes);
+        let clear_at = self.link.drained_to(self.burst()) + self.link.time_for(gap_bytes);
         self.control_at = self.control_at.max(clear_at);
         self.link.drained_to(TimeDelta::ZERO)
     }

@@ -18,6 +18,19 @@ pub struct SentPacket {
     pub size: usize,
     /// It is a source or a repair.
     pub is_data: bool,
+    queued_nanos: u32,
+}
+
+impl SentPacket {
+    pub fn new(now: Time, departure: Time, size: usize, is_data: bool) -> Self {
+        let queued_nanos = (departure - now).as_nanos().try_into().unwrap_or(u32::MAX);
+        Self { departure, size, is_data, queued_nanos }
+    }
+
+    /// The time from its sending to its departure. The first hop is busy all that time.
+    pub fn queued(&self) -> TimeDelta {
+        TimeDelta::from_nanos(self.queued_nanos.into())
+    }
 }
 
 /// A packet is *covered* once the receiver has reported it or any later packet. It has then

@@ -1,0 +1,64 @@
+//! Finds out from packet trains that congestion is over.
+//!
+//! The controller's limits regrow slowly, because only a queue would show that they are too high. But
+//! packets that leave back to back also measure the bottleneck, with no queue that lasts: it is at least as
+//! fast as they arrive (Keshav, 1991). See `journal/swarm.md`.
+
+use super::congestion::{DELAY_NOISE, MIN_QUEUE};
+use super::delay::Interval;
+use super::recent::Recent;
+
+/// Two rates within this factor of each other may be of the same bottleneck.
+const SAME_BOTTLENECK: f64 = 2.0;
+
+/// All rates are in bits a second.
+#[derive(Debug, Default)]
+pub struct Trains {
+    intervals: Recent<Interval>,
+    /// The delivery rate at the last queue, and at the last that was declared to be over.
+    queued_at_rate: Option<f64>,
+    dismissed_rate: Option<f64>,
+}
+
+impl Trains {
+    /// Returns whether the path has become much faster than it was at its last queue.
+    pub fn handle_interval(&mut self, interval: Interval) -> bool {
+        self.intervals.push(interval);
+        let recent = || self.intervals.newest(usize::MAX);
+        let highest = |rate: fn(Interval) -> f64| recent().map(rate).fold(0.0, f64::max);
+        if interval.queue > MIN_QUEUE {
+            self.queued_at_rate = Some(highest(|it| it.delivery_rate));
+        }
+        let Some(rate) = self.queued_at_rate else { return false };
+        // A token bucket lets a short train through at any speed. Its queue then returns at the same rate.
+        let is_same = |other: f64| rate.max(other) < rate.min(other) * SAME_BOTTLENECK;
+        // In a shared cell a train is fast too, while the others are silent. But the delay varies there.
+        let is_over = recent().all(|it| it.peak_queue <= DELAY_NOISE)
+            && highest(|it| it.train_rate) > rate * SAME_BOTTLENECK
+            && !self.dismissed_rate.is_some_and(is_same);
+        if is_over {
+            self.dismissed_rate = self.queued_at_rate.take();
+        }
+        is_over
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TimeDelta;
+
+    #[test]
+    fn fast_trains_end_congestion_but_not_twice_at_the_same_rate() {
+        let mut trains = Trains::default();
+        let mut is_over = |delivery_rate, train_rate| {
+            let queue = TimeDelta::from_millis(10);
+            let queued =
+                Interval { queue, peak_queue: queue, delivery_rate, ..Interval::default() };
+            let clear = Interval { train_rate, ..Interval::default() };
+            [queued].into_iter().chain([clear; 20]).any(|it| trains.handle_interval(it))
+        };
+        let episodes = [(10.0, 15.0), (10.0, 100.0), (11.0, 100.0), (2.0, 100.0)];
+        assert_eq!(episodes.map(|(slow, fast)| is_over(slow, fast)), [false, true, false, true]);
+    }
+}
