@@ -76,6 +76,8 @@ pub struct Feedback {
     /// Whether it covers the end of a whole burst, and whether it shows a loss.
     pub ends_burst: bool,
     pub has_loss: bool,
+    /// Whether some packet that it covers has not arrived. That packet may still come, out of order.
+    pub has_gap: bool,
     /// The one-way delays of the packets that it names, by the receiver's clock bound.
     pub delays: ArrayVec<TimeDelta, MAX_ARRIVALS>,
     /// The measurement interval that it ends.
@@ -188,9 +190,10 @@ impl Estimator {
         feedback.interval = self.delay.end_interval(delivered, report.clock_offset);
 
         let before = std::mem::replace(&mut self.counters, counters);
+        let absent = |counters: LossCounters| counters.next.wrapping_sub(counters.arrived);
+        feedback.has_gap = absent(counters) > absent(before);
         // The samples of a report may not include its largest packet.
-        if counters.next.wrapping_sub(counters.arrived) == before.next.wrapping_sub(before.arrived)
-        {
+        if absent(counters) == absent(before) {
             feedback.largest_arrived = feedback.largest_arrived.max(feedback.largest_covered);
         }
         (feedback.ends_burst, feedback.has_loss) = (ends_burst, counters.missing > before.missing);
@@ -224,14 +227,16 @@ impl Estimator {
             Some(Failure::Unreported)
         } else if self.delay.standing().is_some_and(|delay| delay >= max_delay) {
             Some(Failure::Late)
-        } else if self.short_term_loss >= FAILING_LOSS
-            || (self.lost_data.0 >= FAILING_DATA_RUN && now - self.lost_data.1 <= DOWN_AFTER)
-            || (self.in_burst && self.fast_reports_since.is_some())
-        {
-            Some(Failure::Lossy)
         } else {
-            None
+            let is_uncovered = self.in_burst && self.fast_reports_since.is_some();
+            (self.loses_too_much(now) || is_uncovered).then_some(Failure::Lossy)
         }
+    }
+
+    /// Whether it loses more than repairs can make up for.
+    pub fn loses_too_much(&self, now: Time) -> bool {
+        self.short_term_loss >= FAILING_LOSS
+            || (self.lost_data.0 >= FAILING_DATA_RUN && now - self.lost_data.1 <= DOWN_AFTER)
     }
 
     /// When a report of the oldest packet in flight will be overdue.
@@ -242,7 +247,10 @@ impl Estimator {
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
         let usual = TICK + (rtt / 2).max(MIN_QUEUE + CONTROL_EARLY);
-        Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
+        // A peer that is catching up after a stall reports late for a while. Suspecting the path again
+        // would only give it more work.
+        let lag = (self.rtts.get(0)? - rtt).min(TICK);
+        Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual + lag })
     }
 
     /// Asks for reports often enough to notice a cut while other paths can still repair it.

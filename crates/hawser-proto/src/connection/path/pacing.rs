@@ -121,16 +121,17 @@ impl Pacing {
         self.link.time_for(FRAME_BYTES).clamp(BURST / 2, most)
     }
 
-    pub fn handle_feedback(&mut self, feedback: &Feedback) {
+    pub fn handle_feedback(&mut self, feedback: &Feedback, is_failing: bool) {
         let count = self.bursts_cut_short
             + match (feedback.ends_burst, feedback.has_loss) {
                 (true, true) => 2,
                 (true, false) => -1,
                 // A path that loses packets anyway says little about its queue.
-                (false, true) if self.bursts_cut_short < SHORT_QUEUE_AFTER => -1,
+                (false, true) if !is_failing && self.bursts_cut_short < SHORT_QUEUE_AFTER => -1,
                 (false, _) => 0,
             };
-        self.bursts_cut_short = count.max(-4 * SHORT_QUEUE_AFTER);
+        // The losses of a fault are not the path's usual ones.
+        self.bursts_cut_short = count.max(if is_failing { 0 } else { -4 * SHORT_QUEUE_AFTER });
     }
 
     /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.

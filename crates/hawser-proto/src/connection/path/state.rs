@@ -10,7 +10,7 @@
 //! | `Down` | it is healthy, or no reports arrive that could show whether it is | `Probing` |
 //! | `Probing` | it has been healthy for its hold-down time, or at all if no other path is active | `Active` |
 
-use crate::{PathState, TICK, Time, TimeDelta};
+use crate::{PathState, Time, TimeDelta};
 
 pub const DOWN_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// The hold-down time doubles each time the path goes down, so that a flapping path does no more
@@ -35,9 +35,9 @@ pub struct StateMachine {
     healthy: bool,
     health_since: Time,
     hold_down: TimeDelta,
-    /// Whether it has ever worked, and when the last failure since then ended that outlasted a tick.
+    /// Whether it has ever worked, and when a failure since then last cost packets.
     has_worked: bool,
-    recovered_at: Option<Time>,
+    harmed_at: Option<Time>,
 }
 
 impl StateMachine {
@@ -49,7 +49,7 @@ impl StateMachine {
             health_since: now,
             hold_down: TimeDelta::ZERO,
             has_worked: false,
-            recovered_at: None,
+            harmed_at: None,
         }
     }
 
@@ -64,7 +64,15 @@ impl StateMachine {
 
     /// Whether it has failed so lately that it may be flapping.
     pub fn may_flap(&self, now: Time) -> bool {
-        self.recovered_at.is_some_and(|at| now - at < MAX_HOLD_DOWN)
+        self.harmed_at.is_some_and(|at| now - at < MAX_HOLD_DOWN)
+    }
+
+    /// Call it when a report shows lost or late packets. A failure with none was the peer's stall, or a cut
+    /// of the way back. More redundancy would not have helped, and is more work for a busy peer.
+    pub fn handle_missed_packets(&mut self, now: Time) {
+        if self.has_worked && !self.healthy {
+            self.harmed_at = Some(now);
+        }
     }
 
     /// Makes the transition that is due, if any. Returns whether there was one.
@@ -75,9 +83,6 @@ impl StateMachine {
         if std::mem::replace(&mut self.healthy, healthy) != healthy {
             if !healthy && self.state == Active && now - self.entered_at >= FAULT_MEMORY {
                 self.hold_down = TimeDelta::ZERO;
-            }
-            if healthy && self.has_worked && now - self.health_since > TICK {
-                self.recovered_at = Some(now);
             }
             (self.health_since, self.has_worked) = (now, true);
         }
