@@ -96,3 +96,9 @@ The growth now counts only if the thread ran for three quarters of the interval,
 
 Beside 1,000 dead cranes, the thread fell behind while they were being found dead. It then paused the one live stream, which had the highest rate: 25 to 41% of its messages were lost, and none with pausing off.
 So a connection whose peer is not heard is not counted. And a thread with under 4,000 packets a second is never taken to be full. That figure is a guess, and was not tuned.
+
+## A cut must pause nothing
+
+When the fibre is cut, the receiver decodes what the dense repairs hold, and its wait rises to 36 ms for two intervals. That paused 9 of 15 streams on a thread with room for 19.
+The test had missed it, because a new connection used to send whole copies at the time of its cut. The wait must now grow for three intervals above 3 ms.
+A stream that was paused just after its start also kept a sixth of its true rate, so resuming it overloaded the thread again.

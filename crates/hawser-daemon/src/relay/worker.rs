@@ -183,7 +183,7 @@ mod tests {
             max_rate: None,
             recode: Recode::Fitted,
         };
-        let mut worker = Worker::for_each(vec![socket], &config).unwrap().remove(0);
+        let mut worker = Worker::for_each(vec![socket], &config, true).unwrap().remove(0);
 
         // Two full batches, and a third that empties the socket.
         worker.socket.send([(worker.socket.local_addr(), &b"junk"[..]); 70]);

@@ -18,6 +18,8 @@ pub(super) const MAX_WAIT: TimeDelta = TimeDelta::from_millis(15);
 const OVERFLOW_LOAD: f64 = 0.95;
 /// From this wait on it is *slow*. A thread that keeps up can be that, so it costs only low priority.
 pub(super) const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
+/// A shorter standing wait is noise. The connections' rates are measured from this one on.
+pub(super) const WATCH_FROM: TimeDelta = TimeDelta::from_millis(3);
 /// A slower growth of the wait is taken for noise.
 const MIN_GROWTH: f64 = 0.02;
 /// If the thread had a processor for less than this share of an interval, the wait grew because other programs had
@@ -101,6 +103,8 @@ struct ClassLoad {
     rate: f64,
     /// Over the last times in which it was not paused. The length of a paused stream's messages is not known.
     running: Rates,
+    /// For how long that has been measured without a break.
+    running_for: TimeDelta,
 }
 
 /// For each second. A packet is a short message, or one part of a long one.
@@ -168,11 +172,12 @@ impl Endpoint {
         let growth = share(wait) - share(old.wait);
         let ran = ran_before.zip(meter.ran_before).map_or(busy, |(new, old)| new - old);
         let overflowed = if share(busy - spare) >= OVERFLOW_LOAD { meter.overflowed } else { 0 };
+        let is_growing = growth >= MIN_GROWTH && wait > WATCH_FROM && share(ran) >= MIN_RUNNING;
         self.load = Load {
             busy: old.busy + weight(interval) * (share(busy - spare) - old.busy),
             wait,
             growth,
-            growing_for: count(old.growing_for, growth >= MIN_GROWTH && share(ran) >= MIN_RUNNING),
+            growing_for: count(old.growing_for, is_growing),
             behind_for: count(old.behind_for, wait > MAX_WAIT || overflowed > 0),
             slow_for: count(old.slow_for, wait > SLOW_WAIT),
             unread: (overflowed + shed) as f64 / (overflowed + shed + steps).max(1) as f64,
@@ -252,6 +257,11 @@ impl ClassLoad {
         } else {
             let messages = handled + lost.min(rate_of(new.sources, old.sources));
             let packets = (rate_of(new.bytes, old.bytes) / PACKET_BYTES).max(messages);
+            // A long gap may have begun before the stream did, so the next interval replaces its mean.
+            let weight = weight(since) / weight(self.running_for + since);
+            let average = |mean: f64, latest: f64| mean + weight * (latest - mean);
+            self.running_for =
+                if since > MEMORY { TimeDelta::ZERO } else { self.running_for + since };
             self.running.messages = average(self.running.messages, messages);
             self.running.packets = average(self.running.packets, packets);
             self.rate = self.running.packets;

@@ -9,20 +9,20 @@
 
 use std::cmp::Reverse;
 
-use super::load::{Load, MAX_WAIT, SLOW_WAIT};
+use super::load::{Load, MAX_WAIT, SLOW_WAIT, WATCH_FROM};
 use super::{ConnectionHandle, Driver, Endpoint, Slot};
 use crate::{Priority, Time, TimeDelta};
 
 /// Streams are paused if the standing wait is growing, and would pass the limit within this time. A pause
 /// at a receiver takes about that long to have its effect.
 const FORECAST: TimeDelta = TimeDelta::from_millis(75);
+/// It must have grown for so many intervals. The decoding after a cut of the quickest path raises it for two.
+const GROWS_FOR: u32 = 3;
 /// A shorter wait costs fewer messages than a pause would. The limit is [`MAX_WAIT`] instead if streams are paused
 /// already, and [`SLOW_WAIT`] if some that run have low priority.
 const WAIT_LIMIT: TimeDelta = TimeDelta::from_millis(25);
 /// They are also paused once the thread has been behind for so many intervals.
 const PAUSE_AFTER: u32 = 8;
-/// The connections' rates are measured from this standing wait on.
-const WATCH_FROM: TimeDelta = TimeDelta::from_millis(3);
 /// Fewer packets than this fill no thread. If it is behind all the same, the cause is its host or other
 /// work, and a pause would only lose more.
 const MIN_FULL_RATE: f64 = 4_000.0;
@@ -139,8 +139,9 @@ impl Endpoint {
         let forecast = wait + FORECAST.scaled(growth) - FORECAST.scaled(-growth);
         let stays_behind = (behind_for >= PAUSE_AFTER && (forecast > MAX_WAIT || unread > 0.0))
             || (has_low && slow_for >= PAUSE_AFTER);
-        let is_behind = ((growing_for >= 2 && forecast > limit) || stays_behind)
-            && self.total_rate(&running) >= MIN_FULL_RATE;
+        let keeps_growing = growing_for >= GROWS_FOR && forecast > limit;
+        let is_behind =
+            (keeps_growing || stays_behind) && self.total_rate(&running) >= MIN_FULL_RATE;
         self.overload.is_full |= is_behind;
         let late = if is_behind { &running } else { &starved };
         // In a flood, pausing would only finish the attacker's work.
@@ -151,7 +152,12 @@ impl Endpoint {
             let rate = share * self.total_rate(late);
             self.overload.lower_target();
             // On a full thread, a connection starves because of the others, so priority decides among all.
-            self.pause(if self.overload.is_full { &running } else { late }, rate, &running);
+            let mut candidates = if self.overload.is_full { &running } else { late }.clone();
+            // A step is a rough guess. While the wait costs no message, the next step can take the higher priorities.
+            if is_behind && has_low && wait <= WAIT_LIMIT {
+                candidates.retain(|class| class.priority == Priority::Low);
+            }
+            self.pause(&candidates, rate, &running);
         } else if may_pause && self.overload.is_full && busy > MAX_LOAD {
             self.overload.lower_target();
             let rate = (busy - self.overload.target()) * self.total_rate(&running);
