@@ -39,6 +39,20 @@ pub fn most_urgent(streams: &[StreamSummary], min_delay: TimeDelta) -> Option<Ti
     shortest.or_else(|| streams.iter().map(|stream| stream.max_delay).max())
 }
 
+/// The shortest `max_delay` of the streams that must not wait behind a burst of this `priority`. Those have a
+/// higher priority, or the same and a shorter deadline than its busiest stream.
+pub fn more_urgent(
+    streams: &[StreamSummary],
+    priority: Priority,
+    min_delay: TimeDelta,
+) -> Option<TimeDelta> {
+    let own = streams.iter().filter(|it| it.priority == priority);
+    let busiest = own.max_by(|a, b| a.rate.total_cmp(&b.rate))?;
+    let urgent =
+        streams.iter().filter(|it| (it.priority, it.max_delay) < (priority, busiest.max_delay));
+    urgent.map(|it| it.max_delay).filter(|&max_delay| min_delay < max_delay).min()
+}
+
 /// How one path serves the streams that have one deadline.
 #[derive(Debug)]
 pub struct DeadlineState {

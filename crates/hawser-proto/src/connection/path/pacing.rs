@@ -7,7 +7,7 @@
 use super::MAX_SLACK;
 use super::estimator::Feedback;
 use crate::pacer::{ControlBudget, Pacer};
-use crate::{Rate, Time, TimeDelta};
+use crate::{Priority, Rate, Time, TimeDelta};
 
 /// How far ahead of its rate a path may get. A video frame then leaves in one system call, and waits no
 /// longer in the link's queue than it would have waited here.
@@ -19,10 +19,30 @@ const FRAME_BYTES: usize = 23_000;
 const SHORT_QUEUE_AFTER: i32 = 8;
 /// A path that has used its burst goes on when this much of it is left.
 const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
-/// Lower effort may get ahead by only one part in this many of the most urgent stream's slack.
-const LOWER_EFFORT_BURST_PARTS: u64 = 16;
+/// An urgent packet waits in the link's queue behind the burst of a less urgent stream. So that burst is at
+/// most one part in this many of the urgent stream's slack.
+const BURST_PARTS: u64 = 16;
 /// Data is paced at this share of the rate, so that a link with a slow clock builds no queue.
 const CLOCK_MARGIN: f64 = 0.995;
+
+/// How the streams of one priority make room for more urgent ones. They all have the same, since a busy
+/// stream with a longer burst would never let the backlog fall for the others.
+#[derive(Clone, Copy, Debug)]
+pub struct Restraint {
+    /// How far ahead of the rate they may get.
+    burst: TimeDelta,
+    /// They also keep to the limit for [lower effort](super::lower_effort).
+    is_lower_effort: bool,
+}
+
+impl Restraint {
+    /// `slack` is the least of the more urgent streams.
+    pub fn new(slack: TimeDelta, is_lower_effort: bool) -> Self {
+        // With a shorter burst, a late timer leaves the link idle. Only lower effort pays that price.
+        let least = if is_lower_effort { TimeDelta::ZERO } else { RESUME_AT };
+        Self { burst: (slack / BURST_PARTS).clamp(least, BURST), is_lower_effort }
+    }
+}
 
 #[derive(Debug)]
 pub struct Pacing {
@@ -36,11 +56,11 @@ pub struct Pacing {
     /// such backlog unless the path has been congested.
     repairs: Pacer,
     repair_backlog: Option<TimeDelta>,
-    /// The same at the limit for [lower effort](super::lower_effort), if there is one, and how far ahead
-    /// of either rate such streams may get.
+    /// The same at the limit for [lower effort](super::lower_effort), if there is one.
     lower_effort: Pacer,
     lower_effort_limit: Option<Rate>,
-    lower_effort_burst: TimeDelta,
+    /// One for each priority.
+    pub restraints: [Option<Restraint>; Priority::ALL.len()],
     /// The earliest time for the next control packet.
     control_at: Time,
     /// Limits MTU probes.
@@ -59,7 +79,7 @@ impl Pacing {
             repair_backlog: None,
             lower_effort: Pacer::new(rate),
             lower_effort_limit: None,
-            lower_effort_burst: BURST,
+            restraints: Default::default(),
             control_at: Time::default(),
             probe_budget: ControlBudget::new(rate),
             frames_budget: ControlBudget::new(rate),
@@ -84,17 +104,18 @@ impl Pacing {
         self.lower_effort_limit
     }
 
-    pub fn set_slack(&mut self, slack: TimeDelta) {
-        self.lower_effort_burst = (slack / LOWER_EFFORT_BURST_PARTS).min(BURST);
+    /// Whether a stream must wait, although the path may have room for more urgent ones.
+    pub fn restrains(&self, now: Time, priority: Priority) -> bool {
+        self.restraints[priority as usize].is_some_and(|it| self.drained_to(it.burst, it) > now)
     }
 
-    pub fn has_room_for_lower_effort(&self, now: Time) -> bool {
-        self.backlog(now).max(self.lower_effort.backlog(now)) <= self.lower_effort_burst
-    }
-
-    pub fn lower_effort_wakeup(&self) -> Time {
-        let backlog = self.lower_effort_burst / 4;
-        self.controlled.drained_to(backlog).max(self.lower_effort.drained_to(backlog))
+    fn drained_to(&self, backlog: TimeDelta, restraint: Restraint) -> Time {
+        let drained = self.controlled.drained_to(backlog);
+        if restraint.is_lower_effort {
+            drained.max(self.lower_effort.drained_to(backlog))
+        } else {
+            drained
+        }
     }
 
     /// The allocation keeps to the repair limit on average. This also keeps repairs out of a burst.
@@ -135,8 +156,11 @@ impl Pacing {
     }
 
     /// When to wake up for more data. Waiting for room for several packets makes fewer wake-ups.
-    pub fn data_wakeup(&self) -> Time {
-        self.controlled.drained_to(RESUME_AT)
+    pub fn data_wakeup(&self, priority: Priority) -> Time {
+        match self.restraints[priority as usize] {
+            Some(restraint) => self.drained_to(RESUME_AT.min(restraint.burst / 4), restraint),
+            None => self.controlled.drained_to(RESUME_AT),
+        }
     }
 
     pub fn control_at(&self) -> Time {

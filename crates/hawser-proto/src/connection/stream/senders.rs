@@ -7,7 +7,6 @@ use super::set::StreamSet;
 use super::sharing::{self, FairQueue};
 use crate::connection::MessageCounts;
 use crate::connection::path::{Hop, Path};
-use crate::connection::schedule::Room;
 use crate::connection::session::Session;
 use crate::crypto::Entropy;
 use crate::event_queue::EventQueue;
@@ -517,12 +516,13 @@ impl Senders {
             turns.extend(stream.map(|stream| (fair_queue.rank(stream, index), sender)));
         }
         turns.sort_unstable();
-        turns.into_iter().find_map(|((priority, ..), sender)| {
-            let waits =
-                path.is_lower_effort(priority) && !path.pacing.has_room_for_lower_effort(now);
-            let room = if waits { Room::Urgent } else { room };
-            let popped = self.senders[sender].stream_mut()?.pop(now, index, (room, backlog));
-            popped.then_some(NextPacket { sender })
+        turns.into_iter().find_map(|(_, sender)| {
+            let stream = self.senders[sender].stream_mut()?;
+            if path.pacing.restrains(now, stream.priority) {
+                stream.expire(now, index, backlog);
+                return None;
+            }
+            stream.pop(now, index, (room, backlog)).then_some(NextPacket { sender })
         })
     }
 
@@ -556,13 +556,7 @@ impl Senders {
     pub fn next_due(&self, now: Time, path: &Path) -> Option<Time> {
         let due = |stream: &SendStream| {
             let due = stream.queue(path.index).next_due()?;
-            let is_lower_effort = path.is_lower_effort(stream.priority);
-            let pacing = &path.pacing;
-            Some(due.max(if is_lower_effort {
-                pacing.lower_effort_wakeup()
-            } else {
-                pacing.data_wakeup()
-            }))
+            Some(due.max(path.pacing.data_wakeup(stream.priority)))
         };
         self.streams(self.live).filter_map(due).filter(|&at| at > now).min()
     }
