@@ -12,7 +12,9 @@ use crate::{Priority, Rate, Time, TimeDelta};
 /// How far ahead of its rate a path may get. A video frame then leaves in one system call, and waits no
 /// longer in the link's queue than it would have waited here.
 pub(super) const BURST: TimeDelta = TimeDelta::from_millis(4);
-/// A fast path needs only half that time for a frame of this size, with its repairs.
+/// That risks a short queue, so a path has this burst unless the longer one saves sends.
+const SHORT_BURST: TimeDelta = TimeDelta::from_millis(2);
+/// A frame with its repairs. A fast path needs no long burst for it, and a slow one cannot send half of it in one.
 const FRAME_BYTES: usize = 23_000;
 /// A shorter queue drops the end of every such burst. The burst is halved once the reports' evidence
 /// for that adds up to this.
@@ -40,7 +42,7 @@ impl Restraint {
     pub fn new(slack: TimeDelta, is_lower_effort: bool) -> Self {
         // With a shorter burst, a late timer leaves the link idle. Only lower effort pays that price.
         let least = if is_lower_effort { TimeDelta::ZERO } else { RESUME_AT };
-        Self { burst: (slack / BURST_PARTS).clamp(least, BURST), is_lower_effort }
+        Self { burst: (slack / BURST_PARTS).clamp(least, SHORT_BURST), is_lower_effort }
     }
 }
 
@@ -138,8 +140,9 @@ impl Pacing {
     }
 
     fn burst(&self) -> TimeDelta {
-        let most = if self.bursts_cut_short < SHORT_QUEUE_AFTER { BURST } else { BURST / 2 };
-        self.link.time_for(FRAME_BYTES).clamp(BURST / 2, most)
+        let frame = self.link.time_for(FRAME_BYTES);
+        let saves_sends = frame <= BURST * 2 && self.bursts_cut_short < SHORT_QUEUE_AFTER;
+        if saves_sends { frame.clamp(SHORT_BURST, BURST) } else { SHORT_BURST }
     }
 
     pub fn handle_feedback(&mut self, feedback: &Feedback, is_failing: bool) {
@@ -165,6 +168,12 @@ impl Pacing {
 
     pub fn control_at(&self) -> Time {
         self.control_at
+    }
+
+    /// The time before which a packet of this size would catch up with a longer one, and wait for more than
+    /// a burst in the second hop's queue. It loses nothing by waiting here, and a short queue would drop it.
+    pub fn clear_for(&self, bytes: usize) -> Time {
+        self.control_at - self.link.time_for(bytes)
     }
 
     /// Counts a source or a repair, and returns its departure time. A short control packet would catch

@@ -516,9 +516,12 @@ impl Senders {
             turns.extend(stream.map(|stream| (fair_queue.rank(stream, index), sender)));
         }
         turns.sort_unstable();
+        let mut gap_is_open = false;
         turns.into_iter().find_map(|(_, sender)| {
             let stream = self.senders[sender].stream_mut()?;
-            if path.pacing.restrains(now, stream.priority) {
+            gap_is_open |= stream.gap_until(path).is_some_and(|until| now < until)
+                && stream.queue(index).next_due().is_some_and(|due| due <= now);
+            if gap_is_open || path.pacing.restrains(now, stream.priority) {
                 stream.expire(now, index, backlog);
                 return None;
             }
@@ -556,7 +559,7 @@ impl Senders {
     pub fn next_due(&self, now: Time, path: &Path) -> Option<Time> {
         let due = |stream: &SendStream| {
             let due = stream.queue(path.index).next_due()?;
-            Some(due.max(path.pacing.data_wakeup(stream.priority)))
+            Some(due.max(path.pacing.data_wakeup(stream.priority))).max(stream.gap_until(path))
         };
         self.streams(self.live).filter_map(due).filter(|&at| at > now).min()
     }
