@@ -8,7 +8,7 @@
 use super::congestion::{BACKOFF, DELAY_NOISE, DRAIN_TIME, MIN_QUEUE, OVERFLOW_LOSS};
 use super::delay::Interval;
 use super::recent::Recent;
-use crate::{Rate, Time, TimeDelta};
+use crate::{Rate, TICK, TimeDelta};
 
 /// After a queue, the limit is [`BACKOFF`] of the delivery rate. It is back at that rate after this
 /// time, on the curve of CUBIC (RFC 9438).
@@ -18,17 +18,20 @@ const RECOVERY: TimeDelta = TimeDelta::from_millis(600);
 #[derive(Debug, Default)]
 pub struct LowerEffort {
     delivery_rates: Recent<f64>,
-    /// When the last interval with a queue ended, and the delivery rate then.
-    queued: Option<(Time, f64)>,
+    /// The delivery rate at the last interval with a queue.
+    queued_at_rate: Option<f64>,
+    /// For how long the limit has been in use since then. A silence proves no higher rate (RFC 9438, section 5.8).
+    used_for: TimeDelta,
+    limit: f64,
 }
 
 impl LowerEffort {
-    /// Returns the limit, if there is one. `rate` is the controller's, and `loss` the path's usual loss rate.
+    /// Returns the limit, if there is one. `rate` is the controller's, `loss` the path's usual loss rate, and
+    /// `slack` that of the most urgent stream.
     pub fn handle_interval(
         &mut self,
-        now: Time,
         interval: Interval,
-        (rate, loss): (Rate, f64),
+        (rate, loss, slack): (Rate, f64, TimeDelta),
     ) -> Option<Rate> {
         self.delivery_rates.push(interval.delivery_rate);
         // The highest counts, so that a short stall does not lower the limit for long.
@@ -38,18 +41,25 @@ impl LowerEffort {
         // Jitter spreads the delays, and a full queue does not.
         let is_flat = interval.peak_queue - interval.queue < interval.queue / 8;
         let is_full = overflows || (is_flat && interval.loss > 0.0);
-        if interval.queue > if is_full { DELAY_NOISE } else { MIN_QUEUE } {
-            self.queued = Some((now, delivered));
+        if interval.queue
+            > if is_full { DELAY_NOISE } else { (slack / 4).clamp(DELAY_NOISE, MIN_QUEUE) }
+        {
+            (self.queued_at_rate, self.used_for) = (Some(delivered), TimeDelta::ZERO);
+        } else if delivered * 2.0 > self.limit {
+            self.used_for = self.used_for + TICK;
         }
 
-        let (queued_at, delivered) = self.queued?;
-        let progress = (now - queued_at).as_secs_f64() / RECOVERY.as_secs_f64();
-        let share = 1.0 + (1.0 - BACKOFF) * (progress - 1.0).powi(3);
-        let drain = 1.0 - interval.queue.as_secs_f64() / DRAIN_TIME.as_secs_f64();
         // Jitter or other traffic does not end when this sender gives way, and what an application happened
         // to send is not the capacity. So a much lower rate is left to the controller.
         let least = rate.0 as f64 * BACKOFF * BACKOFF;
-        Some(Rate((delivered * share * drain).max(least) as u64))
+        let progress = self.used_for.as_secs_f64() / RECOVERY.as_secs_f64();
+        let wanted = match self.queued_at_rate {
+            Some(delivered) => delivered * (1.0 + (1.0 - BACKOFF) * (progress - 1.0).powi(3)),
+            None => least + (rate.0 as f64 - least) * progress,
+        };
+        let drain = 1.0 - interval.queue.as_secs_f64() / DRAIN_TIME.as_secs_f64();
+        self.limit = (wanted * drain).max(least * drain.max(BACKOFF));
+        Some(Rate(self.limit as u64)).filter(|&limit| limit < rate)
     }
 }
 
@@ -59,18 +69,17 @@ mod tests {
 
     #[test]
     fn it_gives_way_at_once_but_not_without_end_and_returns_when_the_queue_is_gone() {
-        let (mut limiter, mut now, mut mbit) = (LowerEffort::default(), Time::default(), 10);
+        let (mut limiter, mut mbit) = (LowerEffort::default(), 10);
         let mut after = |intervals, queue_ms| {
             for _ in 0..intervals {
-                now += TimeDelta::from_millis(20);
                 let (queue, delivery_rate) = (TimeDelta::from_millis(queue_ms), mbit as f64 * 1e6);
                 let interval =
                     Interval { queue, peak_queue: queue * 2, delivery_rate, ..Interval::default() };
-                let limit = limiter.handle_interval(now, interval, (Rate(10_000_000), 0.0));
+                let limit = limiter.handle_interval(interval, (Rate(10_000_000), 0.0, TICK));
                 mbit = limit.map_or(10, |limit| (limit.0 / 1_000_000).min(10));
             }
             mbit
         };
-        assert_eq!([after(50, 2), after(1, 4), after(500, 4), after(100, 0)], [10, 7, 7, 10]);
+        assert_eq!([after(50, 2), after(1, 4), after(500, 4), after(100, 0)], [10, 7, 6, 10]);
     }
 }

@@ -99,7 +99,7 @@ impl Pacing {
 
     pub fn set_lower_effort_limit(&mut self, limit: Option<Rate>) {
         self.lower_effort_limit = limit;
-        limit.into_iter().for_each(|rate| self.lower_effort.set_rate(rate));
+        self.lower_effort.set_rate(limit.unwrap_or(Rate(u64::MAX)));
     }
 
     pub fn lower_effort_limit(&self) -> Option<Rate> {
