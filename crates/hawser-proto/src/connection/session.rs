@@ -141,11 +141,6 @@ impl Session {
         for path in &mut self.paths {
             (path.estimator.peer_interval, path.is_alone) = (peer_interval, usable == 1);
         }
-        let mut is_spare = false;
-        for &index in &self.order {
-            self.paths[index].is_spare = is_spare;
-            is_spare |= self.paths[index].state() == PathState::Active;
-        }
         let reports_arrive = self.liveness.unheard_for(now) <= REPORT_SILENCE;
         let mut changed = false;
         for rank in 0..self.paths.first().map_or(0, |path| path.states().len()) {
