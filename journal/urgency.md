@@ -99,9 +99,39 @@ So an upload pays on a jittery path and beside TCP, where the commands gain noth
 
 | option that lost | why |
 | --- | --- |
-| A slow start for low priority | Not built. `bulk-starves-commands` needs its full rate within half a second, so the rate must double in each round trip, and that overfills a queue of 10 ms as well |
+| A slow start for low priority, from zero | Not built. `bulk-starves-commands` needs its full rate within half a second, so the rate must double in each round trip, and that overfills a queue of 10 ms as well |
 | A lower bound from the best delivery rate (bd82aa7) | **A mistake that reached main.** A light stream was held to the mean rate that it had happened to send, and stalled in about 50 of 150,000 swarm runs. The bound is now 64% of the controller's rate, so with no `rate` the limit acts only once the controller has measured one |
 | Backing off at any level queue of 1 ms, with no loss | The upload fell to 47% on the path with fades, where it has 71% |
 | Backing off after three lossy intervals, whatever the delay | Too late for a queue of 3 ms, and on a path that loses by itself the limit never rose again |
 | Two such intervals with a queue | The upload kept 62 and 51% on the two jittery paths, but three of eight seeds still failed |
 | The extra repeat at three quarters of the window | A fade of 10 ms took all four packets when the window was 12 ms |
+
+## Bursts, and the last failures of the swarm
+**The problem.** The pacer's burst went from 2 to 4 ms (0bc24c7), so that a frame leaves in one send. Commands then waited behind that burst in the link's queue, where priority
+does not reach. Beside video on a link of 25 Mbit/s and 8 ms:
+
+| the commands' deadline | burst of 2 ms (e54722b) | 4 ms | now |
+| --- | --- | --- | --- |
+| 12 ms | 0 missed, p99 10.6 ms | 12.3% | 0, p99 9.3 ms |
+| 13 ms | 0, p99 10.5 ms | 1.9% | 0, p99 9.3 ms |
+| 60 ms | 0, p99 10.6 ms | 0, p99 12.5 ms | as e54722b |
+
+**The rule.** Beside a more urgent stream, a burst is at most a sixteenth of that stream's slack, and at most 2 ms. A stream with nothing more urgent beside it keeps its 4 ms,
+if the link is fast enough to send half a frame in that time. The price is wake-ups: with commands of 13 ms, the sender has four times as many.
+
+**What we got wrong.** We first gave each stream its own burst. An upload with a longer burst than a stream of normal priority then never let the backlog fall far enough for that stream, and 27 swarm runs stalled.
+The burst now belongs to a priority, and never grows as the priority falls. With only the sixteenth and no cap of 2 ms, commands of 60 ms still lost 1.1 ms at p99.
+
+The swarm's other failures of the new demand each had a cause of their own. Each file is in `tests/found/`, and fails without its rule.
+
+| file | cause | rule |
+| --- | --- | --- |
+| `burst-overflows-a-thin-path` | On a slow link, 4 ms is two packets. That saved no sends, and overflowed a queue of 3 ms | A link below 23 Mbit/s has a burst of 2 ms |
+| `commands-catch-up-with-long-packets` | A short packet catches up with a long one at the second hop, whose queue was shorter than the long one | An urgent packet waits at the sender instead, as control packets do. That adds no delay if the hops are equally fast |
+| `urgent-streams-share-the-repair-limit` | One urgent stream used up the proven rate | Each is planned as if it had the repair limit to itself |
+| `first-commands-have-no-repeats` | Repeats waited for a proven rate, for up to 300 ms | On the quickest path they wait only after congestion |
+| `urgent-stream-on-a-lone-path` | A path that repairs its own fades gave one repeat | An urgent stream gets two there, if they fit |
+| `video-fills-the-second-copy` | Under `copies`, other streams filled the slow path that the commands needed | A small urgent stream is repeated under every policy |
+| `budget-leaves-an-urgent-stream-bare` | A stream just too large to be repeated had no redundancy within its `budget` | An urgent stream may always use 30% of its best path |
+| `upload-queues-in-a-short-slack` | A queue of under 3 ms was ignored, where the slack was 7 ms. And the limit grew during a silence, so each new upload overshot | Lower effort gives way at a quarter of the slack, starts at 72% of the rate, and grows only while it is used |
+| `path-left-to-a-stream-that-cannot-use-it` | A path that is too long for the commands has no slack, so every packet seemed to block them | A path is left only to a stream that can use it |
