@@ -1,14 +1,10 @@
 //! The application's part in a hand-over: its commands at a console, and what both ends tell it.
 
-use super::initiator::{REPEAT_EVERY, REPEAT_FOR};
+use super::initiator::{REPEAT_EVERY, REPEAT_FOR, repeat_steps};
 use super::{BUSY_AFTER_CHANGE, Connection, Handshake};
 use crate::handover::Arbiter;
-use crate::pacer::Pacer;
 use crate::wire::control::HandoverFrames;
 use crate::{Console, ControlState, HandoverError, TICK, Time, TimeDelta};
-
-/// Repeated control packets use at most about an eighth of the path's rate: one packet in the time of this many bytes.
-const BYTES_FOR_EACH_REPEAT: usize = 2_000;
 
 impl Connection {
     /// Commands this console to take control of the crane, from whichever console it knows to have it.
@@ -100,8 +96,8 @@ impl Connection {
         let is_opening = self.confirmed_session().is_none()
             || self.senders.is_opening()
             || self.receivers.is_opening();
-        let interval = Pacer::new(self.config.paths[path].rate).time_for(BYTES_FOR_EACH_REPEAT);
-        (is_opening && interval < TICK).then_some(interval.max(REPEAT_EVERY))
+        let interval = REPEAT_EVERY * repeat_steps(self.config.paths[path].rate);
+        (is_opening && interval < TICK).then_some(interval)
     }
 
     pub(super) fn handover_frames(&self) -> HandoverFrames {

@@ -7,8 +7,8 @@ use crate::handover::{Candidate, SEED_LASTS, TAKE_OFFER_LASTS};
 use crate::handshake::{Agreement, Initiator, Pair};
 use crate::wire::handshake::Term;
 use crate::{
-    Alarm, ConnectionConfig, Console, DropReason, HandoverError, LINK_DOWN_AFTER, Obstacle, Time,
-    TimeDelta,
+    Alarm, ConnectionConfig, Console, DropReason, HandoverError, LINK_DOWN_AFTER, Obstacle, Rate,
+    Time, TimeDelta,
 };
 
 /// A restarted end is also refused for a moment, so only a longer refusal raises an alarm.
@@ -29,6 +29,13 @@ const RELEASE_FOR: TimeDelta = TimeDelta::from_secs(2);
 /// `journal/handover.md` has the measurements.
 pub const REPEAT_EVERY: TimeDelta = TimeDelta::from_millis(2);
 pub const REPEAT_FOR: TimeDelta = TimeDelta::from_millis(200);
+/// On a slower path the interval is longer, since a relay passes a sixteenth of the rate until the console has control.
+const FULL_REPEAT_RATE: Rate = Rate(20_000_000);
+
+/// The interval between repeats on a path, in units of [`REPEAT_EVERY`].
+pub fn repeat_steps(rate: Rate) -> u64 {
+    FULL_REPEAT_RATE.0.div_ceil(rate.0.max(1))
+}
 
 pub struct InitiatorState {
     pair: Pair,
@@ -37,7 +44,8 @@ pub struct InitiatorState {
     command: Option<[Time; 2]>,
     /// When the last command to take was given.
     take_at: Time,
-    /// When its initiation was last repeated.
+    /// How often its initiation has been repeated, and when last.
+    repeats: u64,
     repeated_at: Time,
     /// The path that brought the Response to that command first, and when.
     pub offered_on: Option<(usize, Time)>,
@@ -82,6 +90,7 @@ impl InitiatorState {
             candidate: Candidate::new(pair.console, config.handover.is_some_and(|it| it.standby)),
             command: None,
             take_at: Time::default(),
+            repeats: 0,
             repeated_at: Time::default(),
             offered_on: None,
             outcome: None,
@@ -100,7 +109,7 @@ impl InitiatorState {
 
     pub fn take(&mut self, now: Time) -> Result<(), HandoverError> {
         self.candidate.take()?;
-        (self.take_at, self.repeated_at) = (now, now);
+        (self.take_at, self.repeated_at, self.repeats) = (now, now, 0);
         (self.command, self.outcome, self.attempt) = (Some([now + TAKE_FOR; 2]), None, None);
         Ok(())
     }
@@ -221,12 +230,11 @@ impl InitiatorState {
         Some(self.repeated_at + REPEAT_EVERY).filter(|&at| waits && at - self.take_at < REPEAT_FOR)
     }
 
-    pub fn poll_repeat(&mut self, now: Time) -> bool {
-        let is_due = self.repeat_at().is_some_and(|at| at <= now);
-        if is_due {
-            self.repeated_at = now;
-        }
-        is_due
+    /// The number of the repeat that is due, if one is.
+    pub fn poll_repeat(&mut self, now: Time) -> Option<u64> {
+        self.repeat_at().filter(|&at| at <= now)?;
+        (self.repeated_at, self.repeats) = (now, self.repeats + 1);
+        Some(self.repeats)
     }
 
     /// The initiation, if this path carries it at this tick.

@@ -1,7 +1,7 @@
 //! What a connection sends: the work of each tick, and the loop that fills each path.
 
 use super::activity::Tick;
-use super::initiator::STANDBY_INTERVAL;
+use super::initiator::{STANDBY_INTERVAL, repeat_steps};
 use super::path::CONTROL_EARLY;
 use super::{Connection, Handshake};
 use crate::hop::{PathHealth, Trunks};
@@ -94,14 +94,16 @@ impl Connection {
     /// Sends each hop's own packets, and those of the handshake.
     fn poll_hops(&mut self, now: Time, tick: bool, trunks: &mut Trunks) {
         let mut sent = [0; MAX_PATHS];
-        let repeats = match &mut self.handshake {
+        let repeat = match &mut self.handshake {
             Handshake::Initiator(initiator) => initiator.poll_repeat(now),
-            Handshake::Responder(_) => false,
+            Handshake::Responder(_) => None,
         };
         for (index, bytes) in sent.iter_mut().enumerate().take(self.hops.len()) {
             if tick && self.config.role == Role::Initiator {
                 self.check_relay(now, index);
             }
+            let steps = || repeat_steps(self.config.paths[index].rate);
+            let repeats = repeat.is_some_and(|number| number.is_multiple_of(steps()));
             *bytes = self.hops[index].link.take_reply_bytes()
                 + self.poll_hop(now, index, (tick, repeats), trunks);
         }
