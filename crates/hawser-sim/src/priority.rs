@@ -76,7 +76,8 @@ impl Count {
         let mut sum = Self::default();
         for (start, slot) in (0..).map(|n| n * scenario.slot()).zip(timeline) {
             let touched = scenario.faults.iter().any(|fault| {
-                let aftermath = scenario.drain_time(fault) + AFTERMATH + 2 * deadline;
+                let lasts = scenario.drain_time(fault) + scenario.take_delay();
+                let aftermath = lasts + AFTERMATH + 2 * deadline;
                 let times = start.saturating_sub(aftermath)..start + scenario.slot() + deadline;
                 scenario
                     .active_times(fault)

@@ -131,6 +131,13 @@ impl Scenario {
         ActiveTimes { first, length, period, count, end }
     }
 
+    /// How long after the other faults a console may still take the crane. Its command may meet an outage,
+    /// and then takes up to three seconds to fail and be given again.
+    pub(crate) fn take_delay(&self) -> Nanos {
+        let is_take = |fault: &Fault| matches!(fault.action, Action::Rival { takes: true, .. });
+        if self.faults.len() > 1 && self.faults.iter().any(is_take) { 3 * time::SECOND } else { 0 }
+    }
+
     /// The faults that act on one hop, and fire.
     pub(crate) fn hop_faults(&self, path: usize, hop: Hop) -> impl Iterator<Item = &Fault> {
         let name = self.paths[path].name.as_str();

@@ -4,14 +4,12 @@ use hawser_proto::Policy;
 
 use super::dice::round;
 use super::mix::{BULK, LOG};
-use crate::scenario::{Action, AlsoExpect, DRIVER_TIMEOUT, Expect, Fault, Hop, HopKeys, Priority};
+use crate::scenario::{Action, AlsoExpect, DRIVER_TIMEOUT, Expect, Hop, HopKeys, Priority};
 use crate::scenario::{Scenario, TrafficKeys};
 use crate::time;
 
 /// Promise 6. It applies to every outage, whatever caused it.
 const RESUME_MS: f64 = 500.0;
-/// A command to take a crane may meet an outage, and then take this long to fail and be given again.
-const FAILED_TAKE_MS: f64 = 3_000.0;
 /// Promise 4. A stream of high priority keeps it beside any others, if it keeps it alone.
 const ON_TIME: f64 = 0.999;
 /// The time after the last fault in which a stream may be worse than usual. A relay that returns
@@ -26,9 +24,7 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
         Some(scenario.active_times(fault).iter().next_back()?.end + scenario.drain_time(fault))
     });
     let drain_ms = time::as_millis(drained.max().unwrap_or(0).saturating_sub(scenario.healed_at()));
-    let is_take = |fault: &Fault| matches!(fault.action, Action::Rival { takes: true, .. });
-    let take_may_fail = scenario.faults.iter().any(is_take) && scenario.faults.len() > 1;
-    let retry_ms = if take_may_fail { FAILED_TAKE_MS } else { 0.0 };
+    let retry_ms = time::as_millis(scenario.take_delay());
     let demands = |traffic: &TrafficKeys, deadline_ms: f64| {
         let silence_ms = traffic.off_s.unwrap_or(0.0) * 1e3;
         AlsoExpect {
