@@ -1,6 +1,7 @@
 //! The IP and Ethernet tunnel, between network namespaces, from the files of `hawser init --tunnel`.
 
 mod fleet;
+mod many;
 mod protocols;
 
 use std::io::{Read, Write};
