@@ -192,6 +192,18 @@ fn a_stuck_stream_a_crash_or_a_bad_datagram_is_caught() {
 }
 
 #[test]
+fn an_alarm_of_overload_is_caught_unless_the_machine_was_starved() {
+    for (alarm, share_held_up) in [("overloaded", 0.09), ("peer_overloaded", 0.0), ("other", 1.0)] {
+        expect_violation(Promise::Wire, |record| {
+            let mut lines = record.instances.iter_mut().flat_map(|instance| &mut instance.lines);
+            let line = lines.next().unwrap();
+            (line.event, line.alarm) = ("alarm".into(), alarm.into());
+            record.wire.held_up = (record.wire.datagrams as f64 * share_held_up) as u64;
+        });
+    }
+}
+
+#[test]
 fn a_missed_rate_is_caught_when_limits_count() {
     let mut record = RECORD.clone();
     record

@@ -270,3 +270,10 @@ pub struct Wire {
     /// The latest that any was passed on.
     pub longest_hold: u64,
 }
+
+impl Wire {
+    /// Whether the proxies, which need little time, were often kept from a processor. The ends then were too.
+    pub fn was_starved(&self) -> bool {
+        self.held_up * 10 > self.datagrams
+    }
+}

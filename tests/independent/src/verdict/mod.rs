@@ -58,8 +58,13 @@ pub fn check(record: &Record) -> Verdict {
             format!("{:?}: {:?}", instance.node, instance.crash)
         });
         // The claims of least delay are true, the clock is shared and the relays are honest.
+        let is_false = |alarm: &str| match alarm {
+            "peer_taken" => false,
+            "overloaded" | "peer_overloaded" => !record.wire.was_starved(),
+            _ => true,
+        };
         let alarm =
-            instance.lines.iter().find(|line| line.event == "alarm" && line.alarm != "peer_taken");
+            instance.lines.iter().find(|line| line.event == "alarm" && is_false(&line.alarm));
         verdict.demand(Promise::Wire, alarm.is_none(), || {
             alarm.map_or(String::new(), |line| {
                 format!("{:?}: {} {}", instance.node, line.alarm, when(record, line.time_ns))
