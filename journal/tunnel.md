@@ -33,7 +33,16 @@ The fibre is cut before these pings start, so the instant of a cut is not in the
 **200 cranes on one device**, each a process in its own namespace behind one bridge, each pinged 20 times a second, one with a download too. The centre had 44 MB, and used
 18% of a core when idle and three cores under that load, on 32 threads. In two runs all 40,000 pings were answered.
 
-**In the third run 600 were not, which is all the pings of three cranes, and the cause is not known.** One crane was still down at the end. The bridge's MAC address changed as the cranes were
-added, which can leave stale ARP entries, but that was not shown. A fault in the first connection after a crane has tried several ports is not ruled out. The cranes were started before the centre.
+**In the third run 600 were not, which is all the pings of three cranes.** The cause was very probably the test's bridge. It had no MAC address of its own, so it took the lowest of its ports', and that
+changed as cranes were added. A crane that still knew the old one could send nothing until its ARP entry expired, up to 45 s later.
+
+| the program of f05bdba, unless noted | runs | cranes that answered no ping |
+| --- | --- | --- |
+| 200 cranes, random addresses | 6 | none |
+| the lowest address comes with the 197th of 200 cranes | 1 | 11: exactly those with the old address in their ARP table |
+| with the 30th of 30; with the 28th | 1 each | 1, likewise; none |
+| a8cb20f, 200 cranes, the centre up to 10 s late | 10 | none |
+
+Nobody looked at the ARP tables in the first run, so its cause is inferred. We had also suspected the change of source ports, and found nothing. `program/tunnel/many.rs` now has this set-up, with a fixed address.
 
 On a machine with more work than cores, the same set-up lost 18% of its pings. A worker that is not scheduled dates its packets to its last look at the device, and sheds them.
