@@ -3,9 +3,9 @@
 use gst::glib;
 use gst::prelude::*;
 
-/// The share of the target rate that the encoder gets. The rest is for the payloader's headers, which take
-/// 1 to 3%, and for the encoder's own error.
-const SHARE: f64 = 0.95;
+/// The share of the target rate that the encoder gets by default. The target is a mean rate, but a frame is a
+/// burst, and needs every one of its packets in time. See `journal/target-rate.md`.
+pub const DEFAULT_SHARE: f64 = 0.65;
 
 /// An element whose property `bitrate` is in kbit/s.
 pub struct Encoder {
@@ -41,8 +41,8 @@ impl Encoder {
         Ok(Self { element: element.downgrade(), ceiling, least })
     }
 
-    pub fn follow(&self, bits_per_second: u64) {
-        self.set(((bits_per_second as f64 * SHARE / 1e3) as u32).clamp(self.least, self.ceiling));
+    pub fn follow(&self, bits_per_second: f64) {
+        self.set(((bits_per_second / 1e3) as u32).clamp(self.least, self.ceiling));
     }
 
     pub fn restore(&self) {

@@ -9,7 +9,7 @@ use gst_base::subclass::prelude::*;
 use hawser::{Direction, Event, MAX_MESSAGE, Receiver, SendError, Sender};
 use parking_lot::Mutex;
 
-use crate::encoder::Encoder;
+use crate::encoder::{DEFAULT_SHARE, Encoder};
 use crate::location::{Lease, Location, cannot_start, checked};
 use crate::{HawserSink, LOG, pad_template, post_numbers, report};
 
@@ -17,6 +17,8 @@ use crate::{HawserSink, LOG, pad_template, post_numbers, report};
 pub struct Sink {
     location: Mutex<Location>,
     encoder_name: Mutex<Option<String>>,
+    /// There is none until the application sets it.
+    share: Mutex<Option<f64>>,
     /// No property needs this lock, so a handler of a notification may read them all.
     running: Mutex<Option<Running>>,
     target_rate: AtomicU64,
@@ -31,13 +33,18 @@ struct Running {
 }
 
 impl Sink {
+    fn share(&self) -> f64 {
+        self.share.lock().unwrap_or(DEFAULT_SHARE)
+    }
+
     fn handle(&self, event: Event, encoder: Option<&Encoder>) {
         let element = self.obj();
         report(element.upcast_ref(), &event);
         match event {
             Event::TargetRate(target) => {
                 self.target_rate.store(target.bits_per_second, Relaxed);
-                encoder.into_iter().for_each(|it| it.follow(target.bits_per_second));
+                let rate = target.bits_per_second as f64 * self.share();
+                encoder.into_iter().for_each(|it| it.follow(rate));
                 element.notify("target-rate");
             }
             Event::Shed { among, count, .. } => {
@@ -112,8 +119,15 @@ impl ObjectImpl for Sink {
             let encoder = glib::ParamSpecString::builder("encoder")
                 .blurb("The name of an encoder whose `bitrate` is to follow the target rate, up to its own value")
                 .mutable_ready();
+            let share = glib::ParamSpecDouble::builder("share")
+                .blurb("The share of the target rate that the encoder gets")
+                .minimum(0.1)
+                .maximum(1.0)
+                .default_value(DEFAULT_SHARE)
+                .mutable_ready();
             let own = [
                 encoder.build(),
+                share.build(),
                 figure(
                     "target-rate",
                     "The most to send, in bits per second; zero until it is known",
@@ -131,6 +145,7 @@ impl ObjectImpl for Sink {
     fn set_property(&self, _: usize, value: &glib::Value, property: &ParamSpec) {
         match property.name() {
             "encoder" => *self.encoder_name.lock() = checked(value),
+            "share" => *self.share.lock() = Some(checked(value)),
             _ => *self.location.lock().field(property) = checked(value),
         }
     }
@@ -138,6 +153,7 @@ impl ObjectImpl for Sink {
     fn property(&self, _: usize, property: &ParamSpec) -> glib::Value {
         match property.name() {
             "encoder" => self.encoder_name.lock().to_value(),
+            "share" => self.share().to_value(),
             "target-rate" => self.target_rate.load(Relaxed).to_value(),
             "dropped" => self.dropped.load(Relaxed).to_value(),
             _ => self.location.lock().field(property).to_value(),

@@ -21,3 +21,4 @@ mod streams;
 mod target_rate;
 mod trunks;
 mod urgency;
+mod video;

@@ -131,7 +131,9 @@ impl Working {
         // After congestion the capacity grows untested, but the repair limit does not. The copy must fit in that.
         let tested =
             if estimate.congested { estimate.repair_capacity * HEADROOM } else { f64::MAX };
-        works.then_some(Self { capacity: estimate.capacity.min(tested), stands_alone })
+        // Both limits are lifted once a stream has stayed below them for a while, though the link is as slow as before.
+        let capacity = (estimate.capacity * path.bottleneck_share()).min(tested);
+        works.then_some(Self { capacity, stands_alone })
     }
 }
 
