@@ -36,6 +36,26 @@ message costs more than a coarse picture. `rain-passes` meets its limit, with a 
 **`video-fits-overload` has no margin.** It passes on its own seed, and on two of the five others that were used for tuning. Many of its misses come in single seconds, probably when
 several cranes try a higher rate in the one microwave queue.
 
+## An encoder that stays below the link
+The GStreamer example first had 94 to 97% of its frames whole, where 99% are asked. There were three causes.
+
+- A frame is a burst, and needs every one of its packets. So the element gives its encoder only a `share` of the target.
+- A stream that stays below a slow link makes no queue. The path then stops counting as congested, and the target rose to ten times the link's rate. It is now held to the bottleneck that packet trains show.
+- With a buffer of one frame, x264 sent far below its `bitrate`. The example now has two.
+
+These are 100 fresh seeds of `adversity/video.rs`, with two radios of 4 Mbit/s:
+
+| the encoder's share | the bottleneck's limit | frames whole | runs below 99% | video, Mbit/s |
+| --- | --- | --- | --- | --- |
+| 0.95 | none | 98.8% | 60 | 2.2 |
+| 0.95 | the copy must fit | 98.9% | 57 | 2.2 |
+| 0.8 | the copy must fit | 99.3% | 21 | 1.8 |
+| 0.65 | none | 99.5% | 16 | 1.6 |
+| **0.65** | **the copy must fit** | 99.7% | 2 | 1.6 |
+| 0.65 | the copy and its headroom must fit | 99.9% | not counted | 1.6 |
+
+The last row costs a shared cell 6% of its rate for no gain there, and fails `video-fits-overload`. **The price of whole frames is high:** the video gets 40% of one radio's rate, and real x264 uses only a third.
+
 ## The other choices
 - **The gateway answers the application's own socket.** A `feedback` address in the file would be one more port to plan for each of 4,000 cranes.
 - **The log gets few of the events.** An encoder wants each change of 5%, and an operator only those of a quarter.
