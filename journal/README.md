@@ -54,4 +54,4 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [relay-repairs](relay-repairs.md) | The relay makes the sparse repairs, and the sender leaves out only those that arrive. |
 | [version-3-attack](version-3-attack.md) | An attack on the draft of version 3, and what was done about each finding. |
 | [review-of-0.2](review-of-0.2.md) | An attack on the endpoint, trunks, overload and the controller: seven findings, and a second reading of the changed tests. |
-| [handover](handover.md) | The crane decides who controls it, with no disk, and a model checker runs the rules. |
+| [handover](handover.md) | The crane decides who controls it, even with no disk, and a model checker runs the rules. |

@@ -8,12 +8,12 @@ console and gave it away on a rival's own claim, and a standby took over after a
 ## The design
 
 Each console has its own key, number and attachment. Only the crane decides, and it has one session, so promise 7 holds by construction. The hard part is everything around it: a command must not take effect
-after it was reported as failed, and an old console must not come back, although the crane has no disk and a relay can hold and replay any packet.
+after it was reported as failed, and an old console must not come back, although the crane may have no disk and a relay can hold and replay any packet.
 
 | question | options | chosen, and why |
 | --- | --- | --- |
 | Who orders the consoles? | a generation in each file; a coordinator; the crane | The crane. It is the only party that every console must reach anyway. |
-| What survives the crane's restart? | a file; the consoles' memory | Each console remembers its *term*, and new terms start from the crane's wall clock. A counter from 0 lets an old term beat a newer command: that is one of the planted bugs below. |
+| What survives the crane's restart? | a file; the consoles' memory | Both, since a crane may have no `state_directory`. Each console remembers its *term*, and new terms start from the crane's wall clock. A counter from 0 lets an old term beat a newer command: that is one of the planted bugs below. |
 | How does a standby learn who is in control? | a session of its own; the handshake's Busy reply | Busy. It costs the crane one MAC four times a second and no state, and the crane stays idle. |
 | How is the old console told? | a last packet from the crane; its own next Initiation | The Initiation. It is 100 ms slower, but it is the only way that also works after a partition, so there is one mechanism. |
 | When does a standby's time run? | since the controller's last packet; only while that standby is heard | The second. With the first, every outage of the crane itself ends in a race. It costs 0.3 to 0.6 s more. |
@@ -46,17 +46,31 @@ The bounds are small, because each more Initiation multiplies the states by abou
 `tests/adversity/consoles` has a test for each finding of the attack, and a swarm. Each run of that has two to four consoles and forty random steps: commands, partitions in one or both directions, and pauses, kills and
 restarts of any party. A judge that reads only the applications' events demands one controller at a time, a reason for each change, and agreement at the end.
 
-All of 2,500 runs pass, with 16,934 changes of controller. CI plays 60. The swarm is a test of its own: scenario files, and so `hawser sim --swarm`, cannot describe consoles yet.
+All of 2,500 runs pass, with 16,934 changes of controller. CI plays 60. The main swarm also draws a second console that takes the crane, and a fuzz target has several.
 
 These are 200 hand-overs each on the customer's paths, with 5% and 10% of the radios' packets lost in bursts of 20.
 
 | from the command until both streams have delivered | median | worst | over 300 ms |
 | --- | --- | --- | --- |
 | all paths work | 51 ms | 56 ms | 0 |
-| the fibre is cut | 162 ms | 244 ms | 0 |
-| only the microwave is left, with an RTT of 80 ms | 251 ms | 374 ms | 22 |
+| the fibre is cut | 162 ms | 228 ms | 0 |
+| only the microwave is left, with an RTT of 80 ms | 250 ms | 340 ms | 1 |
+| the same, before the repeats | 251 ms | 374 ms | 22 |
 
-It takes three round trips: the handshake, the key confirmation with the Open frames, and the first message. Opening the streams inside the handshake would save one.
+It takes three round trips: the handshake, the key confirmation with the Open frames, and the first message. A lost packet cost a tick of 20 ms, so a `take` now repeats its packets every 2 ms.
+A relay passes only a sixteenth of the rate for a standby. On a path of 1.2 Mbit/s the repeats used that up (`found/take-on-a-thin-path`), so below 20 Mbit/s they are less frequent.
+
+Opening the streams inside the handshake would save a round trip. It was not built: the crane must take no message before the key confirmation, and all the rules above rest on that.
+
+## On real processes
+
+`program/handover_time.rs` times `hawser take --all` from the start of that command, through three relays. The radios lose 5% and 10% at random. Each figure is the median and the worst of ten commands.
+
+| | one crane | 100 cranes at once | over 300 ms |
+| --- | --- | --- | --- |
+| all paths work | 60, 62 ms | 87, 98 ms | 0 |
+| the fibre is cut | 163, 174 ms | 191, 222 ms | 0 |
+| only the microwave is left | 254, 273 ms | 279, 328 ms | 4 of 1,010 |
 
 ## What five more bytes broke
 

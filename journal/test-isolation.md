@@ -46,6 +46,14 @@ says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at
 | The dissector missed a flow. | 1 of 147 | A socket was given port 34980, which Wireshark takes for EtherCAT. | The guide and the test set `udp.try_heuristic_first`. |
 | `hawser status` did not name one of three MTU black holes. | 5 of 40, on crowded cores | A slow stream was cut to fit two paths before the third had lost enough large packets to be probed. | Every path is probed once messages are cut: 0 of 62. |
 
+**On a starved machine.** With two busy loops for each core, `many_peers`, `independent`, the GStreamer tests and all of `program` pass. With twelve, three failed:
+
+| test | why | change |
+| --- | --- | --- |
+| `independent` | An end said `overloaded`, which was true, and the checker took every alarm for false. | It accepts that alarm if its own proxies held up over a tenth of the datagrams. |
+| GStreamer | The emulated radios stayed slow, so x264 did not reach its full rate. | The rate must rise. Its full value is demanded in virtual time, and on a quiet machine. |
+| `many_peers` | A sixth of two cores did not carry 1,200 streams' messages within their 300 ms. | None. |
+
 **Not solved.** The `neighbours` tests require half of a stream's messages within 60 ms, which is a rate on real processes. With a
 load average of 80 to 145 on 32 cores, they failed in 4 of 14 runs. In one of those, 89% missed before the attack began.
 Pinning to cores was suspected, but 24 busy loops on the same cores caused no miss, with or without it.
