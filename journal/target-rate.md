@@ -48,13 +48,14 @@ These are 100 fresh seeds of `adversity/video.rs`, with two radios of 4 Mbit/s:
 | the encoder's share | the bottleneck's limit | frames whole | runs below 99% | video, Mbit/s |
 | --- | --- | --- | --- | --- |
 | 0.95 | none | 98.8% | 60 | 2.2 |
-| 0.95 | the copy must fit | 98.9% | 57 | 2.2 |
-| 0.8 | the copy must fit | 99.3% | 21 | 1.8 |
+| 0.95 | 1.3 times the trains' rate | 98.9% | 57 | 2.2 |
+| 0.8 | 1.3 times | 99.3% | 21 | 1.8 |
 | 0.65 | none | 99.5% | 16 | 1.6 |
-| **0.65** | **the copy must fit** | 99.7% | 2 | 1.6 |
-| 0.65 | the copy and its headroom must fit | 99.9% | not counted | 1.6 |
+| **0.65** | **twice** | 99.7% | 2 | 1.6 |
+| 0.65 | 1.3 times | 99.7% | 2 | 1.6 |
+| 0.65 | the trains' rate | 99.9% | not counted | 1.6 |
 
-The last row costs a shared cell 6% of its rate for no gain there, and fails `video-fits-overload`. **The price of whole frames is high:** the video gets 40% of one radio's rate, and real x264 uses only a third.
+Trains show a rate only within a factor of two. The two tighter limits cost a shared cell up to 6% of its rate for no gain there, and each failed one of the `video-fits-` files. **The price of whole frames is high:** the video gets 40% of one radio's rate, and real x264 uses only a third.
 
 ## The other choices
 - **The gateway answers the application's own socket.** A `feedback` address in the file would be one more port to plan for each of 4,000 cranes.

@@ -42,12 +42,12 @@ impl Trains {
         is_over
     }
 
-    /// The rate of the bottleneck that caused the last queue, for as long as trains still wait in it.
+    /// The most that the bottleneck which caused the last queue may carry, for as long as trains still wait in it.
     pub fn bottleneck(&self) -> Option<f64> {
         let recent = || self.intervals.newest(usize::MAX);
         let waits = recent().filter(|it| it.train_rate > 0.0 && it.peak_queue > MIN_QUEUE).count();
         let rate = self.queued_at_rate.filter(|_| waits * 2 > recent().count())?;
-        Some(recent().map(|it| it.train_rate).fold(rate, f64::max))
+        Some(recent().map(|it| it.train_rate).fold(rate, f64::max) * SAME_BOTTLENECK)
     }
 }
 

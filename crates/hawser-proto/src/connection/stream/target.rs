@@ -132,9 +132,7 @@ impl Working {
         let tested =
             if estimate.congested { estimate.repair_capacity * HEADROOM } else { f64::MAX };
         // Both limits are lifted once a stream has stayed below them for a while, though the link is as slow as before.
-        // So the copy must also fit in the bottleneck that packet trains show.
-        let share = (path.bottleneck_share() * HEADROOM).min(1.0);
-        let capacity = (estimate.capacity * share).min(tested);
+        let capacity = (estimate.capacity * path.bottleneck_share()).min(tested);
         works.then_some(Self { capacity, stands_alone })
     }
 }
