@@ -141,7 +141,10 @@ impl Connection {
                     self.report_controller(controller);
                 }
             }
-            Reply::Outranked => return Err(DropReason::NoRoom),
+            Reply::Outranked => {
+                self.hops[path].link.avoid_last_relay(now);
+                return Err(DropReason::NoRoom);
+            }
         }
         Ok(())
     }

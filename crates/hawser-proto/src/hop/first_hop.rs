@@ -285,6 +285,13 @@ impl FirstHop {
         }
     }
 
+    /// Initiator only. See [`Pool::avoid_last_relay`].
+    pub fn avoid_last_relay(&mut self, now: Time) {
+        if let Side::Client(pool) = &mut self.side {
+            pool.avoid_last_relay(now);
+        }
+    }
+
     /// Initiator only, at each tick: tries another relay if the path fails although its relay answers.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
         if let Side::Client(pool) = &mut self.side {

@@ -391,6 +391,11 @@ impl Pool {
         }
     }
 
+    /// Makes the relay that brought the last record the last choice, because it leads to a refused responder.
+    pub fn avoid_last_relay(&mut self, now: Time) {
+        self.members.get_mut(self.last).into_iter().for_each(|member| member.back_off(now));
+    }
+
     /// Initiator only, at each tick: makes the active relay the last choice for a while, if it has lied
     /// or if it is to blame for the path's failure.
     pub fn handle_path_health(&mut self, now: Time, health: PathHealth) {
@@ -417,11 +422,7 @@ impl Pool {
         let blame_at = patience.map(|patience| now + patience);
         self.blame_at = blame_at.map(|at| self.blame_at.map_or(at, |earlier| earlier.min(at)));
         if self.blame_at.take_if(|at| *at <= now).is_some() {
-            if member.back_off_until <= now {
-                member.back_off_for =
-                    (member.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
-            }
-            member.back_off_until = now + member.back_off_for;
+            member.back_off(now);
         }
     }
 
@@ -465,6 +466,13 @@ impl Pool {
 }
 
 impl Member {
+    fn back_off(&mut self, now: Time) {
+        if self.back_off_until <= now {
+            self.back_off_for = (self.back_off_for * 2).clamp(FIRST_BACK_OFF, LONGEST_BACK_OFF);
+        }
+        self.back_off_until = now + self.back_off_for;
+    }
+
     fn faults(&self, now: Time) -> Option<Faults> {
         let client = self.client.as_ref()?;
         Some(Faults {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use arrayvec::ArrayVec;
 
 use crate::wire::control::{HighWaterMark, MAX_EARLIER_MARKS};
-use crate::{TICK, Time, TimeDelta};
+use crate::{Seq, TICK, Time, TimeDelta};
 
 /// A loss has to be reported within this time after its deadline. With a shorter deadline than this,
 /// the first control packet after an outage is in time, and no earlier marks are needed.
@@ -31,6 +31,11 @@ impl MarkHistory {
         {
             self.marks.push_back(mark);
         }
+    }
+
+    /// A symbol before which all symbols have only messages numbered below `seq`.
+    pub fn symbols_before(&self, seq: Seq) -> u64 {
+        self.marks.iter().rfind(|mark| mark.seq <= seq).map_or(0, |mark| mark.symbol)
     }
 
     /// The marks to repeat on a path whose delay leaves `slack` of the deadline. The oldest arrives

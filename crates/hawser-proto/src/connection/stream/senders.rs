@@ -510,10 +510,16 @@ impl Senders {
             return None;
         };
         let fair_queue = &self.fair_queues[index];
+        let mut longest = [TimeDelta::ZERO; Priority::ALL.len()];
+        for stream in self.streams(self.live).filter(|it| it.queue(index).source_bytes() > 0) {
+            let longest = &mut longest[stream.priority as usize];
+            *longest = stream.parameters.deadline.max(*longest);
+        }
+        let rank = |it: &SendStream| fair_queue.rank(it, index, longest[it.priority as usize]);
         let mut turns = ArrayVec::<_, { 2 * MAX_STREAMS }>::new();
         for sender in self.live.iter() {
             let stream = self.senders[sender].stream();
-            turns.extend(stream.map(|stream| (fair_queue.rank(stream, index), sender)));
+            turns.extend(stream.map(|stream| (rank(stream), sender)));
         }
         turns.sort_unstable();
         let mut gap_is_open = false;

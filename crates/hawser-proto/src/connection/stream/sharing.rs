@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 use super::send::SendStream;
 use crate::connection::path::{Path, UsedCapacity};
 use crate::wire::hop::MAX_RECODED_STREAMS;
-use crate::{MAX_PATHS, MAX_STREAMS, Priority, Time};
+use crate::{MAX_PATHS, MAX_STREAMS, Priority, Time, TimeDelta};
 
 /// The open streams, highest priority first. One that is closing may be there beside its successor.
 pub type Streams<'a> = ArrayVec<&'a mut SendStream, { 2 * MAX_STREAMS }>;
@@ -50,16 +50,25 @@ pub struct FairQueue {
 }
 
 impl FairQueue {
-    /// Orders the streams, lowest first. Within a priority, sources go before any repair.
-    pub fn rank(&self, stream: &SendStream, path: usize) -> (Priority, bool, u64) {
-        let queue = stream.queue(path);
-        let served = queue.served.max(self.virtual_time[stream.priority as usize]);
-        (stream.priority, queue.source_bytes() == 0, served)
+    /// Orders the streams, lowest first. Within a priority, a stream's repairs wait for the sources of the others,
+    /// unless some of those have more time: `longest` is the longest deadline of the sources that wait.
+    pub fn rank(
+        &self,
+        stream: &SendStream,
+        path: usize,
+        longest: TimeDelta,
+    ) -> (Priority, bool, u64) {
+        let waits = stream.queue(path).source_bytes() == 0 && longest <= stream.parameters.deadline;
+        (stream.priority, waits, self.served(stream, path))
+    }
+
+    fn served(&self, stream: &SendStream, path: usize) -> u64 {
+        stream.queue(path).served.max(self.virtual_time[stream.priority as usize])
     }
 
     pub fn charge(&mut self, stream: &mut SendStream, path: usize, bytes: usize) {
-        let (priority, _, served) = self.rank(stream, path);
-        self.virtual_time[priority as usize] = served;
+        let served = self.served(stream, path);
+        self.virtual_time[stream.priority as usize] = served;
         stream.queue_mut(path).served = served + bytes as u64;
     }
 }
