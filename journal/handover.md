@@ -86,6 +86,21 @@ covered only 180 ms. Sending the Initiation through one relay (98 of 100 failed)
 - A release was assumed to have a session to travel in. The swarm found two runs in 1,500 in which a console restarted and released at once, and the crane named it for ever. It now opens a session only to release it.
   The model has no property about progress, so it could not see this.
 
+## What the second outside check found
+
+It played 1,172 faults with no breach. But it proved these by hand. Each was in the code around the rules, which the model does not have. Each now has a test in `program/handover.rs` or `adversity/consoles`.
+
+| fault | change |
+| --- | --- |
+| A `take` that had failed waited in a paused console's socket, and acted when that went on. | The command gives back the console's own time from its first request, and is refused after 2 s. |
+| A crane's program read the old console's unread messages after the new one's, from another stream. | They become losses before any stream names the new console. |
+| Any local user could pose as a console, and so block `take` or make it seem done. | The command believes only root, its caller, `hawser`, or the process named by `--pid`. |
+| With the controller removed from the list, the crane forgot its term, and an old console came back. | It keeps the term, as released. |
+| A console that had restarted refused to `release`, and then drove the crane. | A release always asks the crane. |
+| A reload that restarted the connection forgot a release, at either end. | The worker keeps that state for 10 s after it has removed a peer. |
+
+The model's property about failed commands now applies only to a take. A release that is refused is now an outcome too, and the model had blamed it for an earlier process's take.
+
 ## A take that was confirmed too soon
 
 A command to take was also done if the console turned out to be in control already, and any control packet of its session was taken as proof. The outside check gave that command just after another console had

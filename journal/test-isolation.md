@@ -51,7 +51,7 @@ says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at
 | test | why | change |
 | --- | --- | --- |
 | `independent` | An end said `overloaded`, which was true, and the checker took every alarm for false. | It accepts that alarm if its own proxies held up over a tenth of the datagrams. |
-| GStreamer | The emulated radios stayed slow, so x264 did not reach its full rate. | The rate must rise. Its full value is demanded in virtual time, and on a quiet machine. |
+| GStreamer | The emulated radios stayed slow, so x264 did not reach its full rate. | The rate need only rise if the kernel says that the encoder waited for a core twice as long as it ran. |
 | `many_peers` | A sixth of two cores did not carry 1,200 streams' messages within their 300 ms. | None. |
 
 **Not solved.** The `neighbours` tests require half of a stream's messages within 60 ms, which is a rate on real processes. With a

@@ -94,6 +94,19 @@ impl Desk {
 }
 
 impl Program {
+    /// Whether its threads have waited for a processor more than twice as long as they have run, as the kernel
+    /// counts it. The emulated radios are then slow too.
+    fn is_starved(&self) -> bool {
+        let (mut ran, mut waited) = (0, 0);
+        for thread in fs::read_dir(format!("/proc/{}/task", self.0.id())).unwrap().flatten() {
+            let text = fs::read_to_string(thread.path().join("schedstat")).unwrap_or_default();
+            let mut nanos = text.split_whitespace().map(|it| it.parse::<u64>().unwrap());
+            ran += nanos.next().unwrap_or(0);
+            waited += nanos.next().unwrap_or(0);
+        }
+        waited > 2 * ran
+    }
+
     fn wait(&mut self) -> Option<i32> {
         eventually("it ends", || self.0.try_wait().unwrap().is_some());
         self.0.wait().unwrap().code()
@@ -139,8 +152,8 @@ fn record(file: &str) -> String {
 /// Plays the README's example through one shower of rain. Checks that the encoder follows the radios down
 /// and up, that pictures are decoded, and that each packet is intact or is reported and marked as
 /// missing. Returns the share of the frames that arrived whole, from 2 s after the radios shrank until
-/// they grew again. `is_back` judges the encoder's rate after the rain, given its least since then.
-fn play_the_readmes_example(is_back: fn(u32, u32) -> bool) -> f64 {
+/// they grew again. If `may_starve` and the encoder is starved, its rate need only rise after the rain.
+fn play_the_readmes_example(may_starve: bool) -> f64 {
     let (desk, _network) = Desk::with_network(RAIN, "");
     let receiver = readme("hawsersrc")
         .replacen(
@@ -163,7 +176,7 @@ fn play_the_readmes_example(is_back: fn(u32, u32) -> bool) -> f64 {
     eventually("the encoder's rate comes back", || {
         let rate = desk.bitrate();
         least = least.min(rate);
-        is_back(rate, least)
+        rate == FULL_RATE || (may_starve && rate > least && sender.is_starved())
     });
     println!("{} kbit/s again after {:.1?}", desk.bitrate(), healed_at.elapsed());
     sender.interrupt();
@@ -216,14 +229,13 @@ fn play_the_readmes_example(is_back: fn(u32, u32) -> bool) -> f64 {
 
 #[test]
 fn x264_follows_the_radios_and_every_loss_is_a_discontinuity() {
-    // On a starved machine the emulated radios stay slow, so the rate may not reach its full value.
-    assert!(play_the_readmes_example(|rate, least| rate > least) > 0.0);
+    assert!(play_the_readmes_example(true) > 0.0);
 }
 
 #[test]
 #[ignore = "a real-time figure, which needs a quiet machine"]
 fn after_two_seconds_of_rain_99_percent_of_the_frames_arrive_whole() {
-    assert!(play_the_readmes_example(|rate, _| rate == FULL_RATE) >= 0.99);
+    assert!(play_the_readmes_example(false) >= 0.99);
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl FromStr for PrivateKey {
 }
 
 /// The public half of a [`PrivateKey`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PublicKey(pub(crate) [u8; 32]);
 
 impl PublicKey {

@@ -11,11 +11,13 @@ use std::time::Duration;
 
 use hawser_daemon::adapters::udp::frame::{Body, Frame};
 use hawser_daemon::log::Event;
-use hawser_testkit::eventually;
+use hawser_daemon::monitor::Target;
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use crate::docs::blocks;
-use crate::fixture::{Fixture, Service, output};
+use crate::fixture::{Fixture, Program, Service, output};
+use crate::namespace::is_permitted;
 
 const INVENTORY: &str = r#"
 tokens_expire = "2100-01-01"
@@ -250,10 +252,7 @@ fn one_command_takes_many_cranes_and_names_each_that_fails() {
     let cranes =
         [1, 2, 40].map(|it| fixture.start(&format!("endpoint out/cranes/crane-{it:04}.toml")));
     let _console = fixture.start(&format!("endpoint {}", FILES[1]));
-    let all_name = |name: Option<&str>| {
-        let wanted = Event::Controller { console: name.map(str::to_owned) };
-        cranes.iter().for_each(|crane| _ = crane.wait_for(|event| *event == wanted));
-    };
+    let all_name = |name| cranes.iter().for_each(|crane| expect_named(crane, name));
     fixture.refuses("take crane-0001 crane-0004", &["is a console of `crane-0004`"]);
     eventually("it has heard of the cranes", || {
         fixture.run("status").matches("standby").count() >= 3
@@ -278,10 +277,7 @@ fn a_program_that_links_the_library_takes_the_guides_crane_from_a_service() {
     let fixture = guides_files();
     let [crane, north] =
         ["crane", "north"].map(|name| fixture.start(&format!("endpoint {name}.toml")));
-    let named = |name: Option<&str>| {
-        let wanted = Event::Controller { console: name.map(str::to_owned) };
-        [&crane, &north].into_iter().for_each(|end| _ = end.wait_for(|event| *event == wanted));
-    };
+    let named = |name| [&crane, &north].into_iter().for_each(|end| expect_named(end, name));
     named(Some("north"));
     let south = hawser::Endpoint::open(fixture.path("south.toml")).unwrap();
     let peer = south.peer("crane-17").unwrap();
@@ -301,6 +297,146 @@ fn a_program_that_links_the_library_takes_the_guides_crane_from_a_service() {
         refusal,
         hawser::Error::Handover { cause: hawser::HandoverError::NotInControl, .. }
     ));
+}
+
+fn expect_named(service: &Service, name: Option<&str>) {
+    let wanted = Event::Controller { console: name.map(str::to_owned) };
+    service.wait_for(|event| *event == wanted);
+}
+
+/// The next controller that a service is told of.
+fn next_named(service: &Service) -> Option<String> {
+    match service.wait_for(|event| matches!(event, Event::Controller { .. })) {
+        Event::Controller { console } => console,
+        _ => unreachable!(),
+    }
+}
+
+/// The guide's crane and its two consoles, once the first has it. The crane's file lacks the keys in `without`.
+fn start_guides(without: &[&str]) -> (Fixture, [Service; 3]) {
+    let fixture = guides_files();
+    without.iter().for_each(|key| fixture.edit("crane.toml", key, "#"));
+    let services =
+        ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+    services.iter().for_each(|service| expect_named(service, Some("north")));
+    (fixture, services)
+}
+
+#[test]
+fn a_take_that_was_reported_as_failed_does_nothing_when_its_paused_console_goes_on() {
+    let (_fixture, [_crane, _north, south]) = start_guides(&["takeover_after"]);
+    let target =
+        Target::local().unwrap().into_iter().find(|it| it.pid() == Some(south.pid())).unwrap();
+    let listed = target.cranes().unwrap();
+    south.signal(Signal::STOP);
+    let take = || target.set_in_control(&listed, &["crane-17"], true);
+    assert!(take().is_err());
+    south.signal(Signal::CONT);
+    // The same command as the one that has waited in its socket.
+    assert!(take().unwrap()[0].as_ref().is_some_and(|why| why.contains("too old")));
+    let release = target.set_in_control(&listed, &["crane-17"], false).unwrap();
+    assert!(release[0].as_ref().is_some_and(|why| why.contains("not in control")), "{release:?}");
+}
+
+#[test]
+fn another_user_can_neither_block_a_take_nor_make_it_seem_done() {
+    const IMPOSTOR: &str = r#"
+import socket
+listener = socket.socket(socket.AF_UNIX)
+listener.bind("\0hawser/1-00000000")
+listener.listen()
+while client := listener.accept()[0]:
+    if request := client.recv(999):
+        cranes = b'{"names": [["crane-17", true]], "listed_at": 1}'
+        client.sendall(b"HTTP/1.1 200 OK\r\n\r\n" + (cranes if request.startswith(b"GET") else b"[null]"))
+    client.close()"#;
+    let as_nobody = |arguments: &[&str]| {
+        let mut command = Command::new("setpriv");
+        command.args(["--reuid=65534", "/usr/bin/python3", "-c"]).args(arguments);
+        command
+    };
+    if !is_permitted(as_nobody(&[""])) {
+        return;
+    }
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    drop(north);
+    let _impostor = Program(as_nobody(&[IMPOSTOR]).spawn().unwrap());
+    eventually("it listens", || Target::local().unwrap().iter().any(|it| it.pid() == Some(1)));
+    fixture.run("take crane-17");
+    expect_named(&crane, Some("south"));
+    drop(south);
+    for command in ["take crane-17", "take crane-17 --pid 1"] {
+        fixture.refuses(command, &["no endpoint on this machine"]);
+    }
+}
+
+#[test]
+fn an_old_console_gets_nothing_when_the_controller_is_removed_from_the_list() {
+    for is_restarted in [false, true] {
+        let (fixture, [mut crane, north, south]) = start_guides(&["takeover_after"]);
+        let saved = || fixture.read("state/controller-17");
+        north.signal(Signal::STOP);
+        fixture.run(&format!("take crane-17 --pid {}", south.pid()));
+        eventually("it is saved", || saved().contains(fixture.read("south.public").trim()));
+        fixture.edit("crane.toml", "{ name = 'south'", "#");
+        if is_restarted {
+            drop(crane);
+            crane = fixture.start("endpoint crane.toml");
+        } else {
+            crane.reload().unwrap();
+        }
+        north.signal(Signal::CONT);
+        assert_eq!(next_named(&north), None);
+        drop(crane);
+    }
+}
+
+#[test]
+fn a_reload_that_restarts_the_connection_undoes_no_release() {
+    let (fixture, [crane, north, south]) = start_guides(&["state_directory", "takeover_after"]);
+    let reload = |service: &Service, file| {
+        fixture.edit(file, "id = 17", "id = 17\nkeep_alive = '200ms'");
+        assert_eq!(service.reload().map(|it| it.started), Ok(1));
+    };
+    // The crane loses the frames that waited for it, so only the new connection can bring the release.
+    drop(crane);
+    fixture.refuses(&format!("release crane-17 --pid {}", north.pid()), &["has not confirmed"]);
+    reload(&north, "north.toml");
+    let crane = fixture.start("endpoint crane.toml");
+    assert_eq!(next_named(&north), None);
+
+    fixture.run(&format!("take crane-17 --pid {}", south.pid()));
+    fixture.run(&format!("release crane-17 --pid {}", south.pid()));
+    drop((north, south));
+    reload(&crane, "crane.toml");
+    assert_eq!(next_named(&fixture.start("endpoint north.toml")), None);
+}
+
+#[test]
+fn a_cranes_program_reads_nothing_of_the_old_console_after_it_has_heard_of_the_new_one() {
+    let fixture = guides_files();
+    for (file, list) in [("crane", "receive"), ("north", "send"), ("south", "send")] {
+        let streams = format!("{list} = [{{ name = 'hoist', deadline = '30s' }}, ");
+        fixture.edit(&format!("{file}.toml"), &format!("{list} = ["), &streams);
+    }
+    fixture.edit("crane.toml", "takeover_after", "#");
+    let [crane, north, south] = ["crane", "north", "south"]
+        .map(|it| hawser::Endpoint::open(fixture.path(&format!("{it}.toml"))).unwrap());
+    let mut events = crane.events().unwrap();
+    let hoist = north.peer("crane-17").unwrap().sender("hoist").unwrap();
+    hoist.wait_for_epoch(TIMEOUT).unwrap();
+    (0..8).for_each(|_| _ = hoist.send(b"north").unwrap());
+    let at_crane = crane.peer("centre").unwrap().stream("hoist").unwrap();
+    eventually("they have arrived", || at_crane.stats().unwrap().received == 8);
+    south.peer("crane-17").unwrap().take().unwrap();
+    let mut lost = 0;
+    while lost < 8 {
+        match events.recv_timeout(TIMEOUT).unwrap().1 {
+            hawser::Event::Message(message) => panic!("{message:?}"),
+            hawser::Event::Lost(numbers) => lost += numbers.count(),
+            _ => {}
+        }
+    }
 }
 
 #[test]

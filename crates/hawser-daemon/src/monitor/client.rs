@@ -9,10 +9,12 @@ use std::str::FromStr;
 use std::time::Duration;
 use std::{fmt, fs};
 
+use nix::sys::socket::{getsockopt, sockopt::PeerCredentials};
+use nix::unistd::{User, geteuid};
 use rustix::net::sockopt::{Timeout, set_socket_timeout, socket_peercred};
 use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, socket_with};
 
-use super::server::SOCKET_PREFIX;
+use super::server::{Cranes, SOCKET_PREFIX};
 use super::status::Status;
 use super::timed_socket::TimedSocket;
 
@@ -20,6 +22,9 @@ use super::timed_socket::TimedSocket;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Some ten times the status of 8,000 streams.
 const LONGEST_ANSWER: u64 = 128 << 20;
+
+/// The user of the package's units.
+const SERVICE_USER: &str = "hawser";
 
 /// A process to ask. Parse one from the `host:port` of its metrics, or [find](Self::local) them.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +78,19 @@ impl Target {
         }))
     }
 
+    /// Whether this local process may be believed about its cranes. Any user can listen under a name like its own.
+    /// So it must belong to root, to the caller or to the package's user, or really be the process `named`.
+    pub fn is_trusted(&self, named: Option<u32>) -> io::Result<bool> {
+        let Location::Local { socket, .. } = &self.0 else { return Ok(false) };
+        let peer = getsockopt(&connect_local(socket)?, PeerCredentials)?;
+        let is_service = || {
+            User::from_name(SERVICE_USER).ok().flatten().map(|it| it.uid.as_raw())
+                == Some(peer.uid())
+        };
+        let is_named = named.is_some_and(|pid| u32::try_from(peer.pid()) == Ok(pid));
+        Ok([0, geteuid().as_raw()].contains(&peer.uid()) || is_named || is_service())
+    }
+
     /// How it is doing, with at most so many of its worst peers.
     pub fn status(&self, peers: usize) -> io::Result<Status> {
         Ok(serde_json::from_str(&self.get(&format!("/status?peers={peers}"))?)?)
@@ -89,20 +107,23 @@ impl Target {
         self.ask(if draining { "PUT" } else { "DELETE" }, "/drain").map(drop)
     }
 
-    /// The peers that it could take or release, each with whether it lists its consoles.
-    pub fn cranes(&self) -> io::Result<Vec<(String, bool)>> {
+    /// The peers that it could take or release.
+    pub fn cranes(&self) -> io::Result<Cranes> {
         Ok(serde_json::from_str(&self.get("/control")?)?)
     }
 
     /// Makes an endpoint [take](hawser::Endpoint::take) or [release](hawser::Endpoint::release) these peers, and
     /// returns each one's error. It must have been found on this machine, and the caller must be root or its user.
+    /// `listed` must be at most two seconds old.
     pub fn set_in_control(
         &self,
+        listed: &Cranes,
         peers: &[&str],
         in_control: bool,
     ) -> io::Result<Vec<Option<String>>> {
         let method = if in_control { "PUT" } else { "DELETE" };
-        Ok(serde_json::from_str(&self.ask(method, &format!("/control?{}", peers.join(",")))?)?)
+        let page = format!("/control?{},{}", listed.listed_at, peers.join(","));
+        Ok(serde_json::from_str(&self.ask(method, &page)?)?)
     }
 
     fn ask(&self, method: &str, page: &str) -> io::Result<String> {

@@ -26,6 +26,7 @@ use self::server::Server;
 use crate::relay::Relay;
 pub use client::Target;
 pub use counters::{ConnectionCounts, Messages, PathCounts, RelayCounts};
+pub use server::Cranes;
 pub use status::{
     EndpointStatus, OneWay, PathFigures, PathState, PathStatus, PathSummary, PeerStatus,
     RelayStatus, Service, Status, StreamStatus,

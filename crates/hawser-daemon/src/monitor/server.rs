@@ -9,9 +9,11 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use hawser::runtime::clock::entropy;
+use hawser::runtime::clock::{entropy, now};
 use hawser_io::{Poller, Waker};
+use hawser_proto::{Time, TimeDelta};
 use rustix::net::sockopt::socket_peercred;
+use serde::{Deserialize, Serialize};
 
 use super::connections::{Client, Connection, Connections};
 use super::metrics;
@@ -23,6 +25,9 @@ pub(super) const SOCKET_PREFIX: &str = "hawser/";
 
 /// The time for a request to come, and again for its answer to be taken.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client waits five seconds for an answer, and a take can have its effect for up to three. So it must start
+/// within the rest. Otherwise a console that was paused would obey a command that was reported as failed.
+const TAKE_STARTS_WITHIN: TimeDelta = TimeDelta::from_secs(2);
 const LONGEST_REQUEST: usize = 8 << 10;
 /// An operator's request can name 8,000 cranes.
 const LONGEST_COMMAND: usize = 512 << 10;
@@ -34,6 +39,15 @@ const UNIX: u64 = 1;
 const STOP: u64 = 2;
 
 const TEXT: &str = "text/plain; charset=utf-8";
+
+/// The peers that an endpoint could take or release.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Cranes {
+    /// Each with whether it lists its consoles.
+    pub names: Vec<(String, bool)>,
+    /// The endpoint's own clock, which a command gives back to show its age.
+    pub(super) listed_at: u64,
+}
 
 pub(super) struct Server {
     stop: Arc<Waker>,
@@ -173,16 +187,18 @@ impl Handler {
         }
     }
 
-    /// A GET lists the cranes of this console. The other methods take or release those in the query, which has
-    /// commas between their names. They give each one's error, or null.
+    /// A GET gives the [`Cranes`] of this console. The other methods take or release those in the query, which is
+    /// that answer's time and then their names, with commas between. They give each one's error, or null.
     fn control(&self, method: &str, query: &str) -> Answer {
         let Subject::Endpoint(control) = &self.subject else {
             return plain("404 Not Found", "only an endpoint can be a console");
         };
-        let cranes = Vec::from_iter(query.split(','));
+        let mut words = query.split(',');
+        let listed_at = Time::from_nanos(words.next().and_then(|it| it.parse().ok()).unwrap_or(0));
+        let (cranes, start_by) = (Vec::from_iter(words), listed_at.min(now()) + TAKE_STARTS_WITHIN);
         let outcomes = match method {
-            "GET" => return json(&control.cranes()),
-            "PUT" if self.trusted => control.take(&cranes),
+            "GET" => return json(&Cranes { listed_at: now().as_nanos(), names: control.cranes() }),
+            "PUT" if self.trusted => control.take(&cranes, Some(start_by)),
             "DELETE" if self.trusted => control.release(&cranes),
             _ => return plain("403 Forbidden", "only root or the endpoint's user, on its machine"),
         };

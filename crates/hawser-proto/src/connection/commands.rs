@@ -79,8 +79,9 @@ impl Connection {
         self.standing_by_until().is_some_and(|until| now < until)
     }
 
-    /// Whether its session only serves to carry the Release frame.
-    pub(super) fn is_releasing(&self) -> bool {
+    /// Whether this console has released the crane, and no other has had it since. A session then only
+    /// serves to carry the Release frame.
+    pub fn is_releasing(&self) -> bool {
         matches!(&self.handshake, Handshake::Initiator(it) if it.has_released())
     }
 

@@ -22,11 +22,10 @@ pub struct Candidate {
 enum Command {
     /// `from` is the controller that it knew of first. After it has stopped asking, it only waits to hear
     /// whether its last offer was confirmed.
-    Take {
-        from: Option<Option<Console>>,
-        is_asking: bool,
-    },
-    Release,
+    Take { from: Option<Option<Console>>, is_asking: bool },
+    /// Only the crane knows whether this console has control: an answer may have been lost, or have gone to an
+    /// earlier process. So it is always asked.
+    Release { had_control: bool },
 }
 
 /// How a command has ended.
@@ -79,10 +78,7 @@ impl Candidate {
     }
 
     pub fn release(&mut self) -> Outcome {
-        if self.command.is_none() && self.usual.intent != Intent::Resume {
-            return Err(HandoverError::NotInControl);
-        }
-        self.start(Command::Release)?;
+        self.start(Command::Release { had_control: self.usual.intent == Intent::Resume })?;
         self.usual.intent = Intent::Watch;
         Ok(())
     }
@@ -115,6 +111,9 @@ impl Candidate {
         self.needs_session = controller == Some(self.own) && self.has_released();
         if self.needs_session {
             self.usual.term = term;
+            if let Some(Command::Release { had_control }) = &mut self.command {
+                *had_control = true;
+            }
         }
         if controller == Some(self.own) {
             return None;
@@ -123,7 +122,8 @@ impl Candidate {
         let intent = if stays_released { Intent::Watch } else { Intent::StandBy };
         self.usual = Request { intent, term };
         let outcome = match self.command.as_mut()? {
-            Command::Release => Ok(()),
+            Command::Release { had_control: true } => Ok(()),
+            Command::Release { had_control: false } => Err(HandoverError::NotInControl),
             Command::Take { from, .. } => {
                 if *from.get_or_insert(controller) == controller || controller.is_none() {
                     return None;

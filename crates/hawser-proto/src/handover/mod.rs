@@ -47,4 +47,9 @@ pub enum HandoverError {
     /// The crane's answer has not come. It may have been lost after the command had its effect.
     #[error("the peer has not confirmed it in time; its status will show who is in control")]
     NoAnswer,
+    /// The console was held up, so whoever gave the command may have been told that it failed.
+    #[error(
+        "the command was too old when the console read it, and has had no effect; give it again"
+    )]
+    Stale,
 }

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | [`Breach::EpochTwice`] | a session, and so the epochs that are derived from it, starts at most once |
 //! | [`Breach::FalseControl`] | a console is told that it has control only in a session that the crane has started |
-//! | [`Breach::FailedTake`] | a command that was reported as failed never takes effect afterwards |
+//! | [`Breach::FailedTake`] | a take that was reported as failed never takes effect afterwards |
 //! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of |
 //! | [`Breach::NeedlessTakeover`] | a standby displaces only a controller that is silent, and never follows a release |
 //! | [`Breach::TakenBack`] | a console never resumes in the place of one that got control later |
@@ -197,10 +197,10 @@ impl State {
     /// As `InitiatorState::update` does.
     fn update(&mut self, console: Console, change: impl FnOnce(&mut Candidate) -> Option<Outcome>) {
         let process = self.console(console);
-        let before = process.candidate.request();
+        let (before, was_taking) = (process.candidate.request(), process.candidate.is_taking());
         let outcome = change(&mut process.candidate);
         process.attempt.take_if(|_| process.candidate.request() != before);
-        if let Some(Err(_)) = outcome {
+        if was_taking && matches!(outcome, Some(Err(_))) {
             let is_own_take =
                 |it: &Initiation| it.console == console && it.request.intent == Intent::Take;
             for old in Vec::from_iter(self.initiations().filter(is_own_take)) {

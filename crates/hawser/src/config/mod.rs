@@ -54,7 +54,7 @@ pub use settings::{
     StreamSettings, TwoWayEnd,
 };
 pub use source::EndpointSource;
-pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelSettings};
+pub use tunnel::{Allowed, ClassEntry, TunnelEntry, TunnelPeer, TunnelSettings};
 pub use validate::validate_relay;
 pub(crate) use validate::{check_peers, check_threads};
 

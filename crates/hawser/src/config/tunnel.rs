@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 
 use hawser_proto::{
-    ConnectionId, Delivery, MAX_STREAMS, Policy, Priority, Redundancy, Role, Route, TimeDelta,
-    longest_unsplit_message,
+    ConnectionConfig, ConnectionId, Delivery, MAX_STREAMS, Policy, Priority, PublicKey, Redundancy,
+    Role, Route, TimeDelta, longest_unsplit_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,8 +92,25 @@ pub struct TunnelSettings {
     pub allowed: Vec<Allowed>,
 }
 
-/// A range of addresses, and this end of the connection to the peer that has it.
-pub type Allowed = (Prefix, (ConnectionId, Role));
+/// A range of addresses, and the peer that has it.
+pub type Allowed = (Prefix, TunnelPeer);
+
+/// This end of a connection, and the other end's key. A reload may give a peer's id to another, while the
+/// first is still closing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TunnelPeer {
+    /// It chooses the worker.
+    pub id: ConnectionId,
+    role: Role,
+    key: PublicKey,
+}
+
+impl TunnelPeer {
+    /// With several consoles, the first one's key stands for all.
+    pub fn of(config: &ConnectionConfig) -> Self {
+        Self { id: config.id, role: config.role, key: config.peers[0].key }
+    }
+}
 
 impl TunnelEntry {
     /// The streams of a peer of this role that is in the tunnel.
@@ -205,7 +222,7 @@ impl TunnelEntry {
                 } else if let Some(other) = owners.insert(prefix, name) {
                     format!("is also allowed to `{other}`; give it to one peer")
                 } else {
-                    allowed.push((prefix, (config.id, config.role)));
+                    allowed.push((prefix, TunnelPeer::of(config)));
                     continue;
                 };
                 return Err(Table::of_peer(name).error("allowed", format!("{prefix} {problem}")));

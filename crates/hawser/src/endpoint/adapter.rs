@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hawser_proto::{ConnectionEvent, Epoch, Event};
+use hawser_proto::{ConnectionEvent, Epoch, Event, Role};
 use rustc_hash::FxHashMap;
 
 use super::sender::{Batch, Outgoing};
@@ -27,6 +27,7 @@ pub(super) struct LibraryAdapter {
 
 struct Entry {
     stream: Stream,
+    is_at_crane: bool,
     /// A send stream's epoch, while it has one.
     epoch: Option<Epoch>,
     /// Each stream has its own spare buffer, so that one stream's burst does not make all buffers grow.
@@ -67,14 +68,16 @@ impl Adapter for LibraryAdapter {
     fn add_stream(
         &mut self,
         key: StreamKey,
-        _: &PeerSettings,
+        peer: &PeerSettings,
         settings: &StreamSettings,
         _: Watcher<'_>,
     ) -> Result<(), Error> {
         let outgoing = (settings.direction == Direction::Send)
             .then(|| Outgoing::new(key, self.waiting_streams.clone()));
         let stream = Stream::register(&self.peers[&key.peer()], settings, outgoing);
-        self.streams.insert(key, Entry { stream, epoch: None, batch: Batch::default() });
+        let is_at_crane = peer.config.role == Role::Responder;
+        self.streams
+            .insert(key, Entry { stream, is_at_crane, epoch: None, batch: Batch::default() });
         Ok(())
     }
 
@@ -94,7 +97,7 @@ impl Adapter for LibraryAdapter {
     }
 
     fn feed(&mut self, SendStream { key, sink, .. }: &mut SendStream<'_>) {
-        let Entry { stream, epoch, batch } = self.entry(*key);
+        let Entry { stream, epoch, batch, .. } = self.entry(*key);
         let Some(outgoing) = stream.outgoing() else { return };
         outgoing.take(batch);
         let (now, mut any_shed) = (now(), false);
@@ -119,6 +122,11 @@ impl Adapter for LibraryAdapter {
         match event {
             Event::Connection(ConnectionEvent::NewEpoch(epoch)) => entry.epoch = Some(epoch),
             Event::Connection(ConnectionEvent::EpochEnded { .. }) => entry.epoch = None,
+            // A reader serves the streams in turn. So before it hears of a new console, no stream may
+            // have a message of the old one left.
+            Event::Connection(ConnectionEvent::Controller(Some(_))) if entry.is_at_crane => {
+                entry.stream.peer().streams().iter().for_each(Stream::give_up_messages);
+            }
             _ => {}
         }
         entry.stream.push(event);

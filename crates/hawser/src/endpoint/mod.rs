@@ -130,7 +130,7 @@ impl Endpoint {
 
     /// [Takes](Peer::take) many peers at once, by their names. It returns each one's outcome, in the same order.
     pub fn take(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
-        self.engine.control.take(peers)
+        self.engine.control.take(peers, None)
     }
 
     /// [Releases](Peer::release) many peers at once, in the same way.

@@ -100,7 +100,7 @@ impl Peer {
     /// It waits until the peer has confirmed it, which takes two or three round trips. It fails within three
     /// seconds if the peer does not, or if another console has just taken control.
     pub fn take(&self) -> Result<(), Error> {
-        self.control()?.take(&[self.name()]).remove(0)
+        self.control()?.take(&[self.name()], None).remove(0)
     }
 
     /// Gives control of the peer up. The epochs of its streams end at once. The peer then has no console

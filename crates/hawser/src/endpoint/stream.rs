@@ -216,6 +216,10 @@ impl Stream {
         self.outgoing().into_iter().for_each(|outgoing| outgoing.handle_event(event));
     }
 
+    pub(super) fn give_up_messages(&self) {
+        self.lock().unread.give_up_messages(now());
+    }
+
     pub(super) fn push_shed(&self, seq: Seq) {
         self.lock().unread.push_event(now(), StreamEvent::shed(seq, 1));
     }

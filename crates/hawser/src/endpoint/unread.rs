@@ -87,6 +87,16 @@ impl Unread {
         self.late.push(Record { at: now, epoch, event: StreamEvent::Late(only(seq)) });
     }
 
+    /// Turns every waiting message into a loss.
+    pub fn give_up_messages(&mut self, now: Time) {
+        for entry in &mut self.live {
+            if let Entry::Message(header, _) = entry {
+                header.valid_until = now;
+            }
+        }
+        self.expire(now);
+    }
+
     pub fn close(&mut self) {
         self.closed = Some(true);
     }

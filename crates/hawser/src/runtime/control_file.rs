@@ -62,12 +62,9 @@ fn format(ControlState { term, controller }: ControlState, consoles: &[PeerKey])
     format!("{:1$}\n", format!("{} {holder}", term.0), LINE_LEN - 1)
 }
 
-/// A controller that is no longer listed is forgotten.
+/// A controller that is no longer listed counts as released. An older one must not come back in its place.
 fn parse(text: &str, consoles: &[PeerKey]) -> Option<ControlState> {
     let (term, holder) = text.lines().next()?.trim_end().split_once(' ')?;
-    let controller = match holder {
-        RELEASED => None,
-        key => Some(consoles.iter().find(|it| it.key.to_string() == key)?.console),
-    };
+    let controller = consoles.iter().find(|it| it.key.to_string() == holder).map(|it| it.console);
     Some(ControlState { term: Term(term.parse().ok()?), controller })
 }

@@ -2,29 +2,37 @@
 
 use std::sync::mpsc;
 
-use hawser_proto::{Connection, HandoverError, Role, Time};
+use hawser_proto::{Connection, ControlState, HandoverError, PeerKey, Role, Time, TimeDelta};
+use rustc_hash::FxHashMap;
 
 use super::clock::now;
 use super::control::EndpointControl;
 use super::control_file::ControlFile;
-use super::peer::key;
+use super::peer::{Key, key};
 use super::pool::WorkerHandle;
 use crate::Error;
 use crate::config::{ConfigError, PeerSettings};
 
-/// [`Connection::take`] or [`Connection::release`].
-pub(super) type Command = fn(&mut Connection, Time) -> Result<(), HandoverError>;
+/// For how long a worker remembers the hand-overs of a peer that has gone. A reload needs about a second.
+const REMEMBER_FOR: TimeDelta = TimeDelta::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub(super) enum Command {
+    Take { start_by: Option<Time> },
+    Release,
+}
+
 type Outcome = Result<(), HandoverError>;
 
 impl EndpointControl {
-    /// See [`Endpoint::take`](crate::Endpoint::take).
-    pub fn take(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
-        self.command(peers, Connection::take)
+    /// See [`Endpoint::take`](crate::Endpoint::take). A worker that reads the command after `start_by` refuses it.
+    pub fn take(&self, peers: &[&str], start_by: Option<Time>) -> Vec<Result<(), Error>> {
+        self.command(peers, Command::Take { start_by })
     }
 
     /// See [`Endpoint::release`](crate::Endpoint::release).
     pub fn release(&self, peers: &[&str]) -> Vec<Result<(), Error>> {
-        self.command(peers, Connection::release)
+        self.command(peers, Command::Release)
     }
 
     /// The peers that this endpoint is a console of, each with whether it lists its consoles. It does not
@@ -59,6 +67,28 @@ pub(super) struct Handovers {
     waiting: Option<mpsc::SyncSender<Outcome>>,
     /// At a crane that has a `state_directory`.
     file: Option<ControlFile>,
+    /// The other end's keys. There are none if no consoles are listed.
+    keys: Vec<PeerKey>,
+}
+
+/// What a worker's peers knew when they were removed. A reload may add them again as new connections,
+/// and that must undo no command.
+#[derive(Default)]
+pub(super) struct Memories(FxHashMap<Key, Memory>);
+
+struct Memory {
+    at: Time,
+    keys: Vec<PeerKey>,
+    /// At a crane.
+    control: Option<ControlState>,
+    /// At a console.
+    has_released: bool,
+}
+
+impl Memories {
+    pub fn forget_old(&mut self, now: Time) {
+        self.0.retain(|_, memory| now - memory.at < REMEMBER_FOR);
+    }
 }
 
 impl Handovers {
@@ -70,13 +100,36 @@ impl Handovers {
                 ConfigError::new(place, problem + "; give one that this user may write in")
             })
         };
-        Ok(Self { waiting: None, file: peer.state_directory.as_ref().map(open).transpose()? })
+        let file = peer.state_directory.as_ref().map(open).transpose()?;
+        let keys = peer.config.handover.map(|_| peer.config.peers.clone()).unwrap_or_default();
+        Ok(Self { waiting: None, file, keys })
     }
 
     /// Call it before the connection's first turn.
-    pub fn restore(&self, connection: &mut Connection) {
-        if let Some(state) = self.file.as_ref().and_then(ControlFile::state) {
+    pub fn restore(&self, connection: &mut Connection, key: Key, memories: &mut Memories) {
+        let memory = memories.0.remove(&key).filter(|_| !self.keys.is_empty());
+        // The list of consoles may have been edited. A controller that is no longer in it counts as released.
+        let remembered = memory.as_ref().and_then(|Memory { keys, control, .. }| {
+            let control = (*control)?;
+            let old = keys.iter().find(|it| Some(it.console) == control.controller);
+            let new = old.and_then(|old| self.keys.iter().find(|it| it.key == old.key));
+            Some(ControlState { controller: new.map(|it| it.console), ..control })
+        });
+        if let Some(state) = remembered.or_else(|| self.file.as_ref()?.state()) {
             connection.restore_control_state(state);
+        }
+        if memory.is_some_and(|it| it.has_released) {
+            connection.release(now()).expect("a new console has no command");
+        }
+    }
+
+    /// Call it when the connection is removed.
+    pub fn remember(&self, connection: &Connection, key: Key, memories: &mut Memories) {
+        if !self.keys.is_empty() {
+            let (control, has_released) = (connection.control_state(), connection.is_releasing());
+            memories
+                .0
+                .insert(key, Memory { at: now(), keys: self.keys.clone(), control, has_released });
         }
     }
 
@@ -87,7 +140,13 @@ impl Handovers {
     ) -> mpsc::Receiver<Outcome> {
         self.poll(connection);
         let (reply, outcome) = mpsc::sync_channel(1);
-        match command(connection, now()) {
+        let now = now();
+        let started = match command {
+            Command::Take { start_by: Some(at) } if now > at => Err(HandoverError::Stale),
+            Command::Take { .. } => connection.take(now),
+            Command::Release => connection.release(now),
+        };
+        match started {
             Ok(()) => self.waiting = Some(reply),
             refusal => _ = reply.send(refusal),
         }

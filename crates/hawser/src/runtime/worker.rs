@@ -14,7 +14,7 @@ use hawser_proto::{
 
 use super::adapter::{Adapter, PeerKey, StreamKey};
 use super::clock::{Interval, WallClock, entropy, now};
-use super::handover::{Command, Handovers};
+use super::handover::{Command, Handovers, Memories};
 use super::packets::received;
 use super::peer::{Key, Peer, key};
 use super::poll_key::PollKey;
@@ -43,6 +43,7 @@ pub(super) struct Worker {
     inbox: Inbox,
     /// The send streams that have messages. It is empty between turns, and kept for its capacity.
     waiting: Vec<StreamKey>,
+    memories: Memories,
     wall: WallClock,
     maintenance: Interval,
     look_every: TimeDelta,
@@ -102,6 +103,7 @@ impl Work for Worker {
         if self.maintenance.is_due(now()) {
             adapters.iter_mut().for_each(|adapter| adapter.maintain(&mut self.waiting));
             self.maintain_sockets();
+            self.memories.forget_old(now());
         }
         self.feed();
         self.endpoint.serve(&mut self.host);
@@ -133,6 +135,7 @@ impl Worker {
             host: Host { adapters, sockets, peers: Peers::default() },
             inbox: Inbox::new()?,
             waiting: Vec::new(),
+            memories: Memories::default(),
             wall: WallClock::new(),
             maintenance: Interval::new(MAINTAIN_EVERY),
             round: 0,
@@ -147,7 +150,7 @@ impl Worker {
         let (entropy, handovers) = (entropy()?, Handovers::new(settings)?);
         let sockets = self.host.sockets.acquire_all(settings, &self.host.adapters.poller)?;
         let handle = self.endpoint.add(now(), settings.config.clone(), &sockets, entropy);
-        handovers.restore(self.endpoint.connection_mut(handle));
+        handovers.restore(self.endpoint.connection_mut(handle), key(settings), &mut self.memories);
         let peer = Peer::new(PeerKey(handle.0 as u32), settings, handovers);
         self.endpoint.set_wall_offset(handle, peer.wall_offset(self.wall.offset()));
         *self.host.peers.place(handle) = Some(peer);
@@ -226,8 +229,10 @@ impl Worker {
     /// Drops a connection at once, with any streams that it still has.
     pub fn remove_peer(&mut self, key: Key) {
         let Some(handle) = self.find(key) else { return };
-        let peer = self.host.peers.place(handle).take();
-        peer.into_iter().for_each(|peer| peer.remove(&mut self.host.adapters));
+        if let Some(peer) = self.host.peers.place(handle).take() {
+            peer.handovers.remember(self.endpoint.connection_mut(handle), key, &mut self.memories);
+            peer.remove(&mut self.host.adapters);
+        }
         self.host.sockets.release(&self.endpoint.remove(handle));
     }
 

@@ -12,7 +12,7 @@ use hawser_daemon::log::Event;
 use hawser_daemon::monitor::EndpointStatus;
 use hawser_testkit::{TIMEOUT, eventually};
 
-use crate::fixture::{Fixture, Service};
+use crate::fixture::{Fixture, Program, Service};
 use crate::namespace::{
     is_permitted, rerun_in_namespaces, run, shell, status_within, wire, within,
 };
@@ -105,6 +105,11 @@ fn endpoint(host: &str) -> EndpointStatus {
     status_within(host, 7350)
 }
 
+/// How many ICMP messages the centre's host has had.
+fn echoes_at_centre() -> String {
+    on("centre", "awk '/^Icmp: [0-9]/ { print $2 }' /proc/net/snmp")
+}
+
 /// The messages that the first crane has sent in one class.
 fn sent(class: &str) -> u64 {
     let (status, name) = (endpoint("crane"), format!("tunnel.{class}.back"));
@@ -186,8 +191,7 @@ fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
     reaches("second", "10.50.0.1");
 
     // The second crane poses as the first, and as the PLC. Nothing of that reaches the centre's host.
-    let echoes = || on("centre", "awk '/^Icmp: [0-9]/ { print $2 }' /proc/net/snmp");
-    let heard = echoes();
+    let heard = echoes_at_centre();
     for address in ["10.88.0.2", "10.50.0.1"] {
         let dropped = endpoint("centre").messages.not_allowed;
         on("second", &format!("ip address add {address} dev lo"));
@@ -197,12 +201,37 @@ fn one_device_serves_many_cranes_and_takes_from_each_only_its_own_addresses() {
             endpoint("centre").messages.not_allowed > dropped
         });
     }
-    assert_eq!(echoes(), heard);
+    assert_eq!(echoes_at_centre(), heard);
+
+    // That removes the device's routes and its IPv6 address.
+    run("ip -n centre link set hawser0 down; ip -n centre link set hawser0 up");
+    assert_eq!(ends.centre.reload(), Ok(changes(0, 0, 0)));
+    ["10.50.0.1", "fd77::3"].into_iter().for_each(|address| reaches("centre", address));
 
     tunnel.fixture.edit("centre.toml", "'10.50.0.0/24', ", "");
     assert_eq!(ends.centre.reload(), Ok(changes(0, 0, 0)));
     assert_eq!(on("centre", "ip route show 10.50.0.0/24"), "");
     assert_eq!(epochs(), before);
+}
+
+#[test]
+fn a_peer_that_a_reload_removes_never_gets_the_addresses_of_the_peer_that_takes_its_id() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let ends = tunnel.start();
+    on("crane", "ip address add 10.88.0.77 dev lo");
+    let flood = "exec ping -q -i 0.002 -I 10.88.0.77 10.88.0.1";
+    let _flood = within("crane", || Program(shell(flood).spawn().unwrap()));
+    eventually("it is dropped", || endpoint("centre").messages.not_allowed > 0);
+    let heard = echoes_at_centre();
+
+    let file = tunnel.fixture.read("centre.toml");
+    let old_key = file.lines().find(|line| line.starts_with("public_key")).unwrap();
+    let new_key = format!("public_key = '{}'", tunnel.fixture.run("keygen new.key").trim());
+    let file = file.replace(old_key, &new_key).replace("10.88.0.2", "10.88.0.77");
+    tunnel.fixture.write("centre.toml", &file);
+    ends.centre.reload().unwrap();
+    assert_eq!(echoes_at_centre(), heard);
 }
 
 #[test]

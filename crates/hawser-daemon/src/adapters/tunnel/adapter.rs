@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use hawser::config::{PeerSettings, StreamSettings};
+use hawser::config::{PeerSettings, StreamSettings, TunnelPeer};
 use hawser::runtime::backlog::{StreamEvent, only};
 use hawser::runtime::clock::now;
 use hawser::runtime::packed::{BatchQueue, Packed};
@@ -21,7 +21,7 @@ use hawser_proto::{Event, MAX_MESSAGE, Seq, Time, TimeDelta};
 use rustc_hash::FxHashMap;
 
 use super::packet::Headers;
-use super::{Label, Peer, Shared, Table};
+use super::{Label, Shared, Table};
 use crate::diagnosis::Fault;
 use crate::log::{self, Logger, Losses, StreamLog};
 
@@ -56,14 +56,14 @@ pub(crate) struct TunnelAdapter {
 struct Streams {
     all: FxHashMap<StreamKey, Stream>,
     /// The send stream that takes each peer's packets of each class.
-    senders: FxHashMap<(Peer, usize), StreamKey>,
+    senders: FxHashMap<(TunnelPeer, usize), StreamKey>,
     /// The packets of this turn, and how many streams have not been fed theirs.
     bytes: Vec<u8>,
     unfed: usize,
 }
 
 struct Stream {
-    peer: Peer,
+    peer: TunnelPeer,
     class: usize,
     log: StreamLog,
     failures: Failures,
@@ -120,7 +120,7 @@ impl TunnelAdapter {
             };
             for &peer in peers {
                 let label = Label { peer, class, sent_at };
-                match owner(peer.0.group(), queues.len()) {
+                match owner(peer.id.group(), queues.len()) {
                     worker if worker == self.worker => self.streams.push(label, packet, waiting),
                     worker => _ = queues[worker].push(label, packet),
                 }
@@ -196,7 +196,7 @@ impl Adapter for TunnelAdapter {
         // The protocols in the tunnel find their losses by themselves.
         let log = StreamLog::of_stream(&self.logger, peer, stream, Losses::Summarised);
         let class = stream.tunnel_class.expect("it carries no other");
-        let peer = (peer.config.id, peer.config.role);
+        let peer = TunnelPeer::of(&peer.config);
         if stream.direction == Direction::Send {
             self.streams.senders.insert((peer, class), key);
         }

@@ -14,10 +14,10 @@ use std::io;
 use std::sync::Arc;
 
 use hawser::Error;
-use hawser::config::{ClassEntry, Prefix, PrefixMap, TunnelSettings};
+use hawser::config::{ClassEntry, Prefix, PrefixMap, TunnelPeer, TunnelSettings};
 use hawser::runtime::packed::BatchQueue;
 use hawser_io::{Layer, Link, TunQueue};
-use hawser_proto::{ConnectionId, Role, Time};
+use hawser_proto::Time;
 use parking_lot::RwLock;
 
 pub(crate) use self::adapter::TunnelAdapter;
@@ -46,17 +46,14 @@ struct Shared {
 
 /// Where packets go.
 struct Table {
-    owners: PrefixMap<Peer>,
-    peers: Vec<Peer>,
+    owners: PrefixMap<TunnelPeer>,
+    peers: Vec<TunnelPeer>,
     classes: Vec<ClassEntry>,
 }
 
-/// This end of a peer's connection.
-type Peer = (ConnectionId, Role);
-
 #[derive(Clone, Copy)]
 struct Label {
-    peer: Peer,
+    peer: TunnelPeer,
     class: usize,
     /// The host sent the packet after this time.
     sent_at: Time,
@@ -65,7 +62,7 @@ struct Label {
 impl Tunnel {
     /// Makes the device, and gives it its addresses and routes.
     pub fn open(settings: &TunnelSettings) -> Result<Self, Error> {
-        let TunnelSettings { device, addresses, .. } = settings;
+        let device = &settings.device;
         let opened =
             TunQueue::open(device, layer(settings)).and_then(|it| Ok((it, Link::named(device)?)));
         let (queue, link) = opened.map_err(cannot(format!("make {device}")))?;
@@ -79,11 +76,6 @@ impl Tunnel {
             shared: shared.into(),
         };
         tunnel.update(settings)?;
-        for address in addresses {
-            let added =
-                address.ip().map_or(Ok(()), |ip| tunnel.link.add_address(ip, address.prefix_len()));
-            added.map_err(cannot(format!("give {device} the address {address}")))?;
-        }
         Ok(tunnel)
     }
 
@@ -114,6 +106,10 @@ impl Tunnel {
     pub fn update(&mut self, new: &TunnelSettings) -> Result<(), Error> {
         self.link.set_up(new.mtu).map_err(cannot(format!("set {} up", new.device)))?;
         let wanted = BTreeSet::from_iter(new.routes.iter().copied());
+        // A device that was set down has lost its routes and its IPv6 addresses. Otherwise this changes nothing.
+        for route in &wanted & &self.routes {
+            route.ip().map(|ip| self.link.add_route(ip, route.prefix_len()));
+        }
         for route in &wanted - &self.routes {
             // A device that was made to persist still has the routes of the last run.
             route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
@@ -124,6 +120,11 @@ impl Tunnel {
         for route in self.routes.extract_if(.., |route| !wanted.contains(route)) {
             // The operator may have deleted it.
             route.ip().map(|ip| self.link.delete_route(ip, route.prefix_len()));
+        }
+        for address in &new.addresses {
+            let added =
+                address.ip().map_or(Ok(()), |ip| self.link.add_address(ip, address.prefix_len()));
+            added.map_err(cannot(format!("give {} the address {address}", new.device)))?;
         }
         *self.shared.table.write() = Table::new(new).into();
         self.settings = new.clone();

@@ -10,7 +10,7 @@ use hawser::runtime::clock::entropy;
 use hawser_io::{Options, Outgoing, Poller, Socket};
 use hawser_proto::{Time, TimeDelta};
 
-use super::ports::FlowSocket;
+use super::ports::{FlowSocket, PortShare};
 use crate::adapters::intake::{Intake, Submit};
 use crate::adapters::source_for;
 
@@ -45,6 +45,7 @@ enum End {
         address: SocketAddr,
         /// Each flow has a socket of its own, so that the server sees each client as another port.
         flows: Table<FlowSocket>,
+        ports: PortShare,
     },
 }
 
@@ -65,7 +66,8 @@ impl Flows {
     }
 
     pub fn forward_to(address: SocketAddr) -> io::Result<Self> {
-        Ok(Self::new(End::Server { address, flows: Table(Vec::new()) }, Poller::new()?))
+        let end = End::Server { address, flows: Table(Vec::new()), ports: PortShare::new() };
+        Ok(Self::new(end, Poller::new()?))
     }
 
     fn new(end: End, poller: Poller) -> Self {
@@ -102,7 +104,7 @@ impl Flows {
                         send(id, datagram.bytes, submit);
                     });
                 }
-                End::Server { address, flows } => {
+                End::Server { address, flows, .. } => {
                     let Some(flow) = flows.touch(|flow| flow.id == key) else { continue };
                     intake.read(&mut flow.end.socket, stream, |datagram, submit| {
                         if (datagram.from.ip(), datagram.from.port())
@@ -130,9 +132,10 @@ impl Flows {
                     socket.send_each([Outgoing { from: called, ..(address, bytes).into() }]) == 0
                 })
             }
-            End::Server { address, flows } => {
+            End::Server { address, flows, ports } => {
                 let flow = match flows.touch(|flow| flow.id == id) {
                     Some(flow) => flow,
+                    None if !ports.acquire() => return false,
                     None => match open_towards(*address, id, &self.poller) {
                         Ok(socket) => flows.insert(id, socket),
                         Err(_) => return false,
@@ -149,8 +152,9 @@ impl Flows {
     pub fn maintain(&mut self) -> bool {
         match &mut self.end {
             End::Clients { flows, .. } => flows.expire(now()),
-            End::Server { flows, .. } => {
+            End::Server { flows, ports, .. } => {
                 flows.expire(now());
+                ports.maintain(now(), flows.0.len());
                 flows.0.iter_mut().for_each(|flow| _ = flow.end.renew(now()));
             }
         }

@@ -3,11 +3,13 @@
 //! The kernel gives a closed socket's port to any new one. A late reply for the old flow would then reach
 //! the new flow's client. A crash closes sockets too, so the table of ports is a file that outlives the process.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{env, io};
 
 use hawser::now;
@@ -22,6 +24,11 @@ const QUARANTINE: TimeDelta = TimeDelta::from_secs(120);
 const RENEW_EVERY: TimeDelta = TimeDelta::from_secs(10);
 /// The kernel chooses ports at random. If so many in a row are in quarantine, nearly all are.
 const ATTEMPTS: usize = 32;
+/// The most ports that a process has open or in quarantine. Linux has 28,232 to choose from by default.
+const MOST_HELD: usize = 24_000;
+
+/// How many it has now.
+static HELD: AtomicUsize = AtomicUsize::new(0);
 
 /// All the entries of a user's processes share this, since they may have one server.
 static PORTS: LazyLock<io::Result<PortTable>> = LazyLock::new(PortTable::open);
@@ -59,6 +66,46 @@ impl PortTable {
 
     fn set_open_until(&self, port: u16, until: Time) -> io::Result<()> {
         self.0.write_all_at(&until.as_nanos().to_ne_bytes(), 8 * u64::from(port))
+    }
+}
+
+/// The ports that one entry has open or in quarantine. It gets another only while it has fewer than are
+/// left. So a peer with ever new clients gets half of them, and one with few clients always finds some.
+pub(super) struct PortShare {
+    all: &'static AtomicUsize,
+    held: usize,
+    /// When each of those in quarantine was closed.
+    closed: VecDeque<Time>,
+}
+
+impl PortShare {
+    pub fn new() -> Self {
+        Self { all: &HELD, held: 0, closed: VecDeque::new() }
+    }
+
+    /// Counts one more port, if the entry may have it.
+    pub fn acquire(&mut self) -> bool {
+        let is_allowed = self.held + self.all.load(Relaxed) < MOST_HELD;
+        if is_allowed {
+            self.held += 1;
+            self.all.fetch_add(1, Relaxed);
+        }
+        is_allowed
+    }
+
+    /// Call it often, with the number of its sockets that are open.
+    pub fn maintain(&mut self, now: Time, open: usize) {
+        self.closed.resize(self.held - open, now);
+        while self.closed.pop_front_if(|at| now - *at >= QUARANTINE).is_some() {
+            self.held -= 1;
+            self.all.fetch_sub(1, Relaxed);
+        }
+    }
+}
+
+impl Drop for PortShare {
+    fn drop(&mut self) {
+        self.all.fetch_sub(self.held, Relaxed);
     }
 }
 
@@ -109,6 +156,24 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+
+    #[test]
+    fn peers_with_ever_new_clients_leave_ports_for_the_others() {
+        static ALL: AtomicUsize = AtomicUsize::new(0);
+        let share = || PortShare { all: &ALL, held: 0, closed: VecDeque::new() };
+        let (mut greedy, start) = ([(); 20].map(|()| share()), now());
+        for _ in 0..MOST_HELD {
+            greedy.iter_mut().for_each(|share| _ = share.acquire());
+        }
+        let mut modest = share();
+        assert!((0..500).all(|_| modest.acquire()));
+        for (now, has_ports) in [(start, false), (start + QUARANTINE, true)] {
+            greedy.iter_mut().for_each(|share| share.maintain(now, 256));
+            assert_eq!(greedy[0].acquire(), has_ports);
+        }
+        drop((greedy, modest));
+        assert_eq!(ALL.load(Relaxed), 0);
+    }
 
     /// Each table stands for one life of the process.
     #[test]

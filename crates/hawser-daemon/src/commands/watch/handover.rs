@@ -10,7 +10,7 @@ use anyhow::{anyhow, bail};
 use hawser::config::text::check_name;
 
 use super::local;
-use crate::monitor::Target;
+use crate::monitor::{self, Target};
 
 /// Once every crane has a console, the machine's other processes get this long to say that they
 /// are one too. A process that is paused must not hold up a hand-over.
@@ -46,7 +46,8 @@ struct Cranes {
     /// Every crane that lists this machine's endpoints among its consoles
     #[arg(long, conflicts_with = "names")]
     all: bool,
-    /// The endpoint's process id; needed only if this machine runs several consoles of one crane
+    /// The endpoint's process id; needed only if this machine runs several consoles of one crane, or if its user is
+    /// not yours, root or `hawser`
     #[arg(long)]
     pid: Option<u32>,
 }
@@ -55,6 +56,8 @@ struct Cranes {
 struct Consoles {
     processes: Vec<Target>,
     of_crane: BTreeMap<String, usize>,
+    /// What each process has answered, by its index.
+    listed: BTreeMap<usize, monitor::Cranes>,
     /// Those that have not answered.
     silent: Vec<Target>,
 }
@@ -93,11 +96,16 @@ impl Cranes {
             Vec::from_iter(local()?.into_iter().filter(|it| pid.is_none() || it.pid() == *pid));
         let (answer, answers) = mpsc::channel();
         for (index, process) in processes.iter().cloned().enumerate() {
-            let answer = answer.clone();
-            thread::spawn(move || answer.send((index, process.cranes().unwrap_or_default())));
+            let (answer, pid) = (answer.clone(), *pid);
+            thread::spawn(move || {
+                let cranes =
+                    process.is_trusted(pid).unwrap_or(false).then(|| process.cranes().ok());
+                answer.send((index, cranes.flatten().unwrap_or_default()))
+            });
         }
         drop(answer);
-        let (mut of_crane, mut silent) = (BTreeMap::new(), processes.clone());
+        let (mut of_crane, mut listed, mut silent) =
+            (BTreeMap::new(), BTreeMap::new(), processes.clone());
         let mut until = all.then(|| Instant::now() + ALL_WAIT);
         while let Some((index, cranes)) = match until {
             Some(until) => answers.recv_timeout(until - Instant::now()).ok(),
@@ -105,13 +113,14 @@ impl Cranes {
         } {
             silent.retain(|it| *it != processes[index]);
             let is_wanted =
-                |(name, is_listed): &(_, bool)| (*all && *is_listed) || names.contains(name);
-            for (name, _) in cranes.into_iter().filter(is_wanted) {
+                |(name, is_listed): &&(_, bool)| (*all && *is_listed) || names.contains(name);
+            for (name, _) in cranes.names.iter().filter(is_wanted) {
                 if let Some(other) = of_crane.insert(name.clone(), index) {
                     let (one, other) = (&processes[index], &processes[other]);
                     bail!("both {one} and {other} are consoles of `{name}`; choose one with --pid");
                 }
             }
+            listed.insert(index, cranes);
             if names.iter().all(|name| of_crane.contains_key(name)) {
                 until.get_or_insert(Instant::now() + OTHERS_WAIT);
             }
@@ -121,10 +130,11 @@ impl Cranes {
             let crane =
                 missing.map_or("a crane with `consoles`".into(), |name| format!("`{name}`"));
             bail!(
-                "no endpoint on this machine is a console of {crane}; `hawser status` lists their peers"
+                "no endpoint on this machine is a console of {crane}; `hawser status` lists their peers. \
+                 Another user's endpoint must be named with --pid"
             );
         }
-        Ok(Consoles { processes, of_crane, silent })
+        Ok(Consoles { processes, of_crane, listed, silent })
     }
 }
 
@@ -133,15 +143,17 @@ impl Consoles {
     fn set_in_control(&self, in_control: bool) -> Vec<(&str, Option<String>)> {
         let mut by_process = BTreeMap::<_, Vec<&str>>::new();
         self.of_crane.iter().for_each(|(name, &it)| by_process.entry(it).or_default().push(name));
-        let command = |process: &Target, names: &[&str]| {
-            process.set_in_control(names, in_control).unwrap_or_else(|error| {
-                names.iter().map(|name| Some(format!("peer `{name}`: {error}"))).collect()
-            })
+        let command = |index: usize, names: &[&str]| {
+            self.processes[index]
+                .set_in_control(&self.listed[&index], names, in_control)
+                .unwrap_or_else(|error| {
+                    names.iter().map(|name| Some(format!("peer `{name}`: {error}"))).collect()
+                })
         };
         thread::scope(|scope| {
             let start = |(&index, names): (&usize, _)| {
                 let names: &Vec<_> = names;
-                scope.spawn(move || command(&self.processes[index], names))
+                scope.spawn(move || command(index, names))
             };
             let threads = Vec::from_iter(by_process.iter().map(start));
             let errors =

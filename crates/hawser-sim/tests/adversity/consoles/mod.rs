@@ -69,6 +69,22 @@ fn a_command_moves_both_streams_within_300_ms_and_everyone_is_told() {
     }
 }
 
+/// By its file it is a standby, and its new process has not yet heard that it is in control.
+#[test]
+fn a_console_that_has_restarted_and_is_cut_off_can_still_release() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(3).all_via(via), 2, None);
+        assert_eq!(port.take(B), Ok(()));
+        port.partition(B, [true; 2]);
+        port.start(B);
+        port.run(SECOND);
+        assert_eq!(port.release(B), Err(HandoverError::NoAnswer));
+        port.partition(B, [false; 2]);
+        port.run(3 * SECOND);
+        assert_eq!([CRANE, B].map(|end| port.controller_at(end)), [None; 2], "{via:?}");
+    }
+}
+
 /// Its messages are far more than a relay passes for a console that is not in control.
 #[test]
 fn a_console_that_sends_much_still_hears_soon_that_it_has_lost_the_crane() {
