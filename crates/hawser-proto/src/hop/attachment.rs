@@ -22,6 +22,9 @@ const LOWER_TAKEOVER_AFTER: TimeDelta = TimeDelta::from_millis(450);
 /// Status records use at most 1/16 of a hop's rate. On a slow hop they would otherwise displace
 /// control packets.
 const STATUS_RATE_DIVISOR: u64 = 16;
+/// A status is sent this many times before it may be left out, and then again after so many reports.
+const STATUS_REPEATS: u32 = 3;
+const STATUS_REFRESH: u32 = 5;
 
 /// A client has shown a valid token, and wants its connection in this trunk.
 pub struct Request {
@@ -58,6 +61,10 @@ pub struct Attachment {
     pub claims: TokenClaims,
     instance: u64,
     next_status_at: Time,
+    /// The last status, and how many times in a row it has been sent or left out.
+    last_status: (RelayStatus, u32),
+    /// When a relay last forwarded a record to the client.
+    pub forwarded_at: Time,
     /// When a rival first asked for this attachment since the client was last heard.
     contested_at: Time,
 }
@@ -82,6 +89,8 @@ impl Attachment {
             claims,
             instance,
             next_status_at: now,
+            last_status: Default::default(),
+            forwarded_at: Time::default(),
             contested_at: Time::default(),
         };
         let attached = match slot {
@@ -145,6 +154,16 @@ impl Attachment {
         server.send(self.trunk, head, self.report.mtu, outbox, write)
     }
 
+    /// Whether a report need not be answered, because the status is old news and other records show the
+    /// client that the server is alive. Each answer is a send of its own, and a tenth of a slow stream's.
+    pub fn may_leave_out(&mut self, now: Time, status: RelayStatus) -> bool {
+        let (last, count) = &mut self.last_status;
+        let is_known = *last == status && *count >= STATUS_REPEATS && *count % STATUS_REFRESH != 0;
+        let leaves_out = is_known && now - self.forwarded_at <= TICK;
+        *count += u32::from(leaves_out);
+        leaves_out
+    }
+
     /// Sends the client a Status, subject to a rate limit. Anyone can replay the Initial that asks for
     /// one, and a flood of answers would fill the client's hop.
     pub fn send_status(
@@ -156,6 +175,8 @@ impl Attachment {
     ) {
         if now >= self.next_status_at {
             let bytes = self.send(self.head(Kind::Status), server, outbox, |out| status.write(out));
+            let (last, count) = self.last_status;
+            self.last_status = (status, if last == status { count.wrapping_add(1) } else { 1 });
             server.reply_bytes += bytes;
             self.outbound.spend(now, bytes);
             self.next_status_at =

@@ -121,7 +121,7 @@ impl Link {
 
     /// Makes datagrams of the records. The trunk `is_shared` if it carries several connections.
     pub fn seal(&mut self, socket: usize, is_shared: bool, outbox: &mut Outbox) {
-        self.packer.pack(is_shared, outbox, |datagram, range, scratch| {
+        self.packer.pack(is_shared, self.is_client, outbox, |datagram, range, scratch| {
             let (tagged, tag) = datagram.split_at_mut(datagram.len() - SHORT_TAG_LEN);
             let head = TrunkDatagram::head(self.header, self.packet_number);
             tagged[..head.len()].copy_from_slice(&head);

@@ -81,15 +81,19 @@ impl Packer {
 
     /// Moves the records into datagrams. `seal` gets each datagram with its place in the outbox and a
     /// scratch buffer, and writes its head and its tag.
+    ///
+    /// On the way to a relay it `keeps_sources_first`, although a short source then costs a second run. The
+    /// relay would keep a repair that overtook its source, and with it symbols that are too old.
     pub fn pack(
         &mut self,
         is_shared: bool,
+        keeps_sources_first: bool,
         outbox: &mut Outbox,
         mut seal: impl FnMut(&mut [u8], Range<usize>, &mut Vec<u8>) -> Transmit,
     ) {
         let Outbox { bytes, transmits, layouts, scratch } = outbox;
         self.fill(is_shared, layouts);
-        let size = arrange(is_shared, self.room, layouts);
+        let size = arrange(is_shared, keeps_sources_first, self.room, layouts);
         for layout in layouts.drain(..) {
             let range =
                 self.assemble(layout, if layout.is_padded { size } else { layout.len }, bytes);
@@ -156,7 +160,12 @@ impl Packer {
 }
 
 /// Orders the datagrams for the fewest sends. Marks those that are padded, and returns their size.
-fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> usize {
+fn arrange(
+    is_shared: bool,
+    keeps_sources_first: bool,
+    room: usize,
+    layouts: &mut [Layout],
+) -> usize {
     // `room` is the least of all the connections, so a record of one with a larger MTU may exceed it.
     let may_pad = |it: &&Layout| !it.alone && it.len <= room;
     let size = layouts.iter().filter(may_pad).map(|layout| layout.len).max().unwrap_or_default();
@@ -166,9 +175,8 @@ fn arrange(is_shared: bool, room: usize, layouts: &mut [Layout]) -> usize {
     if count < 2 {
         return size;
     }
-    // A repair must not overtake a short source, although that costs a second run. A receiver would decode
-    // the source, and a relay would keep the repair and with it symbols that are too old.
-    let sources_first = layouts.iter().any(|it| it.has_source && !is_in_run(it));
+    let sources_first =
+        keeps_sources_first && layouts.iter().any(|it| it.has_source && !is_in_run(it));
     layouts.sort_by_key(|it| {
         (sources_first && !it.has_source, (!is_in_run(it)).then_some(Reverse(it.len)))
     });
@@ -201,7 +209,7 @@ mod tests {
             packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, len as u8));
         }
         let to = ([192, 0, 2, 1], 1).into();
-        packer.pack(is_shared, &mut outbox, |_, range, _| Transmit {
+        packer.pack(is_shared, true, &mut outbox, |_, range, _| Transmit {
             socket: 0,
             to,
             from: None,
@@ -251,7 +259,12 @@ mod tests {
             packer.push(head, room, &mut outbox, |out| out.resize(out.len() + len, 1));
         }
         let to = ([192, 0, 2, 1], 1).into();
-        packer.pack(true, &mut outbox, |_, range, _| Transmit { socket: 0, to, from: None, range });
+        packer.pack(true, true, &mut outbox, |_, range, _| Transmit {
+            socket: 0,
+            to,
+            from: None,
+            range,
+        });
         let sizes = outbox.iter().map(|(_, datagram)| datagram.len() - HEAD_LEN - SHORT_TAG_LEN);
         assert_eq!(sizes.filter(|&size| size > ROOM).count(), 1);
     }

@@ -41,6 +41,17 @@ pub struct Sending<'a> {
     pub stats: &'a mut RelayStats,
 }
 
+/// Why an end is sent a Status.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Occasion {
+    /// It has sent its periodic hop report.
+    Report,
+    /// It waits for an answer, or the status has changed.
+    News,
+    /// It is to wake up.
+    Wake,
+}
+
 /// An end's place in its entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct EndIndex(usize);
@@ -210,6 +221,7 @@ impl ForwardingEntry {
         let sent = next.send(head, out.server, out.outbox, |bytes| bytes.extend_from_slice(body));
         out.stats.bytes += sent as u64;
         out.stats.forwarded += u64::from(sent > 0);
+        next.forwarded_at = out.now;
         Ok(())
     }
 
@@ -305,7 +317,7 @@ impl ForwardingEntry {
 
     /// Tells an end whether its peer is here, and whether the relay will forward the connection.
     pub fn send_status(&mut self, end: EndIndex, admission: &Admission, out: &mut Sending<'_>) {
-        self.send_status_with(end, false, admission, out);
+        self.send_status_as(Occasion::News, end, admission, out);
     }
 
     pub fn send_status_to_all(&mut self, admission: &Admission, out: &mut Sending<'_>) {
@@ -318,20 +330,20 @@ impl ForwardingEntry {
         if self.attachments().any(Attachment::is_idle) {
             for index in 0..self.ends.len() {
                 if self.ends[index].role == role {
-                    self.send_status_with(EndIndex(index), true, admission, out);
+                    self.send_status_as(Occasion::Wake, EndIndex(index), admission, out);
                 }
             }
         }
     }
 
-    fn send_status_with(
+    pub fn send_status_as(
         &mut self,
+        occasion: Occasion,
         end: EndIndex,
-        wake: bool,
         admission: &Admission,
         out: &mut Sending<'_>,
     ) {
-        let (now, role) = (out.now, self.ends[end.0].role);
+        let (now, role, wake) = (out.now, self.ends[end.0].role, occasion == Occasion::Wake);
         let is_refused = admission.overload.refuses(self.rank);
         let carrying = self.reservation.is_some() && !is_refused;
         let is_present = |peer: &Attachment| {
@@ -344,7 +356,9 @@ impl ForwardingEntry {
             let repairs = admission.repairs && out.server.loss(attachment.trunk) < CLEAN_FIRST_HOP;
             let status =
                 RelayStatus { peer_present, refusing, carrying, wake, taken: false, repairs };
-            attachment.send_status(now, status, out.server, out.outbox);
+            if !(occasion == Occasion::Report && attachment.may_leave_out(now, status)) {
+                attachment.send_status(now, status, out.server, out.outbox);
+            }
         }
     }
 

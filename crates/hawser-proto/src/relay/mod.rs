@@ -17,7 +17,7 @@ use hawser_codec::Work;
 use rustc_hash::FxHashMap;
 
 use self::admission::Admission;
-use self::entry::{EndIndex, ForwardingEntry, Sending};
+use self::entry::{EndIndex, ForwardingEntry, Occasion, Sending};
 pub use self::overload::Backlog;
 use self::overload::Rank;
 use crate::crypto::{Entropy, SHORT_TAG_LEN};
@@ -171,7 +171,7 @@ impl Relay {
             entry.wake(claims.role.peer(), &self.admission, out);
         }
         entry.recoding(end).set_rate(claims.rate);
-        answer_report(entry, end, &self.admission, out);
+        answer_report(Occasion::News, entry, end, &self.admission, out);
         Ok(())
     }
 
@@ -206,7 +206,7 @@ impl Relay {
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         if kind == Kind::Status {
             entry.attachment(author).iter_mut().try_for_each(|it| it.handle_report(record.body))?;
-            answer_report(entry, author, &self.admission, out);
+            answer_report(Occasion::Report, entry, author, &self.admission, out);
             return Ok(());
         }
         // Handshake initiations also go through standby relays, and must not reserve room there.
@@ -332,6 +332,7 @@ impl Relay {
 
 /// Acts on the hop report that an end has just given, and sends it a Status.
 fn answer_report(
+    occasion: Occasion,
     entry: &mut ForwardingEntry,
     end: EndIndex,
     admission: &Admission,
@@ -343,7 +344,7 @@ fn answer_report(
     if role == Role::Initiator && report.migrating {
         entry.reserve(out.now, admission);
     }
-    entry.send_status(end, admission, out);
+    entry.send_status_as(occasion, end, admission, out);
     // The request may be lost, so each report repeats it until the peer is awake.
     if seeks_peer {
         entry.wake(role.peer(), admission, out);
