@@ -12,7 +12,7 @@ local KINDS = {
     [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
 local ROLES = { [0] = "initiator", "responder" }
-local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER = 3, 32, 1, 2
+local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS = 3, 32, 1, 2, 3
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
@@ -79,12 +79,14 @@ number("recode.stream", 1, "Recode: stream byte")
 number("recode.ratio", 1, "Recode: ratio")
 number("recode.horizon", 4, "Recode: horizon, µs")
 number("recode.sparse", 1, "Recode: sparse repairs for 100 sources")
+number("urgent.stream", 1, "Urgent: stream byte")
 flag("status.peer_present", 1, "Peer present")
 flag("status.refusing", 2, "Refusing")
 flag("status.carrying", 4, "Carrying")
 flag("status.wake", 8, "Wake")
 flag("status.taken", 16, "Taken")
 flag("status.repairs", 32, "Offers repairs")
+flag("status.only_urgent", 64, "Carries only urgent streams")
 
 number("current", 8, "Current session", base.HEX)
 number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
@@ -196,6 +198,9 @@ local HOP_REPORT_FIELDS = {
         if r:left() > 0 then r:field("recode.sparse") end
     end,
     [CONTROLLER] = function(r) r:field("controller") end,
+    [URGENT_STREAMS] = function(r)
+        while r:left() > 0 do r:field("urgent.stream") end
+    end,
 }
 
 local function hop_report(r)
@@ -212,9 +217,9 @@ local function hop_report(r)
 end
 
 local function relay_status(r)
-    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken", "status.repairs")
+    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken", "status.repairs", "status.only_urgent")
     local words = { "relay status" }
-    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs" } do
+    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     return table.concat(words, ", ")

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use hawser::config::{DEFAULT_DEADLINE, System};
-use hawser_lab::bench::neighbours::{STREAM_NAME, Site, Target, ends, resolve};
+use hawser_lab::bench::neighbours::{Site, Target, ends, resolve};
 use hawser_proto::testing::TestEnd;
 use hawser_proto::*;
 
@@ -20,6 +20,8 @@ const STEP: TimeDelta = TimeDelta::from_micros(500);
 /// The time between a connection's messages.
 const BUSY: TimeDelta = TimeDelta::from_millis(2);
 const CALM: TimeDelta = TimeDelta::from_millis(10);
+/// A connection that has commands sends one for so many messages of video.
+const VIDEO_PER_COMMAND: u64 = 10;
 const SECOND: TimeDelta = TimeDelta::from_secs(1);
 
 struct World {
@@ -33,28 +35,34 @@ struct World {
     /// Datagrams with no token that come in each step.
     junk: usize,
     connections: Vec<Pair>,
-    counts: Counts,
+    /// One for each call of [`World::run`]. A message counts in the one in which it was sent.
+    counts: Vec<Counts>,
 }
 
 struct Pair {
     /// The sender and the receiver. The port of each one's address is its number among all ends.
     ends: [TestEnd; 2],
-    stream: StreamId,
-    next_at: Time,
+    /// The video, and then the commands if there are any. Each has the time of its next message.
+    streams: Vec<(StreamId, Time)>,
 }
 
-/// What happened in one call of [`World::run`].
-#[derive(Default)]
+/// The priority of a connection's video, and of its commands if it has any.
+type Priorities = &'static [Priority];
+const ONLY_VIDEO: Priorities = &[Priority::Normal];
+const WITH_COMMANDS: Priorities = &[Priority::Normal, Priority::High];
+const VIDEO: usize = 0;
+const COMMAND: usize = 1;
+
+#[derive(Clone, Default)]
 struct Counts {
     busy: TimeDelta,
     bytes_in: usize,
-    /// For each connection: the messages that were offered, and those of them that were delivered.
-    messages: Vec<(u32, u32)>,
-    began: Time,
+    /// For each connection and stream: the messages that were offered, and those of them that were delivered.
+    messages: Vec<[(u32, u32); 2]>,
 }
 
 impl World {
-    fn new(connections: u16) -> Self {
+    fn new(connections: u16, priorities: impl Fn(u16) -> Priorities) -> Self {
         let (site, now) = (Site::new(Ipv4Addr::LOCALHOST), Time::from_nanos(1_000_000_000));
         let pair = |id| {
             let entries = ends(&site, Target::Relay, id, site.home, 1, 1_400);
@@ -64,18 +72,18 @@ impl World {
                 let entropy = std::array::from_fn(|_| rng.u8(..) ^ config.role as u8);
                 TestEnd::new(config, entropy, now)
             };
-            let ([mut sender, mut receiver], name) = (entries.map(start), || STREAM_NAME.into());
-            let (deadline, priority, redundancy) =
-                (DEFAULT_DEADLINE, Default::default(), Default::default());
-            let stream =
-                sender.add_sender(now, SendConfig { name: name(), deadline, priority, redundancy });
-            let delivery = Default::default();
-            receiver.add_receiver(now, RecvConfig { name: name(), deadline, delivery }).unwrap();
-            Pair {
-                ends: [sender, receiver],
-                stream: stream.unwrap(),
-                next_at: now + STEP * id.into(),
-            }
+            let [mut sender, mut receiver] = entries.map(start);
+            let add = |(index, &priority): (usize, &Priority)| {
+                let (name, deadline) = (|| index.to_string(), DEFAULT_DEADLINE);
+                let (redundancy, delivery) = Default::default();
+                receiver
+                    .add_receiver(now, RecvConfig { name: name(), deadline, delivery })
+                    .unwrap();
+                let config = SendConfig { name: name(), deadline, priority, redundancy };
+                (sender.add_sender(now, config).unwrap(), now + STEP * id.into())
+            };
+            let streams = priorities(id).iter().enumerate().map(add).collect();
+            Pair { ends: [sender, receiver], streams }
         };
         let config = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
         let mut world = Self {
@@ -87,17 +95,18 @@ impl World {
             free_at: now,
             junk: 0,
             connections: (0..connections).map(pair).collect(),
-            counts: Counts::default(),
+            counts: Vec::new(),
         };
         world.run(SECOND * 2, CALM);
         world
     }
 
-    /// Each connection offers a message in every `interval`.
-    fn run(&mut self, duration: TimeDelta, interval: TimeDelta) -> Counts {
-        let messages = vec![(0, 0); self.connections.len()];
-        self.counts = Counts { began: self.now, messages, ..Counts::default() };
-        while self.now < self.counts.began + duration {
+    /// Each connection offers a message of video in every `interval`.
+    fn run(&mut self, duration: TimeDelta, interval: TimeDelta) {
+        let messages = vec![Default::default(); self.connections.len()];
+        self.counts.push(Counts { messages, ..Counts::default() });
+        let end = self.now + duration;
+        while self.now < end {
             self.now += STEP;
             (0..self.connections.len()).for_each(|index| self.run_ends(index, interval));
             (0..self.junk).for_each(|_| self.arrive(address(usize::MAX), &[0xe8; 100]));
@@ -110,18 +119,27 @@ impl World {
                 self.relay.sweep(self.free_at);
             }
         }
-        std::mem::take(&mut self.counts)
+    }
+
+    /// The counts of the last `N` runs, once all their messages have arrived or missed their deadline.
+    fn settle<const N: usize>(&mut self, interval: TimeDelta) -> [Counts; N] {
+        self.run(DEFAULT_DEADLINE * 2, interval);
+        self.counts[..self.counts.len() - 1].last_chunk().unwrap().clone()
+    }
+
+    fn present_counts(&mut self) -> &mut Counts {
+        self.counts.last_mut().unwrap()
     }
 
     fn run_ends(&mut self, index: usize, interval: TimeDelta) {
-        let (now, Pair { ends: [sender, _], stream, next_at }) =
-            (self.now, &mut self.connections[index]);
-        let has_message = now >= *next_at;
-        if has_message {
-            *next_at += interval;
-            self.counts.messages[index].0 += 1;
-            let mut message = [0; 1_000];
-            message[..8].copy_from_slice(&now.as_nanos().to_be_bytes());
+        let (now, Pair { ends: [sender, _], streams }) = (self.now, &mut self.connections[index]);
+        let (run, mut has_message) = (self.counts.len() - 1, false);
+        for (kind, (stream, next_at)) in streams.iter_mut().enumerate().filter(|it| now >= it.1.1) {
+            let (interval, len) = [(interval, 1_000), (interval * VIDEO_PER_COMMAND, 96)][kind];
+            (*next_at, has_message) = (*next_at + interval, true);
+            self.counts[run].messages[index][kind].0 += 1;
+            let mut message = vec![0; len];
+            message[..2].copy_from_slice(&[run as u8, kind as u8]);
             _ = sender.send(now, *stream, now, &message);
         }
         for side in 0..2 {
@@ -138,15 +156,14 @@ impl World {
 
     fn take_events(&mut self, index: usize, side: usize) {
         while let Some((_, event)) = self.connections[index].ends[side].poll_event(self.now) {
-            if let Event::Delivered { payload, .. } = event {
-                let sent_at = Time::from_nanos(u64::from_be_bytes(*payload.first_chunk().unwrap()));
-                self.counts.messages[index].1 += u32::from(sent_at > self.counts.began);
+            if let Event::Delivered { payload: &[run, kind, ..], .. } = event {
+                self.counts[usize::from(run)].messages[index][usize::from(kind)].1 += 1;
             }
         }
     }
 
     fn arrive(&mut self, from: SocketAddr, datagram: &[u8]) {
-        self.counts.bytes_in += datagram.len();
+        self.present_counts().bytes_in += datagram.len();
         if self.socket.len() < SOCKET_DATAGRAMS {
             self.socket.push_back((self.now, from, datagram.to_vec()));
         } else {
@@ -171,7 +188,8 @@ impl World {
         }
         self.relay.end_turn(now, &mut outbox);
         let busy = RECEIVE_TIME * batch.len() as u64 + SEND_TIME * outbox.transmits().len() as u64;
-        (self.free_at, self.counts.busy) = (now + busy, self.counts.busy + busy);
+        (self.free_at, self.present_counts().busy) =
+            (now + busy, self.present_counts().busy + busy);
         self.relay.note_busy_time(self.free_at, busy);
         for (transmit, datagram) in outbox.iter() {
             let (index, side) =
@@ -185,11 +203,9 @@ impl World {
         }
     }
 
-    fn has_refused_any(&self) -> bool {
-        self.relay
-            .drops()
-            .refused()
-            .any(|(reason, count)| reason == DropReason::Overloaded && count > 0)
+    fn refused(&self) -> u64 {
+        let drops = self.relay.drops().refused();
+        drops.filter(|it| it.0 == DropReason::Overloaded).map(|(_, count)| count).sum()
     }
 }
 
@@ -198,65 +214,127 @@ fn address(end: usize) -> SocketAddr {
 }
 
 impl Counts {
-    fn delivered(&self) -> u32 {
-        self.messages.iter().map(|(_, delivered)| delivered).sum()
+    fn delivered(&self, kind: usize) -> u32 {
+        self.messages.iter().map(|streams| streams[kind].1).sum()
     }
 
-    /// The last few messages are still on their way.
-    fn whole_connections(&self) -> usize {
-        let is_whole = |&&(offered, delivered): &&(u32, u32)| {
-            f64::from(delivered) >= 0.985 * f64::from(offered)
-        };
-        self.messages.iter().filter(is_whole).count()
+    /// The streams of this kind that missed nothing.
+    fn whole(&self, kind: usize) -> usize {
+        let streams = self.messages.iter().map(|streams| streams[kind]);
+        streams.filter(|&(offered, delivered)| offered > 0 && delivered == offered).count()
     }
 }
 
-/// The busy connections that would fill the thread, and the bytes a second that each sends.
-fn capacity() -> (f64, f64) {
+/// The busy connections that would fill the thread, and the bytes that each sends.
+#[derive(Clone, Copy)]
+struct Capacity {
+    connections: f64,
+    bytes_each: f64,
+}
+
+/// For each of ten busy seconds, since senders add fewer repairs as they learn that the path is clean.
+fn capacities(priorities: Priorities) -> [Capacity; 10] {
     const FEW: u16 = 16;
-    let mut world = World::new(FEW);
-    world.run(SECOND, BUSY);
-    let counts = world.run(SECOND, BUSY);
-    assert_eq!(counts.whole_connections(), usize::from(FEW));
-    (f64::from(FEW) / counts.busy.as_secs_f64(), counts.bytes_in as f64 / f64::from(FEW))
+    let mut world = World::new(FEW, |_| priorities);
+    (0..10).for_each(|_| world.run(SECOND, BUSY));
+    world.settle(BUSY).map(|counts| {
+        assert_eq!(counts.whole(VIDEO), usize::from(FEW));
+        let (busy, bytes) = (counts.busy.as_secs_f64(), counts.bytes_in as f64);
+        Capacity { connections: f64::from(FEW) / busy, bytes_each: bytes / f64::from(FEW) }
+    })
+}
+
+/// Ten busy seconds. It checks that every stream is whole before them, and again one second after them.
+fn overload(world: &mut World) -> [Counts; 10] {
+    world.run(SECOND, CALM);
+    world.run(DEFAULT_DEADLINE, CALM);
+    let refused = world.refused();
+    (0..10).for_each(|_| world.run(SECOND, BUSY));
+    (0..2).for_each(|_| world.run(SECOND, CALM));
+    let [before, _, seconds @ .., _, after] = world.settle::<14>(CALM);
+    for Counts { messages, .. } in [before, after] {
+        assert!(messages.as_flattened().iter().all(|(offered, delivered)| offered == delivered));
+    }
+    assert!(world.refused() > refused);
+    seconds
+}
+
+fn assert_senders_add_no_bytes(seconds: &[Counts], capacities: &[Capacity]) {
+    for (counts, capacity) in seconds.iter().zip(capacities) {
+        assert!((counts.bytes_in as f64) < capacity.bytes_each * counts.messages.len() as f64);
+    }
 }
 
 #[test]
 fn at_twice_its_capacity_a_relay_keeps_whole_connections_and_recovers_within_a_second() {
-    let (capacity, bytes_each) = capacity();
-    let connections = (2.0 * capacity) as u16;
-    let mut world = World::new(connections);
-    assert!(!world.has_refused_any());
-    let seconds = [(); 10].map(|()| world.run(SECOND, BUSY));
-    let full = capacity * SECOND.as_secs_f64() / BUSY.as_secs_f64();
-    let shares = seconds.each_ref().map(|counts| f64::from(counts.delivered()) / full);
-    let whole = seconds.each_ref().map(Counts::whole_connections);
-    println!("of {capacity:.1} connections, {shares:.2?} was delivered, and {whole:?} were whole");
-    assert!(shares.iter().sum::<f64>() >= 0.85 * shares.len() as f64);
-    // Before then, the senders that it carries still add repairs for the losses of the first 100 ms.
-    assert!(whole[5..].iter().all(|&whole| whole as f64 >= 0.85 * capacity));
-    let offered = bytes_each * f64::from(connections);
-    assert!(seconds.iter().all(|counts| (counts.bytes_in as f64) < offered), "senders send more");
-    assert!(world.has_refused_any());
-    world.run(SECOND, CALM);
-    assert_eq!(world.run(SECOND, CALM).whole_connections(), usize::from(connections));
+    let capacities = capacities(ONLY_VIDEO);
+    let connections = (2.0 * capacities[9].connections) as u16;
+    let seconds = overload(&mut World::new(connections, |_| ONLY_VIDEO));
+    let messages_each = SECOND.as_secs_f64() / BUSY.as_secs_f64();
+    let shares = seconds.iter().zip(capacities).map(|(counts, Capacity { connections, .. })| {
+        let delivered = f64::from(counts.delivered(VIDEO)) / messages_each;
+        [delivered, counts.whole(VIDEO) as f64].map(|carried| carried / connections)
+    });
+    let shares = Vec::from_iter(shares);
+    println!("of the capacity, so much was delivered and whole in each second: {shares:.2?}");
+    assert!(shares.iter().all(|&[delivered, _]| delivered >= 0.85));
+    // In the first second every connection loses messages, until the relay has seen the overload.
+    assert!(shares[1..].iter().all(|&[_, whole]| whole >= 0.85));
+    assert_senders_add_no_bytes(&seconds, &capacities);
+}
+
+#[test]
+fn an_overloaded_relay_keeps_every_connections_commands_and_the_video_of_some() {
+    let capacities = capacities(WITH_COMMANDS);
+    let connections = (2.0 * capacities[9].connections) as usize;
+    let seconds = overload(&mut World::new(connections as u16, |_| WITH_COMMANDS));
+    let whole = seconds.each_ref().map(|counts| [COMMAND, VIDEO].map(|kind| counts.whole(kind)));
+    println!("of {connections} connections, these had whole commands and video: {whole:?}");
+    assert!(whole[1..].iter().all(|&[commands, video]| commands == connections && video > 0));
+    assert!(seconds.iter().all(|counts| counts.busy.as_secs_f64() >= 0.85), "the relay idles");
+    assert_senders_add_no_bytes(&seconds, &capacities);
+}
+
+#[test]
+fn cranes_gain_nothing_by_calling_their_video_urgent() {
+    let connections = (2.0 * capacities(WITH_COMMANDS)[9].connections) as u16;
+    // Returns the video that each half of the connections got. The second half has these priorities.
+    let video = |priorities: Priorities| {
+        let half = |id| usize::from(id >= connections / 2);
+        let mut world = World::new(connections, |id| [WITH_COMMANDS, priorities][half(id)]);
+        let mut video = [0; 2];
+        for counts in &overload(&mut world)[1..] {
+            for (id, streams) in (0..).zip(&counts.messages) {
+                let (offered, delivered) = streams[COMMAND];
+                assert!(half(id) == 1 || delivered == offered, "an honest crane lost a command");
+                video[half(id)] += streams[VIDEO].1;
+            }
+        }
+        video.map(f64::from)
+    };
+    let (honest, lying) = (video(WITH_COMMANDS), video(&[Priority::High; 2]));
+    println!("video: {honest:?} if both halves are honest, and {lying:?} if the second lies");
+    // Both halves get less, because a sender repeats more of a stream that has high priority.
+    assert!(lying[1] <= honest[1], "the lying half gains by it");
+    assert!(lying[1] / lying[0] <= 1.1 * honest[1] / honest[0], "it gains on the honest half");
 }
 
 #[test]
 fn a_stall_makes_a_relay_refuse_nobody() {
-    let mut world = World::new((0.7 * capacity().0) as u16);
+    let mut world =
+        World::new((0.7 * capacities(ONLY_VIDEO)[1].connections) as u16, |_| ONLY_VIDEO);
     for stall_ms in [5, 20, 40, 300] {
         world.run(SECOND, BUSY);
         world.free_at += TimeDelta::from_millis(stall_ms);
     }
     world.run(SECOND, BUSY);
-    assert!(!world.has_refused_any());
+    assert_eq!(world.refused(), 0);
 }
 
 #[test]
 fn a_flood_makes_a_relay_refuse_nobody() {
-    let mut world = World::new(16);
+    let mut world = World::new(16, |_| ONLY_VIDEO);
     world.junk = 2 * (STEP.as_nanos() / RECEIVE_TIME.as_nanos()) as usize;
-    let counts = world.run(SECOND, BUSY);
-    assert!(counts.busy >= SECOND - STEP && !world.has_refused_any());
+    world.run(SECOND, BUSY);
+    assert!(world.present_counts().busy >= SECOND - STEP && world.refused() == 0);
 }

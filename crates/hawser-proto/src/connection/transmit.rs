@@ -80,6 +80,7 @@ impl Connection {
             for (path, hop) in session.paths.iter_mut().zip(&self.hops) {
                 path.incoming.set_relay(hop.link.next_hop());
                 path.relay_repairs = hop.link.offers_repairs();
+                path.only_urgent = hop.link.carries_only_urgent();
             }
             self.senders.reallocate(now, session);
             self.receivers.tick(now, session, &mut self.budgets, &mut self.events);

@@ -249,8 +249,7 @@ impl HopClient {
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
         // The relay would drop it, and may be refusing because it has no time to read it.
-        let is_refused = self.status.refusing
-            && !self.status.carrying
+        let is_refused = self.status.refuses_all()
             && (head.kind.is_data()
                 || head.kind == Kind::Control && !std::mem::take(&mut self.may_ask));
         if self.taken || is_refused { 0 } else { trunks.send(self.trunk, head, context.mtu, write) }

@@ -337,6 +337,11 @@ impl FirstHop {
         matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.repairs))
     }
 
+    /// Whether the relay in use is overloaded, and forwards only the streams of high priority.
+    pub fn carries_only_urgent(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.only_urgent))
+    }
+
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.side {
             Side::Client(pool) => pool.active().map(|client| client.address),

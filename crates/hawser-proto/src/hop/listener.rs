@@ -22,6 +22,7 @@ const STATUS: RelayStatus = RelayStatus {
     wake: false,
     taken: false,
     repairs: false,
+    only_urgent: false,
 };
 /// Cookie replies get at most this rate, and at most this share of the path.
 const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);

@@ -91,6 +91,7 @@ impl HopReport {
             tick: TICK,
             controller: Console::FIRST,
             recoding: Default::default(),
+            urgent: Default::default(),
         }
     }
 }

@@ -118,6 +118,7 @@ struct Faults {
     silent: bool,
     peer_absent: bool,
     refusing: bool,
+    refusing_urgent: bool,
     back_off_left: TimeDelta,
 }
 
@@ -479,6 +480,7 @@ impl Member {
             silent: !client.heard_within(now, FAILOVER_AFTER),
             peer_absent: !client.status.peer_present,
             refusing: client.status.refusing || !self.listed,
+            refusing_urgent: (client.status.refusing || !self.listed) && !client.status.only_urgent,
             back_off_left: self.back_off_until - now,
         })
     }

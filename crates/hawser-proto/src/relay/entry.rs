@@ -5,8 +5,9 @@ use std::ops::RangeInclusive;
 use hawser_codec::Work;
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
-use super::overload::Rank;
+use super::overload::{Rank, Service};
 use super::recoding::{Plan, Recoding};
+use super::urgency::UrgentAllowance;
 use crate::hop::{Attachment, TrunkId, TrunkServer};
 use crate::interleaving::EncodingWindow;
 use crate::pacer::Pacer;
@@ -64,6 +65,7 @@ pub struct ForwardingEntry {
     reservation: Option<Reservation>,
     /// The earliest of the relay's timers for it.
     pub timer: Option<Time>,
+    pub urgent: UrgentAllowance,
 }
 
 struct End {
@@ -79,7 +81,8 @@ struct End {
 
 impl ForwardingEntry {
     pub fn new(rank: Rank) -> Self {
-        Self { rank, ends: Vec::with_capacity(2), reservation: None, timer: None }
+        let urgent = UrgentAllowance::new(rank);
+        Self { rank, ends: Vec::with_capacity(2), reservation: None, timer: None, urgent }
     }
 
     /// The end that holds the token for this role and console.
@@ -130,9 +133,31 @@ impl ForwardingEntry {
         self.reservation.is_some()
     }
 
+    /// What the relay's load lets it forward of this connection.
+    pub fn service(&self, now: Time, admission: &Admission) -> Service {
+        match admission.overload.service(self.rank) {
+            Service::Urgent if !self.has_urgent_streams(now) => Service::Nothing,
+            service => service,
+        }
+    }
+
+    fn has_urgent_streams(&self, now: Time) -> bool {
+        !self.urgent.is_barred(now) && self.attachments().any(|it| !it.report.urgent.is_empty())
+    }
+
+    /// Whether a record is of an urgent stream of its author's, or is a control packet that such a stream needs.
+    pub fn is_urgent(&self, now: Time, author: Role, Record { head, body }: Record<'_>) -> bool {
+        let lists = |stream| {
+            self.attachments()
+                .any(|it| it.claims.role == author && it.report.urgent.contains(stream))
+        };
+        self.has_urgent_streams(now)
+            && (!head.kind.is_data() || DataPacket::parse(body).is_ok_and(|it| lists(it.stream)))
+    }
+
     /// Makes or keeps the connection active. Returns false if the relay has no room for it.
     pub fn reserve(&mut self, now: Time, admission: &Admission) -> bool {
-        if admission.overload.refuses(self.rank) {
+        if self.service(now, admission) == Service::Nothing {
             return false;
         }
         if self.reservation.is_none() {
@@ -344,8 +369,10 @@ impl ForwardingEntry {
         out: &mut Sending<'_>,
     ) {
         let (now, role, wake) = (out.now, self.ends[end.0].role, occasion == Occasion::Wake);
-        let is_refused = admission.overload.refuses(self.rank);
+        let service = self.service(now, admission);
+        let is_refused = service != Service::Everything;
         let carrying = self.reservation.is_some() && !is_refused;
+        let only_urgent = service == Service::Urgent && self.reservation.is_some();
         let is_present = |peer: &Attachment| {
             peer.claims.role != role && now - peer.heard <= IDLE_AFTER + peer.idle_allowance()
         };
@@ -353,9 +380,18 @@ impl ForwardingEntry {
         let refusing =
             admission.draining || is_refused || !(carrying || admission.has_room(self.rate()));
         if let Some(attachment) = self.attachment(end) {
-            let repairs = admission.repairs && out.server.loss(attachment.trunk) < CLEAN_FIRST_HOP;
-            let status =
-                RelayStatus { peer_present, refusing, carrying, wake, taken: false, repairs };
+            let repairs = admission.repairs
+                && !only_urgent
+                && out.server.loss(attachment.trunk) < CLEAN_FIRST_HOP;
+            let status = RelayStatus {
+                peer_present,
+                refusing,
+                carrying,
+                wake,
+                taken: false,
+                repairs,
+                only_urgent,
+            };
             if !(occasion == Occasion::Report && attachment.may_leave_out(now, status)) {
                 attachment.send_status(now, status, out.server, out.outbox);
             }

@@ -9,6 +9,7 @@ mod overload;
 mod recoding;
 mod sparse;
 mod turn;
+mod urgency;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -19,7 +20,7 @@ use rustc_hash::FxHashMap;
 use self::admission::Admission;
 use self::entry::{EndIndex, ForwardingEntry, Occasion, Sending};
 pub use self::overload::Backlog;
-use self::overload::Rank;
+use self::overload::{Rank, Service};
 use crate::crypto::{Entropy, SHORT_TAG_LEN};
 use crate::hop::{Answer, Attached, Request, TrunkId, TrunkServer};
 use crate::wire::trunk::{Record, RecordHead};
@@ -198,7 +199,7 @@ impl Relay {
             (Kind::Source | Kind::Repair, _) if record.body.len() > SHORT_TAG_LEN => {}
             _ => return Err(DropReason::Malformed),
         }
-        if self.refuses(key, kind) {
+        if self.refuses(now, key, role, record) {
             return Err(DropReason::Overloaded);
         }
         let entry = self.entries.get_mut(&key).ok_or(DropReason::UnknownConnection)?;
@@ -209,6 +210,16 @@ impl Relay {
             answer_report(Occasion::Report, entry, author, &self.admission, out);
             return Ok(());
         }
+        let overload = &mut self.admission.overload;
+        let is_whole = overload.service(entry.rank) == Service::Everything;
+        if overload.minds_urgency() && entry.is_urgent(now, role, record) {
+            if entry.urgent.admit(arrived, role, record.body.len()) {
+                overload.count_urgent();
+            } else if !is_whole {
+                entry.send_status_to_all(&self.admission, out);
+                return Err(DropReason::Overloaded);
+            }
+        }
         // Handshake initiations also go through standby relays, and must not reserve room there.
         if role == Role::Initiator
             && kind != Kind::Initiation
@@ -217,7 +228,8 @@ impl Relay {
             entry.send_status(author, &self.admission, out);
             return Err(DropReason::NoRoom);
         }
-        let ((receiver, head), mode) = (entry.route(now, author, record)?, self.recode);
+        let (receiver, head) = entry.route(now, author, record)?;
+        let mode = if is_whole { self.recode } else { Recode::Off };
         let replaces_all = matches!(mode, Recode::All { .. });
         if !(kind.is_data() && replaces_all && entry.recoding(author).is_within_budget(arrived)) {
             entry.forward(receiver, Record { head, ..record }, out)?;
@@ -235,11 +247,17 @@ impl Relay {
         Ok(())
     }
 
-    /// Whether it drops this kind of record of a connection, because it is overloaded. Control packets go
-    /// too: the ends would otherwise see a lossy path, and send more.
-    fn refuses(&self, (connection, path): EntryKey, kind: Kind) -> bool {
+    /// Whether it drops this record of a connection, because it is overloaded. Control packets go too, unless
+    /// an urgent stream needs them: the ends would otherwise see a lossy path, and send more.
+    fn refuses(&self, now: Time, key: EntryKey, author: Role, record: Record<'_>) -> bool {
+        let kind = record.head.kind;
+        let is_urgent = |entry: &ForwardingEntry| entry.is_urgent(now, author, record);
         (kind.is_data() || matches!(kind, Kind::Control | Kind::Initiation))
-            && self.admission.overload.refuses(Rank::of(connection, path))
+            && match self.admission.overload.service(Rank::of(key.0, key.1)) {
+                Service::Everything => false,
+                Service::Urgent => !self.entries.get(&key).is_some_and(is_urgent),
+                Service::Nothing => true,
+            }
     }
 
     /// Tells the connections that it has begun or ceased to refuse, without waiting for their reports.

@@ -5,6 +5,9 @@
 //! more repairs. So it first stops recoding. If it is still behind, it carries only a *share* of its
 //! connections. It tells the others, which move to another relay or stop sending on this path. The
 //! share falls by as much as arrivals outrun the thread, and grows again as its load leaves room.
+//!
+//! The urgent streams have the first part of the share. So a connection is first left with only those, and
+//! loses them only when no connection has anything else.
 //! `journal/relay-overload.md` has the measurements.
 
 use std::ops::RangeInclusive;
@@ -24,6 +27,9 @@ const STEPS: RangeInclusive<f64> = 0.25..=0.97;
 /// After a step, the refused senders need a round trip to stop.
 const STOPS_WITHIN: TimeDelta = TimeDelta::from_millis(60);
 const LEAST_SHARE: f64 = 1.0 / 64.0;
+/// The part of the share that is for urgent streams. Too small a part costs a few more steps. With too large
+/// a part, a little growth would bring back much video at once.
+const URGENT_PARTS: RangeInclusive<f64> = 1.0 / 32.0..=1.0 / 3.0;
 /// A packet of a refused connection costs about so many times less than one that is forwarded.
 const REFUSAL_DISCOUNT: u64 = 8;
 /// The share is set so that the thread is expected to be this busy, measured over so long.
@@ -34,9 +40,18 @@ const RESUMES_WITHIN: TimeDelta = TimeDelta::from_millis(200);
 /// Its sender distrusts the path at first, and sends about so many times as much.
 const RESUMED_COST: f64 = 2.0;
 
-/// A number from 0 to 1. The connections whose rank is below the share are carried.
+/// A number from 0 to 1. The connections with the highest are refused first.
 #[derive(Clone, Copy, Debug)]
-pub struct Rank(f32);
+pub struct Rank(pub f32);
+
+/// What a relay forwards of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    Everything,
+    /// Its urgent streams, and its control packets if it has any such stream.
+    Urgent,
+    Nothing,
+}
 
 /// What a relay's driver knows when it has read a batch.
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,6 +76,8 @@ pub enum Demand {
 
 pub struct Overload {
     share: f64,
+    /// How much of the input was urgent when the overload began.
+    urgent_part: f64,
     /// The share whose load the thread now feels, and the one that it will feel from that time.
     settled: f64,
     settling: (f64, Time),
@@ -88,6 +105,7 @@ struct Period {
     overflowed: u64,
     /// The inputs of each [`Demand`].
     inputs: [u64; 4],
+    urgent: u64,
 }
 
 impl Rank {
@@ -98,12 +116,21 @@ impl Rank {
             connection.0.wrapping_mul(0x9E37_79B9).wrapping_add(u32::from(path * 3 % 8) << 29);
         Self((turns >> 8) as f32 / (1 << 24) as f32)
     }
+
+    fn service(self, share: f64, urgent_part: f64) -> Service {
+        match f64::from(self.0) {
+            rank if urgent_part + rank * (1.0 - urgent_part) < share => Service::Everything,
+            rank if rank * urgent_part < share => Service::Urgent,
+            _ => Service::Nothing,
+        }
+    }
 }
 
 impl Default for Overload {
     fn default() -> Self {
         Self {
             share: 1.0,
+            urgent_part: *URGENT_PARTS.start(),
             settled: 1.0,
             settling: (1.0, Time::default()),
             announced: 1.0,
@@ -121,8 +148,17 @@ impl Overload {
         self.share < 1.0
     }
 
-    pub fn refuses(&self, rank: Rank) -> bool {
-        f64::from(rank.0) >= self.share
+    pub fn service(&self, rank: Rank) -> Service {
+        if self.refuses_any() {
+            rank.service(self.share, self.urgent_part)
+        } else {
+            Service::Everything
+        }
+    }
+
+    /// Whether it needs to know which records are urgent.
+    pub fn minds_urgency(&self) -> bool {
+        self.refuses_any() || self.period.is_some()
     }
 
     /// Whether recoding should stop.
@@ -148,10 +184,17 @@ impl Overload {
         (period.work, period.longest) = (period.work + batch, period.longest.max(batch));
         (period.is_late, period.overflowed) =
             (period.is_late | self.is_late, period.overflowed + overflowed);
-        if period.work - period.longest >= PERIOD
-            && let Some(step) = std::mem::replace(period, new()).step(now - waited)
-        {
-            self.share = (self.share * step).max(LEAST_SHARE);
+        if period.work - period.longest < PERIOD {
+            return;
+        }
+        let period = std::mem::replace(period, new());
+        if let Some(step) = period.step(now - waited) {
+            if self.announced == 1.0 {
+                self.urgent_part = period.urgent_part();
+            }
+            // Urgent streams are refused only if it was not enough to refuse all the others.
+            let least = if self.share > self.urgent_part { self.urgent_part } else { LEAST_SHARE };
+            self.share = (self.share * step).max(least);
             self.may_fall_at = now + STOPS_WITHIN;
             (self.settled, self.settling) = (self.share, (self.share, now));
             (self.busy, self.load_since) = (TimeDelta::ZERO, now);
@@ -163,11 +206,16 @@ impl Overload {
         self.period.iter_mut().for_each(|period| period.inputs[demand as usize] += 1);
     }
 
+    /// Counts an input that is also urgent.
+    pub fn count_urgent(&mut self) {
+        self.period.iter_mut().for_each(|period| period.urgent += 1);
+    }
+
     /// If the share has changed since the last call, a test for the ranks that this affects.
     pub fn take_change(&mut self) -> Option<impl Fn(Rank) -> bool + use<>> {
         let (old, new) = (std::mem::replace(&mut self.announced, self.share), self.share);
-        (old != new)
-            .then_some(move |rank: Rank| (old.min(new)..old.max(new)).contains(&rank.0.into()))
+        let part = self.urgent_part;
+        (old != new).then_some(move |rank: Rank| rank.service(old, part) != rank.service(new, part))
     }
 
     /// Counts the time of a turn, and lets the share grow if there is room.
@@ -191,8 +239,13 @@ impl Overload {
 }
 
 impl Period {
+    fn urgent_part(&self) -> f64 {
+        let part = self.urgent as f64 / self.inputs[Demand::Honest as usize].max(1) as f64;
+        part.clamp(*URGENT_PARTS.start(), *URGENT_PARTS.end())
+    }
+
     /// What to leave of the share, if a step is needed and would help.
-    fn step(self, last_arrival: Time) -> Option<f64> {
+    fn step(&self, last_arrival: Time) -> Option<f64> {
         let [honest, stale, refused, excess] = self.inputs;
         // In a flood, refusing honest connections would only finish the attacker's work.
         let is_flooded = excess + refused / REFUSAL_DISCOUNT >= honest + stale;

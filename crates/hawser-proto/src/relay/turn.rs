@@ -69,7 +69,9 @@ impl Relay {
                 let input = Input::Initial(header, envelope);
                 return self.offer(now, header.connection, input, bytes, outbox);
             }
-            DatagramType::Trunk if self.refuses_all(header, bytes) => Err(DropReason::Overloaded),
+            DatagramType::Trunk if self.refuses_all(now, header, bytes) => {
+                Err(DropReason::Overloaded)
+            }
             DatagramType::Trunk => self.server.open(now, header, received, &mut outbox.scratch),
             DatagramType::CookieReply | DatagramType::WrongVersion => Err(DropReason::Malformed),
         };
@@ -97,12 +99,10 @@ impl Relay {
     }
 
     /// Whether an overloaded relay can drop a datagram without checking its tag.
-    fn refuses_all(&self, header: Header, datagram: &[u8]) -> bool {
-        let refuses = |Record { head, .. }| {
-            self.refuses(
-                (header.connection.group().connection(head.member), header.path as u8),
-                head.kind,
-            )
+    fn refuses_all(&self, now: Time, header: Header, datagram: &[u8]) -> bool {
+        let refuses = |record: Record<'_>| {
+            let connection = header.connection.group().connection(record.head.member);
+            self.refuses(now, (connection, header.path as u8), header.towards.peer(), record)
         };
         self.admission.overload.refuses_any()
             && TrunkDatagram::parse(datagram).is_ok_and(|mut it| it.records.all(refuses))

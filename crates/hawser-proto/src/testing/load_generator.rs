@@ -89,6 +89,7 @@ impl LoadGenerator {
                 entropy: entropy.fork(),
             };
             let report = HopReport {
+                urgent: Default::default(),
                 controller: Default::default(),
                 generation: 0,
                 hears_peer: true,

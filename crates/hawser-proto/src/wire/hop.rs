@@ -2,7 +2,7 @@
 
 use super::{DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field};
 use crate::crypto::TAG_LEN;
-use crate::{Console, DropReason, Rate, Time, TimeDelta, TokenClaims};
+use crate::{Console, DropReason, MAX_STREAMS, Rate, Time, TimeDelta, TokenClaims};
 
 /// The protocol version. Every Initial carries it.
 pub const VERSION: u8 = 3;
@@ -10,6 +10,7 @@ pub const VERSION: u8 = 3;
 /// The types of a hop report's fields.
 const RECODING_REQUEST: u8 = 1;
 const CONTROLLER: u8 = 2;
+const URGENT_STREAMS: u8 = 3;
 
 /// The X25519 public key that a client has made for one trunk.
 pub type ClientKey = [u8; 32];
@@ -169,6 +170,30 @@ pub struct HopReport {
     pub controller: Console,
     /// The streams of this end that the relay should recode. Unused entries come last.
     pub recoding: [Option<RecodingRequest>; MAX_RECODED_STREAMS],
+    /// The streams of this end that have high priority. An overloaded relay refuses them last.
+    pub urgent: StreamBytes,
+}
+
+/// A set of streams, by their bytes in data packets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StreamBytes([u64; 4]);
+
+impl StreamBytes {
+    pub fn contains(&self, stream: u8) -> bool {
+        self.0[usize::from(stream / 64)] >> (stream % 64) & 1 != 0
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl FromIterator<u8> for StreamBytes {
+    fn from_iter<I: IntoIterator<Item = u8>>(streams: I) -> Self {
+        let mut words = [0; 4];
+        streams.into_iter().for_each(|it| words[usize::from(it / 64)] |= 1 << (it % 64));
+        Self(words)
+    }
 }
 
 /// The most streams of one end that a relay recodes.
@@ -219,6 +244,10 @@ impl HopReport {
         if self.controller != Console::FIRST {
             write_field(CONTROLLER, out, |out| out.push(self.controller.number()));
         }
+        if !self.urgent.is_empty() {
+            let streams = (0..=u8::MAX).filter(|&stream| self.urgent.contains(stream));
+            write_field(URGENT_STREAMS, out, |out| out.extend(streams));
+        }
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
@@ -234,6 +263,7 @@ impl HopReport {
             tick: TimeDelta::from_millis(reader.u16()?.into()),
             controller: Console::FIRST,
             recoding: Default::default(),
+            urgent: StreamBytes::default(),
         };
         let mut requests = report.recoding.iter_mut();
         while let Some((kind, mut value)) = reader.field()? {
@@ -245,6 +275,8 @@ impl HopReport {
                 *request = Some(RecodingRequest { stream, ratio, horizon, sparse });
             } else if kind == CONTROLLER {
                 report.controller = Console::new(value.u8()?).ok_or(DropReason::Malformed)?;
+            } else if kind == URGENT_STREAMS {
+                report.urgent = value.rest().iter().take(MAX_STREAMS).copied().collect();
             }
         }
         Ok(report)
@@ -266,16 +298,24 @@ pub struct RelayStatus {
     pub taken: bool,
     /// The relay gets nearly all of this end's datagrams, and offers to make sparse repairs from them.
     pub repairs: bool,
+    /// The relay is refusing and not carrying, but still forwards control packets and the urgent streams.
+    pub only_urgent: bool,
 }
 
 impl RelayStatus {
+    /// Whether the relay would drop every source and repair of the connection.
+    pub fn refuses_all(&self) -> bool {
+        self.refusing && !self.carrying && !self.only_urgent
+    }
+
     pub fn write(&self, out: &mut Vec<u8>) {
-        let Self { peer_present, refusing, carrying, wake, taken, repairs } = *self;
-        out.push(flags([peer_present, refusing, carrying, wake, taken, repairs]));
+        let Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent } = *self;
+        out.push(flags([peer_present, refusing, carrying, wake, taken, repairs, only_urgent]));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let [peer_present, refusing, carrying, wake, taken, repairs] = reader.flags()?;
-        Ok(Self { peer_present, refusing, carrying, wake, taken, repairs })
+        let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent] =
+            reader.flags()?;
+        Ok(Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent })
     }
 }

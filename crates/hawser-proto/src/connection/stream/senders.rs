@@ -483,13 +483,15 @@ impl Senders {
         }
     }
 
-    /// Adds what a path's relay needs for recoding.
+    /// Adds what a path's relay needs for recoding, and to know which streams go first.
     pub fn fill_hop_report(&self, index: usize, path: &Path, report: &mut HopReport) {
         let awake = self.streams(self.awake);
         let horizons = awake.clone().map(|stream| stream.allocation(index).window.last_chance);
         report.horizon = horizons.max().unwrap_or(report.horizon);
         let mut requests = awake.filter_map(|stream| stream.recoding_request(index, path));
         report.recoding = std::array::from_fn(|_| requests.next());
+        let urgent = self.senders.iter().take_while(|it| it.config.priority == Priority::High);
+        report.urgent = urgent.filter_map(Sender::number).map(StreamNumber::tag).collect();
     }
 
     /// Counts bytes that belong to no stream against the busiest stream's overhead budget.
