@@ -39,6 +39,9 @@ const LOAD_INTERVAL: TimeDelta = TimeDelta::from_millis(60);
 const RESUMES_WITHIN: TimeDelta = TimeDelta::from_millis(200);
 /// Its sender distrusts the path at first, and sends about so many times as much.
 const RESUMED_COST: f64 = 2.0;
+/// With more input a thread works in longer batches, which cost less for each packet. So its load understates
+/// its room, and with any room the share grows by this much.
+const LEAST_GROWTH: f64 = 1.04;
 
 /// A number from 0 to 1. The connections with the highest are refused first.
 #[derive(Clone, Copy, Debug)]
@@ -230,6 +233,7 @@ impl Overload {
         }
         let load = self.busy.as_secs_f64() / interval.as_secs_f64();
         let growth = 1.0 + (TARGET_LOAD / load - 1.0) / RESUMED_COST;
+        let growth = if load < TARGET_LOAD { growth.max(LEAST_GROWTH) } else { growth };
         self.share = (self.settled * growth).clamp(self.share, 1.0);
         if now >= self.settling.1 {
             self.settling = (self.share, now + RESUMES_WITHIN);
