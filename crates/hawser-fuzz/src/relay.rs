@@ -118,11 +118,13 @@ impl World {
 
     /// Makes the relay late or lets it catch up, and may make it refuse connections or take them back.
     fn report_load(&mut self, tape: &mut Tape<'_>) {
-        let backlog =
-            tape.flag().then(|| Backlog { waited: tape.pause(), overflowed: tape.byte().into() });
+        let backlog = tape.flag().then(|| {
+            let (waited, byte) = (tape.pause(), tape.byte());
+            Backlog { longest_wait: waited, waited, has_more: byte < 200, overflowed: byte.into() }
+        });
         for _ in 0..=tape.len(200) {
             self.now += TimeDelta::from_millis(2);
-            self.relay.begin_batch(self.now, backlog);
+            self.relay.begin_batch(self.now, backlog.unwrap_or_default());
             self.say(0, forge::CONTROL, vec![7], TimeDelta::ZERO);
             self.end_turn();
         }

@@ -175,10 +175,13 @@ impl World {
     fn run_relay(&mut self) {
         let (now, mut outbox) = (self.free_at, Outbox::default());
         let batch = Vec::from_iter(self.socket.drain(..self.socket.len().min(BATCH)));
-        let (waited, overflowed) =
-            (now - batch[batch.len() - 1].0, std::mem::take(&mut self.overflowed));
-        self.relay
-            .begin_batch(now, (!self.socket.is_empty()).then_some(Backlog { waited, overflowed }));
+        let backlog = Backlog {
+            longest_wait: now - batch[0].0,
+            waited: now - batch[batch.len() - 1].0,
+            has_more: !self.socket.is_empty(),
+            overflowed: std::mem::take(&mut self.overflowed),
+        };
+        self.relay.begin_batch(now, backlog);
         for (arrived, from, datagram) in &batch {
             _ = self.relay.handle_datagram(
                 now,

@@ -18,8 +18,9 @@ use hawser::runtime::pool::{AT_ONCE, Work, owner};
 const SOCKET: u64 = 0;
 const QUEUE: u64 = 1;
 
-/// The most batches that a turn reads, so that the queue and the timers get their turn too.
-const BATCHES: usize = 8;
+/// A turn reads no further batch after this long. Each connection has one slice in a turn, so in a much longer
+/// one an honest connection would be deferred.
+const LONGEST_READING: TimeDelta = TimeDelta::from_millis(1);
 /// The bytes that may wait to be passed to one thread: as much as waits in its socket.
 const QUEUE_BYTES: usize = 4 << 20;
 const SWEEP_EVERY: TimeDelta = TimeDelta::from_millis(100);
@@ -64,7 +65,10 @@ impl Work for Worker {
         }
         // A relay that is behind needs to be told of each batch, also of an empty one.
         let reads = ready.contains(&SOCKET) || self.relay.is_behind();
-        let drained = !reads || (0..BATCHES).any(|_| self.read_socket());
+        let mut drained = !reads || self.read_socket();
+        while !drained && hawser::now() - now < LONGEST_READING {
+            drained = self.read_socket();
+        }
         self.relay.end_turn(hawser::now(), &mut self.outbox);
         self.flush();
         let done = hawser::now();
@@ -123,9 +127,14 @@ impl Worker {
         self.socket.recv(&mut self.inbox).ok();
         let (now, datagrams) = (Time::from_nanos(self.inbox.read_at()), &mut self.counts.datagrams);
         datagrams.overflowed += self.inbox.dropped();
-        let newest = self.inbox.last_arrived().map_or(now, Time::from_nanos);
-        let backlog = Backlog { waited: now - newest, overflowed: self.inbox.dropped() };
-        let is_late = self.relay.begin_batch(now, (!self.inbox.is_drained()).then_some(backlog));
+        let wait = |arrived: Option<u64>| now - arrived.map_or(now, Time::from_nanos);
+        let backlog = Backlog {
+            longest_wait: wait(self.inbox.iter().next().map(|oldest| oldest.arrived_by)),
+            waited: wait(self.inbox.last_arrived()),
+            has_more: !self.inbox.is_drained(),
+            overflowed: self.inbox.dropped(),
+        };
+        let is_late = self.relay.begin_batch(now, backlog);
         self.counts.shed_batches += u64::from(is_late);
         for received in self.inbox.iter().map(|datagram| received(0, datagram)) {
             datagrams.received += 1;
@@ -188,7 +197,7 @@ mod tests {
         // Two full batches, and a third that empties the socket.
         worker.socket.send([(worker.socket.local_addr(), &b"junk"[..]); 70]);
         std::thread::sleep(TimeDelta::from_millis(8).into());
-        worker.turn(&[SOCKET]);
+        while worker.turn(&[SOCKET]) == AT_ONCE {}
         assert_eq!((worker.counts.datagrams.received, worker.counts.shed_batches), (70, 2));
     }
 }

@@ -17,6 +17,9 @@ use crate::{ConnectionId, Time, TimeDelta};
 /// A thread is late if its input has waited this long. That is more than usual scheduling jitter, and a
 /// small part of a deadline.
 const MAX_WAIT: TimeDelta = TimeDelta::from_millis(4);
+/// Input that always waits this long stands in a queue, even if each batch empties the socket. A batch can have
+/// 2,000 datagrams.
+const STANDING_WAIT: TimeDelta = TimeDelta::from_millis(5);
 /// The share may fall after this much work without catching up.
 const PERIOD: TimeDelta = TimeDelta::from_millis(40);
 /// A batch counts as no more work than this, and the longest of a period as none. So a stall is not taken
@@ -24,6 +27,8 @@ const PERIOD: TimeDelta = TimeDelta::from_millis(40);
 const LONGEST_BATCH: TimeDelta = TimeDelta::from_millis(10);
 /// What one step leaves of the share. If it would leave more, the thread is catching up.
 const STEPS: RangeInclusive<f64> = 0.25..=0.97;
+/// What a step for a standing queue leaves at most.
+const STANDING_STEP: f64 = 0.94;
 /// After a step, the refused senders need a round trip to stop.
 const STOPS_WITHIN: TimeDelta = TimeDelta::from_millis(60);
 const LEAST_SHARE: f64 = 1.0 / 64.0;
@@ -59,8 +64,12 @@ pub enum Service {
 /// What a relay's driver knows when it has read a batch.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Backlog {
-    /// How long the newest datagram of the batch has waited.
+    /// How long the oldest datagram of the batch has waited.
+    pub longest_wait: TimeDelta,
+    /// The same for the newest.
     pub waited: TimeDelta,
+    /// More datagrams wait in the socket.
+    pub has_more: bool,
     /// The datagrams that the socket has dropped since the last batch.
     pub overflowed: u64,
 }
@@ -109,6 +118,9 @@ struct Period {
     /// The inputs of each [`Demand`].
     inputs: [u64; 4],
     urgent: u64,
+    /// How long its first batch had waited, and the least that any had.
+    first_wait: TimeDelta,
+    least_wait: TimeDelta,
 }
 
 impl Rank {
@@ -169,15 +181,21 @@ impl Overload {
         self.is_late
     }
 
-    /// Call it for each batch. `backlog` is `None` if the thread has caught up, however late it is.
-    pub fn note_batch(&mut self, now: Time, backlog: Option<Backlog>) {
-        self.is_late = backlog.is_some_and(|it| it.waited > MAX_WAIT || it.overflowed > 0);
-        let Some(Backlog { waited, overflowed }) = backlog.filter(|_| now >= self.may_fall_at)
-        else {
+    /// Call it for each batch.
+    pub fn note_batch(&mut self, now: Time, backlog: Backlog) {
+        let Backlog { longest_wait, waited, has_more, overflowed } = backlog;
+        self.is_late = has_more && (waited > MAX_WAIT || overflowed > 0);
+        if !(has_more || longest_wait > STANDING_WAIT) || now < self.may_fall_at {
             self.period = None;
             return;
+        }
+        let new = || Period {
+            first_arrival: now - waited,
+            last_batch: now,
+            first_wait: longest_wait,
+            least_wait: longest_wait,
+            ..Period::default()
         };
-        let new = || Period { first_arrival: now - waited, last_batch: now, ..Period::default() };
         let Some(period) = &mut self.period else {
             // Until it is late it still recodes, and that work says nothing about what it can forward.
             self.period = self.is_late.then(new);
@@ -187,6 +205,7 @@ impl Overload {
         (period.work, period.longest) = (period.work + batch, period.longest.max(batch));
         (period.is_late, period.overflowed) =
             (period.is_late | self.is_late, period.overflowed + overflowed);
+        period.least_wait = period.least_wait.min(longest_wait);
         if period.work - period.longest < PERIOD {
             return;
         }
@@ -258,6 +277,11 @@ impl Period {
         let service_rate = handled / (self.work - self.longest).as_secs_f64();
         let step = TARGET_LOAD * service_rate * (last_arrival - self.first_arrival).as_secs_f64()
             / arrived;
-        (self.is_late && !is_flooded && step <= *STEPS.end()).then(|| step.max(*STEPS.start()))
+        // Senders slow down for a queue, so it may neither grow nor shrink. After a stall it shrinks.
+        let has_queue =
+            self.least_wait > STANDING_WAIT && self.first_wait - self.least_wait < PERIOD / 8;
+        let step = if has_queue { step.min(STANDING_STEP) } else { step };
+        ((self.is_late || has_queue) && !is_flooded && step <= *STEPS.end())
+            .then(|| step.max(*STEPS.start()))
     }
 }

@@ -32,15 +32,12 @@ pub enum Input {
 }
 
 impl Relay {
-    /// Says what still waits behind the next batch, or `None` if that has emptied the socket. Returns whether
-    /// the relay is late, and so does not recode the batch.
-    pub fn begin_batch(&mut self, now: Time, backlog: Option<Backlog>) -> bool {
-        let backlog = if self.has_many_deferred() {
-            let Backlog { waited, overflowed } = backlog.unwrap_or_default();
-            Some(Backlog { waited: waited.max(self.deferred_wait), overflowed })
-        } else {
-            backlog
-        };
+    /// Says how long the next batch has waited, and what waits behind it. Returns whether the relay is late,
+    /// and so does not recode the batch.
+    pub fn begin_batch(&mut self, now: Time, mut backlog: Backlog) -> bool {
+        if self.has_many_deferred() {
+            (backlog.waited, backlog.has_more) = (backlog.waited.max(self.deferred_wait), true);
+        }
         self.admission.overload.note_batch(now, backlog);
         self.admission.overload.is_late()
     }
