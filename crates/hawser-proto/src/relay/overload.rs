@@ -184,8 +184,12 @@ impl Overload {
     /// Call it for each batch.
     pub fn note_batch(&mut self, now: Time, backlog: Backlog) {
         let Backlog { longest_wait, waited, has_more, overflowed } = backlog;
-        self.is_late = has_more && (waited > MAX_WAIT || overflowed > 0);
-        if !(has_more || longest_wait > STANDING_WAIT) || now < self.may_fall_at {
+        let is_slow = longest_wait > STANDING_WAIT;
+        let has_lasted =
+            self.period.as_ref().is_some_and(|it| it.work - it.longest > STANDING_WAIT);
+        self.is_late =
+            (has_more && (waited > MAX_WAIT || overflowed > 0)) || (is_slow && has_lasted);
+        if !(has_more || is_slow) || now < self.may_fall_at {
             self.period = None;
             return;
         }
@@ -198,7 +202,7 @@ impl Overload {
         };
         let Some(period) = &mut self.period else {
             // Until it is late it still recodes, and that work says nothing about what it can forward.
-            self.period = self.is_late.then(new);
+            self.period = (self.is_late || is_slow).then(new);
             return;
         };
         let batch = (now - std::mem::replace(&mut period.last_batch, now)).min(LONGEST_BATCH);
