@@ -57,6 +57,9 @@ struct Relay {
     /// Then offer this many packets a second for as long again, and watch the relay recover
     #[arg(long, value_name = "PPS", value_parser = positive)]
     surge: Option<f64>,
+    /// Then kill the relay for as long again, start it, and watch its streams come back
+    #[arg(long, conflicts_with = "surge")]
+    restart: bool,
     /// Print the report as one JSON object
     #[arg(long)]
     json: bool,
@@ -115,6 +118,7 @@ pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
             unbatched,
             threads,
             surge,
+            restart,
             json,
         }) => {
             let options = relay::Options {
@@ -125,7 +129,8 @@ pub fn run(Args { part }: Args) -> anyhow::Result<ExitCode> {
                 seconds,
                 unbatched,
                 threads,
-                surge,
+                surge: surge.or(restart.then_some(pps)),
+                restart,
             };
             let report = relay::run(&env::current_exe()?, &options)?;
             print(json, &report, report.wrong == 0)

@@ -33,6 +33,14 @@ fn a_loaded_relay_recodes_and_its_mixes_decode() {
 }
 
 #[test]
+fn a_relay_that_restarts_carries_its_streams_again() {
+    let report = bench("relay --streams 3 --pps 3000 --seconds 1 --restart");
+    assert!(figure(&report["surge"], "dropped") > 0.5, "{report}");
+    assert!(figure(&report["recovery"], "out_pps") > 0.0, "{report}");
+    assert_eq!(report["wrong"], 0, "{report}");
+}
+
+#[test]
 fn recoding_all_sends_only_mixes_of_the_whole_window() {
     let report = bench("relay --streams 2 --pps 4000 --seconds 2 --recode-all --window 64");
     assert_eq!(report["out_pps"], report["recoded_pps"], "{report}");

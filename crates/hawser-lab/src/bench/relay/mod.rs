@@ -11,12 +11,13 @@ mod report;
 mod sample;
 mod stream;
 
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use hawser::config::{RecodeEntry, RelayFile, Secret, to_toml};
 use hawser_daemon::log::Event;
 use hawser_io::now;
@@ -38,11 +39,10 @@ const PPS_PER_LOAD: f64 = 62_500.0;
 pub fn run(program: &Path, options: &Options) -> Result<Report> {
     let bare_ns = bare::forwarding_cost(options.streams)?;
     let secret = std::array::from_fn(|_| fastrand::u8(..));
-    let mut relay = prepare_relay(program, options, PoolSecret::from_bytes(secret))?;
-    let first_event = log_lines(relay.start()?).next().map(|line| line.event);
-    let Some(Event::Ready { address }) = first_event else {
-        bail!("the relay did not say that it was ready");
-    };
+    // A relay that restarts must get the same port again.
+    let address = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
+    let mut relay = prepare_relay(program, options, address, PoolSecret::from_bytes(secret))?;
+    start_relay(&mut relay)?;
 
     let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let peak = options.pps.max(options.surge.unwrap_or(0.0));
@@ -62,7 +62,14 @@ pub fn run(program: &Path, options: &Options) -> Result<Report> {
     let start = now() + 10 * MILLI;
     loads.iter_mut().try_for_each(|load| load.tell(&start))?;
     let mut spent = vec![look(start, &relay, &loads)];
-    spent.extend(options.stages(start).iter().map(|Stage { end, .. }| look(*end, &relay, &loads)));
+    for (index, Stage { end, .. }) in options.stages(start).into_iter().enumerate() {
+        spent.push(look(end, &relay, &loads));
+        match index {
+            Stage::STEADY if options.restart => relay.kill(),
+            Stage::SURGE if options.restart => start_relay(&mut relay)?,
+            _ => {}
+        }
+    }
     let mut outcome = Outcome::default();
     for output in &mut outputs {
         outcome.merge(json_lines::read(output)?);
@@ -71,8 +78,22 @@ pub fn run(program: &Path, options: &Options) -> Result<Report> {
     Ok(Report::new(options, &outcome, &spent, relay.reading().peak_kib, bare_ns))
 }
 
-fn prepare_relay(program: &Path, options: &Options, secret: PoolSecret) -> Result<Process> {
-    let mut file = RelayFile::new(([127, 0, 0, 1], 0).into(), vec![Secret::Inline(secret)]);
+fn start_relay(relay: &mut Process) -> Result<()> {
+    let first_event = log_lines(relay.start()?).next().map(|line| line.event);
+    ensure!(
+        matches!(first_event, Some(Event::Ready { .. })),
+        "the relay did not say that it was ready"
+    );
+    Ok(())
+}
+
+fn prepare_relay(
+    program: &Path,
+    options: &Options,
+    address: SocketAddr,
+    secret: PoolSecret,
+) -> Result<Process> {
+    let mut file = RelayFile::new(address, vec![Secret::Inline(secret)]);
     file.threads = options.threads;
     file.max_connections = NonZeroUsize::new(options.streams);
     file.recode = options.recode_all.then_some(RecodeEntry::All(options.window()));

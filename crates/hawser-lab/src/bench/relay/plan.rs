@@ -43,6 +43,8 @@ pub struct Options {
     pub threads: Option<NonZeroUsize>,
     /// Afterwards, offer this many packets a second for as long again, and then `pps` once more.
     pub surge: Option<f64>,
+    /// The relay is killed when the surge begins, and started again when it ends.
+    pub restart: bool,
 }
 
 /// A period of the run at one rate.

@@ -94,7 +94,7 @@ pub struct Report {
     pub rss_mib: f64,
     /// A plain receive-and-send loop, one call a packet each way, saturated.
     pub bare_forwarder_ns_per_packet: f64,
-    /// During the surge, if there was one.
+    /// During the surge or the outage, if there was one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub surge: Option<Flow>,
     /// From 0.5 to 1 s after it.
@@ -196,7 +196,7 @@ impl fmt::Display for Report {
         let bare = self.bare_forwarder_ns_per_packet;
         writeln!(f, "{streams} streams, whose receivers lose {}%\n{steady}", self.loss * 100.0)?;
         for (name, flow) in
-            [("in the surge", &self.surge), ("from 0.5 to 1 s after it", &self.recovery)]
+            [("in the surge or outage", &self.surge), ("from 0.5 to 1 s after it", &self.recovery)]
         {
             flow.iter().try_for_each(|flow| writeln!(f, "{name}\n{flow}"))?;
         }
