@@ -6,6 +6,7 @@
 mod admission;
 mod entry;
 mod overload;
+mod prefetch;
 mod recoding;
 mod sparse;
 mod turn;
