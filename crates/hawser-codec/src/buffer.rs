@@ -104,11 +104,6 @@ impl BufferPool {
         buffer
     }
 
-    /// The buffer that will be taken next.
-    pub fn next(&self) -> Option<&Buffer> {
-        self.0.last()
-    }
-
     /// Keeps `buffer` for reuse.
     pub fn give(&mut self, buffer: Buffer) {
         self.0.push(buffer);

@@ -6,7 +6,6 @@
 // Vector loads and calls to functions with target features need `unsafe`.
 #![allow(unsafe_code)]
 
-mod cache;
 #[cfg(target_arch = "aarch64")]
 mod neon;
 #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
@@ -16,7 +15,6 @@ mod x86;
 
 use std::sync::LazyLock;
 
-pub use self::cache::prefetch;
 use crate::coefficient;
 
 /// A factor, and the bytes that it multiplies.

@@ -106,12 +106,6 @@ impl Recoder {
         self.held.is_empty()
     }
 
-    /// Starts to fetch into the cache what dropping the oldest entry and adding a new one will touch.
-    pub fn prefetch(&self) {
-        [self.held.front(), self.held.back()].into_iter().flatten().for_each(field::prefetch);
-        self.spares.next().into_iter().for_each(field::prefetch);
-    }
-
     /// Keeps a copy of a source. They may come in any order, and more than once.
     pub fn hold_source(&mut self, number: u64, symbol: &[u8], stamp: u64) {
         // An equation cannot have an empty payload, or include the number `u64::MAX`.

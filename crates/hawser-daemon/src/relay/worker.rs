@@ -136,7 +136,6 @@ impl Worker {
         };
         let is_late = self.relay.begin_batch(now, backlog);
         self.counts.shed_batches += u64::from(is_late);
-        self.relay.prefetch(self.inbox.iter().map(|datagram| datagram.bytes));
         for received in self.inbox.iter().map(|datagram| received(0, datagram)) {
             datagrams.received += 1;
             let group = addressee(received.bytes);

@@ -115,18 +115,6 @@ impl Link {
         }
     }
 
-    pub fn prefetch(&self) {
-        use hawser_codec::field::prefetch;
-        prefetch(&self.address);
-        prefetch(&self.outgoing);
-        prefetch(&self.packet_number);
-        prefetch(&self.packer);
-    }
-
-    pub fn prefetch_records(&self) {
-        self.packer.prefetch();
-    }
-
     pub fn has_unsealed_records(&self) -> bool {
         !self.packer.is_empty()
     }

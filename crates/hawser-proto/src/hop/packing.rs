@@ -57,10 +57,6 @@ impl Packer {
         self.records.is_empty()
     }
 
-    pub fn prefetch(&self) {
-        hawser_codec::field::prefetch(&self.records[..]);
-    }
-
     /// Adds a record, unless the body that `write` appends is empty. Returns the body's length.
     pub fn push(
         &mut self,

@@ -336,18 +336,6 @@ impl TrunkServer {
         self.trunks.get(id.index).filter(|trunk| trunk.serial == id.serial).map(|it| &it.link)
     }
 
-    /// Starts to fetch into the cache what [`send`](Self::send) will touch.
-    pub fn prefetch_trunk(&self, id: TrunkId) {
-        if let Some(ServerTrunk { link, serial, .. }) = self.trunks.get(id.index) {
-            hawser_codec::field::prefetch(serial);
-            link.prefetch();
-        }
-    }
-
-    pub fn prefetch_records(&self, id: TrunkId) {
-        self.link(id).into_iter().for_each(Link::prefetch_records);
-    }
-
     /// Whether this member of the group has an attachment in the trunk.
     pub fn is_attached(&self, id: TrunkId, member: u8) -> bool {
         self.link(id).is_some() && self.trunks[id.index].members >> member & 1 != 0

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use hawser_codec::Work;
-use hawser_codec::field::prefetch;
 
 use super::admission::{Admission, IDLE_AFTER, Reservation};
 use super::overload::{Rank, Service};
@@ -84,21 +83,6 @@ impl ForwardingEntry {
     pub fn new(rank: Rank) -> Self {
         let urgent = UrgentAllowance::new(rank);
         Self { rank, ends: Vec::with_capacity(2), reservation: None, timer: None, urgent }
-    }
-
-    /// These three each follow the pointers that the one before has fetched.
-    pub fn prefetch_ends(&self) {
-        prefetch(&self.ends[..]);
-    }
-
-    pub fn prefetch_buffers_and_trunks(&self, server: &TrunkServer) {
-        self.ends.iter().for_each(|end| end.recoding.prefetch_buffers());
-        self.attachments().for_each(|attachment| server.prefetch_trunk(attachment.trunk));
-    }
-
-    pub fn prefetch_packets(&self, server: &TrunkServer) {
-        self.ends.iter().for_each(|end| end.recoding.prefetch_packets());
-        self.attachments().for_each(|attachment| server.prefetch_records(attachment.trunk));
     }
 
     /// The end that holds the token for this role and console.

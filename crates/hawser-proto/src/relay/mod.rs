@@ -6,7 +6,6 @@
 mod admission;
 mod entry;
 mod overload;
-mod prefetch;
 mod recoding;
 mod sparse;
 mod turn;

@@ -93,14 +93,6 @@ impl Recoding {
         self.budget.has_room(now)
     }
 
-    pub fn prefetch_buffers(&self) {
-        hawser_codec::field::prefetch(&self.buffers[..]);
-    }
-
-    pub fn prefetch_packets(&self) {
-        self.buffers.iter().for_each(|buffer| buffer.recoder.prefetch());
-    }
-
     /// Buffers a source or repair packet, and schedules what it earns. It first drops the stream's packets
     /// that are too old, because the decoder cannot use a combination of symbols that it has dropped.
     pub fn buffer(

@@ -60,11 +60,6 @@ impl<'a> TrunkDatagram<'a> {
     }
 }
 
-/// The member that a datagram's first record names. Nothing is checked.
-pub fn first_member(datagram: &[u8]) -> Option<u8> {
-    datagram.get(HEAD_LEN + 1).map(|second| second & 31)
-}
-
 /// What the tag covers in a datagram to a client: `tagged`, but of each source and repair only the path
 /// layer's tag. The client checks that tag next, so a second pass over the other bytes would add nothing.
 pub fn covered_towards_client<'a>(tagged: &'a [u8], scratch: &'a mut Vec<u8>) -> &'a [u8] {
