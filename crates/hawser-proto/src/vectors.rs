@@ -130,7 +130,7 @@ fn open_trunk() -> (Link, TrunkServer, Request) {
         cookie: Cookie::read(&mut Reader::after_header(&vector("cookie-reply")).unwrap()).unwrap(),
         path: PATH,
     };
-    (Link::of_client(&opening, CLIENT), server, request)
+    (Link::of_client(&opening, CLIENT), server, *request)
 }
 
 fn open_at_server<'a>(

@@ -81,7 +81,7 @@ impl Listener {
             Answer::Kept => self.send_status(now, console, STATUS, outbox),
             Answer::Opened(request) => {
                 self.server.sweep(now);
-                self.attach(now, request, outbox)?;
+                self.attach(now, *request, outbox)?;
             }
         }
         Ok(())

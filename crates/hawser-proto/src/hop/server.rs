@@ -95,7 +95,7 @@ pub enum Answer {
     /// The client has this trunk already. Send it a [`RelayStatus`].
     Kept,
     /// There is a new trunk. [`attach`](TrunkServer::attach) its opener.
-    Opened(Request),
+    Opened(Box<Request>),
 }
 
 impl TrunkServer {
@@ -212,7 +212,8 @@ impl TrunkServer {
             loss: Default::default(),
         });
         list.push(index);
-        Ok(Answer::Opened(Request { trunk: TrunkId { index, serial }, claims, instance, report }))
+        let trunk = TrunkId { index, serial };
+        Ok(Answer::Opened(Box::new(Request { trunk, claims, instance, report })))
     }
 
     fn send_cookie(

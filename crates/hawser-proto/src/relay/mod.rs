@@ -133,7 +133,7 @@ impl Relay {
             .and_then(|entry| entry.find(claims.role, claims.console).map(|end| (entry, end)));
         let attachment = known.as_mut().and_then(|(entry, end)| entry.attachment(*end).as_ref());
         match (self.server.answer(now, &caller, attachment, outbox)?, known) {
-            (Answer::Opened(request), _) => return self.attach(now, key, request, outbox),
+            (Answer::Opened(request), _) => return self.attach(now, key, *request, outbox),
             (Answer::Kept, Some((entry, end))) => {
                 let (server, stats) = (&mut self.server, &mut self.stats);
                 entry.send_status(
