@@ -105,6 +105,26 @@ impl Layout {
         &self.streams[end as usize]
     }
 
+    /// How the hops beside this end reach the relays: through which tunnels, and at which addresses. If all
+    /// the relays that they may use are here, they need no tunnel.
+    pub fn way_to_relays(&self, plan: &Plan, end: End) -> (Option<Tunnels>, Vec<Vec<SocketAddr>>) {
+        let mut pools = self.pools.clone();
+        let is_here = |path, relay| self.relays.iter().any(|it| (it.0, it.1) == (path, relay));
+        let has_all = |&main: &usize| {
+            (0..pools.len()).all(|path| plan.pool(main, path).all(|relay| is_here(path, relay)))
+        };
+        if self.spans_machines() && !self.streams(end).iter().all(has_all) {
+            return (self.tunnels(Role::of(end)), pools);
+        }
+        self.relays.iter().for_each(|&(path, relay, listen)| pools[path][relay] = listen);
+        (None, pools)
+    }
+
+    /// Whether the lab has other hosts.
+    pub fn spans_machines(&self) -> bool {
+        self.tunnels.is_some()
+    }
+
     /// The tunnels of the proxy that serves this role, if the lab spans machines.
     pub fn tunnels(&self, role: Role) -> Option<Tunnels> {
         self.tunnels.map(|tunnels| tunnels[role as usize])

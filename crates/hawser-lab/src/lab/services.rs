@@ -105,6 +105,7 @@ pub fn relay_proxy(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<
         home: layout.home,
         aliases: namespaces::aliases(layout.home, Hop::Near),
         tunnels,
+        spans_machines: true,
         threads: Settings::lab_threads(work_of_all(plan) * share, true),
         task: Task::Relays(layout.relays.iter().map(|&(.., address)| address).collect()),
     };
@@ -113,18 +114,19 @@ pub fn relay_proxy(plan: &Plan, layout: &Layout, settings: &Settings) -> Result<
 
 /// Starts the proxy that emulates the hops beside this end of the streams of `layout`.
 pub fn hop_proxy(plan: &Plan, layout: &Layout, settings: &Settings, end: End) -> Result<Proxy> {
-    let (hop, tunnels) = (Hop::beside(end), layout.tunnels(Role::of(end)));
+    let (hop, (tunnels, pools)) = (Hop::beside(end), layout.way_to_relays(plan, end));
     let processes = process_groups(plan, layout, end).into_iter().map(|group| group.streams);
     let setup = Setup {
         scenario: plan.scenario.clone(),
         home: layout.home,
         aliases: namespaces::aliases(layout.home, hop),
         tunnels,
+        spans_machines: layout.spans_machines(),
         threads: Settings::lab_threads(
             plan.work(layout.streams(end)),
             tunnels.is_some() || settings.veth,
         ),
-        task: Task::Hops(Hops { hop, processes: processes.collect(), pools: layout.pools.clone() }),
+        task: Task::Hops(Hops { hop, processes: processes.collect(), pools }),
     };
     let start = || Proxy::start(&settings.program, &setup);
     layout.namespaces.as_ref().map_or_else(start, |namespaces| namespaces.inside(hop, start))

@@ -53,6 +53,8 @@ pub struct Reading {
     pub resident_kib: u64,
     /// The most that it has been.
     pub peak_kib: u64,
+    /// The resident memory that is not mapped from a file, as the program's code is.
+    pub private_kib: u64,
 }
 
 impl Reading {
@@ -65,7 +67,8 @@ impl Reading {
             value.and_then(|value| value.trim_end_matches("kB").trim().parse().ok()).unwrap_or(0)
         };
         let cpu = cpu.unwrap_or_default().as_nanos() as Nanos;
-        Self { cpu, resident_kib: kib("VmRSS:"), peak_kib: kib("VmHWM:") }
+        let [resident_kib, peak_kib, private_kib] = ["VmRSS:", "VmHWM:", "RssAnon:"].map(kib);
+        Self { cpu, resident_kib, peak_kib, private_kib }
     }
 }
 
@@ -78,6 +81,8 @@ pub struct Usage {
     pub cpu: Nanos,
     /// Its greatest resident memory.
     pub peak_kib: u64,
+    /// The greatest reading of its private memory.
+    pub private_kib: u64,
     /// Its resident memory at even intervals, from the start to the end.
     pub resident_kib: Vec<u64>,
     #[serde(skip)]
@@ -87,14 +92,16 @@ pub struct Usage {
 impl Usage {
     /// Starts counting from the reading `first`.
     pub fn new(job: Job, first: Reading) -> Self {
-        let Reading { cpu, resident_kib, peak_kib } = first;
-        Self { job, cpu: 0, peak_kib, resident_kib: vec![resident_kib], cpu_at_start: cpu }
+        let Reading { cpu, resident_kib, peak_kib, private_kib } = first;
+        let resident_kib = vec![resident_kib];
+        Self { job, cpu: 0, peak_kib, private_kib, resident_kib, cpu_at_start: cpu }
     }
 
     /// Takes note of a later reading.
     pub fn add(&mut self, reading: Reading) {
         self.cpu = reading.cpu.saturating_sub(self.cpu_at_start);
         self.peak_kib = self.peak_kib.max(reading.peak_kib);
+        self.private_kib = self.private_kib.max(reading.private_kib);
         self.resident_kib.push(reading.resident_kib);
     }
 }

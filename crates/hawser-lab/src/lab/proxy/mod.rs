@@ -40,7 +40,7 @@ use hawser_sim::time::Nanos;
 /// this much late, and never early.
 const SLOT: Nanos = 250_000;
 /// The same when the lab spans machines. There a proxy shares few cores with every other role.
-const TUNNEL_SLOT: Nanos = 1_000_000;
+const CLUSTER_SLOT: Nanos = 1_000_000;
 /// The same for a busy thread. Otherwise the proxies use more CPU than the processes under test.
 const BUSY_SLOT: Nanos = 1_250_000;
 
@@ -53,8 +53,10 @@ pub struct Setup {
     pub home: Ipv4Addr,
     /// The addresses that it may give to emulated hosts.
     pub aliases: Aliases,
-    /// How it reaches other hosts, if the lab spans machines.
+    /// How it reaches other hosts, if it has to.
     pub tunnels: Option<Tunnels>,
+    /// Whether the lab has other hosts.
+    pub spans_machines: bool,
     /// The most threads.
     pub threads: usize,
     /// Which part of the network it is.
@@ -233,7 +235,7 @@ fn carry(
     setup: &Setup,
     run_state: &RunState,
 ) -> Result<ProxyStats> {
-    let slot = if setup.tunnels.is_some() { TUNNEL_SLOT } else { SLOT };
+    let slot = if setup.spans_machines { CLUSTER_SLOT } else { SLOT };
     let (mut timer, mut inbox) = (Poller::new()?, Inbox::new()?);
     let (mut meter, mut tempo) = (Meter::default(), Tempo::new(slot..=BUSY_SLOT));
     let mut planned = now();

@@ -85,6 +85,8 @@ pub struct JobUsage {
     pub most_cores: f64,
     /// The sum of their greatest resident memory.
     pub peak_rss_mib: f64,
+    /// The same without the program's own file, of which a machine holds only one copy.
+    pub private_mib: f64,
     /// Their resident memory at even intervals, from the start to the end.
     pub rss_mib: Vec<f64>,
 }
@@ -220,6 +222,7 @@ impl JobUsage {
         self.cores += cores;
         self.most_cores = self.most_cores.max(cores);
         self.peak_rss_mib += mib(usage.peak_kib);
+        self.private_mib += mib(usage.private_kib);
         for (position, &kib) in usage.resident_kib.iter().enumerate() {
             *slot(&mut self.rss_mib, position) += mib(kib);
         }
@@ -245,7 +248,7 @@ impl fmt::Display for Summary {
         write!(f, "\n  job       processes   cores  busiest  µs/message  peak MiB  last MiB")?;
         writeln!(f, "  sends/message  datagrams/message")?;
         for (job, used) in &self.usage {
-            let JobUsage { processes, cores, most_cores, peak_rss_mib, rss_mib } = used;
+            let JobUsage { processes, cores, most_cores, peak_rss_mib, rss_mib, .. } = used;
             let cost = cores * self.report.seconds * 1e6 / all_sent(&self.report).max(1) as f64;
             write!(f, "  {job:<9} {processes:>9} {cores:>7.2} {most_cores:>8.2} {cost:>11.2}")?;
             write!(f, " {peak_rss_mib:>9.1} {:>9.1}", rss_mib.last().unwrap_or(&0.0))?;
