@@ -87,6 +87,7 @@ flag("status.wake", 8, "Wake")
 flag("status.taken", 16, "Taken")
 flag("status.repairs", 32, "Offers repairs")
 flag("status.only_urgent", 64, "Carries only urgent streams")
+flag("status.dropped", 128, "Has just dropped packets in an overload")
 
 number("current", 8, "Current session", base.HEX)
 number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
@@ -217,9 +218,9 @@ local function hop_report(r)
 end
 
 local function relay_status(r)
-    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken", "status.repairs", "status.only_urgent")
+    local flags = r:flags("status.peer_present", "status.refusing", "status.carrying", "status.wake", "status.taken", "status.repairs", "status.only_urgent", "status.dropped")
     local words = { "relay status" }
-    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent" } do
+    for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent", "dropped" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
     return table.concat(words, ", ")

@@ -81,6 +81,9 @@ impl Connection {
                 path.incoming.set_relay(hop.link.next_hop());
                 path.relay_repairs = hop.link.offers_repairs();
                 path.only_urgent = hop.link.carries_only_urgent();
+                if hop.link.has_just_dropped() {
+                    path.estimator.loss.exclude_overload(now);
+                }
             }
             self.senders.reallocate(now, session);
             self.receivers.tick(now, session, &mut self.budgets, &mut self.events);

@@ -342,6 +342,11 @@ impl FirstHop {
         matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.only_urgent))
     }
 
+    /// Whether the relay in use says that the latest losses came from its overload.
+    pub fn has_just_dropped(&self) -> bool {
+        matches!(&self.side, Side::Client(pool) if pool.active().is_some_and(|it| it.status.dropped))
+    }
+
     pub fn next_hop(&self) -> Option<SocketAddr> {
         match &self.side {
             Side::Client(pool) => pool.active().map(|client| client.address),

@@ -391,8 +391,10 @@ impl ForwardingEntry {
                 taken: false,
                 repairs,
                 only_urgent,
+                dropped: service == Service::Nothing || admission.overload.has_just_dropped(now),
             };
-            if !(occasion == Occasion::Report && attachment.may_leave_out(now, status)) {
+            let saves_sends = occasion == Occasion::Report && admission.overload.is_busy();
+            if !(saves_sends && attachment.may_leave_out(now, status)) {
                 attachment.send_status(now, status, out.server, out.outbox);
             }
         }

@@ -41,12 +41,15 @@ const REFUSAL_DISCOUNT: u64 = 8;
 const TARGET_LOAD: f64 = 0.97;
 const LOAD_INTERVAL: TimeDelta = TimeDelta::from_millis(60);
 /// A connection that is carried again takes up to this long to hear of it and to send in full.
-const RESUMES_WITHIN: TimeDelta = TimeDelta::from_millis(200);
+const RESUMES_WITHIN: TimeDelta = TimeDelta::from_millis(150);
 /// Its sender distrusts the path at first, and sends about so many times as much.
-const RESUMED_COST: f64 = 2.0;
+const RESUMED_COST: f64 = 1.35;
 /// With more input a thread works in longer batches, which cost less for each packet. So its load understates
-/// its room, and with any room the share grows by this much.
+/// its room, and the share grows by at least this much if that fits.
 const LEAST_GROWTH: f64 = 1.04;
+
+/// From this load on, a thread saves the sends that it can do without.
+const BUSY_LOAD: f64 = 0.2;
 
 /// A number from 0 to 1. The connections with the highest are refused first.
 #[derive(Clone, Copy, Debug)]
@@ -96,9 +99,13 @@ pub struct Overload {
     /// The share that the connections were last told of, and when it may fall again.
     announced: f64,
     may_fall_at: Time,
+    /// The last step followed drops.
+    has_dropped: bool,
     /// Present until the thread catches up.
     period: Option<Period>,
     is_late: bool,
+    /// The share of the last interval in which it worked.
+    load: f64,
     /// The time that the thread has worked since `load_since`.
     busy: TimeDelta,
     load_since: Time,
@@ -150,8 +157,10 @@ impl Default for Overload {
             settling: (1.0, Time::default()),
             announced: 1.0,
             may_fall_at: Time::default(),
+            has_dropped: false,
             period: None,
             is_late: false,
+            load: 0.0,
             busy: TimeDelta::ZERO,
             load_since: Time::default(),
         }
@@ -179,6 +188,16 @@ impl Overload {
     /// Whether recoding should stop.
     pub fn is_late(&self) -> bool {
         self.is_late
+    }
+
+    /// Whether it has dropped packets of the connections that it carries, and has just taken a step to end that.
+    pub fn has_just_dropped(&self, now: Time) -> bool {
+        self.has_dropped && now < self.may_fall_at
+    }
+
+    /// Whether its load is high enough for a send to be worth saving.
+    pub fn is_busy(&self) -> bool {
+        self.load >= BUSY_LOAD
     }
 
     /// Call it for each batch.
@@ -222,6 +241,7 @@ impl Overload {
             let least = if self.share > self.urgent_part { self.urgent_part } else { LEAST_SHARE };
             self.share = (self.share * step).max(least);
             self.may_fall_at = now + STOPS_WITHIN;
+            self.has_dropped = period.overflowed + period.inputs[Demand::Stale as usize] > 0;
             (self.settled, self.settling) = (self.share, (self.share, now));
             (self.busy, self.load_since) = (TimeDelta::ZERO, now);
             tracing::debug!(share = self.share, "overloaded");
@@ -238,10 +258,11 @@ impl Overload {
     }
 
     /// If the share has changed since the last call, a test for the ranks that this affects.
-    pub fn take_change(&mut self) -> Option<impl Fn(Rank) -> bool + use<>> {
+    pub fn take_change(&mut self, now: Time) -> Option<impl Fn(Rank) -> bool + use<>> {
         let (old, new) = (std::mem::replace(&mut self.announced, self.share), self.share);
-        let part = self.urgent_part;
-        (old != new).then_some(move |rank: Rank| rank.service(old, part) != rank.service(new, part))
+        let (part, tells_all) = (self.urgent_part, self.has_just_dropped(now));
+        let differs = move |rank: Rank| rank.service(old, part) != rank.service(new, part);
+        (old != new).then_some(move |rank| tells_all || differs(rank))
     }
 
     /// Counts the time of a turn, and lets the share grow if there is room.
@@ -256,12 +277,13 @@ impl Overload {
         }
         let load = self.busy.as_secs_f64() / interval.as_secs_f64();
         let growth = 1.0 + (TARGET_LOAD / load - 1.0) / RESUMED_COST;
-        let growth = if load < TARGET_LOAD { growth.max(LEAST_GROWTH) } else { growth };
+        let growth =
+            if load * LEAST_GROWTH < TARGET_LOAD { growth.max(LEAST_GROWTH) } else { growth };
         self.share = (self.settled * growth).clamp(self.share, 1.0);
         if now >= self.settling.1 {
             self.settling = (self.share, now + RESUMES_WITHIN);
         }
-        (self.busy, self.load_since) = (TimeDelta::ZERO, now);
+        (self.load, self.busy, self.load_since) = (load, TimeDelta::ZERO, now);
     }
 }
 

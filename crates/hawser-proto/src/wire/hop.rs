@@ -300,6 +300,8 @@ pub struct RelayStatus {
     pub repairs: bool,
     /// The relay is refusing and not carrying, but still forwards control packets and the urgent streams.
     pub only_urgent: bool,
+    /// The latest losses came from the relay's overload. They will not go on while it carries the connection.
+    pub dropped: bool,
 }
 
 impl RelayStatus {
@@ -309,13 +311,23 @@ impl RelayStatus {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        let Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent } = *self;
-        out.push(flags([peer_present, refusing, carrying, wake, taken, repairs, only_urgent]));
+        let Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped } =
+            *self;
+        out.push(flags([
+            peer_present,
+            refusing,
+            carrying,
+            wake,
+            taken,
+            repairs,
+            only_urgent,
+            dropped,
+        ]));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent] =
+        let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped] =
             reader.flags()?;
-        Ok(Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent })
+        Ok(Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped })
     }
 }

@@ -25,6 +25,8 @@ pub struct LossEstimator {
     pub recent: LossEstimate,
     /// Over about 10 s of it.
     long_term: LossEstimate<30_000>,
+    /// The two as they were before the last update.
+    previous: Option<(LossEstimate, LossEstimate<30_000>)>,
     /// Recoded packets that the relay adds for each packet of the sender's.
     pub recoded: f64,
     /// The time and the totals of the last update.
@@ -38,6 +40,7 @@ impl LossEstimator {
         Self {
             recent: LossEstimate::default(),
             long_term: LossEstimate::default(),
+            previous: None,
             recoded: 0.0,
             updated: (now, LossCounters::default(), 0),
             outage_until: Time::default(),
@@ -53,6 +56,7 @@ impl LossEstimator {
             return;
         }
         self.skip(now, report);
+        self.previous = Some((self.recent.clone(), self.long_term.clone()));
         self.recent.update(before, after, now - then);
         self.long_term.update(before, after, now - then);
         let arrived = after.arrived.saturating_sub(before.arrived).max(1);
@@ -65,6 +69,15 @@ impl LossEstimator {
     /// than its packets, so the next few reports are left out too.
     pub fn exclude_outage(&mut self, now: Time) {
         self.outage_until = now + UPDATE_INTERVAL;
+    }
+
+    /// Leaves out what a relay has dropped in an overload. More repairs would only take its room from
+    /// other connections, for as long as these estimates remember. The last update may have counted some of it.
+    pub fn exclude_overload(&mut self, now: Time) {
+        if let Some(previous) = self.previous.take() {
+            (self.recent, self.long_term) = previous;
+        }
+        self.exclude_outage(now);
     }
 
     /// Leaves everything up to `report` out of the estimates.
