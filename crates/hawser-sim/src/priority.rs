@@ -76,8 +76,9 @@ impl Count {
         let mut sum = Self::default();
         for (start, slot) in (0..).map(|n| n * scenario.slot()).zip(timeline) {
             let touched = scenario.faults.iter().any(|fault| {
-                let lasts = scenario.drain_time(fault) + scenario.take_delay();
-                let aftermath = lasts + AFTERMATH + 2 * deadline;
+                let repeated = all.take_repeated_at.filter(|_| fault.action.is_take());
+                let lasts = repeated.map_or(0, |at| at - time::seconds(fault.at_s));
+                let aftermath = lasts + scenario.drain_time(fault) + AFTERMATH + 2 * deadline;
                 let times = start.saturating_sub(aftermath)..start + scenario.slot() + deadline;
                 scenario
                     .active_times(fault)

@@ -20,13 +20,15 @@ pub(crate) fn excess_misses(
     play: impl Fn(&Scenario) -> Verdict,
 ) -> Option<[f64; 2]> {
     let healed = scenario.healed_at();
+    // A hand-over whose command had to be given again may come after the last fault.
+    let later = verdict.take_repeated_at.map_or(0, |at| at.saturating_sub(healed));
     let missed = |verdict: &Verdict| {
         // A bulk stream misses so much that it would hide the others.
         let also =
             scenario.also_tables().zip(&verdict.also).filter(|(it, _)| it.expect.heal_ms.is_some());
-        let also =
-            also.map(|(also, part)| part.since(scenario, scenario.also_recovered_at(also)).1);
-        verdict.since(scenario, scenario.recovered_at()).1 + also.sum::<u64>()
+        let also = also
+            .map(|(also, part)| part.since(scenario, scenario.also_recovered_at(also) + later).1);
+        verdict.since(scenario, scenario.recovered_at() + later).1 + also.sum::<u64>()
     };
     let (mut faulty, mut control) = (scenario.clone(), without_faults(scenario));
     let mut sums = [0; 2];

@@ -199,6 +199,12 @@ impl Ledger {
         }
     }
 
+    pub(super) fn take_repeated(&mut self, at: Nanos) {
+        self.verdict.take_repeated_at = Some(at);
+        self.outages.restart_wait(at);
+        self.stalls.excuse_present(at);
+    }
+
     /// Whether both ends have been running, and have surely heard each other just before `at`.
     pub(super) fn some_path_just_worked(&self, at: Nanos) -> bool {
         self.availability.some_path_worked(at.saturating_sub(TAKEOVER)..at, &self.outages)

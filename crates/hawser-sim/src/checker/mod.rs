@@ -142,6 +142,11 @@ impl Checker {
         self.rivals.has_consoles = true;
     }
 
+    /// A fault has made a console's command to take fail, and it is given again. The hand-over is timed from now.
+    pub fn take_repeated(&mut self, at: Nanos) {
+        self.ledger.take_repeated(at);
+    }
+
     /// The receiving application was handed something.
     pub fn got(&mut self, at: Nanos, seen: Seen<'_>) {
         self.got_at(at, Peer::sole(self.source.other()), seen);

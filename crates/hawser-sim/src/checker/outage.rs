@@ -86,6 +86,11 @@ impl Outages {
         }
     }
 
+    /// The time to resume counts from `at`, if both ends run and delivery has not resumed.
+    pub(super) fn restart_wait(&mut self, at: Nanos) {
+        self.open().into_iter().for_each(|outage| outage.back = outage.back.map(|_| at));
+    }
+
     /// A message that was already on its way when the fault struck resumes nothing.
     pub(super) fn delivered(&mut self, at: Nanos, sent: Nanos, epoch: u64) -> Option<Resumption> {
         let outage = self.open().filter(|outage| sent >= outage.struck)?;

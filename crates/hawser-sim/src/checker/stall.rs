@@ -42,6 +42,9 @@ pub(super) struct Stalls {
     /// When the present stall began, if there is one.
     since: Option<Nanos>,
     longest: Nanos,
+    /// The same before the present stall, and the time before which that one does not count.
+    longest_before: Nanos,
+    excused_until: Nanos,
 }
 
 /// A path that is fast enough to carry the stream by itself.
@@ -92,6 +95,8 @@ impl Stalls {
             last_success: 0,
             since: None,
             longest: 0,
+            longest_before: 0,
+            excused_until: 0,
         }
     }
 
@@ -103,6 +108,12 @@ impl Stalls {
     /// The message sent at `at` was delivered in time.
     pub(super) fn delivered(&mut self, at: Nanos) {
         (self.last_success, self.since) = (at, None);
+        self.longest_before = self.longest;
+    }
+
+    /// The present stall counts only from `at`.
+    pub(super) fn excuse_present(&mut self, at: Nanos) {
+        (self.longest, self.excused_until) = (self.longest_before, at);
     }
 
     /// The message sent at `at` was missed. Both ends have been running since `restored`.
@@ -117,7 +128,7 @@ impl Stalls {
         self.since = Some(since);
         for FastPath { index, hops, setup, handover, evidence } in &mut self.paths {
             let Some(working) = paths[*index].clear_since(at..at + self.deadline) else { continue };
-            let since = since.max(working);
+            let since = since.max(working).max(self.excused_until);
             let is_handover = |&start: &Nanos| (start..start + *handover).contains(&at);
             if at < since + *setup || self.handovers.iter().any(is_handover) {
                 continue;

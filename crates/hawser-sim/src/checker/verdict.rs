@@ -81,6 +81,8 @@ pub struct Example {
 /// The findings on one stream, or the sum of those on many. Merging in any order gives the same sum.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
+    /// When a command to take the crane was last given again, because a fault had made it fail.
+    pub take_repeated_at: Option<Nanos>,
     /// Messages sent.
     pub sent: u64,
     /// Their bytes.
@@ -161,6 +163,7 @@ impl Verdict {
         self.resume = self.resume.max(other.resume);
         self.heal = self.heal.max(other.heal);
         self.stall = self.stall.max(other.stall);
+        self.take_repeated_at = self.take_repeated_at.max(other.take_repeated_at);
         for (&offence, count) in &other.offences {
             *self.offences.entry(offence).or_default() += count;
         }

@@ -230,6 +230,11 @@ pub struct Incident {
 }
 
 impl Action {
+    /// Whether it is a second console that is commanded to take the crane.
+    pub(crate) fn is_take(&self) -> bool {
+        matches!(self, Self::Rival { takes: true, .. })
+    }
+
     /// The name of the path that it acts on.
     pub fn path(&self) -> Option<&str> {
         match self {

@@ -131,11 +131,12 @@ impl Scenario {
         ActiveTimes { first, length, period, count, end }
     }
 
-    /// How long after the other faults a console may still take the crane. Its command may meet an outage,
-    /// and then takes up to three seconds to fail and be given again.
-    pub(crate) fn take_delay(&self) -> Nanos {
-        let is_take = |fault: &Fault| matches!(fault.action, Action::Rival { takes: true, .. });
-        if self.faults.len() > 1 && self.faults.iter().any(is_take) { 3 * time::SECOND } else { 0 }
+    /// Whether a fault, or its queue, may have kept a command to take from its crane. The command lasted for `times`.
+    pub(crate) fn hinders_take(&self, times: Range<Nanos>) -> bool {
+        self.faults.iter().filter(|fault| !fault.action.is_take()).any(|fault| {
+            let since = times.start.saturating_sub(self.drain_time(fault) + time::SECOND / 2);
+            self.active_times(fault).overlaps(since..times.end)
+        })
     }
 
     /// The faults that act on one hop, and fire.

@@ -10,6 +10,8 @@ use crate::time;
 
 /// Promise 6. It applies to every outage, whatever caused it.
 const RESUME_MS: f64 = 500.0;
+/// A command to take a crane may meet an outage, and then take this long to fail and be given again. The run must show the rest.
+const FAILED_TAKE_S: f64 = 3.0;
 /// Promise 4. A stream of high priority keeps it beside any others, if it keeps it alone.
 const ON_TIME: f64 = 0.999;
 /// The time after the last fault in which a stream may be worse than usual. A relay that returns
@@ -24,12 +26,11 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
         Some(scenario.active_times(fault).iter().next_back()?.end + scenario.drain_time(fault))
     });
     let drain_ms = time::as_millis(drained.max().unwrap_or(0).saturating_sub(scenario.healed_at()));
-    let retry_ms = time::as_millis(scenario.take_delay());
     let demands = |traffic: &TrafficKeys, deadline_ms: f64| {
         let silence_ms = traffic.off_s.unwrap_or(0.0) * 1e3;
         AlsoExpect {
-            stall_ms: Some(RESUME_MS + retry_ms),
-            heal_ms: Some((drain_ms + retry_ms + HEAL_MS + 2.0 * deadline_ms + silence_ms).ceil()),
+            stall_ms: Some(RESUME_MS),
+            heal_ms: Some((drain_ms + HEAL_MS + 2.0 * deadline_ms + silence_ms).ceil()),
             healed_on_time: is_busy(traffic).then_some(0.5),
             ..AlsoExpect::default()
         }
@@ -47,7 +48,7 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
         demands(traffic, scenario.deadline_ms);
     scenario.expect = Expect {
         stall_ms,
-        resume_ms: (is_busy(traffic) && only_ends_fail(scenario)).then_some(RESUME_MS + retry_ms),
+        resume_ms: (is_busy(traffic) && only_ends_fail(scenario)).then_some(RESUME_MS),
         heal_ms,
         healed_on_time,
         recovers_fully: !scenario.faults.is_empty(),
@@ -56,6 +57,9 @@ pub(super) fn set_demands(scenario: &mut Scenario, least_seconds: f64) {
     };
     let recovered = scenario.also_tables().map(|also| scenario.also_recovered_at(also));
     let seconds = time::as_seconds(recovered.fold(scenario.recovered_at(), u64::max)) + HEALED_S;
+    let take_may_fail =
+        scenario.faults.len() > 1 && scenario.faults.iter().any(|fault| fault.action.is_take());
+    let seconds = seconds + if take_may_fail { FAILED_TAKE_S } else { 0.0 };
     scenario.seconds = round(seconds.max(least_seconds));
     keep_clock_claims_true(scenario);
 }

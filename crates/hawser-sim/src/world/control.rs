@@ -183,6 +183,16 @@ impl World {
         }
     }
 
+    /// Tells the checkers if a fault has just made this console's command to take fail.
+    pub(super) fn note_failed_take(&mut self, end: usize) {
+        let Some(times) = self.ends[end].failed_take.take() else { return };
+        if self.scenario.hinders_take(times.start - self.now.origin..self.now.elapsed()) {
+            for &stream in &self.connections[self.ends[end].connection].streams {
+                self.streams[stream].checker.take_repeated(self.now.elapsed());
+            }
+        }
+    }
+
     /// Tells the checkers that consoles will hand the cranes over. They then leave it to the test to judge
     /// whether there was a reason for each hand-over.
     pub fn expect_handovers(&mut self) {

@@ -1,5 +1,7 @@
 //! The host at one end of a connection.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 use hawser_proto::{
     Connection, ConnectionConfig, ConnectionEvent, Delivery, DropReason, Epoch, Event,
@@ -33,6 +35,9 @@ pub struct EndHost {
     pub config: ConnectionConfig,
     /// It is a console whose operator gives the command to take the crane, again and again until that succeeds.
     pub(super) is_to_take: bool,
+    /// When the present command was given, and the times of one that has just failed.
+    take_at: Nanos,
+    pub(super) failed_take: Option<Range<Nanos>>,
     /// The main stream, and then the `also` streams. The process adds them all when it starts.
     pub(super) streams: Vec<StreamEnd>,
 }
@@ -130,6 +135,8 @@ impl EndHost {
             place: 0,
             thread: None,
             is_to_take: false,
+            take_at: 0,
+            failed_take: None,
             config,
             streams: streams.map(|stream| StreamEnd::new(scenario, stream, end)).collect(),
         }
@@ -250,15 +257,19 @@ impl EndHost {
         mut send: impl FnMut(&Outbox),
         mut handle: impl FnMut(Option<Subject>, Event<'_>),
     ) -> Nanos {
-        let now = self.host.clock.read(now);
+        let (true_time, now) = (now, self.host.clock.read(now));
         let Some(process) = self.host.running() else { return NEVER };
         let connection = process.connection();
         if self.is_to_take {
-            self.is_to_take = connection.poll_outcome() != Some(Ok(()));
+            match connection.poll_outcome() {
+                Some(Ok(())) => self.is_to_take = false,
+                Some(Err(_)) => self.failed_take = Some(self.take_at..true_time),
+                None => {}
+            }
         }
-        if self.is_to_take {
-            // It is refused while the last one is in progress.
-            _ = connection.take(now);
+        // It is refused while the last one is in progress.
+        if self.is_to_take && connection.take(now).is_ok() {
+            self.take_at = true_time;
         }
         let (streams, send, handle) = (&mut self.streams[..], &mut send, &mut handle);
         process.endpoint.begin_turn(now);

@@ -328,6 +328,7 @@ impl World {
             wakeup = now.at + SPIN;
         }
         self.wakeups.set(end, wakeup);
+        self.note_failed_take(end);
     }
 
     /// A stream's application sends all that is due now, as one batch.
