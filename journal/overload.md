@@ -85,6 +85,17 @@ On virtual machines with eight cores that were 60% busy, ends paused streams whi
 A thread that shares its core for 70 ms sees its wait grow twice in a row, just as in an overload. But that ends by itself, and the pause costs far more than the wait.
 The growth now counts only if the thread ran for three quarters of the interval, by its own processor time. In the test of it, three such moments cost a sender's 24 cranes about 1,200 messages, where they had cost about 10,700. A lasting want of a core still pauses streams, after 200 ms.
 
+## The start of an overload, with uploads
+Twelve cranes with an upload each are about twice a simulated receiver's capacity. In the first half second some losses were reported late. A few connections were deferred with a long queue, and their marks waited
+behind data that was already too old. Over 24 runs of 1.5 s:
+
+| rule, each added to the last | video missed in a run | runs with a late report |
+| --- | --- | --- |
+| before | 5,400 | 4 |
+| on a full thread, a deferred connection sheds data that has waited 50 ms | 5,900 | 1 |
+| low priority is paused after two intervals of growth, and not three | 4,200 | 0 |
+| the first step pauses all of low priority | 3,300 | 0 |
+
 ## What is left
 - All streams miss messages for the first few tenths of a second of an overload.
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.

@@ -129,7 +129,9 @@ impl Endpoint {
             return false;
         }
         let Slot { connection, load, .. } = &self.slots[handle.0];
+        // On a full thread a deferred connection catches up slowly, and its marks wait behind its data.
         let sheds = self.load.behind_for >= SHED_FROM
+            || (self.overload.is_full() && self.fair_queue.is_deferred(handle))
             || (load.is_starved() && connection.has_paused(Priority::Low));
         self.drops.overflowed += u64::from(sheds);
         self.meter.shed += u64::from(sheds);

@@ -17,6 +17,7 @@ use crate::{Priority, Time, TimeDelta};
 /// at a receiver takes about that long to have its effect.
 const FORECAST: TimeDelta = TimeDelta::from_millis(75);
 /// It must have grown for so many intervals. The decoding after a cut of the quickest path raises it for two.
+/// That is enough to pause streams of low priority.
 const GROWS_FOR: u32 = 3;
 /// A shorter wait costs fewer messages than a pause would. The limit is [`MAX_WAIT`] instead if streams are paused
 /// already, and [`SLOW_WAIT`] if some that run have low priority.
@@ -139,7 +140,7 @@ impl Endpoint {
         let forecast = wait + FORECAST.scaled(growth) - FORECAST.scaled(-growth);
         let stays_behind = (behind_for >= PAUSE_AFTER && (forecast > MAX_WAIT || unread > 0.0))
             || (has_low && slow_for >= PAUSE_AFTER);
-        let keeps_growing = growing_for >= GROWS_FOR && forecast > limit;
+        let keeps_growing = growing_for >= GROWS_FOR - u32::from(has_low) && forecast > limit;
         let is_behind =
             (keeps_growing || stays_behind) && self.total_rate(&running) >= MIN_FULL_RATE;
         self.overload.is_full |= is_behind;
@@ -149,13 +150,17 @@ impl Endpoint {
         if may_pause && !late.is_empty() {
             let excess = growth.max(unread);
             let share = (excess + CATCH_UP_SHARE * (1.0 - excess)).min(LARGEST_STEP);
-            let rate = share * self.total_rate(late);
+            let mut rate = share * self.total_rate(late);
             self.overload.lower_target();
             // On a full thread, a connection starves because of the others, so priority decides among all.
             let mut candidates = if self.overload.is_full { &running } else { late }.clone();
             // A step is a rough guess. While the wait costs no message, the next step can take the higher priorities.
             if is_behind && has_low && wait <= WAIT_LIMIT {
                 candidates.retain(|class| class.priority == Priority::Low);
+                // At the start, too small a step would let the wait grow until it costs the others messages.
+                if self.overload.paused.is_empty() && candidates.len() < running.len() {
+                    rate = self.total_rate(&candidates);
+                }
             }
             self.pause(&candidates, rate, &running);
         } else if may_pause && self.overload.is_full && busy > MAX_LOAD {
@@ -280,6 +285,10 @@ impl Endpoint {
 impl Overload {
     pub fn remove(&mut self, handle: ConnectionHandle) {
         self.paused.retain(|class| class.handle != handle);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full
     }
 
     fn target(&self) -> f64 {
