@@ -89,3 +89,28 @@ and the oldest got only 62%. What would work is probably to refuse whole streams
 
 Stretching turns from a quarter busy cost too much at light load: `frontier/everyday` had a median of 11.7 to 12.3 ms on real processes, against the
 baseline's 10.4 and a limit of 12, and failed one run in three. Turns now stretch from half busy. The figures above are from before that.
+
+## What stands between version 3 and the skeleton
+
+With trunks, a message costs about 0.58 of what it costs in 0.1.0. The bar is 0.43, and the skeleton has about 0.3. No function of ours takes over 7% of a role. The kernel has a third of a sender, 44% of a receiver
+and most of a relay. The rest is mostly waiting for memory: a thread's 32 cranes keep about 10 MB of symbols, which push the connections' state out of the cache between two packets.
+
+These are all the ways that we could name. Unless noted, each is the median of four pairs of runs of `250-cranes-trunked` with 64 cranes. The two of a pair ran at the same time on a Xeon, on eight cores each, and changed
+places in turn. Equal programs differ by under 1% in that way.
+
+| change | all roles' time | kept |
+| --- | --- | --- |
+| AEGIS-128X2 in place of AES-GCM (e6bd17c); 128X4; 128L | 0.96; 0.98; 0.98 | no: too little for a less proven cipher in a crane |
+| Profile-guided optimisation | 0.96 | no: the build would need a run of the lab and a matching LLVM |
+| Turns that stretch from a quarter busy, and not from half | 0.94 | no: the median delay rises by 0.9 ms more, past the 1.5 ms allowed |
+| No check of a repair's tag, and no first decryption of a source | 0.97 | no: it is unsafe, and only shows the most that fewer passes could gain |
+| One scratch buffer for each thread in place of two for each stream, and no zeroing of a new symbol | 1.00 | no |
+| No reading of the clock for each packet | 1.00 | no |
+| Jumbo frames on the trunk (on an EPYC) | 0.98 | a setting |
+| A connected socket at the gateway; fat LTO; prefetching (on an EPYC) | 1.00 | no |
+| Huge pages (on an EPYC) | 0.87 to 0.96 | no: stalls of 20 to 100 ms |
+
+The first four together would give about 0.49. **A wrong guess:** the profile gave AES-GCM 15% of a sender, and we expected AEGIS to save two thirds of that. It saved a third, since much of that time is the first read of the bytes.
+
+We did not build `io_uring`, `AF_XDP` or shared memory. The review measured no gain from the first, and none from the second unless the cranes send. The bar is for UDP gateways.
+What would help is fewer datagrams, since most of the cost follows their number. `--policy lean` does that while all paths are up.

@@ -40,7 +40,16 @@ unless it has a message to send, or a missing packet is within 12 ms of its dead
 **A wrong guess:** we thought that only a missing packet could be urgent. With a deadline of 10 ms on a path of 8 ms, every packet is, and over half were lost to the sleep. A stream whose last message had under 4 ms to spare now
 keeps the turns short.
 
-Turns of 2 ms saved 8% of all roles' time, and added 3 ms to the median delay, where 1.5 ms is allowed.
+Turns of 2 ms for all roles saved 8% of their time, and added 3 ms to the median delay, where 1.5 ms is allowed. For one crane alone they are worth more. Three pairs of runs beside 0.1.0, on a Xeon:
+
+| turns with time to spare | the receiver's time, of 0.1.0's | median delay over 0.1.0's |
+| --- | --- | --- |
+| 1 ms | 0.64 | 0.45 ms |
+| 1.5 ms | 0.61 | 0.8 ms |
+| 2 ms | 0.45 | 1.1 ms |
+
+The gain is about 1% of a core, which is not worth another millisecond for a command. So the turn is 2 ms only for a nearly idle thread that has no stream to send and receives none of high priority, such as
+one that only receives video. **A crane that also takes commands stays at 0.64.** A lone sender takes 1.2 times what it took in 0.1.0; we did not find one cause for that.
 
 ## GRO at a gateway's ingress
 

@@ -281,7 +281,9 @@ fn a_thread_takes_the_time_that_its_work_costs() {
     let extra_ns = slow.diagnostics.thread_busy_ns.abs_diff(quick.diagnostics.thread_busy_ns);
     assert!((extra_ns as f64 / (2_000.0 * 400e3) - 1.0).abs() < 0.02, "{quick}{slow}");
     let preempted = play("preempted = { for_ms = 20, every_ms = 100 }").report;
-    assert!((quick.report.p99_ms + 18.0..quick.report.p99_ms + 21.0).contains(&preempted.p99_ms));
+    // Even a quick thread lets packets gather, so compare with an end that has no thread.
+    let instant = hawser_sim::run(&Scenario { seconds: 2.0, ..common::one_path("", "") }).report;
+    assert!((instant.p99_ms + 18.0..instant.p99_ms + 21.0).contains(&preempted.p99_ms));
     // Half of the messages would fill the thread.
     let full = play("message_us = 2000").report;
     assert!(full.breaches == 0 && full.on_time < 0.55, "{full}");

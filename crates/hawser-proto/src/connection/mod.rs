@@ -295,6 +295,11 @@ impl Connection {
         self.receivers.is_tight()
     }
 
+    /// Whether it has a stream to send, or receives one of high priority.
+    pub(crate) fn sends_or_has_high_priority(&self) -> bool {
+        !self.senders.is_empty() || self.receivers.has_high_priority()
+    }
+
     /// All the work that it has counted.
     pub(crate) fn work(&self) -> Work {
         self.budgets.total()

@@ -66,9 +66,10 @@ pub struct Endpoint {
     /// When this turn began, and the last reading of the clock.
     turn_began: Time,
     clock: Time,
-    /// See [`has_time_to_spare`](Self::has_time_to_spare).
+    /// See [`spare_time`](Self::spare_time).
     is_urgent: bool,
     tight_until: Time,
+    prompt_until: Time,
     meter: Meter,
     load: Load,
     overload: Overload,

@@ -19,8 +19,14 @@ const NEXT_TURN: TimeDelta = TimeDelta::from_micros(1);
 /// A missing symbol is urgent for this long before its stream stops waiting for it. That time is set by the
 /// next message, which may be a few frames newer.
 const URGENT_WITHIN: TimeDelta = TimeDelta::from_millis(12);
-/// After a message that came only just in time, turns stay short for this long. The next one may need that.
-const TIGHT_FOR: TimeDelta = TimeDelta::from_millis(250);
+/// How long input may gather when nothing is urgent. `journal/wake-ups.md` has the measurements.
+const SPARE_TIME: TimeDelta = TimeDelta::from_millis(1);
+/// The same for a thread that only receives, has no stream of high priority, and is less busy than the second
+/// figure. Most of such a thread's time goes to waking.
+const LONG_SPARE_TIME: TimeDelta = TimeDelta::from_millis(2);
+const LIGHT_LOAD: f64 = 0.15;
+/// A connection's need for short turns is remembered for this long, since its next message may have it too.
+const NEED_LASTS: TimeDelta = TimeDelta::from_millis(250);
 
 impl Endpoint {
     /// Starts a turn, in which each connection that is not deferred has a new slice.
@@ -83,10 +89,16 @@ impl Endpoint {
         self.timers.earliest().into_iter().chain(soon).min()
     }
 
-    /// Whether the last turn had no message to send, and no message or missing symbol is near its deadline.
-    /// The next packets may then gather for longer, and cost fewer wake-ups.
-    pub fn has_time_to_spare(&self) -> bool {
-        !self.is_urgent && self.clock >= self.tight_until
+    /// For how long after the start of the last turn the next packets may gather, which saves wake-ups. It is
+    /// zero if that turn had a message to send, or if a message or a missing symbol is near its deadline.
+    pub fn spare_time(&self) -> TimeDelta {
+        if self.is_urgent || self.clock < self.tight_until {
+            TimeDelta::ZERO
+        } else if self.clock < self.prompt_until || self.load.busy >= LIGHT_LOAD {
+            SPARE_TIME
+        } else {
+            LONG_SPARE_TIME
+        }
     }
 
     /// Whether the last turn has left work waiting. The next one should begin at once.
@@ -121,7 +133,10 @@ impl Endpoint {
         self.is_urgent |=
             connection.next_delivery().is_some_and(|at| at - self.clock < URGENT_WITHIN);
         if connection.is_tight() {
-            self.tight_until = self.clock + TIGHT_FOR;
+            self.tight_until = self.clock + NEED_LASTS;
+        }
+        if connection.sends_or_has_high_priority() {
+            self.prompt_until = self.clock + NEED_LASTS;
         }
         self.timers.set(handle.0, Some(connection.next_wakeup()));
         !connection.has_unfinished_poll()

@@ -25,9 +25,7 @@ use crate::time::{MILLI, Nanos};
 const BATCHES: usize = 8;
 /// A thread that is not behind begins a turn no more often than this.
 const SHORTEST_TURN: Nanos = 250_000;
-/// The same while its endpoint has time to spare.
-const LONGEST_TURN: Nanos = MILLI;
-/// A longer turn makes no timer later than this.
+/// Its endpoint's spare time makes no timer later than this.
 const TIMER_SLACK: Nanos = 500_000;
 /// The cost of a turn with nothing to do.
 const TURN_US: f64 = 2.0;
@@ -228,10 +226,8 @@ impl Thread {
         let timer = self.endpoint.next_wakeup().map_or(NEVER, |at| self.core.clock.when(at));
         let wanted = if self.has_input { 0 } else { timer };
         let rested = self.endpoint.rests_until().map_or(0, |at| self.core.clock.when(at));
-        let spared = match self.endpoint.has_time_to_spare() {
-            true => (self.turn_began + LONGEST_TURN).min(timer.saturating_add(TIMER_SLACK)),
-            false => 0,
-        };
+        let spared = self.turn_began + self.endpoint.spare_time().as_nanos();
+        let spared = spared.min(timer.saturating_add(TIMER_SLACK));
         wanted.max(rested).max(spared).max(self.core.at).max(self.turn_began + SHORTEST_TURN)
     }
 

@@ -30,14 +30,13 @@ const CALLED: u64 = u64::MAX;
 
 /// The event loop of one worker thread.
 pub trait Work: Send + 'static {
-    /// The longest interval between turns under load. This is the most latency that the worker
-    /// adds.
+    /// The longest interval between turns under load. The worker adds no more latency, unless it has
+    /// [spare time](Self::spare_time).
     const LONGEST_TURN: TimeDelta;
 
-    /// Whether the last turn has shown that the next input can wait for [`LONGEST_TURN`](Self::LONGEST_TURN),
-    /// however light the load.
-    fn has_time_to_spare(&self) -> bool {
-        false
+    /// How long the next input can wait however light the load, as far as the last turn has shown.
+    fn spare_time(&self) -> TimeDelta {
+        TimeDelta::ZERO
     }
 
     /// The poller that the thread waits on.
@@ -180,10 +179,7 @@ fn run<W: Work>(mut worker: W, waker: &Waker, commands: &mpsc::Receiver<Command<
         if next_turn != AT_ONCE {
             tempo.worked((done - woke).as_nanos());
         }
-        let turn = match worker.has_time_to_spare() {
-            true => W::LONGEST_TURN,
-            false => TimeDelta::from_nanos(tempo.turn()),
-        };
+        let turn = TimeDelta::from_nanos(tempo.turn()).max(worker.spare_time());
 
         if called {
             waker.clear();

@@ -65,8 +65,8 @@ struct Peers(Vec<Option<Peer>>);
 impl Work for Worker {
     const LONGEST_TURN: TimeDelta = TimeDelta::from_millis(1);
 
-    fn has_time_to_spare(&self) -> bool {
-        self.endpoint.has_time_to_spare()
+    fn spare_time(&self) -> TimeDelta {
+        self.endpoint.spare_time()
     }
 
     fn poller(&mut self) -> &mut Poller {

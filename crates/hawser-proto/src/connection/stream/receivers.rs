@@ -458,6 +458,10 @@ impl Receivers {
         self.receivers.iter().any(|receiver| receiver.is_tight)
     }
 
+    pub fn has_high_priority(&self) -> bool {
+        self.receivers.first().is_some_and(|receiver| receiver.priority == Priority::High)
+    }
+
     pub fn dropped_rows(&self) -> u64 {
         self.dropped_rows + self.open().map(RecvStream::dropped_rows).sum::<u64>()
     }

@@ -129,6 +129,10 @@ impl Senders {
         self.senders.iter().position(|sender| sender.stats.stream == stream)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.senders.is_empty()
+    }
+
     pub fn contains(&self, stream: StreamId) -> bool {
         self.position(stream).is_some()
     }
