@@ -16,7 +16,7 @@ use crate::replay::LossCounters;
 use crate::wire::FIRST_NUMBER;
 use crate::wire::control::Control;
 use crate::wire::report::{MAX_ARRIVALS, PathReport, Report};
-use crate::{Rate, TICK, Time, TimeDelta};
+use crate::{LINK_DOWN_AFTER, Rate, TICK, Time, TimeDelta};
 
 /// The time between reports on a path that has fast reports. See [`Estimator::set_fast_reports`].
 pub const FAST_REPORT_INTERVAL: TimeDelta = TimeDelta::from_millis(3);
@@ -218,6 +218,11 @@ impl Estimator {
             self.loss.update(now, path);
         }
         feedback
+    }
+
+    /// Whether one of the last few reports covered a source or a repair.
+    pub fn has_recent_data(&self, now: Time) -> bool {
+        now - self.lost_data.1 <= LINK_DOWN_AFTER
     }
 
     /// Why the path cannot be relied on now to deliver within `max_delay`, or `None` if it can.
