@@ -21,6 +21,10 @@ Findings 1, 2, 3, 5, 11 and 14, the delay step and two suspicions are fixed, eac
 - `bulk-locks-out-commands`, `jitter-then-burst`, `mtu-of-a-bad-path` and `slow-log-breaks-fibre-cut` pass unchanged, in `hawser-sim/tests/reported`.
 - `busy-host`, `slow-catch-up` and `after-a-spike` pass: 0.007, 0.044 and 0.006% missed.
 - 2,000 days of `port-days.py` from seed 500,000: 0.00085 ± 0.00010% missed, against 0.0010% for 0.1.0, at the same wire ratio.
+- The video's burst no longer delays more urgent streams: commands with a deadline of 13 ms missed 1.9% beside it, and now none. A transfer with a long deadline, or a rare log, no longer costs the video its 99.9%.
+- 200 days from seed 410,000,000, with those rules: 0.0004 ± 0.0001% missed at a wire ratio of 2.95, against 0.0007 ± 0.0003% and 3.13 at a8cb20f.
+- Left: a queue of 3 ms on a link of 23 to 92 Mbit/s drops the ends of a session's first few bursts, until the reports have shown it.
+- Left: with 15 ms of jitter, commands beside the video cost it 0.1 to 0.2%, because the queue in front of them is kept short.
 - Left: a path that drops one stream stays `Active` and raises no alarm. An urgent stream keeps its promise there, but a slow stream of normal
   priority is not repeated.
 - Left: a stream with a shorter deadline and no lower priority still shortens the queue for the video, even when it is nearly silent.
@@ -53,9 +57,8 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 - The tests play `congestion/` and `crane/`. `crates/hawser-sim/tests/known-failures.txt` lists what fails, and the two excuses for late loss reports.
 - A second reader found the [halved limit](swarm.md#a-limit-that-was-halved) sound: the old one was impossible.
 - The swarm draws [unlike streams](swarm.md#unlike-streams). Its new demand fails 15 of 1,000 runs at e54722b.
-- **The bar is not met.** [200,000 fresh runs](swarm.md#200000-runs-with-unlike-streams) at c12671f have no safety breach, but 49 fail the new demand. In 19 of them an upload
-  fills a queue that it has had no report of. Other failures: 22 with more misses after healing, 14 stalls, 5 and 4 that heal too slowly or too poorly, and 1 late loss report.
-- 15,000 more runs at 8478ddb had no breach, and one failure of the new demand. No later commit has had a large swarm.
+- **The bar is not yet shown.** [395,000 fresh runs](swarm.md#the-last-causes) at about 0c9b741 had no safety breach, and 8 failed the new demand. At c12671f it was 49 of 200,000. Those 8 pass now.
+- **The release's million clean runs are not in reach:** about one run in 8,000 [fails in another way](swarm.md#what-is-left).
 - Left: no demand catches a bug that strikes a stream alone after a silence (finding 2).
 
 ### A second reader's verdicts on changed tests

@@ -394,3 +394,32 @@ Packets that leave back to back tell it that. If they arrive at twice the rate t
   while the other cranes are silent, and `video-fits-overload` missed 0.24% in place of 0.12. With 1.5 ms it still did.
 - A token bucket passes a short train at any speed, so it gives a false proof. That costs one overshoot, and a queue at the same rate is then never dismissed again. The link model has no token bucket, so this has only a unit test.
 - Rejected without building: trying the old rate once after every congestion. A link that has really shrunk would pay an overshoot each time.
+
+## The last causes
+Each batch had fresh seeds, and was stopped after a set time, so its size is counted to the nearest thousand on each machine. A few very long runs were still unfinished then. None had a safety breach.
+
+| code | first seed | runs | the new demand | all failures |
+| --- | --- | --- | --- | --- |
+| fa15c53's rules, and a first form of the bounded burst | 400,000,000 | not counted; under 200,000 | 6 | 45, of which 27 were that form's own bug |
+| about 6c1d03a | 401,000,000 | 155,000 | 3 | 23 |
+| about 0c9b741 | 402,000,000 | 395,000 | 8 | 57 |
+
+[Urgency](urgency.md#bursts-and-the-last-failures-of-the-swarm) has the rules with which all those seeds pass the new demand. We did not trace each. These others are fixed too:
+
+| file | cause | fix |
+| --- | --- | --- |
+| `relay-leads-to-a-refused-receiver` | The sender heard its receiver through one relay, and sent through another, where a rival was. It took 2 s to blame two relays in turn | A relay that brings a refused Response becomes the last choice at once |
+| `silent-stream-keeps-a-path-lossy` | A path's short-term loss was forgotten only once it was down for every deadline. With only control packets, it took 1.4 s to fade | It is also forgotten if the path is down for some deadline and carries no data |
+| `path-with-no-slack-is-left` | Low priority left the only working path to a stream for which that path was late | It leaves only a path that has slack |
+
+### What is left
+About one run in 8,000 still fails in another way. The 49 of the last batch were sorted by their shrunk files. We traced about ten.
+
+| runs | failure | what we know | seeds |
+| --- | --- | --- | --- |
+| 17 | A loss is reported late | In the batch before, 8 of 11 had the same cause. The good path fails, and the other is a radio with a third to an eighth of its configured rate. Our own data waits there in front of the marks. At about 0.12 Mbit/s the control packets alone fill it | 401358191, 401450575, 401311797 |
+| 17 | A stall | About half have a rival, often with a second restart. Three are fixed above. In one, the capacity regrows too slowly after a fault | 402365081, 402766112, 402615976 |
+| 15 | More misses after healing | In the one that we traced, the repair limit regrows by 3% a second. Small packets make no trains that could end it | 402210009, 402605976 |
+
+**Tried for the late reports, and removed** (d78746c). A path beside a quicker one started with a window of a ninth of its rate, and the window could fall below the least rate. That halved the
+first queue, but mended only 3 of 11 seeds and broke one. The others fill the queue at the failover itself, where a small window would cost every real cut its messages.

@@ -35,7 +35,8 @@ Two kinds of delay now leave the limits alone.
 
 - **A step**: a queue that appears within one interval and does not grow. A busy host causes that. It counts as congestion after 400 ms, when a
   full drain is due anyway. A patience of 150 ms gave 0.063 in `jitter-spells`, and 250 or 400 ms gave 0.046, with the other files unchanged.
-- **A queue with almost none of our bytes in it**, while we use under half of the capacity. A keep-alive that meets jitter is such a queue.
+- **A queue with almost none of our bytes in it**, while we use under half of the capacity. A keep-alive that meets jitter is such a queue. The rule was
+  later removed, and came back in a smaller form (see `jitter-on-a-path-with-no-data` below).
   We first thought of demanding more samples, but jitter of 15 ms passes seven single samples in a row about once in 200 intervals.
 
 | file | e54722b | now |
@@ -135,3 +136,21 @@ The swarm's other failures of the new demand each had a cause of their own. Each
 | `budget-leaves-an-urgent-stream-bare` | A stream just too large to be repeated had no redundancy within its `budget` | An urgent stream may always use 30% of its best path |
 | `upload-queues-in-a-short-slack` | A queue of under 3 ms was ignored, where the slack was 7 ms. And the limit grew during a silence, so each new upload overshot | Lower effort gives way at a quarter of the slack, starts at 72% of the rate, and grows only while it is used |
 | `path-left-to-a-stream-that-cannot-use-it` | A path that is too long for the commands has no slack, so every packet seemed to block them | A path is left only to a stream that can use it |
+| `urgent-stream-of-an-eighth-of-its-path`, `lossy-path-counts-as-cover` | A stream just too large to be repeated got only the planned repairs, and those waited for a proven rate. Five of the last 8 failing seeds had such a stream, and we traced two | Where no other path covers a lossy one, an urgent stream of up to a quarter of it is repeated. **That costs the other streams up to half of that path** |
+| `jitter-on-a-path-with-no-data` | Jitter on the first control packets was taken for a growing queue, and cut the capacity from 20 to 0.6 Mbit/s | A delay that holds under 400 of our bytes does not start congestion |
+
+## Two findings of a review
+**A long deadline hurt the video.** At a cut, a `lean` transfer with a deadline of 2 s resent its whole window, and its sources went before the video's copies. It now resends only what the last
+Tally does not cover. And a stream's repairs wait only for sources whose deadline is no longer than theirs. We did not measure the two rules apart.
+
+**A rare log counted as an upload.** Any second priority cut the queue that the video may have, and the log starved as lower effort. Streams with under 5% of the traffic now cause neither.
+
+| case, four seeds | before | after |
+| --- | --- | --- |
+| video beside the transfer, one cut | 0.32 to 0.52 | 0 to 0.013 |
+| the same, a cut each second (`found/transfer-resends-its-window`) | 0.54 to 1.28 | 0 |
+| video beside the log, on jittery radios (`found/log-counts-as-an-upload`); alone it misses 0.002 to 0.005 | 0.007 to 0.060 | 0 to 0.020 |
+| the log | 0 to 25 | 0 |
+| video beside commands, with 15 ms of jitter; alone 0.01 to 0.03 | 0.07 to 0.22 | the same |
+
+The last row is the price of the shorter queue in front of the commands.
