@@ -28,6 +28,7 @@ compile_error!("hawser-io needs Linux");
 
 mod arrivals;
 mod clock;
+mod drops;
 mod ecn;
 mod netlink;
 mod poller;

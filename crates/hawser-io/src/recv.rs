@@ -82,30 +82,6 @@ struct Slots {
 // SAFETY: the pointers lead only into the same inbox, and are set afresh before each use.
 unsafe impl Send for Slots {}
 
-/// How much of a socket's kernel drop counter has been reported.
-#[derive(Debug, Default)]
-pub(crate) struct Drops {
-    reported: u32,
-    /// The counter's value before a read. When the socket has been emptied, every datagram that
-    /// arrived before those drops has been read.
-    sampled: Option<u32>,
-    /// The last read left datagrams waiting, so the socket may have been full.
-    backlog: bool,
-}
-
-impl Drops {
-    fn unreported(&self, counter: u32) -> u32 {
-        // The counter wraps, and a datagram may carry an older value than a sample did.
-        counter.wrapping_sub(self.reported).cast_signed().max(0).cast_unsigned()
-    }
-
-    fn report(&mut self, counter: u32) -> u32 {
-        let new = self.unreported(counter);
-        self.reported = self.reported.wrapping_add(new);
-        new
-    }
-}
-
 impl Inbox {
     /// An empty inbox. It reserves 2 MiB, of which it touches only what datagrams fill.
     pub fn new() -> io::Result<Self> {

@@ -12,7 +12,7 @@ use socket2::{Domain, Type};
 
 use crate::arrivals::Arrivals;
 use crate::clock;
-use crate::recv::Drops;
+use crate::drops::Drops;
 use crate::sys::set_option;
 use crate::unreachable::UnreachablePeers;
 

@@ -1,19 +1,21 @@
 //! A child process of the lab: starting, restarting, signalling and measuring it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{self, Child, ChildStdout, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hawser_daemon::log::Line;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::{Signal, kill};
+use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 
 use crate::json_lines;
-use crate::lab::usage::Reading;
+use hawser_sim::time::Nanos;
 
 /// Returns a command that runs `program`, which is `hawser`, and is killed when the calling thread
 /// ends.
@@ -132,4 +134,32 @@ impl Drop for Process {
 /// Parses the log of an endpoint or a relay until it exits. A kill may truncate the last line.
 pub fn log_lines(output: BufReader<ChildStdout>) -> impl Iterator<Item = Line> {
     output.lines().map_while(Result::ok).filter_map(|line| line.parse().ok())
+}
+
+/// One measurement of a process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reading {
+    /// User and system time so far.
+    pub cpu: Nanos,
+    /// Resident memory.
+    pub resident_kib: u64,
+    /// The most that it has been.
+    pub peak_kib: u64,
+    /// The resident memory that is not mapped from a file, as the program's code is.
+    pub private_kib: u64,
+}
+
+impl Reading {
+    /// Asks the kernel. A process that has gone uses nothing.
+    pub fn of(pid: Pid) -> Self {
+        let cpu = clock_getcpuclockid(pid).and_then(|clock| clock.now()).map(Duration::from);
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let kib = |name| {
+            let value = status.lines().find_map(|line| line.strip_prefix(name));
+            value.and_then(|value| value.trim_end_matches("kB").trim().parse().ok()).unwrap_or(0)
+        };
+        let cpu = cpu.unwrap_or_default().as_nanos() as Nanos;
+        let [resident_kib, peak_kib, private_kib] = ["VmRSS:", "VmHWM:", "RssAnon:"].map(kib);
+        Self { cpu, resident_kib, peak_kib, private_kib }
+    }
 }

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use hawser_proto::Policy;
+use hawser_sim::scenario::Options;
 use hawser_sim::scenario::{Overrides, Scenario};
-use hawser_sim::transport::Options;
 
 #[derive(clap::Args)]
 #[group(skip)]

@@ -14,7 +14,6 @@ use hawser::config::{
 use hawser_daemon::log::Line;
 use hawser_proto::{PoolSecret, PrivateKey, Recode, Redundancy, Route, SendConfig, TokenClaims};
 
-use super::emulator::UserStream;
 use super::plan::Plan;
 use super::proxy::Proxy;
 use hawser_sim::scenario::{Direction, End, StreamRef};
@@ -175,4 +174,17 @@ impl ConfigWriter<'_> {
         self.0.scenario.seed_for(name, number).rng().fill(&mut bytes);
         bytes
     }
+}
+
+/// One stream of the user's traffic.
+#[derive(Clone, Debug)]
+pub struct UserStream {
+    /// Its name in the endpoints' logs.
+    pub name: String,
+    /// Forward is from the near hops to the far ones.
+    pub direction: Direction,
+    /// Where its sender takes datagrams in.
+    pub entry: SocketAddr,
+    /// Where its receiver sends them.
+    pub exit: SocketAddr,
 }

@@ -16,6 +16,7 @@ use hawser_daemon::log::{Event, Line};
 use hawser_io::now;
 
 use super::Settings;
+pub use super::config_files::UserStream;
 use super::config_files::{ConfigWriter, Site};
 use super::layout::Layout;
 use super::plan::Plan;
@@ -25,28 +26,13 @@ use super::usage::Job;
 use crate::process::{Process, log_lines};
 use hawser_sim::checker::Verdict;
 use hawser_sim::report::{PathReport, Report};
-use hawser_sim::scenario::{
-    self, Action, DRIVER_TIMEOUT, Direction, End, Hop, Overrides, Scenario,
-};
+use hawser_sim::scenario::{self, Action, DRIVER_TIMEOUT, End, Hop, Overrides, Scenario};
 use hawser_sim::time::{MILLI, Nanos};
 
 /// Interval between checks that the processes are alive.
 const TICK: Nanos = 50 * MILLI;
 /// Capacity of the queue of log lines. When it is full, lines wait in the endpoints.
 const LINES: usize = 64;
-
-/// One stream of the user's traffic.
-#[derive(Clone, Debug)]
-pub struct UserStream {
-    /// Its name in the endpoints' logs.
-    pub name: String,
-    /// Forward is from the near hops to the far ones.
-    pub direction: Direction,
-    /// Where its sender takes datagrams in.
-    pub entry: SocketAddr,
-    /// Where its receiver sends them.
-    pub exit: SocketAddr,
-}
 
 /// An event in emulator mode.
 #[derive(Debug)]

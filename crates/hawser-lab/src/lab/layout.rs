@@ -131,11 +131,6 @@ impl Layout {
     }
 }
 
-/// This port on every address of the host.
-pub fn anywhere(port: u16) -> SocketAddr {
-    (Ipv4Addr::UNSPECIFIED, port).into()
-}
-
 /// The address of the tunnel in front of each of [`Plan::relays`].
 fn relay_tunnels(plan: &Plan, placement: &Placement) -> Result<Vec<SocketAddr>> {
     let hosts = &placement.cluster.hosts;

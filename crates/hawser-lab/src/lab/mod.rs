@@ -27,6 +27,7 @@ mod record;
 mod run_state;
 mod services;
 mod shared_checker;
+mod sockets;
 mod stalls;
 mod summary;
 pub(crate) mod usage;

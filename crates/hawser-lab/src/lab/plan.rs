@@ -7,10 +7,11 @@ use hawser_daemon::adapters::udp::frame;
 use hawser_proto::{ConnectionId, Group};
 use serde::{Deserialize, Serialize};
 
-use super::proxy::MOST_ADDRESSES;
 use hawser_sim::scenario::{Action, Change, End, Hop, Incident, Overrides, Process, Scenario};
 use hawser_sim::time::{self, Nanos};
 
+/// The most relays in a pool, and the most mappings of a hop.
+pub const MOST_ADDRESSES: usize = 1 << 10;
 /// The longest message that fits, with a frame's header, in one UDP datagram.
 const LONGEST_MESSAGE: usize = frame::MAX_DATAGRAM - frame::HEADER_LEN;
 

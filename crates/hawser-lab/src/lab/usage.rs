@@ -1,12 +1,10 @@
 //! The CPU time and memory that the lab's processes use, from the kernel's accounting.
 
-use std::time::Duration;
 use std::{fmt, fs};
 
-use nix::time::clock_getcpuclockid;
-use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
 
+use crate::process::Reading;
 use hawser_sim::scenario::Hop;
 use hawser_sim::time::Nanos;
 
@@ -41,34 +39,6 @@ impl Job {
 impl fmt::Display for Job {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(["sender", "relay", "receiver", "proxy", "load"][*self as usize])
-    }
-}
-
-/// One measurement of a process.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Reading {
-    /// User and system time so far.
-    pub cpu: Nanos,
-    /// Resident memory.
-    pub resident_kib: u64,
-    /// The most that it has been.
-    pub peak_kib: u64,
-    /// The resident memory that is not mapped from a file, as the program's code is.
-    pub private_kib: u64,
-}
-
-impl Reading {
-    /// Asks the kernel. A process that has gone uses nothing.
-    pub fn of(pid: Pid) -> Self {
-        let cpu = clock_getcpuclockid(pid).and_then(|clock| clock.now()).map(Duration::from);
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        let kib = |name| {
-            let value = status.lines().find_map(|line| line.strip_prefix(name));
-            value.and_then(|value| value.trim_end_matches("kB").trim().parse().ok()).unwrap_or(0)
-        };
-        let cpu = cpu.unwrap_or_default().as_nanos() as Nanos;
-        let [resident_kib, peak_kib, private_kib] = ["VmRSS:", "VmHWM:", "RssAnon:"].map(kib);
-        Self { cpu, resident_kib, peak_kib, private_kib }
     }
 }
 

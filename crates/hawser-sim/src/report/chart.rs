@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
 
-use super::page::Escaped;
+use super::text::Escaped;
 use super::{Moment, Report};
 use crate::link::capacity_mbit;
 use crate::scenario::{Fault, Scenario};

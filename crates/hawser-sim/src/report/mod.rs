@@ -4,6 +4,7 @@ mod also;
 mod chart;
 mod page;
 mod promise;
+mod text;
 
 use std::collections::BTreeMap;
 use std::fmt;

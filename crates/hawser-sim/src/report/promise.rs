@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::Report;
-use super::page::Grouped;
+use super::text::Grouped;
 use crate::checker::Offence::{self, *};
 use crate::scenario::{Action, Fault, Hop, Scenario};
 use crate::time::{self, MILLI, Nanos};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Direction, Hop, HopKeys};
+use super::{Direction, End, Hop, HopKeys};
 use crate::time::Nanos;
 
 /// One fault, which may repeat.
@@ -157,32 +157,6 @@ impl CutDirection {
             Self::Forward => direction == Direction::Forward,
             Self::Back => direction == Direction::Back,
         }
-    }
-}
-
-/// Which end of a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum End {
-    /// Where messages come from.
-    Sender,
-    /// Where they go.
-    Receiver,
-}
-
-impl End {
-    /// Both, in the order of `end as usize`.
-    pub const BOTH: [Self; 2] = [Self::Sender, Self::Receiver];
-
-    /// The other end.
-    pub fn other(self) -> Self {
-        Self::BOTH[1 - self as usize]
-    }
-}
-
-impl fmt::Display for End {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(["sender", "receiver"][*self as usize])
     }
 }
 

@@ -4,6 +4,8 @@
 
 mod check;
 mod fault;
+mod hop;
+mod options;
 mod path;
 mod physics;
 mod radio;
@@ -17,10 +19,10 @@ use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::fault::{
-    Action, Change, CutDirection, End, Fault, Incident, OWN_GENERATION, Process,
-};
-pub use self::path::{BurstShape, Direction, Hop, HopKeys, Path};
+pub use self::fault::{Action, Change, CutDirection, Fault, Incident, OWN_GENERATION, Process};
+pub use self::hop::{BurstShape, Direction, End, Hop, HopKeys};
+pub use self::options::Options;
+pub use self::path::Path;
 pub(crate) use self::radio::{BYTES_PER_MBIT_MS, Playback};
 pub use self::radio::{Radio, Stalls, Swing};
 pub use self::schedule::ActiveTimes;
@@ -29,7 +31,6 @@ pub use self::stream::{StreamRef, StreamSpec, TrafficKeys};
 pub use self::thread::{Preempted, ThreadKeys};
 pub use self::trace::TraceFile;
 use crate::time::{self, MILLI, Nanos, SECOND};
-use crate::transport::Options;
 
 /// The longest that a driver waits for every stream to come up, and again for the last losses to be
 /// numbered.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::{Action, Also, Change, End, Fault, Hop, Incident, Process, Scenario};
+use super::{Action, Also, Change, Direction, End, Fault, Hop, Incident, Process, Scenario};
 use crate::time::{self, Nanos};
 
 /// The intervals for which one fault is in force.
@@ -137,6 +137,21 @@ impl Scenario {
             let since = times.start.saturating_sub(self.drain_time(fault) + time::SECOND / 2);
             self.active_times(fault).overlaps(since..times.end)
         })
+    }
+
+    /// The least delay from end to end that a path ever has, degrades included.
+    pub fn least_delay(&self, path: usize, direction: Direction) -> Nanos {
+        Hop::BOTH.into_iter().map(|hop| self.least_hop_delay(path, hop, direction)).sum()
+    }
+
+    /// The same for one of its hops.
+    pub fn least_hop_delay(&self, path: usize, hop: Hop, direction: Direction) -> Nanos {
+        let usual = self.paths[path].hop(hop);
+        let degraded = self.hop_faults(path, hop).filter_map(|fault| match &fault.action {
+            Action::Degrade { set, .. } => Some(usual.degraded(set).delay(direction)),
+            _ => None,
+        });
+        degraded.fold(usual.delay(direction), Nanos::min)
     }
 
     /// The faults that act on one hop, and fire.

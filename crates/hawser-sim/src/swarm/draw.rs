@@ -9,12 +9,12 @@ use hawser_proto::Policy;
 use super::demands::{HEALED_S, is_viable, set_demands};
 use super::dice::{Dice, round};
 use super::faults::draw_faults;
+use super::impairments::{impairments, real_mtu};
 use super::mix::{Mix, is_affordable};
 use super::streams;
-use crate::scenario::{BurstShape, ClockKeys, Direction, Expect, Group, HopKeys};
-use crate::scenario::{Hop, Path, Priority, Radio, Scenario, Stalls, Swing};
+use crate::scenario::{ClockKeys, Direction, Expect, Group, HopKeys};
+use crate::scenario::{Hop, Options, Path, Priority, Radio, Scenario, Stalls, Swing};
 use crate::seed::Seed;
-use crate::transport::Options;
 
 /// The most that each end's clock is off true time, so 200 ppm between them.
 const MOST_DRIFT_PPM: f64 = 100.0;
@@ -164,31 +164,6 @@ fn radio(dice: &mut Dice, path: &Path, streams: usize) -> Radio {
         fifo: dice.chance(0.3),
         ..Radio::default()
     }
-}
-
-/// The MTU of a black hole. IPv4 guarantees 576 bytes.
-pub(super) fn real_mtu(dice: &mut Dice) -> u16 {
-    let any = dice.0.u16(576..1_500);
-    dice.pick(&[576, 1_200, 1_280, 1_400, any])
-}
-
-/// All that may be wrong with a hop but its delay and its rate.
-pub(super) fn impairments(dice: &mut Dice, deadline_ms: f64) -> HopKeys {
-    let mut hop = HopKeys {
-        jitter_ms: dice.maybe(0.4, |dice| dice.scale(0.1, deadline_ms.min(200.0) / 2.0)),
-        loss: dice.maybe(0.55, |dice| dice.scale(0.003, 0.4)),
-        duplicate: dice.maybe(0.15, |dice| dice.scale(0.005, 0.3)),
-        corrupt: dice.maybe(0.15, |dice| dice.scale(0.005, 0.1)),
-        ..HopKeys::default()
-    };
-    hop.reorder = hop.jitter_ms.and(dice.maybe(0.4, |_| true));
-    match dice.0.u8(..3) {
-        0 if hop.loss.is_some() => hop.burst_ms = Some(dice.scale(1.0, 200.0)),
-        1 if hop.loss.is_some() => hop.burst_packets = Some(dice.scale(1.0, 60.0).round()),
-        _ => return hop,
-    }
-    hop.burst_shape = dice.maybe(0.5, |_| BurstShape::Fixed);
-    hop
 }
 
 fn clock(dice: &mut Dice, seconds: f64, synchronised: bool) -> ClockKeys {

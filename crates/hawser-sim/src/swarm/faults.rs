@@ -1,7 +1,7 @@
 //! Draws a random scenario's faults, which overlap freely and all heal.
 
 use super::dice::{Dice, round};
-use super::draw::{impairments, real_mtu};
+use super::impairments::{impairments, real_mtu};
 use crate::adversary::lies;
 use crate::scenario::{
     Action, CutDirection, End, Fault, Hop, HopKeys, OWN_GENERATION, Path, Scenario,

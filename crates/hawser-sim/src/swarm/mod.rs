@@ -5,6 +5,7 @@ mod demands;
 mod dice;
 mod draw;
 mod faults;
+mod impairments;
 mod mix;
 mod networks;
 mod shrink;

@@ -2,13 +2,11 @@
 
 use hawser_proto::{ConnectionEvent, Event};
 
-use super::clock::Clock;
 use super::diagnostics::Diagnostics;
-use super::end::Subject;
+use super::end::{Listener, Subject};
 use super::history::History;
 use super::stream::Stream;
 use super::{Ends, Now};
-use crate::checker::Peer;
 use crate::scenario::Scenario;
 
 /// The parts of a world that an end's events go to.
@@ -18,15 +16,6 @@ pub(super) struct Applications<'a> {
     pub(super) streams: &'a mut [Stream],
     pub(super) history: Option<&'a mut History>,
     pub(super) diagnostics: &'a mut Diagnostics,
-}
-
-/// The host whose application is told an event.
-pub(super) struct Listener {
-    /// Its place in the world, and its connection's.
-    pub(super) end: usize,
-    pub(super) connection: usize,
-    pub(super) peer: Peer,
-    pub(super) clock: Clock,
 }
 
 impl Applications<'_> {

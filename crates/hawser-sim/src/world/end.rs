@@ -9,7 +9,7 @@ use hawser_proto::{
 use hawser_proto::{ConnectionHandle, Driver, Endpoint, Outbox};
 use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
 
-use super::applications::Listener;
+use super::clock::Clock;
 use super::diagnostics::Diagnostics;
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
@@ -80,6 +80,15 @@ pub(super) struct Unsent {
     /// True time.
     pub(super) at: Nanos,
     pub(super) len: usize,
+}
+
+/// The host whose application is told an event.
+pub(super) struct Listener {
+    /// Its place in the world, and its connection's.
+    pub(super) end: usize,
+    pub(super) connection: usize,
+    pub(super) peer: Peer,
+    pub(super) clock: Clock,
 }
 
 /// The stream that an event is about.

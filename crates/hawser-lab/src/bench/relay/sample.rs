@@ -1,11 +1,13 @@
 //! Checks the relay's output for one stream, byte for byte.
 
+use std::sync::LazyLock;
+
+use fastrand::Rng;
 use hawser_codec::{Decoder, Equation, Origins, expand, field};
 use hawser_proto::testing::{FIRST_NUMBER, RelayedPacket};
 
 use super::plan::SYMBOL_LEN;
 use super::report::Checks;
-use super::stream::symbol;
 
 /// A symbol that is still missing this far behind the newest is supplied, as another path would
 /// have by then. Otherwise a relay that adds nothing could not be decoded after the first loss.
@@ -72,6 +74,15 @@ impl Sample {
             self.supplied = number + 1;
         }
     }
+}
+
+/// A stream's symbol: random bytes, from an offset that depends on the stream and the number.
+pub fn symbol(stream: u32, number: u64) -> &'static [u8] {
+    const PLACES: usize = 1 << 16;
+    static NOISE: LazyLock<Vec<u8>> =
+        LazyLock::new(|| (0..PLACES + SYMBOL_LEN).map(|_| fastrand::u8(..)).collect());
+    let place = Rng::with_seed(u64::from(stream) << 40 ^ number).usize(..PLACES);
+    &NOISE[place..][..SYMBOL_LEN]
 }
 
 #[cfg(test)]

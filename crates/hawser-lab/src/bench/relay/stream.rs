@@ -1,15 +1,12 @@
 //! One stream of the load. Its receiver has a trunk of its own, as a crane has. Its sender shares one with
 //! its group, as at a centre.
 
-use std::sync::LazyLock;
-
-use fastrand::Rng;
 use hawser_codec::Encoder;
 use hawser_proto::testing::{FIRST_NUMBER, LoadGenerator};
 use hawser_proto::{ConnectionId, PoolSecret, Rate, Role, TimeDelta, TokenClaims};
 
 use super::plan::{RECODING_RATIO, SYMBOL_LEN, Share, Stage};
-use super::sample::Sample;
+use super::sample::{Sample, symbol};
 use hawser_sim::time::Nanos;
 
 /// High enough that the hop's rate limit never saves the relay any work.
@@ -121,13 +118,4 @@ pub fn generator(
         RECODING_RATIO,
         entropy,
     )
-}
-
-/// A stream's symbol: random bytes, from an offset that depends on the stream and the number.
-pub fn symbol(stream: u32, number: u64) -> &'static [u8] {
-    const PLACES: usize = 1 << 16;
-    static NOISE: LazyLock<Vec<u8>> =
-        LazyLock::new(|| (0..PLACES + SYMBOL_LEN).map(|_| fastrand::u8(..)).collect());
-    let place = Rng::with_seed(u64::from(stream) << 40 ^ number).usize(..PLACES);
-    &NOISE[place..][..SYMBOL_LEN]
 }

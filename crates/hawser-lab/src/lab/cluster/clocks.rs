@@ -7,8 +7,8 @@ use hawser_io::{Options, Socket, now, wall_offset};
 
 use super::placement::{Placement, Role};
 use super::probe::{Peer, Prober, Probes};
-use crate::lab::layout::anywhere;
 use crate::lab::plan::Plan;
+use crate::lab::sockets::anywhere;
 use hawser_sim::scenario::StreamRef;
 use hawser_sim::time::{Nanos, SECOND};
 

@@ -37,7 +37,7 @@ impl Peer {
     /// A peer whose clock is known exactly.
     #[cfg(test)]
     pub fn ahead_by(ahead: i64) -> Self {
-        Self { ahead: ahead.into(), ..Self::new(crate::lab::layout::anywhere(0)) }
+        Self { ahead: ahead.into(), ..Self::new(crate::lab::sockets::anywhere(0)) }
     }
 
     /// How far the scenario's time on the peer is ahead of that on this host.

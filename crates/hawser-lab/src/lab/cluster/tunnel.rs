@@ -15,8 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bundle::{Header, Item};
 use super::probe::DRIFT;
-use crate::lab::layout::anywhere;
-use crate::lab::proxy::{BUFFER, MOST_READS};
+use crate::lab::sockets::{BUFFER, MOST_READS, anywhere};
 use crate::lab::stalls::{Stalls, seconds_struck};
 use hawser_sim::histogram::Histogram;
 use hawser_sim::time::{MILLI, Nanos};

@@ -12,8 +12,8 @@ use hawser_sim::link::{Bottlenecks, Link, LinkId};
 use hawser_sim::scenario::{Direction, Hop, Scenario};
 use hawser_sim::time::Nanos;
 
-/// The most relays in a pool, and the most mappings of a hop.
-pub const MOST_ADDRESSES: usize = 1 << 10;
+use crate::lab::plan::MOST_ADDRESSES;
+
 /// A relay has carried a stream if it had this share of the hop's bytes. A spare has far less.
 const USED_SHARE: f64 = 0.02;
 

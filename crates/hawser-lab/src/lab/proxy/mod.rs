@@ -22,8 +22,7 @@ use hawser_io::{Inbox, Poller, Tempo, now};
 use serde::{Deserialize, Serialize};
 
 use self::hop::EmulatedHop;
-pub use self::hop::MOST_ADDRESSES;
-pub use self::port::{Aliases, BUFFER, MOST_READS};
+pub use self::port::Aliases;
 use self::relay_side::RelaySide;
 use self::router::{MOST_HOPS, Router};
 use self::stats::Meter;

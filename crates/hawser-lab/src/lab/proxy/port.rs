@@ -11,14 +11,9 @@ use hawser_io::{Datagram, Inbox, Options, Socket};
 use serde::{Deserialize, Serialize};
 
 use super::stats::Meter;
-use crate::lab::layout::anywhere;
+use crate::lab::sockets::{BUFFER, MOST_READS, anywhere};
 use crate::lab::usage::Job;
 use hawser_sim::time::Nanos;
-
-/// The receive buffer. It holds a busy shared hop's traffic through a stall of over 50 ms.
-pub const BUFFER: usize = 64 << 20;
-/// The most batches that one turn reads from a socket, so that an overloaded thread still sends.
-pub const MOST_READS: usize = 32;
 
 /// A range of aliases, by its first address.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

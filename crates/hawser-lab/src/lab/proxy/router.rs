@@ -10,11 +10,12 @@ use std::net::{Ipv4Addr, SocketAddr};
 use anyhow::Result;
 use hawser_io::Inbox;
 
-use super::hop::{EmulatedHop, MOST_ADDRESSES, Route};
+use super::hop::{EmulatedHop, Route};
 use super::port::{Aliases, Departure, Port};
 use super::stats::{Meter, ProxyStats};
 use super::{Carrier, Hops, SLOT, Setup};
 use crate::lab::cluster::tunnel::Tunnel;
+use crate::lab::plan::MOST_ADDRESSES;
 use crate::lab::usage::Job;
 use hawser_sim::histogram::slot;
 use hawser_sim::scenario::Hop;
