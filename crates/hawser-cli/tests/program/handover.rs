@@ -387,7 +387,9 @@ fn an_old_console_gets_nothing_when_the_controller_is_removed_from_the_list() {
         }
         north.signal(Signal::CONT);
         assert_eq!(next_named(&north), None);
-        drop(crane);
+        if is_restarted {
+            assert_eq!(next_named(&crane), None);
+        }
     }
 }
 
@@ -410,6 +412,19 @@ fn a_reload_that_restarts_the_connection_undoes_no_release() {
     drop((north, south));
     reload(&crane, "crane.toml");
     assert_eq!(next_named(&fixture.start("endpoint north.toml")), None);
+}
+
+#[test]
+fn a_release_that_a_reload_interrupts_is_said_to_be_unconfirmed() {
+    let (fixture, [crane, north, _south]) = start_guides(&["takeover_after"]);
+    drop(crane);
+    let release = format!("release crane-17 --pid {}", north.pid());
+    thread::scope(|scope| {
+        scope.spawn(|| fixture.refuses(&release, &["has not confirmed"]));
+        north.wait_for(|event| matches!(event, Event::EpochEnded { .. }));
+        fixture.edit("north.toml", "id = 17", "id = 17\nkeep_alive = '200ms'");
+        north.reload().unwrap();
+    });
 }
 
 #[test]

@@ -59,6 +59,10 @@ impl Connection {
     pub fn restore_control_state(&mut self, control: ControlState) {
         if let Handshake::Responder(responder) = &mut self.handshake {
             responder.arbiter = Arbiter::restored(control);
+            // A controller is named when its session starts.
+            if control.controller.is_none() {
+                self.report_controller(None);
+            }
         }
     }
 

@@ -126,6 +126,8 @@ impl Handovers {
     /// Call it when the connection is removed.
     pub fn remember(&self, connection: &Connection, key: Key, memories: &mut Memories) {
         if !self.keys.is_empty() {
+            // The command may have had its effect, and a release may still have it.
+            self.waiting.iter().for_each(|reply| _ = reply.send(Err(HandoverError::NoAnswer)));
             let (control, has_released) = (connection.control_state(), connection.is_releasing());
             memories
                 .0

@@ -35,14 +35,33 @@ static PORTS: LazyLock<io::Result<PortTable>> = LazyLock::new(PortTable::open);
 
 /// For each port, eight bytes: until when it may be open, on the monotonic clock. The file is in a
 /// directory that is kept in memory, so no call waits for a disk, and it is empty after a boot.
-struct PortTable(File);
+struct PortTable {
+    file: File,
+    /// When the quarantine ends of each port that was in the file at the start, in order.
+    inherited: Vec<Time>,
+}
 
 impl PortTable {
     /// Where no such file can be made, the table lasts only as long as the process.
     fn open() -> io::Result<Self> {
         let directory = env::var_os("RUNTIME_DIRECTORY").map_or("/dev/shm".into(), PathBuf::from);
-        let own = |_| Ok(memfd_create("hawser-ports", MemfdFlags::CLOEXEC)?.into());
-        Self::shared_file(&directory).or_else(own).map(Self)
+        let own = |_| io::Result::Ok(memfd_create("hawser-ports", MemfdFlags::CLOEXEC)?.into());
+        Self::new(Self::shared_file(&directory).or_else(own)?)
+    }
+
+    fn new(file: File) -> io::Result<Self> {
+        let mut bytes = vec![0; 8 << 16];
+        file.read_at(&mut bytes, 0)?;
+        let used =
+            bytes.as_chunks().0.iter().map(|&it| u64::from_ne_bytes(it)).filter(|&it| it > 0);
+        let mut inherited = Vec::from_iter(used.map(|until| Time::from_nanos(until) + QUARANTINE));
+        inherited.sort_unstable();
+        Ok(Self { file, inherited })
+    }
+
+    /// How many ports of earlier processes are still in quarantine.
+    fn inherited_count(&self, now: Time) -> usize {
+        self.inherited.len() - self.inherited.partition_point(|&end| end <= now)
     }
 
     fn shared_file(directory: &Path) -> io::Result<File> {
@@ -59,13 +78,13 @@ impl PortTable {
 
     fn is_free(&self, now: Time, port: u16) -> io::Result<bool> {
         let mut bytes = [0; 8];
-        self.0.read_at(&mut bytes, 8 * u64::from(port))?;
+        self.file.read_at(&mut bytes, 8 * u64::from(port))?;
         let open_until = u64::from_ne_bytes(bytes);
         Ok(open_until == 0 || now - Time::from_nanos(open_until) >= QUARANTINE)
     }
 
     fn set_open_until(&self, port: u16, until: Time) -> io::Result<()> {
-        self.0.write_all_at(&until.as_nanos().to_ne_bytes(), 8 * u64::from(port))
+        self.file.write_all_at(&until.as_nanos().to_ne_bytes(), 8 * u64::from(port))
     }
 }
 
@@ -85,7 +104,11 @@ impl PortShare {
 
     /// Counts one more port, if the entry may have it.
     pub fn acquire(&mut self) -> bool {
-        let is_allowed = self.held + self.all.load(Relaxed) < MOST_HELD;
+        self.acquire_beside(PORTS.as_ref().map_or(0, |ports| ports.inherited_count(now())))
+    }
+
+    fn acquire_beside(&mut self, inherited: usize) -> bool {
+        let is_allowed = self.held + self.all.load(Relaxed) + inherited < MOST_HELD;
         if is_allowed {
             self.held += 1;
             self.all.fetch_add(1, Relaxed);
@@ -163,13 +186,14 @@ mod tests {
         let share = || PortShare { all: &ALL, held: 0, closed: VecDeque::new() };
         let (mut greedy, start) = ([(); 20].map(|()| share()), now());
         for _ in 0..MOST_HELD {
-            greedy.iter_mut().for_each(|share| _ = share.acquire());
+            greedy.iter_mut().for_each(|share| _ = share.acquire_beside(0));
         }
         let mut modest = share();
-        assert!((0..500).all(|_| modest.acquire()));
+        assert!((0..500).all(|_| modest.acquire_beside(0)));
+        assert!(!modest.acquire_beside(1_000) && modest.acquire_beside(0));
         for (now, has_ports) in [(start, false), (start + QUARANTINE, true)] {
             greedy.iter_mut().for_each(|share| share.maintain(now, 256));
-            assert_eq!(greedy[0].acquire(), has_ports);
+            assert_eq!(greedy[0].acquire_beside(0), has_ports);
         }
         drop((greedy, modest));
         assert_eq!(ALL.load(Relaxed), 0);
@@ -180,7 +204,9 @@ mod tests {
     fn no_port_is_used_again_soon_even_after_a_restart() {
         let (directory, mut used) = (tempfile::tempdir().unwrap(), HashSet::new());
         for _ in 0..4 {
-            let table = PortTable(PortTable::shared_file(directory.path()).unwrap());
+            let table = PortTable::new(PortTable::shared_file(directory.path()).unwrap()).unwrap();
+            assert_eq!(table.inherited_count(now()), used.len());
+            assert_eq!(table.inherited_count(now() + QUARANTINE), 0);
             let table = Box::leak(Box::new(table));
             for _ in 0..500 {
                 let (address, options) = (([127, 0, 0, 1], 0).into(), Options::default());
