@@ -83,7 +83,9 @@ Each has a test in `overload.rs` that fails at a8cb20f.
 ## A thread that waits for its core
 On virtual machines with eight cores that were 60% busy, ends paused streams while their threads were under 45% busy: 275 alarms in 30 s, and most of the misses of 400 cranes. The longest stalls were only 8 to 17 ms.
 A thread that shares its core for 70 ms sees its wait grow twice in a row, just as in an overload. But that ends by itself, and the pause costs far more than the wait.
-The growth now counts only if the thread ran for three quarters of the interval, by its own processor time. In the test of it, three such moments cost a sender's 24 cranes about 1,200 messages, where they had cost about 10,700. A lasting want of a core still pauses streams, after 200 ms.
+The wait must now grow for four intervals, unless the thread ran for three quarters of each, by its own processor time. In the test of it, three such moments cost a sender's 24 cranes about 1,200 messages, where they had cost about 10,700.
+
+**A wrong guess:** at first, growth without a core did not count at all, which left only the slow rule of 200 ms. A receiver that lost half of its core for good then reported losses late in 8 of 12 runs. It now does in none.
 
 ## The start of an overload, with uploads
 Twelve cranes with an upload each are about twice a simulated receiver's capacity. In the first half second some losses were reported late. A few connections were deferred with a long queue, and their marks waited

@@ -219,6 +219,16 @@ fn a_receiver_does_not_sleep_through_a_tight_deadline() {
 }
 
 #[test]
+fn a_receiver_that_loses_half_of_its_core_reports_losses_in_time() {
+    let capacity = CAPACITY[End::Receiver as usize];
+    (1..=4).into_par_iter().for_each(|seed| {
+        let scenario =
+            port(End::Receiver, capacity, "", "preempted = { for_ms = 3, every_ms = 6 }");
+        play(&Scenario { seed, seconds: 2.1, ..scenario });
+    });
+}
+
+#[test]
 fn the_last_stream_is_never_paused() {
     let mut scenario = port(End::Sender, 1, "", "");
     scenario.sender_thread.as_mut().unwrap().message_us = 1_000.0;

@@ -22,8 +22,7 @@ pub(super) const SLOW_WAIT: TimeDelta = TimeDelta::from_millis(10);
 pub(super) const WATCH_FROM: TimeDelta = TimeDelta::from_millis(3);
 /// A slower growth of the wait is taken for noise.
 const MIN_GROWTH: f64 = 0.02;
-/// If the thread had a processor for less than this share of an interval, the wait grew because other programs had
-/// its core. That is usually over before a pause would have its effect.
+/// If the thread had a processor for less than this share of an interval, a wait grew because other programs had its core.
 const MIN_RUNNING: f64 = 0.75;
 /// A connection is *starved* once it has been deferred for more intervals than this, without a break.
 const STARVED_AFTER: u32 = 8;
@@ -50,8 +49,10 @@ pub(super) struct Load {
     /// How fast that has grown in the last interval. It is the share of its input that the thread cannot keep
     /// up with, and is negative while it catches up.
     pub growth: f64,
-    /// How many intervals in a row it has grown for want of time, and not of a core. A stall of any length is only one.
+    /// How many intervals in a row it has grown. A stall of any length is only one.
     pub growing_for: u32,
+    /// How many intervals in a row the thread has had its core for most of the time.
+    pub running_for: u32,
     /// How many intervals in a row it has been behind.
     pub behind_for: u32,
     /// The same for being slow.
@@ -174,12 +175,13 @@ impl Endpoint {
         let growth = share(wait) - share(old.wait);
         let ran = ran_before.zip(meter.ran_before).map_or(busy, |(new, old)| new - old);
         let overflowed = if share(busy - spare) >= OVERFLOW_LOAD { meter.overflowed } else { 0 };
-        let is_growing = growth >= MIN_GROWTH && wait > WATCH_FROM && share(ran) >= MIN_RUNNING;
+        let is_growing = growth >= MIN_GROWTH && wait > WATCH_FROM;
         self.load = Load {
             busy: old.busy + weight(interval) * (share(busy - spare) - old.busy),
             wait,
             growth,
             growing_for: count(old.growing_for, is_growing),
+            running_for: count(old.running_for, share(ran) >= MIN_RUNNING),
             behind_for: count(old.behind_for, wait > MAX_WAIT || overflowed > 0),
             slow_for: count(old.slow_for, wait > SLOW_WAIT),
             unread: (overflowed + shed) as f64 / (overflowed + shed + steps).max(1) as f64,

@@ -19,6 +19,8 @@ const FORECAST: TimeDelta = TimeDelta::from_millis(75);
 /// It must have grown for so many intervals. The decoding after a cut of the quickest path raises it for two.
 /// That is enough to pause streams of low priority.
 const GROWS_FOR: u32 = 3;
+/// The same while other programs have the thread's core. That is often over before a pause would have its effect.
+const GROWS_WITHOUT_CORE: u32 = 4;
 /// A shorter wait costs fewer messages than a pause would. The limit is [`MAX_WAIT`] instead if streams are paused
 /// already, and [`SLOW_WAIT`] if some that run have low priority.
 const WAIT_LIMIT: TimeDelta = TimeDelta::from_millis(25);
@@ -95,10 +97,14 @@ impl Endpoint {
     /// apply while there is input left to read, or while the endpoint [is behind](Self::is_behind).
     pub fn rests_until(&self) -> Option<Time> {
         let has_paused = self.overload.is_full && !self.overload.paused.is_empty();
+        has_paused.then(|| self.turn_began + self.within_sockets(OVERLOADED_TURN))
+    }
+
+    /// Shortens a `rest` between two turns, so that no socket overflows in it.
+    pub(super) fn within_sockets(&self, rest: TimeDelta) -> TimeDelta {
         // One of the sockets may get most of the bytes, and they come in bursts.
         let half_full = self.overload.socket_size.map(|it| it as f64 / 2.0 / self.load.byte_rate);
-        let share = half_full.map_or(1.0, |it| (it / OVERLOADED_TURN.as_secs_f64()).min(1.0));
-        has_paused.then(|| self.turn_began + OVERLOADED_TURN.scaled(share))
+        rest.scaled(half_full.map_or(1.0, |it| (it / rest.as_secs_f64()).min(1.0)))
     }
 
     /// About how many connections have no streams paused.
@@ -140,7 +146,10 @@ impl Endpoint {
         let forecast = wait + FORECAST.scaled(growth) - FORECAST.scaled(-growth);
         let stays_behind = (behind_for >= PAUSE_AFTER && (forecast > MAX_WAIT || unread > 0.0))
             || (has_low && slow_for >= PAUSE_AFTER);
-        let keeps_growing = growing_for >= GROWS_FOR - u32::from(has_low) && forecast > limit;
+        let enough = GROWS_FOR - u32::from(has_low);
+        let keeps_growing = forecast > limit
+            && (growing_for.min(self.load.running_for) >= enough
+                || growing_for >= GROWS_WITHOUT_CORE);
         let is_behind =
             (keeps_growing || stays_behind) && self.total_rate(&running) >= MIN_FULL_RATE;
         self.overload.is_full |= is_behind;

@@ -95,9 +95,9 @@ impl Endpoint {
         if self.is_urgent || self.clock < self.tight_until {
             TimeDelta::ZERO
         } else if self.clock < self.prompt_until || self.load.busy >= LIGHT_LOAD {
-            SPARE_TIME
+            self.within_sockets(SPARE_TIME)
         } else {
-            LONG_SPARE_TIME
+            self.within_sockets(LONG_SPARE_TIME)
         }
     }
 
