@@ -6,7 +6,7 @@ such as the Raspberry Pi 4, have no AES instructions.
 **What there is.** `scripts/cargo-arm64` runs any cargo command for ARM64, with `qemu-aarch64` as the runner, and `scripts/package arm64` uses it. It takes rustup's
 target if that is installed. Otherwise it takes Debian's `rustc-web` and builds the standard library from source, which needs `RUSTC_BOOTSTRAP`. Only the second way has been run.
 
-**What has run**, at a8cb20f:
+**What has run**, at dd7f280:
 
 - The package builds in 4 minutes. Its program ran in the emulator, to write the manual pages. It has not been installed on an ARM host.
 - All the tests of `hawser-codec` and `hawser-proto` pass: `scripts/cargo-arm64 test --release -p hawser-codec -p hawser-proto`. They include the specification's test vectors.

@@ -29,14 +29,11 @@ It checks seven properties, and found no fault in the rules.
 
 | consoles | commands | crane restarts | console restarts | silences | Initiations | states |
 | --- | --- | --- | --- | --- | --- | --- |
-| 2 | 1 | 1 | 0 | 1 | 4 | 894,000 |
-| 2 | 2 | 0 | 1 | 0 | 4 | 609,000 |
-| 3 | 2 | 0 | 0 | 0 | 4 | 1,278,000 |
-| 2 | 2 | 1 | 0 | 0 | 5 | 4,427,000 |
-| 2 | 2 | 1 | 1 | 1 | 4 | 32,052,000 |
-| 2 | 1 | 2 | 0 | 1 | 5 | 16,619,000 |
+| 2 | 2 | 1 | 0 | 0 | 5 | 7,290,000 |
+| 2 | 2 | 1 | 1 | 1 | 4 | 52,224,000 |
+| 2 | 1 | 2 | 0 | 1 | 5 | 21,044,000 |
 
-The first three run in CI. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
+CI runs smaller ones, one of them with three consoles. Five bugs are planted in the model's handshake, and each is found within 12,000 states: a seed that outlives a session, a seed that outlives an offer, no second check at the key
 confirmation, a Response that is taken for control, and terms that restart at 0.
 
 The bounds are small, because each more Initiation multiplies the states by about ten. The model has no time, so the timers and generations are checked only in the simulator. It is a model of the handshake, and not that code.
@@ -68,9 +65,11 @@ Opening the streams inside the handshake would save a round trip. It was not bui
 
 | | one crane | 100 cranes at once | over 300 ms |
 | --- | --- | --- | --- |
-| all paths work | 60, 62 ms | 87, 98 ms | 0 |
-| the fibre is cut | 163, 174 ms | 191, 222 ms | 0 |
-| only the microwave is left | 254, 273 ms | 279, 328 ms | 4 of 1,010 |
+| all paths work | 60, 62 ms | 81, 93 ms | 0 |
+| the fibre is cut | 161, 180 ms | 183, 214 ms | 0 |
+| only the microwave is left | 253, 264 ms | 274, 304 ms | 2 of 1,010 |
+
+That is at dd7f280. An earlier run had 4 over the bar, and 328 ms at worst.
 
 ## What five more bytes broke
 
@@ -98,6 +97,16 @@ It played 1,172 faults with no breach. But it proved these by hand. Each was in 
 | With the controller removed from the list, the crane forgot its term, and an old console came back. | It keeps the term, as released. |
 | A console that had restarted refused to `release`, and then drove the crane. | A release always asks the crane. |
 | A reload that restarted the connection forgot a release, at either end. | The worker keeps that state for 10 s after it has removed a peer. |
+| A command that such a reload interrupted said "there is no peer". A crane that started as released did not say so. | The command is reported as unconfirmed, and the crane names no controller. |
+
+It also found these, outside the hand-over:
+
+| fault | change |
+| --- | --- |
+| One crane's clients used up all the ports of two-way UDP at their centre, also across its restarts. | An entry gets another port only while it has fewer than are left. An earlier process's ports count too. |
+| A tunnel's device that was set down lost its routes for good. | A reload restores them. |
+| During a reload, a removed peer could send from the addresses of the peer that took its id. | The tunnel's table names a peer by its key too. |
+| An idle controller is found dead up to one `keep_alive` later. A steady latency is cut to the sender's deadline with no alarm. | None: the guides now say so. |
 
 The model's property about failed commands now applies only to a take. A release that is refused is now an outcome too, and the model had blamed it for an earlier process's take.
 

@@ -252,18 +252,18 @@ Every bar is met. The figures are from just after 6fdd3e2, unless noted. The rea
 | a missing `bind` address is an outage | the path works 0.26 s after it has the address | the same |
 | an end answers from the address that was called | met | the same |
 | the host's faults are named, and nothing flaps | all five, for IPv4; routes also for IPv6 | the same |
-| ARM64 | At a8cb20f the package builds, and the codec's and the protocol's tests pass in an emulator. Without AES instructions a crane needs about 14% of a core in place of 2%, by counted instructions | `scripts/package arm64`, `scripts/cargo-arm64 test` |
+| ARM64 | At dd7f280 the package builds, and the codec's and the protocol's tests pass in an emulator. Without AES instructions a crane needs about 14% of a core in place of 2%, by counted instructions | `scripts/package arm64`, `scripts/cargo-arm64 test` |
 | 4,000 peers of six streams in 1,024 descriptors, on one port | under 100 descriptors | `many_peers.rs` |
 | the sender is told | the numbers that it shed, a refusal, the target rate and the missed share | `connections.rs` |
 | only what an application needs is public | The compiler enforces it: the inner modules need the feature `internals`, and `.ci/run` builds the bindings without it | `hawser/src/lib.rs` |
 | delivery out of order keeps the other promises | each number has the same outcome as in order, on 2,000 random scripts; also through real relays, and fuzzed | `reassembler/tests.rs`, `program/delivery.rs` |
-| a newcomer's program runs at the first try | met in Rust and in C, at da166e0 | |
+| a newcomer's program runs at the first try | met in Rust and in C, and in Python too, at b695ab2 | a reader who had only the guides |
 
-Not done: a real modem or a carrier's NAT; any timing on ARM64. The swarm's streams are all ordered.
+Not done: a real modem or a carrier's NAT; any timing on ARM64. The swarm's streams are all ordered. `many_peers.rs` needs about a third of a core, and times out with less.
 
 ## Issue 15: all of a crane's traffic
 
-Every bar is met, but for a few hand-overs over the microwave alone. The figures are from just after 6fdd3e2. The reasons are in [tunnel](tunnel.md), [handover](handover.md), [target-rate](target-rate.md) and [library](library.md).
+Every bar is met, but for a few hand-overs over the microwave alone. The figures are from dd7f280, unless noted. The reasons are in [tunnel](tunnel.md), [handover](handover.md), [target-rate](target-rate.md) and [library](library.md).
 
 | bar | reached | shown by |
 | --- | --- | --- |
@@ -272,15 +272,18 @@ Every bar is met, but for a few hand-overs over the microwave alone. The figures
 | one device for all cranes; only allowed addresses | 200 of 200 answer, in ten runs at a8cb20f. [Three silent cranes](tunnel.md#measured) in an early run were very probably the test's bridge | `program/tunnel/many.rs` and `mod.rs` |
 | the tunnel through relays and a hand-over | one TCP connection outlives a relay's death and a `take` | `program/tunnel/fleet.rs` |
 | two-way UDP | met, with `dig` and `dnsmasq`, and across a crash | `program/two_way.rs` |
-| steady latency: 2 ms of jitter at p99 | 0.33 ms through real relays, against 32 ms in order. In virtual time 0.17 ms, and 0.9 ms with no `min_delay` | `program/delivery.rs --ignored`, `adversity/steady.rs` |
-| GStreamer: 99% of the frames whole, and the rate comes back | 100, 99.6 and 99.8% with real x264, at 1.3 Mbit/s on two radios of 4. Back at 8 Mbit/s after 9 s. In virtual time 99.7%, and 2 of 100 runs were below 99% | `pipelines.rs --ignored`, `adversity/video.rs` |
+| steady latency: 2 ms of jitter at p99 | 0.55 ms through real relays, against 32 ms in order | `program/delivery.rs --ignored`, `adversity/steady.rs` |
+| GStreamer: 99% of the frames whole, and the rate comes back | 99.6, 99.8 and 99.6% with real x264, at 1.4 to 1.5 Mbit/s on two radios of 4. Back at 8 Mbit/s after 9.7 s twice, and once only after the next shower. In virtual time 99.7%; at 56bed6a, 2 of 100 runs were below 99% | `pipelines.rs --ignored`, `adversity/video.rs` |
 | Python | the wheel is built, its hints are checked, and both examples run, on Python 3.11 | `bindings/python/tests` |
-| hand-over: 300 ms | On real processes at worst 62 ms, 174 ms with the fibre cut, and 273 ms with only the microwave. 100 cranes at once: 98, 222 and **328 ms**, with 4 of 1,000 over the bar in the last case | `program/handover_time.rs --ignored` |
-| promise 7, with a model checker that finds a planted bug | no fault in 53 million states, and five planted bugs are found. Consoles are also in the swarm and the fuzzers | `handover/model.rs`, `adversity/consoles` |
+| hand-over: 300 ms | On real processes at worst 62 ms, 180 ms with the fibre cut, and 264 ms with only the microwave. 100 cranes at once: 93, 214 and **304 ms**, with 2 of 1,000 over the bar in the last case | `program/handover_time.rs --ignored` |
+| promise 7, with a model checker that finds a planted bug | no fault in 80 million states, and five planted bugs are found. Consoles are also in the swarm and the fuzzers | `handover/model.rs`, `adversity/consoles` |
 | a container image and manifests | built, validated and run from their files. No container engine or cluster has run them | `program/container.rs` |
 | the review's stumbles, and its mistakes below A | each is mended, with a test | `program/setup.rs`, `mistakes.rs`, `log.rs` |
 
-- A hand-over takes three round trips, which is 240 ms of the 300 on the microwave. One lost packet at the wrong moment can then cost the bar.
+- An outside check played 1,172 faults with no breach, and proved 14 faults by hand. Twelve are mended, and two limits are now documented: see [its list](handover.md#what-the-second-outside-check-found).
+- A hand-over takes three round trips, which is 240 ms of the 300 on the microwave. One lost packet at the wrong moment can then cost the bar: 1 of 200 in virtual time, at 340 ms.
+- x264 needs 9 to 10 s to come back, and the example's next shower comes after 10. If it misses two such gaps, the GStreamer test times out. That has not been seen on a machine that was not starved.
+- With the fibre cut, a download through the tunnel had 42 to 46 Mbit/s, where it had 52 just after 6fdd3e2. Each is one run, and the cause was not looked for.
 - A reload that changes `consoles` restarts that connection. Drops by TCP's own congestion can raise `deadline_missed` for a tunnel's class.
 - Not measured: the speed of Python and of two-way UDP. Not run: the tunnel's unit under systemd.
 

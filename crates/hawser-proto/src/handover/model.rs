@@ -518,7 +518,7 @@ fn a_crane_that_saves_its_state_is_not_taken_back_after_a_restart() {
 }
 
 #[test]
-#[ignore = "it has 53 million states, and takes minutes"]
+#[ignore = "it has 80 million states, and takes minutes"]
 fn no_order_of_more_events_breaks_a_property() {
     for counts in [[2, 1, 0, 0, 5], [2, 1, 1, 1, 4], [1, 2, 0, 1, 5]] {
         assert_eq!(check(2, budget(counts), None), None);
