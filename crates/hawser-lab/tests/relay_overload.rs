@@ -326,9 +326,10 @@ fn cranes_gain_nothing_by_calling_their_video_urgent() {
 
 #[test]
 fn a_stall_makes_a_relay_refuse_nobody() {
-    // After a long stall the senders add as many repairs as in their first second.
     let mut world =
-        World::new((0.7 * capacities(ONLY_VIDEO)[0].connections) as u16, |_| ONLY_VIDEO);
+        World::new((0.7 * capacities(ONLY_VIDEO)[1].connections) as u16, |_| ONLY_VIDEO);
+    // New senders add more repairs, so they start at half of the rate.
+    world.run(SECOND * 2, BUSY * 2);
     for stall_ms in [5, 20, 40, 300] {
         world.run(SECOND, BUSY);
         world.free_at += TimeDelta::from_millis(stall_ms);

@@ -262,7 +262,7 @@ impl Relay {
 
     /// Tells the connections that it has begun or ceased to refuse, without waiting for their reports.
     fn announce_refusals(&mut self, now: Time, outbox: &mut Outbox) {
-        let Some(has_changed) = self.admission.overload.take_change(now) else { return };
+        let Some(has_changed) = self.admission.overload.take_change() else { return };
         let out = &mut Sending { now, server: &mut self.server, outbox, stats: &mut self.stats };
         for entry in self.entries.values_mut().filter(|entry| has_changed(entry.rank)) {
             entry.send_status_to_all(&self.admission, out);

@@ -25,6 +25,8 @@ const PERIOD: TimeDelta = TimeDelta::from_millis(40);
 /// A batch counts as no more work than this, and the longest of a period as none. So a stall is not taken
 /// for overload.
 const LONGEST_BATCH: TimeDelta = TimeDelta::from_millis(10);
+/// A longer stall loses packets, in the socket or as stale.
+const LOSSY_STALL: TimeDelta = TimeDelta::from_millis(30);
 /// What one step leaves of the share. If it would leave more, the thread is catching up.
 const STEPS: RangeInclusive<f64> = 0.25..=0.97;
 /// What a step for a standing queue leaves at most.
@@ -99,8 +101,11 @@ pub struct Overload {
     /// The share that the connections were last told of, and when it may fall again.
     announced: f64,
     may_fall_at: Time,
-    /// The last step followed drops.
-    has_dropped: bool,
+    /// When it last stalled, or took a step after drops, and whether the connections have yet to be told.
+    dropped_at: Option<Time>,
+    has_news_of_drops: bool,
+    /// How long the last batch had waited.
+    last_wait: TimeDelta,
     /// Present until the thread catches up.
     period: Option<Period>,
     is_late: bool,
@@ -157,7 +162,9 @@ impl Default for Overload {
             settling: (1.0, Time::default()),
             announced: 1.0,
             may_fall_at: Time::default(),
-            has_dropped: false,
+            dropped_at: None,
+            has_news_of_drops: false,
+            last_wait: TimeDelta::ZERO,
             period: None,
             is_late: false,
             load: 0.0,
@@ -190,9 +197,9 @@ impl Overload {
         self.is_late
     }
 
-    /// Whether it has dropped packets of the connections that it carries, and has just taken a step to end that.
+    /// Whether it has dropped packets of the connections that it carries, in a stall or an overload that is over.
     pub fn has_just_dropped(&self, now: Time) -> bool {
-        self.has_dropped && now < self.may_fall_at
+        self.dropped_at.is_some_and(|at| now - at < STOPS_WITHIN)
     }
 
     /// Whether its load is high enough for a send to be worth saving.
@@ -203,6 +210,10 @@ impl Overload {
     /// Call it for each batch.
     pub fn note_batch(&mut self, now: Time, backlog: Backlog) {
         let Backlog { longest_wait, waited, has_more, overflowed } = backlog;
+        // Repairs for what a stall has dropped could fill a thread that has room for everything else.
+        if longest_wait - std::mem::replace(&mut self.last_wait, longest_wait) > LOSSY_STALL {
+            (self.dropped_at, self.has_news_of_drops) = (Some(now), true);
+        }
         let is_slow = longest_wait > STANDING_WAIT;
         let has_lasted =
             self.period.as_ref().is_some_and(|it| it.work - it.longest > STANDING_WAIT);
@@ -241,7 +252,9 @@ impl Overload {
             let least = if self.share > self.urgent_part { self.urgent_part } else { LEAST_SHARE };
             self.share = (self.share * step).max(least);
             self.may_fall_at = now + STOPS_WITHIN;
-            self.has_dropped = period.overflowed + period.inputs[Demand::Stale as usize] > 0;
+            if period.overflowed + period.inputs[Demand::Stale as usize] > 0 {
+                (self.dropped_at, self.has_news_of_drops) = (Some(now), true);
+            }
             (self.settled, self.settling) = (self.share, (self.share, now));
             (self.busy, self.load_since) = (TimeDelta::ZERO, now);
             tracing::debug!(share = self.share, "overloaded");
@@ -257,12 +270,12 @@ impl Overload {
         self.period.iter_mut().for_each(|period| period.urgent += 1);
     }
 
-    /// If the share has changed since the last call, a test for the ranks that this affects.
-    pub fn take_change(&mut self, now: Time) -> Option<impl Fn(Rank) -> bool + use<>> {
+    /// If connections must be told of a change since the last call, a test for their ranks.
+    pub fn take_change(&mut self) -> Option<impl Fn(Rank) -> bool + use<>> {
         let (old, new) = (std::mem::replace(&mut self.announced, self.share), self.share);
-        let (part, tells_all) = (self.urgent_part, self.has_just_dropped(now));
+        let (part, tells_all) = (self.urgent_part, std::mem::take(&mut self.has_news_of_drops));
         let differs = move |rank: Rank| rank.service(old, part) != rank.service(new, part);
-        (old != new).then_some(move |rank| tells_all || differs(rank))
+        (old != new || tells_all).then_some(move |rank| tells_all || differs(rank))
     }
 
     /// Counts the time of a turn, and lets the share grow if there is room.
