@@ -1,11 +1,127 @@
 # The way up to 4,000 cranes
 
-The figures are in [`docs/scale.md`](../docs/scale.md). The whole port has run at full size across machines. It was safe, and it missed the 99.9%.
+The figures are in [`docs/scale.md`](../docs/scale.md). The whole port has run at full size across machines, at 03499c7. It was safe, and it missed the 99.9%.
+
+## Looking for a step that passes
+
+**The problem.** No step had passed at 03499c7, not even 400. A run of 4,000 takes over 200 machines, so we decided to run it again only after 400 had passed. It did not quite, and 4,000 was not run again.
+
+Every run is listed, in order, and none was repeated. A *pair's rate* is the most that one machine sends to one other, on average. Only one run passed.
+
+| cranes, machines, seconds | layout and change | pair's rate, Mbit/s | missed | worst crane | without stalls | median machine: busy, stolen |
+| --- | --- | --- | --- | --- | --- | --- |
+| *a8cb20f with the relay's changes* | | | | | | |
+| 400, 16, 30 | once, groups of 1 | 77 | 1.04% | 18% | 0.035% | 65%, 0.6% |
+| 400, 16, 30 | groups of 5 | 230 | 0.87% | 10% | 0.39% | 53%, 0.4% |
+| 400, 16, 30 | the same, with idle cores kept spinning | 230 | 2.13% | 24% | | 93%, 7.2% |
+| 400, 16, 25 | the same, real-time priority and no spinning | 230 | 3.37% | 18% | 0.014% | 58%, 1.3% |
+| 320, 16, 25 | groups of 2 | 92 | 0.057% | 1.25% | 0.004% | 54%, 0.9% |
+| 320, 16, 25 | the same, real-time priority | 92 | 2.14% | 19% | 0.004% | 53%, 0.8% |
+| 256, 16, 25 | groups of 4 | 185 | 0.030% | 1.10% | 0.003% | 41%, 0.4% |
+| *b695ab2 with the relay's changes* | | | | | | |
+| 400, 20, 60 | groups of 1 | 46 | 1.97% | 33% | 0.022% | 62%, 4.8% |
+| 400, 22, 60 | the same, with every fault | 46 | 0.72% | 11% | 0.017% | 61%, 3.6% |
+| *just before f9bbffd* | | | | | | |
+| 800, 40, 15 | groups of 1 | 46 | 4.18% | 78% | 0 | 63%, 6.8% |
+| 800, 40, 15 | groups of 2 | 92 | 1.16% | 19% | 0.007% | 59%, 7.1% |
+| 800, 40, 15 | groups of 4 | 185 | 0.69% | 11% | 0.003% | 54%, 7.0% |
+| *f9bbffd* | | | | | | |
+| 400, 25, 60 | groups of 2, the best machines | 92 | 0.071% | 0.9995% | 0.010% | 49%, 6.1% |
+| 400, 20, 60 | groups of 4, the best machines | 185 | 0.21% | 1.3% | 0.025% | 53%, 5.3% |
+| 400, 34, 60 | groups of 1 | 46 | 0.046% | 1.02% | 0.009% | 45%, 5.7% |
+| 400, 28, 60 | the same, without the machines that stalled in that | 46 | 0.18% | 4.0% | 0.011% | 50%, 5.2% |
+| 200, 28, 60 | **twice, groups of 1: a pass** | about 60 | 0.062% | 0.37% | 0.014% | 29%, 2.7% |
+| 1,008, 72, 10 | once, to rank the machines | 46 | 0.27% | 6.8% | 0 | 52%, 9.8% |
+| 400, 56, 60 | twice, the best machines for the ends | about 30 | 0.026% | 0.39% | 0.011% | 32%, 4.1% |
+| 1,008, 65, 60 | once, groups of 2, with every fault | 92 | 0.42% | 8.7% | 0.015% | 50%, 8.7% |
+
+- **One cause was Hawser's.** In the first two runs, ends paused streams although their threads were under half busy. They had only waited for a core. Since b74f17f a quick pause needs a full thread,
+  and the runs at f9bbffd raised no `overloaded` alarm.
+- **Stolen time is the largest cause now.** A machine that loses 35 to 45% for some seconds misses up to two thirds of its cranes' messages in them. Such a machine can have shown no stolen time under the bare network's lighter load, and
+  the bad ones change within minutes. The more machines we loaded, the more was stolen, so they probably share physical ones. Choosing among them helps little, and a run of 4,000 has few to spare.
+- **Larger groups cost less and stall the network more.** The test network's tunnels are TCP with BBR. Busy pairs stall for 100 to 190 ms now and then. That fits BBR's probe of the RTT, which allows four segments in flight for 200 ms, but it is not proved.
+- **A stall of the network for over 160 ms fails a run**, even if the shares hold. The checker knows only the emulated paths, so it takes them for working, and demands the loss reports in time. We left it as strict as it was.
+- **Crossing twice is the easier test.** Where a packet crosses once, a crane's three paths share one pair of machines. Where it crosses twice they need not. But a crane takes the same place in each pool whose relays have the same names,
+  so at 03499c7 its three relays were on one machine. `scripts/lab-host` now starts each pool at another host. **A port that puts relays of several paths on one machine must take the same care.**
+- **Two wrong guesses.** Cores that never sleep should be quicker to run a thread, but the machines then had 5 to 7% stolen. Real-time priority for the lab and the transport delayed the network's own tunnels, to a p99 of 65 to 98 ms.
 
 ## The whole port, at 03499c7
 
 The order was: 400 cranes on 20 machines as a rehearsal; then, on 208 others, the bare network, 4,000 cranes, 2,000 with shared pools, and 4,000 with more faults.
 Each ran once. [`lab-bundles.md`](lab-bundles.md) has the earlier rehearsals.
+
+### Results at 03499c7
+
+**Each column is one run**, at 03499c7, and none was repeated.
+
+| cranes | 400 | 4,000 | 2,000, shared pools | 4,000, more faults |
+| --- | --- | --- | --- | --- |
+| each packet crosses the real network | once | once | twice | once |
+| machines | 20 | 200 | 100 for ends, 100 for relays | 202 |
+| verdict | **fail** | **fail** | **fail** | **fail** |
+| breaches of safety | 0 | 0 | 0 | 0 |
+| missed, in all | 0.288% | 1.70% | 1.16% | 1.09% |
+| median crane, worst crane | 0.08%, 4.0% | 0.34%, 63% | 0.40%, 24% | 0.21%, 29% |
+| cranes below 99.9% | 188 | 3,228 | 1,726 | 2,694 |
+| losses reported over 100 ms late | 6,196 | 168,607 | 22,526 | 53,604 |
+| longest gap, ms | 519 | 1,347 | 939 | 1,822 (with the restart) |
+| p50, p99.9, ms | 29.7, 54.1 | 30.4, 56.4 | 31.0, 55.7 | 30.3, 56.3 |
+| wire ratio | 2.97 | 2.92 | 2.96 | 2.93 |
+| missed when a host stalled | 1.76% | 3.80% | 2.91% | 2.33% |
+| missed when only the network did | 0.118% | 0.079% | 0.305% | 0.086% |
+| **missed without the stalled seconds** | 0.0064% | 0.016% | **0.136%** | 0.016% |
+| worst crane without them | 0.17% | 2.0% | 9.8% | 1.1% |
+| the cranes' seconds that this leaves out | 4,964 (21%) | 149,332 (62%) | 72,935 (61%) | 138,703 (58%) |
+| cores: senders, relays, receivers | 12.9, 11.7, 10.9 | 128, 108, 110 | 70, 49, 81 | 132, 110, 109 |
+| cores for each crane | 0.089 | 0.086 | 0.100 | 0.088 |
+| MiB: senders, relays, receivers | 487, 1,509, 555 | 4,847, 14,797, 5,929 | 3,349, 3,980, 4,534 | 5,551, 14,611, 5,681 |
+| relays on each path | 40 | 400 | 100 | 400 |
+| fibre relays, least to most, 1,000 datagrams/s | 4–11 | 3–11 | 10–21 | 4–11 |
+| 5G relays | 12–35 | 11–37 | 33–66 | 8–40 |
+| microwave relays | 10–29 | 8–33 | 23–57 | 9–30 |
+| processor time stolen: median machine, worst | 2.8%, 13% | 5.2%, 49% | 4.2%, 48% | 3.8%, 30% |
+| checker's clock error, ms | 2.0 | 4.0 | 3.5 | 3.0 |
+
+A second is [stalled](../docs/lab.md#tracing-a-miss) for a crane if one of its hosts, or the network between them, stopped for over 10 ms. In each large run, every second was stalled for some crane.
+
+#### Faults at full load
+
+Every run cut the fibre for all cranes at 20 s, and killed a 5G relay from 40 to 50 s. The last column had these as well:
+
+| at | fault | result |
+| --- | --- | --- |
+| 29 s | a machine with one 5G relay was destroyed | no breach. Its processor time is not counted |
+| 35 s | 100 cranes were handed to new senders with a higher generation, on the same machines | the last moved in 310 ms |
+| 45 s | a machine with one microwave relay was paused for 4 s | no breach |
+| 54 s | the senders of one centre of three were killed, and started a second later | the last was back 873 ms after that; 2 s is allowed |
+
+**The 99.9% did not hold for the cranes that kept two paths.** Those 3,963 cranes missed 1.10%. The column's shares leave out 3.5 million messages around the centre's
+restart, as the scenario's rules do. With them, 1.76% missed. The three relay faults were light, since together they took a relay from at most 37 cranes.
+
+A relay with over 1,000 connections was not part of these runs. On one overloaded machine, at 6e78c1c, it carried them all again 2.0 to 2.5 s after its restart, where 1 s is the aim.
+
+#### How it was run
+
+The scenario is [`kestrel-trunked.toml`](../scenarios/scale/kestrel-trunked.toml), for 60 s, in [the lab's two layouts](../docs/lab.md#two-layouts-for-a-port), with
+`--group-size 1 --pps-per-thread 20000`. Each machine for ends held 20 consoles and 20 cranes, with two threads for each role. About 185 Gbit/s crossed the real network in each large run.
+
+- **These runs do not show what trunks save.** With groups of one, a trunk holds one connection. A group of 32 would put 0.9 Gbit/s between one pair of machines, and this network stalls at far less.
+- **The pools are not the scenario's 32.** Where a packet crosses once, each 20 cranes have two relays for each path, on their own machine. Only the run of 2,000 shares its pools.
+- **The machines were virtual**, with 8 cores, and their processors differ by up to a factor of two. Their network runs through tunnels that use the same cores.
+  The lab's own proxies and load took another 276 cores at 4,000.
+- **Six of 208 machines were left out** of the large runs, after the measurement below and before any run. One lost bundles, and five had 31 to 39% of their time stolen.
+  Many others had over 20% stolen, but there were no more spares. None was left out of the run of 400, and no machine's results were left out afterwards.
+
+This is the bare network, with no transport running (`hawser lab bare`). Each machine sent 950 Mbit/s to 15 others, as its cranes would.
+
+| median machine, worst machine | 20 machines, 10 s | 208 machines, 6 s |
+| --- | --- | --- |
+| bundles lost | none | none, 0.12% (on one machine) |
+| delay above the least, p99, ms | 4.4, 13 | 11, 279 |
+| the same, p99.9 | 16, 41 | 27, 328 |
+| processor time stolen | 2%, 18% | 4%, 39% |
+| machines with over 5% stolen | 5 | 94 |
+| machines that stalled for over 10 ms | 2 | 28 |
 
 ### Why 4,000 failed
 
@@ -56,11 +172,10 @@ We reproduced it on one machine, with two cranes at 200 messages a second, for 3
 | datagrams a second from each crane | 300 | 1,600 | 3,400 |
 
 With the scenario's pools of 32, the port would send about 6 million Initials a second into a cut fibre, and they would reach the relays when it came back. That return was not tried.
-**This is not fixed.** The relays after the first few need a back-off, which must not slow the return to the first ones.
 
 ## Not tried
 
-Machines with cores of their own, which a pass needs; groups of 32, and so full trunks, across machines; pools of 32, with a full-size machine's worth of cranes on one machine;
+4,000 or 2,000 cranes after 03499c7; machines with cores of their own, which a pass needs; groups of 32, and so full trunks, across machines; pools of 32, with a full-size machine's worth of cranes on one machine;
 losing a relay that carries more than a few dozen cranes; a fibre that comes back; `max_connections` at this scale; and anything longer than a minute.
 
 ## Why nothing coordinates
