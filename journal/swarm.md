@@ -412,8 +412,27 @@ Each batch had fresh seeds, and was stopped after a set time, so its size is cou
 | `silent-stream-keeps-a-path-lossy` | A path's short-term loss was forgotten only once it was down for every deadline. With only control packets, it took 1.4 s to fade | It is also forgotten if the path is down for some deadline and carries no data |
 | `path-with-no-slack-is-left` | Low priority left the only working path to a stream for which that path was late | It leaves only a path that has slack |
 
+### The count after those fixes
+**The bar is not met: no run has a safety breach or a panic, but 6 of 200,000 fail the new demand.**
+
+| commit | seeds | the new demand | late reports | more misses after healing | stalls and slow healing | all |
+| --- | --- | --- | --- | --- | --- | --- |
+| 85f1639 | 200,000 from 404,000,000. One of ten machines was stopped before its last runs had ended | 4 | 12 | 10 | 12 | 38 |
+| 3ef2b06 | 200,000 from 405,000,000, all finished | 6 | 7 | 10 | 12 | 35 |
+
+The fixes after the batch of 395,000 made its 8 seeds pass, but **did not lower the rate on fresh seeds**: it was 2 in 100,000, and is 2.5. So there are many rare causes.
+
+| runs | what they have | seeds |
+| --- | --- | --- |
+| 7 | A `target_miss`, which switches off the repeats on a path that no other covers. They get 99.1 to 99.9% | 404139386, 404171852, 404178465, 404199095, 405051801, 405106242, 405121386 |
+| 1 | A busy urgent stream whose path stays congested, with a third lost. It gets 83%. Not diagnosed | 405040669 |
+| 2 | An upload. Not diagnosed. They get 99.4 and 99.7% | 405112793, 405195795 |
+
+**Built, and not in the code:** the same repeats with a `target_miss` too, which is one condition less in `repeat_where_cheap`. Six of those seven seeds then meet the demand, and no other seed of the second batch fails it.
+But two runs that had no stall then have one (404199095, 405129270). In the first, it is the stream of low priority that stalls. The change has not been through the tests.
+
 ### What is left
-About one run in 8,000 still fails in another way. The 49 of the last batch were sorted by their shrunk files. We traced about ten.
+About one run in 6,000 still fails in another way. The 49 of the batch of 395,000 were sorted by their shrunk files. We traced about ten.
 
 | runs | failure | what we know | seeds |
 | --- | --- | --- | --- |
