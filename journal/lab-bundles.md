@@ -35,6 +35,8 @@ that thread was 90% busy, fell 13 s behind and grew to gigabytes. 51% of the mes
 breaches. Now bundles are held whole in a FIFO, a turn reads at most 32 batches, and there is a thread for each 16 cranes. Three threads on
 turns of 0.5 ms then cost more than the one had (41 µs a message against 33), mostly in waking. Two on turns of 1 ms cost 22 to 26.
 
+**A host's own relays need no bundles.** Where a crane's relays are all on its host, the far hops reach them directly. In one pair of runs with 60 cranes, the proxies took 2.31 cores in place of 2.62.
+
 ## What the test network does
 
 Twelve virtual machines of 8 cores, MTU 60,000, at dfdf62f and 43a9b54, before trunks. Each row is one run. Its tunnels are TCP.

@@ -89,12 +89,23 @@ The third design splits each byte into halves once, into the L1 cache, and a pro
 quiet Zen 3 the time for each packet fell from about 18 µs to 16.5 at window 256, and from 8.8 to 7.5 at 64. That is far less than the kernel's own gain: there the window comes from memory, and the
 kernel is only half of the relay's time.
 
+## Fewer sends, and what else was tried for 4,000 streams
+
+With 4,000 streams on the Xeon, 43% of the relay's time is in `sendmmsg`. That is 2.1 µs a packet, or nearly one bare forward. Receiving is 7%, sleeping and waking about 8%, and our own code 43%. No function of ours has over 5%.
+
+| | result |
+| --- | --- |
+| **A busy relay answers only every fifth hop report**, while nothing changes and other records flow; and **a frame to a crane is one run**, even if a repair then overtakes a short source | Kept. In `250-cranes-trunked` with 128 cranes the relays make 0.53 sends a message. 75f839d made 0.88 with 96, on another machine. With 4,000 streams, one pair of runs gave 2.71 cores against 2.95 |
+| Prefetching each batch's connections, one level of pointers at a time (b442824, removed in eb6b042) | No gain, as the first time. Its figures were not kept |
+| Huge pages, by `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 3.31, 3.20, 2.76, 2.92 and 3.35 cores, against 3.51, 3.57, 3.36, 2.99 and 3.06 by turns. That is 6% less, within the noise, for up to 23 MiB more. Not built in |
+| Four threads in place of eight | A fifth less, but the p99 passes a millisecond, and recoding everything needs the eight. The default stays |
+
+A relay process has about 3 MiB of its own when idle. The 1.1 GB that 96 of them seemed to take was mostly the program's file, counted 96 times. The lab now also gives `private_mib`.
+
 ## What is left
 
-- **4,000 slow streams miss the bar.** Each packet is its own trip through the stack, as it is for the bare forwarder, and the
-  hops' reports add 80,000 datagrams a second each way, which the forwarder is spared. Not answering a report when other traffic
-  shows that the relay is alive would save a few percent. It was not tried, since pools steer by those answers.
-- **Recoding everything misses its bars.** Two walks over the window, to choose what goes in a combination and to complete it, are still a quarter of the codec's time.
-  Keeping the choice from one packet to the next would remove them. The tag over each recoded packet and the copies are another sixth of the relay's time.
+- **4,000 slow streams miss the bar**, at about 2.2 bare forwards. Each packet is its own trip through the stack, as it is for the bare forwarder, which is one thread that never sleeps and has everything in its cache.
+  Not tried: buffering only the sources that the next recoded packet will use. Buffering is a tenth of the time, and about a third of it is wasted.
+- **Recoding everything is at its bars, and not safely under them.** The field kernels are 27% of the time at window 64, and 53% at 256.
 - **io_uring and AF_XDP were not tried.** The calls themselves are under 1% of the profile, so io_uring has nothing to save.
-  AF_XDP would skip the stack, which is two thirds of the cost, but loopback cannot show what it gains on a real card.
+  AF_XDP would skip the stack, which is half of the cost, but loopback cannot show what it gains on a real card.

@@ -10,7 +10,7 @@ The work started from e54722b. Version 0.1.0 is 53175ca.
 3. The new controller sends more bytes (3.14 against 3.02), and is worse than e54722b on some workloads: see [the review](review-of-0.2.md) and issue 22.
 4. Several scenario files pass with no margin, so any change of a packet's size can tip them: `stop-before-video`, `tight-radios` and both `video-fits-` files.
 
-Not yet read by a second person: `relay_overload.rs`, which was loosened before it landed. The type `Standing` has a name that the style guide forbids.
+The type `Standing` has a name that the style guide forbids.
 
 ## Issue 20: fix what the redesign broke
 
@@ -152,60 +152,59 @@ To measure on real processes, add `[receiver_thread]` or `[sender_thread]` with 
 ### The lab
 
 `shared` hops, sends and datagrams by role, `--veth` and `--shared-mtu` are there. In the simulator each end is its own process, so it shares a hop with nobody.
-The figures are from 32-core EPYC machines, on which Hawser costs far more than on the review's Xeon; three runs each.
+The figures at f9bbffd are from 16 cores of a Xeon whose other 16 were busy. So they have 128 cranes, for 9 s, with the fibre cut after 3 s.
 
 | bar | reached | at |
 | --- | --- | --- |
-| sends for each message: 0.1 at the centre, 0.7 at the relays | 0.074 and 0.56 to 0.59, in runs that put only 95 to 97.5% on time | just before aca3a7f |
-| `250-cranes-trunked --streams 500` passes on 32 cores | **no**: 31 to 34% on time, with the machine 97% busy. No breach | 6e78c1c |
-| the lab leaves room for that when Hawser takes 12.5 µs | **not shown.** At 250 cranes the lab took 20 µs a message (proxies 15, load 5) where Hawser took 33. That is room enough only on a machine that is quicker for both | just before aca3a7f |
-| segmentation in software | runs. With 128 cranes Hawser took 44 µs, but the proxies were 43 to 55 ms late, so those runs are spoiled. They have had twice the threads since; not measured again | 6e78c1c |
+| sends for each message: 0.1 at the centre, 0.7 at the relays | 0.089, 0.088, 0.100 and 0.53, 0.53, 0.54. All three runs pass | f9bbffd |
+| `250-cranes-trunked --streams 500` passes on 32 cores | **no.** Not run again: Hawser takes 22 to 24 µs a message and the lab 14 to 15, which is 36 to 38 cores. At 6e78c1c, 31 to 34% were on time | f9bbffd |
+| the lab leaves room for that when Hawser takes 12.5 µs | **not shown.** The proxies take 11 µs and the load 3, so the sum would be 27 of 32 cores | f9bbffd |
+| `kestrel-trunked` on one machine | one run, without its faults, passes with 128 cranes. Its 96 relays take 8.1 µs a message, where three take 6.5, and 279 MiB of their own. 250 cranes were not run again | f9bbffd |
+| segmentation in software | runs. With 128 cranes Hawser took 44 µs on an EPYC, but the proxies were 43 to 55 ms late, so those runs are spoiled. They have had twice the threads since; not measured again | 6e78c1c |
 | jumbo frames; `250-cranes-video-up` at full size | tried only on a few streams | |
 
-Left: the proxies copy each datagram twice, which is about a quarter of their time. A shared hop is one thread's, so the lab starts a centre process for each 128 cranes.
+Left: most of the proxies' time is in the kernel, and they are no cheaper on one machine than they were. A shared hop is one thread's, so the lab starts a centre process for each 128 cranes.
 
 ### The relay
 
-By turns with 0.1.0, three runs each, on a quiet EPYC without GFNI. [The figures](../docs/performance.md#version-3-against-010) are for 859be34.
+At f9bbffd, three runs each, on a Xeon with GFNI. [The figures](../docs/performance.md#on-a-xeon-with-gfni) include 0.1.0, which ran by turns.
 
 | bar | reached |
 | --- | --- |
-| 4,000 streams: 1.5 bare forwards a packet | **no**: 1.29, 1.56, 1.53, on the same cores as 0.1.0 (1.24, 1.78, 1.64) |
-| recoding all: 2 cores at window 64, 4 at 256 | **not measured** on a quiet machine with GFNI. Window 64 took 2.8 cores on a very busy one, and 4.1 to 4.5 without GFNI (0.1.0: 4.6 to 5.3) |
-| the same at 256 without GFNI: 8 cores | **no**: 408,000 to 455,000 a second on 7.1 to 7.5 cores. The relay refused the rest as overload |
-| overload: 85% on time, whole connections, says so, recovers in 1 s | A real relay under the benchmark's load: 94, 86 and 86%, and 242 to 250 of 250 streams whole from 0.5 s after. With real ends in virtual time: at least 99% in each of ten seconds at ab17e2d (80% in the worst at 16a8cb9). Whole again within 1 s. See [the entry](relay-overload.md) |
-| overload: high-priority streams first | **no**: a relay does not know priorities |
-| a neighbour keeps 99.9% and gains at most 1 ms | all 22 attacks. `packed-records` added 5.9 ms before its fix. It and two others had three runs at 859be34, and the rest one at 0b28d60 |
+| 4,000 streams: 1.5 bare forwards a packet | **no**: 2.23, 2.18, and 1.31 beside a slow bare forwarder. With four threads, 1.59, 1.14, 1.73 |
+| recoding all: 2 cores at window 64 | **no, narrowly**: 2.16, 2.04, 2.02 (0.1.0: 2.6 to 2.9) |
+| 4 cores at 256 | **two runs of three**: 4.13, 3.75, 3.22 (0.1.0: 4.9 to 5.4) |
+| 8 cores at 256 without GFNI | **no, narrowly**: 6.6 to 7.2 cores, but 3 to 5% of the packets were dropped. That was the same Xeon, with the AVX2 kernel |
+| overload: 85% on time | met: 92 to 99% with real ends as processes, and at least 87% in each second in virtual time. Three other runs had about half, probably on a slower machine. See [the entry](relay-overload.md) |
+| overload: whole connections | **partly**: 73 to 80% of the capacity on real processes, and 87 to 93% in virtual time from the third second |
+| overload: high priority first | met: none of 61,200 commands missed |
+| overload: recovery in a second | met in virtual time, and in two real runs of three. In the third the relay was still full |
+| a neighbour keeps 99.9% and gains at most 1 ms | all 22 attacks, at 859be34 or 0b28d60. Not timed again |
 
-Not tried: a relay's overload with real ends as processes; the dead cranes of `hawser bench neighbours`. Left: near its capacity a relay refuses connections while a tenth of its time is idle.
+Not tried: the dead cranes of `hawser bench neighbours`; a relay that lies with the flag *dropped*; [two ways to a cheaper packet](relay-speed.md#what-is-left).
+The stall test in `relay_overload.rs` is back at 70% load since 2093c30, as its second reader asked. That change has not been read again.
 
 ## Issue 16: the whole port
 
-**Open. The whole port ran, with no breach of safety, and no step passed.** Each figure is one run. [`docs/scale.md`](../docs/scale.md) has the rest, and [`scale.md`](scale.md) the causes.
-
-The lab has bundles, any mix of roles, stalls by second, host and pair, the figure without stalled seconds, `lab bare`, and the faults.
+**Open. 200 cranes pass, and 400 meet the 99.9% but fail on 12 late loss reports. 4,000 last ran at 03499c7, and failed.** No run had a breach of safety. Each figure is one run.
+[`docs/scale.md`](../docs/scale.md) has the rest, and [`scale.md`](scale.md) every run and the causes.
 
 | bar | reached | at |
 | --- | --- | --- |
-| 4,000 cranes crossing once pass the scenario | **fails**: 1.70% missed, the worst crane 63%, and 168,607 losses reported late. 0.016% without the stalled seconds, which were 62% of all | 03499c7 |
-| 2,000 crossing twice, with shared pools | **fails**: 1.16%, the worst crane 24%. **0.136% without the stalled seconds**, which were 61%. No smaller step was run at this commit | 03499c7 |
-| 400 crossing once | **fails**: 0.288%; 0.0064% without the stalled seconds, which were 21% | 03499c7 |
-| the cost for each crane is within 25% of that at 400 | met: 3% less at 4,000, and 13% more at 2,000 | 03499c7 |
-| no breach with the fibre cut, a relay's machine destroyed and another paused | met at 4,000. Each of those machines had one small relay | 03499c7 |
-| the 99.9% for cranes that kept two paths | **fails**: 1.10% missed | 03499c7 |
-| a centre is back within 2 s | met: 873 ms, for a third of 4,000 | 03499c7 |
-| 100 cranes are handed over at once | 310 ms, by a higher generation, to new senders on the same machines. `hawser take` was not tried at this size | 03499c7 |
-| a relay with over 1,000 connections carries them again within a second | **fails**: 2.0 to 2.5 s in `relay-restart.toml`, on one machine. The emulator was over 400 ms late and dropped datagrams, so it does not show whose fault that is | 6e78c1c |
-| why 400 failed in 0.1 | not proved; probably retransmissions in the test network's tunnels | |
-| `docs/scale.md` | rewritten from these runs | |
+| 4,000 cranes crossing once pass the scenario | **fails**: 1.70% missed. Not run again, because no run of 400 passed, and 800 cranes with as many on each machine missed 0.7 to 4.2% | 03499c7 |
+| 400 crossing once | **fails**, in four layouts: 0.046, 0.071, 0.18 and 0.21% missed, each with late loss reports | f9bbffd |
+| the largest step that crosses twice; the aim is 2,000 | **200 pass.** 400 miss 0.026%, and the worst crane 0.39%, but 12 losses were reported late during a stall of the network. 2,000 missed 1.16% at 03499c7 | f9bbffd |
+| the cost for each crane is within 25% of that at 400 | met: 2% less at 1,008, and 3% less at 4,000 at 03499c7 | f9bbffd |
+| no breach with the fibre cut, a relay's machine destroyed and another paused | met at 1,008, and at 4,000 at 03499c7. Each of those machines had one small relay | f9bbffd |
+| the 99.9% for cranes that kept two paths | **fails**: 0.43% missed at 1,008. Over all cranes, 0.015% missed in the seconds with no stall | f9bbffd |
+| a centre is back within 2 s | met: 344 ms at 1,008, and 873 ms at 4,000 at 03499c7 | f9bbffd |
+| 100 cranes are handed over at once | 308 ms, by a higher generation, to new senders on the same machines. `hawser take` was not tried at this size | f9bbffd |
+| a relay with over 1,000 connections carries them again within a second | met on one machine: 147 to 175 ms with 1,200 real ends at a quarter of the load, and within 500 ms with the benchmark's full load. Not within a run of the port | f9bbffd |
+| why 400 failed in 0.1 | not proved; probably stalls of the test network's tunnels | |
 
-The runs used groups of one, so they do not show what trunks save. Six of 208 machines were left out beforehand, for lost bundles or stolen time. Half of the rest still had over 5% of their time stolen in the run of 4,000.
+The virtual machines are the limit. Under load the median one loses 3 to 10% of its processor time and the worst up to 49%, and their network stalls for up to 230 ms. In the seconds with no stall, the runs of 60 s at f9bbffd missed 0.009 to 0.025%.
 
-Left:
-
-- In those runs, a crane whose link was cut sent an Initial to every relay of the pool at every tick. It now calls all but four of them only every 400 ms. That is tested in virtual time only.
-- The misses at 2,000 outside the stalls are not explained. Nor is it known how much a slow recovery, or the pausing of streams, adds to a stall.
-- Not tried: any commit after 03499c7; machines with cores of their own; groups of 32 across machines. The lab cannot hand over a crane that has a stream going back.
+Not tried: machines with cores of their own, which a pass at 4,000 needs; groups of 32 across machines; a fibre that comes back. The lab cannot hand over a crane that has a stream going back.
 
 ## Issue 22: real radios
 
