@@ -5,15 +5,13 @@
 
 use std::sync::LazyLock;
 
-use hawser_proto::Policy;
 use hawser_sim::Outcome;
 use hawser_sim::scenario::{End, Expect, Scenario, Shape};
 use rayon::prelude::*;
 
 /// The most cranes that each end's thread carries whole.
 static CAPACITY: LazyLock<[usize; 2]> = LazyLock::new(|| {
-    let (sender, receiver) =
-        rayon::join(|| capacity(End::Sender, None), || capacity(End::Receiver, None));
+    let (sender, receiver) = rayon::join(|| capacity(End::Sender), || capacity(End::Receiver));
     [sender, receiver]
 });
 
@@ -45,11 +43,10 @@ fn play(scenario: &Scenario) -> Outcome {
     outcome
 }
 
-fn capacity(end: End, policy: Option<Policy>) -> usize {
+fn capacity(end: End) -> usize {
     let fits = |count: usize| {
-        let mut scenario =
+        let scenario =
             Scenario { seconds: 1.5, expect: Expect::default(), ..port(end, count, "", "") };
-        scenario.transport.policy = policy;
         hawser_sim::run(&scenario).report.on_time >= 0.999
     };
     let count = Vec::from_iter(0..31).partition_point(|&count| fits(count + 1));
@@ -154,9 +151,7 @@ fn stalls_a_cut_and_a_flood_pause_nothing_on_a_thread_that_has_room() {
     let cut = "[[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1";
     let flood = "[[faults]]\ndo = 'garbage'\npath = 'microwave'\nat_s = 1\npps = 20000
         [[faults]]\ndo = 'garbage'\npath = 'microwave'\nhop = 'near'\nat_s = 1\npps = 20000";
-    End::BOTH.into_par_iter().for_each(|end| {
-        // While a path is suspect, every path carries a whole copy. The thread must have room for that.
-        let capacity = capacity(end, Some(Policy::Copies));
+    at_both_ends(|end, capacity| {
         for trouble in [stalls, cut, flood] {
             let scenario = Scenario { seconds: 2.1, ..port(end, capacity * 85 / 100, "", trouble) };
             let outcome = hawser_sim::run(&scenario);

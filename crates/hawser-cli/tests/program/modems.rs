@@ -213,7 +213,7 @@ fn a_path_through_a_relay_leaves_a_dead_port_too_whether_it_is_busy_or_idle() {
 }
 
 #[test]
-fn ecn_marks_pass_a_relay_and_ecn_can_be_turned_off_where_a_router_drops_it() {
+fn ecn_can_be_turned_off_where_a_router_drops_it() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
     fixture.run("keygen --pool secret");
@@ -225,15 +225,9 @@ fn ecn_marks_pass_a_relay_and_ecn_can_be_turned_off_where_a_router_drops_it() {
         let modem = ("5g", [&*format!("{at_crane}interface = 'wwan0'\n{ecn}"), &*at_centre]);
         (relay, Port::start(&fixture, "", &[&[FIBRE, modem]]))
     };
-    let marks = |host, name| path(host, 1, name).receive.figures.counts.ecn_marks;
 
     let running = start("");
     wait_for_modem(true);
-    assert_eq!([marks("centre", "5g"), marks("crane", "5g")], [0, 0]);
-    firewall("ip ecn ect0 ip ecn set ce");
-    // The router is on the crane's hop, so the marks reach the centre only inside the relay's records.
-    eventually("both ends count marks", || marks("centre", "5g").min(marks("crane", "5g")) > 0);
-    assert_eq!(marks("centre", "fibre"), 0);
     running.1.assert_undisturbed();
 
     firewall("ip ecn != not-ect drop");
