@@ -20,7 +20,7 @@ const FRAME_BYTES: usize = 23_000;
 /// for that adds up to this.
 const SHORT_QUEUE_AFTER: i32 = 8;
 /// A path that has used its burst goes on when this much of it is left.
-const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
+pub const RESUME_AT: TimeDelta = TimeDelta::from_micros(500);
 /// An urgent packet waits in the link's queue behind the burst of a less urgent stream. So that burst is at
 /// most one part in this many of the urgent stream's slack.
 const BURST_PARTS: u64 = 16;

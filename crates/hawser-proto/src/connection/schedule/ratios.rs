@@ -83,10 +83,26 @@ impl Planner<'_> {
         } else if self.paths.iter().any(|path| !path.is_active() && !path.is_down()) {
             survive(self.fill(PathEstimate::is_active));
         }
+        self.probe(&mut ratios);
         if self.goal.allowance.overdrawn {
             self.keep_within_budget(&mut ratios);
         }
         ratios
+    }
+
+    /// The other paths try the rate that a cut of the quickest would need beforehand, while a queue on them
+    /// does no harm. Otherwise a radio with less room would be found out only after the cut.
+    fn probe(&self, ratios: &mut Ratios) {
+        let Some(quickest) = self.paths.first().filter(|_| self.goal.allowance.ratio.is_infinite())
+        else {
+            return;
+        };
+        let needs = self.fill(|path| path.index != quickest.index);
+        for path in self.paths.iter().filter(|path| !path.congested) {
+            if path.repair_capacity < path.capacity.min(needs[path.index] * FAILOVER_CAPACITY) {
+                ratios[path.index] = ratios[path.index].max(needs[path.index]);
+            }
+        }
     }
 
     /// The ratios for the case that exactly the paths work for which `works` is true.
