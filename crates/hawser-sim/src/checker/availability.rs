@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
+use hawser_proto::Policy;
+
 use super::outage::Outages;
 use crate::scenario::{
-    Action, ActiveTimes, BurstShape, Direction, Hop, HopKeys, Playback, Radio, Scenario, StreamRef,
+    Action, ActiveTimes, BurstShape, Direction, Fault, Hop, HopKeys, Path, Playback, Radio,
+    Scenario, StreamRef,
 };
 use crate::time::{self, MILLI, Nanos};
 
@@ -18,6 +21,10 @@ pub(super) const NEGLIGIBLE: f64 = 1e-6;
 /// The most queueing that is excused. The transport is told each hop's rate, so it can keep a deeper
 /// queue from filling.
 const MOST_QUEUE_MS: f64 = 50.0;
+/// Losses must be reported in time on a hop that has this share of the rate that the transport is told, and
+/// room for its control packets.
+const LEAST_RATE_SHARE: f64 = 1.0 / 9.0;
+const LEAST_RATE_MBIT: f64 = 0.25;
 
 /// A radio counts as stalled if it has under half its mean capacity for this many milliseconds.
 const STALL_MS: u64 = 50;
@@ -35,6 +42,8 @@ pub(super) struct Availability {
 pub(super) struct PathAvailability {
     /// The faults that harm it, each with the time that its queues need to drain afterwards.
     faults: Vec<(ActiveTimes, Nanos)>,
+    /// The same for an [overstated rate](is_overstated_rate), which excuses no late report of a loss.
+    overstated: Vec<(ActiveTimes, Nanos)>,
     /// Every host at the stream's ends can use it.
     reachable: bool,
     hops: [HopKeys; 2],
@@ -64,11 +73,16 @@ impl Availability {
             // Other flows can keep a shared queue full. A stream's own queue is no excuse.
             let shared_queue = path.radio.iter().filter(|r| r.fifo && r.sharers() + r.tcp > 1);
             let shared_queue = time::millis(shared_queue.map(Radio::buffer_ms).sum());
+            let (overstated, faults): (Vec<_>, Vec<_>) =
+                harmful.partition(|fault| is_overstated_rate(scenario, path, fault));
+            let times = |faults: Vec<&Fault>| {
+                let times = |fault| (scenario.active_times(fault), scenario.drain_time(fault));
+                faults.into_iter().map(times).collect()
+            };
             PathAvailability {
                 joining: 2 * if path.relays == 0 { near + far } else { near.max(far) },
-                faults: harmful
-                    .map(|fault| (scenario.active_times(fault), scenario.drain_time(fault)))
-                    .collect(),
+                faults: times(faults),
+                overstated: times(overstated),
                 reachable: scenario.rivals_reach(main, index),
                 radio: Playback::new(scenario, main, index),
                 longest_delay: shared_queue + hops.iter().map(longest).sum::<Nanos>(),
@@ -94,7 +108,8 @@ impl Availability {
         let pps = pps.max(IDLE_DATAGRAMS_PER_SECOND);
         let whole = |path: &&PathAvailability| {
             let since = times.start.saturating_sub(SETTLING.max(path.joining));
-            path.clear_since(times.clone()).is_some_and(|clear| clear + path.joining <= times.start)
+            path.clear_of(path.faults.iter(), times.clone())
+                .is_some_and(|clear| clear + path.joining <= times.start)
                 && !outages.overlap(since..times.end)
                 && !path.faults.iter().any(|(fault, _)| fault.overlaps(since..times.end))
         };
@@ -120,11 +135,30 @@ impl Availability {
 impl PathAvailability {
     /// Since when the path has been free of faults and their queues, if it is so throughout `times`.
     pub(super) fn clear_since(&self, times: Range<Nanos>) -> Option<Nanos> {
-        let ends = self.faults.iter().filter_map(|(fault, drain)| {
+        self.clear_of(self.faults.iter().chain(&self.overstated), times)
+    }
+
+    fn clear_of<'a>(
+        &self,
+        faults: impl Iterator<Item = &'a (ActiveTimes, Nanos)>,
+        times: Range<Nanos>,
+    ) -> Option<Nanos> {
+        let ends = faults.filter_map(|(fault, drain)| {
             fault.last_before(times.end).map(|active| active.end + drain)
         });
         Some(ends.max().unwrap_or(0)).filter(|&clear| self.reachable && clear <= times.start)
     }
+}
+
+/// Whether `fault` only makes a hop slower than the transport is told, from the start, and within what slow
+/// start is made for. The `copies` policy has none.
+fn is_overstated_rate(scenario: &Scenario, path: &Path, fault: &Fault) -> bool {
+    let Action::Degrade { hop, set, .. } = fault.action else { return false };
+    let least = (path.hop_rate_mbit(hop) * LEAST_RATE_SHARE).max(LEAST_RATE_MBIT);
+    fault.at_s == 0.0
+        && scenario.transport.policy != Some(Policy::Copies)
+        && set
+            == HopKeys { rate_mbit: set.rate_mbit.filter(|&it| it >= least), ..HopKeys::default() }
 }
 
 /// The most that a radio can add to the delay within `times`. It has no bound if the radio stalled
