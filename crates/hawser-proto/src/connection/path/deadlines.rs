@@ -87,6 +87,9 @@ impl DeadlineState {
             self.samples += 1;
             self.late_samples += u32::from(delay > self.max_delay);
         }
+        if feedback.has_gap || self.late_samples > 0 {
+            self.state.handle_missed_packets(now);
+        }
         if feedback.interval.is_none() || self.samples == 0 {
             return;
         }

@@ -76,6 +76,8 @@ pub struct Feedback {
     /// Whether it covers the end of a whole burst, and whether it shows a loss.
     pub ends_burst: bool,
     pub has_loss: bool,
+    /// Whether some packet that it covers has not arrived. That packet may still come, out of order.
+    pub has_gap: bool,
     /// The one-way delays of the packets that it names, by the receiver's clock bound.
     pub delays: ArrayVec<TimeDelta, MAX_ARRIVALS>,
     /// The measurement interval that it ends.
@@ -189,6 +191,7 @@ impl Estimator {
 
         let before = std::mem::replace(&mut self.counters, counters);
         let absent = |counters: LossCounters| counters.next.wrapping_sub(counters.arrived);
+        feedback.has_gap = absent(counters) > absent(before);
         // The samples of a report may not include its largest packet.
         if absent(counters) == absent(before) {
             feedback.largest_arrived = feedback.largest_arrived.max(feedback.largest_covered);

@@ -35,6 +35,9 @@ pub struct StateMachine {
     healthy: bool,
     health_since: Time,
     hold_down: TimeDelta,
+    /// Whether it has ever worked, and when a failure since then last cost packets.
+    has_worked: bool,
+    harmed_at: Option<Time>,
 }
 
 impl StateMachine {
@@ -45,6 +48,8 @@ impl StateMachine {
             healthy: false,
             health_since: now,
             hold_down: TimeDelta::ZERO,
+            has_worked: false,
+            harmed_at: None,
         }
     }
 
@@ -57,6 +62,19 @@ impl StateMachine {
         if self.healthy { TimeDelta::ZERO } else { now - self.health_since }
     }
 
+    /// Whether it has failed so lately that it may be flapping.
+    pub fn may_flap(&self, now: Time) -> bool {
+        self.harmed_at.is_some_and(|at| now - at < MAX_HOLD_DOWN)
+    }
+
+    /// Call it when a report shows lost or late packets. A failure with none was the peer's stall, or a cut
+    /// of the way back. More redundancy would not have helped, and is more work for a busy peer.
+    pub fn handle_missed_packets(&mut self, now: Time) {
+        if self.has_worked && !self.healthy {
+            self.harmed_at = Some(now);
+        }
+    }
+
     /// Makes the transition that is due, if any. Returns whether there was one.
     pub fn update(&mut self, now: Time, healthy: bool, context: Context) -> bool {
         use PathState::{Active, Down, Probing, Suspect};
@@ -66,7 +84,7 @@ impl StateMachine {
             if !healthy && self.state == Active && now - self.entered_at >= FAULT_MEMORY {
                 self.hold_down = TimeDelta::ZERO;
             }
-            self.health_since = now;
+            (self.health_since, self.has_worked) = (now, true);
         }
         let lasted = now - self.health_since;
         let covered = another_is_active && reports_arrive;

@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 
 use super::budget::Allowance;
-use super::estimate::{CLEAN_LOSS, PathEstimate, relied_on};
+use super::estimate::{CLEAN_LOSS, LOSSY, PathEstimate, relied_on};
 use super::forecast::repairs_for;
 use super::profile::RepairProfile;
 use crate::{GUARD, MAX_PATHS, Policy, Redundancy, TimeDelta};
@@ -22,10 +22,17 @@ const PROMISE_TARGET: f64 = 6e-4;
 const FORCED_DENSE_REPAIRS: f64 = 0.35;
 /// A few repairs beside the sources repair a single loss sooner than a slower path can.
 const MIN_REPAIRS: f64 = 0.02;
-/// A share counts as proportional if it is within this factor.
-const PROPORTION_TOLERANCE: f64 = 1.08;
-/// No path has a use for more than a source and two repeats. Nor is the total raised further for the sake
-/// of proportional shares.
+/// What three or more paths carry together while the quickest is clean: the sources, and enough dense
+/// repairs on the others for the time between a cut and its detection.
+const ONE_COPY_TOTAL: f64 = 2.4;
+/// Those repairs leave this share of the misses that a whole copy on the second path would leave.
+/// From `journal/repair-shape.md`, "A cut that nobody has noticed".
+const ONE_COPY_GAIN: f64 = 0.2;
+/// The total may be raised to this, so that proportional shares meet the paths' needs...
+const MAX_PROPORTIONAL_TOTAL: f64 = 3.0;
+/// ...and a share counts as proportional if it is within this factor.
+const PROPORTION_TOLERANCE: f64 = 1.05;
+/// No path has a use for more than a source and two repeats.
 pub const MAX_RATIO: f64 = 3.0;
 /// A path that may stall gets repairs only for what it loses: so many for each lost packet.
 const STALLING_REPAIRS_PER_LOSS: f64 = 10.0;
@@ -118,7 +125,8 @@ impl Planner<'_> {
         };
         copies.iter().for_each(|path| give(path, 1.0));
 
-        let repairs = self.repairs(copies).max(MIN_REPAIRS);
+        let others_repair = copies.len() == 1 && paths.len() > 1;
+        let repairs = if others_repair { 0.0 } else { self.repairs(copies) }.max(MIN_REPAIRS);
         let second = copies.get(1).unwrap_or(&copies[0]);
         give(copies[0], repairs.min(1.0));
         give(second, repairs - repairs.min(1.0));
@@ -130,8 +138,7 @@ impl Planner<'_> {
         ratios
     }
 
-    /// How many of the quickest paths carry a whole copy. The second always does. With dense repairs in its
-    /// place, a cut would have a receiver decode all its streams at once (`journal/worse-than-copies.md`).
+    /// How many of the quickest paths carry a whole copy.
     fn copies(&self, paths: &[&PathEstimate]) -> usize {
         let [first, second, _, ..] = paths else { return paths.len() };
         // A path that is short of room cannot be counted on, whatever it has lost so far.
@@ -139,7 +146,12 @@ impl Planner<'_> {
             return paths.len();
         }
         let target = self.goal.redundancy.target_miss.unwrap_or(DEFAULT_TARGET);
-        let mut miss = first.failure() * second.failure();
+        // A path that is new, or may be flapping, counts as lossy.
+        let loss = first.proven_loss.filter(|_| !first.may_flap).unwrap_or(first.loss.max(LOSSY));
+        let mut miss = (loss + first.late) * second.failure();
+        if miss * ONE_COPY_GAIN <= target {
+            return 1;
+        }
         let further = paths[2..].iter().take_while(|path| {
             let needed = miss > target;
             miss *= path.failure();
@@ -170,11 +182,12 @@ impl Planner<'_> {
         let capacity: f64 = paths.iter().map(|path| path.capacity).sum();
         let share = |path: &PathEstimate| path.capacity / capacity;
         let needed: f64 = needs.iter().sum();
+        let least = if paths.len() >= 3 { needed.max(ONE_COPY_TOTAL) } else { needed };
         let total = paths
             .iter()
             .map(|path| needs[path.index] / (share(path) * PROPORTION_TOLERANCE))
-            .filter(|&total| total <= MAX_RATIO)
-            .fold(needed, f64::max)
+            .filter(|&total| total <= MAX_PROPORTIONAL_TOTAL)
+            .fold(least, f64::max)
             .min(self.goal.allowance.ratio);
         // What is left after the needs goes to the paths that are below their share.
         let shortfall = |path: &PathEstimate, need: f64| (total * share(path) - need).max(0.0);
