@@ -5,6 +5,7 @@
 //! cancels, as in LEDBAT (RFC 6817, section 3.1.2). The one-way delay itself uses the receiver's
 //! bound on the offset, because the receiver judges deadlines by that bound.
 
+use super::congestion::LONG_FILTER;
 use super::recent::Recent;
 use crate::replay::LossCounters;
 use crate::{TICK, Time, TimeDelta};
@@ -56,6 +57,9 @@ pub struct DelayEstimator {
     /// One-way delays by the receiver's clock bound: each interval's mean, and its least.
     means: Recent<TimeDelta>,
     minimums: Recent<TimeDelta>,
+    /// The means of a longer time, and their own mean.
+    history: Recent<TimeDelta, LONG_FILTER>,
+    usual: Option<TimeDelta>,
     /// The one-way delay with no queue, by the same bound.
     pub floor: Option<TimeDelta>,
 }
@@ -108,7 +112,12 @@ impl DelayEstimator {
         self.base = Some((base, end.at));
         let above = |raw: i64, origin: i64| TimeDelta::between_nanos(origin, raw);
         if let Some(offset) = offset {
-            self.means.push(above((sum / i128::from(count)) as i64, offset));
+            let mean = above((sum / i128::from(count)) as i64, offset);
+            self.means.push(mean);
+            self.history.push(mean);
+            let history = || self.history.newest(LONG_FILTER);
+            let total = history().fold(TimeDelta::ZERO, |total, mean| total + mean);
+            self.usual = Some(total / history().count() as u64);
             self.minimums.push(above(least, offset));
             self.floor = Some(above(base, offset));
         }
@@ -132,9 +141,10 @@ impl DelayEstimator {
         self.base = None;
     }
 
-    /// A one-way delay that most packets beat.
-    pub fn typical(&self) -> Option<TimeDelta> {
-        self.means.upper_quartile()
+    /// The one-way delay to expect. A queue lasts, so on a congested path the newest samples count. Elsewhere
+    /// a rise is usually over when it is reported, and to follow it would only shorten the encoding window.
+    pub fn typical(&self, is_congested: bool) -> Option<TimeDelta> {
+        if is_congested { self.means.upper_quartile() } else { self.usual }
     }
 
     /// The least one-way delay in the last three intervals.

@@ -91,15 +91,19 @@ impl Planner<'_> {
     }
 
     /// The other paths try the rate that a cut of the quickest would need beforehand, while a queue on them
-    /// does no harm. Otherwise a radio with less room would be found out only after the cut.
+    /// does no harm. Otherwise a radio with less room would be found out only after the cut. They keep
+    /// that rate while the quickest may flap, unless there is a third path to carry a copy.
     fn probe(&self, ratios: &mut Ratios) {
         let Some(quickest) = self.paths.first().filter(|_| self.goal.allowance.ratio.is_infinite())
         else {
             return;
         };
         let needs = self.fill(|path| path.index != quickest.index);
+        let is_exposed =
+            quickest.may_flap && self.paths.iter().filter(|it| !it.is_down()).count() < 3;
         for path in self.paths.iter().filter(|path| !path.congested) {
-            if path.repair_capacity < path.capacity.min(needs[path.index] * FAILOVER_CAPACITY) {
+            let wanted = path.capacity.min(needs[path.index] * FAILOVER_CAPACITY);
+            if path.repair_capacity < wanted || is_exposed {
                 ratios[path.index] = ratios[path.index].max(needs[path.index]);
             }
         }
