@@ -4,14 +4,14 @@
 //! little beyond a rate that the path has been seen to carry. After congestion they try a higher rate
 //! only as quickly as that is worth the risk. See `journal/worse-than-copies.md`.
 
-use super::congestion::BACKOFF;
+use super::congestion::{BACKOFF, MIN_CAPACITY, SLOW_GROWTH};
 use crate::TimeDelta;
 
 /// Repairs may exceed the proven rate by this factor.
 pub const UNPROVEN_FACTOR: f64 = 1.3;
-/// The growth in one second, as a share of the limit. The first attempt adds this many times the loss
-/// rate: the congestion may be over, and a path that loses more has more need of repairs.
-const GROWTH: f64 = 0.03;
+/// The limit grows by [`MIN_CAPACITY`] in a second, which is the same for all who share a link, but no faster
+/// than the capacity does. The first attempt adds a share of the limit, this many times the loss rate: the
+/// congestion may be over, and a path that loses more has more need of repairs.
 const GROWTH_PER_LOSS: f64 = 8.0;
 /// Congestion that returns after this long is new, and ends the first attempt.
 const RELAPSE_AFTER: TimeDelta = TimeDelta::from_millis(200);
@@ -66,7 +66,8 @@ impl RepairLimit {
         self.proven = self.proven.max(recent * (1.0 + loss));
         self.backoff.take_if(|backoff| recent > backoff.limit * OUT_OF_DATE);
         if let Some(Backoff { limit, grown_for, is_first_attempt }) = &mut self.backoff {
-            let growth = GROWTH + if *is_first_attempt { GROWTH_PER_LOSS * loss } else { 0.0 };
+            let slow = (MIN_CAPACITY / *limit).min(SLOW_GROWTH);
+            let growth = slow + if *is_first_attempt { GROWTH_PER_LOSS * loss } else { 0.0 };
             *limit = limit.max(sustained * BACKOFF) * (1.0 + growth * elapsed.as_secs_f64());
             *grown_for = *grown_for + elapsed;
         }
@@ -77,10 +78,10 @@ impl RepairLimit {
 mod tests {
     use super::*;
 
-    /// The seconds until the limit is back at 100, on a path that loses 5% and delivers up to the limit.
+    /// The seconds until the limit is back at 20 Mbit/s, on a path that loses 5% and delivers up to the limit.
     fn seconds_to_recover(limit: &mut RepairLimit) -> f64 {
         let mut intervals = 0.0;
-        while limit.rate(1.0) < 100.0 {
+        while limit.rate(1.0) < 20e6 {
             limit.grow(TimeDelta::from_millis(20), limit.rate(1.0), 0.0, 0.05);
             intervals += 1.0;
         }
@@ -90,11 +91,11 @@ mod tests {
     #[test]
     fn a_rate_that_has_failed_twice_is_approached_slowly() {
         let mut limit = RepairLimit::default();
-        limit.grow(TimeDelta::ZERO, 50.0, 0.0, 0.0);
-        assert_eq!(limit.rate(1.0), 65.0);
-        limit.lower_to(100.0);
+        limit.grow(TimeDelta::ZERO, 10e6, 0.0, 0.0);
+        assert_eq!(limit.rate(1.0), 13e6);
+        limit.lower_to(20e6);
         assert!(seconds_to_recover(&mut limit) < 0.5);
-        limit.lower_to(100.0);
+        limit.lower_to(20e6);
         assert!(seconds_to_recover(&mut limit) > 5.0);
     }
 }

@@ -99,8 +99,7 @@ impl Planner<'_> {
             return;
         };
         let needs = self.fill(|path| path.index != quickest.index);
-        let is_exposed =
-            quickest.may_flap && self.paths.iter().filter(|it| !it.is_down()).count() < 3;
+        let is_exposed = quickest.may_flap && relied_on(self.paths).count() < 3;
         for path in self.paths.iter().filter(|path| !path.congested) {
             let wanted = path.capacity.min(needs[path.index] * FAILOVER_CAPACITY);
             if path.repair_capacity < wanted || is_exposed {
