@@ -252,10 +252,7 @@ impl Estimator {
         // One lost keep-alive is allowed for.
         let idle = (self.peer_interval - TICK) * 3;
         let usual = TICK + (rtt / 2).max(MIN_QUEUE + CONTROL_EARLY);
-        // A peer that is catching up after a stall reports late for a while. Suspecting the path again
-        // would only give it more work.
-        let lag = (self.rtts.get(0)? - rtt).min(TICK);
-        Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual + lag })
+        Some(sent + rtt + idle + if fast { FAST_REPORT_INTERVAL * 2 } else { usual })
     }
 
     /// Asks for reports often enough to notice a cut while other paths can still repair it.

@@ -92,17 +92,16 @@ impl Planner<'_> {
 
     /// The other paths try the rate that a cut of the quickest would need beforehand, while a queue on them
     /// does no harm. Otherwise a radio with less room would be found out only after the cut. They keep
-    /// that rate while the quickest may flap, unless there is a third path to carry a copy.
+    /// that rate while the quickest may flap.
     fn probe(&self, ratios: &mut Ratios) {
         let Some(quickest) = self.paths.first().filter(|_| self.goal.allowance.ratio.is_infinite())
         else {
             return;
         };
         let needs = self.fill(|path| path.index != quickest.index);
-        let is_exposed = quickest.may_flap && relied_on(self.paths).count() < 3;
         for path in self.paths.iter().filter(|path| !path.congested) {
             let wanted = path.capacity.min(needs[path.index] * FAILOVER_CAPACITY);
-            if path.repair_capacity < wanted || is_exposed {
+            if path.repair_capacity < wanted || quickest.may_flap {
                 ratios[path.index] = ratios[path.index].max(needs[path.index]);
             }
         }
