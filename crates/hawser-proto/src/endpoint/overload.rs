@@ -34,7 +34,7 @@ const MIN_PAUSED_RATE: f64 = 100.0;
 /// A pause has had its effect after so many intervals, since it takes a round trip.
 const PAUSE_TAKES: u32 = 5;
 /// The same for a resumption, which the sender notices only by the lack of Pause frames.
-const RESUME_TAKES: u32 = 8;
+const RESUME_TAKES: u32 = 7;
 /// How long a starved connection is given to catch up, before more of its streams are paused.
 const CATCH_UP: TimeDelta = TimeDelta::from_millis(200);
 /// A step pauses the share of the messages that the thread cannot keep up with, and this share of the rest,
