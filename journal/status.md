@@ -7,7 +7,7 @@ The work started from e54722b. Version 0.1.0 is 53175ca.
 
 1. **On real processes, a well-filled thread misses more than 0.1.0 did.** See the last table of [the processor time](#processor-time). The cause is not diagnosed. Measure first with pausing switched off: that baseline has never been run.
 2. **After an overload, paused streams can stay paused for over 10 s**, with the thread only half busy. [The outside check](independent-check.md) saw it at d274698.
-3. The new controller sends more bytes (3.14 against 3.02), and is worse than e54722b on some workloads: see [the review](review-of-0.2.md) and issue 22.
+3. The new controller sends more bytes (3.05 against 3.02), and is worse than e54722b on some workloads: see [the review](review-of-0.2.md) and issue 22.
 4. Several scenario files pass with no margin, so any change of a packet's size can tip them: `stop-before-video`, `tight-radios` and both `video-fits-` files.
 
 The type `Standing` has a name that the style guide forbids.
@@ -54,7 +54,7 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 
 ### The swarm and the tests
 
-- The tests play `congestion/` and `crane/`. `crates/hawser-sim/tests/known-failures.txt` lists what fails, and the two excuses for late loss reports.
+- The tests play `congestion/` and `crane/`. `crates/hawser-sim/tests/known-failures.txt` lists what fails.
 - A second reader found the [halved limit](swarm.md#a-limit-that-was-halved) sound: the old one was impossible.
 - The swarm draws [unlike streams](swarm.md#unlike-streams). Its new demand fails 15 of 1,000 runs at e54722b.
 - **The bar is not met.** [200,000 fresh runs](swarm.md#the-count-after-those-fixes) at 3ef2b06 have no safety breach, but **6 fail the new demand**. Another batch at 85f1639 had 4. At c12671f it was 49.
@@ -208,34 +208,39 @@ Not tried: machines with cores of their own, which a pass at 4,000 needs; groups
 
 ## Issue 22: real radios
 
-Measured in the simulator at d8b6d78, unless noted. [The entry](worse-than-copies.md) has the reasons.
+Measured in the simulator with the code of "Resend no copy after a cut", unless noted. [The entry](worse-than-copies.md#the-second-round) has the reasons. **The issue is open.**
 
 | bar | reached |
 | --- | --- |
-| `congestion/`, `recorded/` and `crane/` pass | All but `jitter-spells`: 0.03 to 0.05% against 0.025. In shortened runs one draft had 0.016, while `shared-radios` missed 0.26 against its 0.2. `tight-radios` (wire ratio) and both `video-fits-` files have little margin. |
-| The three cellular `cut-` files: 0.46, 0.51, 0.17% | Met: 0.44, 0.49, 0.16. No recording misses more than copies. |
-| Why copies miss more than they did | Not found. |
-| `--against-copies` passes | **Not met.** 7 of 300 fresh networks are worse (3 are allowed; e54722b had 28 of 500). Six are within a factor of 2.1; network 2184 misses 2.4% where copies miss none. |
-| `promises/` with no rates, from 2 s | 9 of 10, with 8 streams. `thin-backhaul` misses 0.022% against 0.02: the sender does not know which hop is thin. |
-| A bounded start | Only on a path whose neighbours are all down. `late-reports` passes, and the first excuse is gone. The second remains: the swarm still draws an overstated link as a fault. `upload-overfills-a-direct-path` still fails. |
-| ECN | Sent and answered, with a unit test only. There is no switch for a network that drops ECT packets. |
-| Long deadlines are `lean` | From 250 ms. `bulk-is-cheap` costs 1.39. With the fibre cut it still costs two copies. |
-| The swarm's 38 seeds | **Not met.** Shortly before d8b6d78, 20 passed, 12 missed more after healing, 5 reported late, and one did not load. |
-| At most 100 constants and 30 special cases | **Not met.** About 130 constants. Special cases were not counted again, and some were added. |
-| `port-days.py` is no worse | 0.0006 ± 0.0001% on 800 days, against 0.0011% for 0.1.0. The wire ratio is 3.14, against 3.01. |
-| `lab`, kernel queues, fairness among twelve cranes, `lean` in `congestion/` | Not tried. |
+| `congestion/`, `recorded/` and `crane/` pass | Met on each file's own seed. `jitter-spells` (0.022% against 0.025), `slow-catch-up`, `overstated`, `shared-cell`, `tight-radios` and `video-fits-tight-radios` have under an eighth of margin, and some fail on other seeds. |
+| The three cellular `cut-` files: 0.46, 0.51, 0.17% | Met: 0.446, 0.492, 0.164. No recording misses more than copies. |
+| Why copies miss more than they did | Found: the circuit breaker of 0.1.0 also slowed `copies`. |
+| `--against-copies 2000` passes | **Not met.** 44 networks from seed 900,000 are worse (20 are allowed), and 5 by a factor of five or more, at worst 13. Those five miss 0.06 to 0.47%, and were not examined. |
+| `promises/` with no rates, from 2 s | 9 of 10, with 8 streams. `thin-backhaul` misses 0.033% against 0.02: the sender does not know which hop is thin. |
+| A bounded start | Only on a path whose neighbours are all down. On every path it cost 12% more misses and mended no late report, so it is left out. |
+| The two excuses of finding 15 | The first is gone. The second remains only for a hop with under a ninth of its rate or under 0.25 Mbit/s, and for `copies`. |
+| ECN | Sent, counted and answered, with a switch. Marks are tested in the simulator only: the kernel does not let a test's user namespace set them. |
+| The swarm's 38 seeds | **Not met.** 31 pass. 91364346 and 91574088 miss more after healing. 91114544, 91651890, 91699914 and 91910329 report losses late. 91964752 names a lie that no longer exists, and does not load. |
+| At most 100 constants and 30 special cases | **Not met.** 124 constants. About 15 rules went and 6 came; the special cases were not counted again. |
+| Twelve cranes within 20% | With a queue for each crane, within 8% at a fixed rate. **Not met** in one shared queue: 12 to 29%, and a factor of 2 to 2.7 in overload or with video that adapts. |
+| `lean` within twice the limits of `congestion/` | Met at b695ab2: at most 1.08 times. |
+| `lab` within 1.5 times the limits | Measured at "Spend the second path's share on plain copies", one run each. Met by 10 of 12 files of `congestion/` and by 9 of 11 recordings. **Not met:** `jitter-spells` 0.10% and `slow-catch-up` 0.25% (0.1.0: 0.04 and 0.13), and two `pair-` files in runs whose emulator was 16 and 39 ms late (one also reported losses late). `bulk-is-cheap` cost 2.33 against its 1.5; the cause is not known. |
+| `tbf` beside TCP | Measured with `scripts/measure-beside-tcp`: at most 0.06% missed on two links, and TCP keeps 42 to 49% of the link. |
+| `port-days.py` is no worse | 0.0006 ± 0.0002% on 400 days from seed 600,000, against 0.0010 ± 0.0003% for 0.1.0. The wire ratio is 3.05, against 3.02. |
 
-- `reported/swarm/seed-31153781` passes on its own seed and failed on the two others that we tried, with and without the bounded start.
-- `library::endpoints_hold_many_peers_with_streams_in_both_directions` timed out once on an overloaded machine, and we did not find out why.
-
+- **`a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused` fails:** 13,705 lost against a limit of 13,648, because one more stream is paused. Five changes of the pausing did not mend it.
+- A transfer with a long deadline and normal priority again costs light video 0.3 to 0.6% at a cut. The cause has not been looked for.
+- In the 3 s after a cut of the fibre, with a TCP download in the 5G queue, the video misses about 1%, and copies 0.15%.
+- A short urgent or small stream beside a fibre that is too slow still misses 3.3%, as with copies. A cut costs it 0.3%.
+- `uploads_are_paused_before_any_video` fails on about one other seed in four: too many uploads resume in one step.
 
 ### The target rate and the cost of a file
 
 The target rate and the missed share reach the library, C, a gateway's application, the log, the metrics and `hawser status`. The alert is `HawserRemainingPathsTooSlow`.
 `hawser check` prints a file's cost. [target-rate](target-rate.md) has the figures.
 
-- The three files with `adapts` pass in `sim`. `video-fits-overload` has no margin, and fails on about half of other seeds.
-- In `lab` at 9b5b191, `rain-passes` with 8 streams passed on a quiet machine, and failed in two disturbed runs. The other two files were not tried there.
+- The three files with `adapts` pass in `sim`. `video-fits-tight-radios` has little margin in its share of the rate.
+- In `lab` at 9b5b191, `rain-passes` with 8 streams passed on a quiet machine, and failed in two disturbed runs. The two `video-fits-` files passed there, once each.
 - Left: after rain the video takes over ten seconds to return to its full rate.
 - Left: an idle stream's target is not updated. The lab cannot play `adapts` across machines.
 - Left: `check` assumes no loss and full messages, and looks only at a file's first peer.

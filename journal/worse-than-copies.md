@@ -78,3 +78,65 @@ On the days of `port-days.py` the wire ratio rose from 2.94 at e54722b to 3.14, 
 and 3.10 with the repair limit. We did not measure each rule alone. Four rules send more: the second path keeps a whole copy until the quickest has shown that it is clean,
 and for 2 s after the quickest fails; the rate for a cut is proven at the start; and every path gets a whole copy while one is congested. A day lasts 12 s and always has a fault,
 so it weighs these heavily. Over the 60 s of `frontier/everyday` the ratio rose from 2.77 to 2.83.
+
+# The second round
+
+## Removing rules, and what had to come back
+81de10a removed about 15 rules, and the wire ratio of `port-days.py` fell from 3.16 to 3.00. Most of those bytes were whole copies on all paths for a new connection's first seconds.
+A review then found two regressions that our own files did not show.
+
+- **A radio with little room was found out only after the cut:** 2.0% missed, where copies miss 0.26%. The rate for a cut is proven beforehand again, now to a quarter above the need: 0.12%.
+  Resending less of the live window gave 0.42%, and doubled the misses of `port-days.py`.
+- **A cut overloaded the receiver.** The slower paths carried only dense repairs, so a cut had it decode every symbol of all its streams at once. The table is for 16 cranes on one slow thread.
+
+| the second path carries | missed around a cut at 6 s | wire ratio, `everyday` |
+| --- | --- | --- |
+| dense repairs | 8.2% (a8cb20f: 18%) | 2.82 |
+| a whole copy ("Give the second path a whole copy always") | 0.03% | 3.03, over the file's limit |
+| **its proportional share, as plain copies** | 0.01% | about the same as with dense repairs |
+
+**A wrong guess of ours reached main.** We gave a late report more time after another late one, to spare a busy peer. That hid cuts of 17 to 85 ms that repeat, which then cost up to 0.045% where 0.1.0 loses nothing. It is gone.
+Noticing them, and keeping the rate for a cut while the fibre may flap, took `port-days.py` from 0.0015% at 2.98 to 0.0006% at 3.05. We chose the fewer misses.
+
+## Against copies
+At b695ab2, 16 of 400 networks were worse. We switched off one rule at a time on those, and checked on 84 others. The figure is the geometric mean of the misses over those of copies, on all 100.
+
+| change | before: 0.825 | kept |
+| --- | --- | --- |
+| On a path with under 1.5 times the stream's rate, or whose bursts overflow, repairs leave only when it is nearly idle | 0.796 | yes |
+| The relay adds nothing on a congested path | 0.804 | yes |
+| Longer queues for sources; or for any clean path | 0.836; 0.824 | no |
+| Pacing a quarter above the capacity | 0.849 | no |
+| Slow start on every path; on none | 0.923; 0.799 | no. Without it, loss reports are late |
+
+Among those 16, the other causes were slow start on a lone path, and a pacing rate that follows a queue which TCP or a radio's swing had caused. Both remain.
+
+## Jitter and slow hosts
+`slow-catch-up` missed as much with no controller, so the cause was elsewhere: the delay estimate followed each spell just after it had ended, and shortened the encoding window.
+A path that is not congested now uses the mean of half a second. A median failed `busy-host`, and an upper quartile `jitter-spells`. A step must also grow by 3 ms, not 1, to count as a queue.
+That is a trade: in one comparison `jitter-spells` went from 0.026 to 0.019% and `shared-radios` from 0.19 to 0.24. These choices were made on the files' own seeds and one or two others, so expect less on new ones.
+
+## Twelve cranes in one cell
+The highest delivery rate over the lowest, in seconds 30 to 40, with starts 0 or 1.5 s apart. A throwaway patch measured it; no test guards it.
+
+| file | 5G, a queue for each | microwave, one queue |
+| --- | --- | --- |
+| `shared-radios` | 1.06, 1.08 | 1.26, 1.29 |
+| `tight-radios` | 1.06, 1.07 | 1.12, 1.23 |
+| `overload` | 1.02, 1.03 | 2.2, 2.0 |
+| `video-fits-tight-radios` | 1.6, 1.6 | 2.4, 2.7 |
+
+Additive growth of either limit, taking every queue for congestion, and a longer mean for the capacity all left the last two rows above 2. The repair limit's additive growth was kept.
+The longer mean took `overload` from 36 to 29% missed, but failed `beside-tcp`.
+
+## Why copies missed more
+The circuit breaker of 0.1.0 also slowed `copies`, which now keeps to the configured rate. At 8f4acea, copies miss 6.09% on `pair-tmobile-campus`, and 7.77% with the breaker switched off. Now they miss 7.96%.
+
+## Kernel queues
+`scripts/measure-beside-tcp` sends 13 Mbit/s over `tbf` links of 30 and 20 Mbit/s, with no added delay. `iperf3` shares the first, with BBR; CUBIC was not tried. One run of 15 s each: missed, and TCP's Mbit/s.
+
+| shared queue | default | copies |
+| --- | --- | --- |
+| 20 ms | 0%, 12.7 | 0%, 14.8 |
+| 200 ms | 0.06%, 14.8 | 0%, 14.7 |
+| 20 ms, and no second link | 0.53%, 13.8 | 0.90%, 14.8 |
