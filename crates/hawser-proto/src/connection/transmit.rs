@@ -8,7 +8,7 @@ use crate::hop::{PathHealth, Trunks};
 use crate::wire::Kind;
 use crate::wire::control::Control;
 use crate::wire::hop::HopReport;
-use crate::{Console, MAX_PATHS, Role, TICK, Time, TimeDelta};
+use crate::{Console, MAX_PATHS, PathState, Role, TICK, Time, TimeDelta};
 
 /// No more stream frames are added to a control packet once it has this many bytes of frames. It
 /// then fits the smallest MTU. The other streams follow in the next packet.
@@ -77,11 +77,14 @@ impl Connection {
             session.tick(now);
             let deadlines = self.senders.longest_deadline().max(self.receivers.longest_deadline());
             session.liveness.deadline = deadlines.unwrap_or_default();
+            let active = session.paths.iter().filter(|it| it.state() == PathState::Active).count();
             for (path, hop) in session.paths.iter_mut().zip(&self.hops) {
                 path.incoming.set_relay(hop.link.next_hop());
                 path.relay_repairs = hop.link.offers_repairs();
                 path.only_urgent = hop.link.carries_only_urgent();
-                if hop.link.has_just_dropped() {
+                // With just one other path, a relay that said so falsely would do more harm than its cut.
+                let others = active - usize::from(path.state() == PathState::Active);
+                if hop.link.has_just_dropped() && others != 1 {
                     path.estimator.loss.exclude_overload(now);
                 }
             }

@@ -259,7 +259,7 @@ impl ClassLoad {
             let latest = (handled + lost) * packets / messages.max(1.0);
             self.rate = average(self.rate, latest).min(packets.max(handled));
         } else {
-            let messages = handled + lost.min(rate_of(new.sources, old.sources));
+            let messages = (handled + lost).min(rate_of(new.sources, old.sources)).max(handled);
             let packets = (rate_of(new.bytes, old.bytes) / PACKET_BYTES).max(messages);
             // A long gap may have begun before the stream did, so the next interval replaces its mean.
             let weight = weight(since) / weight(self.running_for + since);
