@@ -74,7 +74,7 @@ Each has a test in `overload.rs` that fails at a8cb20f.
 
 | finding | cause | now |
 | --- | --- | --- |
-| Streams of few but long messages were never paused, and commands beside them fell to 20% or to nothing | Load was counted in messages, and a stream with under 100 a second was thought too cheap to pause | A long message counts as one packet for each 1,400 bytes |
+| Streams of few but long messages were never paused, and commands beside them fell to 20% or to nothing | Load was counted in messages, and a stream with under 100 a second was thought too cheap to pause | A long message counts as its symbols. Counting the bytes that arrive was wrong: copies on several paths then made a stream look too large to resume |
 | With sockets of 208 KiB, stalls of 2 ms or a few large datagrams from an outsider paused most streams | Any overflow counted as overload | It counts only if the thread had no time to spare |
 | With such sockets, streams stayed paused | The rest of 4 ms between turns overflowed them | The rest ends before a socket is half full |
 | Three costly cranes that claimed high priority had their neighbours paused | A quarter of the connections being deferred counted as a full thread | It takes more than half |

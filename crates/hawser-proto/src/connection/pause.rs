@@ -12,7 +12,9 @@ pub(crate) struct MessageCounts {
     pub lost: u64,
     /// The source packets that have arrived on all paths, whether they were read or not.
     pub sources: u64,
-    /// The bytes of those packets, and of the messages that this end has taken to send.
+    /// The symbols that the peer says it has made in its streams' present epochs.
+    pub symbols: u64,
+    /// The bytes of the messages that this end has taken to send.
     pub bytes: u64,
 }
 
@@ -45,11 +47,12 @@ impl Connection {
     pub(crate) fn message_counts(&self) -> [MessageCounts; Priority::ALL.len()] {
         let mut sums = [MessageCounts::default(); Priority::ALL.len()];
         let streams = self.senders.message_counts().chain(self.receivers.message_counts());
-        for (priority, MessageCounts { handled, lost, sources, bytes }) in streams {
+        for (priority, MessageCounts { handled, lost, sources, symbols, bytes }) in streams {
             let sum = &mut sums[priority as usize];
             sum.handled = sum.handled.saturating_add(handled);
             sum.lost = sum.lost.saturating_add(lost);
             sum.sources += sources;
+            sum.symbols = sum.symbols.saturating_add(symbols);
             sum.bytes += bytes;
         }
         sums
@@ -58,7 +61,7 @@ impl Connection {
     /// Counts a source packet as load, before the endpoint decides whether to read it.
     pub(crate) fn count_source(&mut self, body: &[u8]) {
         if let Ok(packet) = DataPacket::parse(body) {
-            self.receivers.count_source(packet.stream, body.len());
+            self.receivers.count_source(packet.stream);
         }
     }
 

@@ -35,7 +35,7 @@ const FLOOD_SHARE: f64 = 0.25;
 /// paths and answer with more repairs, so this is a last resort.
 const SHED_FROM: u32 = 4;
 const SHED_AFTER: TimeDelta = TimeDelta::from_millis(50);
-/// A long message counts as one packet for so many bytes.
+/// A long message that this end sends counts as one packet for so many bytes.
 const PACKET_BYTES: f64 = 1_400.0;
 
 /// A thread's load, as of the end of the last interval.
@@ -259,8 +259,11 @@ impl ClassLoad {
             let latest = (handled + lost) * packets / messages.max(1.0);
             self.rate = average(self.rate, latest).min(packets.max(handled));
         } else {
-            let messages = (handled + lost).min(rate_of(new.sources, old.sources)).max(handled);
-            let packets = (rate_of(new.bytes, old.bytes) / PACKET_BYTES).max(messages);
+            let sources = rate_of(new.sources, old.sources);
+            let messages = (handled + lost).min(sources).max(handled);
+            // The sources alone would count a symbol once for each path that has a copy of it.
+            let symbols = rate_of(new.symbols, old.symbols).min(sources);
+            let packets = (symbols + rate_of(new.bytes, old.bytes) / PACKET_BYTES).max(messages);
             // A long gap may have begun before the stream did, so the next interval replaces its mean.
             let weight = weight(since) / weight(self.running_for + since);
             let average = |mean: f64, latest: f64| mean + weight * (latest - mean);

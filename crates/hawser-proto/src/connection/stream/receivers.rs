@@ -65,9 +65,8 @@ struct Receiver {
     reopen_at: Time,
     /// The application has been told that the link is down.
     link_down: bool,
-    /// See [`MessageCounts::sources`] and [`MessageCounts::bytes`].
+    /// See [`MessageCounts::sources`].
     sources: u64,
-    source_bytes: u64,
     /// Its last message had less than [`MIN_SLACK`] left.
     is_tight: bool,
     stats: RecvStats,
@@ -111,7 +110,6 @@ impl Receivers {
             reopen_at: Time::default(),
             link_down: false,
             sources: 0,
-            source_bytes: 0,
             is_tight: false,
             stats: RecvStats { stream, ..RecvStats::default() },
         });
@@ -292,19 +290,19 @@ impl Receivers {
     /// Each stream's priority and its counts.
     pub fn message_counts(&self) -> impl Iterator<Item = (Priority, MessageCounts)> {
         self.receivers.iter().map(
-            |&Receiver { priority, sources, source_bytes, ref stats, .. }| {
+            |&Receiver { priority, sources, ref stream, ref stats, .. }| {
                 let (handled, lost) = (stats.received, stats.lost);
-                (priority, MessageCounts { handled, lost, sources, bytes: source_bytes })
+                let symbols = stream.as_deref().map_or(0, RecvStream::symbol_count);
+                (priority, MessageCounts { handled, lost, sources, symbols, bytes: 0 })
             },
         )
     }
 
-    /// Counts a source packet of `len` bytes that carries this stream byte.
-    pub fn count_source(&mut self, tag: u8, len: usize) {
+    /// Counts a source packet that carries this stream byte.
+    pub fn count_source(&mut self, tag: u8) {
         let has_tag = |it: &&mut Receiver| it.number().is_some_and(|number| number.tag() == tag);
         if let Some(receiver) = self.receivers.iter_mut().find(has_tag) {
             receiver.sources += 1;
-            receiver.source_bytes += len as u64;
         }
     }
 

@@ -273,6 +273,11 @@ impl RecvStream {
         self.decoder.take_work() + self.reassembler.take_work()
     }
 
+    /// How many symbols the sender has made, by its own word.
+    pub fn symbol_count(&self) -> u64 {
+        self.named - FIRST_NUMBER
+    }
+
     pub fn payload(&self) -> &[u8] {
         self.reassembler.payload()
     }
