@@ -173,8 +173,9 @@ impl Endpoint {
             }
             self.pause(&candidates, rate, &running);
         } else if may_pause && self.overload.is_full && busy > MAX_LOAD {
+            // Nothing is late yet, so a small step is enough. A larger one would make more streams take turns.
+            let rate = (busy - TARGET_LOAD) * self.total_rate(&running);
             self.overload.lower_target();
-            let rate = (busy - self.overload.target()) * self.total_rate(&running);
             self.pause(&running, rate, &running);
         } else if self.overload.unchanged_for >= RESUME_TAKES && behind_for + slow_for == 0 {
             let running_rate = self.total_rate(&running);
