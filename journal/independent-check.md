@@ -242,3 +242,23 @@ The page did not say how to give a token in Rust, and now does. The counter `rep
 
 The same scripts were run once more on the code of 75f839d, by the author of the last fixes. The runs with faults, with an overload, with consoles and with many two-way clients kept every promise that they check.
 The overload run had failed at d274698, and nothing has changed there since, so that fault stands. The other five runs were stopped or not begun.
+
+## Version 3, a second time
+
+**The library, the tunnel and hand-overs**, at b695ab2. A checker who had not seen the code first wrote programs in Rust, C and Python from the guides, and set up a tunnel. All ran at the first try. In 1,172 faults, with 1.9 million
+deliveries and 319 changes of controller, no message was wrong, repeated, out of order or silently late. The checker also proved 11 faults. The worst: a `take` that had failed could take the crane later, one crane could use up a centre's ports
+for two-way UDP, and the library could give an old console's commands after the new one's. A second checker confirmed that nine are fixed, in 21 variations. Those showed three smaller faults, which are fixed too. The other two are documented limits.
+
+**Faults under load**, at 3ef2b06 and c81126e, with limits and seeds fixed beforehand:
+
+| promise | recorded | result |
+| --- | --- | --- |
+| intact, in order, once, never silently late, epochs not mixed | 8 runs, 48 million deliveries | held |
+| one controller at a time | 1,728 hand-overs | held; at most 238 ms |
+| resumes within 500 ms | 528 restarts of a stream | held; at most 263 ms |
+| 99.9% with a path or a relay out, over all streams | 48 cranes, 3 runs | held in two. **98.4% in the third**, in which the checker's proxies stalled for 327 ms |
+| the same for each stream | the same runs | **failed**: the worst had 99.70 and 99.82% in the two good runs |
+| losses reported within 100 ms | 5 runs | **failed in two**: the stalled run, and the overloaded sender, at 110 ms |
+| an overloaded end keeps some streams whole | 120 cranes | **failed.** The sender raised no alarm for 3.8 s, and lost 3 to 31% of its commands in each of five seconds. Four more runs did not repeat it. The receiver had one second with no whole stream |
+
+In one rehearsal, `valid_until` was 0.4 ms too late. The checker's proxy could then deliver sooner than the configured `min_delay`, which breaks a stated assumption. It was corrected before the recorded runs.

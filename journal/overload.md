@@ -98,6 +98,19 @@ behind data that was already too old. Over 24 runs of 1.5 s:
 | low priority is paused after two intervals of growth, and not three | 4,200 | 0 |
 | the first step pauses all of low priority | 3,300 | 0 |
 
+## The tests have little margin
+A change of the scheduling made the test of a peer's false losses fail by 0.4%. The trace showed a real fault: a receiver counted the bytes of every copy, so a paused stream kept a rate of 5,000 where it had 2,000, and did not fit
+again. It now counts symbols. With true rates, a full receiver paused and resumed two streams in turn, and kept too few whole. Four rules were tried against that and the first failure:
+
+| rule | outcome |
+| --- | --- |
+| Wait 200 ms after any pause before pausing a starved connection | no help, and a sender recovered too slowly |
+| Round a step to the nearest stream | worse |
+| Resume a stream only if 85% of it fits; or all of it, after it failed to fit | the first made a sender recover too slowly, and the second did not help |
+| **A smaller step when the thread is only nearly behind** | all the tests pass |
+
+Each test has one seed, and one stream more or less decides it. So the last row is weak evidence. The tests should judge the mean of several seeds.
+
 ## What is left
 - All streams miss messages for the first few tenths of a second of an overload.
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.

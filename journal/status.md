@@ -3,14 +3,16 @@
 For each open issue: its bars, the figure reached, the commit that it was measured at, and what was noticed and left.
 The work started from e54722b. Version 0.1.0 is 53175ca.
 
-**Every issue is still open, and this is not ready for a port.** Start with these:
+**Issues 23 and 15 are done. Issues 20, 21, 14, 16, 22 and 24 are open, and this is not ready for a port.** Start with these:
 
-1. **On real processes, a well-filled thread misses more than 0.1.0 did.** See the last table of [the processor time](#processor-time). The cause is not diagnosed. Measure first with pausing switched off: that baseline has never been run.
-2. **After an overload, paused streams can stay paused for over 10 s**, with the thread only half busy. [The outside check](independent-check.md) saw it at d274698.
-3. The new controller sends more bytes (3.05 against 3.02), and is worse than e54722b on some workloads: see [the review](review-of-0.2.md) and issue 22.
-4. Several scenario files pass with no margin, so any change of a packet's size can tip them: `stop-before-video`, `tight-radios` and both `video-fits-` files.
-
-The type `Standing` has a name that the style guide forbids.
+1. **A host that stalls costs far more than it did in 0.1.0.** A group of 32 cranes fills three quarters of a slow core, so its thread has little room to catch up. On an EPYC whose processors were often taken away,
+   96 cranes missed 0.03 to 9%, where 0.1.0 missed 0.016% at most with twice the threads. See [the processor time](#processor-time). Smaller groups on slow cores have not been tried.
+2. **A transfer with a long deadline costs video of the same priority 0.2 to 0.6% at a cut of the fibre.** It was 0.08% at most at 3ef2b06, and came back with the scheduling of c24ee8d to 0a1b5d8. About half of it is from the second path's plain copies.
+3. **On two paths, a relay that drops 45% of the data is about three times worse than its cut**, against the promise. The tests of lying relays have three paths only.
+4. [The outside check](independent-check.md#version-3-a-second-time) found no breach of safety. But the 99.9% did not hold for every stream, and one overloaded sender raised no alarm for 3.8 s. The cause of that is not known.
+5. Many tests pass with no margin, so an unrelated change can tip them: `jitter-spells`, `stop-before-video`, `tight-radios`, both `video-fits-` files, and [those of overload](overload.md#the-tests-have-little-margin).
+6. **At full size, trunks have hardly made a message cheaper than in 0.1.0**: 0.95 of its processor time, where smaller runs show about half.
+7. The last 200,000 runs of the swarm were at 3ef2b06, and the scheduling has changed since. 12,000 at 1c08464 had no breach, two late loss reports (seeds 420000507 and 420006239) and one stall (420001859).
 
 ## Issue 20: fix what the redesign broke
 
@@ -35,11 +37,8 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 
 - `bulk-starves-commands` and `long-deadline-exhausts-the-work-budget` pass unchanged in `sim`, with nothing over budget: see [isolation](isolation.md#an-honest-upload-did-reach-one).
 - `bulk-starves-commands` passed in `lab` three times of three, at 9b5b191.
-- An end [backs off](isolation.md#backing-off) from a dead peer. **The bars are not surely met.** At 9b5b191, the one quiet run of three kept 100% beside 20 messages a second, and
-  gained 1.01 and 0.55 ms with none. The two disturbed runs missed up to 2.8%, and gained up to 2.8 ms.
-  With pausing under overload (93812d3), a neighbour of 1,000 dead cranes was paused in their place, and missed 25 to 41%. Dead peers no longer count as load. Three runs of a
-  debug build on a busy machine then missed 0, 0 and 9%, with a p99 of 43 to 57 ms. That fix has no test of its own.
-  To try next: an initiator starts a key exchange for each dead peer, even when no hop is heard. X25519 was an eighth of the profile.
+- An end [backs off](isolation.md#backing-off) from a dead peer. Beside 1,000 dead cranes with 20 messages a second each, a neighbour missed nothing in three runs at 8a52778, with a p99 of 5 to 36 ms.
+  With no messages it gained 0.5 to 0.6 ms at p99, at a8cb20f. Both bars are met on a quiet machine. One run of three on a busy machine missed 4.5%.
 - Left: a stream that has only dense repairs is poorly protected in its last milliseconds before a silence.
 - Left: an end that dials a direct path finds a peer that was dead for over 10 s only at its next keep-alive.
 
@@ -47,8 +46,9 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 
 - The livelock is fixed (27f3e52), and so is finding 6 (aca3a7f). Each has a test in virtual time.
 - Every `.toml` of the reported bugs passes unchanged in `sim`, at 03499c7.
-- 2,000 more days of `port-days.py`, from seed 7,100,000, at 03499c7: 0.0008% missed, against 0.0010% for 0.1.0 and 0.0019% for e54722b (each ± 0.0001 or 0.0002).
-  **The wire ratio rose to 3.14**, from 3.02 and 2.94. Nearly all of that came with the new controller (72b6548), and is there with recoding off too.
+- 2,000 fresh days of `port-days.py`, from seed 9,100,000, at 1c08464: 0.0008 ± 0.0001% missed at a wire ratio of 3.04, against 0.0009 ± 0.0001% and 3.01 for 0.1.0. That meets the bar.
+  But two days missed just over 0.1% (seeds 9101049 and 9101220), and none did with 0.1.0.
+- **A nearly full machine:** the median misses are 0.021%, which meets the bar. **The sender has 1.3 times the memory of 0.1.0, where 1.25 is allowed.** See [the processor time](#processor-time).
 - Finding 7 is fixed: no reload or stop waits for a dead peer. Three tests in `program/reload.rs` fail at e54722b.
 - The flood of the log was real, and epochs and link changes could cause it too. Each stream now has a limit on them.
 
@@ -73,22 +73,26 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 | The ids in `endpoints_hold_many_peers…` | Sound, and stricter: the same 24 peers, now in 24 groups. |
 | The rig's clocks for ends on a thread | Sound. One thread has one clock, and the other tests keep their random draws. Those ends get the scenario's clock, so such tests have no random drift. |
 | The excuse removed from `deep-queue-taken-for-a-route` | Stricter. It also passes on seeds 2 to 6. |
+| `stalls_a_cut_and_a_flood…` measured its room with `copies` (b695ab2) | **Undone** in c81126e. It hid that a cut overloaded a receiver's thread. |
+| The swarm allowed 3.5 s in any run with a take (cc30f31) | **Undone.** Only the time of a failed take is excused now. That still includes a stall that had begun before. |
+| The x264 test asked only that the rate rises (3a43e81) | **Undone.** It asks for the full rate, unless the kernel shows that the test was starved. |
+| The relay's overload tests (cc16ce1, f184b6b) | Three weaker checks were **undone**. One had hidden refusals after a stall, which 2093c30 mends. |
+| The test of ECN through a relay no longer marks packets | **Weaker.** The kernel refuses that in a user namespace, so marks are tested in the simulator only. |
+| The baseline of `a_thread_takes_the_time…` | Sound. The limits are the same. |
 
 ## Issue 21: the endpoint and the wire format
 
-**Open, because it waits for issue 14.** The [endpoint](endpoint.md) landed at 27f3e52 with no change in the simulator's results, and [version 3](trunks.md) at aca3a7f.
+**Open, because it waits for issue 14, and five scenarios fail in `lab`.** The [endpoint](endpoint.md) landed at 27f3e52 with no change in the simulator's results, and [version 3](trunks.md) at aca3a7f.
 
 | bar | reached | at |
 | --- | --- | --- |
 | the draft attacked on paper | [done](version-3-attack.md), and the code was [reviewed](review-of-0.2.md) afterwards | |
 | every scenario that passed still passes in `sim` | yes; the tests play them | main |
-| the same in `lab` | **not tried**, apart from the scenarios in the tests and in the table of issue 14 | |
-| `port-days.py` no worse | fewer misses, but **more bytes**: see issue 20 | 03499c7 |
+| the same in `lab` | **24 of 29** files pass, one run each, six at a time, on a host that stalled. None had a breach. These fail: `frontier/everyday` (median 13.0 ms against 12), `three-streams` (99.86%), `rain-passes` (0.892 of the rate against 0.9), `bulk-is-cheap` (wire ratio 1.62 against 1.5) and `relays-add-the-repairs` (99.92%, and a sender's ratio of 2.53 against 2.35) | just before 0a1b5d8 |
+| `port-days.py` no worse | see issue 20 | |
 | relays' loads within twice the mean | at most 6 of 125 groups on one of 32 relays, where the mean is 3.9, and 8 after a relay's death | aca3a7f |
 | an unknown version is named at both sides; unknown frames and fields are skipped | `adversity/trunks.rs` in virtual time, and `wire/tests.rs`. No test has real processes of two versions | 0b28d60 |
-| `kestrel-trunked --streams 250`: 0.15 sends a message at the centre | **not shown**: 0.139, 0.162 and 0.133, but the machine was 91% busy and only 70 to 78% were on time | 03499c7 |
-
-Left: `hawser lab` with 2,000 or 4,000 nearly idle cranes did not come up on one busy machine. Whether the lab or Hawser is at fault is not known.
+| `kestrel-trunked --streams 250`: 0.15 sends a message at the centre | 0.097, 0.096 and 0.113. **But those runs fail**: the EPYC was 87 to 91% busy, and only 86 to 95% were on time | 8a52778 |
 
 ### Processor time in the simulator
 
@@ -100,54 +104,64 @@ An idle connection with six streams takes 1.08 times the instructions of one wit
 
 ## Issue 14: forty cranes a core
 
-**Open. No bar for processor time is met.** [Trunks](trunks.md) and [relays that make the repairs](relay-repairs.md) exist, and `frontier/relays-add-the-repairs` passes with a sender's ratio of 2.30.
+**Open. The main bar for processor time is not met, nor are those for overload.** [Trunks](trunks.md) and [relays that make the repairs](relay-repairs.md) exist, and `frontier/relays-add-the-repairs` passes in `sim`.
 
 ### Processor time
 
-By turns with 0.1.0, three runs each, on a quiet 32-core EPYC without GFNI. The runs took 12 s, with the fibre cut after 4 s. 0.1.0 cannot carry 250 cranes on that machine, so they have 96.
-Each end had three threads in version 3, and six in 0.1.0. Times are µs for each message.
+**At the bar's full size, a message costs 0.95 of what it costs in 0.1.0, where the bar is 0.43.** These runs are of 250 cranes at 1c08464, by turns with 0.1.0, on a quiet 32-core Xeon. They took 12 s, with the fibre cut after 4 s.
 
-| case | 0.1.0 | 03499c7 | bar | reached |
-| --- | --- | --- | --- | --- |
-| `250-cranes-trunked`, all roles | 51.0, 48.7, 48.3 | 31.0, 32.3, 31.6 | 0.43 | **0.65** |
-| the same, on time | 99.992, 99.995, 99.992% | 99.937, **99.433**, 99.989% | 99.9% | **two runs of three** |
-| the same, sends at the centre and at the relays | | 0.087 and 0.74 | 0.1 and 0.7 | met, and **not met** |
-| the same, median delay | 29.0 to 29.3 ms | 30.7 to 31.0 ms | 1.5 ms more | **1.4 to 2.0 ms more** |
-| `250-cranes-video-up` | 49.7, 50.2, 49.6 | 31.9, 33.2, 30.7 | 0.5 | **0.64** |
-| one crane's receiver | 39.5, 41.3, 38.7 | 48.6, 48.6, 43.8 | 0.6 | **1.23** |
-| `250-cranes` with no shared hop, 150 cranes | 49.7, 49.6, 50.4 | 56.8, 56.9, 56.7 | | **1.14** |
-| the same, missed; the machine is 80 to 85% busy | 0.011, 0.011, 0.012% | 0.026, 0.015, 0.024% | 0.03% (issue 20) | met, in three runs where five are asked for |
-| the same, the sender's memory | 77 to 78 MiB | 92 to 93 MiB | 1.25 (issue 20) | 1.19 |
-
-The same again at 75f839d, after the packer was mended and the overload rules were changed. **It is worse, and issue 20's bar for a nearly full machine is not met.**
-
-| case | 0.1.0 | 75f839d |
+| case | 0.1.0 | 1c08464 |
 | --- | --- | --- |
-| `250-cranes-trunked`, 96 cranes, µs | 49.2, 50.4, 49.9 | 34.4, 33.6, 32.9, which is **0.67** |
-| the same, missed | 0.006, 0.007, 0.008% | **0.38, 0.21, 1.18%**, with the receiver's threads about 75% busy |
-| the same, sends at the centre and at the relays | | 0.09 and **0.88** |
-| `250-cranes`, 150 cranes, µs | 51.1, 51.3, 51.0 | 57.1, 56.5, 57.2 |
-| the same, missed | 0.021, 0.032, 0.015% | **0.087, 0.084, 0.036%** |
+| `250-cranes-trunked`, µs for each message | 28.1, 29.2, 29.0 | 27.9, 27.5, 26.8, and 25.2 in one more run |
+| the same, missed | 0.008, 0.012, 0.016% | 0.007, 0.009, 0.007% |
+| the same, median delay | 29.6, 30.0, 30.0 ms | 31.0, 30.9, 30.6 ms |
+| the same, sends at the centre and at the relays | | 0.084 and 0.53 |
+| `250-cranes` with no shared hop, µs | 28.3 to 29.4 | 31.7 to 33.0 |
+| the same, missed; the machine is 74 to 80% busy | 0.020, 0.013, 0.025, 0.013, 0.013% | 0.021, 0.032, 0.025, 0.016, 0.012% |
+| the same, the sender's memory | 105 to 106 MiB | 137 to 138 MiB |
 
-The profiles are flat: no function of ours takes over 6% of a role. The kernel has about 60% of a relay's time and a third of an end's. AES-GCM has about a sixth of an end's, much of it the fixed cost of a call for a short tag.
+**The smaller runs flatter us.** With 64 cranes on the same machine the ratio was 0.58: 21.5 against 37.2 µs. With few cranes, 0.1.0 has many threads that are nearly idle, and so is dear. At full size its threads fill up,
+and our own cost rises, probably for want of cache. That rise has not been profiled, and is the place to start. The ratios below have the same flaw.
 
-Not tried: 4,000 idle cranes; a pacer that may get 4 ms ahead; late repairs that wait for the next frame; keeping a source's plain text, which is now decrypted twice; a cheaper short tag; one send for a
-control packet and the packet beside it; anything for a lone receiver. The run with `--veth` printed no result on that machine, and was not diagnosed.
+By turns with 0.1.0, on 32-core EPYC machines without GFNI. The runs took 12 s, with the fibre cut after 4 s. 0.1.0 cannot carry 250 cranes there, so they have 96.
+Each end had three threads, and about twice as many in 0.1.0. Times are µs for each message. **0.1.0 took 68 µs on this machine and 49 on an earlier one, where we took about 31 on both.** So the ratio depends on the machine.
+
+| case | 0.1.0 | 8a52778 | bar | reached |
+| --- | --- | --- | --- | --- |
+| `250-cranes-trunked`, all roles | 68.7, 69.4, 68.0 | 32.1, 32.6, 33.1 | 0.43 | **0.47**; 0.62 on the earlier machine at a8cb20f |
+| the same, on time | 99.993 to 99.995% | 99.983, **99.773, 99.642%** | 99.9% | **one run of three**, probably for a fault at the cut that ec96e7b mends |
+| the same, sends at the centre and at the relays | | 0.082 and 0.54 | 0.1 and 0.7 | met |
+| the same, median delay | 28.7 to 29.2 ms | 31.2 ms | 1.5 ms more | **2.0 to 2.5 ms more** |
+| `250-cranes-video-up` | 68.6, 69.8, 69.8 | 32.8, 31.4, 30.9 | 0.5 | 0.45, but **0.62** on the earlier machine, and one run had only 99.6% on time |
+| one crane's receiver | 37.7, 37.2, 38.8 | 26.7, 21.9, 22.3 | 0.6 | 0.71, 0.59, 0.57; 0.45 on a Xeon. **0.64 if it also takes commands**: see [wake-ups](wake-ups.md#longer-turns-while-nothing-is-urgent) |
+| 4,000 idle cranes at a centre | | 1.02, 1.08, 1.03 cores | 1 | **no, narrowly** |
+| `--streams 500` | | 33 to 40% on time | passes | **no**: the machine is full |
+
+Five more runs by turns, just before 0a1b5d8. **That host took the processors away often**, most of all in the first two runs, so these show how each version bears stalls.
+
+| missed | 0.1.0 | now |
+| --- | --- | --- |
+| `250-cranes`, 150 cranes, with the machine 69 to 89% busy | 0.81, 0.52, 0.56, 0.32, 0.20% | 2.33, 1.98, 0.23, 0.34, 0.32% |
+| the same, the sender's memory | 80 MiB | 96 MiB |
+| `250-cranes-trunked`, 96 cranes | 0.016, 0.015, 0.010, 0.009, 0.007% | **4.4, 9.3, 0.033, 0.93, 0.025%** |
+| `250-cranes-video-up`, 96 cranes | 0.016, 0.014, 0.008% | **6.0, 0.57, 0.063%** |
+
+[Every way to a cheaper message](endpoint-speed.md#what-stands-between-version-3-and-the-skeleton) that we could name has been measured with 64 cranes. None that is safe gains over 6%.
 
 ### Overload of senders and receivers
 
-A full thread [pauses streams](overload.md). The figures are from the simulator, at twice a thread's capacity, on one seed, just before 93812d3.
+A full thread [pauses streams](overload.md). In virtual time, `hawser-sim/tests/overload.rs` tests whole connections, priority, the alarm, loss reports and recovery within a second. **On real processes the 85% is not met.**
+These are three runs of 5 s at 8a52778, on the EPYC, with 104 cranes on one thread, counted from 2 s on. The rules have changed a little since.
 
-| bar | reached |
-| --- | --- |
-| 85% of the capacity on time | receiver 85 and 87%; sender 91% with the fibre cut, and **82%** with it up |
-| whole connections, high priority first, an alarm, recovery within a second | `hawser-sim/tests/overload.rs` tests each |
-| losses reported in time | in three runs of four. The sender with the fibre cut reported 29 of about 700,000 late |
-| senders do not answer with more bytes | they send 100 and 104% of what they sent at the receiver's capacity, for twice the messages |
-| on real processes | **not met.** Of 70 cranes, a sender's thread that carries about 44 keeps 26 to 28 on time, and a receiver's that carries 28 to 36 keeps 17 to 25. Recovery was not measured there |
+| the thread | cranes that it carries | cranes' worth on time | whole cranes |
+| --- | --- | --- | --- |
+| a centre that sends | 44, and not 52 | 31, 35, 35 | 24, 22, 23 |
+| a centre that receives | 52 or more | 41, 43, 47 | 31, **0, 0**; each run reported losses late |
+| many cranes' receivers, with no trunk | 44, and 52 in one run | 21, 40, 31 | 10, **0, 0** |
 
-The suspicion of issue 20 was right: shedding went by a datagram's size. It now goes by the kind of record, and never takes a control packet.
-To measure on real processes, add `[receiver_thread]` or `[sender_thread]` with `connections = 1000` to `scale/250-cranes.toml`, and raise `--streams` in `hawser lab`.
+No run had a breach, and the senders sent at most 1.1 times the bytes that they sent for 52 cranes. A paused stream still costs a receiver about an eighth of a running one, mostly for control packets.
+Not tried: a slower tick for a connection whose streams are all paused; recovery on real processes.
+To measure it, add `[receiver_thread]` or `[sender_thread]` with `connections = 1000` to a scenario, and raise `--streams` in `hawser lab`.
 
 ### The lab
 
@@ -160,8 +174,8 @@ The figures at f9bbffd are from 16 cores of a Xeon whose other 16 were busy. So 
 | `250-cranes-trunked --streams 500` passes on 32 cores | **no.** Not run again: Hawser takes 22 to 24 µs a message and the lab 14 to 15, which is 36 to 38 cores. At 6e78c1c, 31 to 34% were on time | f9bbffd |
 | the lab leaves room for that when Hawser takes 12.5 µs | **not shown.** The proxies take 11 µs and the load 3, so the sum would be 27 of 32 cores | f9bbffd |
 | `kestrel-trunked` on one machine | one run, without its faults, passes with 128 cranes. Its 96 relays take 8.1 µs a message, where three take 6.5, and 279 MiB of their own. 250 cranes were not run again | f9bbffd |
-| segmentation in software | runs. With 128 cranes Hawser took 44 µs on an EPYC, but the proxies were 43 to 55 ms late, so those runs are spoiled. They have had twice the threads since; not measured again | 6e78c1c |
-| jumbo frames; `250-cranes-video-up` at full size | tried only on a few streams | |
+| segmentation in software | 38 to 41 µs a message for `250-cranes-trunked` and 37 to 39 for `video-up`, on an EPYC that took 31 without it | just after a8cb20f |
+| jumbo frames | 2% less time | just after a8cb20f |
 
 Left: most of the proxies' time is in the kernel, and they are no cheaper on one machine than they were. A shared hop is one thread's, so the lab starts a centre process for each 128 cranes.
 
@@ -181,8 +195,13 @@ At f9bbffd, three runs each, on a Xeon with GFNI. [The figures](../docs/performa
 | overload: recovery in a second | met in virtual time, and in two real runs of three. In the third the relay was still full |
 | a neighbour keeps 99.9% and gains at most 1 ms | all 22 attacks, at 859be34 or 0b28d60. Not timed again |
 
-Not tried: the dead cranes of `hawser bench neighbours`; a relay that lies with the flag *dropped*; [two ways to a cheaper packet](relay-speed.md#what-is-left).
-The stall test in `relay_overload.rs` is back at 70% load since 2093c30, as its second reader asked. That change has not been read again.
+Not tried: the dead cranes of `hawser bench neighbours` at a relay; [two ways to a cheaper packet](relay-speed.md#what-is-left).
+
+An attack on these changes proved three faults:
+
+- On two paths, a relay that set the flag *dropped* falsely cost 20 times its cut. A sender now ignores the flag when exactly one other path works. **No test attacks that flag yet.**
+- **Open:** on two paths, a relay that drops 45% of the data costs about three times its cut. At e54722b it was eight times.
+- **Open:** an overloaded relay bars an honest urgent stream of 300 messages a second for its own repeats. Only 29 to 50% of it then arrives through that relay.
 
 ## Issue 16: the whole port
 
@@ -228,8 +247,7 @@ Measured in the simulator with the code of "Resend no copy after a cut", unless 
 | `tbf` beside TCP | Measured with `scripts/measure-beside-tcp`: at most 0.06% missed on two links, and TCP keeps 42 to 49% of the link. |
 | `port-days.py` is no worse | 0.0006 ± 0.0002% on 400 days from seed 600,000, against 0.0010 ± 0.0003% for 0.1.0. The wire ratio is 3.05, against 3.02. |
 
-- **`a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused` fails:** 13,705 lost against a limit of 13,648, because one more stream is paused. Five changes of the pausing did not mend it.
-- A transfer with a long deadline and normal priority again costs light video 0.3 to 0.6% at a cut. The cause has not been looked for.
+- A transfer with a long deadline and normal priority again costs light video 0.3 to 0.6% at a cut in the first second, and 0.2% at a later one. Without the second path's plain copies it is half of that; the rest is not explained.
 - In the 3 s after a cut of the fibre, with a TCP download in the 5G queue, the video misses about 1%, and copies 0.15%.
 - A short urgent or small stream beside a fibre that is too slow still misses 3.3%, as with copies. A cut costs it 0.3%.
 - `uploads_are_paused_before_any_video` fails on about one other seed in four: too many uploads resume in one step.
@@ -294,4 +312,4 @@ Every bar is met, but for a few hand-overs over the microwave alone. The figures
 
 ## Issue 24: the release
 
-Not begun. It comes after all the others.
+It comes after all the others. Done so far: the import cycles in `hawser-io`, the simulator and the lab are gone, the dashboard is up to date, and the changelog has a guide from 0.1.
