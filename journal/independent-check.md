@@ -262,3 +262,15 @@ for two-way UDP, and the library could give an old console's commands after the 
 | an overloaded end keeps some streams whole | 120 cranes | **failed.** The sender raised no alarm for 3.8 s, and lost 3 to 31% of its commands in each of five seconds. Four more runs did not repeat it. The receiver had one second with no whole stream |
 
 In one rehearsal, `valid_until` was 0.4 ms too late. The checker's proxy could then deliver sooner than the configured `min_delay`, which breaks a stated assumption. It was corrected before the recorded runs.
+
+**Repeated after the last fix**, at 1c08464, by another checker with the same limits and seeds. In 32 million messages none was wrong, out of order or silently late. Hand-overs, and 75 random faults, kept their promises.
+The overloaded sender and receiver kept all commands and at least 36 and 27 videos whole. **All three strict runs failed:**
+
+| seed | with a path cut | with a relay's fault | the worst stream | the latest loss report |
+| --- | --- | --- | --- | --- |
+| 8101 | **99.09%** | **96.08%** | **93.99%** | **121 ms** |
+| 8102 | 99.998% | 99.989% | **99.78%** | 47 ms |
+| 8107 | 99.992% | 99.991% | **99.78%** | 31 ms |
+
+By our mistake, a swarm ran on all the machine's cores during the first minute of the run of 8101. That probably explains its figures, but the failure stands. Two diagnostic runs of that seed had a worst stream of 99.68 and 99.77%,
+and 3ef2b06 had 99.65 and 99.78%. So the worst stream's misses are real, and are not diagnosed. It is probably a stream of 400 messages a second.

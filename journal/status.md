@@ -9,7 +9,7 @@ The work started from e54722b. Version 0.1.0 is 53175ca.
    96 cranes missed 0.03 to 9%, where 0.1.0 missed 0.016% at most with twice the threads. See [the processor time](#processor-time). Smaller groups on slow cores have not been tried.
 2. **A transfer with a long deadline costs video of the same priority 0.2 to 0.6% at a cut of the fibre.** It was 0.08% at most at 3ef2b06, and came back with the scheduling of c24ee8d to 0a1b5d8. About half of it is from the second path's plain copies.
 3. **On two paths, a relay that drops 45% of the data is about three times worse than its cut**, against the promise. The tests of lying relays have three paths only.
-4. [The outside check](independent-check.md#version-3-a-second-time) found no breach of safety. But the 99.9% did not hold for every stream, and one overloaded sender raised no alarm for 3.8 s. The cause of that is not known.
+4. [The outside check](independent-check.md#version-3-a-second-time) found no breach of safety. But every strict run failed, since the worst stream had 99.8% or less. One overloaded sender raised no alarm for 3.8 s. The cause of that is not known.
 5. Many tests pass with no margin, so an unrelated change can tip them: `jitter-spells`, `stop-before-video`, `tight-radios`, both `video-fits-` files, and [those of overload](overload.md#the-tests-have-little-margin).
 6. **At full size, trunks have hardly made a message cheaper than in 0.1.0**: 0.95 of its processor time, where smaller runs show about half.
 7. The last 200,000 runs of the swarm were at 3ef2b06, and the scheduling has changed since. 12,000 at 1c08464 had no breach, two late loss reports (seeds 420000507 and 420006239) and one stall (420001859).
@@ -78,6 +78,8 @@ Findings 4, 8, 9, 10 and 12, the false `wrong_token` and the marks that took tur
 | The x264 test asked only that the rate rises (3a43e81) | **Undone.** It asks for the full rate, unless the kernel shows that the test was starved. |
 | The relay's overload tests (cc16ce1, f184b6b) | Three weaker checks were **undone**. One had hidden refusals after a stall, which 2093c30 mends. |
 | The test of ECN through a relay no longer marks packets | **Weaker.** The kernel refuses that in a user namespace, so marks are tested in the simulator only. |
+| The unit test of `repair_limit.rs` (3f11e8f) | **Weaker, and not mended.** It covered any rate, and now only 20 Mbit/s. At 5 Mbit/s the new rule returns to a failed rate in about 1.4 s, where the test asks for over 5. |
+| The relay's stall test (2093c30) | **Weaker than at first, and not mended.** It is back at 70% load, but its warm-up leaves out a cold start at that load. |
 | The baseline of `a_thread_takes_the_time…` | Sound. The limits are the same. |
 
 ## Issue 21: the endpoint and the wire format
@@ -119,6 +121,8 @@ An idle connection with six streams takes 1.08 times the instructions of one wit
 | `250-cranes` with no shared hop, µs | 28.3 to 29.4 | 31.7 to 33.0 |
 | the same, missed; the machine is 74 to 80% busy | 0.020, 0.013, 0.025, 0.013, 0.013% | 0.021, 0.032, 0.025, 0.016, 0.012% |
 | the same, the sender's memory | 105 to 106 MiB | 137 to 138 MiB |
+
+Three more pairs with no shared hop showed no change since a8cb20f: 0.017, 0.020 and 0.015% missed, against 0.018, 0.014 and 0.016%.
 
 **The smaller runs flatter us.** With 64 cranes on the same machine the ratio was 0.58: 21.5 against 37.2 µs. With few cranes, 0.1.0 has many threads that are nearly idle, and so is dear. At full size its threads fill up,
 and our own cost rises, probably for want of cache. That rise has not been profiled, and is the place to start. The ratios below have the same flaw.
@@ -304,6 +308,9 @@ Every bar is met, but for a few hand-overs over the microwave alone. The figures
 | the review's stumbles, and its mistakes below A | each is mended, with a test | `program/setup.rs`, `mistakes.rs`, `log.rs` |
 
 - An outside check played 1,172 faults with no breach, and proved 14 faults by hand. Twelve are mended, and two limits are now documented: see [its list](handover.md#what-the-second-outside-check-found).
+- Measured again at 1c08464: 99.8, 99.6 and 99.6% of the frames whole; hand-overs of at worst 61, 171 and 265 ms; 0.53 ms of jitter; and an urgent ping no slower beside a download, with none lost.
+  The last of `bench-tunnel`'s six cases was cut short by our time limit.
+- The x264 test needs 9.1 to 9.4 s of a gap of 10 s between two showers. If it misses that gap, it comes close to its timeout.
 - A hand-over takes three round trips, which is 240 ms of the 300 on the microwave. One lost packet at the wrong moment can then cost the bar: 1 of 200 in virtual time, at 340 ms.
 - x264 needs 9 to 10 s to come back, and the example's next shower comes after 10. If it misses two such gaps, the GStreamer test times out. That has not been seen on a machine that was not starved.
 - With the fibre cut, a download through the tunnel had 42 to 46 Mbit/s, where it had 52 just after 6fdd3e2. Each is one run, and the cause was not looked for.
