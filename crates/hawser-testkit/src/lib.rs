@@ -5,8 +5,11 @@
 //! - An [`Author`] writes messages that name their test, so that a stray one is not taken for corruption.
 //!
 //! `journal/test-isolation.md` has the failure that led to this.
+//!
+//! Any test, also one in virtual time, is marked as an expected failure with [`known_bug()`].
 
 mod author;
+mod known_bug;
 mod namespace;
 mod ports;
 
@@ -15,6 +18,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 pub use author::Author;
+pub use known_bug::known_bug;
 pub use namespace::{ALREADY_ISOLATED, isolate};
 pub use ports::{reserve_address, reserve_address_on, reserve_ports};
 

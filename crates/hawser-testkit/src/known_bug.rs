@@ -1,0 +1,44 @@
+//! Expected failures: a test that shows an open bug runs with all the others.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// Runs `test`, which asserts the right behaviour and fails because `bug` is still open.
+///
+/// The failure's message must contain `words`, so that another failure is not taken for the bug.
+/// Whoever fixes the bug removes this call, and the bug's line in the README's known issues.
+///
+/// # Panics
+///
+/// If `test` passes, or fails for another reason.
+#[track_caller]
+pub fn known_bug(bug: &str, words: &str, test: impl FnOnce()) {
+    let Err(failure) = catch_unwind(AssertUnwindSafe(test)) else {
+        panic!("the test of {bug} passes now; remove `known_bug` and the README's known issue");
+    };
+    let formatted = failure.downcast_ref::<String>().map(String::as_str);
+    let message = formatted.or(failure.downcast_ref::<&str>().copied()).unwrap_or_default();
+    assert!(message.contains(words), "the test of {bug} fails for another reason: {message}");
+}
+
+#[cfg(test)]
+mod tests {
+    use super::known_bug;
+
+    #[test]
+    fn the_expected_failure_passes() {
+        known_bug("Z1", "late", || panic!("late"));
+        known_bug("Z1", "late", || assert_eq!(1, 2, "late"));
+    }
+
+    #[test]
+    #[should_panic(expected = "passes now")]
+    fn a_fixed_bug_fails() {
+        known_bug("Z1", "late", || {});
+    }
+
+    #[test]
+    #[should_panic(expected = "another reason")]
+    fn another_failure_fails() {
+        known_bug("Z1", "late", || panic!("wrong bytes"));
+    }
+}
