@@ -13,6 +13,7 @@ mod known_bug;
 mod namespace;
 mod ports;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -31,6 +32,14 @@ pub fn python_tools() -> PathBuf {
     let directory = PathBuf::from(cache).join("hawser/python-tools/bin");
     assert!(directory.exists(), "run scripts/test, which installs the Python tools");
     directory
+}
+
+/// Says that the calling test is skipped. The test harness would hide what `eprintln!` prints in a test
+/// that passes. `scripts/test` lists these lines again at its end.
+pub fn skip(why: &str) {
+    let line = format!("SKIPPED {}: {why}\n", thread::current().name().unwrap_or("a test"));
+    // One write, so that another test's output cannot split the line.
+    std::io::stderr().write_all(line.as_bytes()).ok();
 }
 
 /// Waits until `holds` returns true, and panics after [`TIMEOUT`].

@@ -184,8 +184,7 @@ fn another_user_who_poses_as_the_relay_cannot_stop_a_drain() {
     };
     let Some((copy, _waiting, _full)) = thread::scope(|scope| scope.spawn(pose).join().unwrap())
     else {
-        writeln!(std::io::stderr(), "SKIPPED: only root can become another user").ok();
-        return;
+        return hawser_testkit::skip("only root can become another user");
     };
     thread::spawn(move || {
         for mut client in copy.incoming().flatten() {
