@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor;
@@ -76,8 +76,9 @@ fn all_of_a_cranes_streams_change_hands_together() {
     new_video.flows_in(1);
 }
 
+/// A stall of the machine rightly wakes the connection, so `adversity/idle.rs` counts what it costs.
 #[test]
-fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
+fn a_connection_falls_idle_keeps_every_hop_alive_and_wakes_up() {
     let quickstart = Quickstart::new();
     let mut applications = Applications::new(quickstart.port, quickstart.port + RECEIVER);
     let proxies =
@@ -91,23 +92,16 @@ fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
         });
     }
 
-    // For each end, what it sends and what it is sent, on all three paths.
-    let start = Instant::now();
-    let counts = proxies.each_ref().map(|proxies| {
+    let counts = Vec::from_iter(proxies.as_flattened().iter().map(|proxy| {
         let count = Arc::new(AtomicU32::new(0));
-        for (proxy, count) in proxies.iter().zip(std::iter::repeat(count.clone())) {
-            proxy.filter(move |_, _| {
-                count.fetch_add(1, Relaxed);
-                true
-            });
-        }
+        let shared = count.clone();
+        proxy.filter(move |_, _| {
+            shared.fetch_add(1, Relaxed);
+            true
+        });
         count
-    });
-    sleep(Duration::from_secs(5));
-    for count in counts {
-        let per_second = f64::from(count.load(Relaxed)) / start.elapsed().as_secs_f64();
-        println!("{per_second:.1} datagrams a second");
-        assert!(per_second > 0.0 && per_second <= 40.0, "{per_second} datagrams a second");
-    }
+    }));
+    // That is about five seconds of keep-alives.
+    eventually("every hop is kept alive", || counts.iter().all(|it| it.load(Relaxed) >= 40));
     applications.assert_messages_come_through();
 }

@@ -33,8 +33,8 @@ fn expect_a_message_each_way(rig: &mut Rig, len: usize) {
 #[test]
 fn an_idle_connection_costs_each_end_at_most_40_datagrams_a_second() {
     const SECONDS: u64 = 60;
-    for streams in [1, 20] {
-        let setup = Setup::kestrel(1).all_via(Via::Relays(3)).streams(1, 50);
+    for (relays, streams) in [(1, 1), (3, 1), (3, 20)] {
+        let setup = Setup::kestrel(1).all_via(Via::Relays(relays)).streams(1, 50);
         let add = |setup: Setup, n: usize| setup.also(Direction::BOTH[n % 2], Priority::Normal);
         let mut rig = (1..streams).fold(setup, add).open();
         rig.fall_silent();
@@ -43,8 +43,8 @@ fn an_idle_connection_costs_each_end_at_most_40_datagrams_a_second() {
             let own = [FIBRE, FIVE_G, MICROWAVE].map(|path| rig.address(end, path));
             let count = heard.iter().filter(|it| own.contains(&it.from) || own.contains(&it.to));
             let per_second = count.count() as f64 / SECONDS as f64;
-            println!("{streams} streams, end {end}: {per_second:.1} datagrams a second");
-            assert!(per_second <= 40.0);
+            println!("{relays} relays, {streams} streams, end {end}: {per_second:.1} a second");
+            assert!(per_second > 0.0 && per_second <= 40.0);
             assert_eq!(rig.epochs(end).len(), streams);
         }
     }

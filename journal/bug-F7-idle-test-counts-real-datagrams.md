@@ -1,0 +1,13 @@
+# F7. The test of an idle connection failed when the machine stalled
+
+Status: fixed
+
+**How it showed.** With the relays stopped three times for 0.4 s, `an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up` counted 154 datagrams a second, and failed.
+
+**Cause.** The test was wrong. A keep-alive that is late rightly wakes the connection, and the test asserted a rate on real processes.
+
+**Fix.** The limit of 40 is asserted in virtual time, by `an_idle_connection_costs_each_end_at_most_40_datagrams_a_second`. That test now also has the real test's
+layout, with one relay on each path, where the ends have 26.2 and 27.1. On real processes, `a_connection_falls_idle_keeps_every_hop_alive_and_wakes_up`
+asserts that both ends become idle, that each of the six hops is kept alive, and that messages then come through.
+
+**Cost.** No test would now notice if a worker thread sent datagrams that the protocol had not asked for.
