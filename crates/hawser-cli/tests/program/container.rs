@@ -5,6 +5,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 
 use hawser::config::text::Text;
 use hawser_daemon::log::Event;
@@ -77,6 +78,9 @@ fn the_images_relay_carries_a_stream_with_the_pods_files_and_drains_when_it_is_s
     }
     let process = &fixture.read("bundle/config.json").parse::<Value>().unwrap()["process"];
     assert!(pod["hostNetwork"] == true && process["user"]["uid"].as_u64() > Some(0));
+    assert!(list(&process["env"]).any(|it| it == "STATE_DIRECTORY=/var/lib/hawser"));
+    let state = fixture.path("bundle/rootfs/var/lib/hawser").metadata().unwrap();
+    assert_eq!(state.mode() & 0o777, 0o777, "a crane in the container can save its controller");
     let mut command = shell("exec chroot bundle/rootfs \"$@\"");
     command.arg("-").args(list(&process["args"]).map(text)).current_dir(fixture.path(""));
     let mut relay = Service::start(&mut command);

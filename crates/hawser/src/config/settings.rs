@@ -23,6 +23,9 @@ pub struct EndpointSettings {
     pub metrics: Option<SocketAddr>,
     /// The IP or Ethernet tunnel, if it has one.
     pub tunnel: Option<TunnelSettings>,
+    /// Where it keeps what must outlast a boot, unless a peer names another place: systemd's
+    /// `StateDirectory`, or else `NAME.state` beside the file `NAME.toml`. It is made when it is needed.
+    pub state_directory: Option<PathBuf>,
     /// Their names differ, and so do their ids within a role.
     pub peers: Vec<PeerSettings>,
     /// What will work, but probably not as meant, or not for long; and the
