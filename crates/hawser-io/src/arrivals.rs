@@ -5,16 +5,27 @@
 //! late without a report. So a timestamp is used only if the wall clock has not been stepped for as
 //! long as the datagram can have waited. Otherwise the arrival time is taken as the last time at
 //! which the socket was seen empty.
+//!
+//! A time daemon also slews the wall clock, and `CLOCK_BOOTTIME` with it. So steps are looked for between
+//! those two, and the *skew* then leads from `CLOCK_BOOTTIME` to the monotonic clock, which is not slewed.
 
-/// Both clocks, read together.
+/// The kernel slews a clock by at most a tenth, and 500 ppm more. So over a slewed time, the skew changes
+/// by less than that time divided by this.
+const SLEW_DIVISOR: u64 = 8;
+
+/// The clocks, read together.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Reading {
     /// Monotonic time at the end of the reading.
     pub now: u64,
-    /// Lower limit of wall time minus monotonic time.
+    /// Lower limit of wall time minus `CLOCK_BOOTTIME`.
     pub least_offset: i64,
     /// Upper limit of the same.
     pub most_offset: i64,
+    /// Lower limit of monotonic time minus `CLOCK_BOOTTIME`.
+    pub least_skew: i64,
+    /// Upper limit of the same.
+    pub most_skew: i64,
     /// Changes whenever the kernel says that the wall clock was set.
     pub steps: u64,
 }
@@ -27,6 +38,8 @@ pub(crate) struct Arrivals {
     empty_at: u64,
     /// The greatest offset since then, or `None` if the wall clock was stepped.
     most_offset: Option<i64>,
+    /// The least and the greatest skew since the socket was last emptied.
+    skews: (i64, i64),
 }
 
 /// Computes arrival times for one batch.
@@ -36,12 +49,17 @@ pub(crate) struct Dating {
     latest: u64,
     least_offset: i64,
     most_offset: Option<i64>,
+    /// The limits of the skew now.
+    skew: (i64, i64),
+    /// The same for as long as a datagram can have waited.
+    skews: (i64, i64),
 }
 
 impl Arrivals {
     /// `reading` must be taken before the socket is bound.
     pub(crate) fn new(reading: Reading) -> Self {
-        Self { last: reading, empty_at: reading.now, most_offset: Some(reading.most_offset) }
+        let skews = (reading.least_skew, reading.most_skew);
+        Self { last: reading, empty_at: reading.now, most_offset: Some(reading.most_offset), skews }
     }
 
     /// Records a batch. The read started at `began`, and was followed by the clock reading `after`.
@@ -53,14 +71,18 @@ impl Arrivals {
         // A step too small to see is still covered, by taking the greatest offset.
         self.most_offset =
             self.most_offset.filter(|_| !stepped).map(|most| most.max(after.most_offset));
+        let skew = (after.least_skew, after.most_skew);
+        self.skews = (self.skews.0.min(skew.0), self.skews.1.max(skew.1));
         let dating = Dating {
             earliest: self.empty_at,
             latest: after.now,
             least_offset: after.least_offset,
             most_offset: self.most_offset,
+            skew,
+            skews: self.skews,
         };
         if emptied {
-            self.empty_at = began;
+            (self.empty_at, self.skews) = (began, skew);
             // A step may have come after the read, with a datagram in between. Only a later read
             // that empties the socket is sure to have flushed that one out.
             self.most_offset = (!stepped).then(|| after.most_offset.max(self.last.most_offset));
@@ -83,15 +105,23 @@ impl Arrivals {
 impl Dating {
     /// A monotonic time no later than the arrival of a datagram with this stamp.
     pub(crate) fn arrived(&self, stamp: Option<i64>) -> u64 {
-        let by_stamp = || u64::try_from(stamp?.checked_sub(self.most_offset?)?).ok();
-        by_stamp().filter(|&time| time <= self.latest).unwrap_or(self.earliest)
+        let by_stamp = || u64::try_from(stamp?.checked_sub(self.most_offset? - self.skew.0)?).ok();
+        let unslewed = |time: u64| time.saturating_sub(self.slew(time, self.skew.0 - self.skews.0));
+        by_stamp().filter(|&time| time <= self.latest).map_or(self.earliest, unslewed)
     }
 
     /// A monotonic time no earlier than that arrival, unless a step was too small to see.
     pub(crate) fn arrived_by(&self, stamp: Option<i64>) -> u64 {
         let believed = self.most_offset.and(stamp);
-        let by_stamp = || u64::try_from(believed?.checked_sub(self.least_offset)?).ok();
-        by_stamp().map_or(self.latest, |time| time.min(self.latest))
+        let by_stamp =
+            || u64::try_from(believed?.checked_sub(self.least_offset - self.skew.1)?).ok();
+        let unslewed = |time: u64| time + self.slew(time, self.skews.1 - self.skew.1);
+        by_stamp().map_or(self.latest, |time| unslewed(time).min(self.latest))
+    }
+
+    /// How much of a `change` of the skew can have come since `time`. An idle socket's last reading is old.
+    fn slew(&self, time: u64, change: i64) -> u64 {
+        change.unsigned_abs().min(self.latest.saturating_sub(time) / SLEW_DIVISOR)
     }
 }
 
@@ -107,6 +137,7 @@ mod tests {
     struct Host {
         now: u64,
         offset: i64,
+        skew: i64,
         steps: u64,
         /// Each waiting datagram's true arrival and its stamp.
         queue: VecDeque<(u64, i64)>,
@@ -114,7 +145,13 @@ mod tests {
 
     impl Host {
         fn new() -> (Self, Arrivals) {
-            let mut host = Self { now: 5_000 * MS, offset: 1 << 60, steps: 0, queue: [].into() };
+            let mut host = Self {
+                now: 5_000 * MS,
+                offset: 1 << 60,
+                skew: 7_000_000,
+                steps: 0,
+                queue: [].into(),
+            };
             let arrivals = Arrivals::new(host.reading());
             (host, arrivals)
         }
@@ -122,11 +159,19 @@ mod tests {
         fn reading(&mut self) -> Reading {
             self.now += 100;
             let (least_offset, most_offset) = (self.offset - 50, self.offset + 50);
-            Reading { now: self.now, least_offset, most_offset, steps: self.steps }
+            let (least_skew, most_skew) = (self.skew, self.skew);
+            Reading {
+                now: self.now,
+                least_offset,
+                most_offset,
+                least_skew,
+                most_skew,
+                steps: self.steps,
+            }
         }
 
         fn arrive(&mut self) {
-            self.queue.push_back((self.now, self.now as i64 + self.offset));
+            self.queue.push_back((self.now, self.now as i64 - self.skew + self.offset));
         }
 
         /// Reads up to four datagrams, and returns by how much each looks older than it is.
@@ -147,6 +192,27 @@ mod tests {
         host.arrive();
         host.now += 500 * MS;
         assert_eq!(host.read(&mut arrivals, |_| {}), [50]);
+    }
+
+    #[test]
+    fn a_slew_while_a_datagram_waits_does_not_change_its_age() {
+        for slew in [-5, 5].map(|it| it * MS as i64) {
+            let (mut host, mut arrivals) = Host::new();
+            host.arrive();
+            let (truth, stamp) = host.queue[0];
+            (host.now, host.skew) = (host.now + 60 * MS, host.skew + slew);
+            let dating = arrivals.batch(host.now, true, host.reading());
+            let (least, most) = (dating.arrived(Some(stamp)), dating.arrived_by(Some(stamp)));
+            assert!(least <= truth && truth <= most && most - least <= 5 * MS + 100, "{slew}");
+        }
+    }
+
+    #[test]
+    fn a_slew_while_a_socket_is_idle_does_not_age_its_next_datagram() {
+        let (mut host, mut arrivals) = Host::new();
+        (host.now, host.skew) = (host.now + 3_600_000 * MS, host.skew + 180 * MS as i64);
+        host.arrive();
+        assert!(host.read(&mut arrivals, |_| {})[0] < 100);
     }
 
     #[test]

@@ -135,8 +135,8 @@ impl Div<u64> for TimeDelta {
     }
 }
 
-/// A host's wall clock minus its monotonic clock, in nanoseconds. It changes only when the wall
-/// clock is stepped.
+/// A host's wall clock minus its monotonic clock, in nanoseconds. It changes when the wall
+/// clock is stepped or slewed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WallOffset(pub i64);
 

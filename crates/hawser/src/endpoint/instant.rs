@@ -1,7 +1,7 @@
 //! Converts between [`Instant`] and the protocol's [`Time`].
 //!
-//! Both are readings of `CLOCK_MONOTONIC`, but an `Instant` hides its value. So each conversion reads
-//! the clock in both ways, in the order that can only make the result earlier. That is the safe
+//! An `Instant` is a reading of `CLOCK_MONOTONIC`, but hides its value. So each conversion reads
+//! the time in both ways, in the order that can only make the result earlier. That is the safe
 //! direction for a deadline and for a send time.
 
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ pub fn to_instant(time: Time) -> Instant {
 
 /// A time in the future gives the present.
 pub fn to_time(instant: Instant) -> Time {
-    let present = now();
-    present - TimeDelta::from(instant.elapsed())
+    let present = Time::from_nanos(hawser_io::monotonic());
+    let monotonic = present - TimeDelta::from(instant.elapsed());
+    Time::from_nanos(hawser_io::from_monotonic(monotonic.as_nanos()))
 }

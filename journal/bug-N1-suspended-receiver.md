@@ -1,0 +1,16 @@
+# N1. After the receiver's host was suspended, old messages were delivered as fresh
+Status: fixed
+
+**How it showed.** The host slept for 2 s. Then 10 to 15 messages were delivered 2 s old, and nothing named them as late.
+
+**Cause.** The protocol's time was `CLOCK_MONOTONIC`, which stands still while the host is suspended. What waited in a socket or a decoder did not age.
+
+**Fix.** `hawser_io::now` counts the time asleep (`hawser-io/src/elapsed.rs`). Every driver and adapter reads that one clock. Applications still give and get
+times on `CLOCK_MONOTONIC`, so those are converted: `valid_until`, `time_ns` and the time given to `send_at`. A time for `send_at` that may be from before a
+suspension is taken to be from before it.
+
+**Tests.** `the_clock_counts_each_suspension`, `an_applications_time_from_before_a_suspension_is_older_by_it`.
+
+**The first case.** `clocks.py suspend`, `suspend 50ms` and `suspend ordered a` have no silently late message, and no alarm. No real host was suspended.
+
+**Cost.** A reading of the time reads three of the kernel's clocks. The first `send_at` after waking may lose its message, if no thread has read the clock since.
