@@ -178,6 +178,39 @@ fn files_that_would_not_survive_a_long_cut_are_not_written() {
 }
 
 #[test]
+fn no_stream_delivers_to_a_port_from_which_another_sends() {
+    let (fixture, one_host, two_hosts) = (Fixture::new(), "a = '1-250'", "a = '1', b = '101'");
+    for (hosts, output, input, is_refused) in [
+        (one_host, "127.0.0.1:20000", "127.0.0.1:20250", false),
+        (one_host, "127.0.0.1:20000", "127.0.0.1:20100", true),
+        (one_host, "127.0.0.1:20000", "0.0.0.0:20100", true),
+        (one_host, "127.0.0.1:20000", "[::]:20100", true),
+        (one_host, "10.0.0.5:20000", "10.0.0.6:20100", false),
+        (two_hosts, "127.0.0.1:20000", "127.0.0.1:20100", false),
+        (two_hosts, "10.0.0.5:20000", "0.0.0.0:20100", true),
+    ] {
+        let inventory = format!(
+            "tokens_expire = '2100-01-01'
+            centre.north.hosts = {{ {hosts} }}
+            pool = [{{ name = 'fibre', rate = '10Mbit/s', relays = [{{ numbers = '1', address = '127.0.0.1:7400' }}] }}]
+            stream = [
+              {{ name = 'status', from = 'crane', centre_gateway_base = '{output}', crane_gateway = '127.0.0.1:7300' }},
+              {{ name = 'commands', from = 'centre', centre_gateway_base = '{input}', crane_gateway = '127.0.0.1:7301' }},
+            ]"
+        );
+        fixture.write("inventory.toml", &inventory);
+        if is_refused {
+            fixture.refuses(RUN, &["`status` of crane-0101", "`commands` of crane-0001", ":20101"]);
+        } else {
+            fixture.run(RUN);
+        }
+    }
+    fixture.edit("inventory.toml", "0.0.0.0:20100", "0.0.0.0:21000");
+    fixture.edit("inventory.toml", ":7300", ":7301");
+    fixture.refuses(RUN, &["cranes/crane-0001.toml", "`commands`", "`status`", ":7301"]);
+}
+
+#[test]
 fn a_bad_inventory_is_named_and_changes_nothing() {
     let fixture = small_fleet();
     let (good, before) = (fixture.read("inventory.toml"), hosts(&fixture));

@@ -9,6 +9,7 @@ mod numbers;
 mod output;
 mod plan;
 mod tunnel;
+mod wiring;
 
 pub use inventory::Inventory;
 pub use keys::FleetKey;

@@ -36,6 +36,8 @@ use zeroize::Zeroizing;
 
 pub use builder::{PathBuilder, PeerBuilder, StreamBuilder};
 pub use consoles::ConsoleNames;
+#[cfg(feature = "internals")]
+pub use endpoint::overlap;
 pub use error::ConfigError;
 pub use file::{
     ConsoleEntry, DEFAULT_DEADLINE, DEFAULT_DRAIN, DEFAULT_LOOK_UP_EVERY, DEFAULT_MAX_CONNECTIONS,
