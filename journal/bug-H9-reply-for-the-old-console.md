@@ -1,0 +1,18 @@
+# H9. A two-way reply for the old console reaches the new one
+
+Status: fixed
+
+**How it showed.** Two consoles each numbered their first client 1. After a take the server saw both as one port, and the new console got the reply to the old one's request.
+
+**Cause.** A client's id means something only to the end that chose it, and the forwarding end kept its flows from one epoch to the next.
+
+**Fix.** It closes all of an entry's flows when the requests' epoch ends. Their ports go into quarantine as usual.
+
+**Tests.** `two_way::a_reply_of_an_earlier_epoch_does_not_reach_a_new_client_with_the_same_id`.
+The older test `nothing_reaches_a_client_from_a_stranger_or_for_a_client_from_before_a_restart` waited for the clients' end to drop such a reply, which now
+never gets there. It asserts that the old flow's socket is closed instead. `the_clients_end_drops_a_reply_with_an_id_from_before_its_restart` keeps the old check, with a
+program that sends the old id itself.
+
+**The first case** (`cases.py H9`): the server sees two ports, and the new console gets only its own reply.
+
+**Cost.** After a new epoch the server can reach a client only when that client has sent again.
