@@ -22,8 +22,11 @@ pub(crate) struct Body<B>(pub B);
 
 impl Netlink {
     pub fn open() -> io::Result<Self> {
-        let (domain, protocol) =
-            (Domain::from(libc::AF_NETLINK), Protocol::from(libc::NETLINK_ROUTE));
+        Self::open_for(libc::NETLINK_ROUTE)
+    }
+
+    pub fn open_for(protocol: libc::c_int) -> io::Result<Self> {
+        let (domain, protocol) = (Domain::from(libc::AF_NETLINK), Protocol::from(protocol));
         let socket = Socket::new(domain, Type::DGRAM.nonblocking(), Some(protocol))?;
         Ok(Self { socket, buffer: vec![0; 32 << 10] })
     }
@@ -97,8 +100,13 @@ impl Body<&[u8]> {
     }
 
     fn attribute(&self, wanted: u16) -> Option<&[u8]> {
+        self.attribute_after(FIXED_PART, wanted)
+    }
+
+    /// For a message whose fixed part has another size.
+    pub fn attribute_after(&self, fixed_part: usize, wanted: u16) -> Option<&[u8]> {
         let attribute_len = |header: &[u8]| u16_at(header, 0).map(usize::from);
-        let mut attributes = records(self.0.get(FIXED_PART..)?, ATTRIBUTE_HEADER, attribute_len);
+        let mut attributes = records(self.0.get(fixed_part..)?, ATTRIBUTE_HEADER, attribute_len);
         Some(&attributes.find(|it| u16_at(it, 2) == Some(wanted))?[ATTRIBUTE_HEADER..])
     }
 }
@@ -120,6 +128,6 @@ pub(crate) fn u16_at(bytes: &[u8], offset: usize) -> Option<u16> {
     Some(u16::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?))
 }
 
-fn u32_at(bytes: &[u8], offset: usize) -> Option<u32> {
+pub(crate) fn u32_at(bytes: &[u8], offset: usize) -> Option<u32> {
     Some(u32::from_ne_bytes(*bytes.get(offset..)?.first_chunk()?))
 }

@@ -6,10 +6,9 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow, bail};
 use hawser::config::text::check_name;
 
-use super::local;
 use crate::monitor::{self, Target};
 
 /// Once every crane has a console, the machine's other processes get this long to say that they
@@ -93,7 +92,7 @@ impl Cranes {
             check_name(name).map_err(|problem| anyhow!("`{name}`: {problem}"))?;
         }
         let processes =
-            Vec::from_iter(local()?.into_iter().filter(|it| pid.is_none() || it.pid() == *pid));
+            Target::local_to_trust(*pid).context("cannot list this machine's sockets")?;
         let (answer, answers) = mpsc::channel();
         for (index, process) in processes.iter().cloned().enumerate() {
             let (answer, pid) = (answer.clone(), *pid);

@@ -1,0 +1,20 @@
+# X3. Any local user can stop `take`, `release` and `drain` (with H14 and A8)
+
+Status: fixed
+
+**How it showed.** Another user listened under thousands of names like Hawser's, and never accepted. Root's commands ran out of descriptors, and said
+that no console was there. One such name made `take --all` exit with an error.
+
+**Cause.** The commands started a thread and a blocking `connect` for each name in `/proc/net/unix`, before they knew its owner.
+
+**Fix.** `monitor/discovery.rs` gets each name and its owner from `sock_diag`. `take` and `release` connect only to root's, the caller's and the package's user's
+sockets, and with `--pid` to those of that process's user. `drain`, `status` and `top` also ask other users' sockets, but at most 64, from each user in turn.
+
+**A8.** A first patch took the names from `/proc/net/unix` and only the owners from `sock_diag`. A name with a newline forged lines of that table. Now both come from the kernel's answer.
+
+**Tests.** The three of `strangers::`. The first has the forged lines, and a socket of another type with the true name.
+
+**The first cases** (`x3_local_user_blocks_take.py`, `forged_lines.py`, `cases.py H14`): `take` works in 0.02 s, `release` in 0.12 s, and `drain` in 5.1 s.
+
+**Cost and limits.** A stranger can still delay `drain` and `status` by their five seconds, since a relay may belong to any user. A kernel before 5.3, or one without
+`CONFIG_UNIX_DIAG`, names no owners, and there the commands ask every name as before. That was not run.
