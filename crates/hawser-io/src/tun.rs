@@ -1,7 +1,7 @@
 //! TUN and TAP devices, through which the host's own network stack gives and takes packets. See the
 //! kernel's `Documentation/networking/tuntap.rst`.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::IpAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -77,6 +77,11 @@ impl Link {
         Ok(Self { index: nix::net::if_::if_nametoindex(name)?, netlink: Netlink::open()? })
     }
 
+    /// Sets how many packets each of its queues holds.
+    pub fn set_queue_len(&mut self, packets: u32) -> io::Result<()> {
+        self.set(libc::IFLA_TXQLEN, &packets.to_ne_bytes())
+    }
+
     /// Sets its MTU, and sets it up.
     pub fn set_up(&mut self, mtu: u16) -> io::Result<()> {
         // `ifinfomsg`: the family and type, the index, the flags, and which flags to change.
@@ -107,6 +112,12 @@ impl Link {
         self.change(libc::RTM_DELROUTE, 0, &request)
     }
 
+    fn set(&mut self, attribute: u16, value: &[u8]) -> io::Result<()> {
+        let mut request = Body([0, self.index, 0, 0].map(u32::to_ne_bytes).concat());
+        request.push(attribute, value);
+        self.change(libc::RTM_SETLINK, 0, &request)
+    }
+
     fn route(&self, network: IpAddr, prefix_len: u8) -> Body<Vec<u8>> {
         // `rtmsg`: the family, two lengths, the TOS, and then these.
         let kind =
@@ -121,6 +132,18 @@ impl Link {
     fn change(&mut self, kind: u16, flags: libc::c_int, request: &Body<Vec<u8>>) -> io::Result<()> {
         self.netlink.ask(kind, flags | libc::NLM_F_ACK, request, |_| ())
     }
+}
+
+/// How many of the host's outgoing packets a device has dropped. Unlike a netlink request, this waits for no lock.
+pub fn device_drops(name: &str) -> io::Result<u64> {
+    /// The eight counters of receiving come first, and then the bytes, packets and errors of sending.
+    const COLUMN: usize = 11;
+    let table = fs::read("/proc/thread-self/net/dev")?;
+    let table = String::from_utf8_lossy(&table);
+    let counters =
+        table.lines().find_map(|line| line.trim_start().strip_prefix(name)?.strip_prefix(':'));
+    let drops = counters.and_then(|it| it.split_whitespace().nth(COLUMN)?.parse().ok());
+    drops.ok_or(ErrorKind::NotFound.into())
 }
 
 fn family(address: IpAddr) -> u8 {

@@ -17,6 +17,8 @@ use crate::config::{Direction, PeerSettings, Prefix, StreamSettings};
 pub struct EndpointSnapshot {
     /// The datagrams of all its paths.
     pub datagrams: Datagrams,
+    /// The messages that were dropped before they came to a stream, as by a tunnel's full device.
+    pub refused_without_stream: u64,
     /// Its peers, sorted by name.
     pub peers: Vec<PeerSnapshot>,
 }

@@ -1,5 +1,6 @@
 //! The IP and Ethernet tunnel, between network namespaces, from the files of `hawser init --tunnel`.
 
+mod drops;
 mod fleet;
 mod many;
 mod protocols;

@@ -8,6 +8,7 @@
 
 mod adapter;
 mod packet;
+mod refusals;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,9 +22,13 @@ use hawser_proto::Time;
 use parking_lot::RwLock;
 
 pub(crate) use self::adapter::TunnelAdapter;
+use self::refusals::DeviceDrops;
 use crate::log::Logger;
 
-/// The bytes that may wait for a worker. More are dropped, as from a full device.
+/// The packets that may wait in each of the device's queues: about what a gateway's socket holds. It adds no delay,
+/// since a worker reads them all at once. After a stall they are too old, and become numbered losses.
+const DEVICE_QUEUE: u32 = 4_096;
+/// The bytes that may wait for a worker. More are refused, as by a full device.
 const QUEUE_BYTES: usize = 4 << 20;
 
 /// The device. It goes when this and all the adapters have been dropped.
@@ -42,6 +47,7 @@ struct Shared {
     table: RwLock<Arc<Table>>,
     /// For each worker, the packets that the kernel gave to another.
     passed: RwLock<Vec<Arc<BatchQueue<Label>>>>,
+    device_drops: Arc<DeviceDrops>,
 }
 
 /// Where packets go.
@@ -65,9 +71,13 @@ impl Tunnel {
         let device = &settings.device;
         let opened =
             TunQueue::open(device, layer(settings)).and_then(|it| Ok((it, Link::named(device)?)));
-        let (queue, link) = opened.map_err(cannot(format!("make {device}")))?;
-        let shared =
-            Shared { table: Arc::new(Table::new(settings)).into(), passed: RwLock::default() };
+        let (queue, mut link) = opened.map_err(cannot(format!("make {device}")))?;
+        link.set_queue_len(DEVICE_QUEUE).map_err(cannot(format!("set {device} up")))?;
+        let shared = Shared {
+            table: Arc::new(Table::new(settings)).into(),
+            passed: RwLock::default(),
+            device_drops: DeviceDrops::new(device).into(),
+        };
         let mut tunnel = Self {
             settings: settings.clone(),
             link,
