@@ -77,6 +77,11 @@ impl Link {
         Ok(Self { index: nix::net::if_::if_nametoindex(name)?, netlink: Netlink::open()? })
     }
 
+    /// Gives a TAP device its MAC address.
+    pub fn set_mac_address(&mut self, address: [u8; 6]) -> io::Result<()> {
+        self.set(libc::IFLA_ADDRESS, &address)
+    }
+
     /// Sets how many packets each of its queues holds.
     pub fn set_queue_len(&mut self, packets: u32) -> io::Result<()> {
         self.set(libc::IFLA_TXQLEN, &packets.to_ne_bytes())

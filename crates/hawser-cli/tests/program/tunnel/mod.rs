@@ -293,6 +293,42 @@ fn an_ethernet_tunnel_carries_broadcasts_and_takes_only_the_allowed_mac_addresse
 }
 
 #[test]
+fn an_ethernet_tunnel_keeps_its_mac_address_across_a_restart() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    for (file, old) in [("crane.toml", "[\"10.88.0.1\"]"), ("centre.toml", "[\"10.88.0.2\"]")] {
+        tunnel.fixture.edit(file, old, "['00:00:00:00:00:00/0']");
+        tunnel.fixture.edit(file, "[tunnel]", "[tunnel]\nethernet = true");
+    }
+    let mac_of_a_run = |host| {
+        let _end = tunnel.start_end(host);
+        on(host, "cat /sys/class/net/hawser0/address").trim().to_owned()
+    };
+    let expect_lasting_and_distinct = || {
+        let first = ["centre", "crane"].map(mac_of_a_run);
+        assert_eq!(["centre", "crane"].map(mac_of_a_run), first);
+        assert_ne!(first[0], first[1]);
+        first
+    };
+    let [_, crane] = expect_lasting_and_distinct();
+    tunnel.fixture.run("keygen new.key");
+    tunnel.fixture.edit("crane.toml", "keys/crane.key", "new.key");
+    assert_eq!(mac_of_a_run("crane"), crane);
+    tunnel.fixture.edit("crane.toml", "new.key", "keys/crane.key");
+    drop(tunnel.start());
+
+    // A port of a bridge has no address of its own.
+    ["centre.toml", "crane.toml"]
+        .iter()
+        .for_each(|file| tunnel.fixture.edit(file, "addresses =", "#"));
+    expect_lasting_and_distinct();
+
+    on("crane", "ip tuntap add hawser0 mode tap multi_queue");
+    on("crane", "ip link set hawser0 address 02:00:00:00:01:07");
+    assert_eq!(mac_of_a_run("crane"), "02:00:00:00:01:07");
+}
+
+#[test]
 fn a_device_that_cannot_be_made_or_changed_is_named_and_disturbs_nothing() {
     let Some(()) = may_make_devices() else { return };
     let tunnel = Tunnel::new();

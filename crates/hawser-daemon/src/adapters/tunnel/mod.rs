@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use hawser::Error;
-use hawser::config::{ClassEntry, Prefix, PrefixMap, TunnelPeer, TunnelSettings};
+use hawser::config::{ClassEntry, PeerSettings, Prefix, PrefixMap, TunnelPeer, TunnelSettings};
 use hawser::runtime::packed::BatchQueue;
 use hawser_io::{Layer, Link, TunQueue};
 use hawser_proto::Time;
@@ -67,12 +67,17 @@ struct Label {
 
 impl Tunnel {
     /// Makes the device, and gives it its addresses and routes.
-    pub fn open(settings: &TunnelSettings) -> Result<Self, Error> {
+    pub fn open(settings: &TunnelSettings, peers: &[PeerSettings]) -> Result<Self, Error> {
         let device = &settings.device;
+        let persists = Link::named(device).is_ok();
         let opened =
             TunQueue::open(device, layer(settings)).and_then(|it| Ok((it, Link::named(device)?)));
         let (queue, mut link) = opened.map_err(cannot(format!("make {device}")))?;
         link.set_queue_len(DEVICE_QUEUE).map_err(cannot(format!("set {device} up")))?;
+        if settings.ethernet && !persists {
+            let given = link.set_mac_address(mac_address(settings, peers));
+            given.map_err(cannot(format!("give {device} its MAC address")))?;
+        }
         let shared = Shared {
             table: Arc::new(Table::new(settings)).into(),
             passed: RwLock::default(),
@@ -149,6 +154,27 @@ impl Table {
         peers.dedup();
         Self { owners: allowed.iter().copied().collect(), peers, classes: classes.clone() }
     }
+}
+
+/// The same at every start, since the peers' hosts go on sending to the old one for up to a minute. The device's
+/// first IP address is unique on its network, and outlasts new keys and peers. A device with none goes by this end's
+/// part in its first connection. What is hashed must never change.
+fn mac_address(settings: &TunnelSettings, peers: &[PeerSettings]) -> [u8; 6] {
+    let mut hasher = blake3::Hasher::new_derive_key("hawser tunnel MAC address");
+    let is_in_tunnel =
+        |peer: &&PeerSettings| peer.streams.iter().any(|it| it.tunnel_class.is_some());
+    if let Some(address) = settings.addresses.iter().find_map(|it| it.ip()) {
+        hasher.update(address.to_string().as_bytes());
+    } else if let Some(PeerSettings { config, .. }) =
+        peers.iter().find(is_in_tunnel).or(peers.first())
+    {
+        hasher.update(format!("{} {}", config.key.public(), config.id.0).as_bytes());
+    }
+    hasher.update(settings.device.as_bytes());
+    let mut address = *hasher.finalize().as_bytes().first_chunk::<6>().expect("it is longer");
+    // Locally administered, and no multicast.
+    address[0] = address[0] & 0xfc | 0x02;
+    address
 }
 
 fn layer(settings: &TunnelSettings) -> Layer {
