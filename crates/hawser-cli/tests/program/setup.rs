@@ -7,7 +7,7 @@ use hawser::config::text::Text;
 use hawser_proto::{PrivateKey, PublicKey};
 
 use crate::fixture::{Fixture, output};
-use crate::namespace::shell;
+use crate::namespace::{is_permitted, shell};
 use crate::quickstart::Quickstart;
 
 #[test]
@@ -178,4 +178,44 @@ fn an_inventory_and_a_private_key_are_recognised_where_they_do_not_belong() {
     let refusals =
         Vec::from_iter(keys.iter().filter_map(|it| PublicKey::parse(&it.reveal()).err()));
     assert!(refusals.len() > 235 && refusals[0].contains("is the private key"), "{refusals:?}");
+}
+
+/// Runs the program under `strace` with these options, and gives the calls that write or sync.
+fn traced(fixture: &Fixture, options: &str, arguments: &str) -> String {
+    let (program, calls) = (env!("CARGO_BIN_EXE_hawser"), "trace=fsync,write");
+    let script = format!("strace -yo calls -e {calls} {options} '{program}' {arguments} || true");
+    output(shell(&script).current_dir(fixture.path("")));
+    fixture.read("calls")
+}
+
+#[test]
+fn a_key_and_its_name_are_on_the_disk_before_anything_follows_from_it() {
+    if !is_permitted(shell("strace -o /dev/null true")) {
+        return;
+    }
+    let fixture = Fixture::new();
+    let inventory = "tokens_expire = '2100-01-01'
+        centre.north.hosts.a = '1'
+        pool = [{ name = 'fibre', rate = '10Mbit/s', relays = [{ numbers = '1', address = '127.0.0.1:7400' }] }]
+        stream = [{ name = 'video', from = 'crane', centre_gateway_base = '127.0.0.1:8000', crane_gateway = '127.0.0.1:7300' }]";
+    fixture.write("inventory.toml", inventory);
+    let here = fixture.path("").canonicalize().unwrap();
+    for (arguments, synced, first_use) in [
+        ("keygen host.key", &["/host.key", ""][..], "write(1<"),
+        ("fleet inventory.toml --out a/b", &["/a/b/fleet.key", "/a/b", "/a", ""], "Written by"),
+    ] {
+        let calls = traced(&fixture, "", arguments);
+        let (before, _) = calls.split_once(first_use).expect(&calls);
+        for name in synced {
+            let file = format!("<{}{name}>", here.display());
+            assert!(
+                before.lines().any(|it| it.starts_with("fsync") && it.contains(&file)),
+                "{file}: {calls}"
+            );
+        }
+    }
+
+    // A key that may not be on the disk is neither shown, nor left for the next run to use.
+    let calls = traced(&fixture, "-e inject=fsync:error=EIO", "keygen lost.key");
+    assert!(!calls.contains("write(1<") && !fixture.path("lost.key").exists(), "{calls}");
 }
