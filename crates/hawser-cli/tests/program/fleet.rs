@@ -7,6 +7,7 @@ use hawser::config::{self, EndpointFile, Secret};
 use hawser_proto::Priority;
 
 use crate::fixture::Fixture;
+use crate::namespace::{is_permitted, shell};
 
 const KESTREL: &str = include_str!("../../../../examples/kestrel.toml");
 const RUN: &str = "fleet inventory.toml --out out";
@@ -163,6 +164,38 @@ fn a_file_written_by_hand_is_neither_replaced_nor_removed() {
     fixture.edit("inventory.toml", "\"1, 3\"", "\"1-3\"");
     fixture.refuses(RUN, &["crane-0002.toml", "move it away"]);
     assert_eq!(fixture.read("out/cranes/crane-0002.toml"), "mine");
+}
+
+#[test]
+fn the_next_run_lists_what_a_run_that_failed_or_was_killed_has_changed() {
+    if !is_permitted(shell("strace -o /dev/null true")) {
+        return;
+    }
+    let (renames, removals) = ("?rename,?renameat,renameat2", "?unlink,unlinkat");
+    for wrapper in [
+        format!("strace -o /dev/null -e inject={renames}:error=EIO:when=4"),
+        format!("strace -o /dev/null -e inject={renames}:signal=KILL:when=4"),
+        format!("strace -o /dev/null -e inject={removals}:error=EIO:when=2"),
+        "exec >/dev/full;".to_owned(),
+    ] {
+        let fixture = small_fleet();
+        fixture.edit("inventory.toml", "2100-01-01", "2101-01-01");
+        fixture.edit("inventory.toml", "\"1, 3\"", "\"2\"");
+        let script = format!("{wrapper} '{}' {RUN}", env!("CARGO_BIN_EXE_hawser"));
+        let failed = shell(&script).current_dir(fixture.path("")).output().unwrap();
+        assert!(!failed.status.success(), "{wrapper}");
+        let expected = [
+            "changed centres/north/a.toml",
+            "changed centres/north/b.toml",
+            "added cranes/crane-0002.toml",
+            "changed cranes/crane-0004.toml",
+            "changed cranes/crane-0005.toml",
+            "removed cranes/crane-0001.toml",
+            "removed cranes/crane-0003.toml",
+        ];
+        assert_eq!(Vec::from_iter(fixture.run(RUN).lines()), expected, "{wrapper}");
+        assert_eq!(fixture.run(RUN), "");
+    }
 }
 
 #[test]
