@@ -180,6 +180,33 @@ fn an_inventory_and_a_private_key_are_recognised_where_they_do_not_belong() {
     assert!(refusals.len() > 235 && refusals[0].contains("is the private key"), "{refusals:?}");
 }
 
+#[test]
+fn check_refuses_just_those_pairs_of_addresses_that_cannot_both_be_bound() {
+    let fixture = Fixture::new();
+    let (_, public) = (fixture.run("keygen own.key"), fixture.run("keygen other.key"));
+    for (one, other, clash) in [
+        ("[::]", "127.0.0.1", true),
+        ("0.0.0.0", "[::]", true),
+        ("127.0.0.1", "[::ffff:127.0.0.1]", true),
+        ("[::ffff:127.0.0.1]", "0.0.0.0", true),
+        ("0.0.0.0", "[::1]", false),
+        ("127.0.0.1", "127.0.0.2", false),
+    ] {
+        let file = format!(
+            "key = {{ file = 'own.key' }}\n[[peer]]\nname = 'centre'\nrole = 'responder'\nid = 1\npublic_key = '{}'
+            send = [{{ name = 'video', gateway = '{one}:7300' }}]
+            path = [{{ name = 'fibre', rate = '10Mbit/s', listen = '{other}:7300' }}]",
+            public.trim()
+        );
+        fixture.write("crane.toml", &file);
+        if clash {
+            fixture.refuses("check --allow-outages crane.toml", &["is also used by"]);
+        } else {
+            output(&mut fixture.command("check --allow-outages --other-host crane.toml"));
+        }
+    }
+}
+
 /// Runs the program under `strace` with these options, and gives the calls that write or sync.
 fn traced(fixture: &Fixture, options: &str, arguments: &str) -> String {
     let (program, calls) = (env!("CARGO_BIN_EXE_hawser"), "trace=fsync,write");
