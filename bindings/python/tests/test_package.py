@@ -191,6 +191,34 @@ class Alone(unittest.TestCase):
                 wait()
 
 
+class Fork(unittest.TestCase):
+    PROGRAM = """
+from test_package import *
+
+crane, console = hawser.Endpoint(), hawser.Endpoint()
+receiver = add_console(crane, [Receive("commands", deadline=DEADLINE)]).receiver("commands")
+sender = add_crane(console, [Send("commands", deadline=DEADLINE)]).sender("commands")
+events = console.events()
+sender.wait_for_epoch(TIMEOUT)
+for _ in range(20):
+    # The workers then hold their locks for much of the time.
+    for _ in range(200):
+        sender.send(b"hoist")
+    if (child := os.fork()) == 0:
+        signal.alarm(TIMEOUT)
+        del receiver, sender, events
+        crane.close()
+        sys.exit()
+    assert os.waitpid(child, 0)[1] == 0, "the child hangs"
+sender.send(b"stop")
+while getattr(next_event(receiver), "data", None) != b"stop":
+    pass
+"""
+
+    def test_a_child_exits_and_leaves_its_parents_connection_alone(self):
+        subprocess.run([sys.executable, "-c", self.PROGRAM], cwd=pathlib.Path(__file__).parent, check=True)
+
+
 class Examples(unittest.TestCase):
     def test_echo_answers_from_its_own_process(self):
         directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))

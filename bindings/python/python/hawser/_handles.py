@@ -22,7 +22,7 @@ class Endpoint:
     """Connections to any number of peers, carried by threads of its own.
 
     With a `file`, it starts that file's peers, and the file decides the threads. Use it in a `with`
-    statement, or call `close`. Threads may share it. It does not survive a `fork`.
+    statement, or call `close`. Threads may share it. The child of a `fork` may close it, but not use it.
     """
 
     def __init__(self, file: str | PathLike[str] | None = None, *, threads: int = 1) -> None:

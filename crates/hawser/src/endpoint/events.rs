@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use super::{Event, Peer, Registry, Stream};
 use crate::Error;
+use crate::runtime::process::Process;
 
 /// Yields the events of many streams, each with its stream. The events of one stream keep their order.
 ///
@@ -104,6 +105,9 @@ impl Events {
 
 impl Drop for Events {
     fn drop(&mut self) {
+        if self.queue.process.is_inherited() {
+            return;
+        }
         self.queue.abandon();
         self.peers.iter().for_each(Peer::release_queue);
         if let Some(registry) = &self.endpoint {
@@ -161,7 +165,9 @@ impl Receiver {
 
 impl Drop for Receiver {
     fn drop(&mut self) {
-        self.stream.release_receiver();
+        if !self.queue.process.is_inherited() {
+            self.stream.release_receiver();
+        }
     }
 }
 
@@ -177,6 +183,7 @@ pub(super) struct Queue {
     state: Mutex<State>,
     changed: event_listener::Event,
     descriptor: OnceLock<Waker>,
+    process: Process,
 }
 
 #[derive(Default)]

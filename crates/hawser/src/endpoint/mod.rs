@@ -42,12 +42,13 @@ use crate::Error;
 use crate::config::{ConfigError, EndpointSettings, EndpointSource, PeerBuilder, PeerSettings};
 use crate::runtime::clock::entropy;
 use crate::runtime::pool::OnPanic;
+use crate::runtime::process::Process;
 use crate::runtime::{Adapter, Changes, EndpointControl, Engine};
 
 /// Connections to any number of peers, carried by threads of its own.
 ///
 /// Threads may share it. Dropping it is the same as [`shutdown`](Self::shutdown), so keep it for as
-/// long as its handles are used.
+/// long as its handles are used. The child of a `fork` may drop it and its handles, but not use them.
 pub struct Endpoint {
     engine: Engine,
     registry: Arc<Registry>,
@@ -70,6 +71,7 @@ struct Registry {
     queue: Mutex<Option<Arc<Queue>>>,
     /// It is set before any handle is given out.
     control: OnceLock<EndpointControl>,
+    process: Process,
 }
 
 impl Endpoint {
@@ -194,6 +196,9 @@ impl Endpoint {
 
 impl Drop for Endpoint {
     fn drop(&mut self) {
+        if self.registry.process.is_inherited() {
+            return;
+        }
         self.engine.control.drain();
         self.registry.queue.lock().iter().for_each(|queue| queue.remove_source());
     }

@@ -13,6 +13,7 @@ use super::unread::Unread;
 use super::{Event, Peer, Receiver, Sender, StreamStats};
 use crate::config::{Direction, StreamSettings};
 use crate::runtime::backlog::StreamEvent;
+use crate::runtime::process::Process;
 use crate::stats::Failures;
 use crate::{Error, now};
 
@@ -30,6 +31,7 @@ struct Shared {
     /// Only a send stream has this.
     outgoing: Option<Outgoing>,
     state: Mutex<State>,
+    process: Process,
 }
 
 #[derive(Default)]
@@ -154,6 +156,9 @@ impl Stream {
     }
 
     pub(super) fn note_late(&self, epoch: Epoch, seq: Seq) {
+        if self.0.process.is_inherited() {
+            return;
+        }
         let mut state = self.lock();
         state.unread.push_late(now(), epoch, seq);
         self.list(&mut state);
@@ -193,8 +198,9 @@ impl Stream {
         outgoing: Option<Outgoing>,
     ) -> Self {
         let (name, state) = (settings.name.clone(), Mutex::default());
-        let deadline = settings.deadline.into();
-        let stream = Self(Arc::new(Shared { name, peer: peer.clone(), deadline, outgoing, state }));
+        let (deadline, process) = (settings.deadline.into(), Process::default());
+        let stream =
+            Self(Arc::new(Shared { name, peer: peer.clone(), deadline, outgoing, state, process }));
         peer.note_stream_added(stream.clone());
         stream
     }

@@ -12,6 +12,7 @@ mod handover;
 pub mod packed;
 pub mod packets;
 pub mod pool;
+pub(crate) mod process;
 
 mod adapter;
 mod control;
