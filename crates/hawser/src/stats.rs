@@ -160,6 +160,9 @@ pub struct Failures {
     pub not_allowed: u64,
     /// The source address of the last of those, if there was one in the last few seconds.
     pub last_not_allowed: Option<Prefix>,
+    /// No failures, but what excuses some: how many of a tunnel's packets, sent or delivered, were of TCP transfers.
+    /// A transfer speeds up until packets are dropped, and sends those again.
+    pub transfer_packets: u64,
     /// Whether nothing listens at a receiver's gateway, to judge by the latest messages.
     pub no_listener: bool,
 }

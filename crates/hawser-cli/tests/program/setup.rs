@@ -181,6 +181,29 @@ fn an_inventory_and_a_private_key_are_recognised_where_they_do_not_belong() {
 }
 
 #[test]
+fn check_gives_the_costs_of_every_peer_and_those_of_like_peers_once() {
+    let fixture = Fixture::new();
+    let (_, public) = (fixture.run("keygen own.key"), fixture.run("keygen other.key"));
+    let peer = |(id, keep_alive)| {
+        format!(
+            "[[peer]]\nname = 'crane-{id}'\nrole = 'initiator'\nid = {id}\npublic_key = '{}'\nkeep_alive = '{keep_alive}'
+            receive = [{{ name = 'video', gateway = '127.0.0.1:731{id}' }}]
+            path = [{{ name = 'fibre', rate = '10Mbit/s', connect = '10.0.0.{id}:7300' }}]\n",
+            public.trim()
+        )
+    };
+    let peers = [(1, "1s"), (2, "100ms"), (3, "1s"), (4, "1s")].map(peer).concat();
+    fixture.write("centre.toml", &format!("key = {{ file = 'own.key' }}\n{peers}"));
+    let printed = fixture.run("check --other-host centre.toml");
+    let tables = Vec::from_iter(printed.split("\nPeer ").skip(1));
+    let [slow, quick] = tables[..] else { panic!("{printed}") };
+    assert!(slow.starts_with("crane-1, and each of 2 more like it, costs"), "{printed}");
+    assert!(quick.starts_with("crane-2 costs"), "{printed}");
+    let idle = |table: &str| table.lines().find(|it| it.contains("idle")).map(str::to_owned);
+    assert_ne!(idle(slow), idle(quick));
+}
+
+#[test]
 fn check_refuses_just_those_pairs_of_addresses_that_cannot_both_be_bound() {
     let fixture = Fixture::new();
     let (_, public) = (fixture.run("keygen own.key"), fixture.run("keygen other.key"));

@@ -7,7 +7,7 @@ use hawser::Direction;
 use hawser::config::{ConfigError, EndpointSettings, Settings};
 
 use crate::commands::service::{warn, warn_of_host};
-use crate::cost::Costs;
+use crate::cost::{self, Costs};
 use crate::diagnosis::permission_warnings;
 
 /// Check an endpoint's or a relay's configuration without running it
@@ -17,7 +17,7 @@ use crate::diagnosis::permission_warnings;
 /// expired. It warns if this host lacks a path's interface, address or route, or if two paths would
 /// leave by one interface, and if the mode of a secret's file is too open or too strict.
 ///
-/// For a single endpoint's file, it also prints the bytes that the first peer will cost on each path,
+/// For a single endpoint's file, it also prints the bytes that each peer will cost on each path,
 /// and the one line that would make that cheaper.
 #[derive(clap::Args)]
 pub struct Args {
@@ -74,9 +74,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn print_costs(endpoint: &EndpointSettings) {
-    if let Some(peer) = endpoint.peers.first() {
-        let name = &peer.name;
-        println!("Peer {name} costs this on each path, both ways together. Loss adds repairs.");
+    for group in cost::alike(&endpoint.peers) {
+        let (peer, name) = (group[0], &group[0].name);
+        let others = match group.len() - 1 {
+            0 => String::new(),
+            more => format!(", and each of {more} more like it,"),
+        };
+        println!(
+            "Peer {name}{others} costs this on each path, both ways together. Loss adds repairs."
+        );
         print!("{}", Costs::of(peer));
     }
 }

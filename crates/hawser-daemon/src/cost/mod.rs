@@ -41,6 +41,25 @@ struct Row {
     each_path: Vec<f64>,
 }
 
+/// The peers, in groups that cost the same, in the order of each group's first.
+pub fn alike(peers: &[PeerSettings]) -> Vec<Vec<&PeerSettings>> {
+    let mut groups = Vec::<(_, Vec<_>)>::new();
+    for peer in peers {
+        let paths = peer.config.paths.iter().zip(&peer.sockets);
+        let paths = paths
+            .map(|(it, socket)| (&socket.name, it.rate, it.mtu, it.min_delay, it.min_delay_back));
+        let sent = peer.streams.iter().filter(|stream| stream.direction == Direction::Send);
+        let sent = sent.map(|it| (&it.name, it.deadline, it.priority, it.redundancy));
+        let tried =
+            (peer.config.role, peer.config.keep_alive, Vec::from_iter(paths), Vec::from_iter(sent));
+        match groups.iter_mut().find(|(other, _)| *other == tried) {
+            Some((_, group)) => group.push(peer),
+            None => groups.push((tried, vec![peer])),
+        }
+    }
+    groups.into_iter().map(|(_, group)| group).collect()
+}
+
 impl Costs {
     pub fn of(peer: &PeerSettings) -> Self {
         let sent = peer.streams.iter().filter(|stream| stream.direction == Direction::Send);

@@ -1,8 +1,12 @@
 //! What becomes of the packets that a tunnel does not carry.
 
-use std::net::UdpSocket;
+use std::io::{self, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::thread;
 
+use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
+use hawser_daemon::monitor::StreamStatus;
 use hawser_testkit::eventually;
 use rustix::process::Signal;
 
@@ -47,4 +51,45 @@ fn each_packet_of_a_paused_end_is_numbered_or_counted_as_refused() {
     }
     ends.centre
         .wait_for(|it| matches!(it, Event::Refused { reason, .. } if reason.contains("device")));
+}
+
+fn stream(host: &str, name: &str) -> StreamStatus {
+    endpoint(host).streams().find(|stream| stream.name == name).unwrap().clone()
+}
+
+/// Sends to the centre over TCP with this DSCP, as fast as it can, until the test ends.
+fn upload(dscp: u32) {
+    let server = within("centre", || TcpListener::bind("10.88.0.1:0").unwrap());
+    let mut client = within("crane", || TcpStream::connect(server.local_addr().unwrap()).unwrap());
+    socket2::SockRef::from(&client).set_tos_v4(dscp << 2).unwrap();
+    // Every kernel has this one, and it slows down only for a drop.
+    socket2::SockRef::from(&client).set_tcp_congestion(b"reno").unwrap();
+    thread::spawn(move || io::copy(&mut server.accept().unwrap().0, &mut io::sink()));
+    thread::spawn(move || while client.write_all(&[0; 1 << 16]).is_ok() {});
+}
+
+#[test]
+fn the_drops_that_slow_tcp_down_raise_an_alarm_only_in_a_class_of_high_priority() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    // The paths are slow, and the queue short, so that TCP soon fills it.
+    for file in ["crane.toml", "centre.toml"] {
+        let text = tunnel.fixture.read(file).replace("500ms", "60ms");
+        let slow = |line: &str| {
+            if line.starts_with("rate") { "rate = '2Mbit/s'\n".into() } else { format!("{line}\n") }
+        };
+        tunnel.fixture.write(file, &String::from_iter(text.lines().map(slow)));
+    }
+    let _ends = tunnel.start();
+    for (dscp, name, is_raised) in
+        [(8, "tunnel.bulk.back", false), (46, "tunnel.urgent.back", true)]
+    {
+        upload(dscp);
+        for host in ["crane", "centre"] {
+            eventually(&format!("{name} misses at the {host}, with the alarm {is_raised}"), || {
+                let StreamStatus { miss_ratio, troubles, .. } = stream(host, name);
+                miss_ratio > 0.001 && troubles.contains(&Fault::DeadlineMissed) == is_raised
+            });
+        }
+    }
 }

@@ -18,10 +18,11 @@ use hawser::Error;
 use hawser::config::{ClassEntry, PeerSettings, Prefix, PrefixMap, TunnelPeer, TunnelSettings};
 use hawser::runtime::packed::BatchQueue;
 use hawser_io::{Layer, Link, TunQueue};
-use hawser_proto::Time;
+use hawser_proto::{Priority, Time};
 use parking_lot::RwLock;
 
 pub(crate) use self::adapter::TunnelAdapter;
+use self::packet::Headers;
 use self::refusals::DeviceDrops;
 use crate::log::Logger;
 
@@ -55,12 +56,14 @@ struct Table {
     owners: PrefixMap<TunnelPeer>,
     peers: Vec<TunnelPeer>,
     classes: Vec<ClassEntry>,
+    mtu: u16,
 }
 
 #[derive(Clone, Copy)]
 struct Label {
     peer: TunnelPeer,
     class: usize,
+    is_of_transfer: bool,
     /// The host sent the packet after this time.
     sent_at: Time,
 }
@@ -148,11 +151,24 @@ impl Tunnel {
 }
 
 impl Table {
-    fn new(TunnelSettings { allowed, classes, .. }: &TunnelSettings) -> Self {
+    fn new(TunnelSettings { allowed, classes, mtu, .. }: &TunnelSettings) -> Self {
         // A peer's addresses stand together.
         let mut peers = Vec::from_iter(allowed.iter().map(|&(_, peer)| peer));
         peers.dedup();
-        Self { owners: allowed.iter().copied().collect(), peers, classes: classes.clone() }
+        Self {
+            owners: allowed.iter().copied().collect(),
+            peers,
+            classes: classes.clone(),
+            mtu: *mtu,
+        }
+    }
+
+    /// Whether a packet counts among a stream's [`transfer_packets`](hawser::stats::Failures::transfer_packets).
+    /// In a class of high priority none does, since every miss matters there.
+    fn is_of_transfer(&self, class: usize, headers: &Headers) -> bool {
+        let is_urgent =
+            self.classes.get(class).is_some_and(|it| it.priority == Some(Priority::High));
+        !is_urgent && headers.is_of_transfer(self.mtu)
     }
 }
 

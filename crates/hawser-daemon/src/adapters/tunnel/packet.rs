@@ -19,6 +19,8 @@ pub(super) struct Headers {
     dscp: Option<u8>,
     /// Only the first fragment has them. IPv6 extension headers are not followed.
     ports: Option<[u16; 2]>,
+    /// The bytes of data, if it is a TCP segment.
+    tcp_data: Option<usize>,
 }
 
 impl Headers {
@@ -38,6 +40,7 @@ impl Headers {
             ether_type: Some(ether_type),
             dscp: ip.and_then(|ip| ip.dscp),
             ports: ip.and_then(|ip| ip.ports),
+            tcp_data: ip.and_then(|ip| ip.tcp_data),
         })
     }
 
@@ -57,13 +60,22 @@ impl Headers {
             _ => return None,
         };
         let ports_at = ports_at.filter(|_| matches!(protocol, TCP | UDP));
+        let tcp_data =
+            |at: usize| packet.len().checked_sub(at + 4 * usize::from(packet.get(at + 12)? >> 4));
         Some(Self {
+            tcp_data: ports_at.filter(|_| protocol == TCP).and_then(tcp_data),
             source: addresses[0],
             destination: Some(addresses[1]),
             ether_type: None,
             dscp: Some(traffic_class >> 2),
             ports: ports_at.and_then(|at| Some([u16_at(packet, at)?, u16_at(packet, at + 2)?])),
         })
+    }
+
+    /// Whether it looks like part of a TCP transfer: a segment that is nearly full, or one with no data. A request
+    /// or a command over TCP is shorter.
+    pub fn is_of_transfer(&self, mtu: u16) -> bool {
+        self.tcp_data.is_some_and(|len| len == 0 || len >= usize::from(mtu) * 3 / 4)
     }
 
     /// The index of the first class that matches, or else of the last.
@@ -97,6 +109,18 @@ mod tests {
             ClassEntry::default(),
         ];
         Headers::parse(layer, packet).unwrap().class(&classes)
+    }
+
+    #[test]
+    fn only_full_and_empty_tcp_segments_are_of_a_transfer() {
+        for (protocol, data, expected) in
+            [(TCP, 1_200, true), (TCP, 0, true), (TCP, 12, false), (UDP, 1_200, false)]
+        {
+            let mut packet = ipv4(0, 0, protocol, [1, 2]);
+            packet.resize(24 + 20 + data, 0);
+            packet[24 + 12] = 5 << 4;
+            assert_eq!(Headers::parse(Layer::Ip, &packet).unwrap().is_of_transfer(1_300), expected);
+        }
     }
 
     /// With four bytes of options.

@@ -25,15 +25,15 @@ pub struct StreamHistory {
     messages: Messages,
     delays: Delays,
     recent: Recent<(Messages, Delays)>,
-    /// The messages numbered and missed, at each of the last checkpoints.
-    misses: VecDeque<(u64, u64)>,
+    /// The counts at each of the last checkpoints, with the packets of a tunnel's TCP transfers.
+    misses: VecDeque<(Messages, u64)>,
 }
 
 impl StreamHistory {
     pub fn new(opened: Time) -> Self {
         let (messages, delays) = Default::default();
         let recent = Recent::new(opened, (messages, delays));
-        Self { opened, messages, delays, recent, misses: [(0, 0)].into() }
+        Self { opened, messages, delays, recent, misses: [(messages, 0)].into() }
     }
 
     /// Adds what is new in the snapshot to `totals`.
@@ -50,7 +50,7 @@ impl StreamHistory {
         totals.delays.add(&delays);
 
         if self.recent.record(now, &(self.messages, self.delays)) {
-            self.misses.push_back((self.messages.numbered(), self.messages.missed()));
+            self.misses.push_back((self.messages, stream.failures.transfer_packets));
             if self.misses.len() > MISS_CHECKPOINTS + 1 {
                 self.misses.pop_front();
             }
@@ -65,10 +65,12 @@ impl StreamHistory {
         paths: &[PathStatus],
     ) -> StreamStatus {
         let ((messages, delays), seconds) = self.recent.baseline(now);
-        let (numbered, missed) = self.misses[0];
-        let miss_ratio =
-            share(self.messages.missed() - missed, self.messages.numbered() - numbered);
-        let miss_ratio = miss_ratio.unwrap_or(0.0).min(1.0);
+        let (minute, transfer_packets) = (self.messages.since(&self.misses[0].0), self.misses[0].1);
+        let miss_ratio = share(minute.missed(), minute.numbered()).unwrap_or(0.0).min(1.0);
+        // Nothing shows which packets were missed, so TCP's transfers are taken to have had their share of them.
+        let transfer_packets = stream.failures.transfer_packets - transfer_packets;
+        let of_transfers = share(transfer_packets, minute.sent + minute.received + minute.refused);
+        let unexcused_ratio = miss_ratio * (1.0 - of_transfers.unwrap_or(0.0));
         let (recent, target) = (self.messages.since(messages), target(stream));
         let bits_per_s = recent.sent_bytes as f64 * 8.0 / seconds;
         let over_target = target.is_some_and(|it| bits_per_s > it.rate.0 as f64 * TARGET_TOLERANCE);
@@ -76,7 +78,7 @@ impl StreamHistory {
             name: stream.name.clone(),
             direction: stream.direction(),
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
-            troubles: troubles(stream, connection, paths, miss_ratio, over_target),
+            troubles: troubles(stream, connection, paths, unexcused_ratio, over_target),
             messages: self.messages,
             messages_per_s: recent.numbered() as f64 / seconds,
             miss_ratio,
