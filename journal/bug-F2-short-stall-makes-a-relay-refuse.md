@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** A shorter stall sets the flag too, if the socket reports drops before the thread has caught up. So the rule no longer depends on the socket's size.
 
-**Test.** `no_stall_of_any_length_adds_a_refusal_after_a_cold_start`, with nine stalls from 5 to 300 ms. The older test is unchanged.
+**Test.** `no_stall_of_any_length_adds_a_refusal_after_a_cold_start`, with nine stalls from 5 to 300 ms. Without the fix it has those 69 refusals. The older test is unchanged.
 
 **Cost.** Senders add no repairs for what a relay drops just after a stall of over 10 ms, as they already did after one of over 30 ms. No format changes.

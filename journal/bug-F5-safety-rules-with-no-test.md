@@ -17,3 +17,5 @@ Status: fixed
 | Two-way UDP sends no request that has run out | `a_request_that_has_run_out_is_not_sent_to_the_server` |
 
 The program is unchanged. The tunnel's test is skipped, and says so, where the user may not make a device.
+
+Each rule was removed by itself, and each time its test failed.
