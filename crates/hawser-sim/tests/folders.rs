@@ -13,6 +13,7 @@ use rayon::prelude::*;
 const CONGESTION: &str = "../../scenarios/congestion";
 const CRANE: &str = "../../scenarios/crane";
 const FOUND: &str = "tests/found";
+const OPEN: &str = "tests/open";
 const REPORTED: &str = "tests/reported";
 const REPORTED_SEEDS: &str = "tests/reported/swarm";
 
@@ -43,8 +44,13 @@ fn what_the_swarm_once_found_stays_fixed() {
 }
 
 #[test]
+fn the_open_bugs_still_show() {
+    play(OPEN);
+}
+
+#[test]
 fn every_known_failure_is_played() {
-    let played = [CONGESTION, CRANE, FOUND, REPORTED, REPORTED_SEEDS].map(files);
+    let played = [CONGESTION, CRANE, FOUND, OPEN, REPORTED, REPORTED_SEEDS].map(files);
     for name in known_failures().keys() {
         assert!(played.iter().any(|files| files.contains_key(*name)), "{name} is not played");
     }
@@ -59,6 +65,7 @@ fn a_known_failure_must_fail_and_only_as_listed() {
     assert!(complaint(&failures[..1], None).is_some());
     assert!(complaint(&failures[..1], Some("on_time")).is_none());
     assert!(complaint(&failures, Some("on_time")).is_some());
+    assert!(complaint(&failures, Some("on_time | bytes")).is_none());
 }
 
 /// Plays every file in `folder`, and panics with all that did not do as expected. Returns the
@@ -85,7 +92,9 @@ fn complaint(failures: &[String], known: Option<&str>) -> Option<String> {
     if failures.is_empty() {
         return known.map(|_| "passes now; remove it from tests/known-failures.txt".into());
     }
-    let is_known = |failure: &String| known.is_some_and(|words| failure.contains(words));
+    let is_known = |failure: &String| {
+        known.is_some_and(|list| list.split(" | ").any(|words| failure.contains(words)))
+    };
     (!failures.iter().all(is_known)).then(|| format!("fails: {failures:?}"))
 }
 

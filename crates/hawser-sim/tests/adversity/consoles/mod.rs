@@ -69,6 +69,26 @@ fn a_command_moves_both_streams_within_300_ms_and_everyone_is_told() {
     }
 }
 
+/// Nothing is lost but in one fade of 50 ms, at any moment of the take.
+#[test]
+fn a_command_moves_both_streams_within_300_ms_on_the_microwave_alone() {
+    let times = Vec::from_iter((0..24).map(|phase| {
+        let mut port = Port::open(lossless(phase), 2, None);
+        [FIBRE, FIVE_G].into_iter().for_each(|path| port.cut_at_cranes(path, true));
+        port.run(SECOND);
+        let since = port.now();
+        assert_eq!(port.start_take(B), Ok(()));
+        for (is_fading, span) in [(false, phase * 10 * MS), (true, 50 * MS), (false, SECOND)] {
+            port.cut_at_cranes(MICROWAVE, is_fading);
+            port.run(span);
+        }
+        port.moved_after(since, B) / MS
+    }));
+    hawser_testkit::known_bug("O10", "too slow", || {
+        assert!(times.iter().all(|&time| time <= 300), "too slow: {times:?} ms");
+    });
+}
+
 /// By its file it is a standby, and its new process has not yet heard that it is in control.
 #[test]
 fn a_console_that_has_restarted_and_is_cut_off_can_still_release() {

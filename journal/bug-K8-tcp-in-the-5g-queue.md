@@ -1,0 +1,13 @@
+# K8. With TCP in the 5G queue, copies do better
+
+Status: open
+
+**How it shows.** With a queue of 30 ms we miss 0.60%, and copies 0.33%. With 10 or 20 ms we miss under 0.09%. With 50 ms or more, both miss over 1.4%.
+
+**Cause.** `connection/path/congestion.rs` takes TCP's queue for its own, and holds 5G to 0.74 of a copy. So a quarter of the messages have one path.
+
+**Lead.** A floor of one copy while only one other path is left. That would cost TCP its share, and has not been tried.
+
+**Tests,** expected to fail: `open/k8-*`.
+
+The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.

@@ -1,0 +1,13 @@
+# S10. An urgent stream has 99.1 to 99.9% beside others
+
+Status: open
+
+**How it shows.** The stream has 99.9% alone. Four seeds have a `target_miss`, two an upload and a queue of 3 ms, and three a deadline of 10 to 15 ms with fades of 10 ms.
+
+**Cause.** Not traced. The seeds were only sorted by their shrunk files.
+
+**Lead.** None. Do not take the rule that [the swarm's entry](swarm.md) left out, repeats under a `target_miss`. It mends two seeds, and stalls another stream for 1.4 s in 404199095 and 0.8 s in 405129270.
+
+**Tests,** expected to fail: `open/S10-*`.
+
+The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.

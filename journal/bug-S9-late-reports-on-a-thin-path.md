@@ -1,0 +1,13 @@
+# S9. Losses are reported late on a last path of under 0.25 Mbit/s
+
+Status: open
+
+**How it shows.** Fifteen seeds of the swarm report losses late. Their paths have 27 to 205 kbit/s.
+
+**Cause.** Control and hop packets alone take 90 kbit/s on a failing path, and the least capacity is 600 (`connection/path/congestion.rs`).
+
+**Lead.** Send fewer control packets there. One attempt failed: with no least window behind a long queue, and no extra marks there, none of 16 seeds was mended.
+
+**Tests,** expected to fail: `open/S9-*`.
+
+The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
