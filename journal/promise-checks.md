@@ -65,4 +65,13 @@ They are new, and were written for the known bugs. Each group has a control with
 The first run of the `reloads-` cases had two faults of the rig: it cut long names of senders short, and two threads shared a temporary file. They gave false findings, also in the control.
 Both were mended with no change of a seed, a limit or the timing, and those cases were played again. The table has the second run. `reloads-replaced` was added after it, since no case had shown R2.
 
-The `clocks-` cases also ran once on an unfinished build with the fix of N1 and N2. `clocks-suspended`, `clocks-slewed` and the control held. The three with hidden pauses were still broken (N11).
+## 2027-01-05, on unfinished builds
+
+The fault cases ran on builds of the fixes while those were being written, to see that their judges can also pass. These builds are not commits, so they give no verdict. The machine was the same.
+
+| build | cases | result |
+| --- | --- | --- |
+| hand-over | the six `disks-` cases, and again with each seed raised by 1 | all 12 held. The crane waited for over 4 s 13 times, never without an alarm or a slow disk |
+| reloads | the six `reloads-` cases, and again with each seed raised by 1 | all 12 held |
+| clocks, with the fix of N1 and N2 | the six `clocks-` cases | the three with hidden pauses were **broken** (N11). The others held |
+| clocks, later, with a fix of N11 | the same | `clocks-hidden-briefly` was **broken:** 284 messages were silently late, after 3 of its 24 hidden pauses. The others held |
