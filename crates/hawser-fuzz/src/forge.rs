@@ -24,6 +24,7 @@ pub mod frame {
     pub const REFUSE: u8 = 6;
     pub const STOP: u8 = 7;
     pub const MARK: u8 = 8;
+    pub const CLOSE: u8 = 13;
 }
 
 /// More than any MTU allows.

@@ -85,9 +85,9 @@ impl HostilePeer {
     /// Gives each stream that the end has last opened two answers in one packet. By default they are
     /// an Accept and a Stop, which make the end open the stream again.
     fn answer(&mut self, tape: &mut Tape<'_>, path: usize) {
-        let kinds = [frame::ACCEPT, frame::STOP, frame::REFUSE];
-        let (first, mut frames) = (tape.below(3), Vec::new());
-        for kind in [kinds[first], kinds[(first + 1 + tape.below(3)) % 3]] {
+        let kinds = [frame::ACCEPT, frame::STOP, frame::REFUSE, frame::CLOSE];
+        let (first, mut frames) = (tape.below(4), Vec::new());
+        for kind in [kinds[first], kinds[(first + 1 + tape.below(4)) % 4]] {
             for &number in &self.opens {
                 frames.extend(forge::frame(tape, kind, &[(VARINT, number), (VARINT, 60_000)]));
             }

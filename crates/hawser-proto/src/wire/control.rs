@@ -35,6 +35,7 @@ const TALLY: u8 = 9;
 const TERM: u8 = 10;
 const RELEASE: u8 = 11;
 const PAUSE: u8 = 12;
+const CLOSE: u8 = 13;
 
 /// What one control packet says about the connection. [`StreamFrame`]s follow it.
 #[derive(Clone, Debug)]
@@ -99,6 +100,8 @@ pub enum StreamFrame {
     Tally { number: StreamNumber, tally: Tally },
     /// The writer is overloaded. For a short time, the reader should only number the messages.
     Pause { number: StreamNumber },
+    /// The writer is about to stop receiving it, and waits for a closing Mark.
+    Close { number: StreamNumber },
 }
 
 /// Every message before `next` has been delivered or reported as lost, and `lost` of them were lost.
@@ -184,7 +187,7 @@ impl Control {
                 REPORT => control.report = Some(Report::parse(at, value)?),
                 TERM => control.handover.term = Some(Term::saturating(value.varint()?)),
                 RELEASE => control.handover.release = true,
-                OPEN..=TALLY | PAUSE if streams.len() < MAX_STREAM_FRAMES => {
+                OPEN..=TALLY | PAUSE | CLOSE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }
                 _ => {}
@@ -201,6 +204,7 @@ impl StreamFrame {
         | Self::Refuse { number }
         | Self::Stop { number }
         | Self::Pause { number }
+        | Self::Close { number }
         | Self::Mark { number, .. }
         | Self::Tally { number, .. }) = self;
         *number
@@ -216,6 +220,7 @@ impl StreamFrame {
             Self::Mark { .. } => MARK,
             Self::Tally { .. } => TALLY,
             Self::Pause { .. } => PAUSE,
+            Self::Close { .. } => CLOSE,
         };
         write_field(kind, out, |out| {
             write_varint(self.number().0, out);
@@ -226,7 +231,10 @@ impl StreamFrame {
                     out.push(*priority as u8);
                 }
                 Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
-                Self::Refuse { .. } | Self::Stop { .. } | Self::Pause { .. } => {}
+                Self::Refuse { .. }
+                | Self::Stop { .. }
+                | Self::Pause { .. }
+                | Self::Close { .. } => {}
                 Self::Tally { tally, .. } => {
                     write_varint(tally.next.0, out);
                     write_varint(tally.lost, out);
@@ -259,6 +267,7 @@ impl StreamFrame {
             REFUSE => Self::Refuse { number },
             STOP => Self::Stop { number },
             PAUSE => Self::Pause { number },
+            CLOSE => Self::Close { number },
             TALLY => {
                 let tally = Tally { next: Seq(value.varint()?), lost: value.varint()? };
                 Self::Tally { number, tally }

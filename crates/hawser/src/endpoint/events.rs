@@ -206,6 +206,15 @@ impl Queue {
         }
     }
 
+    /// Lists a stream again that has just had its turn, and gives it the next too.
+    pub fn list_first(&self, stream: Stream) {
+        let mut state = self.state.lock();
+        if !state.is_abandoned {
+            state.streams.push_front(stream);
+            self.wake(&mut state);
+        }
+    }
+
     pub fn unlist(&self, stream: &Stream) {
         self.state.lock().streams.retain(|listed| listed != stream);
     }

@@ -97,8 +97,9 @@ impl Stream {
     }
 
     /// Closes the stream, and waits until it has gone. A send stream first sends what it has taken and
-    /// ends its epoch with its last number, which takes at most its deadline and half a second. It does
-    /// nothing if the stream is closed already.
+    /// ends its epoch with its last number, which takes at most its deadline and half a second. A receive
+    /// stream asks its sender for that number, and reports what it cannot deliver as lost. That takes no
+    /// longer, unless two round trips do. It does nothing if the stream is closed already.
     pub fn close(&self) {
         if let Some(control) = self.peer().control().ok().filter(|_| self.is_open()) {
             // The only errors say that it has gone.
@@ -144,8 +145,12 @@ impl Stream {
             return None;
         }
         let item = state.unread.pop(now());
-        state.is_listed = false;
-        self.list(&mut state);
+        // A closed stream gives all that it has left before its successor gives anything.
+        state.is_listed = state.unread.is_closed() && !state.unread.is_empty();
+        match state.is_listed {
+            true => queue.list_first(self.clone()),
+            false => self.list(&mut state),
+        }
         drop(state);
         Some(Event::new(item?, self))
     }
@@ -214,9 +219,13 @@ impl Stream {
         }
     }
 
-    fn push_change(&self, event: ConnectionEvent) {
+    fn push_change(&self, mut event: ConnectionEvent) {
         // Under one lock, so that whoever sees the event or its effect on a send sees the other too.
         let mut state = self.lock();
+        // If the receiver ended the epoch, `send` may have given out numbers beyond its last.
+        if let ConnectionEvent::EpochEnded { clean, .. } = &mut event {
+            *clean &= state.is_closing || self.outgoing().is_none();
+        }
         state.unread.push_event(now(), StreamEvent::Connection(event));
         self.list(&mut state);
         self.outgoing().into_iter().for_each(|outgoing| outgoing.handle_event(event));

@@ -18,6 +18,7 @@ mod adapter;
 mod control;
 mod control_file;
 mod engine;
+mod outputs;
 mod peer;
 mod poll_key;
 mod removal;

@@ -140,6 +140,11 @@ impl Service {
         }
     }
 
+    /// The events that have not been read, of a service that has ended.
+    pub fn last_events(&self) -> Vec<Event> {
+        self.lines.iter().map(|text| text.parse::<Line>().unwrap().event).collect()
+    }
+
     /// Sends the signal, after which it must end by itself, with success.
     pub fn stop(&mut self, signal: Signal) {
         self.signal(signal);

@@ -2,6 +2,7 @@
 
 pub mod applications;
 pub mod background;
+pub mod direct;
 pub mod fixture;
 pub mod lab_network;
 pub mod load;

@@ -1,0 +1,92 @@
+//! An epoch that its receiver ends, or that ends while messages are held, leaves no message without a number.
+
+use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
+
+use crate::rig::*;
+
+/// `next` and `clean` of the first epoch that has ended at this end.
+fn first_end(rig: &Rig, end: usize) -> Option<(u64, bool)> {
+    rig.events(end).find_map(|event| match event {
+        ConnectionEvent::EpochEnded { next, clean, .. } => Some((next.0, clean)),
+        _ => None,
+    })
+}
+
+#[track_caller]
+fn expect_one_clean_end(rig: &Rig) {
+    let (last, _) = first_end(rig, CONSOLE).expect("the sender's epoch has ended");
+    assert_eq!([CONSOLE, CRANE].map(|end| first_end(rig, end)), [Some((last, true)); 2]);
+}
+
+/// One clean path with this delay in each direction, and a deadline of 3 s.
+fn far(delay_ms: f64) -> Setup {
+    let mut setup = Setup::one_clean_path(1).streams(1, 500);
+    setup.scenario.deadline_ms = 3_000.0;
+    setup.each_path(|path| path.far.delay_ms = Some(delay_ms))
+}
+
+#[test]
+fn a_receiver_that_closes_learns_the_last_number_on_lossy_paths() {
+    for seed in 0..10 {
+        let mut rig = Setup::kestrel(seed).streams(1, 500).open();
+        rig.cut_at_cranes(FIBRE, seed % 2 == 0);
+        rig.run(300 * MS + seed * MS);
+        rig.close_stream(CRANE, MAIN);
+        rig.run(SECOND);
+        expect_one_clean_end(&rig);
+    }
+}
+
+#[test]
+fn a_receiver_that_closes_waits_for_as_long_as_its_round_trip() {
+    for delay_ms in [5.0, 300.0, 600.0] {
+        let mut rig = far(delay_ms).open();
+        rig.run(8 * SECOND);
+        rig.close_stream(CRANE, MAIN);
+        rig.run((2.0 * delay_ms) as Nanos * MS + 100 * MS);
+        expect_one_clean_end(&rig);
+    }
+}
+
+#[test]
+fn a_receiver_that_closes_in_a_short_blackout_still_learns_the_last_number() {
+    let mut rig = Setup::one_clean_path(2).streams(1, 500).open();
+    rig.cut_at_cranes(FIBRE, true);
+    rig.run(150 * MS);
+    rig.close_stream(CRANE, MAIN);
+    rig.run(150 * MS);
+    rig.cut_at_cranes(FIBRE, false);
+    rig.run(SECOND);
+    expect_one_clean_end(&rig);
+}
+
+#[test]
+fn a_receiver_that_closes_waits_a_second_for_a_deaf_sender_and_not_for_a_dead_one() {
+    for (is_dead, wait) in [(false, 1_050 * MS), (true, 50 * MS)] {
+        let mut rig = far(5.0).open();
+        rig.set_cut(CONSOLE, FIBRE, [is_dead, true]);
+        rig.run(if is_dead { 2 * SECOND } else { 0 });
+        rig.close_stream(CRANE, MAIN);
+        rig.run(wait);
+        assert!(matches!(first_end(&rig, CRANE), Some((_, false))), "dead: {is_dead}");
+    }
+}
+
+#[test]
+fn messages_that_are_held_when_their_epoch_ends_are_numbered_losses() {
+    for (closes, restarts) in [(Some(CRANE), false), (Some(CONSOLE), true), (None, true)] {
+        let mut rig = far(5.0).build();
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_secs(2)));
+        let mut rig = rig.open();
+        rig.quiet = true;
+        rig.run(50 * MS);
+        let sent = rig.connection(CONSOLE).stats().senders[0].sent;
+        closes.into_iter().for_each(|end| rig.close_stream(end, MAIN));
+        rig.run(50 * MS);
+        if restarts {
+            rig.start(CONSOLE);
+        }
+        rig.run(500 * MS);
+        assert_eq!(first_end(&rig, CRANE), Some((sent, closes.is_some())), "{closes:?}");
+    }
+}

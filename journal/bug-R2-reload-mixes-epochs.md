@@ -1,0 +1,27 @@
+# R2. A reload that replaces a peer mixes the old epoch with the new
+
+Status: fixed
+
+**How it showed.** A crane's peer got another `id`. The application then got the commands of both consoles by turns, up to 154 of the old one after the
+new epoch's frame (`reload_mixes_epochs.py`).
+
+**The cause.** A leaving peer's receive streams stayed open while its send streams closed, and the new peer waited only if it had the same id.
+
+**The fix** is one rule, in `runtime/outputs.rs`: an output has one owner at a time. An output is what an application knows events by: a connection's id, a
+peer's name, a stream's name, or a receive gateway's address. Whatever takes an output starts when all that is closing there has ended. A stream that
+keeps its gateway waits only for its own predecessor, so the peers that share a framed gateway do not wait for each other.
+
+The library had the same fault one step later. Its queue serves streams in turn, so a slow reader got the unread events of the old stream among those of the new.
+A closed stream now keeps its turn until it is empty.
+
+**A4.** The trial patch listed cases. With the trial patch of [R3](bug-R3-closing-receiver-drops-messages.md), a gateway that went to another stream or to another peer was mixed
+again. The second stayed after a follow-up, which took the `frame_id` for part of the output. Here the address alone is the output.
+
+**The tests,** in `program/succession.rs`: `a_peer_that_takes_anothers_name_or_gateway_starts_when_that_one_has_ended` showed the mixing before the fix. The two tests
+`a_gateway_that_moves_...` are A4's cases; before the fix they failed only by their unclean end. In `connections.rs`:
+`a_slow_reader_gets_all_of_a_replaced_stream_before_anything_of_its_successor`, and `closing_the_old_handle_after_a_reload_leaves_the_new_stream_alone`, which guards against the follow-up's fault.
+
+**The first cases again.** `reload_mixes_epochs.py`, also with `steady`, and `reloads.py renamed` and `moved`: no old command follows.
+
+**The cost.** A successor starts one round trip later, or when the wait of R3 ends. A new peer waits with all its streams if one of them takes a gateway.
+Two loopback addresses with one port count as one output. Two other addresses of one host do not.
