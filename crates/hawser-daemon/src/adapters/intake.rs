@@ -13,6 +13,8 @@ use crate::log::StreamLog;
 
 /// The most batches that one turn takes from a socket, so that a fast application cannot starve the others.
 const BATCHES: usize = 8;
+/// So many reads empty any socket. The limit matters only if the kernel refuses to discard a flood.
+pub(super) const READS_TO_THE_END: usize = 256;
 
 /// Sends one stream's messages, and counts and logs those that fail.
 pub(super) struct Intake {

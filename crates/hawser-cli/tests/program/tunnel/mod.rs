@@ -6,12 +6,13 @@ mod many;
 mod protocols;
 
 use std::io::{Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::EndpointStatus;
 use hawser_testkit::{TIMEOUT, eventually};
+use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program, Service};
 use crate::namespace::{
@@ -153,6 +154,30 @@ fn dscps_and_ports_choose_the_stream_and_a_full_packet_is_not_split() {
     ));
     eventually("they are counted", || sent("bulk") == messages + 20);
     assert!((1..=20).contains(&(sources() - before)));
+}
+
+#[test]
+fn what_waits_in_the_device_at_a_stop_gets_its_number() {
+    /// Fewer than one queue of the device holds.
+    const COUNT: u64 = 400;
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    // The kernel spreads the flows over the workers' queues, and one worker has the connection.
+    let text = tunnel.fixture.read("centre.toml");
+    tunnel.fixture.write("centre.toml", &format!("threads = 4\n{text}"));
+    let Ends { mut centre, _crane } = tunnel.start();
+    reaches("centre", "10.88.0.2");
+    centre.signal(Signal::STOP);
+    within("centre", || {
+        for _ in 0..COUNT {
+            UdpSocket::bind("0.0.0.0:0").unwrap().send_to(b"up", "10.88.0.2:9").unwrap();
+        }
+    });
+    centre.signal(Signal::TERM);
+    centre.stop(Signal::CONT);
+    let last = |event| if let Event::EpochEnded { next, .. } = event { next } else { 0 };
+    let numbered = centre.last_events().into_iter().map(last).max();
+    assert!(numbered > Some(COUNT), "{numbered:?}");
 }
 
 #[test]
