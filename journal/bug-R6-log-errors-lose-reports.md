@@ -1,0 +1,16 @@
+# R6. Reports of losses vanish while the log cannot be written
+
+Status: fixed
+
+**How it showed.** Of 800 losses, 679 were never reported after a disk had been full, and 329 after a pipe that does not block had been full. There was no `lines_dropped` (`log_write_errors.py`).
+
+**The cause.** The log's thread ignored every error.
+
+**The fix.** An output that fails is treated as one that blocks, whatever the error: the thread tries again every 20 ms. Meanwhile the streams' backlogs merge their
+losses and count what must go. At a stop it waits, for the usual second, only for a pipe that is full.
+
+**The test.** `an_output_that_fails_for_a_while_loses_no_line` has four kinds of error, and failed before the fix.
+
+**The first case again.** `log_write_errors.py`, also with `disk`: all 800 are reported, and every line is whole.
+
+**The cost.** An output that never comes back holds the bounded backlogs in memory. What is unwritten when the process ends is still lost.
