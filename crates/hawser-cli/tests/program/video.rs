@@ -27,10 +27,16 @@ fn checksums(input: &str, output: &str) -> String {
 fn every_frame_arrives_intact_while_the_fibre_is_cut() {
     let network = LabNetwork::start(readme("--forward video"), &[LONG_DEADLINE], &[CUT_FIBRE]);
     let screen = readme("ffplay").strip_prefix("ffplay -fflags nobuffer ").unwrap();
-    let mut screen = network.spawn(&checksums(&screen.replace("udp:", "-i udp:"), "received"));
+    // It goes on listening after the frames that are compared. What found nothing listening would be lost.
+    let input = screen.replace("udp:", "-i udp:");
+    let mut screen =
+        network.spawn(&format!("ffmpeg -v error {input} -flush_packets 1 -f framemd5 received"));
     network.await_listener(7301);
     let sending = network.spawn(&camera());
-    screen.finish();
+    eventually("the frames arrive", || {
+        let text = std::fs::read_to_string(network.fixture.path("received")).unwrap_or_default();
+        text.lines().filter(|line| !line.starts_with('#')).count() > FRAMES
+    });
     drop(sending);
 
     // The encoder is deterministic, so this is what was sent.
@@ -39,9 +45,10 @@ fn every_frame_arrives_intact_while_the_fibre_is_cut() {
     network.spawn(&checksums("-i sent.ts", "sent")).finish();
     let [sent, received] = ["sent", "received"].map(|name| {
         let text = network.fixture.read(name);
-        let frames = text.lines().filter(|line| !line.starts_with('#'));
+        let frames = text.lines().filter(|line| !line.starts_with('#')).take(FRAMES);
         Vec::from_iter(frames.map(|frame| frame.rsplit(' ').next().unwrap().to_owned()))
     });
+    assert!(!screen.has_ended());
     assert_eq!(network.lost("video"), [0; 0]);
     assert_eq!((sent.len(), received), (FRAMES, sent));
 
