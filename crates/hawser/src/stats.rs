@@ -60,6 +60,17 @@ pub struct PeerSnapshot {
     pub connection: ConnectionStats,
     /// Its streams, sorted by name.
     pub streams: Vec<StreamSnapshot>,
+    /// Those that are closing. Another stream may have the name of one.
+    pub closing: Vec<StreamSnapshot>,
+}
+
+/// The last counters of what has been removed from an endpoint. No later snapshot has it.
+#[derive(Clone, Debug)]
+pub enum Departure {
+    /// A stream, of the peer that has this name and was [opened](PeerSnapshot::opened) at this time.
+    Stream((String, Time), Box<StreamSnapshot>),
+    /// A peer, with any streams that it still had.
+    Peer(Box<PeerSnapshot>),
 }
 
 impl PeerSnapshot {

@@ -33,6 +33,8 @@ pub(super) struct Stream {
     pub clock: ClockSettings,
     pub opened: Time,
     pub closing: Option<CloseGuard>,
+    /// Its last counters, once the protocol may have forgotten it.
+    pub last: Option<ProtocolStats>,
 }
 
 impl Stream {
@@ -50,9 +52,9 @@ impl Stream {
         adapter.remove_stream(self.key, watcher);
     }
 
-    /// There is none once the protocol has closed the stream.
-    pub fn snapshot(&self, stats: &ConnectionStats, adapters: &Adapters) -> Option<StreamSnapshot> {
-        let protocol = match self.direction {
+    /// Its part of its connection's counters. There is none once the protocol has closed it.
+    pub fn stats_in(&self, stats: &ConnectionStats) -> Option<ProtocolStats> {
+        Some(match self.direction {
             Direction::Send => {
                 ProtocolStats::Sender(stats.senders.iter().find(|it| it.stream == self.id)?.clone())
             }
@@ -60,7 +62,11 @@ impl Stream {
                 let own = stats.receivers.iter().find(|it| it.stream == self.id)?;
                 ProtocolStats::Receiver(own.clone())
             }
-        };
+        })
+    }
+
+    pub fn snapshot(&self, stats: &ConnectionStats, adapters: &Adapters) -> Option<StreamSnapshot> {
+        let protocol = self.stats_in(stats).or_else(|| self.last.clone())?;
         let &Self { opened, priority, clock, .. } = self;
         let (name, failures) = (self.name.clone(), adapters.all[self.adapter].failures(self.key));
         Some(StreamSnapshot { name, opened, priority, clock, protocol, failures })

@@ -2,7 +2,8 @@
 //! a stream is removed, and checkpoints from which recent rates are measured.
 //!
 //! Each counter has one owner: a path's belong to its peer, and a message's to its stream. So no
-//! total counts anything twice.
+//! total counts anything twice. A name may pass to a successor, so each is known by its name and the time at
+//! which it was opened. It is remembered until its [`Departure`] has brought its last counters.
 
 mod path;
 mod peer;
@@ -15,7 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, HashMap};
 
 use hawser::Direction;
-use hawser::stats::PeerSnapshot;
+use hawser::stats::{Departure, PeerSnapshot};
 use hawser_proto::{Delays, Time, TimeDelta};
 
 use super::counters::{ConnectionCounts, Messages};
@@ -23,11 +24,12 @@ use super::status::{EndpointStatus, PeerStatus};
 use crate::diagnosis::Diagnosis;
 use peer::PeerHistory;
 pub(super) use recent::{CHECKPOINT_EVERY, Recent};
+use stream::StreamHistory;
 use summaries::PathSummaries;
 
 #[derive(Default)]
 pub(super) struct History {
-    peers: HashMap<String, PeerHistory>,
+    peers: HashMap<(String, Time), PeerHistory>,
     totals: Totals,
 }
 
@@ -41,15 +43,30 @@ struct Totals {
 }
 
 impl History {
+    /// Adds the last counters of a stream or a peer to the totals, and forgets it. No snapshot that has it
+    /// may follow.
+    pub fn depart(&mut self, now: Time, departure: Departure) {
+        match departure {
+            Departure::Stream(peer, last) => {
+                let known = self.peers.get_mut(&peer).and_then(|peer| peer.take_stream(&last));
+                let mut history = known.unwrap_or_else(|| StreamHistory::new(last.opened));
+                history.update(now, &last, &mut self.totals);
+            }
+            Departure::Peer(last) => {
+                let known = self.peers.remove(&(last.name.clone(), last.opened));
+                let mut history = known.unwrap_or_else(|| PeerHistory::new(&last));
+                history.update(now, &last, &mut self.totals);
+            }
+        }
+    }
+
     /// Takes a snapshot of every peer, and returns the status.
     pub fn update(&mut self, now: Time, snapshots: &[PeerSnapshot]) -> EndpointStatus {
-        let mut before = std::mem::take(&mut self.peers);
         let mut peers = Vec::with_capacity(snapshots.len());
         for snapshot in snapshots {
-            let known = before.remove(&snapshot.name).filter(|it| it.opened == snapshot.opened);
-            let mut history = known.unwrap_or_else(|| PeerHistory::new(snapshot));
+            let known = self.peers.entry((snapshot.name.clone(), snapshot.opened));
+            let history = known.or_insert_with(|| PeerHistory::new(snapshot));
             peers.push(history.update(now, snapshot, &mut self.totals));
-            self.peers.insert(snapshot.name.clone(), history);
         }
         // Stable, so that peers that are alike stay in the order of their names.
         peers.sort_by(PeerStatus::worst_first);

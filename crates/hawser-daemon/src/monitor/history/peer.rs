@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser::stats::PeerSnapshot;
+use hawser::stats::{PeerSnapshot, StreamSnapshot};
 use hawser_proto::Time;
 
 use super::path::PathHistory;
@@ -12,17 +12,14 @@ use crate::monitor::counters::{ConnectionCounts, Source};
 use crate::monitor::status::{PeerStatus, StreamStatus};
 
 pub struct PeerHistory {
-    /// Distinguishes this peer from an earlier one of the same name.
-    pub opened: Time,
     counts: ConnectionCounts,
     paths: Vec<PathHistory>,
-    streams: HashMap<String, StreamHistory>,
+    streams: HashMap<(String, Time), StreamHistory>,
 }
 
 impl PeerHistory {
     pub fn new(peer: &PeerSnapshot) -> Self {
         Self {
-            opened: peer.opened,
             counts: ConnectionCounts::default(),
             paths: peer.paths.iter().map(|name| PathHistory::new(name, peer.opened)).collect(),
             streams: HashMap::new(),
@@ -41,14 +38,12 @@ impl PeerHistory {
             paths.map(|((path, stats), uplink)| path.update(now, stats, uplink, &mut totals.paths)),
         );
 
-        let mut before = std::mem::take(&mut self.streams);
+        peer.closing.iter().for_each(|stream| self.stream(stream).update(now, stream, totals));
         let mut streams = Vec::with_capacity(peer.streams.len());
         for stream in &peer.streams {
-            let known = before.remove(&stream.name).filter(|it| it.opened == stream.opened);
-            let mut history = known.unwrap_or_else(|| StreamHistory::new(stream.opened));
+            let history = self.stream(stream);
             history.update(now, stream, totals);
             streams.push(history.status(now, stream, connection, &paths));
-            self.streams.insert(stream.name.clone(), history);
         }
         streams.sort_by(StreamStatus::worst_first);
 
@@ -65,5 +60,14 @@ impl PeerHistory {
             paths,
             streams,
         }
+    }
+
+    fn stream(&mut self, stream: &StreamSnapshot) -> &mut StreamHistory {
+        let known = self.streams.entry((stream.name.clone(), stream.opened));
+        known.or_insert_with(|| StreamHistory::new(stream.opened))
+    }
+
+    pub fn take_stream(&mut self, stream: &StreamSnapshot) -> Option<StreamHistory> {
+        self.streams.remove(&(stream.name.clone(), stream.opened))
     }
 }

@@ -20,8 +20,6 @@ const ALLOWED_MISS: f64 = 0.001;
 const TARGET_TOLERANCE: f64 = 1.1;
 
 pub struct StreamHistory {
-    /// Distinguishes this stream from an earlier one of the same name.
-    pub opened: Time,
     messages: Messages,
     delays: Delays,
     recent: Recent<(Messages, Delays)>,
@@ -33,7 +31,7 @@ impl StreamHistory {
     pub fn new(opened: Time) -> Self {
         let (messages, delays) = Default::default();
         let recent = Recent::new(opened, (messages, delays));
-        Self { opened, messages, delays, recent, misses: [(messages, 0)].into() }
+        Self { messages, delays, recent, misses: [(messages, 0)].into() }
     }
 
     /// Adds what is new in the snapshot to `totals`.

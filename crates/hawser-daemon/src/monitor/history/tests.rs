@@ -35,6 +35,7 @@ fn peer(name: &str, change: impl FnOnce(&mut ConnectionStats, &mut RecvStats)) -
         paths: ["fibre", "5g", "microwave"].map(String::from).into(),
         connection,
         streams: vec![stream("video", ProtocolStats::Receiver(video))],
+        closing: Vec::new(),
     }
 }
 
