@@ -7,11 +7,13 @@ use std::time::{Duration, Instant};
 
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{TIMEOUT, eventually, reserve_address};
 
-use crate::fixture::{Fixture, Service};
+use crate::direct;
+use crate::fixture::{Fixture, Program, Service};
 use crate::proxy::{Direction, Proxy};
 use crate::quickstart::{PATHS, Quickstart, RECEIVER, SENDER};
+use crate::test_network::CONSOLE;
 
 /// Replaces a file with the one that another run of `hawser init` writes.
 fn swap_for_a_strangers(fixture: &Fixture, file: &str) {
@@ -178,4 +180,23 @@ fn a_gateway_at_which_nothing_listens_is_counted_and_named_until_the_application
     });
     receiver.wait_for(|it| matches!(it, Event::ObstacleGone { paths, .. } if paths.is_empty()));
     assert_eq!(application.recv(&mut [0; 9]).unwrap(), 4);
+}
+
+#[test]
+fn a_very_slow_path_is_checked_with_no_costs() {
+    let fixture = Fixture::new();
+    let text = direct::peer(
+        CONSOLE,
+        "crane",
+        1,
+        reserve_address(),
+        &[direct::sends("log", reserve_address(), "")],
+    );
+    for rate in ["45bit/s", "9.6kbit/s"] {
+        direct::write_end(&fixture, "slow.toml", CONSOLE, &format!("{text}rate = '{rate}'\n"));
+        let output = std::fs::File::create(fixture.path("output")).unwrap();
+        let check = fixture.command("check slow.toml").stdout(output).spawn();
+        Program(check.unwrap()).finish();
+        assert!(fixture.read("output").contains("too slow"));
+    }
 }

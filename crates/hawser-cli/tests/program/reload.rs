@@ -3,10 +3,12 @@
 use std::net::UdpSocket;
 
 use hawser_daemon::log::Event;
+use hawser_proto::Rate;
 use hawser_testkit::{eventually, reserve_address};
 use rustix::process::Signal;
 
-use crate::fixture::Service;
+use crate::direct::*;
+use crate::fixture::{Fixture, Service};
 use crate::test_network::{COMMANDS, CONSOLE, CRANE, Ends, TestNetwork, changes};
 
 #[test]
@@ -74,6 +76,29 @@ fn a_stream_is_added_and_removed_and_the_others_of_its_connection_miss_nothing()
 }
 
 #[test]
+fn a_token_with_another_rate_ends_no_epoch_unless_the_file_states_the_rate() {
+    let mut network = TestNetwork::new();
+    let _relay = network.add_relay("a");
+    network.add_connection(1);
+    let write = |network: &mut TestNetwork, mbit: u64, stated: &str| {
+        network.connection(1).rate = Rate(mbit * 1_000_000);
+        network.write_ends();
+        network.fixture.edit("console.toml", "rate = '100Mbit/s'", stated);
+    };
+    write(&mut network, 100, "");
+    let [_crane, console] =
+        ["crane", "console"].map(|end| network.fixture.start(&format!("endpoint {end}.toml")));
+    network.all_flow();
+    for mbit in [200, 20] {
+        write(&mut network, mbit, "");
+        assert_eq!(console.reload(), Ok(changes(0, 0, 1)));
+        network.all_flow();
+    }
+    write(&mut network, 30, "rate = '30Mbit/s'");
+    assert_eq!(console.reload(), Ok(changes(1, 1, 0)));
+}
+
+#[test]
 fn a_bad_file_is_named_and_changes_nothing() {
     let mut network = TestNetwork::new();
     let relay = network.add_relay("a");
@@ -116,6 +141,35 @@ fn a_bad_file_is_named_and_changes_nothing() {
     network.add_connection(3);
     network.deploy(&ends, changes(1, 0, 0));
     network.all_flow();
+}
+
+#[test]
+fn a_port_that_is_taken_at_another_address_ends_no_epoch() {
+    let (fixture, application) = (Fixture::new(), Reader::new());
+    let [port, input] = [(); 2].map(|()| reserve_address());
+    let text = peer(CRANE, "console", 1, port, &[receives("video", application.address, LONG)]);
+    let _crane = (start_end(&fixture, "crane.toml", CRANE, &text), keep_sending(input));
+    let sender = console(&fixture, 1, port, &[sends("video", input, LONG)]);
+    application.flows_in(1);
+    let reload_at = |ip: &str| {
+        let stream = sends("video", format!("{ip}:{}", input.port()).parse().unwrap(), LONG);
+        write_end(&fixture, "console-1.toml", CONSOLE, &peer(CONSOLE, "crane", 1, port, &[stream]));
+        sender.reload()
+    };
+    let other = UdpSocket::bind(("127.0.0.2", input.port())).unwrap();
+    for ip in ["0.0.0.0", "[::]", "127.0.0.2"] {
+        assert!(reload_at(ip).unwrap_err().contains("in use"), "{ip}");
+        let before = application.flows_in(1)[0].delivered;
+        eventually("the first epoch goes on", || {
+            let runs = application.flows_in(1);
+            assert_eq!(runs.len(), 1, "{ip}");
+            runs[0].delivered >= before + 50
+        });
+    }
+    drop(other);
+    // A child that another test is starting may hold a copy of that socket for a moment.
+    eventually("its own socket is not in the way", || reload_at("0.0.0.0").is_ok());
+    assert_eq!(application.flows_in(2).len(), 2);
 }
 
 #[test]

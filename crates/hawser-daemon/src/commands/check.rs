@@ -76,6 +76,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn print_costs(endpoint: &EndpointSettings) {
     for group in cost::alike(&endpoint.peers) {
         let (peer, name) = (group[0], &group[0].name);
+        if !Costs::can_be_found(peer) {
+            println!("Peer {name} has paths that are too slow to try. Check each `rate`.");
+            continue;
+        }
         let others = match group.len() - 1 {
             0 => String::new(),
             more => format!(", and each of {more} more like it,"),

@@ -15,6 +15,8 @@ use self::trial::Trial;
 const MESSAGE_LEN: usize = 1_200;
 const TRIAL_RATE: f64 = 10e6;
 const TRIAL_SHARE: f64 = 0.3;
+/// At less than this many bits per second, the trial's messages would take hours, and it plays every tick of them.
+const SLOWEST_PATH: u64 = 64_000;
 /// The messages that are sent until the sender trusts its paths, and those that are then measured.
 const WARM_UP_MESSAGES: usize = 2_500;
 const MEASURED_MESSAGES: usize = 500;
@@ -61,6 +63,11 @@ pub fn alike(peers: &[PeerSettings]) -> Vec<Vec<&PeerSettings>> {
 }
 
 impl Costs {
+    /// Whether the peer has a path that is fast enough to be tried.
+    pub fn can_be_found(peer: &PeerSettings) -> bool {
+        peer.config.paths.iter().any(|path| path.rate.0 >= SLOWEST_PATH)
+    }
+
     pub fn of(peer: &PeerSettings) -> Self {
         let sent = peer.streams.iter().filter(|stream| stream.direction == Direction::Send);
         let streams = Vec::from_iter(sent.map(|stream| SendConfig {

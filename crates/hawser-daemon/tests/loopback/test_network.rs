@@ -126,6 +126,7 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
         shared_interface: false,
         dscp: None,
         ecn: true,
+        has_token_rate: false,
     };
     let direction = if role == Role::Initiator { Direction::Send } else { Direction::Receive };
     PeerSettings {

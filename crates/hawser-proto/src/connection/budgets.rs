@@ -76,6 +76,12 @@ impl Budgets {
         }
     }
 
+    /// Call it when the rates of the paths have changed.
+    pub fn set_rates(&mut self, paths: &[PathConfig]) {
+        *self =
+            Self { total: self.total, dropped_packets: self.dropped_packets, ..Self::new(paths) };
+    }
+
     /// Whether to handle a source or a repair.
     pub fn admits_data(&self, now: Time, kind: Kind, depth: Depth) -> bool {
         self.sender.room_at(if kind == Kind::Source { depth.other } else { depth.repairs }) <= now

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use hawser_proto::{ConnectionEvent, Policy};
+use hawser_proto::{ConnectionEvent, Policy, Rate};
 
 use crate::rig::{Direction::*, Priority::*, *};
 
@@ -131,6 +131,27 @@ fn a_stream_that_is_reloaded_in_a_blackout_numbers_its_last_messages() {
     });
     assert_eq!(sender, receiver, "(next, clean) at the sender and at the receiver");
     assert_eq!(rig.epochs(CRANE).len(), 2);
+}
+
+#[test]
+fn a_lower_rate_holds_at_once_and_a_higher_one_from_the_next_session() {
+    let mut rig = Setup::one_clean_path(8).streams(1, 2_000).open();
+    let carried_mbit = |rig: &mut Rig| {
+        rig.run(SECOND);
+        let since = rig.now();
+        rig.run(SECOND);
+        delivered_mbit(rig, MAIN, since, 1)
+    };
+    rig.connection(CONSOLE).set_rate(FIBRE, Rate(10_000_000));
+    assert!((5.0..10.0).contains(&carried_mbit(&mut rig)));
+    rig.expect_one_epoch();
+
+    rig.start(CRANE);
+    rig.run(SECOND);
+    rig.connection(CONSOLE).set_rate(FIBRE, Rate(45_000_000));
+    assert!(carried_mbit(&mut rig) < 10.0);
+    rig.start(CRANE);
+    assert!(carried_mbit(&mut rig) > 15.0);
 }
 
 #[test]

@@ -40,10 +40,19 @@ impl<H: Host> Resolver<'_, H> {
             Route::Relays { token, .. } => token.claims().rate,
             _ => DEFAULT_RATE,
         });
+        let has_token_rate = path.rate.is_none() && matches!(route, Route::Relays { .. });
         let ecn = path.ecn.unwrap_or(true);
         Ok((
             PathConfig { rate, mtu, min_delay, min_delay_back, route },
-            PathSocket { name, bind, interface, shared_interface, dscp: path.dscp, ecn },
+            PathSocket {
+                name,
+                bind,
+                interface,
+                shared_interface,
+                dscp: path.dscp,
+                ecn,
+                has_token_rate,
+            },
         ))
     }
 

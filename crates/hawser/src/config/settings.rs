@@ -188,6 +188,8 @@ pub struct PathSocket {
     pub dscp: Option<u8>,
     /// Datagrams are sent as ECN-capable.
     pub ecn: bool,
+    /// The path's rate is not stated, but is that of its token.
+    pub has_token_rate: bool,
 }
 
 /// A relay's file, checked and ready to run.

@@ -74,7 +74,16 @@ impl PeerSettings {
             if socket.name == new.name && new.bind.port() == 0 {
                 *socket = new.clone();
             }
-            socket.shared_interface = new.shared_interface;
+            (socket.shared_interface, socket.has_token_rate) =
+                (new.shared_interface, new.has_token_rate);
+        }
+        // A new token ends no epoch, so neither does the rate that comes with it.
+        for (index, path) in rerouted.config.paths.iter_mut().enumerate() {
+            let has_token_rate =
+                |it: &Self| it.sockets.get(index).is_some_and(|it| it.has_token_rate);
+            if has_token_rate(self) && has_token_rate(new) {
+                path.rate = new.config.paths[index].rate;
+            }
         }
         rerouted.has_same_connection(new)
     }

@@ -34,6 +34,8 @@ pub struct Connection {
     /// Which secret its tokens are under, and when they expire.
     pub secret: u8,
     pub expires: u64,
+    /// The rate that they allow.
+    pub rate: Rate,
     /// More text after its path's keys.
     pub more: String,
     pub streams: BTreeMap<&'static str, Stream>,
@@ -78,7 +80,8 @@ impl TestNetwork {
     /// Adds a connection that has the one stream [`COMMANDS`].
     pub fn add_connection(&mut self, id: u32) -> &mut Connection {
         let (more, streams) = Default::default();
-        self.connections.insert(id, Connection { secret: 0, expires: u64::MAX, more, streams });
+        let (expires, rate) = (u64::MAX, Rate(100_000_000));
+        self.connections.insert(id, Connection { secret: 0, expires, rate, more, streams });
         self.add_stream(id, COMMANDS, CONSOLE);
         self.connection(id)
     }
@@ -167,7 +170,7 @@ impl TestNetwork {
 impl Connection {
     fn text(&self, id: u32, role: Role) -> String {
         let Self { expires, more, .. } = self;
-        let (connection, rate) = (ConnectionId(id), Rate(100_000_000));
+        let (connection, rate) = (ConnectionId(id), self.rate);
         let claims = TokenClaims::new(connection, role, rate, *expires);
         let token = secret(self.secret).issue(claims).reveal();
         let streams = String::from_iter(self.streams.iter().map(|(name, it)| it.text(name, role)));
