@@ -18,7 +18,7 @@ A closed stream now keeps its turn until it is empty.
 again. The second stayed after a follow-up, which took the `frame_id` for part of the output. Here the address alone is the output.
 
 **The tests,** in `program/succession.rs`: `a_peer_that_takes_anothers_name_or_gateway_starts_when_that_one_has_ended` showed the mixing before the fix. The two tests
-`a_gateway_that_moves_...` are A4's cases; before the fix they failed only by their unclean end. In `connections.rs`:
+`a_gateway_that_moves_...` are A4's cases; all three fail if the rule leaves gateways out. In `connections.rs`:
 `a_slow_reader_gets_all_of_a_replaced_stream_before_anything_of_its_successor`, and `closing_the_old_handle_after_a_reload_leaves_the_new_stream_alone`, which guards against the follow-up's fault.
 
 **The first cases again.** `reload_mixes_epochs.py`, also with `steady`, and `reloads.py renamed` and `moved`: no old command follows.

@@ -20,11 +20,13 @@ nothing beyond `next`, even if marks had named later messages.
 leaving, or while a reload replaces its receive streams. **A13.** The trial patch's fixed 400 ms were too short for a round trip of 600 ms.
 
 **The tests.** `adversity/closing.rs` has round trips of up to 1.2 s, lossy paths, a blackout, held messages, and a deaf and a dead sender. `program/succession.rs` has the reload on real processes,
-near and far, and `an_end_that_stops_ends_its_peers_streams_and_refuses_none` for A10. That one and the test of the deaf sender guard against faults that the wait would bring in;
-the others failed before the fix. `connections.rs` has the library's side.
+near and far, and `an_end_that_stops_ends_its_peers_streams_and_refuses_none` for A10. That one, and those of the wait's limits, guard against faults that the wait would bring in;
+the others failed before the fix. A10's test, and those of a stop's limit and of a path that is far too slow, fail without their rules. `connections.rs` has the library's side.
 
 **The first cases again.** `receiver_reload.py`: both ends at 2,003 and clean, with 3,879 delivered, 121 refused and none missing. `sender_restart_held.py` and `reloads.py far`: none
 missing. `reloads.py stop`: the sender is told `epoch_ended`.
+
+1,000 fresh scenarios of the swarm pass, with the same count of messages in time as before.
 
 **The cost.**
 

@@ -73,6 +73,29 @@ fn a_receiver_that_closes_waits_a_second_for_a_deaf_sender_and_not_for_a_dead_on
 }
 
 #[test]
+fn a_stop_cuts_the_wait_short() {
+    let mut rig = far(5.0).open();
+    rig.set_cut(CONSOLE, FIBRE, [false, true]);
+    rig.close_stream(CRANE, MAIN);
+    let now = rig.ends[CRANE].host.clock.read(rig.now());
+    rig.connection(CRANE).limit_closing_receivers(now, TimeDelta::from_millis(100));
+    rig.run(150 * MS);
+    assert!(first_end(&rig, CRANE).is_some());
+}
+
+#[test]
+fn a_path_that_is_far_too_slow_for_the_deadline_does_not_stretch_the_wait() {
+    let mut setup = Setup::kestrel(3).losing(0.0).streams(1, 100);
+    setup.scenario.paths[MICROWAVE].far.delay_ms = Some(900.0);
+    let mut rig = setup.open();
+    rig.run(10 * SECOND);
+    (0..3).for_each(|path| rig.set_cut(CONSOLE, path, [false, true]));
+    rig.close_stream(CRANE, MAIN);
+    rig.run(1_300 * MS);
+    assert!(first_end(&rig, CRANE).is_some());
+}
+
+#[test]
 fn messages_that_are_held_when_their_epoch_ends_are_numbered_losses() {
     for (closes, restarts) in [(Some(CRANE), false), (Some(CONSOLE), true), (None, true)] {
         let mut rig = far(5.0).build();
