@@ -102,6 +102,8 @@ faults! {
     ExpiredToken = "expired_token",
 
     // Single events, which are logged when they happen.
+    /// The ports of two-way clients cannot be saved, or what was saved is damaged.
+    PortsNotSaved = "ports_not_saved",
     /// See [`Alarm::MinDelayContradicted`].
     MinDelayContradicted = "min_delay_contradicted",
     /// See [`Alarm::ClockClaimContradicted`].

@@ -13,7 +13,7 @@ use crate::quickstart::Quickstart;
 const GUIDE: &str = include_str!("../../../../../docs/monitoring.md");
 const MONITORING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
 
-fn endpoint_status(target: &Target) -> EndpointStatus {
+pub fn endpoint_status(target: &Target) -> EndpointStatus {
     match target.status(1).unwrap().service {
         monitor::Service::Endpoint(endpoint) => *endpoint,
         relay => panic!("{relay:?}"),

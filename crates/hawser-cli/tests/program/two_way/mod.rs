@@ -1,5 +1,7 @@
 //! Requests and replies between UDP clients and a server, through two gateways and three relays.
 
+mod ports;
+
 use std::collections::HashSet;
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;

@@ -1,0 +1,143 @@
+//! Keeps ports ready for new flows, so that no worker waits for a disk.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::{fs, io};
+
+use hawser::runtime::clock::entropy;
+use hawser_proto::Time;
+
+use super::record::{Found, Record, Records};
+use super::{READY, Shared, TOP_UP_BELOW};
+
+/// Linux's default of `net.ipv4.ip_local_port_range`.
+const USUAL_PORTS: RangeInclusive<u16> = 32_768..=60_999;
+
+pub struct Keeper {
+    shared: Arc<Shared>,
+    /// The ports that the kernel would hand out.
+    candidates: Vec<u16>,
+    records: Records,
+    /// The ports that are on the disk for certain. While there is no record there, any port may be used.
+    saved: Option<BTreeSet<u16>>,
+    is_failing: bool,
+    /// What the operator has not been told yet.
+    pub alarms: Vec<String>,
+}
+
+impl Keeper {
+    /// Puts into quarantine each port that an earlier process may have used, and makes the first ports ready.
+    pub fn start(
+        shared: Arc<Shared>,
+        state_directory: Option<&Path>,
+        now: Time,
+    ) -> io::Result<Self> {
+        let (records, own, others) = Records::open(state_directory);
+        let (table, candidates, mut alarms) = (&shared.table, kernels_ports(), Vec::new());
+        for found in others.iter().chain([&own]) {
+            match found {
+                Found::Record(record) if record.table != table.id => {
+                    table.suspect(record.ports.iter().copied(), now)?
+                }
+                Found::Record(_) | Found::Nothing => {}
+                Found::Damaged(file) => {
+                    table.suspect(candidates.iter().copied(), now)?;
+                    alarms.push(format!(
+                        "{} is damaged, so new two-way clients are dropped for two minutes, until no reply \
+                         for an old one can come; check the disk",
+                        file.display()
+                    ));
+                }
+            }
+        }
+        let saved = if let Found::Record(record) = own { Some(record.ports) } else { None };
+        let mut keeper = Self { shared, candidates, records, saved, is_failing: false, alarms };
+        keeper.maintain(now)?;
+        if keeper.saved.is_none() {
+            // An earlier process could not have left a record either, so any port may have been open before the table.
+            let Shared { table, ready } = &*keeper.shared;
+            table.suspect(keeper.candidates.iter().copied(), table.made_at)?;
+            ready.lock().retain(|&port| table.is_free(now, port).unwrap_or(false));
+        }
+        Ok(keeper)
+    }
+
+    /// Makes more ports ready if few are left, and shortens a record that has many more than are held.
+    pub fn maintain(&mut self, now: Time) -> io::Result<()> {
+        // In this order, since a port goes from the one to the other.
+        let mut needed = BTreeSet::from_iter(self.shared.ready.lock().iter().copied());
+        let wanted = if needed.len() < TOP_UP_BELOW { READY - needed.len() } else { 0 };
+        let saved_len = self.saved.as_ref().map_or(usize::MAX, BTreeSet::len);
+        if wanted == 0 && saved_len <= 2 * READY && !self.is_failing {
+            return Ok(());
+        }
+        let free_times = self.shared.table.free_times()?;
+        let free_at = |port: &u16| free_times[usize::from(*port)];
+        needed.extend((0..=u16::MAX).filter(|port| free_at(port) > now));
+
+        let is_saved = |port: &u16| self.saved.as_ref().is_some_and(|saved| saved.contains(port));
+        let may_be_fresh = !self.is_failing || self.saved.is_none();
+        let is_usable = |port: &u16| {
+            wanted > 0
+                && !needed.contains(port)
+                && !hawser_io::is_named(*port)
+                && (may_be_fresh || is_saved(port))
+        };
+        // Those that have rested longest go first, which also covers most replies that outlast the quarantine.
+        // Among ports that were never used, those of the record save a restart its wait for the disk.
+        let mut chosen = shuffled(self.candidates.iter().copied().filter(is_usable))?;
+        chosen.sort_by_cached_key(|port| (free_at(port), !is_saved(port)));
+        let chosen = shuffled(chosen.into_iter().take(wanted))?;
+        needed.extend(&chosen);
+        let (recorded, fresh): (Vec<_>, Vec<_>) = chosen.into_iter().partition(is_saved);
+        self.shared.ready.lock().extend(recorded);
+
+        if !fresh.is_empty() || saved_len > needed.len() + READY || self.is_failing {
+            self.save(needed);
+            if !self.is_failing || self.saved.is_none() {
+                self.shared.ready.lock().extend(fresh);
+            }
+        }
+        Ok(())
+    }
+
+    fn save(&mut self, ports: BTreeSet<u16>) {
+        let record = Record { table: self.shared.table.id, ports };
+        let outcome = self.records.save(&record);
+        let was_failing = std::mem::replace(&mut self.is_failing, outcome.is_err());
+        let Err(error) = outcome else { return self.saved = Some(record.ports) };
+        self.saved.iter_mut().for_each(|saved| saved.retain(|port| record.ports.contains(port)));
+        if !was_failing {
+            self.alarms.push(format!(
+                "the ports of two-way clients cannot be saved: {error:#}. New clients may be dropped for two minutes \
+                 after a start, or when many come; give the service a state directory that it can write"
+            ));
+        }
+    }
+}
+
+/// A port that could be guessed would let an outsider forge a reply.
+fn shuffled(ports: impl Iterator<Item = u16>) -> io::Result<Vec<u16>> {
+    let mut random = blake3::Hasher::new_keyed(&entropy()?).finalize_xof();
+    let mut ports = Vec::from_iter(ports);
+    let mut bytes = vec![0; 4 * ports.len()];
+    random.fill(&mut bytes);
+    for (index, &word) in bytes.as_chunks().0.iter().enumerate() {
+        ports.swap(index, u32::from_ne_bytes(word) as usize % (index + 1));
+    }
+    Ok(ports)
+}
+
+fn kernels_ports() -> Vec<u16> {
+    let read = |name| fs::read_to_string(format!("/proc/sys/net/ipv4/{name}")).unwrap_or_default();
+    // Such as "32768 60999", "40000-40100" or "40000".
+    let range = |text: &str| {
+        let ends = || text.split([' ', '\t', '\n', '-']).filter_map(|it| it.parse::<u16>().ok());
+        Some(ends().min()?..=ends().max()?)
+    };
+    let reserved = Vec::from_iter(read("ip_local_reserved_ports").split(',').filter_map(range));
+    let all = range(&read("ip_local_port_range")).unwrap_or(USUAL_PORTS);
+    all.filter(|port| !reserved.iter().any(|range| range.contains(port))).collect()
+}

@@ -1,0 +1,170 @@
+//! The sockets towards a server, whose ports are not used again while a reply may still come.
+//!
+//! The kernel gives a closed socket's port to any new one. A late reply for the old flow would then reach the new
+//! flow's client. A crash or a boot closes sockets too, so what is known of the ports must outlive both.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | [`table`] | in memory: until when each port was in use. It decides whether a port is free |
+//! | [`record`] | on the disk: every port that the table holds, and those that are ready for new flows |
+//! | [`keeper`] | the thread that makes a port ready, once the record has it |
+//! | [`share`] | how many ports one entry may have |
+//!
+//! A process that does not find the table of a record puts all that record's ports into quarantine. One that can neither
+//! read nor write a record does so with every port.
+
+mod keeper;
+mod record;
+mod share;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
+use std::time::Duration;
+use std::{env, io, thread};
+
+use hawser::now;
+use hawser_io::{Options, Socket};
+use hawser_proto::{Time, TimeDelta};
+use parking_lot::Mutex;
+
+use self::keeper::Keeper;
+pub(super) use self::share::PortShare;
+use self::table::PortTable;
+use crate::diagnosis::Fault;
+use crate::log::{Event, Logger};
+
+/// How long a port stays unused after its socket has closed.
+const QUARANTINE: TimeDelta = TimeDelta::from_secs(120);
+/// An open socket's entry is written this often, in case the process dies.
+const RENEW_EVERY: TimeDelta = TimeDelta::from_secs(10);
+/// So many ports are kept ready, which is how many new clients can come during one write to the disk. More would
+/// put more into quarantine after a boot.
+const READY: usize = 1_024;
+const TOP_UP_BELOW: usize = READY * 3 / 4;
+/// A port that is ready may have gone to another program. If so many in a row have, nearly all have.
+const ATTEMPTS: usize = 32;
+/// The keeper looks this often for ports that have left their quarantine.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// The ports of all an endpoint's flows. Its keeper ends when it is dropped.
+pub(crate) struct Ports {
+    shared: Arc<Shared>,
+    /// When the quarantine ends of each port that was held at the start, in order.
+    inherited: Vec<Time>,
+    wake_keeper: SyncSender<()>,
+}
+
+struct Shared {
+    table: PortTable,
+    ready: Mutex<VecDeque<u16>>,
+}
+
+pub(super) struct FlowSocket {
+    pub socket: Socket,
+    shared: Arc<Shared>,
+    renew_at: Time,
+}
+
+impl Ports {
+    /// It may wait for the disk, so a worker must not call it.
+    pub fn open(state_directory: Option<&Path>, logger: Logger) -> io::Result<Self> {
+        let memory = env::var_os("RUNTIME_DIRECTORY").map_or("/dev/shm".into(), PathBuf::from);
+        let (ports, mut keeper, wakes) = Self::with_keeper(&memory, state_directory, now())?;
+        thread::Builder::new().name("ports".into()).spawn(move || {
+            while wakes.recv_timeout(LOOK_EVERY) != Err(RecvTimeoutError::Disconnected) {
+                // After an error no port is made ready, and it is tried again.
+                keeper.maintain(now()).ok();
+                for message in keeper.alarms.drain(..) {
+                    logger.write(
+                        None,
+                        Event::Alarm { alarm: Fault::PortsNotSaved, path: None, message },
+                    );
+                }
+            }
+        })?;
+        Ok(ports)
+    }
+
+    fn with_keeper(
+        memory: &Path,
+        state_directory: Option<&Path>,
+        now: Time,
+    ) -> io::Result<(Self, Keeper, mpsc::Receiver<()>)> {
+        let shared =
+            Arc::new(Shared { table: PortTable::open(memory, now)?, ready: Mutex::default() });
+        let keeper = Keeper::start(shared.clone(), state_directory, now)?;
+        let mut inherited = shared.table.free_times()?;
+        inherited.retain(|&end| end > now);
+        inherited.sort_unstable();
+        let (wake_keeper, wakes) = mpsc::sync_channel(1);
+        Ok((Self { shared, inherited, wake_keeper }, keeper, wakes))
+    }
+
+    /// How many ports of earlier processes are still in quarantine.
+    pub(super) fn inherited_count(&self, now: Time) -> usize {
+        self.inherited.len() - self.inherited.partition_point(|&end| end <= now)
+    }
+
+    /// Opens a socket at the IP address of `address`, on a port that is free.
+    pub(super) fn bind(
+        &self,
+        mut address: SocketAddr,
+        options: &Options,
+    ) -> io::Result<FlowSocket> {
+        for _ in 0..ATTEMPTS {
+            let now = now();
+            address.set_port(self.take(now).ok_or(io::ErrorKind::AddrInUse)?);
+            match Socket::bind_as_any(address, options) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
+                bound => {
+                    return Ok(FlowSocket {
+                        socket: bound?,
+                        shared: self.shared.clone(),
+                        renew_at: now + RENEW_EVERY,
+                    });
+                }
+            }
+        }
+        Err(io::ErrorKind::AddrInUse.into())
+    }
+
+    /// The port enters the table before the lock is given up, so the keeper always finds it in one of the two.
+    fn take(&self, now: Time) -> Option<u16> {
+        let (table, mut ready) = (&self.shared.table, self.shared.ready.lock());
+        // Another process may have taken it meanwhile.
+        let port = std::iter::from_fn(|| ready.pop_front())
+            .find(|&port| table.is_free(now, port).unwrap_or(false));
+        if port.is_some() && ready.len() < TOP_UP_BELOW {
+            // It may have been woken already.
+            self.wake_keeper.try_send(()).ok();
+        }
+        port.filter(|&port| table.set_open_until(port, now + RENEW_EVERY).is_ok())
+    }
+}
+
+impl FlowSocket {
+    /// Call it often.
+    pub fn renew(&mut self, now: Time) {
+        if now >= self.renew_at {
+            self.renew_at = now + RENEW_EVERY;
+            self.set_open_until(self.renew_at);
+        }
+    }
+
+    /// It cannot fail, since the entry has been written before.
+    fn set_open_until(&self, until: Time) {
+        self.shared.table.set_open_until(self.socket.local_addr().port(), until).ok();
+    }
+}
+
+impl Drop for FlowSocket {
+    fn drop(&mut self) {
+        self.set_open_until(now());
+    }
+}
