@@ -5,6 +5,8 @@
 To move a crane to another console, an operator edited two files and raised a `generation`. All consoles shared one key, so the crane could not say which one it obeyed. A relay had one place for the
 console and gave it away on a rival's own claim, and a standby took over after any pause of 150 ms.
 
+This is the first design. The rules about a crane's restart have since been replaced: see [H1](bug-H1-confirmed-before-saved.md) and [H2](bug-H2-old-or-empty-disk.md).
+
 ## The design
 
 Each console has its own key, number and attachment. Only the crane decides, and it has one session, so promise 7 holds by construction. The hard part is everything around it: a command must not take effect

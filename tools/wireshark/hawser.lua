@@ -12,6 +12,8 @@ local KINDS = {
     [CONTROL] = "Control", [SOURCE] = "Source", [REPAIR] = "Repair", [RECODED] = "Recoded",
 }
 local ROLES = { [0] = "initiator", "responder" }
+-- What a Wait has after `controller`. A Noise message is longer.
+local WAIT_REST = 9
 local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS = 3, 32, 1, 2, 3
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
@@ -92,7 +94,9 @@ flag("status.dropped", 128, "Has just dropped packets in an overload")
 number("current", 8, "Current session", base.HEX)
 number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
 number("term", 4, "Term")
-number("controller", 1, "Controller, or 255 for none")
+number("controller", 1, "Controller, or 255 for none, or 254 in a Wait")
+number("unheard", 1, "Consoles that the crane waits for, one bit each")
+number("challenge", 8, "Challenge", base.HEX)
 bytes("id", 8, "Initiation id")
 bytes("noise", nil, "Noise message")
 
@@ -309,6 +313,10 @@ local BODIES = {
     end,
     [RESPONSE] = function(r)
         r:fields("id", "generation", "term", "controller")
+        if r:left() == WAIT_REST + MAC then
+            r:fields("unheard", "challenge", "mac")
+            return "wait"
+        end
         local busy = r:left() == MAC
         if not busy then r:field("noise", r:left() - MAC) end
         r:field("mac")

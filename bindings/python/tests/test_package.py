@@ -54,9 +54,12 @@ class SeveralConsoles(unittest.TestCase):
         keys = dict(north=CONSOLE_KEY, south=south_key)
         consoles = [hawser.Console(name, hawser.public_key(key)) for name, key in keys.items()]
         with hawser.Endpoint() as crane, hawser.Endpoint() as north, hawser.Endpoint() as south:
+            state = tempfile.TemporaryDirectory()
+            self.addCleanup(state.cleanup)
             paths, streams = [Path("direct", listen=ADDRESS)], [Receive("commands", deadline=DEADLINE)]
             peer = crane.add_peer(
-                "centre", role="responder", id=7, key=CRANE_KEY, consoles=consoles, paths=paths, streams=streams
+                "centre", role="responder", id=7, key=CRANE_KEY, consoles=consoles, paths=paths, streams=streams,
+                state_directory=state.name,
             )
             events = peer.receiver("commands")
             for endpoint, (name, key) in zip([north, south], keys.items()):

@@ -217,7 +217,7 @@ typedef struct hawser_peer_config {
   int32_t standby;
   // At the responder: a standby takes over once the controller has been silent for this many microseconds.
   uint32_t takeover_after_us;
-  // At the responder: where it saves who is in control.
+  // At the responder: where it saves who is in control. With several consoles it needs one.
   const char *state_directory;
 } hawser_peer_config;
 

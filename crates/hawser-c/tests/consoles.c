@@ -36,11 +36,13 @@ int main(int argc, char **argv) {
     };
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_FAILED && strstr(hawser_error(), "takeover_after"));
     peer.takeover_after_us = 0;
+    assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_FAILED && strstr(hawser_error(), "state_directory"));
+    peer.state_directory = "state";
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_OK);
     hawser_receiver *commands;
     assert(hawser_receiver_take(ends[CRANE], "centre", "commands", &commands) == HAWSER_OK);
 
-    path.listen = NULL, path.connect = argv[1], stream.direction = "send";
+    peer.state_directory = NULL, path.listen = NULL, path.connect = argv[1], stream.direction = "send";
     peer.name = "crane", peer.role = "initiator", peer.public_key = public_key[CRANE];
     for (int end = NORTH; end <= SOUTH; end++) {
         peer.key = key[end];

@@ -85,7 +85,7 @@ fn a_standby_with_no_file_takes_a_crane() {
     let address = hawser_testkit::reserve_address();
     run(&format!(
         r#"cc -std=c99 $STRICT "$HERE/tests/consoles.c" $(pkg-config --cflags --libs hawser)
-        timeout 60 ./a.out {address}"#
+        RUNTIME_DIRECTORY=$PWD timeout 60 ./a.out {address}"#
     ));
 }
 

@@ -101,16 +101,18 @@ impl World {
             6 | 7 => self.may_get[console] |= self.ends[console].end.take(now).is_ok(),
             8 => _ = self.ends[console].end.release(now),
             9..12 => self.cut[console] = [tape.flag(), tape.flag()],
-            12 => self.restart(tape.pick(&[console, CRANE])),
+            12 => self.restart(tape.pick(&[console, CRANE]), console == 0),
             _ => self.replay(tape),
         }
     }
 
-    fn restart(&mut self, index: usize) {
+    /// A crane that `boots` cannot prove that its disk is current, and asks its consoles.
+    fn restart(&mut self, index: usize, boots: bool) {
         self.wait(TimeDelta::from_millis(1));
         let old = &self.ends[index].end;
-        let (saved, mut new) = (old.control_state(), End::start(self.now, old.config().clone()));
-        saved.into_iter().for_each(|state| new.end.restore_control_state(state));
+        let (saved, mut new) = (old.control_record(), End::start(self.now, old.config().clone()));
+        let saved = saved.map(|it| ControlRecord { is_current: it.is_current && !boots, ..it });
+        saved.into_iter().for_each(|record| new.end.restore_control_record(record));
         self.ends[index] = new;
         self.open = if index == CRANE { 0 } else { self.open };
     }
@@ -184,6 +186,9 @@ impl World {
 
     fn check(&mut self, index: usize) {
         let (end, is_crane) = (&mut self.ends[index].end, index == CRANE);
+        while end.poll_control_record(self.now).is_some() {
+            end.note_control_record_saved(self.now);
+        }
         if matches!(end.poll_outcome(), Some(Err(_))) {
             self.may_get[index] = false;
         }
@@ -229,6 +234,7 @@ impl End {
             ^ (config.role as u64) << 60;
         let entropy = std::array::from_fn(|index| seed.to_le_bytes()[index % 8]);
         let (mut end, deadline) = (TestEnd::new(config, entropy, now), TimeDelta::from_millis(60));
+        end.restore_control_record(ControlRecord { is_current: true, ..ControlRecord::default() });
         let (priority, redundancy, delivery) = Default::default();
         end.add_receiver(now, RecvConfig { name: receives, deadline, delivery }).unwrap();
         let sends = end.add_sender(now, SendConfig { name: sends, deadline, priority, redundancy });

@@ -10,7 +10,9 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
-use crate::wire::handshake::{ControlState, Initiation, Offer, PathOffer, Request, Response, Term};
+use crate::wire::handshake::{
+    ControlState, Initiation, Offer, PathOffer, Request, Response, Term, Wait,
+};
 use crate::wire::packet::{DATA_OVERHEAD, SessionId};
 use crate::wire::{MAX_IP_OVERHEAD, split_tag, trunk};
 use crate::{ConnectionConfig, Console, DropReason, MTU_RANGE, PeerKey, PublicKey};
@@ -173,6 +175,13 @@ impl<'a> Initiation<'a> {
         let mut busy = Response::head_bytes(self.id, config.generation, control);
         busy.extend(pair.secret.mac(RESPONSE_LABEL, &[&busy]));
         busy
+    }
+
+    /// The body of a Wait.
+    pub fn wait(&self, config: &ConnectionConfig, pair: &Pair, wait: Wait) -> Vec<u8> {
+        let mut body = Response::wait_bytes(self.id, config.generation, wait);
+        body.extend(pair.secret.mac(RESPONSE_LABEL, &[&body]));
+        body
     }
 }
 

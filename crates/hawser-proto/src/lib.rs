@@ -61,7 +61,7 @@ pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
 pub use endpoint::{ConnectionHandle, Driver, Endpoint};
 pub use event::*;
-pub use handover::HandoverError;
+pub use handover::{ControlRecord, HandoverError};
 pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;

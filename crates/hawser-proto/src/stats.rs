@@ -157,6 +157,8 @@ pub enum Obstacle {
     TooSlow,
     /// Initiator: the peer that answers has a lower generation than one that had the connection.
     OldGeneration,
+    /// The crane does not know who is in control. See [`Alarm::ControllerUnknown`](crate::Alarm).
+    ControllerUnknown,
     /// The configured MTU is above what the path passes. See [`SendPathStats::mtu`].
     MtuTooHigh,
     /// The peer is heard on this path, but reports that nothing of this end's arrives on it.
@@ -179,6 +181,7 @@ impl Obstacle {
             Self::OneWay => "one_way",
             Self::TooSlow => "too_slow",
             Self::OldGeneration => "old_generation",
+            Self::ControllerUnknown => "controller_unknown",
             Self::MtuTooHigh => "mtu_too_high",
         }
     }

@@ -280,6 +280,10 @@ fn a_session() {
     assert_eq!(initiation.request, request);
     let released = ControlState { term: Term(6), controller: None };
     assert_eq!(initiation.busy(&responder, &pair, released), vector("busy"));
+    let (consoles, challenge) = (crate::ConsoleSet(0b1001), crate::wire::packet::SessionId(7));
+    let wait = handshake::Wait::Unheard { consoles, challenge };
+    assert_eq!(initiation.wait(&responder, &pair, wait), vector("wait"));
+    assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));
     let seed = Secret::new(key("responder-seed"));
     let (theirs, response) = initiation.respond(&responder, &pair, &seed, TERM).unwrap();
     assert_eq!(response, vector("response"));

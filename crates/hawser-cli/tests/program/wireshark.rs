@@ -148,6 +148,7 @@ fn the_specifications_datagrams_read_as_it_says() {
         whole("to-client", "stream 2, symbol 4294966796 (and 2 more)"),
         whole("wrong-version", "WrongVersion, connection 4007, path 1"),
         body(12, "source", "Unknown, connection 4007, path 1"),
+        body(5, "wait", "path 1: wait"),
     ]
     .into_iter()
     .unzip();

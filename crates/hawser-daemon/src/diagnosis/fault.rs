@@ -87,6 +87,8 @@ faults! {
     TooSlow = "too_slow",
     /// See [`Obstacle::OldGeneration`].
     OldGeneration = "old_generation",
+    /// See [`Obstacle::ControllerUnknown`]. It is an alarm too.
+    ControllerUnknown = "controller_unknown",
     /// See [`Obstacle::MtuTooHigh`].
     MtuTooHigh = "mtu_too_high",
     /// The path is fast enough, but the clock bound cannot prove that, now or after a long cut.
@@ -118,6 +120,8 @@ faults! {
     Overloaded = "overloaded",
     /// See [`Alarm::PeerOverloaded`].
     PeerOverloaded = "peer_overloaded",
+    /// See [`Alarm::StateNotSaved`].
+    StateNotSaved = "state_not_saved",
 }
 
 impl Fault {
@@ -144,6 +148,8 @@ impl Fault {
             Alarm::PeerTaken => Self::PeerTaken,
             Alarm::Overloaded => Self::Overloaded,
             Alarm::PeerOverloaded => Self::PeerOverloaded,
+            Alarm::ControllerUnknown { .. } => Self::ControllerUnknown,
+            Alarm::StateNotSaved => Self::StateNotSaved,
         }
     }
 }

@@ -298,6 +298,11 @@ fn explain(obstacle: Obstacle) -> Cause {
             "the only peer that answers has a lower `generation` than one that had the connection. \
              Start that one again, or raise this one's `generation`",
         ),
+        Obstacle::ControllerUnknown => (
+            Fault::ControllerUnknown,
+            "the crane's saved state may be old, so it waits to hear all its consoles. Its alarm \
+             names those that are missing. Start them, or run `hawser take` at one console",
+        ),
         Obstacle::MtuTooHigh => (
             Fault::MtuTooHigh,
             "the real MTU is {mtu} bytes, which is below the configured one. Messages are cut to \

@@ -97,9 +97,9 @@ impl Candidate {
         }
     }
 
-    /// The command has had no answer in time.
-    pub fn give_up(&mut self) -> Option<Outcome> {
-        self.command.take().map(|_| Err(HandoverError::NoAnswer))
+    /// The command has not been confirmed in time.
+    pub fn give_up(&mut self, error: HandoverError) -> Option<Outcome> {
+        self.command.take().map(|_| Err(error))
     }
 
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
@@ -135,6 +135,15 @@ impl Candidate {
         Some(outcome)
     }
 
+    /// Takes in a Wait from a crane that does not know who is in control.
+    pub fn handle_inquiry(&mut self) {
+        // A take would end the inquiry, so it must not be sent only to carry a Release frame.
+        self.needs_session = false;
+        if let Some(Command::Take { from, .. }) = &mut self.command {
+            from.get_or_insert(None);
+        }
+    }
+
     /// Takes in the crane's first control packet of a session. A Response alone is only an offer.
     pub fn handle_confirmation(&mut self, term: Term) -> Option<Outcome> {
         self.known = Some(Some(self.own));
@@ -147,6 +156,6 @@ impl Candidate {
 
     /// Takes in a Term frame.
     pub fn handle_term(&mut self, term: Term) {
-        self.usual.term = term.max(self.usual.term);
+        self.usual.term = self.usual.term.later(term);
     }
 }

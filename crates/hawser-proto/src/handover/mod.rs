@@ -5,18 +5,25 @@
 //! | part | at | decides |
 //! | --- | --- | --- |
 //! | [`Arbiter`] | the crane | whether a console may start a session, and in which term |
+//! | [`Inquiry`](inquiry::Inquiry) | a crane whose disk may be old | who had control last, by the word of all its consoles |
+//! | [`ControlRecord`] | the crane's disk | whether what is there is current |
 //! | [`Candidate`] | a console | what it asks for, and what a refusal means |
 //!
-//! Neither has a clock or a key, so that the model checker in `model.rs` can run them through every order of
+//! None has a clock or a key, so that the model checker in `model.rs` can run them through every order of
 //! events. Their timers are in the connection's `responder` and `initiator`.
 
 mod arbiter;
 mod candidate;
+mod inquiry;
 #[cfg(test)]
 mod model;
+mod record;
+#[cfg(test)]
+mod tests;
 
 pub use arbiter::{Arbiter, Grounds};
 pub use candidate::Candidate;
+pub use record::ControlRecord;
 
 use crate::TimeDelta;
 
@@ -25,6 +32,9 @@ pub const TAKE_OFFER_LASTS: TimeDelta = TimeDelta::from_secs(1);
 /// For how long it may make an offer again with the same keys. A recorded confirmation is useless after
 /// the sum of these two times.
 pub const SEED_LASTS: TimeDelta = TimeDelta::from_millis(500);
+
+/// Consoles that are in reach have all been heard within this time, so a longer inquiry needs an operator.
+pub const INQUIRY_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(2);
 
 /// Why a command to take or to release a crane has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, thiserror::Error)]
@@ -47,6 +57,12 @@ pub enum HandoverError {
     /// The crane's answer has not come. It may have been lost after the command had its effect.
     #[error("the peer has not confirmed it in time; its status will show who is in control")]
     NoAnswer,
+    /// The crane's disk has failed or is too slow. A take has had no effect. After a release the crane obeys
+    /// no console, but may forget that at a boot.
+    #[error(
+        "the crane cannot save the change in its state directory; repair its disk, and give the command again"
+    )]
+    NotSaved,
     /// The console was held up, so whoever gave the command may have been told that it failed.
     #[error(
         "the command was too old when the console read it, and has had no effect; give it again"

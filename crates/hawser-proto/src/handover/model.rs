@@ -11,19 +11,20 @@
 //! | [`Breach::FailedTake`] | a take that was reported as failed never takes effect afterwards |
 //! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of |
 //! | [`Breach::NeedlessTakeover`] | a standby displaces only a controller that is silent, and never follows a release |
-//! | [`Breach::TakenBack`] | a console never resumes in the place of one that got control later |
-//! | [`Breach::LaterRefused`] | nor is it refused in favour of one that got control earlier |
+//! | [`Breach::TakenBack`] | a console never resumes after a take or a release that was confirmed |
+//! | [`Breach::LaterRefused`] | the last one that got control is not refused in favour of another |
 //!
-//! A crane that saves its state keeps all of these across its restart. One that does not keeps them within each life.
-//!
-//! It assumes that the crane's wall clock has passed all its terms by the time that it has restarted.
+//! They hold across the crane's restarts, with each kind of [`Disk`]. A slow disk finishes a write at any time or never,
+//! which covers one that fails. If the disk is old or empty, the consoles must not forget too.
+
+mod runs;
 
 use std::collections::BTreeSet;
 
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
 
 use super::candidate::Outcome;
-use super::{Arbiter, Candidate, Grounds};
+use super::{Arbiter, Candidate, ControlRecord, Grounds, HandoverError};
 use crate::Console;
 use crate::wire::handshake::{ControlState, Intent, Request, Term};
 
@@ -36,13 +37,30 @@ struct Budget {
     silences: u8,
     /// Different Initiations, of all consoles together.
     initiations: u8,
-    /// The crane saves who is in control.
-    saves: bool,
 }
 
+/// What a crane finds when it restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Disk {
+    /// Only the process has ended, so the copy in memory is there too.
+    #[default]
+    SameBoot,
+    /// What was synced.
+    NewBoot,
+    /// The record of the first controller.
+    Old,
+    Empty,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
 struct Handover {
     consoles: u8,
     budget: Budget,
+    /// At the last restart but one, and at the last.
+    disks: [Disk; 2],
+    is_disk_slow: bool,
+    /// The crane's wall clock goes back at a restart, but not to the very second of an earlier term.
+    clock_goes_back: bool,
     bug: Option<Bug>,
 }
 
@@ -53,8 +71,13 @@ enum Bug {
     SeedOutlivesOffer,
     NoCheckAtConfirmation,
     ResponseMeansControl,
-    TermsRestartAtZero,
     SavedStateIsIgnored,
+    TakeIsNotReserved,
+    ReservationNamesTheConsole,
+    ReleaseIsConfirmedUnsaved,
+    AnyDiskIsBelieved,
+    ReplayIsBelieved,
+    AllTermsAreOrdered,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -88,8 +111,9 @@ struct Initiation {
     console: Console,
     request: Request,
     current: Option<Keys>,
+    /// It has the challenge of the crane's present inquiry.
+    is_fresh: bool,
     /// For the checks: what its console knew, and whether its command has been reported as failed.
-    order: u8,
     knew: Option<Console>,
     has_failed: bool,
 }
@@ -98,7 +122,7 @@ struct Initiation {
 enum Message {
     Initiation(Initiation),
     Response { keys: Keys, term: Term },
-    Busy { id: u8, control: ControlState },
+    Busy { id: u8, control: ControlState, release: u8 },
     ToCrane { keys: Keys, release: bool },
     ToConsole { keys: Keys, tenure: Tenure },
 }
@@ -107,10 +131,20 @@ enum Message {
 struct Crane {
     arbiter: Arbiter,
     offers: BTreeSet<(Keys, Term)>,
+    reservation: Option<(Keys, Term)>,
     session: Option<Keys>,
     controller_is_silent: bool,
-    /// For the checks.
-    order: u8,
+}
+
+/// For the checks: the takes, takeovers and releases, numbered in their true order from 1.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Changes {
+    count: u8,
+    /// The last that gave each console control, the last release, and the last that its console has heard of.
+    grants: [u8; 3],
+    release: u8,
+    confirmed: u8,
+    /// The crane's present process has been released.
     is_released: bool,
 }
 
@@ -121,7 +155,6 @@ struct Process {
     session: Option<Keys>,
     is_confirmed: bool,
     /// For the checks.
-    order: u8,
     knew: Option<Console>,
 }
 
@@ -133,9 +166,13 @@ struct State {
     left: Budget,
     seed: u8,
     clock: Term,
-    /// For the checks: the sessions that have started, and the number of grants.
+    synced: Option<ControlRecord>,
+    copy: Option<ControlRecord>,
+    /// What a disk that will be old holds.
+    backup: Option<ControlRecord>,
+    /// For the checks: the sessions that have started.
     started: BTreeSet<Keys>,
-    grants: u8,
+    changes: Changes,
     breach: Option<Breach>,
 }
 
@@ -150,6 +187,9 @@ enum Action {
     GiveUp(Console),
     RestartConsole(Console),
     RestartCrane,
+    /// The disk finishes a write, and the crane hears of that.
+    Sync,
+    NoteSaved,
     FallSilent,
 }
 
@@ -157,7 +197,7 @@ impl Process {
     /// Console 0 is the primary.
     fn new(console: Console) -> Self {
         let candidate = Candidate::new(console, console != Console::FIRST);
-        Self { candidate, attempt: None, session: None, is_confirmed: false, order: 0, knew: None }
+        Self { candidate, attempt: None, session: None, is_confirmed: false, knew: None }
     }
 }
 
@@ -211,7 +251,7 @@ impl State {
     }
 
     /// Drops what can have no effect any more, so that equivalent states are equal.
-    fn forget(&mut self) {
+    fn forget(&mut self, keeps_replays: bool) {
         let Self { consoles, crane, seed, network, started, .. } = self;
         let is_attempt = |id| consoles.iter().any(|it| it.attempt == Some(id));
         let is_held = |keys| consoles.iter().any(|it| it.session == Some(keys));
@@ -235,7 +275,10 @@ impl State {
                 || consoles.iter().any(|it| it.session.is_some_and(|keys| keys.initiation == id))
         };
         // An old request to resume can still raise the term.
-        network.retain(|message| !matches!(*message, Message::Initiation(it) if !is_in_use(it.id) && it.request.intent != Intent::Resume));
+        let matters = |it: Initiation| {
+            keeps_replays || is_in_use(it.id) || it.request.intent == Intent::Resume
+        };
+        network.retain(|message| !matches!(*message, Message::Initiation(it) if !matters(it)));
         started.retain(|&keys| can_open(keys) || is_held(keys));
         crane.offers.retain(|(keys, _)| may_start(keys.initiation));
     }
@@ -246,13 +289,33 @@ impl Handover {
         self.bug == Some(bug)
     }
 
-    fn answer(
-        &self,
-        state: &mut State,
-        Initiation { id, console, request, current, order, .. }: Initiation,
-    ) {
-        let is_offered = state.crane.offers.iter().any(|&(keys, _)| Some(keys) == current);
-        if current.is_some() && (current == state.crane.session || is_offered) {
+    fn record(&self, state: &State) -> ControlRecord {
+        let next = |(keys, term): (Keys, Term)| (state.initiation(keys.initiation).console, term);
+        let next = state.crane.reservation.map(next);
+        let mut record = state.crane.arbiter.record(next);
+        if let Some((console, term)) = next.filter(|_| self.has(Bug::ReservationNamesTheConsole)) {
+            record.control = Some(ControlState { term, controller: Some(console) });
+            record.reserved = None;
+        }
+        record
+    }
+
+    fn is_saved(&self, state: &State) -> bool {
+        state.synced == Some(self.record(state))
+    }
+
+    fn answer(&self, state: &mut State, initiation: Initiation) {
+        let Initiation { id, console, request, current, is_fresh, .. } = initiation;
+        let is_believed = is_fresh || self.has(Bug::ReplayIsBelieved);
+        if (current.is_some() && current == state.crane.session)
+            || (state.crane.arbiter.unheard().is_some() && !is_believed)
+        {
+            return;
+        }
+        if state.crane.arbiter.hear(console, request, state.clock) {
+            self.start_again(state, None);
+        }
+        if state.crane.offers.iter().any(|&(keys, _)| Some(keys) == current) {
             return;
         }
         if let Some(term) = state.crane.arbiter.judge(console, request, state.grounds(state.clock))
@@ -263,61 +326,123 @@ impl Handover {
             return;
         }
         state.crane.arbiter.refuse(console, request);
-        let control = state.crane.arbiter.control();
-        let is_later = request.intent == Intent::Resume
-            && control.controller.is_some()
-            && order > state.crane.order;
-        state.check(!is_later, Breach::LaterRefused);
-        state.network.insert(Message::Busy { id, control });
+        let arbiter = state.crane.arbiter;
+        let is_unsaved = self.is_disk_slow && arbiter.is_released() && !self.is_saved(state);
+        let is_commanded = matches!(request.intent, Intent::Take | Intent::Watch);
+        if arbiter.unheard().is_some()
+            || (is_commanded && is_unsaved && !self.has(Bug::ReleaseIsConfirmedUnsaved))
+        {
+            return;
+        }
+        let (control, Changes { grants, confirmed, release, .. }) =
+            (arbiter.control(), &state.changes);
+        let own = grants[usize::from(console.number())];
+        let is_last = own == state.changes.count && own == *confirmed && own > 0;
+        let release = if control.controller.is_none() { *release } else { 0 };
+        let is_refused = request.intent == Intent::Resume && control.controller.is_some();
+        state.check(!(is_refused && is_last), Breach::LaterRefused);
+        state.network.insert(Message::Busy { id, control, release });
     }
 
     fn confirm(&self, state: &mut State, keys: Keys) -> Option<()> {
         let &(_, offered) = state.crane.offers.iter().find(|(it, _)| *it == keys)?;
-        let Initiation { console, request, order, knew, has_failed, .. } =
-            state.initiation(keys.initiation);
-        let judged = state.crane.arbiter.judge(console, request, state.grounds(offered));
-        let term = if self.has(Bug::NoCheckAtConfirmation) { offered } else { judged? };
-        let Crane { controller_is_silent, is_released, .. } = state.crane;
-        let old = state.crane.arbiter.control().controller;
-        match request.intent {
-            Intent::Resume if old == Some(console) => {
-                state.crane.order = order.max(state.crane.order)
-            }
-            _ if old == Some(console) => {}
-            Intent::Resume => {
-                let is_first = old.is_none() && state.crane.order == 0;
-                state.check(
-                    !is_released && (is_first || order > state.crane.order),
-                    Breach::TakenBack,
-                );
-                state.crane.order = order;
-            }
-            intent => {
-                let is_take = intent == Intent::Take;
-                state.check(!has_failed, Breach::FailedTake);
-                state.check(!is_take || old.is_none() || old == knew, Breach::WrongVictim);
-                state.check(
-                    is_take || (controller_is_silent && !is_released),
-                    Breach::NeedlessTakeover,
-                );
-                state.grants += 1;
-                state.crane.order = state.grants;
-            }
+        let (Initiation { console, request, .. }, term) = self.judge_again(state, keys, offered)?;
+        if state.crane.arbiter.must_reserve(console, request) && !self.has(Bug::TakeIsNotReserved) {
+            state.crane.reservation.get_or_insert((keys, term));
+        } else {
+            self.accept(state, keys, term);
         }
-        let is_new = state.started.insert(keys);
-        state.check(is_new, Breach::EpochTwice);
-        state.crane.arbiter.accept(console, request, term);
-        self.start_again(state, Some(keys));
         Some(())
     }
 
+    fn judge_again(&self, state: &State, keys: Keys, offered: Term) -> Option<(Initiation, Term)> {
+        let initiation @ Initiation { console, request, .. } = state.initiation(keys.initiation);
+        let judged = state.crane.arbiter.judge(console, request, state.grounds(offered));
+        Some((initiation, if self.has(Bug::NoCheckAtConfirmation) { offered } else { judged? }))
+    }
+
+    fn note_saved(&self, state: &mut State) -> Option<()> {
+        self.is_saved(state).then_some(())?;
+        let (keys, term) = state.crane.reservation.take()?;
+        if self.judge_again(state, keys, term).is_some_and(|(_, judged)| judged == term) {
+            self.accept(state, keys, term);
+        }
+        Some(())
+    }
+
+    fn accept(&self, state: &mut State, keys: Keys, term: Term) {
+        let Initiation { console, request, knew, has_failed, .. } =
+            state.initiation(keys.initiation);
+        let (old, index) =
+            (state.crane.arbiter.control().controller, usize::from(console.number()));
+        let Changes { count, grants, release, confirmed, is_released } = state.changes;
+        let is_grant = request.intent != Intent::Resume && old != Some(console);
+        if is_grant {
+            let is_take = request.intent == Intent::Take;
+            let is_released = is_released || (release > 0 && [count, confirmed] == [release; 2]);
+            state.check(!has_failed, Breach::FailedTake);
+            state.check(!is_take || old.is_none() || old == knew, Breach::WrongVictim);
+            let is_due = state.crane.controller_is_silent && !is_released;
+            state.check(is_take || is_due, Breach::NeedlessTakeover);
+            state.changes.count += 1;
+            (state.changes.grants[index], state.changes.is_released) = (count + 1, false);
+        } else {
+            state.check(grants[index] > 0 || console == Console::FIRST, Breach::FailedTake);
+            state.check(grants[index] >= confirmed && !is_released, Breach::TakenBack);
+        }
+        let is_new = state.started.insert(keys);
+        state.check(is_new, Breach::EpochTwice);
+        state.crane.arbiter.accept(console, term);
+        self.start_again(state, Some(keys));
+    }
+
     fn start_again(&self, state: &mut State, session: Option<Keys>) {
-        let Crane { arbiter, order, .. } = state.crane;
-        state.crane =
-            Crane { arbiter, order, session, is_released: session.is_none(), ..Crane::default() };
+        state.crane = Crane { arbiter: state.crane.arbiter, session, ..Crane::default() };
         if !self.has(Bug::SeedOutlivesSession) {
             state.new_seed();
         }
+    }
+
+    fn restart_crane(&self, state: &mut State) {
+        let disk = self.disks[1 - usize::from(state.left.crane_restarts)];
+        (state.synced, state.copy) = match disk {
+            Disk::SameBoot => (state.synced, state.copy),
+            Disk::NewBoot => (state.synced, None),
+            Disk::Old => (state.backup, None),
+            Disk::Empty => (None, None),
+        };
+        let mut record = ControlRecord::recover(state.synced, state.copy);
+        match self.bug {
+            Some(Bug::SavedStateIsIgnored) => record.control = None,
+            Some(Bug::AnyDiskIsBelieved) => record.is_current = true,
+            Some(Bug::AllTermsAreOrdered) => record.unordered = Default::default(),
+            _ => {}
+        }
+        let listed = (0..self.consoles).filter_map(Console::new).collect();
+        state.crane = Crane { arbiter: Arbiter::restored(record, listed), ..Crane::default() };
+        state.changes.is_released &= disk == Disk::SameBoot;
+        for old in Vec::from_iter(state.initiations()) {
+            state.network.remove(&Message::Initiation(old));
+            state.network.insert(Message::Initiation(Initiation { is_fresh: false, ..old }));
+        }
+        state.clock =
+            Term(if self.clock_goes_back { state.clock.0 / 2 } else { 2 * state.clock.0 });
+        state.new_seed();
+    }
+
+    /// What the driver does after each step. It keeps only what a restart can still read.
+    fn save(&self, state: &mut State) {
+        if !self.is_disk_slow {
+            state.synced = Some(self.record(state));
+            self.note_saved(state);
+            state.synced = Some(self.record(state));
+        }
+        let (record, may_restart) = (self.record(state), state.left.crane_restarts > 0);
+        let reads = |disk| may_restart && self.disks.contains(&disk);
+        state.copy = Some(record).filter(|it| it.is_current).or(state.copy);
+        state.copy.take_if(|_| !reads(Disk::SameBoot));
+        state.backup = state.backup.or(state.synced.filter(|it| it.control.is_some()));
+        state.backup.take_if(|_| !reads(Disk::Old));
     }
 
     fn deliver(&self, state: &mut State, message: Message) {
@@ -327,12 +452,16 @@ impl Handover {
                 self.confirm(state, keys);
                 if state.crane.session == Some(keys) && release {
                     state.crane.arbiter.release(state.clock);
+                    let changes = &mut state.changes;
+                    changes.count += 1;
+                    (changes.release, changes.is_released) = (changes.count, true);
                     self.start_again(state, None);
                 } else if state.crane.session == Some(keys) {
                     state.crane.controller_is_silent = false;
+                    let console = state.initiation(keys.initiation).console;
                     let tenure = Tenure {
                         term: state.crane.arbiter.control().term,
-                        order: state.crane.order,
+                        order: state.changes.grants[usize::from(console.number())],
                     };
                     state.network.insert(Message::ToConsole { keys, tenure });
                 }
@@ -351,7 +480,7 @@ impl Handover {
                     );
                 }
             }
-            Message::Busy { id, control } => {
+            Message::Busy { id, control, release } => {
                 let console = state.initiation(id).console;
                 let process = state.console(console);
                 if process.session.take().is_some() {
@@ -360,14 +489,19 @@ impl Handover {
                 if control.controller != Some(console) {
                     process.knew = control.controller;
                 }
-                state.update(console, |it| it.handle_busy(control));
+                let mut outcome = None;
+                state.update(console, |it| *outcome.insert(it.handle_busy(control)));
+                if outcome == Some(Some(Ok(()))) {
+                    state.changes.confirmed = state.changes.confirmed.max(release);
+                }
             }
             Message::ToConsole { keys, tenure } => {
                 let console = state.initiation(keys.initiation).console;
                 state.check(state.started.contains(&keys), Breach::FalseControl);
                 let process = state.console(console);
                 let is_first = !std::mem::replace(&mut process.is_confirmed, true);
-                (process.order, process.knew) = (tenure.order, Some(console));
+                process.knew = Some(console);
+                state.changes.confirmed = state.changes.confirmed.max(tenure.order);
                 if is_first {
                     state.update(console, |it| it.handle_confirmation(tenure.term));
                 }
@@ -395,9 +529,12 @@ impl Model for Handover {
             network: BTreeSet::new(),
             left: self.budget,
             seed: 0,
-            clock: Term(if self.has(Bug::TermsRestartAtZero) { 0 } else { 100 }),
+            clock: Term(100),
+            synced: Some(Arbiter::default().record(None)),
+            copy: Some(Arbiter::default().record(None)),
+            backup: None,
             started: BTreeSet::new(),
-            grants: 0,
+            changes: Changes::default(),
             breach: None,
         }]
     }
@@ -411,7 +548,7 @@ impl Model for Handover {
                     .map(|action| action(console)),
             );
         }
-        actions.extend([RestartCrane, FallSilent]);
+        actions.extend([RestartCrane, FallSilent, Sync, NoteSaved]);
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
@@ -421,19 +558,27 @@ impl Model for Handover {
             Action::Ask(console) => {
                 spend(&mut state.left.initiations)?;
                 let id = state.left.initiations;
+                // The console has first had a Wait, with the challenge.
+                let is_fresh = state.crane.arbiter.unheard().is_some();
                 let process = state.console(console);
+                if is_fresh {
+                    (process.attempt, process.session) = (None, None);
+                    process.candidate.handle_inquiry();
+                }
                 process.attempt.replace(id).is_none().then_some(())?;
-                let Process { candidate, session: current, order, knew, .. } = *process;
+                let Process { candidate, session: current, knew, .. } = *process;
                 let (request, has_failed) = (candidate.request(), false);
                 let initiation =
-                    Initiation { id, console, request, current, order, knew, has_failed };
+                    Initiation { id, console, request, current, is_fresh, knew, has_failed };
                 state.network.insert(Message::Initiation(initiation));
                 self.answer(&mut state, initiation);
             }
             Action::Take(console) => {
                 spend(&mut state.left.commands)?;
                 let process = state.console(console);
-                process.session.take_if(|_| process.candidate.has_released());
+                process
+                    .session
+                    .take_if(|_| process.candidate.has_released() || !process.is_confirmed);
                 process.candidate.take().ok()?;
                 process.attempt = None;
             }
@@ -452,8 +597,8 @@ impl Model for Handover {
             // It waits for longer than the crane keeps its offers and their seed.
             Action::GiveUp(console) => {
                 state.console(console).candidate.is_taking().then_some(())?;
-                state.update(console, Candidate::give_up);
-                state.crane.offers.clear();
+                state.update(console, |it| it.give_up(HandoverError::NoAnswer));
+                (state.crane.offers, state.crane.reservation) = Default::default();
                 if !self.has(Bug::SeedOutlivesOffer) {
                     state.new_seed();
                 }
@@ -464,81 +609,24 @@ impl Model for Handover {
             }
             Action::RestartCrane => {
                 spend(&mut state.left.crane_restarts)?;
-                let Crane { arbiter, order, is_released, .. } = std::mem::take(&mut state.crane);
-                if let Some(saved) = arbiter.to_save().filter(|_| state.left.saves) {
-                    (state.crane.order, state.crane.is_released) = (order, is_released);
-                    if !self.has(Bug::SavedStateIsIgnored) {
-                        state.crane.arbiter = Arbiter::restored(saved);
-                    }
-                }
-                state.clock = Term(2 * state.clock.0);
-                state.new_seed();
+                self.restart_crane(&mut state);
             }
+            Action::Sync => {
+                (!self.is_saved(&state)).then_some(())?;
+                state.synced = Some(self.record(&state));
+            }
+            Action::NoteSaved => self.note_saved(&mut state)?,
             Action::FallSilent => {
                 spend(&mut state.left.silences)?;
                 state.crane.controller_is_silent = true;
             }
         }
-        state.forget();
+        self.save(&mut state);
+        state.forget(self.has(Bug::ReplayIsBelieved));
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![Property::always("no breach", |_, state: &State| state.breach.is_none())]
-    }
-}
-
-/// Returns the first breach, with the steps that lead to it.
-fn check(consoles: u8, budget: Budget, bug: Option<Bug>) -> Option<(Breach, Vec<Action>)> {
-    let checker = Handover { consoles, budget, bug }.checker().threads(4).spawn_dfs().join();
-    println!("{} states with {consoles} consoles and {budget:?}", checker.unique_state_count());
-    let path = checker.discovery("no breach")?;
-    Some((path.last_state().breach?, path.into_actions()))
-}
-
-const fn budget(
-    [commands, crane_restarts, console_restarts, silences, initiations]: [u8; 5],
-) -> Budget {
-    Budget { commands, crane_restarts, console_restarts, silences, initiations, saves: false }
-}
-
-#[test]
-fn no_order_of_events_breaks_a_property() {
-    for (consoles, counts) in [(2, [1, 1, 0, 1, 4]), (2, [2, 0, 1, 0, 4]), (3, [2, 0, 0, 0, 4])] {
-        assert_eq!(check(consoles, budget(counts), None), None);
-    }
-}
-
-#[test]
-fn a_crane_that_saves_its_state_is_not_taken_back_after_a_restart() {
-    let saving = Budget { saves: true, ..budget([1, 1, 0, 1, 4]) };
-    assert_eq!(check(2, saving, None), None);
-    let found = check(2, saving, Some(Bug::SavedStateIsIgnored));
-    assert_eq!(found.map(|found| found.0), Some(Breach::TakenBack));
-}
-
-#[test]
-#[ignore = "it has 80 million states, and takes minutes"]
-fn no_order_of_more_events_breaks_a_property() {
-    for counts in [[2, 1, 0, 0, 5], [2, 1, 1, 1, 4], [1, 2, 0, 1, 5]] {
-        assert_eq!(check(2, budget(counts), None), None);
-    }
-}
-
-#[test]
-fn each_planted_bug_is_found() {
-    let bugs = [
-        (Bug::SeedOutlivesSession, [0, 0, 0, 0, 2], Breach::EpochTwice),
-        (Bug::SeedOutlivesOffer, [1, 0, 0, 0, 2], Breach::FailedTake),
-        (Bug::NoCheckAtConfirmation, [0, 0, 0, 1, 3], Breach::NeedlessTakeover),
-        (Bug::ResponseMeansControl, [0, 0, 0, 0, 1], Breach::FalseControl),
-        (Bug::TermsRestartAtZero, [1, 1, 0, 0, 3], Breach::LaterRefused),
-    ];
-    for (bug, counts, breach) in bugs {
-        assert_eq!(
-            check(2, budget(counts), Some(bug)).map(|found| found.0),
-            Some(breach),
-            "{bug:?}"
-        );
     }
 }

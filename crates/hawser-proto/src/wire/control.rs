@@ -185,7 +185,7 @@ impl Control {
                 }
                 WALL_CLOCK => control.wall = Some(WallOffset(value.u64()?.cast_signed())),
                 REPORT => control.report = Some(Report::parse(at, value)?),
-                TERM => control.handover.term = Some(Term::saturating(value.varint()?)),
+                TERM => control.handover.term = Some(Term::wrapping(value.varint()?)),
                 RELEASE => control.handover.release = true,
                 OPEN..=TALLY | PAUSE | CLOSE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);

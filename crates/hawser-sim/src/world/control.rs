@@ -8,6 +8,7 @@ use hawser_proto::{PeerKey, PrivateKey, TokenClaims};
 
 use super::World;
 use super::agenda::Step;
+use super::disk::Disk;
 use super::end::EndHost;
 use super::history::{Datagram, History, Tap};
 use super::host::random_bytes;
@@ -170,6 +171,8 @@ impl World {
         let console = Console::new(1).expect("a crane may have eight");
         let key = PrivateKey::from_bytes(random_bytes(&mut ends.rng));
         self.ends[crane].config.peers.push(PeerKey { console, key: key.public() });
+        // The rival starts late, and a crane with an empty disk would wait for it.
+        self.ends[crane].disk = Disk::installed();
         for (end, standby) in [(first, false), (crane, false), (rival, true)] {
             self.ends[end].config.handover = Some(Handover { standby, takeover_after: None });
         }

@@ -11,6 +11,7 @@ use hawser_proto::{RecvConfig, Scope, SendConfig, StreamId, Time};
 
 use super::clock::Clock;
 use super::diagnostics::Diagnostics;
+use super::disk::Disk;
 use super::host::{Host, Socket, Waiting};
 use super::network::Route;
 use super::timers::NEVER;
@@ -33,6 +34,8 @@ pub struct EndHost {
     pub(super) thread: Option<usize>,
     /// What the process is given when it starts.
     pub config: ConnectionConfig,
+    /// Only a crane that lists its consoles uses it.
+    pub disk: Disk,
     /// It is a console whose operator gives the command to take the crane, again and again until that succeeds.
     pub(super) is_to_take: bool,
     /// When the present command was given, and the times of one that has just failed.
@@ -51,6 +54,8 @@ pub struct Process {
 /// The host, as its endpoint sees it at one instant. The socket of each path has the path's index.
 struct SimDriver<'a> {
     now: Time,
+    /// The disk, and the true time.
+    disk: (&'a mut Disk, Nanos),
     streams: &'a mut [StreamEnd],
     send: &'a mut dyn FnMut(&Outbox),
     handle: &'a mut dyn FnMut(Option<Subject>, Event<'_>),
@@ -143,6 +148,7 @@ impl EndHost {
             end,
             place: 0,
             thread: None,
+            disk: Disk::default(),
             is_to_take: false,
             take_at: 0,
             failed_take: None,
@@ -185,6 +191,7 @@ impl EndHost {
         let (config, entropy) = (self.config.clone(), self.host.entropy());
         let (mut endpoint, sockets) = (Endpoint::default(), Vec::from_iter(0..config.paths.len()));
         let handle = endpoint.add(self.host.clock.read(now), config, &sockets, entropy);
+        self.disk.restore(endpoint.connection_mut(handle));
         self.host.start(Process { endpoint, handle });
         self.read_wall_clock();
         (0..self.streams.len()).for_each(|place| self.add_stream(now, place));
@@ -249,13 +256,14 @@ impl EndHost {
         route: Route,
         datagram: &[u8],
     ) -> Result<(), DropReason> {
+        let disk = (&mut self.disk, now);
         let [now, stamp] = [now, arrived].map(|at| self.host.clock.read(at));
         let Some(Process { endpoint, .. }) = self.host.takes(arrived, route, datagram) else {
             return Ok(());
         };
         let received = route.received(route.path(), stamp, datagram);
         let (streams, send, handle) = (&mut [], &mut |_: &Outbox| {}, &mut |_, _: Event<'_>| {});
-        endpoint.handle_datagrams(&mut SimDriver { now, streams, send, handle }, [received])
+        endpoint.handle_datagrams(&mut SimDriver { now, disk, streams, send, handle }, [received])
     }
 
     /// Gives the process a turn, and returns when to wake it. Its datagrams go to `send`. Each event goes
@@ -282,7 +290,8 @@ impl EndHost {
         }
         let (streams, send, handle) = (&mut self.streams[..], &mut send, &mut handle);
         process.endpoint.begin_turn(now);
-        process.endpoint.serve(&mut SimDriver { now, streams, send, handle });
+        let disk = (&mut self.disk, true_time);
+        process.endpoint.serve(&mut SimDriver { now, disk, streams, send, handle });
         let wakeup = process.endpoint.next_wakeup();
         wakeup.map_or(NEVER, |wakeup| self.host.clock.when(wakeup))
     }
@@ -301,6 +310,7 @@ impl Driver for SimDriver<'_> {
     }
 
     fn take_events(&mut self, _: ConnectionHandle, connection: &mut Connection) {
+        self.disk.0.poll((self.disk.1, self.now), connection);
         while let Some((scope, event)) = connection.poll_event(self.now) {
             take_event(self.streams, scope, event, &mut self.handle);
         }

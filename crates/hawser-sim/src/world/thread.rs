@@ -130,6 +130,7 @@ impl World {
         let now = core.clock.read(self.now.at);
         let handle = endpoint.add(now, host.config.clone(), &sockets, host.host.entropy());
         endpoint.set_wall_offset(handle, Some(core.clock.wall_offset()));
+        host.disk.restore(endpoint.connection_mut(handle));
         host.streams.iter_mut().for_each(|it| it.add_to(endpoint.connection_mut(handle), now));
         core.members.push(Member { host: end, sockets, work: Work::default() });
     }
@@ -338,6 +339,8 @@ impl Driver for ThreadDriver<'_, '_> {
 
     fn take_events(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
         let (end, mut has_delivered) = (self.core.members[handle.0].host, false);
+        let times = (self.true_time().at, self.now());
+        self.ends[end].disk.poll(times, connection);
         while let Some((scope, event)) = connection.poll_event(self.now()) {
             let is_delivery = matches!(event, Event::Delivered { .. });
             self.tell(end, scope, event);

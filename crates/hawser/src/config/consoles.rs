@@ -48,13 +48,9 @@ impl Consoles {
             Role::Responder,
             "the crane decides this; set it there",
         )?;
-        let saves = entry.state_directory.is_some();
-        misplaced(
-            "state_directory",
-            saves,
-            Role::Responder,
-            "only the crane has a state; set it there",
-        )?;
+        if entry.state_directory.is_some() && entry.role != Role::Responder {
+            return Err(table.error("state_directory", "only the crane has a state; set it there"));
+        }
 
         let own_entry = listed.iter().find(|it| it.key == own);
         let peers = match (entry.public_key, entry.role, own_entry) {

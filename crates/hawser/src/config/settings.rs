@@ -42,7 +42,7 @@ pub struct PeerSettings {
     pub config: ConnectionConfig,
     /// The names of the consoles that may control the responder.
     pub consoles: ConsoleNames,
-    /// Where a responder that lists its consoles saves who is in control.
+    /// Where a responder saves who is in control. One with several consoles must have it.
     pub state_directory: Option<PathBuf>,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.

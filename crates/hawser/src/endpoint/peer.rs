@@ -127,6 +127,10 @@ impl Peer {
         &self.0.paths[index]
     }
 
+    pub(super) fn console_name(&self, console: Console) -> String {
+        self.0.consoles.of(console)
+    }
+
     pub(super) fn controller_event(&self, controller: Option<Console>) -> Event {
         let Shared { consoles, console: own, .. } = &*self.0;
         Event::Controller {

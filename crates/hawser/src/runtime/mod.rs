@@ -16,7 +16,6 @@ pub(crate) mod process;
 
 mod adapter;
 mod control;
-mod control_file;
 mod engine;
 mod outputs;
 mod peer;
@@ -24,6 +23,7 @@ mod poll_key;
 mod removal;
 mod reroute;
 mod sockets;
+mod state;
 mod stream;
 mod uplinks;
 mod worker;

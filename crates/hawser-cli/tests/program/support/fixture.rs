@@ -25,6 +25,12 @@ impl Fixture {
         Self(TempDir::new().unwrap())
     }
 
+    /// Gives its services the directory `run`, as systemd would. Called again, it empties that, as a boot does.
+    pub fn boot(&self) {
+        fs::remove_dir_all(self.path("run")).ok();
+        fs::create_dir(self.path("run")).unwrap();
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.0.path().join(name)
     }
@@ -54,6 +60,10 @@ impl Fixture {
         let mut command = Command::new("env");
         command.args(["--default-signal=INT", env!("CARGO_BIN_EXE_hawser")]);
         command.args(arguments.split_whitespace()).current_dir(&self.0);
+        // A crane then leaves no copy of its state in the machine's `/dev/shm`.
+        command.envs(
+            Some(self.path("run")).filter(|it| it.is_dir()).map(|it| ("RUNTIME_DIRECTORY", it)),
+        );
         command
     }
 

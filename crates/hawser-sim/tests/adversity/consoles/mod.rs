@@ -1,5 +1,6 @@
 //! Hand-over between consoles that have their own keys. Each [`Port`] is also judged by promise 7 when it is dropped.
 
+mod disks;
 mod port;
 mod swarm;
 
@@ -193,7 +194,7 @@ fn a_console_that_has_released_does_not_take_over_after_the_crane_restarts() {
     assert_eq!(port.release(A), Ok(()));
     port.start(CRANE);
     port.run(3 * SECOND);
-    assert_eq!(port.controllers(CRANE), [Some(A), None]);
+    assert_eq!(port.controllers(CRANE), [Some(A), None, None]);
 }
 
 #[test]
@@ -305,9 +306,8 @@ fn after_a_restart_the_last_controller_wins_although_an_old_one_is_nearer() {
     }
 }
 
-/// Only a disk could prevent this. `docs/security.md` says so.
 #[test]
-fn an_old_console_has_a_restarted_crane_only_until_the_last_one_is_heard() {
+fn an_old_console_never_has_a_restarted_crane() {
     let mut port = with_a_stale_console(lossless(12));
     port.partition(B, CUT);
     port.start(CRANE);
@@ -315,7 +315,7 @@ fn an_old_console_has_a_restarted_crane_only_until_the_last_one_is_heard() {
     port.run(2 * SECOND);
     port.partition(B, WHOLE);
     port.expect_controller(Some(B));
-    assert_eq!(port.controllers(CRANE), [A, B, A, B].map(Some));
+    assert_eq!(port.controllers(CRANE), [A, B, B].map(Some));
 }
 
 #[test]
@@ -324,13 +324,13 @@ fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() 
         let mut port = with_a_stale_console(lossless(13));
         port.partition(B, CUT);
         port.step_wall_clock(CRANE, step);
-        port.start(CRANE);
+        port.boot_from(None);
         assert_eq!(port.take(C), Ok(()));
         // With a wrong clock, the crane must hear the old console once. The answer need not arrive.
         port.partition(B, [step == 0, true]);
         port.run(SECOND);
         port.partition(B, CUT);
-        port.start(CRANE);
+        port.boot();
         port.run(2 * SECOND);
         [A, B].into_iter().for_each(|end| port.partition(end, WHOLE));
         port.expect_controller(Some(C));

@@ -3,10 +3,11 @@
 //! The judge reads only what the applications were told and what the test did to them.
 
 use std::collections::HashMap;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 
 use hawser_proto::{Connection, ConnectionEvent, Console, Handover, HandoverError, PeerKey};
-use hawser_proto::{PrivateKey, Route, TimeDelta, TokenClaims};
+use hawser_proto::{ControlRecord, PrivateKey, Route, TimeDelta, TokenClaims};
+use hawser_sim::world::Disk;
 
 use crate::rig::*;
 
@@ -24,6 +25,12 @@ pub struct Port {
     takes: Vec<(Nanos, usize, Nanos)>,
     releases: Vec<(Nanos, usize)>,
     starts: Vec<(Nanos, usize)>,
+    /// When a command succeeded, and at which end.
+    successes: Vec<(Nanos, usize)>,
+    /// When the crane booted with a disk that did not have its last state.
+    bad_boots: Vec<Nanos>,
+    /// When its disk was first replaced.
+    replaced_at: Nanos,
 }
 
 impl Deref for Port {
@@ -68,8 +75,19 @@ impl Port {
             standby: false,
             takeover_after: takeover_after.map(TimeDelta::from_nanos),
         });
-        let (takes, releases, starts) = Default::default();
-        Self { rig: rig.open(), consoles, takeover_after, takes, releases, starts }
+        let (takes, releases, starts, successes, bad_boots) = Default::default();
+        let (rig, replaced_at) = (rig.open(), Nanos::MAX);
+        Self {
+            rig,
+            consoles,
+            takeover_after,
+            takes,
+            releases,
+            starts,
+            successes,
+            bad_boots,
+            replaced_at,
+        }
     }
 
     pub fn start_take(&mut self, end: usize) -> Result<(), HandoverError> {
@@ -93,6 +111,7 @@ impl Port {
         {
             *failed_at = self.rig.now().min(*failed_at);
         }
+        self.successes.extend(outcome.ok().map(|()| (self.rig.now(), end)));
         Some(outcome)
     }
 
@@ -116,6 +135,27 @@ impl Port {
     pub fn start(&mut self, end: usize) {
         self.starts.push((self.rig.now(), end));
         self.rig.start(end);
+    }
+
+    pub fn disk(&mut self) -> &mut Disk {
+        &mut self.rig.ends[CRANE].disk
+    }
+
+    /// The crane loses power, and starts again.
+    pub fn boot(&mut self) {
+        if !self.disk().is_settled() {
+            self.bad_boots.push(self.rig.now());
+        }
+        self.disk().lose_power();
+        self.start(CRANE);
+    }
+
+    /// The crane boots with a disk that has this on it.
+    pub fn boot_from(&mut self, record: Option<ControlRecord>) {
+        self.bad_boots.push(self.rig.now());
+        self.replaced_at = self.replaced_at.min(self.rig.now());
+        self.disk().synced = record;
+        self.boot();
     }
 
     /// Cuts or repairs all of an end's hops: from it, and towards it.
@@ -148,19 +188,9 @@ impl Port {
         self.starts.iter().rfind(|it| it.1 == end && it.0 < time).map_or(0, |it| it.0)
     }
 
-    /// Whether the crane may be without a console although all is well. It must have been released, or else have restarted
-    /// with no takeover configured, and with no process left that knew that it had control.
-    pub fn may_be_unheld(&self) -> bool {
-        let (at, Some(last)) = self.told(CRANE).pop().unwrap() else { return true };
-        let mut told =
-            self.told(last).into_iter().filter(|it| it.0 > self.started_at(last, Nanos::MAX));
-        let knew = told.any(|(time, it)| it == Some(last) && time >= at);
-        let gave_up =
-            self.releases.iter().any(|&(time, end)| end == last && time + COMMAND_TIME >= at);
-        let has_restarted = self.started_at(CRANE, Nanos::MAX) >= at;
-        let all_released =
-            self.consoles.iter().all(|&end| self.releases.iter().any(|it| it.1 == end));
-        has_restarted && (gave_up || !knew) && (self.takeover_after.is_none() || all_released)
+    /// Whether the crane's present process has said who is in control, or that nobody is.
+    pub fn has_decided(&self) -> bool {
+        self.told(CRANE).last().is_some_and(|it| it.0 >= self.started_at(CRANE, Nanos::MAX))
     }
 
     fn end_of(&self, console: Option<Console>) -> Option<usize> {
@@ -222,14 +252,31 @@ impl Port {
         }
     }
 
-    /// Each change of controller follows a command, a long silence, or a restart of the crane.
+    /// Whether a take or a release that the crane made in this time was confirmed, and is known at its end: to the
+    /// disk, or if that has been replaced, to its console.
+    fn knows_of_a_command(&self, Range { start, end: until }: Range<Nanos>) -> bool {
+        let mut changes = self.told(CRANE).into_iter().filter(|it| start < it.0 && it.0 < until);
+        let takes = self.takes.iter().map(|&(since, end, _)| (since, end, Some(end)));
+        let commands =
+            Vec::from_iter(takes.chain(self.releases.iter().map(|it| (it.0, it.1, None))));
+        let is_known = |&(since, end, _): &(Nanos, usize, _), at: Nanos| {
+            let next =
+                commands.iter().filter(|it| it.1 == end && it.0 > since).map(|it| it.0).min();
+            let times = at..=next.unwrap_or(until).min(until);
+            since <= at
+                && self.successes.iter().any(|it| it.1 == end && times.contains(&it.0))
+                && (until < self.replaced_at || self.started_at(end, until) <= since)
+        };
+        changes.any(|(at, new)| commands.iter().any(|it| it.2 == new && is_known(it, at)))
+    }
+
+    /// Each change of controller follows a command or a long silence, and a restart is no reason. Only a boot with a
+    /// disk that is behind may lose the controller, or undo a change that nobody knows of.
     fn expect_a_reason_for_each_change(&self) {
-        let (mut old, mut was_granted, mut life) = (None, false, 0);
-        for (at, new) in self.told(CRANE) {
-            let started = self.started_at(CRANE, at);
-            if std::mem::replace(&mut life, started) != started {
-                (old, was_granted) = (None, false);
-            }
+        let told = self.told(CRANE);
+        assert_eq!(told.first().map(|it| it.1), Some(Some(CONSOLE)));
+        for (index, (&(before, old), &(at, new))) in told.iter().zip(&told[1..]).enumerate() {
+            let started = self.started_at(CRANE, at + 1);
             let is_recent = |since: Nanos| (since..since + COMMAND_TIME).contains(&at);
             let taken = self.takes.iter().any(|&(since, end, failed_at)| {
                 Some(end) == new && is_recent(since) && at <= failed_at
@@ -242,18 +289,20 @@ impl Port {
                 .map(|it| it.at)
                 .max();
             let silence = at - last_heard.unwrap_or(0).max(started);
-            let follows_release = old.is_none() && was_granted;
-            let taken_over = new.is_some()
-                && !follows_release
-                && self.takeover_after.is_some_and(|limit| silence >= limit);
-            // Only the primary, or a console that had control before the restart, asks to resume.
-            let had_control = |end| self.told(end).iter().any(|&(time, it)| time < at && it == new);
-            let resumed = !was_granted && new.is_some_and(|end| end == CONSOLE || had_control(end));
+            let is_silent = self.takeover_after.is_some_and(|limit| silence >= limit);
+            let taken_over = old.is_some() && new.is_some() && is_silent;
+            let last_named = |it: &dyn Fn(Option<usize>) -> bool| {
+                told[..=index].iter().rfind(|told| it(told.1)).map(|told| told.0)
+            };
+            let may_be_forgotten = |since| !self.knows_of_a_command(since..at);
+            let forgotten = self.bad_boots.iter().any(|boot| (before..=at).contains(boot))
+                && (new.is_none()
+                    || last_named(&|it| it == new).is_some_and(may_be_forgotten)
+                    || (is_silent && last_named(&|it| it.is_some()).is_some_and(may_be_forgotten)));
             assert!(
-                taken || released || taken_over || resumed,
+                new == old || taken || released || taken_over || forgotten,
                 "at {at} ns, from {old:?} to {new:?}, after a silence of {silence} ns"
             );
-            (old, was_granted) = (new, was_granted || !resumed);
         }
     }
 }

@@ -1,10 +1,12 @@
-//! Random commands, partitions, pauses and restarts of every party, which overlap freely and then heal.
+//! Random commands, partitions, pauses and restarts of every party, which overlap freely and then heal. In the
+//! second test the crane's disk is also slow or fails, and the crane boots with it, or with an old or empty one.
 //!
 //! `CONSOLE_SEEDS=1000..9000` plays other seeds.
 
 use std::panic::catch_unwind;
 
 use fastrand::Rng;
+use hawser_proto::ControlRecord;
 use rayon::prelude::*;
 
 use super::port::{COMMAND_TIME, Port};
@@ -15,12 +17,21 @@ const STEPS: usize = 40;
 
 #[test]
 fn no_run_breaks_promise_7_and_each_ends_with_one_controller_that_all_agree_on() {
+    play_all(false);
+}
+
+#[test]
+fn no_disk_gives_the_crane_to_a_console_that_has_lost_it_or_whose_take_has_failed() {
+    play_all(true);
+}
+
+fn play_all(with_disk_faults: bool) {
     let seeds = std::env::var("CONSOLE_SEEDS").unwrap_or("0..60".into());
     let [first, end] =
         <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
     let runs: Vec<_> = (first..end)
         .into_par_iter()
-        .map(|seed| catch_unwind(|| play(seed)).map_err(|_| seed))
+        .map(|seed| catch_unwind(|| play(seed, with_disk_faults)).map_err(|_| seed))
         .collect();
     let failed = Vec::from_iter(runs.iter().filter_map(|run| run.err()));
     assert_eq!(failed, [0; 0], "these seeds failed");
@@ -30,22 +41,28 @@ fn no_run_breaks_promise_7_and_each_ends_with_one_controller_that_all_agree_on()
 }
 
 /// Returns how often the controller changed.
-fn play(seed: u64) -> usize {
+fn play(seed: u64, with_disk_faults: bool) -> usize {
     let rng = &mut Rng::with_seed(seed);
     let setup = (0..3).fold(Setup::kestrel(seed).losing(0.0), |it, path| {
         it.via(path, VIAS[rng.usize(..VIAS.len())])
     });
     let takeover_after = rng.bool().then(|| rng.u64(500 * MS..2 * SECOND));
     let mut port = Port::open(setup, rng.u8(2..=4), takeover_after);
+    let mut backups = vec![None];
     for _ in 0..STEPS {
+        if with_disk_faults {
+            backups.push(port.disk().synced);
+            strike_disk(&mut port, &backups, rng);
+        }
         strike(&mut port, rng);
         let longest = [10 * MS, 200 * MS, 2 * SECOND][rng.usize(..3)];
         play_on(&mut port, rng.u64(..longest));
     }
+    (port.disk().delay, port.disk().fails) = (0, false);
     heal(&mut port);
     play_on(&mut port, COMMAND_TIME + 2 * SECOND);
     let controller = port.controller_at(CRANE);
-    assert!(controller.is_some() || port.may_be_unheld(), "seed {seed}");
+    assert!(port.has_decided(), "seed {seed}");
     port.expect_controller(controller);
 
     let (last, since) = (port.consoles[rng.usize(..port.consoles.len())], port.now());
@@ -83,6 +100,20 @@ fn strike(port: &mut Port, rng: &mut Rng) {
         }
         13 => heal(port),
         _ => heal_end(port, end),
+    }
+}
+
+fn strike_disk(port: &mut Port, backups: &[Option<ControlRecord>], rng: &mut Rng) {
+    let is_running = port.ends[CRANE].connection().is_some();
+    match rng.u8(..24) {
+        0 => port.disk().delay = rng.u64(..20 * MS),
+        1 => port.disk().delay = rng.u64(..2 * SECOND),
+        2 => port.disk().fails = true,
+        3..6 => (port.disk().delay, port.disk().fails) = (0, false),
+        6 | 7 if is_running => port.boot(),
+        8 if is_running => port.boot_from(backups[rng.usize(..backups.len())]),
+        9 if is_running => port.boot_from(None),
+        _ => {}
     }
 }
 

@@ -1,0 +1,251 @@
+//! Who has the guide's crane after a restart, a boot, a disk that fails, or a reload that edits its consoles.
+
+use std::fs;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hawser::{Endpoint, PathBuilder, PeerBuilder, PrivateKey};
+use hawser_daemon::diagnosis::Fault;
+use hawser_daemon::log::Event;
+use hawser_daemon::monitor::Target;
+use hawser_testkit::eventually;
+use rustix::process::Signal;
+
+use crate::fixture::{Fixture, Service};
+use crate::handover::{expect_named, guides_files, next_named, start_guides};
+use crate::namespace::in_own_network;
+
+const FILE: &str = "state/controller-17";
+
+fn command(verb: &str, console: &Service) -> String {
+    format!("{verb} crane-17 --pid {}", console.pid())
+}
+
+/// The message of the next such alarm.
+fn next_alarm(service: &Service, wanted: Fault) -> String {
+    match service.wait_for(|it| matches!(it, Event::Alarm { alarm, .. } if *alarm == wanted)) {
+        Event::Alarm { message, .. } => message,
+        _ => unreachable!(),
+    }
+}
+
+fn wait_until_saved(fixture: &Fixture, file: &str, words: &str) {
+    eventually("it is saved", || {
+        fs::read_to_string(fixture.path(file)).is_ok_and(|it| it.contains(words.trim()))
+    });
+}
+
+/// The crane's file with no list, and north as its only peer.
+fn with_only_north(fixture: &Fixture) -> String {
+    let text = fixture.read("crane.toml");
+    let (before, after) =
+        (text.split_once("consoles").unwrap().0, text.split_once("receive").unwrap().1);
+    format!("{before}public_key = '{}'\nreceive{after}", fixture.read("north.public").trim())
+}
+
+#[test]
+fn a_crane_saves_its_controller_beside_its_file_by_default() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, _services) = start_guides(&["state_directory", "takeover_after"]);
+    wait_until_saved(&fixture, "crane.state/controller-17", &fixture.read("north.public"));
+}
+
+#[test]
+fn a_crane_with_several_consoles_and_nowhere_to_save_does_not_start() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    fixture.write("state", "this is no directory");
+    fixture.refuses("endpoint crane.toml", &["state_directory", "cannot write in"]);
+
+    let [crane, north, south] = [1, 2, 3].map(|byte| PrivateKey::from_bytes([byte; 32]));
+    let peer = PeerBuilder::for_consoles("centre", 17, &crane)
+        .console(0, "north", north.public())
+        .console(1, "south", south.public())
+        .path(PathBuilder::listen("fibre", "127.0.0.1:7320"));
+    let error = Endpoint::new().unwrap().add_peer(peer).unwrap_err().to_string();
+    assert!(error.contains("state_directory: missing"), "{error}");
+}
+
+#[test]
+fn a_disk_that_fails_makes_a_take_fail_and_the_crane_keeps_its_controller_through_a_reload() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    // Not even root can write this.
+    eventually("the file is a directory", || {
+        fs::remove_file(fixture.path(FILE))
+            .and_then(|()| fs::create_dir(fixture.path(FILE)))
+            .is_ok()
+    });
+    eventually("a take says why it fails", || {
+        let refusal = fixture.command(&command("take", &south)).output().unwrap();
+        assert!(!refusal.status.success());
+        String::from_utf8_lossy(&refusal.stderr).contains("cannot save")
+    });
+    next_alarm(&crane, Fault::StateNotSaved);
+
+    fixture.edit("crane.toml", "id = 17", "id = 17\nkeep_alive = '200ms'");
+    crane.reload().unwrap();
+    assert_eq!(next_named(&crane).as_deref(), Some("north"));
+    fixture.edit("crane.toml", "\"state\"", "'crane.key'");
+    assert!(crane.reload().unwrap_err().contains("cannot write in"));
+
+    fs::remove_dir(fixture.path(FILE)).unwrap();
+    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    fixture.run(&command("take", &south));
+    assert_eq!(next_named(&crane).as_deref(), Some("south"));
+}
+
+#[test]
+fn only_a_file_that_is_provably_current_spares_the_wait_for_a_missing_console() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    let old = fixture.read(FILE);
+    drop((crane, south));
+    let mut crane = fixture.start("endpoint crane.toml");
+    assert_eq!(next_named(&crane).as_deref(), Some("north"));
+
+    for boots in [true, false] {
+        drop(crane);
+        if boots {
+            fixture.boot()
+        } else {
+            fixture.write(FILE, &old)
+        }
+        crane = fixture.start("endpoint crane.toml");
+        let first =
+            crane.wait_for(|it| matches!(it, Event::Alarm { .. } | Event::Controller { .. }));
+        assert!(matches!(first, Event::Alarm { alarm: Fault::ControllerUnknown, .. }), "{first:?}");
+        let message = next_alarm(&north, Fault::ControllerUnknown);
+        assert!(message.contains("south;") && message.contains("hawser take"), "{message}");
+        fixture.run(&command("take", &north));
+        expect_named(&crane, Some("north"));
+    }
+}
+
+#[test]
+fn removing_the_list_and_giving_it_again_moves_no_crane() {
+    let Some(()) = in_own_network() else { return };
+    for restarts in [false, true] {
+        let (fixture, [mut crane, north, south]) = start_guides(&["takeover_after"]);
+        let (listed, unlisted) = (fixture.read("crane.toml"), with_only_north(&fixture));
+        fixture.run(&command("take", &south));
+        expect_named(&north, Some("south"));
+        // The crane's state directory changes too, and the old one goes on naming south.
+        fixture.write("crane.toml", &unlisted);
+        crane.reload().unwrap();
+        assert_eq!(next_named(&north), None);
+        fixture.run(&command("take", &north));
+
+        fixture.write("crane.toml", &listed);
+        if restarts {
+            drop(crane);
+            crane = fixture.start("endpoint crane.toml");
+        } else {
+            crane.reload().unwrap();
+        }
+        assert_eq!(next_named(&crane).as_deref(), Some("north"));
+    }
+}
+
+#[test]
+fn a_crane_that_restarts_with_no_list_does_not_obey_the_console_that_had_lost_it() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    north.signal(Signal::STOP);
+    fixture.run(&command("take", &south));
+    drop(crane);
+    fixture.write("crane.toml", &with_only_north(&fixture));
+    fixture.edit("crane.toml", "id = 17", "id = 17\nstate_directory = 'state'");
+    let crane = fixture.start("endpoint crane.toml");
+    north.signal(Signal::CONT);
+    assert_eq!(next_named(&crane), None);
+}
+
+#[test]
+fn a_controller_that_was_removed_does_not_get_the_crane_when_it_is_listed_again() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+    let listed = fixture.read("crane.toml");
+    fixture.run(&command("take", &south));
+    fixture.edit("crane.toml", "{ name = 'south'", "#");
+    crane.reload().unwrap();
+    wait_until_saved(&fixture, FILE, "released");
+    drop(crane);
+    fixture.write("crane.toml", &listed);
+    assert_eq!(next_named(&fixture.start("endpoint crane.toml")), None);
+}
+
+#[test]
+fn a_controller_that_gets_a_new_key_keeps_the_crane() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, services) = start_guides(&["takeover_after"]);
+    fs::remove_file(fixture.path("north.key")).unwrap();
+    let (old, new) = (fixture.read("north.public"), fixture.run("keygen north.key"));
+    for (name, service) in ["crane", "north", "south"].into_iter().zip(&services) {
+        fixture.edit(&format!("{name}.toml"), old.trim(), new.trim());
+        service.reload().unwrap();
+    }
+    assert_eq!(next_named(&services[0]).as_deref(), Some("north"));
+}
+
+#[test]
+fn a_lower_generation_does_not_get_a_crane_that_restarts_with_or_without_a_list() {
+    let Some(()) = in_own_network() else { return };
+    for is_listed in [true, false] {
+        let (fixture, [mut crane, north, _south]) =
+            start_guides(&["state_directory", "takeover_after"]);
+        if !is_listed {
+            drop(crane);
+            fs::remove_dir_all(fixture.path("crane.state")).unwrap();
+            fixture.write("crane.toml", &with_only_north(&fixture));
+            crane = fixture.start("endpoint crane.toml");
+        }
+        drop(north);
+        fixture.write(
+            "new.toml",
+            &fixture.read("north.toml").replace("id = 17", "id = 17\ngeneration = 9"),
+        );
+        let new = fixture.start("endpoint new.toml");
+        wait_until_saved(&fixture, "crane.state/controller-17", ":9:");
+        drop((crane, new));
+        let _crane = fixture.start("endpoint crane.toml");
+        let old = fixture.start("endpoint north.toml");
+        let first = old.wait_for(|it| matches!(it, Event::Alarm { .. } | Event::NewEpoch { .. }));
+        assert!(matches!(first, Event::Alarm { alarm: Fault::PeerTaken, .. }), "{first:?}");
+    }
+}
+
+/// The crane is paused, so the old connection takes a while to close.
+#[test]
+fn a_crane_that_a_reload_is_restarting_is_still_listed_and_released() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, _south]) = start_guides(&["takeover_after"]);
+    north.wait_for(|it| matches!(it, Event::NewEpoch { .. }));
+    let target =
+        Target::local().unwrap().into_iter().find(|it| it.pid() == Some(north.pid())).unwrap();
+    fixture.edit("north.toml", "id = 17", "id = 17\nkeep_alive = '200ms'");
+    crane.signal(Signal::STOP);
+    thread::scope(|scope| {
+        let watcher = scope.spawn(|| {
+            let until = Instant::now() + Duration::from_secs(1);
+            while Instant::now() < until {
+                assert_eq!(target.cranes().unwrap().names, [("crane-17".to_owned(), true)]);
+            }
+        });
+        north.reload().unwrap();
+        watcher.join().unwrap();
+    });
+    crane.signal(Signal::CONT);
+    fixture.edit("north.toml", "200ms", "210ms");
+    north.signal(Signal::HUP);
+    // It fails only if the reload has interrupted it, and is then repeated until it arrives.
+    let said = fixture.command(&format!("release --all --pid {}", north.pid())).output().unwrap();
+    assert!(
+        said.status.success()
+            || String::from_utf8_lossy(&said.stderr).contains("has not confirmed"),
+        "{said:?}"
+    );
+    expect_named(&crane, None);
+}

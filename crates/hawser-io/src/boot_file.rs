@@ -1,0 +1,39 @@
+//! Small files in memory, which outlast a process but not a boot.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::{env, io};
+
+/// The kernel's random name for this boot. `None` if `/proc` does not show it.
+pub fn boot_id() -> Option<u128> {
+    let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
+}
+
+/// Opens or makes this user's file of this name, in systemd's `RuntimeDirectory` or else in `/dev/shm`.
+pub fn open_boot_file(name: &str) -> io::Result<File> {
+    let mut options = File::options();
+    options.read(true).write(true).create(true).mode(0o600);
+    // Any user can make files there, and hold a lease on them.
+    let file = options.custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path(name))?;
+    let metadata = file.metadata()?;
+    let is_own = metadata.is_file() && (metadata.uid(), metadata.nlink()) == (user(), 1);
+    if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// Removes that file, if there is one.
+pub fn remove_boot_file(name: &str) {
+    fs::remove_file(path(name)).ok();
+}
+
+fn path(name: &str) -> PathBuf {
+    let given = env::var_os("RUNTIME_DIRECTORY").and_then(|it| env::split_paths(&it).next());
+    let directory = given.filter(|it| it.is_absolute()).unwrap_or("/dev/shm".into());
+    directory.join(format!("{name}-{}", user()))
+}
+
+fn user() -> u32 {
+    // SAFETY: it takes nothing, and cannot fail.
+    unsafe { libc::geteuid() }
+}

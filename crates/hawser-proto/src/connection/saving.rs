@@ -1,0 +1,65 @@
+//! How far a crane's driver has got with saving its [`ControlRecord`].
+
+use super::lasting_alarm::LastingAlarm;
+use crate::event_queue::EventQueue;
+use crate::handover::ControlRecord;
+use crate::{Alarm, Time, TimeDelta};
+
+/// Less than an offer lasts, so that each take which the disk has made fail comes with an alarm.
+const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(750);
+/// A command may be waiting for the disk, so the connection has its driver look this often, for this long.
+const LOOK_EVERY: TimeDelta = TimeDelta::from_millis(1);
+const LOOK_FOR: TimeDelta = TimeDelta::from_secs(1);
+
+#[derive(Default)]
+pub struct Saving {
+    /// Commands wait for the disk. A responder that lists no consoles may have none, and saves only if it can.
+    is_needed: bool,
+    /// The last record that the driver was given.
+    given: Option<ControlRecord>,
+    /// When that was, unless the record is on the disk.
+    unsaved_since: Option<Time>,
+    look_at: Option<Time>,
+    alarm: LastingAlarm,
+}
+
+impl Saving {
+    pub fn new(is_needed: bool) -> Self {
+        Self { is_needed, ..Self::default() }
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.is_needed
+    }
+
+    /// Returns the record if the driver has not had it yet.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        record: ControlRecord,
+        events: &mut EventQueue,
+    ) -> Option<ControlRecord> {
+        let is_new = self.given.replace(record) != Some(record);
+        if is_new {
+            self.unsaved_since = Some(now);
+        }
+        self.look_at =
+            self.unsaved_since.filter(|&at| now - at < LOOK_FOR).map(|_| now + LOOK_EVERY);
+        let alarm = self.unsaved_since.map(|_| Alarm::StateNotSaved);
+        self.alarm.update(now, (alarm, ALARM_AFTER), events);
+        is_new.then_some(record)
+    }
+
+    /// The last record that the driver was given is on the disk.
+    pub fn note_saved(&mut self) {
+        (self.unsaved_since, self.look_at, self.alarm) = Default::default();
+    }
+
+    pub fn is_saved(&self, record: ControlRecord) -> bool {
+        self.unsaved_since.is_none() && self.given == Some(record)
+    }
+
+    pub fn look_at(&self) -> Option<Time> {
+        self.look_at.filter(|_| self.is_needed)
+    }
+}

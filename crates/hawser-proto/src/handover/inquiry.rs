@@ -1,0 +1,69 @@
+//! A crane whose disk may be old asks its consoles who had control last.
+//!
+//! It must hear all of them, since any one may be the only one that knows of a take or a release.
+
+use crate::wire::handshake::{ControlState, Intent, Request, Term};
+use crate::{Console, ConsoleSet};
+
+/// What the consoles have said so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Inquiry {
+    listed: ConsoleSet,
+    heard: [Option<Request>; Console::COUNT as usize],
+}
+
+impl Inquiry {
+    pub fn new(listed: ConsoleSet) -> Self {
+        Self { listed, heard: Default::default() }
+    }
+
+    pub fn hear(&mut self, console: Console, request: Request) {
+        let heard = &mut self.heard[usize::from(console.number())];
+        // A console that restarts forgets what it knew.
+        if heard.is_none_or(|earlier| !earlier.term.is_after(request.term)) {
+            *heard = Some(request);
+        }
+    }
+
+    pub fn unheard(&self) -> ConsoleSet {
+        self.requests().fold(self.listed, |unheard, (console, _)| unheard.without(console))
+    }
+
+    /// The last term that the disk or any console knows of.
+    pub fn last_term(&self, saved: Term) -> Term {
+        self.requests().fold(saved, |last, (_, request)| last.later(request.term))
+    }
+
+    /// Who has control, once all have been heard. It is `None` if there has never been a controller, and
+    /// none asks to be.
+    pub fn verdict(
+        &self,
+        saved: ControlState,
+        unordered: ConsoleSet,
+        clock: Term,
+    ) -> Option<ControlState> {
+        let last = self.last_term(saved.term);
+        let resumes = Request { intent: Intent::Resume, term: last };
+        let mut claims = self.requests().filter(|it| it.1 == resumes).map(|(console, _)| console);
+        let in_a_new_term =
+            |controller| ControlState { term: last.next().later(clock), controller };
+        if last == Term::NONE {
+            let has_released = self.requests().any(|(_, it)| it.intent == Intent::Watch);
+            return if has_released { Some(None) } else { claims.next().map(Some) }
+                .map(in_a_new_term);
+        }
+        Some(match (claims.next(), claims.next()) {
+            _ if saved.term == last && saved.controller.is_some() => saved,
+            (Some(console), None) if !unordered.contains(console) => {
+                ControlState { term: last, controller: Some(console) }
+            }
+            _ if saved.term == last => saved,
+            // That term was a release, or its controller has forgotten it. Only a take is safe.
+            _ => in_a_new_term(None),
+        })
+    }
+
+    fn requests(&self) -> impl Iterator<Item = (Console, Request)> {
+        self.listed.iter().filter_map(|it| Some((it, self.heard[usize::from(it.number())]?)))
+    }
+}

@@ -1,0 +1,175 @@
+//! A crane whose disk is slow, fails, or is old or empty after a boot.
+
+use hawser_proto::{Alarm, Console, HandoverError, Obstacle};
+
+use super::port::Port;
+use super::{A, B, C, CUT, VIAS, WHOLE, lossless, with_a_stale_console};
+use crate::rig::*;
+
+fn waits_for(numbers: &[u8]) -> Alarm {
+    Alarm::ControllerUnknown { unheard: numbers.iter().copied().filter_map(Console::new).collect() }
+}
+
+#[test]
+fn a_command_is_confirmed_only_when_a_loss_of_power_cannot_undo_it() {
+    for releases in [false, true] {
+        let mut port = Port::open(lossless(1), 2, Some(500 * MS));
+        port.disk().delay = 400 * MS;
+        let (since, end) = (port.now(), if releases { A } else { B });
+        assert_eq!(if releases { port.release(end) } else { port.take(end) }, Ok(()));
+        assert!(port.now() - since >= 400 * MS);
+        port.boot();
+        // Only the disk is left to know.
+        [A, B].into_iter().for_each(|end| port.start(end));
+        port.run(2 * SECOND);
+        port.expect_controller(None);
+    }
+}
+
+#[test]
+fn a_take_that_cannot_be_saved_fails_never_acts_and_costs_the_controller_nothing() {
+    for (via, is_slow) in VIAS.into_iter().flat_map(|via| [(via, false), (via, true)]) {
+        let mut port = Port::open(lossless(2).all_via(via), 2, None);
+        (port.disk().delay, port.disk().fails) = (u64::from(is_slow) * 3 * SECOND, !is_slow);
+        assert_eq!(port.take(B), Err(HandoverError::NotSaved), "{via:?}");
+        assert_eq!(port.alarms(CRANE), [Alarm::StateNotSaved]);
+        port.run(2 * SECOND);
+        port.expect_no_miss(0);
+        port.quiet = false;
+        port.start(CRANE);
+        port.expect_controller(Some(A));
+        (port.disk().delay, port.disk().fails) = (0, false);
+        port.run(SECOND);
+        port.boot();
+        port.expect_controller(Some(A));
+        assert_eq!(port.controllers(CRANE), [Some(A); 3]);
+        assert_eq!(port.take(B), Ok(()));
+    }
+}
+
+#[test]
+fn a_release_that_cannot_be_saved_stops_the_crane_and_is_not_confirmed() {
+    let mut port = Port::open(lossless(3), 2, Some(500 * MS));
+    port.disk().fails = true;
+    assert_eq!(port.release(A), Err(HandoverError::NotSaved));
+    assert_eq!(port.controllers(CRANE), [Some(A), None]);
+    port.disk().fails = false;
+    port.expect_controller(None);
+}
+
+#[test]
+fn a_takeover_that_cannot_be_saved_leaves_the_crane_to_its_controller() {
+    let mut port = Port::open(lossless(4), 2, Some(SECOND));
+    port.disk().fails = true;
+    port.partition(A, CUT);
+    port.run(4 * SECOND);
+    port.partition(A, WHOLE);
+    port.run(2 * SECOND);
+    port.disk().fails = false;
+    port.expect_controller(Some(A));
+    assert_eq!(
+        (port.controllers(CRANE), port.alarms(CRANE)),
+        (vec![Some(A)], vec![Alarm::StateNotSaved])
+    );
+}
+
+#[test]
+fn after_a_boot_the_controller_is_back_within_500_ms_if_all_consoles_are_in_reach() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(5).all_via(via), 3, Some(500 * MS));
+        assert_eq!(port.take(B), Ok(()));
+        port.run(SECOND);
+        port.change_end(CRANE, Change::Kill);
+        port.run(3 * SECOND);
+        let since = port.now();
+        port.boot();
+        port.expect_controller(Some(B));
+        assert!(port.moved_after(since, B) <= 500 * MS, "{via:?}");
+        assert!([CRANE, A, B, C].iter().all(|&end| port.alarms(end).is_empty()));
+    }
+}
+
+#[test]
+fn a_crane_with_an_old_or_empty_disk_learns_of_each_take_and_release() {
+    for (is_empty, releases) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut port = Port::open(lossless(6), 2, Some(500 * MS));
+        // In one case the old disk says that the crane is released.
+        if !releases {
+            assert_eq!(port.release(A), Ok(()));
+        }
+        let old = port.disk().synced.filter(|_| !is_empty);
+        assert_eq!(port.take(B), Ok(()));
+        if releases {
+            assert_eq!(port.release(B), Ok(()));
+        }
+        port.boot_from(old);
+        port.run(2 * SECOND);
+        port.expect_controller((!releases).then_some(B));
+    }
+}
+
+#[test]
+fn no_timer_ends_the_wait_for_a_console_and_everyone_is_told_which_is_missing() {
+    for via in VIAS {
+        let mut port = Port::open(lossless(7).all_via(via), 3, Some(500 * MS));
+        let old = port.disk().synced;
+        port.partition(A, CUT);
+        assert_eq!(port.take(B), Ok(()));
+        [B, C].into_iter().for_each(|end| port.partition(end, CUT));
+        port.boot_from(old);
+        port.start(C);
+        [A, C].into_iter().for_each(|end| port.partition(end, WHOLE));
+        port.run(70 * SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A), Some(B)]);
+        for end in [CRANE, A, C] {
+            assert_eq!(port.alarms(end), [waits_for(&[1]); 2], "{via:?}, end {end}");
+            let paths = port.connection(end).stats().paths;
+            assert!(paths.iter().any(|it| it.obstacle == Some(Obstacle::ControllerUnknown)));
+        }
+        port.partition(B, WHOLE);
+        port.expect_controller(Some(B));
+    }
+}
+
+#[test]
+fn a_take_ends_the_wait_and_no_console_that_comes_back_undoes_it() {
+    for boots_again in [false, true] {
+        let mut port = with_a_stale_console(lossless(8));
+        port.partition(B, CUT);
+        port.step_wall_clock(CRANE, -3_600 * SECOND as i64);
+        port.boot_from(None);
+        port.start(C);
+        assert_eq!(port.take(C), Ok(()));
+        if boots_again {
+            port.boot();
+        }
+        [A, B].into_iter().for_each(|end| port.partition(end, WHOLE));
+        // After the second boot nothing shows whether B's term is from before that take or after it.
+        port.expect_controller((!boots_again).then_some(C));
+    }
+}
+
+#[test]
+fn of_two_takes_that_end_the_wait_at_once_one_fails() {
+    let mut port = with_a_stale_console(lossless(9));
+    port.boot();
+    [B, C].into_iter().for_each(|end| port.start(end));
+    [B, C].into_iter().for_each(|end| port.start_take(end).unwrap());
+    let outcomes = [B, C].map(|end| port.await_outcome(end));
+    assert!(outcomes.contains(&Ok(())) && outcomes.contains(&Err(HandoverError::Overtaken)));
+}
+
+#[test]
+fn a_replaced_process_does_not_get_a_crane_that_restarts_or_boots() {
+    let mut port = Port::open(lossless(10), 2, None);
+    port.ends[A].config.generation = 1;
+    port.start(A);
+    port.run(SECOND);
+    port.ends[A].config.generation = 0;
+    port.start(A);
+    for restart in [|port: &mut Port| port.start(CRANE), Port::boot] {
+        restart(&mut port);
+        port.run(3 * SECOND);
+        assert_eq!(port.controllers(CRANE), [Some(A)]);
+    }
+}

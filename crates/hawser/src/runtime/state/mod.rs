@@ -1,0 +1,108 @@
+//! A responder's memory of who is in control.
+//!
+//! | part | outlasts | is written by |
+//! | --- | --- | --- |
+//! | [`Remembered`] | a reload | the worker, when the connection is removed |
+//! | [`BootCopy`] | the process | the worker, before any console hears of a change |
+//! | [`StateFile`] | a boot | a thread of its own |
+
+mod copy;
+mod file;
+mod line;
+
+use std::sync::Arc;
+
+use hawser_proto::{Connection, ControlRecord, Role};
+
+use self::copy::BootCopy;
+use self::file::StateFile;
+use self::line::{Line, List};
+use super::clock::now;
+use crate::config::{ConfigError, PeerSettings};
+
+pub(super) struct CraneState {
+    list: List,
+    file: Option<Arc<StateFile>>,
+    copy: Option<BootCopy>,
+    /// What the file and the copy said when they were opened.
+    found: Option<ControlRecord>,
+    /// The connection waits to hear that its last record is saved.
+    is_saving: bool,
+}
+
+/// What a connection knew when it was removed.
+pub(super) struct Remembered {
+    line: Line,
+    is_current: bool,
+}
+
+/// Opens a responder's file, which it must have if it lists its consoles. This waits for the disk.
+pub(super) fn open_file(peer: &PeerSettings) -> Result<Option<Arc<StateFile>>, ConfigError> {
+    let error = |message| ConfigError::new(format!("peer[{}].state_directory", peer.name), message);
+    let directory = peer.state_directory.as_ref().filter(|_| peer.config.role == Role::Responder);
+    let Some(directory) = directory else {
+        let message =
+            "missing; a crane with several consoles must save who is in control, so give one";
+        return if peer.config.peers.len() > 1 { Err(error(message.into())) } else { Ok(None) };
+    };
+    let path = directory.join(format!("controller-{}", peer.config.id));
+    let file = StateFile::open(std::path::absolute(&path).unwrap_or(path));
+    if peer.config.handover.is_some() {
+        file.make().map_err(|cause| {
+            let problem = format!("cannot write in {}: {cause}", directory.display());
+            error(problem + "; give one that this user may write in")
+        })?;
+    }
+    Ok(Some(file))
+}
+
+impl CraneState {
+    /// This waits for the disk, so a worker must not call it.
+    pub fn open(peer: &PeerSettings) -> Result<Self, ConfigError> {
+        let (list, file) = (List::of(peer), open_file(peer)?);
+        let copy = match file.as_ref().filter(|_| peer.config.handover.is_some()) {
+            Some(file) => BootCopy::open(&peer.config, file.path()),
+            None => {
+                BootCopy::remove(&peer.config);
+                None
+            }
+        };
+        let on_disk = file.as_ref().and_then(|it| list.record(&it.line()?));
+        let in_memory = copy.as_ref().and_then(|it| list.record(&it.read()?));
+        let found = on_disk.map(|_| ControlRecord::recover(on_disk, in_memory));
+        Ok(Self { list, file, copy, found, is_saving: false })
+    }
+
+    /// Call it before the connection's first turn.
+    pub fn restore(&self, connection: &mut Connection, remembered: Option<Remembered>) {
+        let remembered = remembered.and_then(|Remembered { line, is_current }| {
+            Some(ControlRecord { is_current, ..self.list.record(&line)? })
+        });
+        remembered.or(self.found).into_iter().for_each(|it| connection.restore_control_record(it));
+    }
+
+    pub fn remember(&self, connection: &Connection) -> Option<Remembered> {
+        let record = connection.control_record()?;
+        Some(Remembered { line: self.list.line(record), is_current: record.is_current })
+    }
+
+    /// Saves each change, and tells the connection when that is done.
+    pub fn poll(&mut self, connection: &mut Connection) {
+        loop {
+            if self.is_saving && self.file.as_ref().is_none_or(StateFile::is_saved) {
+                self.is_saving = false;
+                connection.note_control_record_saved(now());
+            }
+            let Some(record) = connection.poll_control_record(now()) else { return };
+            let line = self.list.line(record);
+            self.copy.iter().filter(|_| record.is_current).for_each(|copy| copy.write(&line));
+            // With no list, the file is made only when a restart would otherwise undo something.
+            let is_released = record.control.is_some_and(|it| it.controller.is_none());
+            let matters = is_released || record.generations.iter().any(|&it| it > 0);
+            if let Some(file) = self.file.as_ref().filter(|it| matters || it.line().is_some()) {
+                file.save(line);
+            }
+            self.is_saving = true;
+        }
+    }
+}

@@ -1,0 +1,23 @@
+# H1. A take or release is confirmed before it is saved
+
+Status: fixed
+
+**How it showed.** With a slow, full or failing disk, a confirmed take was undone by a crash, and the old console drove the crane. Nothing was logged.
+
+**The cause.** The crane answered first and saved afterwards. A write that failed was taken for done.
+
+**The fix.** The disk comes first. At the key confirmation of a take or a takeover, the crane only *reserves* the new term on its disk, and its controller goes on undisturbed.
+The hand-over happens when that is synced, if the offer has not expired. Then the new controller is saved. A reservation names no console, so no crash can give the crane to one whose take has failed.
+A release stops the crane at once, and is confirmed when it is synced. A write that fails is repeated. After 750 ms the crane raises `state_not_saved`, and a command fails with `NotSaved`.
+The file has a checksum and a fixed length. A thread of its own writes it, and it is opened by the caller of a reload, so no worker waits for the disk.
+
+**A1.** The trial patch changed the controller first, and undid that later. So a failed take could act, and a failed takeover left the crane to nobody. Here there is nothing to undo.
+
+**The tests.** `consoles/disks.rs` has four for a slow or failing disk, and `a_disk_that_fails_makes_a_take_fail_...` has real processes; that one fails with the old program. The model has a disk that finishes a write at any time or never.
+It finds three planted bugs: a take with no reservation, a reservation that names its console, and a release that is confirmed unsaved. The swarm has a second test with such disks. 1,000 seeds of each pass.
+Its judge is stricter: a restart is no longer a reason for a change of controller.
+
+**The first cases** (`cases.py H1`, and A1a to A1c of `handover.py`) pass.
+
+**The cost.** A hand-over takes one `fdatasync` and up to a millisecond more. While the disk fails, or needs over about 0.9 s for a write, no take succeeds, and no standby can replace a dead controller.
+If the crane loses power between the two writes, and the new controller restarts too, the crane counts as released and needs a take. The file's format is new; the old one is still read.
