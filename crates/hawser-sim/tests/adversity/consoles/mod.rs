@@ -5,7 +5,7 @@ mod port;
 mod swarm;
 
 use hawser_proto::testing::{HopPayload, TestHops};
-use hawser_proto::{ConnectionEvent, HandoverError, Outbox};
+use hawser_proto::{ConnectionEvent, HandoverError, Outbox, TimeDelta};
 
 use self::port::{Port, VIDEO};
 use crate::rig::*;
@@ -274,6 +274,28 @@ fn the_cranes_own_outage_is_no_reason_for_a_takeover() {
     port.partition(A, WHOLE);
     port.expect_controller(Some(A));
     assert_eq!(port.controllers(CRANE), [Some(A)]);
+}
+
+#[test]
+fn an_idle_cranes_own_restart_or_outage_is_no_reason_for_a_takeover() {
+    let outages = [0, 12_000, 13_300, 14_600, 15_900, 17_200].map(|ms| ms * MS);
+    for (via, outage) in VIAS.into_iter().flat_map(|via| outages.map(|it| (via, it))) {
+        let mut port = Port::open(lossless(19).all_via(via), 2, Some(500 * MS));
+        for end in [CRANE, A, B] {
+            port.ends[end].config.keep_alive = TimeDelta::from_secs(5);
+            port.start(end);
+            port.run(SECOND);
+        }
+        port.fall_silent();
+        if outage == 0 {
+            port.start(CRANE);
+        }
+        port.partition(CRANE, CUT);
+        port.run(outage);
+        port.partition(CRANE, WHOLE);
+        port.run(12 * SECOND);
+        assert!(port.controllers(CRANE).iter().all(|&it| it == Some(A)), "{via:?}, {outage}");
+    }
 }
 
 #[test]
