@@ -397,6 +397,22 @@ fn a_command_that_has_failed_has_no_effect_when_its_packets_come_later() {
     port.expect_no_miss(0);
 }
 
+/// The crane's offer waits in the console's socket, and is read before the console's next tick.
+#[test]
+fn a_take_whose_time_is_over_does_nothing_when_its_paused_console_goes_on() {
+    let mut port = Port::open(Setup::one_clean_path(20).all_via(VIAS[2]), 2, None);
+    port.change_end(CRANE, Change::Pause);
+    port.start_take(B).unwrap();
+    port.run(100 * MS);
+    port.change_end(B, Change::Pause);
+    port.run(5 * SECOND);
+    port.change_end(CRANE, Change::Wake);
+    port.run(300 * MS);
+    port.change_end(B, Change::Wake);
+    assert_eq!(port.await_outcome(B), Err(HandoverError::NoAnswer));
+    port.expect_controller(Some(A));
+}
+
 #[test]
 fn taking_a_crane_that_is_already_this_consoles_changes_nothing() {
     let mut port = Port::open(lossless(15), 2, None);
