@@ -413,6 +413,25 @@ fn a_take_whose_time_is_over_does_nothing_when_its_paused_console_goes_on() {
     port.expect_controller(Some(A));
 }
 
+/// The first control packets of a session that has ended long ago come after the second command.
+#[test]
+fn a_take_is_not_confirmed_by_the_answer_to_an_earlier_one() {
+    let mut port = Port::open(Setup::one_clean_path(21).all_via(VIAS[2]), 2, None);
+    port.start_take(B).unwrap();
+    while port.controller_at(CRANE) != Some(B) {
+        port.overhear(MS / 10);
+    }
+    let to = port.address(B, FIBRE);
+    port.partition(B, [false, true]);
+    let held = port.overhear(100 * MS);
+    assert_eq!(port.await_outcome(B), Err(HandoverError::NoAnswer));
+    assert_eq!(port.take(A), Ok(()));
+    port.start_take(B).unwrap();
+    held.iter().filter(|it| it.to == to).for_each(|it| _ = port.inject(it));
+    assert_eq!(port.await_outcome(B), Err(HandoverError::NoAnswer));
+    assert_eq!(port.controller_at(CRANE), Some(A));
+}
+
 #[test]
 fn taking_a_crane_that_is_already_this_consoles_changes_nothing() {
     let mut port = Port::open(lossless(15), 2, None);
