@@ -4,11 +4,11 @@ use std::fs;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hawser::{Endpoint, PathBuilder, PeerBuilder, PrivateKey};
+use hawser::{Endpoint, Event as Told, PathBuilder, PeerBuilder, PrivateKey, StreamBuilder};
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
-use hawser_testkit::eventually;
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Service};
@@ -215,6 +215,35 @@ fn a_lower_generation_does_not_get_a_crane_that_restarts_with_or_without_a_list(
         let first = old.wait_for(|it| matches!(it, Event::Alarm { .. } | Event::NewEpoch { .. }));
         assert!(matches!(first, Event::Alarm { alarm: Fault::PeerTaken, .. }), "{first:?}");
     }
+}
+
+#[test]
+fn a_stream_that_starts_later_is_told_the_controller_and_the_others_lose_nothing() {
+    let Some(()) = in_own_network() else { return };
+    let fixture = guides_files();
+    for (file, list) in [("crane", "receive"), ("north", "send")] {
+        let streams = format!("{list} = [{{ name = 'hoist', deadline = '30s' }}, ");
+        fixture.edit(&format!("{file}.toml"), &format!("{list} = ["), &streams);
+    }
+    fixture.edit("crane.toml", "takeover_after", "#");
+    let [crane, north, _south] = ["crane", "north", "south"]
+        .map(|it| Endpoint::open(fixture.path(&format!("{it}.toml"))).unwrap());
+    let (centre, hoist) =
+        (crane.peer("centre").unwrap(), north.peer("crane-17").unwrap().sender("hoist").unwrap());
+    let mut unread = centre.receiver("hoist").unwrap();
+    hoist.wait_for_epoch(TIMEOUT).unwrap();
+    hoist.send(b"up").unwrap();
+    eventually("it has arrived", || centre.stream("hoist").unwrap().stats().unwrap().received == 1);
+
+    centre.add_stream(StreamBuilder::receive("slew")).unwrap();
+    let told = centre.receiver("slew").unwrap().recv_timeout(TIMEOUT).unwrap();
+    assert!(
+        matches!(&told, Told::Controller { console: Some(name), .. } if name == "north"),
+        "{told:?}"
+    );
+    let mut events = std::iter::repeat_with(|| unread.recv_timeout(TIMEOUT).unwrap());
+    let outcome = events.find(|it| matches!(it, Told::Message(_) | Told::Lost(_)));
+    assert!(matches!(outcome, Some(Told::Message(_))), "{outcome:?}");
 }
 
 /// The crane is paused, so the old connection takes a while to close.
