@@ -109,6 +109,14 @@ impl<'a> Equation<'a> {
         Work::steps(2 * terms) + self.runs_work() + Work::terms(2, (span.end - span.start) as usize)
     }
 
+    /// The work of subtracting all its symbols from its payload, as solving it does.
+    pub fn substitution_work(&self) -> Work {
+        let span = self.span();
+        let terms =
+            (self.seeded.count() + self.listed.count()).min((span.end - span.start) as usize);
+        Work::terms(terms, self.payload.len())
+    }
+
     /// The work of walking over the runs.
     pub(crate) fn runs_work(&self) -> Work {
         Work::steps(RUN_STEPS * (self.seeded.max_runs() + self.listed.max_runs()))

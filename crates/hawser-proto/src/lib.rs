@@ -44,6 +44,7 @@ mod outbox;
 mod pacer;
 mod protection;
 mod relay;
+mod relay_budgets;
 mod replay;
 mod stats;
 #[cfg(any(test, feature = "testing"))]

@@ -30,7 +30,17 @@ impl WorkBudget {
     /// A full bucket for traffic of at most `rate`. It holds what is earned in `depth`.
     pub fn new(rate: Rate, depth: TimeDelta) -> Self {
         let share = (rate.0 as f64 / RATE_PER_THREAD.0 as f64).max(MIN_SHARE);
+        Self::with_share(share, depth)
+    }
+
+    /// A full bucket that earns this `share` of a thread.
+    pub fn with_share(share: f64, depth: TimeDelta) -> Self {
         Self { nanos_per_unit: 1.0 / share, depth, full_at: Time::default() }
+    }
+
+    /// Changes the share, and keeps the debt.
+    pub fn set_share(&mut self, share: f64) {
+        self.nanos_per_unit = 1.0 / share;
     }
 
     /// Changes the rate, and keeps the debt.

@@ -207,7 +207,7 @@ impl Decoder {
             self.spare.recycle(row);
             let Some(len) = check(number, &symbol).filter(|&len| len <= symbol.len()) else {
                 self.spare.symbols.give(symbol);
-                self.discard_where(|row| row.origins.0 & origins.0 != 0);
+                self.discard(origins);
                 return Err(origins);
             };
             symbol.truncate(len);
@@ -215,6 +215,13 @@ impl Decoder {
         }
         self.may_yield = self.rows.last().is_some_and(|row| row.awaited.is_none());
         Ok(())
+    }
+
+    /// Drops every row that has one of these origins. Returns whether there was any.
+    pub fn discard(&mut self, origins: Origins) -> bool {
+        let before = self.rows.len();
+        self.discard_where(|row| row.origins.0 & origins.0 != 0);
+        self.rows.len() < before
     }
 
     /// Checks an equation against the known symbols. Returns `None` if it includes any other

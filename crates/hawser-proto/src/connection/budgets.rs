@@ -5,8 +5,11 @@
 //! All streams draw on the same budgets, but a more urgent one may draw deeper. So when there is too
 //! much work, the least urgent stream stops first, and gets only what the others leave.
 
+use std::net::SocketAddr;
+
 use hawser_codec::Work;
 
+use crate::relay_budgets::{AssuredShare, RelayBudgets};
 use crate::wire::Kind;
 use crate::work_budget::WorkBudget;
 use crate::{PathConfig, Rate, Time, TimeDelta};
@@ -48,7 +51,7 @@ pub struct Budgets {
     /// For what the sender causes: decoding its packets, and delivery.
     sender: WorkBudget,
     /// For each path's recoded packets. A relay cannot use up the budget of anyone else.
-    relays: Vec<WorkBudget>,
+    relays: Vec<RecodedBudget>,
     /// The work since `poll_event` last returned `None`.
     this_poll: Work,
     /// This round of polling, and the last, left work for which the budget has room.
@@ -59,11 +62,21 @@ pub struct Budgets {
     pub dropped_packets: u64,
 }
 
+/// For one path's recoded packets.
+struct RecodedBudget {
+    budget: WorkBudget,
+    assured: AssuredShare,
+    /// The work of audits that the thread's budget for the relay has not been told of.
+    audits: Work,
+}
+
 impl Budgets {
     pub fn new(paths: &[PathConfig]) -> Self {
         let rate = paths.iter().fold(0, |sum: u64, path| sum.saturating_add(path.rate.0));
-        let relay = |path: &PathConfig| {
-            WorkBudget::new(Rate(path.rate.0 / RELAY_RATE_DIVISOR), RELAY_DEPTH)
+        let relay = |path: &PathConfig| RecodedBudget {
+            budget: WorkBudget::new(Rate(path.rate.0 / RELAY_RATE_DIVISOR), RELAY_DEPTH),
+            assured: AssuredShare::default(),
+            audits: Work(0),
         };
         Self {
             sender: WorkBudget::new(Rate(rate), SENDER_DEPTH),
@@ -87,8 +100,15 @@ impl Budgets {
         self.sender.room_at(if kind == Kind::Source { depth.other } else { depth.repairs }) <= now
     }
 
-    pub fn admits_recoded(&self, now: Time, path: usize, depth: Depth) -> bool {
-        self.relays[path].room_at(depth.other) <= now
+    pub fn admits_recoded(
+        &self,
+        now: Time,
+        (path, relay): (usize, SocketAddr),
+        depth: Depth,
+        thread: &RelayBudgets,
+    ) -> bool {
+        let RecodedBudget { budget, assured, .. } = &self.relays[path];
+        budget.room_at(depth.other) <= now && thread.admits(now, relay, assured)
     }
 
     pub fn charge_data(&mut self, now: Time, work: Work) {
@@ -96,8 +116,24 @@ impl Budgets {
         self.total += work;
     }
 
-    pub fn charge_recoded(&mut self, now: Time, path: usize, work: Work) {
-        self.relays[path].charge(now, work);
+    /// `done` is the work that a recoded packet has taken. If it has added a row, `to_solve` is what that may take
+    /// later. The relay pays that now, since it can leave the last step to a packet of the sender's.
+    pub fn charge_recoded(
+        &mut self,
+        now: Time,
+        (path, relay): (usize, SocketAddr),
+        (done, to_solve): (Work, Work),
+        thread: &mut RelayBudgets,
+    ) {
+        let RecodedBudget { budget, assured, audits } = &mut self.relays[path];
+        budget.charge(now, done);
+        thread.charge(now, relay, assured, done.max(to_solve) + std::mem::take(audits));
+        self.total += done;
+    }
+
+    pub fn charge_audit(&mut self, now: Time, path: usize, work: Work) {
+        self.relays[path].budget.charge(now, work);
+        self.relays[path].audits += work;
         self.total += work;
     }
 

@@ -53,11 +53,14 @@ impl Incoming {
         (self.report_every < TICK && self.is_heard(now, TICK)).then_some(self.report_every)
     }
 
-    /// Starts the pollution check afresh if the path now goes through a different relay.
-    pub fn set_relay(&mut self, relay: Option<SocketAddr>) {
-        if std::mem::replace(&mut self.relay, relay) != relay {
+    /// Starts the pollution check afresh if the path now goes through a different relay. Returns whether it does.
+    #[must_use]
+    pub fn set_relay(&mut self, relay: Option<SocketAddr>) -> bool {
+        let is_new = std::mem::replace(&mut self.relay, relay) != relay;
+        if is_new {
             self.pollution = PollutionCheck::default();
         }
+        is_new
     }
 
     /// Samples and counts a recoded packet, unless its relay is in quarantine.

@@ -1,6 +1,8 @@
 //! A relay that lies never causes wrong data, and after a second is no worse than a cut.
 
 mod against_a_cut;
+mod future;
+mod work;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;

@@ -3,6 +3,7 @@
 //! The rig adds what a scenario's driver would: it sends traffic, keeps the ends' wall clocks
 //! disciplined, and fails the test at the first breach that the checker finds.
 
+pub mod centre;
 mod observe;
 mod setup;
 

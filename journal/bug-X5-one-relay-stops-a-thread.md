@@ -1,0 +1,39 @@
+# X5. One lying relay stops all of a thread's connections, and is never quarantined
+
+Status: fixed in part
+
+**How it showed.** A relay forwarded everything, and sent each of 32 connections 5,000 tiny equations a second about symbols that a slow stream had not made.
+The receiving thread lost 87% of 64,000 messages a second, on all paths. Nobody was quarantined.
+
+**The causes.** Each connection had a budget of at least 5% of a thread for a path's recoded packets, and nothing limited their sum. And an equation of the
+future can be neither solved nor audited.
+
+**The fix.**
+
+- *A proof against the future* (`stream/lead.rs`). A control packet that reports a packet which we sent after an equation came was written after that equation. Its mark
+  must cover what the equation named. No clock and no timeout is used, so no delay or reordering can convict an honest relay.
+- *A budget for each relay in the whole thread* (`relay_budgets.rs`): a tenth, and less as the thread fills. It also bounds true equations, for which no quarantine is possible.
+  A row is paid for when it is added, because a liar can arrange that a source of the sender's solves it. Audits are paid from it too.
+- *A11.* A first patch had one budget for each path, so the liar used it up for the honest relays of that path. This one is for each relay. Each connection also has a small assured
+  share, so that costly cranes cannot use up an honest relay's budget for their neighbours.
+- *A new relay starts clean.* The rows of the last one are dropped. They could prove false seconds later, and the honest successor was then quarantined.
+
+**The tests** are in `adversity/liars/{work,future}.rs` and `relay_budgets.rs`. Messages lost in each of four seconds:
+
+| the lie | before | after |
+| --- | --- | --- |
+| equations of the future (the first case) | 20,572 to 55,828 | 0, and all 32 connections quarantine it |
+| true equations that overtake their sources | 19,648 to 22,038 | 0 |
+| true equations that a source solves | fails; 13,687 to 18,382 with all but the payment in advance | 0 |
+| true equations of known symbols, and false ones of forgotten symbols | passes | 0 |
+| A11: what 24 other connections lose in all, of 384,000 | 268 | 290, where 384 are allowed |
+
+The test of the honest relay fails if any mark counts as proof, and that of the successor if the rows stay.
+
+**The cost.** A change of relay drops that path's unsolved rows. An honest relay is under the same budget. Five runs of 32 honest connections with the fibre cut, on a thread from 57% to 93% busy, missed exactly
+as many messages as before. With X1's fix too, 150 port days missed 0.0007% at a wire ratio of 3.04, before and after, and no run of 1,000 fresh seeds of the swarm failed.
+
+**What is left.** A liar's datagrams must be read, and late sources are decoded from the sender's repairs. That is more work than its cut. A thread that is 76% busy with the cut
+lost nothing. One at about 85% lost 6,000 messages a second to one of the two true lies, and one at about 90% to both. I tried a fixed share of 15%, which overloaded a thread at 70%, and then the
+smaller share that shrinks, which moved the limit to where it is. Shrinking it earlier helped with only one lie. The next step would be to ask the sender to leave such a path.
+A relay can also flood the thread with records that are dropped, as anyone can with datagrams.
