@@ -355,6 +355,7 @@ fn the_initiators_frames() {
     let control = Control {
         at: secs(5_001),
         busy: true,
+        load: Default::default(),
         interval: ms(20),
         report_every: ms(5),
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
@@ -397,6 +398,7 @@ fn the_responders_frames() {
     let control = Control {
         at: secs(7),
         busy: false,
+        load: crate::wire::control::ThreadLoad::Moderate,
         interval: ms(250),
         report_every: ms(20),
         echo: None,

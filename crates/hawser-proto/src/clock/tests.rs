@@ -34,6 +34,7 @@ impl Fixture {
             handover: Default::default(),
             at: arrived,
             busy: true,
+            load: Default::default(),
             interval: TICK,
             report: None,
             report_every: TICK,

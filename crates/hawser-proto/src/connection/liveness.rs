@@ -166,6 +166,7 @@ mod tests {
         Control {
             at: at(millis),
             busy: false,
+            load: Default::default(),
             interval,
             report_every: TICK,
             echo,

@@ -397,6 +397,7 @@ fn control(at: Time, echo: Option<Echo>, report: Option<Report>) -> Vec<u8> {
     Control {
         at,
         busy: true,
+        load: Default::default(),
         interval: TICK,
         report_every,
         echo,

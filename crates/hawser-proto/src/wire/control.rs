@@ -44,6 +44,7 @@ pub struct Control {
     pub at: Time,
     /// The writer wants control packets at every tick, and not only at the keep-alive interval.
     pub busy: bool,
+    pub load: ThreadLoad,
     /// The longest time until the writer's next control packet.
     pub interval: TimeDelta,
     /// How often the writer wants control packets on this path, if that is more often than a tick.
@@ -53,6 +54,16 @@ pub struct Control {
     pub wall: Option<WallOffset>,
     pub report: Option<Report>,
     pub handover: HandoverFrames,
+}
+
+/// How much time the writer's thread has for more packets than the streams need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ThreadLoad {
+    /// Enough for three times the packets.
+    #[default]
+    Light,
+    Moderate,
+    Full,
 }
 
 /// The frames about who is in control.
@@ -134,7 +145,11 @@ pub struct HighWaterMark {
 impl Control {
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.at.as_nanos().to_be_bytes());
-        out.push(flags([self.busy]));
+        out.push(flags([
+            self.busy,
+            self.load == ThreadLoad::Moderate,
+            self.load == ThreadLoad::Full,
+        ]));
         write_varint(self.interval.as_micros().div_ceil(1_000), out);
         out.push((self.report_every.as_micros() / 1_000) as u8);
         if let Some(Echo { path, left, arrived }) = self.echo {
@@ -161,12 +176,18 @@ impl Control {
     /// Parses a whole payload. The stream frames replace what was in `streams`.
     pub fn parse(text: &[u8], streams: &mut Vec<StreamFrame>) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
-        let (at, [busy]) = (reader.time()?, reader.flags()?);
+        let (at, [busy, moderate, full]) = (reader.time()?, reader.flags()?);
+        let load = match (moderate, full) {
+            (_, true) => ThreadLoad::Full,
+            (true, _) => ThreadLoad::Moderate,
+            _ => ThreadLoad::Light,
+        };
         let interval = TimeDelta::from_millis(reader.varint()?);
         let report_every = TimeDelta::from_millis(reader.u8()?.max(1).into());
         let mut control = Self {
             at,
             busy,
+            load,
             interval,
             report_every,
             echo: None,

@@ -12,6 +12,6 @@ mod repeats;
 
 pub use allocate::{Allocation, allocate};
 pub use budget::Budget;
-pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate, SPARE_CAPACITY};
+pub use estimate::{CLEAN_LOSS, LOSSY, PathEstimate, SPARE_CAPACITY, relied_on};
 pub use queue::{PathQueue, Room};
 pub use ratios::Goal;

@@ -1,0 +1,105 @@
+//! When the two ends can afford to cut symbols for a path with a reduced MTU.
+//!
+//! Shorter symbols mean two or three times the packets, on all paths. Anyone on one path can ask for that, by dropping
+//! its long datagrams, and can ask it of all a thread's connections at once. Nothing tells this from an honest tunnel.
+//! So it is done only with time that both ends' threads have to spare. Unless they have plenty, each connection starts
+//! at a random moment, so that the load rises slowly enough to be seen. All stop when a thread is full.
+
+use crate::wire::control::ThreadLoad;
+use crate::{Time, TimeDelta};
+
+/// The starts are spread over this time. The peer's load is known within about a twelfth of it.
+const SPREAD: TimeDelta = TimeDelta::from_secs(2);
+/// After a thread was full, nobody starts for this long.
+const HOLD_DOWN: TimeDelta = TimeDelta::from_secs(5);
+/// An MTU that falls below this share of what it was means more packets again, so it is a new start.
+const MUCH_LOWER: f64 = 0.75;
+/// A thread with a light load has time for so many times the packets.
+const LIGHT_LOAD_PIECES: usize = 3;
+
+/// Says when one path's reduced MTU may shorten the symbols.
+#[derive(Debug)]
+pub struct CutTimer {
+    configured_mtu: usize,
+    /// The highest MTU since the wait began, and when the wait ends.
+    start: Option<(usize, Time)>,
+    held_until: Time,
+}
+
+impl CutTimer {
+    pub fn new(configured_mtu: usize) -> Self {
+        Self { configured_mtu, start: None, held_until: Time::default() }
+    }
+
+    /// `load` is the higher of the two ends'. `draw` gives a random number from 0 to 1, which no observer may know.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        reduced_mtu: Option<usize>,
+        load: ThreadLoad,
+        draw: impl FnOnce() -> f64,
+    ) {
+        if load == ThreadLoad::Full {
+            self.held_until = now + HOLD_DOWN;
+        }
+        self.start = reduced_mtu.filter(|_| now >= self.held_until).map(|mtu| match self.start {
+            Some((highest, at)) if mtu as f64 >= highest as f64 * MUCH_LOWER => {
+                (highest.max(mtu), at)
+            }
+            _ if load == ThreadLoad::Light && mtu * LIGHT_LOAD_PIECES >= self.configured_mtu => {
+                (mtu, now)
+            }
+            _ => (mtu, now + SPREAD.scaled(draw())),
+        });
+    }
+
+    pub fn is_affordable(&self, now: Time) -> bool {
+        self.start.is_some_and(|(_, at)| now >= at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ThreadLoad::{Full, Light, Moderate};
+    use super::*;
+
+    /// Each step has its millisecond, the reduced MTU, the load, and whether symbols may then be cut.
+    #[track_caller]
+    fn play(configured_mtu: usize, steps: &[(u64, usize, ThreadLoad, bool)]) {
+        let mut timer = CutTimer::new(configured_mtu);
+        for &(millis, mtu, load, expected) in steps {
+            let now = Time::default() + TimeDelta::from_millis(millis);
+            timer.tick(now, Some(mtu), load, || 0.5);
+            assert_eq!(timer.is_affordable(now), expected, "at {millis} ms");
+        }
+    }
+
+    #[test]
+    fn it_starts_at_once_only_with_time_for_all_the_packets() {
+        play(1_400, &[(0, 530, Light, true), (20, 530, Moderate, true)]);
+        play(
+            1_400,
+            &[
+                (0, 530, Moderate, false),
+                (900, 1_280, Moderate, false),
+                (1_100, 1_280, Moderate, true),
+            ],
+        );
+        play(9_000, &[(0, 1_280, Light, false), (1_100, 1_280, Light, true)]);
+    }
+
+    #[test]
+    fn it_waits_again_after_a_much_lower_mtu() {
+        play(
+            1_400,
+            &[(0, 1_280, Light, true), (20, 1_000, Moderate, true), (40, 800, Moderate, false)],
+        );
+    }
+
+    #[test]
+    fn it_stays_off_after_a_thread_was_full() {
+        let steps =
+            [(0, Light, true), (20, Full, false), (5_000, Light, false), (5_100, Light, true)];
+        play(1_400, &steps.map(|(millis, load, expected)| (millis, 1_280, load, expected)));
+    }
+}

@@ -1,0 +1,105 @@
+//! A path that drops long datagrams. It may be honest, or somebody on it may want to multiply the packets of
+//! the other paths. That needs no key: only the length of each datagram.
+
+use hawser_sim::adversary::HopPacket;
+use hawser_sim::scenario::ThreadKeys;
+
+use crate::rig::centre::*;
+use crate::rig::*;
+
+fn drop_over(rig: &mut Rig, path: usize, mtu: usize) {
+    let short = move |it: HopPacket| Vec::from_iter((it.body.len() + 48 <= mtu).then_some(it));
+    rig.relays[path].liar().set_lie(Some(Box::new(short)));
+}
+
+fn port(paths: usize) -> Setup {
+    let mut setup = Setup::kestrel(1).losing(0.05);
+    setup.scenario.paths.truncate(paths);
+    setup
+}
+
+#[test]
+fn dropping_long_datagrams_on_one_path_is_no_worse_than_a_cut() {
+    let mut rig = centre(port(3), MICROWAVE, 50);
+    drop_over(&mut rig, MICROWAVE, 530);
+    expect_the_promise_for_all(&mut rig);
+}
+
+#[test]
+fn a_path_that_seems_to_be_a_tunnel_does_not_overload_the_receiver() {
+    let mut rig = centre(port(3), FIVE_G, 50);
+    rig.thread_keys(End::Receiver).packet_us *= 2.0;
+    drop_over(&mut rig, FIVE_G, 1_280);
+    expect_the_promise_for_all(&mut rig);
+}
+
+/// The thread's packets cost twice as much, so it is as busy as one with twice the connections.
+#[test]
+fn with_two_paths_it_overloads_neither_end() {
+    for end in [End::Sender, End::Receiver] {
+        let mut setup = port(2).streams(CRANES, 2_000);
+        let usual = ThreadKeys::default();
+        let (read_us, packet_us, send_us) =
+            (usual.read_us * 2.0, usual.packet_us * 2.0, usual.send_us * 1.5);
+        let thread = Some(ThreadKeys { connections: CRANES, read_us, packet_us, send_us, ..usual });
+        match end {
+            End::Sender => setup.scenario.sender_thread = thread,
+            End::Receiver => setup.scenario.receiver_thread = thread,
+        }
+        let mut rig = setup.build();
+        rig.relays[FIVE_G].compromise();
+        let mut rig = rig.open();
+        drop_over(&mut rig, FIVE_G, 530);
+        expect_the_promise_for_all(&mut rig);
+    }
+}
+
+/// The bytes of the longest source that a path's relay sends in the next second.
+fn longest_source(rig: &mut Rig, path: usize) -> usize {
+    let heard = rig.overhear(SECOND);
+    let sent = heard.iter().filter(|it| it.from == rig.relays[path].address);
+    let records = sent.flat_map(|it| hawser_sim::adversary::record::records(&it.bytes));
+    records.filter(|it| it.kind == kind::SOURCE).map(|it| it.body.len()).max().unwrap_or(0)
+}
+
+#[test]
+fn two_paths_do_not_carry_three_times_the_packets_for_a_third() {
+    let mut rig =
+        port(3).each_path(|path| path.far.real_mtu = (path.name == "5g").then_some(530)).open();
+    rig.run(2 * SECOND);
+    assert!(longest_source(&mut rig, FIBRE) > 1_200);
+}
+
+#[test]
+fn an_honest_path_with_an_mtu_of_1280_is_ready_when_another_is_cut() {
+    for paths in [2, 3] {
+        let narrow = |path: &mut hawser_sim::scenario::Path| {
+            path.far.real_mtu = (path.name == "5g").then_some(1_280)
+        };
+        let mut rig = port(paths).losing(0.0).each_path(narrow).open();
+        rig.run(2 * SECOND);
+        let since = rig.now();
+        assert!((600..700).contains(&longest_source(&mut rig, FIVE_G)));
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(2 * SECOND);
+        rig.expect_no_miss(since);
+    }
+}
+
+/// The thread was full for a moment, so the narrow path is left out. Then it is the only one.
+#[test]
+fn a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed() {
+    let mut setup = port(2).losing(0.0).streams(1, 500).work_ns(1.0);
+    setup.scenario.paths[FIVE_G].far.real_mtu = Some(1_280);
+    let mut rig = setup.open();
+    rig.thread_keys(End::Receiver).message_us = 2_200.0;
+    rig.run(SECOND);
+    *rig.thread_keys(End::Receiver) = ThreadKeys::default();
+    rig.run(SECOND);
+    assert!(longest_source(&mut rig, FIBRE) > 1_200);
+    rig.cut_at_cranes(FIBRE, true);
+    rig.run(100 * MS);
+    let since = rig.now();
+    rig.run(2 * SECOND);
+    rig.expect_the_promise(since);
+}

@@ -1,0 +1,29 @@
+# X1. Dropping long datagrams on one path triples the packets on every path
+
+Status: fixed
+
+**How it showed.** Somebody with no key dropped every datagram over 530 bytes on one path. A thread of 32 connections, half busy with that path cut, then had 80.4% on time
+as a sender. As a receiver it lost 38,000 to 42,000 of 65,600 messages a second.
+
+**The cause.** Symbols were cut to the least MTU of any path. Only the extra bytes were weighed, and not the extra packets.
+
+**The fix.** No size tells an attack from an honest tunnel, since an attacker can choose 1,280 too. So the fix asks what the ends can afford (`path/narrow.rs`, `stream/fit.rs`). A path that is left out
+costs what its cut does.
+
+- If the stream needs the narrow path, symbols are cut, as before.
+- Otherwise they are cut only while neither end's thread is 90% busy. Each end tells the other its load, in two flags of its control packets.
+- Unless both threads are under 25%, each connection starts at a secret random moment within 2 s. The load then rises slowly enough to be seen before it does harm.
+- A path under 1,000 bytes is left out while two others can each carry the stream, which spares their relays and their bytes.
+
+*A5.* A first patch left out every narrow path beside two others, an honest fibre too. My own first version stopped at 70% busy. It left out an honest 5G at a thread that had time for it,
+and a cut of the fibre then cost 48 messages. That is now `narrow-path-at-a-busy-thread.toml`.
+
+**The tests** are in `adversity/mtu.rs` and `path/narrow.rs`. The first cases are `reported/one-small-mtu.toml`, `reported/narrow-fibre.toml` and
+`dropping_long_datagrams_on_one_path_is_no_worse_than_a_cut`, and none misses a message now. With two paths a thread lost 25,000 to 28,000 a second, and now one in four seconds, at either end.
+
+I also played 530 and 1,280 bytes against the cut, with and without 40% of loss, on two and three paths. All were as good as the cut or better, within chance. The closest was 530 bytes and that loss on
+the fibre of two paths: 99.58% against 99.54% for the cut, over five seeds, of which two were below their cut.
+
+**The cost.** Two flags in the control packet; an older peer ignores them and counts as lightly loaded. An honest narrow path carries no long messages while a thread is 90% busy and for 5 to 7 s after, for up to 2 s
+after it is found at a thread over 25%, and never if it is under 1,000 bytes beside two others. If the wider paths fail just then, the stream loses about 90 ms.
+The attack can still double the packets at the other paths' relays, whose load the ends do not weigh. X5's file has the comparison with the build before.
