@@ -17,6 +17,7 @@ use libc::c_int;
 
 use crate::Ecn;
 use crate::clock::now;
+use crate::icmp::{self, NarrowRoutes};
 use crate::socket::{Socket, lock};
 use crate::sys::{self, RawAddress};
 
@@ -176,6 +177,7 @@ impl<'s, 'a> Batch<'s, 'a> {
     fn push(&mut self, datagram: Outgoing<'a>) {
         let Outgoing { bytes, to, from, ecn } = datagram;
         let (place, len) = (self.datagrams.len(), bytes.len());
+        self.socket.narrow_routes.iter().for_each(|routes| routes.note_sent(to, bytes));
         let iov_base = bytes.as_ptr().cast_mut().cast();
         self.datagrams.push(libc::iovec { iov_base, iov_len: len });
         match self.runs.last_mut() {
@@ -206,9 +208,15 @@ impl<'s, 'a> Batch<'s, 'a> {
         // The run for which the send buffer was last renewed. Once for each run is enough.
         let mut renewed_at = None;
         while next < headers.len() && self.goes_on(counts) {
+            let whole = self.runs[next..].iter().take_while(|run| !self.is_narrow(run)).count();
+            if whole == 0 {
+                self.send_singly(&self.runs[next], &mut counts);
+                next += 1;
+                continue;
+            }
             // A call that fails part way does not return its error. The next call starts there and
             // does.
-            match self.call(&mut headers[next..]) {
+            match self.call(&mut headers[next..][..whole]) {
                 Ok(runs) => {
                     let sent = self.runs[next..][..runs].iter().map(|run| run.datagrams.len());
                     counts.sent += sent.sum::<usize>();
@@ -229,7 +237,7 @@ impl<'s, 'a> Batch<'s, 'a> {
                     self.renewed = true
                 }
                 Err(error) => {
-                    self.send_singly(&self.runs[next], &error, &mut counts);
+                    self.handle_rejection(&self.runs[next], &error, &mut counts);
                     next += 1;
                 }
             }
@@ -239,25 +247,41 @@ impl<'s, 'a> Batch<'s, 'a> {
         self.runs.clear();
     }
 
-    /// Sends a rejected run's datagrams one by one, if the error may have been caused by GSO.
-    fn send_singly(&self, run: &Run, error: &io::Error, counts: &mut SendCounts) {
-        let code = error.raw_os_error();
-        // EIO: the device does not support GSO. The others: this route's MTU needs fragmentation.
-        let as_a_run = matches!(code, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE))
-            && run.datagrams.len() > 1;
-        if as_a_run && code == Some(libc::EIO) {
-            self.socket.segments.store(false, Relaxed);
-        } else if as_a_run {
-            self.socket.allow_fragments();
+    fn is_narrow(&self, run: &Run) -> bool {
+        self.socket.narrow_routes.as_ref().is_some_and(|it| it.is_narrow(run.to, run.segment))
+    }
+
+    /// Sends a rejected run's datagrams one by one, if the error may have been caused by GSO or by their length.
+    fn handle_rejection(&self, run: &Run, error: &io::Error, counts: &mut SendCounts) {
+        let is_run = run.datagrams.len() > 1;
+        match error.raw_os_error() {
+            // The device does not support GSO.
+            Some(libc::EIO) if is_run => self.socket.segments.store(false, Relaxed),
+            // This route's MTU needs fragmentation.
+            Some(libc::EINVAL | libc::EMSGSIZE) if is_run => _ = self.socket.allow_fragments(),
+            Some(libc::EMSGSIZE) if self.socket.narrow_routes.is_some() => {}
+            _ => return counts.dropped += run.datagrams.len(),
         }
+        self.send_singly(run, counts);
+    }
+
+    /// The kernel may fragment them.
+    fn send_singly(&self, run: &Run, counts: &mut SendCounts) {
+        let set_fragmenting = |on| {
+            if self.socket.narrow_routes.is_some() {
+                self.socket.with_sender(|sender| NarrowRoutes::set_fragmenting(sender, on)).ok();
+            }
+        };
+        set_fragmenting(true);
         for place in run.datagrams.clone() {
-            let send_singly = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
-            if as_a_run && self.goes_on(*counts) && send_singly() {
+            let send = || self.call(&mut [self.header(run, place..place + 1)]).is_ok();
+            if self.goes_on(*counts) && send() {
                 counts.sent += 1;
             } else {
                 counts.dropped += 1;
             }
         }
+        set_fragmenting(false);
     }
 
     fn goes_on(&self, counts: SendCounts) -> bool {
@@ -281,11 +305,25 @@ impl<'s, 'a> Batch<'s, 'a> {
     }
 
     fn call(&self, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
-        let (headers, count) = (headers.as_mut_ptr(), headers.len() as _);
+        let (headers, count) = (headers.as_mut_ptr(), headers.len());
         self.socket.with_sender(|sender| {
-            // SAFETY: the headers come from `header`, so they point into this batch and the bytes
-            // that it borrows, all of which the kernel only reads.
-            sys::check(unsafe { libc::sendmmsg(sender.as_raw_fd(), headers, count, 0) })
+            let send = || {
+                // SAFETY: the headers come from `header`, so they point into this batch and the bytes
+                // that it borrows, all of which the kernel only reads.
+                sys::check(unsafe { libc::sendmmsg(sender.as_raw_fd(), headers, count as _, 0) })
+            };
+            let Some(routes) = &self.socket.narrow_routes else { return send() };
+            let mut tries = 0;
+            loop {
+                let result = send();
+                tries += 1;
+                if !matches!(result, Ok(sent) if sent == count) {
+                    routes.read_messages(sender);
+                }
+                if tries == icmp::TRIES || !result.as_ref().is_err_and(icmp::may_have_caused) {
+                    return result;
+                }
+            }
         })
     }
 }

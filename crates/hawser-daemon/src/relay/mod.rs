@@ -50,6 +50,7 @@ impl Relay {
             destinations,
             ecn: true,
             many_peers: true,
+            verifies_icmp: true,
             ..Options::default()
         };
         let sockets = Socket::bind_group(address, &options, threads, STEERING_KEY)

@@ -1,0 +1,193 @@
+//! ICMP about a path's MTU. A forged message is ignored, and an honest router with a narrow link costs nothing.
+
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use std::{fs, thread};
+
+use hawser_io::{Inbox, Options, Poller, Socket, SteeringKey, now};
+use hawser_testkit::{TIMEOUT, eventually, known_bug};
+
+use crate::namespace::{rerun_in_namespaces, run, wire, within};
+
+/// The payload of a datagram that fills the default MTU over IPv6.
+const LONG: usize = 1_352;
+const CENTRE: [&str; 2] = ["10.1.0.1", "fd01::1"];
+const RELAY: [&str; 2] = ["10.2.0.2", "fd02::2"];
+
+/// A centre reaches a relay through a router. Its two links have these MTUs.
+fn network(first: usize, second: usize) {
+    let script = format!(
+        "link near 1 centre router; link far 2 router relay
+        ip -n centre address add fd01::1/64 dev near nodad; ip -n router address add fd01::2/64 dev near nodad
+        ip -n router address add fd02::1/64 dev far nodad; ip -n relay address add fd02::2/64 dev far nodad
+        ip -n centre link set near mtu {first}; ip -n router link set far mtu {second}
+        ip netns exec router sh -c 'cd /proc/sys/net; echo 1 >ipv4/ip_forward; echo 1 >ipv6/conf/all/forwarding'
+        for via in 10.1.0.2 fd01::2; do ip -n centre route add default via $via; done"
+    );
+    wire(&["centre", "router", "relay"], &script);
+}
+
+struct Route {
+    /// The sockets of four threads. The kernel gives an ICMP message to any of them.
+    sockets: Vec<Socket>,
+    relay: UdpSocket,
+    inbox: Inbox,
+    sent: u32,
+}
+
+impl Route {
+    /// Returns once the neighbours know each other.
+    fn open(relay: &str) -> Self {
+        let options = Options { verifies_icmp: true, many_peers: true, ..Options::default() };
+        let (any, key) = ("[::]:0".parse().unwrap(), SteeringKey { offset: 0, divisor: 1 });
+        let sockets = within("centre", || Socket::bind_group(any, &options, 4, key).unwrap());
+        let relay = within("relay", || UdpSocket::bind((relay, 0)).unwrap());
+        let mut route = Self { sockets, relay, inbox: Inbox::new().unwrap(), sent: 0 };
+        eventually("a short datagram passes", || route.passes(1, 100, Duration::from_millis(100)));
+        route
+    }
+
+    /// Sends a run of new datagrams. Returns whether all arrive, each within `wait`.
+    fn passes(&mut self, count: u32, len: usize, wait: Duration) -> bool {
+        self.sockets.iter_mut().for_each(|socket| socket.recv(&mut self.inbox).unwrap());
+        let numbers = self.sent..self.sent + count;
+        let mut run = Vec::from_iter(numbers.map(|number| number.to_be_bytes().repeat(len / 4)));
+        self.sent += count;
+        let to = self.relay.local_addr().unwrap();
+        assert_eq!(self.sockets[0].send(run.iter().map(|bytes| (to, &bytes[..]))), 0);
+        self.relay.set_read_timeout(Some(wait)).unwrap();
+        let mut buffer = [0; LONG];
+        while !run.is_empty() {
+            let Ok(len) = self.relay.recv(&mut buffer) else { return false };
+            run.retain(|bytes| *bytes != buffer[..len]);
+        }
+        true
+    }
+
+    /// Frames of video, and single messages.
+    fn loses_nothing(&mut self) {
+        [16, 1, 16, 1].into_iter().for_each(|count| assert!(self.passes(count, LONG, TIMEOUT)));
+    }
+}
+
+/// One of the centre's counters, from the tables for IPv4 and IPv6.
+fn counters(v4: &str, v6: &str) -> [u64; 2] {
+    let read = |name| {
+        within("centre", || fs::read_to_string(format!("/proc/thread-self/net/{name}")).unwrap())
+    };
+    let (snmp, snmp6) = (read("snmp"), read("snmp6"));
+    let lines = Vec::from_iter(snmp.lines().map(str::split_whitespace));
+    let mut values = lines.chunks(2).flat_map(|pair| pair[0].clone().zip(pair[1].clone()));
+    let mut values6 = snmp6.lines().filter_map(|line| line.split_once(char::is_whitespace));
+    [values.find(|it| it.0 == v4), values6.find(|it| it.0 == v6)]
+        .map(|it| it.unwrap().1.trim().parse().unwrap())
+}
+
+/// The router says that 1,280 bytes is the most. It quotes a datagram from `from` to `to` with this number.
+fn forge_too_big(from: SocketAddr, to: SocketAddr, number: u32) {
+    const FORGE: &str = r#"
+import socket, struct, sys
+source, source_port, target, target_port, number = sys.argv[1:]
+udp = struct.pack("!HHHH", int(source_port), int(target_port), 1360, 0) + struct.pack("!I", int(number)) * 120
+if ":" in source:
+    addresses = b"".join(socket.inet_pton(socket.AF_INET6, it) for it in (source, target))
+    icmp = struct.pack("!BBHI", 2, 0, 0, 1280) + struct.pack("!IHBB", 6 << 28, 1360, 17, 64) + addresses + udp
+    socket.socket(socket.AF_INET6, socket.SOCK_RAW, 58).sendto(icmp, (source, 0))
+else:
+    addresses = socket.inet_aton(source) + socket.inet_aton(target)
+    rest = struct.pack("!HH", 0, 1280) + struct.pack("!BBHHHBBH", 0x45, 0, 1380, 0, 0x4000, 64, 17, 0) + addresses + udp
+    checksum = -(0x0304 + int.from_bytes(rest, "big")) % 0xffff
+    socket.socket(socket.AF_INET, socket.SOCK_RAW, 1).sendto(struct.pack("!BBH", 3, 4, checksum) + rest, (source, 0))
+"#;
+    let ends = [from, to].map(|it| format!("{} {}", it.ip(), it.port())).join(" ");
+    run(&format!("ip netns exec router python3 -c '{FORGE}' {ends} {number}"));
+}
+
+#[test]
+fn a_forged_message_makes_nothing_fragment() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_500, 1_500);
+    for (centre, relay) in CENTRE.into_iter().zip(RELAY) {
+        let mut route = Route::open(relay);
+        route.loses_nothing();
+        let (centre, to) = (centre.parse::<IpAddr>().unwrap(), route.relay.local_addr().unwrap());
+        // Another program's socket obeys it, and so tells the kernel.
+        let other = within("centre", || UdpSocket::bind((centre, 0)).unwrap());
+        for own in [other.local_addr().unwrap(), route.sockets[0].local_addr()] {
+            forge_too_big((centre, own.port()).into(), to, u32::MAX);
+        }
+        eventually("the kernel believes it", || {
+            run(&format!("ip -n centre route get {relay}")).contains("1280")
+        });
+        route.loses_nothing();
+    }
+    assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0]);
+}
+
+/// Fragments are sent without GSO, by a thread that serves the other paths too.
+#[test]
+fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_500, 1_500);
+    let mut route = Route::open(RELAY[1]);
+    let centre = (CENTRE[1].parse::<IpAddr>().unwrap(), route.sockets[0].local_addr().port());
+    let (to, stop) = (route.relay.local_addr().unwrap(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        // The same datagram goes again and again, so its quote is recent however long the forgery takes.
+        let (socket, bytes) = (&route.sockets[0], u32::MAX.to_be_bytes().repeat(LONG / 4));
+        let (stop, send) = (&stop, move || socket.send([(to, &bytes[..])]));
+        send();
+        scope.spawn(move || eventually("it is forged", || send() == 0 && stop.load(Relaxed)));
+        forge_too_big(centre.into(), to, u32::MAX);
+        eventually("it has arrived", || run("ip -n centre route get fd02::2").contains("1280"));
+        stop.store(true, Relaxed);
+    });
+    route.passes(16, LONG, Duration::from_millis(1));
+    known_bug("X2", "fragments", || {
+        assert_eq!(counters("FragCreates", "Ip6FragCreates"), [0, 0], "fragments")
+    });
+}
+
+#[test]
+fn nothing_is_lost_behind_a_narrow_ipv4_router() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_500, 1_280);
+    Route::open(RELAY[0]).loses_nothing();
+}
+
+/// Such a router cannot fragment. The stream's repairs replace what it drops.
+#[test]
+fn a_narrow_ipv6_router_drops_only_what_is_sent_before_it_answers() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_500, 1_280);
+    let mut route = Route::open(RELAY[1]);
+    let mut poller = Poller::new().unwrap();
+    route.sockets.iter().for_each(|socket| poller.add(socket, 0).unwrap());
+    assert!(!route.passes(1, LONG, Duration::from_millis(1)));
+    assert!(!poller.wait(Some(now() + TIMEOUT.as_nanos() as u64)).unwrap().is_empty());
+    route.loses_nothing();
+    assert!(poller.wait(Some(now())).unwrap().is_empty(), "the threads can sleep again");
+}
+
+#[test]
+fn nothing_is_lost_on_a_narrow_link_of_the_host_itself() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_280, 1_500);
+    RELAY.into_iter().for_each(|relay| Route::open(relay).loses_nothing());
+}
+
+#[test]
+fn an_error_about_one_peer_costs_another_nothing() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_500, 1_500);
+    let options = Options { verifies_icmp: true, ..Options::default() };
+    let socket = within("centre", || Socket::bind("[::]:0".parse().unwrap(), &options).unwrap());
+    let mut route = Route { sockets: vec![socket], ..Route::open(RELAY[1]) };
+    let (unroutable, to) = ("[fd03::1]:9".parse().unwrap(), route.relay.local_addr().unwrap());
+    assert_eq!(route.sockets[0].send([(unroutable, &b"lost"[..])]), 0);
+    eventually("the router answers", || counters("InMsgs", "Icmp6InDestUnreachs")[1] > 0);
+    assert_eq!(route.sockets[0].send([(to, &b"kept"[..])]), 0);
+    route.loses_nothing();
+}

@@ -1,0 +1,186 @@
+//! Believes an ICMPv6 "packet too big" only if it quotes a datagram that was just sent (RFC 8899, section 4.6.1).
+//!
+//! The kernel believes any, and then fragments all that goes to that address for ten minutes. So a socket that
+//! [verifies](crate::Options::verifies_icmp) them ignores the kernel's path MTU, except towards the destinations that
+//! are listed here. IPv4 needs none of this: without the DF bit, its routers fragment by themselves.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, OnceLock};
+use std::{io, mem, ptr};
+
+use crate::clock::now;
+use crate::socket::lock;
+use crate::sys::{RawAddress, set_option};
+
+/// The longest UDP payload that passes every IPv6 link.
+const ALWAYS_PASSES: usize = 1_280 - 48;
+/// So much of a datagram is compared. It reaches past the headers, into encrypted bytes.
+const QUOTED: usize = 64;
+/// The most datagrams that are remembered. A busy socket forgets some before their answer comes, but causes many answers.
+const REMEMBERED: usize = 1 << 14;
+/// The low bits of an entry hold the second in which it was made, and the others its fingerprint.
+const SECOND_BITS: u64 = (1 << 24) - 1;
+/// A quote is believed for this many seconds.
+const FRESH_FOR: u64 = 2;
+/// A destination is listed for this many seconds, as in the kernel.
+const NARROW_FOR: u64 = 600;
+/// The most messages that one call reads.
+const BATCH: usize = 256;
+/// How often a call is made while it fails with an error that is about an earlier datagram.
+pub(crate) const TRIES: usize = 4;
+
+/// The sockets of one port share it, since the kernel gives a message to any of them.
+#[derive(Debug, Default)]
+pub(crate) struct NarrowRoutes {
+    key: RandomState,
+    sent: OnceLock<Box<[AtomicU64]>>,
+    /// The second until which each destination is listed.
+    narrow: Mutex<HashMap<Ipv6Addr, u64>>,
+    has_any: AtomicBool,
+}
+
+impl NarrowRoutes {
+    /// Makes a socket ignore the kernel's path MTU, and queue its ICMPv6 messages.
+    pub fn watch(socket: &socket2::Socket) -> io::Result<()> {
+        set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVERR, 1)?;
+        Self::set_fragmenting(socket, false)
+    }
+
+    /// Makes a socket fragment to the kernel's path MTU, or ends that.
+    pub fn set_fragmenting(socket: &socket2::Socket, fragmenting: bool) -> io::Result<()> {
+        let mode = if fragmenting { libc::IPV6_PMTUDISC_WANT } else { libc::IPV6_PMTUDISC_PROBE };
+        set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, mode)
+    }
+
+    #[inline]
+    pub fn note_sent(&self, to: SocketAddr, bytes: &[u8]) {
+        if let Some(to) = at_risk(to, bytes.len()) {
+            let (entry, fingerprint) = self.entry(to, &bytes[..QUOTED]);
+            entry.store(fingerprint | second() & SECOND_BITS, Relaxed);
+        }
+    }
+
+    /// Whether a datagram of this length may need fragments.
+    #[inline]
+    pub fn is_narrow(&self, to: SocketAddr, len: usize) -> bool {
+        let is_listed = |to| lock(&self.narrow).get(&to).is_some_and(|&until| second() < until);
+        self.has_any.load(Relaxed) && at_risk(to, len).is_some_and(is_listed)
+    }
+
+    /// Takes in the messages that wait at a socket. Until then, the socket is reported as ready.
+    pub fn read_messages(&self, socket: &socket2::Socket) {
+        let mut quote = [0; QUOTED];
+        for _ in 0..BATCH {
+            let Some((error, to)) = next_error(socket, &mut quote) else { return };
+            if let Some(to) = at_risk(to, usize::MAX).filter(|_| error == libc::EMSGSIZE) {
+                self.handle_too_big(to, &quote, second());
+            }
+        }
+    }
+
+    fn handle_too_big(&self, to: Ipv6Addr, quote: &[u8], second: u64) {
+        let (entry, fingerprint) = self.entry(to, quote);
+        let entry = entry.load(Relaxed);
+        if entry & !SECOND_BITS == fingerprint
+            && second.wrapping_sub(entry) & SECOND_BITS <= FRESH_FOR
+        {
+            let mut narrow = lock(&self.narrow);
+            if narrow.len() == narrow.capacity() {
+                narrow.retain(|_, until| second < *until);
+            }
+            narrow.insert(to, second + NARROW_FOR);
+            self.has_any.store(true, Relaxed);
+        }
+    }
+
+    fn entry(&self, to: Ipv6Addr, quote: &[u8]) -> (&AtomicU64, u64) {
+        let sent = self.sent.get_or_init(|| (0..REMEMBERED).map(|_| AtomicU64::new(0)).collect());
+        let hash = self.key.hash_one((to, quote));
+        (&sent[hash as usize % REMEMBERED], hash & !SECOND_BITS)
+    }
+}
+
+/// Whether an ICMPv6 message can cause this error. The next call on its socket then fails with it, whatever that does.
+pub(crate) fn may_have_caused(error: &io::Error) -> bool {
+    use libc::{EACCES, ECONNREFUSED, EHOSTUNREACH, EMSGSIZE, ENETUNREACH, EPROTO};
+    matches!(
+        error.raw_os_error(),
+        Some(EACCES | ECONNREFUSED | EHOSTUNREACH | EMSGSIZE | ENETUNREACH | EPROTO)
+    )
+}
+
+/// The destination of a datagram that some IPv6 link may be too narrow for.
+#[inline]
+fn at_risk(to: SocketAddr, len: usize) -> Option<Ipv6Addr> {
+    match to.ip().to_canonical() {
+        IpAddr::V6(to) if len > ALWAYS_PASSES => Some(to),
+        _ => None,
+    }
+}
+
+fn second() -> u64 {
+    now() / 1_000_000_000
+}
+
+/// The next error's number and its datagram's destination. What it quotes of the payload replaces `quote`.
+fn next_error(socket: &socket2::Socket, quote: &mut [u8]) -> Option<(i32, SocketAddr)> {
+    quote.fill(0);
+    let (mut address, mut control) = (RawAddress::ZERO, [0u64; 32]);
+    let mut buffer = libc::iovec { iov_base: quote.as_mut_ptr().cast(), iov_len: quote.len() };
+    // SAFETY: it is all integers and raw pointers.
+    let mut header: libc::msghdr = unsafe { mem::zeroed() };
+    (header.msg_iov, header.msg_iovlen) = (&mut buffer, 1);
+    (header.msg_name, header.msg_namelen) = (ptr::from_mut(&mut address).cast(), RawAddress::LEN);
+    (header.msg_control, header.msg_controllen) =
+        (control.as_mut_ptr().cast(), size_of_val(&control) as _);
+    // SAFETY: the header points to buffers of the lengths that it states.
+    if unsafe { libc::recvmsg(socket.as_raw_fd(), &mut header, libc::MSG_ERRQUEUE) } < 0 {
+        return None;
+    }
+    let mut error = 0;
+    // SAFETY: the macros stay within the control buffer, which has room for every message that the socket asks for.
+    // The one that is read starts with a `sock_extended_err`.
+    unsafe {
+        let mut next = libc::CMSG_FIRSTHDR(&header);
+        while !next.is_null() {
+            if ((*next).cmsg_level, (*next).cmsg_type) == (libc::IPPROTO_IPV6, libc::IPV6_RECVERR) {
+                error = libc::CMSG_DATA(next)
+                    .cast::<libc::sock_extended_err>()
+                    .read_unaligned()
+                    .ee_errno as i32;
+            }
+            next = libc::CMSG_NXTHDR(&header, next);
+        }
+    }
+    Some((error, address.parse()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_recent_datagram_to_that_destination_is_believed() {
+        let (to, other): (Ipv6Addr, Ipv6Addr) =
+            ("fd00::1".parse().unwrap(), "fd00::2".parse().unwrap());
+        let (routes, before, bytes) = (NarrowRoutes::default(), second(), [7; 1_300]);
+        routes.note_sent((to, 9).into(), &bytes);
+        let sent = (before..=second()).rfind(|it| {
+            routes.entry(to, &bytes[..QUOTED]).0.load(Relaxed) & SECOND_BITS == it & SECOND_BITS
+        });
+        let sent = sent.unwrap();
+        routes.handle_too_big(to, &[8; QUOTED], sent);
+        routes.handle_too_big(other, &bytes[..QUOTED], sent);
+        routes.handle_too_big(to, &bytes[..QUOTED], sent + FRESH_FOR + 1);
+        assert!(lock(&routes.narrow).is_empty());
+        routes.handle_too_big(to, &bytes[..QUOTED], sent + FRESH_FOR);
+        assert!(
+            routes.is_narrow((to, 9).into(), 1_300) && !routes.is_narrow((to, 9).into(), 1_200)
+        );
+    }
+}

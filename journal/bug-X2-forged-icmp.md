@@ -1,0 +1,26 @@
+# X2. One forged ICMP message makes a centre fragment a path for ten minutes
+
+Status: fixed in part
+
+**How it showed.** One "fragmentation needed" that named only two addresses made a centre send about 300,000 fragments in 5 s, without GSO.
+
+**The cause.** The sockets of paths and relays obeyed the kernel's path MTU, which any ICMP message can lower.
+
+**The fix** is the socket option `verifies_icmp`. Such a socket ignores the kernel's path MTU.
+
+- *IPv4* datagrams leave without the DF bit. An honest router then fragments them by itself, and no ICMP is needed.
+- *IPv6* routers cannot do that. The socket reads each "packet too big", and believes it only if it quotes the first 64 bytes of a datagram of the last 2 to 3 s (`hawser-io/src/icmp.rs`).
+  Long datagrams to that destination are then fragmented, as before. Reading ICMP makes the kernel fail the socket's next call, so such a call is made again.
+
+*A6.* A first patch ignored ICMP and kept the DF bit. Behind an honest narrow router it lost 3% of a video and 1 of 10 rare messages, until the search for the MTU had ended.
+
+**The tests** are in `program/icmp.rs`, with a real router in a namespace. Each covers runs of datagrams and single ones. The forgery's test fails with the old IPv4 option, and so does that of the narrow IPv4 router.
+The test of the IPv6 router fails if no message is believed, and that of another peer's error if no call is repeated.
+
+**The first cases.** `x2_forged_icmp.py`: no fragment and no loss after the forgery. `narrow_router.py`: nothing lost of commands, video or rare messages, in IPv4 and in IPv6.
+
+**The cost.** The kernel gives each IPv4 send an id, from a table that the cores share. Each IPv6 datagram over 1,280 bytes is hashed, into a table of 128 KiB for each port. An empty read of an IPv6 socket takes a second system call.
+I did not measure these. A narrow IPv4 router now does the fragmenting that the host did. One that refuses is a black hole, which the search for the MTU finds.
+
+**What is left.** Somebody *on* an IPv6 path can quote a true datagram, and is then an honest narrow router in every way. Ignoring it loses messages behind the honest one, as A6 shows.
+The cure is to give the quoted MTU to the connections, so that X1's rule weighs it. I did not build that.
