@@ -8,7 +8,7 @@ Status: fixed
 
 **The fix.** A new stream is told the present controller first. The library turns unread messages into losses only when the controller has really changed, or a new stream would cost the others theirs.
 
-**The test** is `a_stream_that_starts_later_is_told_the_controller_and_the_others_lose_nothing`. It fails without the fix.
+**The test** is `a_stream_that_starts_later_is_told_the_controller_and_the_others_lose_nothing`. It fails without either rule.
 
 **The first case** (`cases.py H16`) passes.
 

@@ -16,6 +16,7 @@ A console counts as heard only if it repeats a challenge, since a relay can repl
 
 **The tests.** `consoles/disks.rs`, the swarm with old and empty disks, and `only_a_file_that_is_provably_current_...`, which fails with the old program. The model has four kinds of disk.
 It finds three planted bugs: any disk is believed, a replay is believed, and all terms are taken as ordered.
+The fuzz target `consoles` now boots its crane too. That showed a fault of the target: its relays marked every reply as the first console's, so no standby had ever been answered. They are now, and its corpus passes.
 
 **The first cases** (`cases.py H2`, and A2a, A2b and A3 of `handover.py`) pass.
 

@@ -8,7 +8,7 @@ Status: fixed
 
 **The fix.** After a start, silence counts from when the crane's first keep-alive was due. A listed console calls a missing crane at least every 250 ms, as a standby does. Neither rule needs the other end's `keep_alive`.
 
-**The test** is `an_idle_cranes_own_restart_or_outage_is_no_reason_for_a_takeover`. It fails without the fix.
+**The test** is `an_idle_cranes_own_restart_or_outage_is_no_reason_for_a_takeover`. It fails without either rule.
 
 **The first cases** (`cases.py H5`) pass.
 

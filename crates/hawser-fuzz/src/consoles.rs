@@ -74,7 +74,9 @@ impl World {
             config
         }));
         let hops = configs.iter().zip(0..).map(|(console, number)| {
-            [&crane, console].map(|config| TestHops::new(config, [number; 32]))
+            let mut hops = [&crane, console].map(|config| TestHops::new(config, [number; 32]));
+            hops[0].serve(console.peers[0].console);
+            hops
         });
         let hops = hops.collect();
         configs.push(crane);
@@ -234,7 +236,6 @@ impl End {
             ^ (config.role as u64) << 60;
         let entropy = std::array::from_fn(|index| seed.to_le_bytes()[index % 8]);
         let (mut end, deadline) = (TestEnd::new(config, entropy, now), TimeDelta::from_millis(60));
-        end.restore_control_record(ControlRecord { is_current: true, ..ControlRecord::default() });
         let (priority, redundancy, delivery) = Default::default();
         end.add_receiver(now, RecvConfig { name: receives, deadline, delivery }).unwrap();
         let sends = end.add_sender(now, SendConfig { name: sends, deadline, priority, redundancy });

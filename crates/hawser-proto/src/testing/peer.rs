@@ -85,6 +85,11 @@ impl TestHops {
         Self { config: config.clone(), hops, trunks, recoding: None }
     }
 
+    /// At a responder with several consoles: its records are for this one.
+    pub fn serve(&mut self, console: crate::Console) {
+        self.hops.iter_mut().for_each(|hop| hop.set_controller(console));
+    }
+
     /// Asks the relays to buffer packets for `horizon`, and to recode the streams with the
     /// lowest numbers at this ratio.
     pub fn ask_for_recoding(&mut self, horizon: TimeDelta, ratio: u8) {

@@ -52,7 +52,7 @@ fn a_crane_with_an_old_or_empty_disk_is_not_taken_back() {
 }
 
 #[test]
-#[ignore = "it has 80 million states, and takes minutes"]
+#[ignore = "it takes minutes"]
 fn no_order_of_more_events_breaks_a_property() {
     for counts in [[2, 1, 0, 0, 5], [2, 1, 1, 1, 4], [1, 2, 0, 1, 5]] {
         assert_eq!(check(model(NewBoot, counts)), None);
