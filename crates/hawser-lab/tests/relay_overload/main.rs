@@ -2,6 +2,8 @@
 //!
 //! Each connection has only this one path, so what the relay does not carry is missed.
 
+mod replays;
+
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -23,6 +25,8 @@ const CALM: TimeDelta = TimeDelta::from_millis(10);
 /// A connection that has commands sends one for so many messages of video.
 const VIDEO_PER_COMMAND: u64 = 10;
 const SECOND: TimeDelta = TimeDelta::from_secs(1);
+/// The number of an address that no real end has.
+const STRANGER: usize = 60_000;
 
 struct World {
     now: Time,
@@ -34,6 +38,12 @@ struct World {
     free_at: Time,
     /// Datagrams with no token that come in each step.
     junk: usize,
+    /// The most datagrams that the thread reads in one turn.
+    batch: usize,
+    /// The first datagram of each end, which is an Initial.
+    initials: Vec<Vec<u8>>,
+    /// What the relay has sent to [`STRANGER`].
+    to_stranger: Vec<Vec<u8>>,
     connections: Vec<Pair>,
     /// One for each call of [`World::run`]. A message counts in the one in which it was sent.
     counts: Vec<Counts>,
@@ -95,6 +105,9 @@ impl World {
             overflowed: 0,
             free_at: now,
             junk: 0,
+            batch: BATCH,
+            initials: Vec::new(),
+            to_stranger: Vec::new(),
             connections: (0..connections).map(pair).collect(),
             counts: Vec::new(),
         };
@@ -106,6 +119,11 @@ impl World {
     fn run(&mut self, duration: TimeDelta, interval: TimeDelta) {
         let messages = vec![Default::default(); self.connections.len()];
         self.counts.push(Counts { messages, ..Counts::default() });
+        self.run_on(duration, interval);
+    }
+
+    /// The same, but it adds to the counts of the last run.
+    fn run_on(&mut self, duration: TimeDelta, interval: TimeDelta) {
         let end = self.now + duration;
         while self.now < end {
             self.now += STEP;
@@ -166,6 +184,9 @@ impl World {
 
     fn arrive(&mut self, from: SocketAddr, datagram: &[u8]) {
         self.present_counts().bytes_in += datagram.len();
+        if usize::from(from.port()) == self.initials.len() {
+            self.initials.push(datagram.to_vec());
+        }
         if self.socket.len() < SOCKET_DATAGRAMS {
             self.socket.push_back((self.now, from, datagram.to_vec()));
         } else {
@@ -176,7 +197,7 @@ impl World {
     /// One turn, with one batch.
     fn run_relay(&mut self) {
         let (now, mut outbox) = (self.free_at, Outbox::default());
-        let batch = Vec::from_iter(self.socket.drain(..self.socket.len().min(BATCH)));
+        let batch = Vec::from_iter(self.socket.drain(..self.socket.len().min(self.batch)));
         let backlog = Backlog {
             longest_wait: now - batch[0].0,
             waited: now - batch[batch.len() - 1].0,
@@ -197,6 +218,10 @@ impl World {
             (now + busy, self.present_counts().busy + busy);
         self.relay.note_busy_time(self.free_at, busy);
         for (transmit, datagram) in outbox.iter() {
+            if transmit.to == address(STRANGER) {
+                self.to_stranger.push(datagram.to_vec());
+                continue;
+            }
             let (index, side) =
                 (usize::from(transmit.to.port() / 2), usize::from(transmit.to.port() % 2));
             _ = self.connections[index].ends[side].handle_datagram(
