@@ -147,7 +147,7 @@ fn hop_report() -> HopReport {
     let request = RecodingRequest { stream: STREAM.tag(), ratio: 3, horizon: ms(30), sparse: 0 };
     HopReport {
         horizon: ms(33),
-        controller: CONSOLE,
+        controller: Some(CONSOLE),
         recoding: [Some(request), None, None, None],
         ..report
     }

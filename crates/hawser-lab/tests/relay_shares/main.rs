@@ -1,6 +1,7 @@
 //! What one token, or one recorded Initial, can take of a relay. The ends here are bare hops, in virtual time.
 
 mod replays;
+mod standby;
 
 use std::net::{Ipv4Addr, SocketAddr};
 

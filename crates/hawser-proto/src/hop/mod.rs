@@ -89,7 +89,7 @@ impl HopReport {
             horizon: LINK_DOWN_AFTER,
             loss: 0.0,
             tick: TICK,
-            controller: Console::FIRST,
+            controller: Some(Console::FIRST),
             recoding: Default::default(),
             urgent: Default::default(),
         }

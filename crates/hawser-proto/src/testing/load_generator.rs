@@ -90,7 +90,7 @@ impl LoadGenerator {
             };
             let report = HopReport {
                 urgent: Default::default(),
-                controller: Default::default(),
+                controller: Some(Default::default()),
                 generation: 0,
                 hears_peer: true,
                 migrating: false,

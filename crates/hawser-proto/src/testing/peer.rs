@@ -19,7 +19,9 @@ use crate::wire::packet::{DataPacket, SessionId, SessionTag, StreamNumber};
 use crate::wire::report::{PathReport, Report};
 use crate::wire::trunk::RecordHead;
 use crate::wire::{DatagramType, FIRST_NUMBER, Header, Kind};
-use crate::{ConnectionConfig, Outbox, PoolSecret, Received, Seq, TICK, Time, TimeDelta, Token};
+use crate::{
+    ConnectionConfig, Console, Outbox, PoolSecret, Received, Seq, TICK, Time, TimeDelta, Token,
+};
 
 /// The numbers of the records' kinds, for [`HopPayload::kind`].
 #[allow(missing_docs, reason = "`docs/protocol.md` describes them")]
@@ -74,6 +76,7 @@ pub struct TestHops {
     trunks: Trunks,
     /// The horizon and the recoding ratio for the hop reports.
     recoding: Option<(TimeDelta, u8)>,
+    controller: Option<Console>,
 }
 
 impl TestHops {
@@ -82,7 +85,13 @@ impl TestHops {
         let (mut trunks, sockets) = (Trunks::default(), Vec::from_iter(0..config.paths.len()));
         let (pairs, entropy) = (Pair::all(config), &mut Entropy::new(entropy));
         let hops = FirstHop::all(Time::default(), (config, &sockets), &pairs, entropy, &mut trunks);
-        Self { config: config.clone(), hops, trunks, recoding: None }
+        Self {
+            config: config.clone(),
+            hops,
+            trunks,
+            recoding: None,
+            controller: Some(Console::FIRST),
+        }
     }
 
     /// At a responder with several consoles: its records are for this one.
@@ -94,6 +103,11 @@ impl TestHops {
     /// lowest numbers at this ratio.
     pub fn ask_for_recoding(&mut self, horizon: TimeDelta, ratio: u8) {
         self.recoding = Some((horizon, ratio));
+    }
+
+    /// At a responder: tells the relays who is in control.
+    pub fn name_controller(&mut self, controller: Option<Console>) {
+        self.controller = controller;
     }
 
     /// Returns the records of an authentic datagram, but for those that the hop layer consumes.
@@ -128,6 +142,7 @@ impl TestHops {
                 };
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
             }
+            report.controller = self.controller;
             hop.poll(now, true, report, &mut self.trunks);
         }
         self.flush(outbox);

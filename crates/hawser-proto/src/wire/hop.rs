@@ -166,8 +166,8 @@ pub struct HopReport {
     pub loss: f64,
     /// The time between this end's ticks, which is longer while it is idle.
     pub tick: TimeDelta,
-    /// From a responder: the console that is in control, or was last. The others may send it only a little.
-    pub controller: Console,
+    /// From a responder: the console that is in control, if any is. The others may send it only a little.
+    pub controller: Option<Console>,
     /// The streams of this end that the relay should recode. Unused entries come last.
     pub recoding: [Option<RecodingRequest>; MAX_RECODED_STREAMS],
     /// The streams of this end that have high priority. An overloaded relay refuses them last.
@@ -228,7 +228,7 @@ impl HopReport {
 
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.generation.to_be_bytes());
-        out.push(flags([self.hears_peer, self.migrating]));
+        out.push(flags([self.hears_peer, self.migrating, self.controller.is_none()]));
         out.extend(self.rate.0.to_be_bytes());
         out.extend(self.mtu.to_be_bytes());
         out.extend(duration_bytes(self.horizon));
@@ -241,8 +241,8 @@ impl HopReport {
                 out.extend((request.sparse > 0).then_some(request.sparse));
             });
         }
-        if self.controller != Console::FIRST {
-            write_field(CONTROLLER, out, |out| out.push(self.controller.number()));
+        if let Some(controller) = self.controller.filter(|&it| it != Console::FIRST) {
+            write_field(CONTROLLER, out, |out| out.push(controller.number()));
         }
         if !self.urgent.is_empty() {
             let streams = (0..=u8::MAX).filter(|&stream| self.urgent.contains(stream));
@@ -251,7 +251,7 @@ impl HopReport {
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
-        let (generation, [hears_peer, migrating]) = (reader.u32()?, reader.flags()?);
+        let (generation, [hears_peer, migrating, no_controller]) = (reader.u32()?, reader.flags()?);
         let mut report = Self {
             generation,
             hears_peer,
@@ -261,7 +261,7 @@ impl HopReport {
             horizon: reader.duration()?,
             loss: f64::from(reader.u16()?) / f64::from(u16::MAX),
             tick: TimeDelta::from_millis(reader.u16()?.into()),
-            controller: Console::FIRST,
+            controller: (!no_controller).then_some(Console::FIRST),
             recoding: Default::default(),
             urgent: StreamBytes::default(),
         };
@@ -274,7 +274,8 @@ impl HopReport {
                 let sparse = value.u8().unwrap_or_default();
                 *request = Some(RecodingRequest { stream, ratio, horizon, sparse });
             } else if kind == CONTROLLER {
-                report.controller = Console::new(value.u8()?).ok_or(DropReason::Malformed)?;
+                let console = Console::new(value.u8()?).ok_or(DropReason::Malformed)?;
+                report.controller = (!no_controller).then_some(console);
             } else if kind == URGENT_STREAMS {
                 report.urgent = value.rest().iter().take(MAX_STREAMS).copied().collect();
             }

@@ -2,6 +2,7 @@
 
 mod disks;
 mod port;
+mod share_of_the_hop;
 mod swarm;
 
 use hawser_proto::testing::{HopPayload, TestHops};

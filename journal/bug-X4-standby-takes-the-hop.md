@@ -1,0 +1,21 @@
+# X4. A console that is not in control uses half of the crane's hop
+
+Status: fixed
+
+**How it showed.** With only its token, a standby sent 5% of the rate and asked for recoding. That took 50.5% of the crane's hop. A console that had released the crane took 90% (A12),
+and so did the first console after the crane's restart.
+
+**Cause.** The relay's limit counted only forwarded records. And a hop report could not say that nobody is in control: it named the last controller, or console 0.
+
+**Fix.** A relay recodes nothing from a console that is not in control, and gives up the repairs that it had scheduled for one. A crane's hop report has a new flag, *no controller*, and goes out at the next tick after each change.
+A Control packet may go one MTU beyond the sixteenth, and an Initiation two, so that a console's old messages do not delay its new session.
+
+**Tests.** `consoles::share_of_the_hop::` in `hawser-sim/tests/adversity`, and `a_console_that_loses_control_loses_the_repairs_that_it_had_earned`.
+
+**The first cases** are two of those tests. They now use 5.1% and 6.3%, with the hop's own records.
+
+**Cost.** One new flag on the wire. An older relay ignores it, and then takes console 0 for the controller of a released crane. A take after a release needs 51 ms on a clean fibre, as before.
+
+**What failed.** With no room for Control packets, a controller that sends 2,000 messages a second needed 20 ms more to get a restarted crane back.
+
+Source files are under `crates/hawser-proto/src/`.
