@@ -3,6 +3,7 @@
 //! Each connection has only this one path, so what the relay does not carry is missed.
 
 mod replays;
+mod urgent;
 
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};

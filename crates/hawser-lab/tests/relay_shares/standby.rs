@@ -2,6 +2,16 @@
 
 use super::*;
 
+/// A connection's records share its slices, and wait in its queue while it is deferred.
+#[test]
+fn a_standbys_flood_does_not_hold_up_the_controllers_records() {
+    let mut world = World::new(1);
+    (0..5_000).for_each(|number| world.send(STANDBY, 0, kind::SOURCE, source(number, 1_200)));
+    world.send(CONSOLE, 0, kind::CONTROL, vec![1; 40]);
+    (0..2).for_each(|_| world.end_turn());
+    assert!(world.at_crane.iter().any(|it| it.kind == kind::CONTROL));
+}
+
 /// Sparse repairs wait for most of the horizon that their sender names.
 #[test]
 fn a_console_that_loses_control_loses_the_repairs_that_it_had_earned() {
