@@ -341,9 +341,7 @@ fn an_urgent_stream_is_not_barred_for_its_own_repeats() {
         f64::from(delivered) / f64::from(offered)
     };
     let shares = Vec::from_iter((0..usize::from(connections)).step_by(8).map(share));
-    hawser_testkit::known_bug("D9", "commands delivered", || {
-        assert!(shares.iter().all(|&share| share >= 0.999), "commands delivered: {shares:.3?}");
-    });
+    assert!(shares.iter().all(|&share| share >= 0.999), "commands delivered: {shares:.3?}");
 }
 
 #[test]

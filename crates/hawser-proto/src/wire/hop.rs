@@ -196,6 +196,11 @@ impl FromIterator<u8> for StreamBytes {
     }
 }
 
+/// What a relay that carries only urgent streams allows each end. It is 1,000 short records a second: a record counts
+/// as at least [`LEAST_URGENT_BYTES`], since its send costs more than its bytes.
+pub const URGENT_RATE: Rate = Rate(2_000_000);
+pub const LEAST_URGENT_BYTES: usize = 250;
+
 /// The most streams of one end that a relay recodes.
 pub const MAX_RECODED_STREAMS: usize = 4;
 
