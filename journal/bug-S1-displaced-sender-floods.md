@@ -1,14 +1,15 @@
 # S1. A displaced sender floods its successor's hop for 60 s
 
-Status: open
+Status: fixed
 
-**How it shows.** A pool has three relays, and the old sender runs on. One relay crashes, and the receiver restarts. The new sender then loses 22% for 60 s, on a path that has healed. The losses are reported.
+**How it showed.** A pool has three relays, and the old sender runs on. One relay crashes, and the receiver restarts. The new sender then lost 22% for 60 s, on a path that had healed. The losses were reported.
 
-**Cause.** The old sender is *taken* at two relays, so no Busy reaches it. It moves to the third. That keeps the attachment of the receiver's last life for 60 s while it carries data (`hop/attachment.rs`), and `hop/pool.rs` sends the whole stream there.
+**Cause.** The old sender is *taken* at two relays, so no Busy reaches it. It moves to the third. That keeps the attachment of the receiver's last life for 60 s while it carries data (`hop/attachment.rs`), and `hop/pool.rs` sent the whole stream there.
 
-**Lead.** Send no data to a relay without the peer while another of the pool says *taken*. In a trial nothing was lost in six variants. The rule belongs in section 4 of the protocol.
-The trial fixes of S1 to S4 have 50 lines together. With them, 3 of 52,500 swarm runs failed in place of 4, and none was new.
+**Fix.** While a relay of the pool says *taken*, an end sends no source or repair to one that does not hear its peer. The relay cannot decide this: to it, the case looks like a hop that is cut in one direction, which must go on working.
 
-**Tests,** expected to fail: `open/S1-*`.
+**Tests.** `found/S1-*` in `crates/hawser-sim/tests/`. They are the first cases, and both pass.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+**Cost.** A path carries no data if its hop is cut in one direction while a rival holds another relay of its pool. The old sender's control packets still take that hop.
+
+Source files are under `crates/hawser-proto/src/`.
