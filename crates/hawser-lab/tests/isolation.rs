@@ -168,7 +168,7 @@ fn no_attack_takes_more_than_its_share_of_a_centres_thread_or_holds_it_for_long(
 #[test]
 fn no_attack_takes_more_than_its_share_of_a_relays_thread_or_holds_it_for_long() {
     for attack in attacks_on(Target::Relay) {
-        let (cost, share) = (play(attack), attack.paths() as f64 * allowed(0.18, 0.04));
+        let (cost, share) = (play(attack), allowed(0.18, 0.04));
         assert!(cost.share <= share && cost.longest_call <= LONGEST_CALL, "{attack:?}: {cost:?}");
         let recodes = matches!(attack, Attack::ScatteredRepairs | Attack::ScatteredOnEightPaths);
         let is_effective = cost.over_budget > 0 && cost.longest_call > Work::from_micros(100);

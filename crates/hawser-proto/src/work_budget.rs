@@ -43,11 +43,6 @@ impl WorkBudget {
         self.nanos_per_unit = 1.0 / share;
     }
 
-    /// Changes the rate, and keeps the debt.
-    pub fn set_rate(&mut self, rate: Rate) {
-        *self = Self { full_at: self.full_at, ..Self::new(rate, self.depth) };
-    }
-
     /// Whether work may start.
     pub fn has_room(&self, now: Time) -> bool {
         self.full_at - self.depth <= now

@@ -2,6 +2,7 @@
 
 mod replays;
 mod standby;
+mod tokens;
 
 use std::net::{Ipv4Addr, SocketAddr};
 

@@ -53,8 +53,6 @@ pub struct Attachment {
     pub address: SocketAddr,
     /// Arrival time of the last record from the client.
     pub heard: Time,
-    /// Limits what the client sends to its token's rate.
-    pub inbound: Pacer,
     /// Limits what is sent to the client to its hop's rate.
     pub outbound: Pacer,
     pub report: HopReport,
@@ -83,7 +81,6 @@ impl Attachment {
             issued,
             address,
             heard: now,
-            inbound: Pacer::new(claims.rate),
             outbound: Pacer::new(claims.rate.min(report.rate)),
             report,
             claims,
@@ -113,7 +110,6 @@ impl Attachment {
             }
             _ => Attached::NewProcess,
         };
-        slot.iter().for_each(|old| new.inbound.inherit_backlog(&old.inbound));
         *slot = Some(new);
         Ok(attached)
     }

@@ -4,7 +4,7 @@ use super::Reader;
 use crate::{ConnectionId, Console, DropReason, Rate, Role};
 
 /// What a token allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct TokenClaims {
     /// The connection that the token is valid for.
     pub connection: ConnectionId,
