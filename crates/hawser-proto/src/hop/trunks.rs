@@ -20,6 +20,11 @@ pub struct TrunkIndex(usize);
 /// Connections share a trunk if they have the same group, path, role and relay, and the same socket.
 type Key = (Group, usize, Role, SocketAddr);
 
+/// The kernel gives a link-local sender's address a scope, which the configured address need not have.
+pub(super) fn unscoped(address: SocketAddr) -> SocketAddr {
+    SocketAddr::new(address.ip(), address.port())
+}
+
 #[derive(Default)]
 pub struct Trunks {
     trunks: Slab<(Trunk, Key)>,
@@ -33,11 +38,13 @@ impl Trunks {
     /// Gives a connection its trunk to a server. On a path with no relay, the trunk is its alone.
     pub fn join(&mut self, context: &ClientContext, address: SocketAddr) -> TrunkIndex {
         let (connection, socket) = (context.id, context.socket);
-        let key = (connection.group(), context.path, context.role, address);
+        let key = (connection.group(), context.path, context.role, unscoped(address));
         let (list, member) = (self.by_key.entry(key).or_default(), 1 << connection.member());
         let has_place = |index: &TrunkIndex| {
             let (trunk, _) = &self.trunks[index.0];
-            context.is_relayed && trunk.socket == socket && trunk.members & member == 0
+            context.is_relayed
+                && (trunk.socket, trunk.address) == (socket, address)
+                && trunk.members & member == 0
         };
         let index = list.iter().copied().find(has_place).unwrap_or_else(|| {
             *list.push_mut(TrunkIndex(self.trunks.insert((Trunk::new(socket, address), key))))
@@ -80,10 +87,13 @@ impl Trunks {
     /// The trunk that a datagram belongs to, by its header. A connection that has moved to another socket
     /// may be the opener of two.
     pub fn find(&self, header: Header, envelope: &Envelope) -> Option<TrunkIndex> {
-        let key = (header.connection.group(), header.path, header.towards, envelope.from);
+        let key = (header.connection.group(), header.path, header.towards, unscoped(envelope.from));
         let list = self.by_key.get(&key)?.iter().copied();
         let opened = list.filter(|&index| self.get(index).has_opener(header.connection));
-        opened.min_by_key(|&index| self.get(index).socket != envelope.socket)
+        opened.min_by_key(|&index| {
+            let trunk = self.get(index);
+            (trunk.socket != envelope.socket, trunk.address != envelope.from)
+        })
     }
 
     /// Authenticates a datagram of a trunk, and returns its records.
