@@ -23,7 +23,7 @@
 //! | keys, packet numbers and datagrams | [`link`], [`packing`] | the same |
 //! | a trunk | [`trunk`], in a thread's [`trunks`] | [`server`] |
 //! | a connection in it | [`client`] | [`attachment`] |
-//! | a connection's path | [`pool`], with its [`order`] | [`listener`], or a relay's entry |
+//! | a connection's path | [`pool`], with its [`order`] and its [`scout`] | [`listener`], or a relay's entry |
 
 mod attachment;
 mod bad_tokens;
@@ -34,6 +34,7 @@ mod listener;
 mod order;
 mod packing;
 mod pool;
+mod scout;
 mod server;
 mod trunk;
 mod trunks;

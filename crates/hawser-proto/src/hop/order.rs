@@ -80,7 +80,7 @@ mod tests {
         }
     }
 
-    /// During a reload the ends have different lists. A responder keeps two relays, and an initiator tries four.
+    /// During a reload the ends have different lists. An end that has its peer keeps two relays, and one that misses it tries four.
     #[test]
     fn ends_still_meet_when_only_one_of_them_knows_a_new_relay() {
         for (pool, group) in (0..20).flat_map(|pool| (0..GROUPS).map(move |group| (pool, group))) {

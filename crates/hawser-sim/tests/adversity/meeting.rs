@@ -1,5 +1,6 @@
 //! Two ends meet at a relay, whatever their lists call it, and wherever it is in their order.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use hawser_proto::{RelayAddress, Route};
@@ -60,5 +61,78 @@ fn a_standby_takes_over_although_its_answers_have_another_scope() {
         rig.change_relay(dead, Change::Kill);
         rig.run(2 * SECOND);
         rig.expect_no_miss(died + 250 * MS);
+    }
+}
+
+/// From its next start, what this end sends to these relays is lost.
+fn lose_routes(rig: &mut Rig, end: usize, is_lost: impl Fn(usize) -> bool) {
+    edit_list(rig, end, |pool| {
+        for (_, relay) in pool.iter_mut().enumerate().filter(|it| is_lost(it.0)) {
+            relay.address.set_ip([203, 0, 113, 1].into());
+        }
+    });
+}
+
+#[test]
+fn ends_meet_within_a_second_if_one_of_them_reaches_only_one_relay_of_four() {
+    for (end, left) in [CONSOLE, CRANE].into_iter().flat_map(|end| (0..4).map(move |it| (end, it)))
+    {
+        let mut rig = pool_of(4, 4).open();
+        let since = rig.now();
+        lose_routes(&mut rig, end, |relay| relay != left);
+        rig.start(end);
+        rig.run(3 * SECOND);
+        rig.expect_no_miss(since + SECOND);
+    }
+}
+
+/// Each end reaches five relays of its own and one that they share, which has each place in the order in turn.
+#[test]
+fn ends_meet_although_they_share_none_of_their_first_four_relays() {
+    const RELAYS: usize = 11;
+    for shared in 0..RELAYS {
+        let mut rig = pool_of(RELAYS, 5).build();
+        for end in [CONSOLE, CRANE] {
+            let is_others = |relay: usize| (relay + RELAYS - shared) % RELAYS % 2 == end;
+            lose_routes(&mut rig, end, |relay| relay != shared && is_others(relay));
+        }
+        let mut rig = rig.open();
+        let since = rig.now() + 15 * SECOND;
+        rig.run(17 * SECOND);
+        rig.expect_no_miss(since);
+    }
+}
+
+/// The first round of the search is long over when the other end starts.
+#[test]
+fn an_end_that_has_waited_for_long_is_found_at_any_relay() {
+    const RELAYS: usize = 8;
+    for (late, left) in (0..RELAYS).flat_map(|left| [(CONSOLE, left), (CRANE, left)]) {
+        let mut rig = pool_of(RELAYS, 6).open();
+        rig.change_end(late, Change::Kill);
+        rig.fall_silent();
+        rig.run(60 * SECOND);
+        lose_routes(&mut rig, late, |relay| relay != left);
+        rig.start(late);
+        rig.run(45 * SECOND);
+        let since = rig.now();
+        rig.quiet = false;
+        rig.run(SECOND);
+        rig.expect_no_miss(since);
+    }
+}
+
+#[test]
+fn an_end_whose_peer_is_away_calls_few_relays_of_a_large_pool_at_a_time() {
+    for away in [CONSOLE, CRANE] {
+        let mut rig = pool_of(32, 7).open();
+        rig.change_end(away, Change::Kill);
+        rig.fall_silent();
+        for _ in 0..200 {
+            let mut called = BTreeSet::from_iter(rig.overhear(SECOND).iter().map(|it| it.to));
+            called.retain(|&to| rig.relays.iter().any(|relay| relay.address == to));
+            // An idle end leaves a relay 50 ticks after its visit.
+            assert!(called.len() <= 12, "{called:?}");
+        }
     }
 }
