@@ -29,6 +29,9 @@ const GIVE_UP_AFTER: TimeDelta = TimeDelta::from_millis(500);
 const MEMORY: TimeDelta = TimeDelta::from_secs(2);
 /// How fast the target may grow: by this share in a second.
 const GROWTH: f64 = 0.25;
+/// Below this share of a packet, messages are short. What they cost says nothing of the paths, so it is left out
+/// of the memory and of the limit on growth. One keep-alive would otherwise hold the target down for 20 s.
+const SHORT_EFFICIENCY: f64 = 0.75;
 /// The application is told of a change by more than this share.
 const MIN_CHANGE: f64 = 0.05;
 /// The missed share is measured over at least this time.
@@ -39,6 +42,8 @@ pub struct Target {
     lowest: VecDeque<(Time, f64)>,
     /// In bits of messages a second, once there has been an estimate, and when it was set.
     rate: Option<(f64, Time)>,
+    /// The share of that rate which is left if the messages are short. It may rise at once.
+    short_share: f64,
     /// Until this time it counts as not surviving a cut.
     exposed_until: Time,
     missed_ppm: u32,
@@ -52,6 +57,7 @@ impl Target {
         Self {
             lowest: VecDeque::new(),
             rate: None,
+            short_share: 1.0,
             exposed_until: now,
             missed_ppm: 0,
             counted: (Tally::default(), now),
@@ -59,13 +65,14 @@ impl Target {
         }
     }
 
-    /// `message_rate` is the rate of messages that a ratio of one carries.
+    /// `stream_rate` is what a ratio of one takes on the wire, and `efficiency` the share of it that is messages.
     pub fn update(
         &mut self,
         now: Time,
         estimates: &[PathEstimate],
         paths: &[Path],
-        message_rate: f64,
+        stream_rate: f64,
+        efficiency: f64,
     ) {
         let working = |estimate: &PathEstimate| Working::new(now, estimate, &paths[estimate.index]);
         let mut paths: ArrayVec<_, MAX_PATHS> = estimates.iter().filter_map(working).collect();
@@ -78,7 +85,8 @@ impl Target {
         if paths.is_empty() {
             return;
         }
-        let estimate = ratio * message_rate;
+        self.short_share = (efficiency / SHORT_EFFICIENCY).min(1.0);
+        let estimate = ratio * (stream_rate * efficiency.max(SHORT_EFFICIENCY));
         while self.lowest.pop_back_if(|(_, rate)| *rate >= estimate).is_some() {}
         while self.lowest.pop_front_if(|(at, _)| now - *at > MEMORY).is_some() {}
         // One for each tick is enough, and bounds the list.
@@ -102,7 +110,7 @@ impl Target {
 
     /// The target, if the application should be told again.
     pub fn poll(&mut self, now: Time) -> Option<TargetRate> {
-        let ((rate, _), survives_a_cut) = (self.rate?, now >= self.exposed_until);
+        let (rate, survives_a_cut) = (self.rate?.0 * self.short_share, now >= self.exposed_until);
         let is_near = |told: &Rate| (rate - told.0 as f64).abs() <= told.0 as f64 * MIN_CHANGE;
         let rate = self.told.map(|told| told.rate).filter(is_near).unwrap_or(Rate(rate as u64));
         let target = TargetRate { rate, survives_a_cut, missed_ppm: self.missed_ppm };
