@@ -213,6 +213,32 @@ fn a_path_through_a_relay_leaves_a_dead_port_too_whether_it_is_busy_or_idle() {
 }
 
 #[test]
+fn a_path_leaves_a_dead_port_although_a_stranger_sends_to_it() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    let port = Port::start(&fixture, "", &[&[FIBRE, MODEM]]);
+    wait_for_modem(true);
+    let sockets = run("ip netns exec crane ss -Huan");
+    let open = sockets.split_whitespace().filter(|it| it.contains("%wwan0:"));
+    let dead = Vec::from_iter(open.map(|it| it.rsplit(':').next().unwrap()));
+    for port in &dead {
+        firewall(&format!("udp sport {port} drop"));
+        firewall(&format!("udp dport {port} drop"));
+    }
+    let stranger = within("router", || UdpSocket::bind("0.0.0.0:0").unwrap());
+    for works in [false, true] {
+        eventually("the modem fails, and then works", || {
+            for port in &dead {
+                stranger.send_to(b"x", format!("10.8.0.1:{port}")).unwrap();
+            }
+            let PathStatus { send, receive, .. } = path("crane", 1, "5g");
+            works == (send.state.max(receive.state) == PathState::Active)
+        });
+    }
+    port.assert_undisturbed();
+}
+
+#[test]
 fn ecn_can_be_turned_off_where_a_router_drops_it() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
