@@ -331,6 +331,21 @@ fn a_modem_that_resets_is_used_again_although_the_name_server_is_silent() {
 }
 
 #[test]
+fn a_start_does_not_wait_for_a_silent_name_server() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    let fixture = network(&[PLUG_IN_MODEM, MODEM_ROUTE, NAT]);
+    // A look-up takes longer than this test waits.
+    fixture.write("resolv.conf", "nameserver 10.2.0.99\noptions timeout:30 attempts:5\n");
+    run(&format!("mount --bind {} /etc/resolv.conf", fixture.path("resolv.conf").display()));
+    run("ip -n centre address add 10.2.0.99 dev lo");
+    let _silent = within("centre", || UdpSocket::bind("10.2.0.99:53").unwrap());
+    let modem = ("5g", ["connect = 'centre.example:7002'\ninterface = 'wwan0'", MODEM.1[1]]);
+    let port = Port::start(&fixture, "", &[&[FIBRE, modem]]);
+    port.assert_undisturbed();
+    port.crane.wait_for_stderr(&["warning", "centre.example", "no answer yet"]);
+}
+
+#[test]
 fn a_path_waits_for_its_address_or_its_interface_whether_it_connects_or_listens() {
     let Some(()) = rerun_in_namespaces() else { return };
     let fixture = network(&["ip -n centre route add 10.8.0.0/24 via 10.2.0.1"]);

@@ -1,0 +1,15 @@
+# N8. A silent DNS holds up a start for 10 s
+
+Status: fixed
+
+**How it showed.** With a silent name server a restart took 10 s, also on the path that needs no name.
+
+**The cause.** `hawser endpoint` resolved every name before it started anything.
+
+**The fix.** A start waits 200 ms for names. A slower one is an outage with a warning, and is looked up again at once on the reloader's thread.
+
+**The test** is `a_start_does_not_wait_for_a_silent_name_server`. It fails without the fix.
+
+**The first case.** In `host.py silent_dns` the last miss is 251 ms after the restart.
+
+**The cost.** A name that takes over 200 ms gives a warning, and its path comes up 200 ms later than before. A reload, and a program that links the library, still wait for their names.
