@@ -155,6 +155,15 @@ impl<const MEMORY: u32> LossEstimate<MEMORY> {
 }
 
 #[cfg(test)]
+impl ReplayWindow {
+    /// Makes it as old as if so many more packets had come, and as many had been lost one by one.
+    pub fn add_to_counters(&mut self, count: u64) {
+        let LossCounters { arrived, missing, bursts, squares, .. } = &mut self.counters;
+        [arrived, missing, bursts, squares].into_iter().for_each(|counter| *counter += count);
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
 

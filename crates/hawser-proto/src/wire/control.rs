@@ -173,6 +173,23 @@ impl Control {
         }
     }
 
+    /// Writes it in at most `room` bytes, by leaving the last paths out of its report. Returns the index of the
+    /// first that it has left out, if any.
+    pub fn write_within(mut self, room: usize, out: &mut Vec<u8>) -> Option<usize> {
+        let (start, mut left_out) = (out.len(), None);
+        loop {
+            self.write(out);
+            let is_too_long = out.len() - start > room;
+            let Some(report) = self.report.as_mut().filter(|it| is_too_long && it.paths.len() > 1)
+            else {
+                return left_out;
+            };
+            report.paths.pop();
+            left_out = Some(report.first_path + report.paths.len());
+            out.truncate(start);
+        }
+    }
+
     /// Parses a whole payload. The stream frames replace what was in `streams`.
     pub fn parse(text: &[u8], streams: &mut Vec<StreamFrame>) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);

@@ -12,12 +12,18 @@ pub const MAX_ARRIVALS: usize = 8;
 /// The unit of an arrival's age, in nanoseconds. Two bytes then hold a quarter of a second.
 const AGE_UNIT: u64 = 16_000;
 
-/// Every report covers every path, because any path may be cut in one direction.
+/// The flags' bits from this one on are [`Report::first_path`].
+const FIRST_PATH_SHIFT: u8 = 5;
+
+/// A report covers every path, because any path may be cut in one direction. One that is too long for a
+/// packet is sent in parts.
 #[derive(Clone, Debug)]
 pub struct Report {
     /// The least that the writer's clock can be ahead of the reader's, in nanoseconds, if it has a
     /// clock sample. It judges deadlines by this.
     pub clock_offset: Option<i64>,
+    /// The index of the path that the first of `paths` is about.
+    pub first_path: usize,
     pub paths: ArrayVec<PathReport, MAX_PATHS>,
 }
 
@@ -46,9 +52,16 @@ pub struct Arrival {
 }
 
 impl Report {
+    /// What it says about the path with this index, if anything.
+    pub fn entry(&self, path: usize) -> Option<&PathReport> {
+        self.paths.get(path.checked_sub(self.first_path)?)
+    }
+
     /// `now` is the timestamp of the control packet.
     pub fn write(&self, now: Time, out: &mut Vec<u8>) {
-        out.push(flags([self.clock_offset.is_some()]));
+        out.push(
+            (self.first_path as u8) << FIRST_PATH_SHIFT | flags([self.clock_offset.is_some()]),
+        );
         if let Some(offset) = self.clock_offset {
             out.extend(offset.to_be_bytes());
         }
@@ -56,14 +69,15 @@ impl Report {
     }
 
     pub fn parse(written: Time, mut reader: Reader<'_>) -> Result<Self, DropReason> {
-        let [has_offset] = reader.flags()?;
+        let head = reader.u8()?;
+        let (has_offset, first_path) = (head & 1 != 0, usize::from(head >> FIRST_PATH_SHIFT));
         let clock_offset = has_offset.then(|| reader.u64().map(u64::cast_signed)).transpose()?;
         let mut paths = ArrayVec::new();
         while !reader.is_empty() {
             let path = PathReport::read(&mut reader.with_length()?, written)?;
             paths.try_push(path).map_err(|_| DropReason::Malformed)?;
         }
-        Ok(Self { clock_offset, paths })
+        Ok(Self { clock_offset, first_path, paths })
     }
 }
 

@@ -1,0 +1,122 @@
+//! Two ends in states that no short run reaches, and no outsider can set up.
+
+use std::net::SocketAddr;
+
+use crate::testing::TestEnd;
+use crate::wire::wire_len;
+use crate::*;
+
+const STEP: TimeDelta = TimeDelta::from_millis(1);
+const DEADLINE: TimeDelta = TimeDelta::from_millis(60);
+
+/// An initiator that sends some streams to a responder, over direct paths with the least MTU.
+struct Ends {
+    now: Time,
+    ends: [TestEnd; 2],
+    streams: Vec<StreamId>,
+    sent: usize,
+    delivered: usize,
+    /// The longest datagram so far, with its headers.
+    longest: usize,
+}
+
+fn address(end: usize, path: usize) -> SocketAddr {
+    ([0xfd00, 0, 0, 0, 0, 0, 0, end as u16], 7000 + path as u16).into()
+}
+
+impl Ends {
+    fn new(paths: usize, streams: usize) -> Self {
+        let now = Time::default() + TimeDelta::from_secs(1);
+        let keys = [1, 2].map(|byte| PrivateKey::from_bytes([byte; 32]));
+        let mut ends = [(0, Role::Initiator), (1, Role::Responder)].map(|(end, role)| {
+            let path = |path| PathConfig {
+                rate: Rate(10_000_000),
+                mtu: *MTU_RANGE.start(),
+                min_delay: TimeDelta::ZERO,
+                min_delay_back: TimeDelta::ZERO,
+                route: if end == 0 { Route::Connect(address(1, path)) } else { Route::Listen },
+            };
+            let config = ConnectionConfig {
+                id: ConnectionId(1),
+                role,
+                key: keys[end].clone(),
+                peers: vec![keys[1 - end].public().into()],
+                handover: None,
+                generation: 0,
+                clock_error: None,
+                keep_alive: DEFAULT_KEEP_ALIVE,
+                paths: (0..paths).map(path).collect(),
+            };
+            TestEnd::new(config, [3 + end as u8; 32], now)
+        });
+        let add = |number: usize| {
+            let (name, deadline) = (number.to_string(), DEADLINE);
+            let (delivery, priority, redundancy) = Default::default();
+            ends[1]
+                .add_receiver(now, RecvConfig { name: name.clone(), deadline, delivery })
+                .unwrap();
+            ends[0].add_sender(now, SendConfig { name, deadline, priority, redundancy }).unwrap()
+        };
+        let streams = (0..streams).map(add).collect();
+        let mut ends = Self { now, ends, streams, sent: 0, delivered: 0, longest: 0 };
+        ends.run(300, false);
+        ends
+    }
+
+    /// Plays so many steps, with a message in each if it `sends`.
+    fn run(&mut self, steps: usize, sends: bool) {
+        for _ in 0..steps {
+            self.now += STEP;
+            let now = self.now;
+            if sends {
+                let stream = self.streams[self.sent % self.streams.len()];
+                self.ends[0].send(now, stream, now, &[7; 100]).unwrap();
+                self.sent += 1;
+            }
+            for end in 0..2 {
+                let mut outbox = Outbox::default();
+                self.ends[end].poll_transmit(now, &mut outbox);
+                for (transmit, bytes) in outbox.iter() {
+                    self.longest = self.longest.max(wire_len(transmit.to, bytes.len()));
+                    let from = address(end, transmit.socket);
+                    _ = self.ends[1 - end].handle_datagram(now, from, bytes);
+                }
+                while let Some((_, event)) = self.ends[end].poll_event(now) {
+                    self.delivered += usize::from(matches!(event, Event::Delivered { .. }));
+                }
+            }
+        }
+    }
+
+    fn expect_delivery(&mut self) {
+        self.run(1_000, true);
+        self.run(100, false);
+        assert_eq!(self.delivered, self.sent);
+    }
+}
+
+/// Every counter of every path takes eight bytes.
+#[test]
+fn control_packets_of_an_old_session_fit_the_least_mtu_and_report_every_path() {
+    for (paths, streams) in [(3, 1), (6, MAX_STREAMS), (MAX_PATHS, 1), (MAX_PATHS, MAX_STREAMS)] {
+        let mut ends = Ends::new(paths, streams);
+        for path in ends.ends.iter_mut().flat_map(|end| &mut end.session.as_mut().unwrap().paths) {
+            const OLD: u64 = 1 << 31;
+            let arrivals = &mut path.incoming.arrivals;
+            (path.incoming.recoded, arrivals.bytes, arrivals.congested) = (OLD, OLD << 10, OLD);
+            path.protection.packet_number += OLD;
+            path.protection.replay_window.add_to_counters(OLD);
+        }
+        // The jump looks like a storm on every path, which has to pass.
+        ends.run(3_000, true);
+        ends.run(100, false);
+        (ends.sent, ends.delivered) = (0, 0);
+        ends.expect_delivery();
+        assert!(ends.longest <= 576, "{} bytes, with {paths} paths", ends.longest);
+        for _ in 0..200 {
+            ends.run(1, true);
+            let states = ends.ends[0].stats().paths.into_iter().map(|path| path.send.state);
+            assert_eq!(Vec::from_iter(states), vec![PathState::Active; paths]);
+        }
+    }
+}
