@@ -18,7 +18,7 @@ local VERSION, GROUP_SIZE, RECODING_REQUEST, CONTROLLER, URGENT_STREAMS = 3, 32,
 
 local HEADER, PACKET_NUMBER, RECORD_HEAD, TAG, MAC = 5, 3, 4, 8, 16
 local FIRST_RECORD_AT = HEADER + PACKET_NUMBER
-local FIXED_LENGTHS = { [INITIAL] = 83, [COOKIE_REPLY] = 45, [WRONG_VERSION] = 22 }
+local FIXED_LENGTHS = { [INITIAL] = 83, [COOKIE_REPLY] = 63, [WRONG_VERSION] = 22 }
 local SHORTEST_INITIAL_WITH_COOKIE, SHORTEST_HOP_REPORT, SHORTEST_CONTROL, SHORTEST_SOURCE = 130, 23, 37, 45
 
 local fields, widths = {}, {}
@@ -51,6 +51,8 @@ bytes("client_key", 32, "Client key")
 number("trunk.keep", 8, "Trunk to keep, ns")
 number("issued", 8, "Issued, ns")
 bytes("cookie", 16, "Cookie")
+bytes("observed.ip", 16, "Observed address")
+number("observed.port", 2, "Observed port")
 bytes("instance", 8, "Instance")
 bytes("mac", MAC, "MAC")
 bytes("echo", MAC, "Echo")
@@ -362,7 +364,7 @@ local OPENINGS = {
         initial(r)
         r:fields("trunk.keep", "mac")
     end,
-    [COOKIE_REPLY] = function(r) r:fields("issued", "cookie", "mac") end,
+    [COOKIE_REPLY] = function(r) r:fields("issued", "cookie", "observed.ip", "observed.port", "mac") end,
     [INITIAL_WITH_COOKIE] = function(r)
         initial(r)
         r:fields("issued", "cookie", "instance")

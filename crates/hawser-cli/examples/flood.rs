@@ -155,7 +155,7 @@ fn initials(console: &EndpointSettings, path: usize) -> Vec<Vec<u8>> {
 fn forgeries(args: &Args, initials: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
     // The datagram's type, its length, and the kind of its one record if it is in a trunk.
     const INITIAL: (u8, usize, Option<u8>) = (0, 83, None);
-    const COOKIE_REPLY: (u8, usize, Option<u8>) = (1, 45, None);
+    const COOKIE_REPLY: (u8, usize, Option<u8>) = (1, 63, None);
     const INITIATION: (u8, usize, Option<u8>) = (14, 140, Some(kind::INITIATION));
     const SOURCE: (u8, usize, Option<u8>) = (14, 1_265, Some(kind::SOURCE));
     /// A trunk's header, packet number and tag, and a record's head.

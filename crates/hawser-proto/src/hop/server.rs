@@ -2,8 +2,6 @@
 //!
 //! The [`Attachment`]s belong to the server's owner, which is a relay or an end that listens.
 
-use std::net::IpAddr;
-
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use subtle::ConstantTimeEq;
@@ -16,7 +14,7 @@ use crate::crypto::{Secret, key_exchange};
 use crate::pacer::Pacer;
 use crate::replay::{LossCounters, LossEstimate};
 use crate::wire::hop::{
-    Attach, Cookie, Initial, InitialWithCookie, ObservedAddress, RelayStatus, WrongVersion,
+    Attach, Cookie, Initial, InitialWithCookie, RelayStatus, WrongVersion, observed_address,
 };
 use crate::wire::trunk::{RecordHead, Records};
 use crate::wire::{DatagramType, Header, Kind, Reader, split_tag, wire_len};
@@ -224,6 +222,7 @@ impl TrunkServer {
     ) -> Result<(), DropReason> {
         let mut out = caller.header.answer(DatagramType::CookieReply).bytes().to_vec();
         self.cookie(now, caller).write(&mut out);
+        out.extend(observed_address(caller.envelope.from));
         let key = self.secrets[caller.secret].token_key(caller.initial.claims);
         out.extend(key.mac("cookie reply", &[&caller.initial.client_key, &out]));
         let size = wire_len(caller.envelope.from, out.len());
@@ -240,20 +239,12 @@ impl TrunkServer {
     }
 
     fn cookie(&self, issued: Time, caller: &Caller) -> Cookie {
-        let Caller { header, envelope: Envelope { from, .. }, initial, secret, .. } = caller;
-        let ip = match from.ip() {
-            IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-            IpAddr::V6(ip) => ip,
-        };
-        let (ip, port) = (ip.octets(), from.port().to_be_bytes());
+        let Caller { header, envelope, initial, .. } = caller;
         let (header, claims) = (header.with(DatagramType::Initial).bytes(), initial.claims.bytes());
-        let parts: [&[u8]; 6] =
-            [&issued.as_nanos().to_be_bytes(), &ip, &port, &header, &claims, &initial.client_key];
-        let mut mac = self.cookie_key.mac("cookie", &parts);
-        let observed_address: ObservedAddress =
-            self.secrets[*secret].0.derive("observed address", &[&ip, &port]).prefix();
-        mac[..observed_address.len()].copy_from_slice(&observed_address);
-        Cookie { issued, mac }
+        let address = observed_address(envelope.from);
+        let parts: [&[u8]; 5] =
+            [&issued.as_nanos().to_be_bytes(), &address, &header, &claims, &initial.client_key];
+        Cookie { issued, mac: self.cookie_key.mac("cookie", &parts) }
     }
 
     /// Authenticates a datagram of a trunk, and returns its records.

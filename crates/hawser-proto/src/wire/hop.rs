@@ -1,5 +1,7 @@
 //! The hop layer's own messages: those that open a trunk, and the bodies of its Attach and Status records.
 
+use std::net::{IpAddr, SocketAddr};
+
 use super::{DatagramType, Header, Reader, duration_bytes, flags, split_tag, write_field};
 use crate::crypto::TAG_LEN;
 use crate::{Console, DropReason, MAX_STREAMS, Rate, Time, TimeDelta, TokenClaims};
@@ -78,19 +80,25 @@ impl WrongVersion {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cookie {
     pub issued: Time,
-    /// The [`ObservedAddress`], then the proof.
     pub mac: [u8; TAG_LEN],
 }
 
-/// A keyed hash of the address that the server saw an Initial come from. All relays of a pool
-/// compute the same value, also after a restart, so the client can tell when its address changes.
-pub type ObservedAddress = [u8; TAG_LEN / 2];
+/// The address that the server saw an Initial come from: an IPv6 or a mapped IPv4 address, and a port. It follows
+/// the [`Cookie`] in a CookieReply, so that the client can tell when its address changes.
+pub type ObservedAddress = [u8; 18];
+
+pub fn observed_address(from: SocketAddr) -> ObservedAddress {
+    let ip = match from.ip() {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    };
+    let mut bytes = [0; 18];
+    bytes[..16].copy_from_slice(&ip.octets());
+    bytes[16..].copy_from_slice(&from.port().to_be_bytes());
+    bytes
+}
 
 impl Cookie {
-    pub fn observed_address(&self) -> ObservedAddress {
-        std::array::from_fn(|i| self.mac[i])
-    }
-
     pub fn write(&self, out: &mut Vec<u8>) {
         out.extend(self.issued.as_nanos().to_be_bytes());
         out.extend(self.mac);
