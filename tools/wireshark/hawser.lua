@@ -93,6 +93,7 @@ flag("status.taken", 16, "Taken")
 flag("status.repairs", 32, "Offers repairs")
 flag("status.only_urgent", 64, "Carries only urgent streams")
 flag("status.dropped", 128, "Has just dropped packets in an overload")
+flag("status.renew", 1, "Asks for a new trunk")
 
 number("current", 8, "Current session", base.HEX)
 number("intent", 1, "Intent", base.DEC, { [0] = "resume", "stand by", "take", "watch" })
@@ -230,6 +231,7 @@ local function relay_status(r)
     for index, word in ipairs { "peer present", "refusing", "carrying", "wake", "taken", "offers repairs", "only urgent", "dropped" } do
         if bits(flags, index - 1, 1) == 1 then table.insert(words, word) end
     end
+    if r:left() > 0 and bits(r:flags("status.renew"), 0, 1) == 1 then table.insert(words, "renew") end
     return table.concat(words, ", ")
 end
 

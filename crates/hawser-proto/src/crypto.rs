@@ -13,8 +13,8 @@ use zeroize::Zeroizing;
 
 /// The length of a [`Secret::mac`], and of the tag that [`Cipher::seal`] makes.
 pub const TAG_LEN: usize = 16;
-/// The length of a [`Cipher::short_tag`]. 64 bits are enough, because a forged packet can only cost
-/// redundancy: each symbol has its own full tag.
+/// The length of a [`Cipher::short_tag`]. 64 bits are enough, because each symbol has its own full tag, and
+/// the guesses at each key are limited.
 pub const SHORT_TAG_LEN: usize = 8;
 /// A short tag of up to this many bytes is made with SipHash. A call of GMAC has a fixed cost, which
 /// SipHash reaches at about this length.
@@ -207,8 +207,13 @@ impl Keyring {
         Self { secret, ciphers: [None, None] }
     }
 
+    /// Numbers the key that protects this counter.
+    pub fn generation(counter: u64) -> u64 {
+        counter >> Self::RENEWAL_BITS
+    }
+
     pub fn cipher(&mut self, counter: u64) -> &Cipher {
-        let generation = counter >> Self::RENEWAL_BITS;
+        let generation = Self::generation(counter);
         let slot = &mut self.ciphers[(generation % 2) as usize];
         slot.take_if(|(held, _)| *held != generation);
         let derive = || Cipher::new(&self.secret.derive("renew", &[&generation.to_be_bytes()]));

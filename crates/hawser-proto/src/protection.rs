@@ -17,6 +17,10 @@ use crate::wire::packet::{ControlPacket, DATA_OVERHEAD, DataPacket, SessionTag, 
 use crate::wire::{FIRST_NUMBER, Kind};
 use crate::{DropReason, Epoch, Role, TimeDelta};
 
+/// After so many repairs with a wrong tag under one key, a valid tag no longer shows that the peer wrote a repair.
+/// An attacker's chance until then is at most 2^-43.
+const MAX_GUESSES: u32 = 1 << 12;
+
 /// What both ends derive for one epoch of one stream.
 #[derive(Clone)]
 pub struct StreamParameters {
@@ -73,6 +77,9 @@ pub struct PacketProtection {
     pub replay_window: ReplayWindow,
     /// The number of the last packet that was accepted.
     pub last_accepted: u64,
+    /// The last even and the last odd key's generation, and its repairs with a wrong tag. A truncated packet
+    /// number reaches no third key.
+    wrong_repairs: [(u64, u32); 2],
 }
 
 impl PacketProtection {
@@ -88,6 +95,7 @@ impl PacketProtection {
             incoming: keys(role),
             replay_window: ReplayWindow::new(FIRST_NUMBER),
             last_accepted: 0,
+            wrong_repairs: Default::default(),
         }
     }
 
@@ -145,10 +153,26 @@ impl PacketProtection {
         // After a gap of over 2^15 packets this expansion is wrong, until a control packet brings
         // the full packet number.
         let number = expand(data.packet_number.into(), 16, self.replay_window.counters().next);
-        self.accept(data.session, number, |cipher| {
+        let outcome = self.accept(data.session, number, |cipher| {
             tags_are_equal(&data_tag(cipher, kind, stream, number, data.content), data.tag)
                 && is_true()
-        })
+        });
+        if kind == Kind::Repair && outcome == Err(DropReason::Tampered) {
+            let (key, count) = (Keyring::generation(number), self.wrong_repairs_at(number));
+            self.wrong_repairs[key as usize % 2] = (key, count.saturating_add(1));
+        }
+        outcome
+    }
+
+    /// Whether the repair that was last accepted may be a lucky guess. A source cannot: its symbol has a full tag.
+    pub fn doubts_last_repair(&self) -> bool {
+        self.wrong_repairs_at(self.last_accepted) >= MAX_GUESSES
+    }
+
+    fn wrong_repairs_at(&self, packet_number: u64) -> u32 {
+        let key = Keyring::generation(packet_number);
+        let (held, count) = self.wrong_repairs[key as usize % 2];
+        if held == key { count } else { 0 }
     }
 
     pub fn session(&self) -> SessionTag {

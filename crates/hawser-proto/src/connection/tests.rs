@@ -2,8 +2,11 @@
 
 use std::net::SocketAddr;
 
+use super::path::Packet;
 use crate::testing::TestEnd;
-use crate::wire::wire_len;
+use crate::wire::packet::StreamNumber;
+use crate::wire::trunk::{Record, RecordHead};
+use crate::wire::{FIRST_NUMBER, Kind, wire_len};
 use crate::*;
 
 const STEP: TimeDelta = TimeDelta::from_millis(1);
@@ -119,4 +122,44 @@ fn control_packets_of_an_old_session_fit_the_least_mtu_and_report_every_path() {
             assert_eq!(Vec::from_iter(states), vec![PathState::Active; paths]);
         }
     }
+}
+
+impl Ends {
+    /// Sends a repair that names symbols far ahead of the stream. A lucky guess has a valid tag.
+    fn guess(&mut self, is_lucky: bool) -> Result<(), DropReason> {
+        let stream = StreamNumber(0);
+        let first = (FIRST_NUMBER + 1_000_000) as u32;
+        let equation = [&[0, 1], &first.to_be_bytes()[..], &[0, 4], &[9; 100]].concat();
+        let mut body = Vec::new();
+        let protection = &mut self.ends[0].session.as_mut().unwrap().paths[0].protection;
+        protection.tag_data(Kind::Repair, stream, &mut body, |out| out.extend(equation));
+        protection.packet_number -= u64::from(!is_lucky);
+        *body.last_mut().unwrap() ^= u8::from(!is_lucky);
+        let record = Record { head: RecordHead::new(Kind::Repair, Console::FIRST, 1), body: &body };
+        let packet = Packet { size: body.len(), arrived: self.now, congested: false };
+        self.ends[1].handle_data(self.now, 0, record, packet)
+    }
+}
+
+#[test]
+fn a_guess_that_succeeds_after_many_have_failed_cannot_spoil_the_epoch() {
+    let mut ends = Ends::new(2, 1);
+    ends.run(100, true);
+    (0..5_000).for_each(|_| assert_eq!(ends.guess(false), Err(DropReason::Tampered)));
+    _ = ends.guess(true);
+    ends.expect_delivery();
+}
+
+/// Two copies of one process's memory have the same keys and the same packet numbers.
+#[test]
+fn a_process_that_is_restored_from_a_snapshot_uses_no_nonce_again() {
+    hawser_testkit::known_bug("O8", "the same key stream", || {
+        let [one, other] = [1, 2].map(|byte| {
+            let (mut snapshot, mut sealed) = (Ends::new(1, 1), Vec::new());
+            let protection = &mut snapshot.ends[0].session.as_mut().unwrap().paths[0].protection;
+            protection.seal_control(&mut sealed, &[byte; 16]);
+            Vec::from_iter(sealed[10..26].iter().map(|it| it ^ byte))
+        });
+        assert_ne!(one, other, "the same key stream");
+    });
 }

@@ -170,7 +170,8 @@ impl Attachment {
         outbox: &mut Outbox,
     ) {
         if now >= self.next_status_at {
-            let bytes = self.send(self.head(Kind::Status), server, outbox, |out| status.write(out));
+            let sent = RelayStatus { renew: server.wants_renewal(self.trunk), ..status };
+            let bytes = self.send(self.head(Kind::Status), server, outbox, |out| sent.write(out));
             let (last, count) = self.last_status;
             self.last_status = (status, if last == status { count.wrapping_add(1) } else { 1 });
             server.reply_bytes += bytes;

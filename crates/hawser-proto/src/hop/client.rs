@@ -45,6 +45,8 @@ pub struct HopClient {
     /// sent an Attach. Zero stands for none.
     attached_in: u64,
     asked_in: u64,
+    /// The last opening that the server has asked to have replaced.
+    renew_asked_in: Option<u64>,
     /// When it joined a trunk that was open. Its silence counts from then.
     joined_at: Option<Time>,
     yielded_ticks: u8,
@@ -80,6 +82,7 @@ impl HopClient {
             trunk,
             attached_in: 0,
             asked_in: 0,
+            renew_asked_in: None,
             joined_at: trunks.get(trunk).current.is_some().then_some(now),
             yielded_ticks: 0,
             report_at: Time::default(),
@@ -153,6 +156,7 @@ impl HopClient {
                 return Ok(());
             }
             self.status = status;
+            self.renew_asked_in = self.renew_asked_in.max(status.renew.then_some(opening));
         }
         (self.heard, self.taken) = (Some(now), false);
         self.attached_in = self.attached_in.max(opening);
@@ -185,6 +189,9 @@ impl HopClient {
         trunks: &mut Trunks,
     ) -> usize {
         let trunk = trunks.get_mut(self.trunk);
+        if self.renew_asked_in == Some(trunk.openings) {
+            trunk.expire();
+        }
         trunk.tick(now, context);
         self.wrong_version = trunk.wrong_version;
         let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);

@@ -13,6 +13,12 @@ use crate::{DropReason, Outbox, Time, TokenClaims, Transmit};
 /// The replay window has this many words of 64 bits. A full trunk sends that many datagrams in 140 ms.
 const REPLAY_WORDS: usize = 128;
 
+/// After so many wrong tags a trunk gets new keys, because each forgery of a short GCM tag makes the next easier.
+const MANY_GUESSES: u32 = 1 << 20;
+/// After so many its keys open nothing more. NIST SP 800-38D, appendix C, allows 2^32. The gap between the
+/// two leaves time for the renewal, at any rate of guesses that a thread can read.
+const MAX_GUESSES: u32 = 1 << 26;
+
 /// What both sides know of a trunk when it is opened.
 pub struct Opening {
     /// The result of the key exchange between the client's key and the pool's.
@@ -39,6 +45,7 @@ pub struct Link {
     packet_number: u64,
     incoming: Cipher,
     replay_window: ReplayWindow<REPLAY_WORDS>,
+    wrong_tags: u32,
     packer: Packer,
 }
 
@@ -83,6 +90,7 @@ impl Link {
             packet_number: 0,
             incoming: cipher(towards.peer()),
             replay_window: ReplayWindow::new(0),
+            wrong_tags: 0,
             packer: Packer::default(),
         }
     }
@@ -146,7 +154,8 @@ impl Link {
         }
         let TrunkDatagram { records, tagged, tag, .. } = datagram;
         let covered = if self.is_client { covered_towards_client(tagged, scratch) } else { tagged };
-        if !self.incoming.verifies(number, covered, tag) {
+        if self.wrong_tags >= MAX_GUESSES || !self.incoming.verifies(number, covered, tag) {
+            self.wrong_tags = self.wrong_tags.saturating_add(1);
             return Err(DropReason::Forged);
         }
         if !is_duplicate {
@@ -155,7 +164,42 @@ impl Link {
         Ok(Opened { records, is_duplicate })
     }
 
+    /// Whether it should be replaced, because somebody is guessing at its tags.
+    pub fn has_had_many_guesses(&self) -> bool {
+        self.wrong_tags >= MANY_GUESSES
+    }
+
+    /// See [`ReplayWindow::settle`].
+    pub fn settle(&mut self) {
+        self.replay_window.settle();
+    }
+
     pub fn counters(&self) -> LossCounters {
         self.replay_window.counters()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Kind;
+    use crate::{ConnectionId, Console, Rate, Role};
+
+    #[test]
+    fn keys_that_have_had_the_most_guesses_open_nothing() {
+        let claims = TokenClaims::new(ConnectionId(1), Role::Initiator, Rate(1), 1);
+        let (shared, cookie) = (Secret::new([1; 32]), Cookie::default());
+        let opening = Opening { shared, claims, client_key: [2; 32], cookie, path: 0 };
+        let (address, mut outbox) = (([192, 0, 2, 1], 1).into(), Outbox::default());
+        let mut client = Link::of_client(&opening, address);
+        let head = RecordHead::new(Kind::Status, Console::FIRST, 1);
+        client.send(head, 1_400, &mut outbox, |out| out.push(1));
+        client.seal(0, false, &mut outbox);
+        let (_, datagram) = outbox.iter().next().unwrap();
+        let opens = [MAX_GUESSES - 1, MAX_GUESSES].map(|wrong_tags| {
+            let mut server = Link { wrong_tags, ..Link::of_server(&opening, address, None) };
+            server.open(datagram, &mut Vec::new()).is_ok()
+        });
+        assert_eq!(opens, [true, false]);
     }
 }

@@ -24,6 +24,7 @@ const STATUS: RelayStatus = RelayStatus {
     repairs: false,
     only_urgent: false,
     dropped: false,
+    renew: false,
 };
 /// Cookie replies get at most this rate, and at most this share of the path.
 const COOKIE_REPLY_RATE: Rate = Rate(1_000_000);

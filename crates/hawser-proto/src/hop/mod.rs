@@ -21,7 +21,7 @@
 //! | part | at the client | at the server |
 //! | --- | --- | --- |
 //! | keys, packet numbers and datagrams | [`link`], [`packing`] | the same |
-//! | a trunk | [`trunk`], in a thread's [`trunks`] | [`server`] |
+//! | a trunk | [`trunk`] with its [`own_address`], in a thread's [`trunks`] | [`server`] |
 //! | a connection in it | [`client`] | [`attachment`] |
 //! | a connection's path | [`pool`], with its [`order`] and its [`scout`] | [`listener`], or a relay's entry |
 
@@ -32,6 +32,7 @@ mod first_hop;
 mod link;
 mod listener;
 mod order;
+mod own_address;
 mod packing;
 mod pool;
 mod scout;

@@ -328,6 +328,11 @@ impl TrunkServer {
         self.trunks.get(id.index).filter(|trunk| trunk.serial == id.serial).map(|it| &it.link)
     }
 
+    /// Whether the trunk's client should open a new one.
+    pub fn wants_renewal(&self, id: TrunkId) -> bool {
+        self.link(id).is_some_and(Link::has_had_many_guesses)
+    }
+
     /// Whether this member of the group has an attachment in the trunk.
     pub fn is_attached(&self, id: TrunkId, member: u8) -> bool {
         self.link(id).is_some() && self.trunks[id.index].members >> member & 1 != 0

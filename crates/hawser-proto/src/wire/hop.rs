@@ -316,6 +316,8 @@ pub struct RelayStatus {
     pub only_urgent: bool,
     /// The latest losses came from the relay's overload. They will not go on while it carries the connection.
     pub dropped: bool,
+    /// The server has had too many wrong tags in this trunk, and asks for a new one.
+    pub renew: bool,
 }
 
 impl RelayStatus {
@@ -325,8 +327,17 @@ impl RelayStatus {
     }
 
     pub fn write(&self, out: &mut Vec<u8>) {
-        let Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped } =
-            *self;
+        let Self {
+            peer_present,
+            refusing,
+            carrying,
+            wake,
+            taken,
+            repairs,
+            only_urgent,
+            dropped,
+            renew,
+        } = *self;
         out.push(flags([
             peer_present,
             refusing,
@@ -337,11 +348,23 @@ impl RelayStatus {
             only_urgent,
             dropped,
         ]));
+        out.extend(renew.then_some(flags([renew])));
     }
 
     pub fn read(reader: &mut Reader<'_>) -> Result<Self, DropReason> {
         let [peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped] =
             reader.flags()?;
-        Ok(Self { peer_present, refusing, carrying, wake, taken, repairs, only_urgent, dropped })
+        let [renew] = reader.flags().unwrap_or_default();
+        Ok(Self {
+            peer_present,
+            refusing,
+            carrying,
+            wake,
+            taken,
+            repairs,
+            only_urgent,
+            dropped,
+            renew,
+        })
     }
 }

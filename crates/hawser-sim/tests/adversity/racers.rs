@@ -15,6 +15,9 @@ struct Racer {
     relay: SocketAddr,
     /// How long its copies take.
     lag: Nanos,
+    /// The port that it sends from, and whether it takes another for each Initial.
+    port: u16,
+    changes_port: bool,
     /// What it will send, and when.
     held: VecDeque<(Nanos, Datagram)>,
     /// The Initials that it has copied.
@@ -27,7 +30,8 @@ impl Racer {
     fn against(end: usize, rig: &mut Rig) -> Self {
         rig.overhear(0);
         let (victim, relay) = (rig.address(end, FIBRE), rig.relays[0].address);
-        Self { victim, relay, lag: 0, held: VecDeque::new(), raced: 0, stolen: 0 }
+        let (lag, port, changes_port, held) = (0, 1, false, VecDeque::new());
+        Self { victim, relay, lag, port, changes_port, held, raced: 0, stolen: 0 }
     }
 
     /// `delay` says how long it holds a datagram for the victim, if it passes it on at all.
@@ -37,11 +41,13 @@ impl Racer {
         span: Nanos,
         delay: impl Fn(Nanos, &Datagram) -> Option<Nanos>,
     ) {
-        let (began, own) = (rig.now(), SocketAddr::from(([203, 0, 113, 7], 1)));
+        let began = rig.now();
         while rig.now() < began + span {
             for call in rig.overhear(STEP) {
                 if call.from == self.victim {
                     self.raced += usize::from(call.kind() == kind::INITIAL);
+                    self.port += u16::from(self.changes_port && call.kind() == kind::INITIAL);
+                    let own = SocketAddr::from(([203, 0, 113, 7], self.port));
                     self.hold(rig.now() + self.lag, Datagram { from: own, ..call });
                 }
             }
@@ -55,7 +61,6 @@ impl Racer {
             }
             self.send_due(rig);
         }
-        assert!(self.raced > 0);
     }
 
     fn hold(&mut self, until: Nanos, datagram: Datagram) {
@@ -95,6 +100,7 @@ fn racing_the_initial_after_a_new_token_or_secret_does_not_redirect_the_stream()
         renew_token(&mut rig, CRANE);
         racer.run(&mut rig, 2 * SECOND, drops_packets);
         rig.settle();
+        assert!(racer.raced > 0);
         (racer.stolen, rig.missed(0..rig.now()).0)
     });
     assert_eq!(stolen, [(0, 0); 2], "datagrams stolen, and messages missed");
@@ -111,5 +117,84 @@ fn racing_the_initial_after_the_opener_has_left_does_not_redirect_the_others() {
     let mut racer = Racer::against(CONSOLE, &mut rig);
     rig.set_route(opener, FIBRE, Route::Listen);
     racer.run(&mut rig, 2 * SECOND, drops_packets);
+    assert!(racer.raced > 0);
     assert_eq!(racer.stolen, 0);
+}
+
+/// A crane that has just started knows no address of its own, so the racer's cookie is as good as the true one.
+fn race_first_initial(seed: u64, lag: Nanos) -> (Rig, Racer) {
+    let mut rig = Setup::one_clean_path(seed).build();
+    // The racer takes no time at all, so no claim about the path's delay would be true.
+    for path in rig.ends.iter_mut().flat_map(|end| &mut end.config.paths) {
+        (path.min_delay, path.min_delay_back) = Default::default();
+    }
+    let mut rig = rig.open();
+    let mut racer = Racer { lag, ..Racer::against(CRANE, &mut rig) };
+    rig.start(CRANE);
+    racer.victim = rig.address(CRANE, FIBRE);
+    (rig, racer)
+}
+
+#[test]
+fn whoever_wins_the_race_for_the_first_trunk_loses_it_when_it_drops_or_delays_packets() {
+    type Harm = fn(Nanos, &Datagram) -> Option<Nanos>;
+    let harms: [Harm; 4] = [
+        drops_packets,
+        |_, it| (!it.has(kind::DATA)).then_some(0),
+        |_, it| Some(if it.has(kind::DATA) { 100 * MS } else { 0 }),
+        |since, _| Some((since / 5).min(100 * MS)),
+    ];
+    let missed = harms.map(|harm| {
+        [0, 2 * SECOND].map(|patience| {
+            let (mut rig, mut racer) = race_first_initial(7, 0);
+            racer.run(&mut rig, patience + 30 * MS, |_, _| Some(0));
+            let since = rig.now() + 1_200 * MS;
+            assert!(patience == 0 || rig.missed(rig.now() - SECOND..rig.now() - 100 * MS).0 == 0);
+            racer.run(&mut rig, 3 * SECOND, harm);
+            assert!(racer.stolen > 0, "it has won the race");
+            rig.missed(since..rig.now() - 100 * MS).0
+        })
+    });
+    assert_eq!(missed, [[0; 2]; 4]);
+}
+
+/// Its second address is the next rival, and is never seen again. So the true cookie has to wait, beside a new one.
+#[test]
+fn a_racer_with_ever_new_addresses_loses_the_first_trunk_too() {
+    let (mut rig, mut racer) = race_first_initial(10, 0);
+    let crane = racer.victim;
+    let initial = rig.overhear(MS / 2).into_iter().find(|it| it.from == crane).unwrap();
+    for port in [1, 999] {
+        _ = rig.inject(&Datagram { from: ([203, 0, 113, 7], port).into(), ..initial.clone() });
+    }
+    racer.run(&mut rig, SECOND, |_, _| Some(0));
+    assert!(racer.stolen > 0, "it has won the race");
+    let since = rig.now() + 1_200 * MS;
+    racer.changes_port = true;
+    racer.run(&mut rig, 3 * SECOND, drops_packets);
+    assert_eq!(rig.missed(since..rig.now() - 100 * MS).0, 0);
+}
+
+#[test]
+fn whoever_loses_the_race_for_the_first_trunk_does_not_get_it_after_a_cut() {
+    let (mut rig, mut racer) = race_first_initial(8, 20 * MS);
+    for cut in [30, 100, 300, 2_000] {
+        racer.run(&mut rig, SECOND, drops_packets);
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(cut * MS);
+        rig.cut_at_cranes(FIBRE, false);
+        rig.overhear(0);
+    }
+    racer.run(&mut rig, SECOND, drops_packets);
+    assert_eq!(racer.stolen, 0);
+}
+
+/// Neither the end nor its relay can tell such a racer from a NAT.
+#[test]
+fn a_racer_that_passes_everything_on_is_not_on_the_path() {
+    hawser_testkit::known_bug("O8", "went through the racer", || {
+        let (mut rig, mut racer) = race_first_initial(9, 0);
+        racer.run(&mut rig, 2 * SECOND, |_, _| Some(0));
+        assert_eq!(racer.stolen, 0, "datagrams went through the racer");
+    });
 }

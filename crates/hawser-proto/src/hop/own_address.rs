@@ -1,0 +1,134 @@
+//! A client's own address, as its server sees it.
+//!
+//! An attacker whose copy of an Initial arrives first gets a cookie for an address of its own, and can pass for the
+//! client's NAT (RFC 9000, section 9.3.3). A client that has an address keeps to it. One that has none, or has
+//! lost it, cannot tell the true cookie from the attacker's. It takes the first and remembers the *rivals*, and
+//! goes on to the next if datagrams to its address are dropped or delayed.
+
+use arrayvec::ArrayVec;
+
+use super::link::Link;
+use crate::replay::LossCounters;
+use crate::wire::hop::ObservedAddress;
+use crate::{TICK, Time, TimeDelta};
+
+/// The most addresses that are remembered.
+const MAX_ADDRESSES: usize = 8;
+/// An answer is a rival of a new address if it came within this time of the opening.
+const RIVAL_WITHIN: TimeDelta = TimeDelta::from_millis(400);
+/// An address that has rivals is judged for each such period. It is bad if a fifth of the datagrams is missing.
+const PERIOD: TimeDelta = TimeDelta::from_millis(100);
+const BAD_LOSS_DIVISOR: u64 = 5;
+/// A bad period adds this much doubt, and a good one takes one away. A cut of any length is a single bad period,
+/// so it gives no rival its turn.
+const DOUBT_PER_BAD_PERIOD: u8 = 2;
+const MAX_DOUBT: u8 = 8;
+
+#[derive(Default)]
+pub struct OwnAddress {
+    /// The preferred address, and then its rivals in their turn.
+    known: ArrayVec<ObservedAddress, MAX_ADDRESSES>,
+    /// The addresses in the latest answers, and when each came.
+    answers: ArrayVec<(ObservedAddress, Time), MAX_ADDRESSES>,
+    /// Until then, an answer with another address is a rival.
+    contested_until: Time,
+    trial: Trial,
+}
+
+/// How the address in use is doing.
+#[derive(Default)]
+struct Trial {
+    /// The trunk's counters at the start of this period, and when it may end.
+    counters: LossCounters,
+    until: Time,
+    settle_at: Time,
+    is_late: bool,
+    doubt: u8,
+}
+
+impl OwnAddress {
+    /// Zero for an address whose cookie may be used at once. Of the others, the lowest is the best.
+    pub fn rank(&self, address: ObservedAddress) -> usize {
+        self.known.iter().position(|&it| it == address).unwrap_or(self.known.len())
+    }
+
+    /// Notes the address in an authentic CookieReply.
+    pub fn note_answer(&mut self, now: Time, address: ObservedAddress) {
+        self.answers.retain(|&mut (it, at)| it != address && now - at <= RIVAL_WITHIN);
+        _ = self.answers.try_push((address, now));
+        if now < self.contested_until {
+            self.add(address);
+        }
+    }
+
+    /// A trunk has opened at this address. `old_works` if the trunk before was heard to the end.
+    pub fn note_opening(&mut self, now: Time, address: ObservedAddress, old_works: bool) {
+        self.trial = Trial::default();
+        let rank = self.rank(address);
+        if rank < self.known.len() {
+            return self.known.rotate_left(rank);
+        }
+        self.known.truncate(usize::from(old_works));
+        self.known.insert(0, address);
+        let answers = std::mem::take(&mut self.answers).into_iter();
+        answers.filter(|&(_, at)| now - at <= RIVAL_WITHIN).for_each(|(it, _)| self.add(it));
+        self.contested_until = now + RIVAL_WITHIN;
+    }
+
+    fn add(&mut self, address: ObservedAddress) {
+        if !self.known.contains(&address) {
+            _ = self.known.try_push(address);
+        }
+    }
+
+    /// Notes that the packets of a connection in the trunk come too late for its streams.
+    pub fn note_late(&mut self) {
+        self.trial.is_late = true;
+    }
+
+    /// Judges the address that `link` was opened at. Returns whether a rival is preferred from now on.
+    pub fn tick(&mut self, now: Time, link: &mut Link) -> bool {
+        let trial = &mut self.trial;
+        if self.known.len() < 2 || now < trial.settle_at {
+            return false;
+        }
+        trial.settle_at = now + TICK / 2;
+        link.settle();
+        let counters = link.counters();
+        let sent = counters.next - trial.counters.next;
+        if now < trial.until || sent == 0 {
+            return false;
+        }
+        let missing = sent.saturating_sub(counters.arrived - trial.counters.arrived);
+        let is_bad = std::mem::take(&mut trial.is_late) || missing * BAD_LOSS_DIVISOR >= sent;
+        (trial.counters, trial.until) = (counters, now + PERIOD);
+        trial.doubt =
+            if is_bad { trial.doubt + DOUBT_PER_BAD_PERIOD } else { trial.doubt.saturating_sub(1) };
+        let has_failed = trial.doubt >= MAX_DOUBT;
+        if has_failed {
+            trial.doubt = 0;
+            self.known.rotate_left(1);
+        }
+        has_failed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The true answers to a renewal may be lost, while an attacker's come.
+    #[test]
+    fn an_address_that_still_worked_is_the_first_rival_of_a_new_one() {
+        let (old, new, other) = ([1; 18], [2; 18], [3; 18]);
+        let ranks = [true, false].map(|old_works| {
+            let (mut own, now) = (OwnAddress::default(), Time::default());
+            own.note_opening(now, old, false);
+            own.note_opening(now, new, old_works);
+            own.note_answer(now, other);
+            own.note_answer(now + RIVAL_WITHIN, [4; 18]);
+            own.known.to_vec()
+        });
+        assert_eq!(ranks, [vec![new, old, other], vec![new, other]]);
+    }
+}

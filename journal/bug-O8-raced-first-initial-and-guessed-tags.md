@@ -1,0 +1,39 @@
+# O8. A raced first Initial becomes the path, and guesses at a 64-bit tag are not limited
+
+Status: fixed in part
+
+## The race
+
+**How it showed.** A crane restarts. An outsider copies its Initial from another address, ahead of the original, and hands the answers back. It then drops the packets, and every message misses for good.
+
+**The cause.** An end with no address yet takes the first cookie, and had no reason to leave a trunk in which it still heard statuses.
+
+**The fix.** `hop/own_address.rs`. The end remembers the other addresses that answered the same opening. While it has such rivals, it judges the address in use, and goes on to the next if datagrams are dropped or late.
+An end with no rival behaves as before. A cut gives no rival its turn.
+
+**The tests** are in `adversity/racers.rs`. `whoever_wins_the_race_for_the_first_trunk_loses_it_when_it_drops_or_delays_packets` fails without the fix. With it, nothing misses from 1.2 s after each of four kinds of harm begins.
+
+**What is open.** A racer that passes everything on stays on the path. No fix is possible: it sees every datagram, can forge any address and can match any delay, so both the end and the relay see
+two routes that both work. If the true route and the racer changed roles, they would see the same. To prefer the later cookie would only give the path to a slower attacker.
+Such a racer can also drop under a fifth of the datagrams, or everything for under a third of the time. One with eight addresses fills the list of rivals, and one wins if the true answer is lost.
+The expected failure is `a_racer_that_passes_everything_on_is_not_on_the_path`.
+
+## The guesses
+
+**How it showed.** After 5,000 wrong tags, a repair with a valid tag and false numbers still spoiled its epoch, on all paths. A trunk kept its keys through a million wrong tags.
+
+**The fix.** A limit that refused packets would let the guesser stop the path. So a trunk gets new keys after 2²⁰ wrong tags, for which a server asks in its status, and the old keys are dead only after 2²⁶.
+After 4,096 wrong repairs under one path key, that key's repairs are still used, but trusted only as far as a relay's recoded packets. New keys do not make a single guess at a trunk less likely.
+They end what a success teaches, and a success there harms only that path.
+
+**The tests.** `a_guess_that_succeeds_after_many_have_failed_cannot_spoil_the_epoch` and `a_million_guesses_at_a_trunks_tag_bring_new_keys_and_cost_no_message` fail without the fix.
+`keys_that_have_had_the_most_guesses_open_nothing` has the last limit, and `guesses_at_the_tags_of_repairs_do_not_stop_the_repairs` shows that the limit is no weapon.
+
+**The cost.** A relay status may have a second byte. A flood of wrong tags costs a key exchange for each million. While a path's repairs are in doubt, a quarantine of its relay drops them too.
+
+## What stays open by its nature
+
+- **A restored snapshot** uses nonces again. Nothing in the restored memory shows that it is a copy, and the first packet leaves before any peer could say so.
+  A signal from the hypervisor would help on some hosts; that was not tried. The expected failure is `a_process_that_is_restored_from_a_snapshot_uses_no_nonce_again`.
+- **A stolen token** cuts its path. A relay has no configuration for any connection, so the token is all that it knows of an end, and the thief has the same.
+  The expected failure is `the_thief_of_a_token_cannot_cut_its_path`.
