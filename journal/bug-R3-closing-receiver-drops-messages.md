@@ -35,3 +35,16 @@ missing. `reloads.py stop`: the sender is told `epoch_ended`.
 - Closing a receive stream, and so a reload or a stop, takes a round trip. A peer that never answers can make it, and its own deliveries, last 1.24 s at a deadline of 60 ms, and 4.2 s at most.
 - If the sender does not answer within the wait, as in a longer blackout, the end is not clean, and says so.
 - A sender in the library is told `clean: false`, since `send` may have given out numbers beyond the last.
+
+## The attack
+
+**Found and fixed: the wait let a removed console go on commanding.** A sender that did not hear the Close, or ignored it, had its new messages delivered for the whole wait: 459 ms at a deadline of 60 ms in the test.
+Before this fix a closed stream delivered nothing. Now a closing stream delivers for one deadline, which is all that a message from before the close can need, and reports the rest as lost.
+Test: `a_sender_that_ignores_the_close_has_nothing_delivered_after_one_deadline`. The cost: where a round trip is longer than the deadline, the epoch's last messages are numbered losses.
+
+Close and Pause now have a vector, `closing-frames`. The dissector cannot read frames, since they are encrypted.
+
+**Read, with nothing found:** an idle sender with a long keep-alive, a Close before the Accept, both ends closing at once, a receiver that sends Close again and again, and systemd's watchdog during a long reload.
+The library's `close_receiver` still has no test of its own.
+
+**Second reader.** The fuzzer's hostile peer still gives its three old answers, and the same by default. It is as strict, but an input of the corpus may now choose another answer.

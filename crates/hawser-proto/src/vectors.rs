@@ -413,6 +413,11 @@ fn the_responders_frames() {
         StreamFrame::Tally { number: STREAM, tally: Tally { next: Seq(3), lost: 1 } },
     ];
     assert_frames("responder-frames", &control, &frames);
+
+    let control = Control { report: None, handover: HandoverFrames::default(), ..control };
+    let frames =
+        [StreamFrame::Pause { number: STREAM }, StreamFrame::Close { number: StreamNumber(259) }];
+    assert_frames("closing-frames", &control, &frames);
 }
 
 #[test]

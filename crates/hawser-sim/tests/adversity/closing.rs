@@ -73,6 +73,25 @@ fn a_receiver_that_closes_waits_a_second_for_a_deaf_sender_and_not_for_a_dead_on
 }
 
 #[test]
+fn a_sender_that_ignores_the_close_has_nothing_delivered_after_one_deadline() {
+    for delivery in [Delivery::Ordered, Delivery::Unordered] {
+        let mut rig = Setup::kestrel(4).streams(1, 500).build();
+        rig.ends[CRANE].set_delivery(delivery);
+        let mut rig = rig.open();
+        rig.run(SECOND);
+        (0..3).for_each(|path| rig.set_cut(CONSOLE, path, [false, true]));
+        let closed_at = rig.now();
+        rig.close_stream(CRANE, MAIN);
+        rig.run(2 * SECOND);
+        let last = rig.history().messages.iter().filter_map(|it| it.delivered_at).max().unwrap();
+        assert!(last <= closed_at + 61 * MS, "{} ms after the close", (last - closed_at) / MS);
+        // What came after that has its numbers.
+        let sent = rig.history().messages.iter().filter(|it| it.at < closed_at + 100 * MS);
+        assert!(first_end(&rig, CRANE).is_some_and(|(next, _)| next >= sent.count() as u64));
+    }
+}
+
+#[test]
 fn a_stop_cuts_the_wait_short() {
     let mut rig = far(5.0).open();
     rig.set_cut(CONSOLE, FIBRE, [false, true]);

@@ -2,7 +2,7 @@
 //!
 //! Only the sender knows the last number, and without it the messages that are on their way could not be
 //! reported. So the receiver sends Close frames, and waits for a closing mark. That takes a round trip, but a
-//! sender that is dead, deaf or hostile must not hold the stream.
+//! sender that is dead, deaf or hostile must not hold the stream, nor go on being obeyed meanwhile.
 
 use crate::connection::session::Session;
 use crate::{LINK_DOWN_AFTER, Time, TimeDelta};
@@ -17,6 +17,7 @@ const LONGEST_RTT: TimeDelta = TimeDelta::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Closing {
+    began: Time,
     /// The longest silence of the sender.
     patience: TimeDelta,
     /// The time for a round trip over the slowest path, and for a few frames to be lost.
@@ -31,12 +32,17 @@ impl Closing {
         let longest_rtt = (deadline * 2 + SILENCE_BEYOND_DEADLINE).min(LONGEST_RTT);
         let answer_time = rtt.min(longest_rtt) + LINK_DOWN_AFTER;
         let patience = (deadline + SILENCE_BEYOND_DEADLINE).min(LONGEST_SILENCE);
-        Self { patience, answer_time, until: now + patience.max(answer_time * 2) }
+        Self { began: now, patience, answer_time, until: now + patience.max(answer_time * 2) }
     }
 
     /// The closing mark has come. Slower paths may still bring the messages before it.
     pub fn handle_last_mark(&mut self, now: Time) {
         self.until = self.until.min(now + self.answer_time);
+    }
+
+    /// Whether a message that is in time now can have been sent before the stream was closed.
+    pub fn may_deliver(&self, now: Time, deadline: TimeDelta) -> bool {
+        now <= self.began + deadline
     }
 
     pub fn is_over(&self, now: Time, session: &Session) -> bool {
