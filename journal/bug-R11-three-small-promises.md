@@ -15,3 +15,10 @@ Test: `a_port_that_is_taken_at_another_address_ends_no_epoch`.
 
 **`hawser check` did not return** for a path of 45 bit/s or 9.6 kbit/s. It plays 3,000 messages at 30% of the rate, tick by tick. With no path of 64 kbit/s it now says so, and leaves the costs out.
 Test: `a_very_slow_path_is_checked_with_no_costs`.
+
+## The attack
+
+**Found and fixed.** An initiator repeats one initiation for as long as its peer is away, and that kept the old rate. The peer then agreed on 45 Mbit/s where the new token had 10.
+A new rate now discards the initiation. Test: `a_rate_that_changes_during_a_handshake_holds_at_both_ends`, which also has the responder's rule.
+
+The ports and `hawser check` were only read. In a running session, a lower rate limits only what this end sends; the peer learns it in the next handshake.

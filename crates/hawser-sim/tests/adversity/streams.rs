@@ -155,6 +155,25 @@ fn a_lower_rate_holds_at_once_and_a_higher_one_from_the_next_session() {
 }
 
 #[test]
+fn a_rate_that_changes_during_a_handshake_holds_at_both_ends() {
+    for changed in [CONSOLE, CRANE] {
+        let mut rig = Setup::one_clean_path(8).streams(1, 2_000).also(Back, Normal).open();
+        // The console repeats its initiation, and the crane its response.
+        rig.set_cut(CONSOLE, FIBRE, [false, true]);
+        rig.start(CRANE);
+        rig.run(SECOND);
+        rig.connection(changed).set_rate(FIBRE, Rate(10_000_000));
+        rig.run(50 * MS);
+        rig.set_cut(CONSOLE, FIBRE, [false; 2]);
+        rig.run(2 * SECOND);
+        for end in [CONSOLE, CRANE] {
+            let rate = rig.connection(end).stats().paths[FIBRE].send.rate.0;
+            assert!((1..=10_000_000).contains(&rate), "{rate} at {end}, changed at {changed}");
+        }
+    }
+}
+
+#[test]
 fn control_packets_share_a_datagram_with_data_when_both_fit_the_least_mtu() {
     let mut setup = Setup::kestrel(5).losing(0.0).streams(1, 2_000).also(Back, Normal);
     setup.traffic.lengths = 100..=900;
