@@ -25,3 +25,14 @@ again. The second stayed after a follow-up, which took the `frame_id` for part o
 
 **The cost.** A successor starts one round trip later, or when the wait of R3 ends. A new peer waits with all its streams if one of them takes a gateway.
 Two loopback addresses with one port count as one output. Two other addresses of one host do not.
+
+## The attack
+
+**Found and fixed.** An application that listens on all addresses got two epochs at once when the gateway went from `127.0.0.1` to another address of the host. Every address
+that the host can bind now counts as one. Test: `two_addresses_of_this_host_are_one_gateway`, which showed the mixing before.
+
+A stream that keeps a shared gateway, and so does not wait for other peers, now has a test in `outputs.rs`. The random reloads on real processes held with other seeds, before and after these changes.
+
+**Read, and left.** In the library, one thread may add a peer while another still waits in `close` for one of the same name. Their events then overlap, but each
+comes with its own stream's handle, and the program has given the two calls no order. A hand-over ends the session, and so every closing stream, before the new console is heard; that was not run.
+Two addresses of one *other* host cannot be known to be one.

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 
 use crate::direct::*;
 use crate::fixture::{Fixture, Service};
+use crate::namespace::{rerun_in_namespaces, run};
 use crate::test_network::CRANE;
 
 const NEAR: Duration = Duration::from_millis(25);
@@ -85,6 +86,21 @@ fn a_gateway_that_moves_to_another_stream_has_one_owner_at_a_time() {
     let _console = (console(&fixture, 1, link.address, &streams), [one, two].map(keep_sending));
     let text = |name| peer(CRANE, "console", 1, port, &[receives(name, application.address, LONG)]);
     succeeds(&fixture, &application, ["one", "two"].map(text));
+}
+
+#[test]
+fn two_addresses_of_this_host_are_one_gateway() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("ip address add 10.9.0.1/32 dev lo");
+    let (fixture, application) = (Fixture::new(), Reader::at(([0; 4], 7301).into()));
+    let [port, one, two] = [(); 3].map(|()| reserve_address());
+    let link = SlowLink::new(port, NEAR);
+    let streams = [sends("one", one, LONG), sends("two", two, LONG)];
+    let _console = (console(&fixture, 1, link.address, &streams), [one, two].map(keep_sending));
+    let texts = [("one", [127, 0, 0, 1]), ("two", [10, 9, 0, 1])].map(|(name, host)| {
+        peer(CRANE, "console", 1, port, &[receives(name, (host, 7301).into(), LONG)])
+    });
+    succeeds(&fixture, &application, texts);
 }
 
 #[test]

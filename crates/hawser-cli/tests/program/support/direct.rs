@@ -109,7 +109,11 @@ pub struct Run {
 
 impl Reader {
     pub fn new() -> Self {
-        let (address, runs) = (reserve_address(), Arc::<Mutex<Vec<Run>>>::default());
+        Self::at(reserve_address())
+    }
+
+    pub fn at(address: SocketAddr) -> Self {
+        let runs = Arc::<Mutex<Vec<Run>>>::default();
         let (socket, shared) = (UdpSocket::bind(address).unwrap(), runs.clone());
         socket.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
         socket2::SockRef::from(&socket).set_recv_buffer_size(4 << 20).unwrap();
