@@ -19,3 +19,14 @@ has an application that goes and comes back. `with_nothing_listening_on_another_
 goes on listening. The traffic, the fault and the assertions on losses and frames are the same.
 
 **The cost.** One more system call for each batch at a receive gateway. If the application starts or ends within one batch's system call, all of that batch is reported as lost.
+
+## The attack
+
+**Found and fixed: a message could be both delivered and reported as lost.** Another host's error comes after the send has returned. If it was about a frame, it stayed in the socket, and
+was counted against the next message, even if the application had started long before. The socket's error is now also read before each batch, which is one more system call.
+Test: `an_error_that_came_late_is_not_counted_against_later_messages`. An application on another host that starts within the round trip of such an error can still have one batch reported wrongly.
+
+**Found and fixed in part: the same bug in two-way UDP.** Requests to a server that was not running got no `lost` line. A socket towards a server on loopback is now connected, so the kernel tells at once.
+Test: `each_request_to_a_server_that_is_not_running_is_a_numbered_loss`. For another host the proof above holds, and to connect would also fix the source address for the flow's life.
+
+**Second reader.** The video test is as strict: it has the same traffic, fault and 120 checksums, and still allows no loss. Only ffmpeg's exit status is no longer looked at.

@@ -19,3 +19,10 @@ same peer, and nothing ordered the two. A stop or a reload now first waits for t
 **The first cases again.** `stop_with_backlog.py`, also with `reload`, and `reloads.py two_way`: all 5,000 have a number.
 
 **The cost.** The worker's other peers wait while it reads a full socket, of up to 4 MiB, once.
+
+## The attack
+
+**Found and fixed.** A two-way entry closed its clients' socket at a reload, and opened it again when the old connection had ended. Requests in between got neither a number nor a `refused` line.
+That socket is now kept, as a gateway's is. Test: `the_clients_port_stays_open_while_a_reload_replaces_the_connection`, in which the kernel refused 28 sends before.
+
+The tunnel's turns and the server's side of `read_to_end` were only read, and still have no test that fails without them.

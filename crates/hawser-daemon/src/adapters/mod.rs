@@ -1,6 +1,7 @@
 //! Adapters: the ways in which an application that does not link Hawser reaches its streams.
 
 mod intake;
+pub(crate) mod kept;
 pub(crate) mod tunnel;
 pub(crate) mod two_way;
 pub mod udp;

@@ -1,5 +1,6 @@
 //! Requests and replies between UDP clients and a server, through two gateways and three relays.
 
+mod gaps;
 mod ports;
 
 use std::collections::HashSet;

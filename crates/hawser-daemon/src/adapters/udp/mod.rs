@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use self::egress::{Deliveries, Egress};
 use self::ingress::Ingress;
-pub(crate) use self::ingress::KeptSockets;
+use super::kept::KeptSockets;
 use super::{cannot_open, gateway_of, log_ready};
 use crate::log::{Logger, Losses, StreamLog};
 

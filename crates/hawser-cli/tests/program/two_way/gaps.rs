@@ -1,0 +1,56 @@
+//! A request that nothing takes, at either end, is not dropped in silence.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hawser_daemon::log::Event;
+use hawser_testkit::reserve_address;
+
+use super::{ask, socket};
+use crate::background::Background;
+use crate::direct::{LONG, SlowLink, console, peer, start_end};
+use crate::fixture::Fixture;
+use crate::test_network::CRANE;
+
+fn entry(key: &str, address: SocketAddr) -> [String; 1] {
+    [format!("[[peer.two_way]]\nname = 'plc'\n{key} = '{address}'\n{LONG}\n")]
+}
+
+#[test]
+fn each_request_to_a_server_that_is_not_running_is_a_numbered_loss() {
+    let (fixture, [port, front, back]) = (Fixture::new(), [(); 3].map(|()| reserve_address()));
+    let text = peer(CRANE, "console", 1, port, &entry("forward_to", back));
+    let crane = start_end(&fixture, "crane.toml", CRANE, &text);
+    let _console = console(&fixture, 1, port, &entry("listen", front));
+    let client = socket(([127, 0, 0, 1], 0));
+    client.connect(front).unwrap();
+    let flow = ask(&client, &socket(back), b"before");
+    for _ in 0..3 {
+        client.send(b"meanwhile").unwrap();
+        crane.wait_for(|it| matches!(it, Event::Lost(_)));
+    }
+    assert_eq!(ask(&client, &socket(back), b"after"), flow);
+}
+
+#[test]
+fn the_clients_port_stays_open_while_a_reload_replaces_the_connection() {
+    let (fixture, [port, front, back]) = (Fixture::new(), [(); 3].map(|()| reserve_address()));
+    let (link, server) = (SlowLink::new(port, Duration::from_millis(50)), socket(back));
+    let text = peer(CRANE, "console", 1, port, &entry("forward_to", back));
+    let _crane = start_end(&fixture, "crane.toml", CRANE, &text);
+    let console = console(&fixture, 1, link.address, &entry("listen", front));
+    let [client, watcher] = [(); 2].map(|()| socket(([127, 0, 0, 1], 0)));
+    [&client, &watcher].iter().for_each(|it| it.connect(front).unwrap());
+    ask(&client, &server, b"before");
+
+    let (refusal, refusals) = std::sync::mpsc::channel();
+    let sending = Background::repeat(move || {
+        watcher.send(b"meanwhile").map_err(|error| refusal.send(error)).ok();
+        std::thread::sleep(Duration::from_millis(2));
+    });
+    fixture.edit("console-1.toml", "\nrole =", "\nkeep_alive = '200ms'\nrole =");
+    console.reload().unwrap();
+    drop(sending);
+    assert_eq!(refusals.try_iter().count(), 0);
+    ask(&client, &server, b"after");
+}
