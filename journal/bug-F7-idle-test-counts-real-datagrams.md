@@ -11,3 +11,9 @@ layout, with one relay on each path, where the ends have 26.2 and 27.1. On real 
 asserts that both ends become idle, that each of the six hops is kept alive, and that messages then come through.
 
 **Cost.** No test would now notice if a worker thread sent datagrams that the protocol had not asked for.
+
+## The attack
+
+**Second reader: it was weaker,** since nothing bounded the datagrams of real processes. The test has its old name and its limit of 40 again. It counts spans of five keep-alives in which both ends
+were idle at every look, with looks so close that no wake-up fits between them. Of five such spans it leaves out the highest, so it still judges five seconds. Here it counted 25.7 a second.
+On a machine that stalls too often for five spans in twenty, it says `SKIPPED` for the count and does the rest. So a runtime that woke the connection often with no cause would give that line, and no failure.

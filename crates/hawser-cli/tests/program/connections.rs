@@ -4,7 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor;
@@ -76,20 +76,21 @@ fn all_of_a_cranes_streams_change_hands_together() {
     new_video.flows_in(1);
 }
 
-/// A stall of the machine rightly wakes the connection, so `adversity/idle.rs` counts what it costs.
+/// A stall of the machine rightly wakes the connection, so only the spans in which it stayed idle are counted.
 #[test]
-fn a_connection_falls_idle_keeps_every_hop_alive_and_wakes_up() {
+fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
     let quickstart = Quickstart::new();
     let mut applications = Applications::new(quickstart.port, quickstart.port + RECEIVER);
     let proxies =
         ["sender", "receiver"].map(|end| PATHS.map(|path| Proxy::insert(&quickstart, end, path)));
     let _services = quickstart.start();
     applications.assert_messages_come_through();
+    let is_idle = |end| {
+        let status = quickstart.target(end).status(1).unwrap().service;
+        matches!(status, monitor::Service::Endpoint(endpoint) if endpoint.peers[0].idle)
+    };
     for end in [SENDER, RECEIVER] {
-        eventually("the end is idle", || {
-            let status = quickstart.target(end).status(1).unwrap().service;
-            matches!(status, monitor::Service::Endpoint(endpoint) if endpoint.peers[0].idle)
-        });
+        eventually("the end is idle", || is_idle(end));
     }
 
     let counts = Vec::from_iter(proxies.as_flattened().iter().map(|proxy| {
@@ -101,7 +102,39 @@ fn a_connection_falls_idle_keeps_every_hop_alive_and_wakes_up() {
         });
         count
     }));
+    // For each end, what it sends and what it is sent, on all three paths.
+    let totals =
+        || [0, 1].map(|end| counts[3 * end..][..3].iter().map(|it| it.load(Relaxed)).sum::<u32>());
+    let spans =
+        (0..20).filter_map(|_| rates_if_idle(totals, || is_idle(SENDER) & is_idle(RECEIVER)));
+    let mut spans = Vec::from_iter(spans.take(5));
+    println!("datagrams a second: {spans:.1?}");
+    if spans.len() < 5 {
+        hawser_testkit::skip(
+            "the machine stalls too often to count an idle connection's datagrams",
+        );
+    } else {
+        // Every few seconds a status is older than its look, so one span may hide a wake-up.
+        spans.sort_by(|one, other| (one[0] + one[1]).total_cmp(&(other[0] + other[1])));
+        let means = [0, 1].map(|end| spans[..4].iter().map(|it| it[end]).sum::<f64>() / 4.0);
+        assert!(means.iter().all(|&mean| mean <= 40.0), "{spans:.1?}");
+    }
     // That is about five seconds of keep-alives.
     eventually("every hop is kept alive", || counts.iter().all(|it| it.load(Relaxed) >= 40));
     applications.assert_messages_come_through();
+}
+
+/// The rates of `totals` over five keep-alives, if the connection was idle all that time. A status is fresh
+/// after 250 ms, and an end that wakes stays awake for 300 ms. So looks that come between those miss nothing.
+fn rates_if_idle(totals: impl Fn() -> [u32; 2], is_idle: impl Fn() -> bool) -> Option<[f64; 2]> {
+    let mut looks = Vec::<(Instant, [u32; 2])>::new();
+    for _ in 0..6 {
+        sleep(Duration::from_millis(251));
+        let look = (Instant::now(), totals());
+        let stayed_idle = is_idle()
+            && looks.last().is_none_or(|(at, _)| at.elapsed() < Duration::from_millis(300));
+        stayed_idle.then(|| looks.push(look))?;
+    }
+    let ((start, before), (end, after)) = (looks[0], looks[5]);
+    Some([0, 1].map(|it| f64::from(after[it] - before[it]) / (end - start).as_secs_f64()))
 }
