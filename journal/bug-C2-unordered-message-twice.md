@@ -13,3 +13,7 @@ ran out at one particular step, messages that had been delivered early came agai
 **The test** is the first case: `an_unordered_stream_repeats_no_message_when_the_work_budget_runs_out`. It fails without the fix, and passes with it.
 
 **The cost.** None.
+
+## The attack
+
+By reading only: `deliver_ready`, `report_expired` and `close_gap`, with early deliveries below and above the newest mark. Nothing was found.

@@ -12,3 +12,7 @@ sender, the symbols `["rai", "clo…"]` and `["…se", "stop"]` gave `raise` in 
 **The test** is the first case: `a_long_message_may_share_its_first_and_last_symbols`. It fails without the fix, and passes with it.
 
 **The cost.** From such a sender, that message and those after it in its last symbol wait for the hole before them, as in an ordered stream.
+
+## The attack
+
+By reading only: a long message that shares its first symbol, its last or both, and two long messages that share one. Each waits for the reader that goes in order. Nothing was found.

@@ -11,3 +11,8 @@ The test was not seen to fail, but a real run needs 9.2 s. In virtual time the r
 `adversity/video.rs` demands a median under 10 s, beside its limit of 20 s for every seed.
 
 **Cost.** None.
+
+## The attack
+
+**Second reader.** The limits and the assertions are the same, and the first shower is unchanged. The old test could also pass in the gap after a second shower, so it never held the 10 s that the virtual test now
+asserts. It is as strict. Neither test was run for this.

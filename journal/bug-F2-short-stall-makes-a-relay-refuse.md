@@ -11,3 +11,8 @@ Status: fixed
 **Test.** `no_stall_of_any_length_adds_a_refusal_after_a_cold_start`, with nine stalls from 5 to 300 ms. Without the fix it has those 69 refusals. The older test is unchanged.
 
 **Cost.** Senders add no repairs for what a relay drops just after a stall of over 10 ms, as they already did after one of over 30 ms. No format changes.
+
+## The attack
+
+By reading only. The flag needs real drops at the socket, is set once for each stall, and the stall is forgotten when the thread has caught up. A flood can set it only while it makes the socket overflow, and a
+longer stall could do that before. Nothing was found. **Second reader:** the older tests are unchanged, but for one field that keeps its old value.

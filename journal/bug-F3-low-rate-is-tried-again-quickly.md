@@ -25,3 +25,8 @@ Further below and above it, it grows as before.
 
 **What failed.** Growing by 3% at every rate after a relapse takes `busy-host` to 0.0200% missed, just over its limit. So does growing by 3% over the first 15% above the
 lowest delivery rate of the congestion, with 0.0204%.
+
+## The attack
+
+By reading only. A rate of zero gives an empty range, and sources that outgrow the limit still end the back-off. After a second congestion, a path that has really healed needs about 4 s more to pass its old rate with
+repairs; that is the rule's purpose. Nothing was found. **Second reader:** the test keeps both limits and its old rate, and adds five. It is stricter.

@@ -13,3 +13,9 @@ Every skip goes through `hawser_testkit::skip`, also from a test that runs again
 **Rerun.** As user 65534, the tests of `handover::` pass side by side. Four tests that need root each print `SKIPPED` with their name.
 
 **Cost.** Where no namespace at all is permitted, the tests of hand-over on real processes are skipped. `adversity/consoles` still runs there.
+
+## The attack
+
+**Second reader.** No assertion, limit or workload changed. With root, the tests of hand-over run as before. A test that runs again in a namespace must now also exit with success. It is as strict, but for the skip that is stated above.
+
+`folders.rs` lets a known failure list two reasons. Every failure must still match one, a file that passes still fails the test, and no older line was widened. It is as strict.

@@ -14,3 +14,7 @@ losses and count what must go. At a stop it waits, for the usual second, only fo
 **The first case again.** `log_write_errors.py`, also with `disk`: all 800 are reported, and every line is whole.
 
 **The cost.** An output that never comes back holds the bounded backlogs in memory. What is unwritten when the process ends is still lost.
+
+## The attack
+
+By reading only: partial writes, an output that never comes back, and a stop while it fails. Nothing was found.

@@ -16,3 +16,7 @@ removes to the monitor, which adds them to the totals and only then forgets it. 
 **The first case again.** `metrics_after_reload.py`, also with `twice`: it reads 1000 each time, and no series appears twice.
 
 **The cost.** A stream that is closing is no longer listed in the status.
+
+## The attack
+
+By reading only: a departure before, during and after a snapshot, a stream or a peer that no snapshot ever had, and a peer that leaves with streams. Nothing was found.
