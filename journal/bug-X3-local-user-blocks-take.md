@@ -18,3 +18,6 @@ sockets, and with `--pid` to those of that process's user. `drain`, `status` and
 
 **Cost and limits.** A stranger can still delay `drain` and `status` by their five seconds, since a relay may belong to any user. A kernel before 5.3, or one without
 `CONFIG_UNIX_DIAG`, names no owners, and there the commands ask every name as before. That was not run.
+
+**After H2.** The three `strangers::` tests failed in their set-up: it lists a standby and never started it, so the new crane waited to hear it. The set-up now runs the standby until the first console has the crane.
+The tests' own steps, limits and assertions are unchanged.

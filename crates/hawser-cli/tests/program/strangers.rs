@@ -35,6 +35,9 @@ fn start() -> Option<(Fixture, [Service; 3])> {
         "endpoint out/centres/north/a",
     ];
     let services = services.map(|it| fixture.start(&format!("{it}.toml")));
+    // A new crane obeys nobody until it has heard every console. The standby stops again when this function returns.
+    fixture.edit("out/centres/south/b.toml", "127.0.0.1:8001", "127.0.0.1:8101");
+    let _standby = fixture.start("endpoint out/centres/south/b.toml");
     services[2].wait_for(|event| matches!(event, Event::Controller { console: Some(_) }));
     Some((fixture, services))
 }
