@@ -1,9 +1,10 @@
 //! A child process of the lab: starting, restarting, signalling and measuring it.
 
+use std::env;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{self, Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ pub struct Process {
     child: Option<Child>,
     /// What it used before its last restart.
     earlier: Reading,
+    /// A service's own state directory, which outlives its restarts. It is made only if something is saved.
+    state: Option<PathBuf>,
 }
 
 impl Process {
@@ -50,7 +53,10 @@ impl Process {
         file.write_all(config.as_bytes())?;
         let mut command = guarded(program, clock_ahead_s);
         command.args([service, "/dev/stdin"]).stdin(file);
-        Ok(Self { name, command, child: None, earlier: Reading::default() })
+        // The default is beside the file, where every lab on this machine would find it.
+        let state = env::temp_dir().join(format!("hawser-lab-{:016x}", fastrand::u64(..)));
+        command.env("STATE_DIRECTORY", &state);
+        Ok(Self { name, command, child: None, earlier: Reading::default(), state: Some(state) })
     }
 
     /// Prepares `hawser lab proxy`, which takes commands through [`tell`](Self::tell).
@@ -62,7 +68,7 @@ impl Process {
     pub fn assistant(program: &Path, name: &str, arguments: [&str; 2]) -> Self {
         let mut command = guarded(program, None);
         command.args(arguments).stdin(Stdio::piped());
-        Self { name: name.into(), command, child: None, earlier: Reading::default() }
+        Self { name: name.into(), command, child: None, earlier: Reading::default(), state: None }
     }
 
     /// Discards its standard error.
@@ -128,6 +134,7 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
+        self.state.iter().for_each(|state| _ = fs::remove_dir_all(state));
     }
 }
 
