@@ -9,7 +9,7 @@ Status: fixed
 times on `CLOCK_MONOTONIC`, so those are converted: `valid_until`, `time_ns` and the time given to `send_at`. A time for `send_at` that may be from before a
 suspension is taken to be from before it.
 
-**Tests.** `the_clock_counts_each_suspension`, `an_applications_time_from_before_a_suspension_is_older_by_it`.
+**Tests.** `the_clock_counts_each_suspension`, `an_applications_time_from_before_a_suspension_is_older_by_it`, and on a real process `a_message_that_waited_in_a_suspended_receiver_is_lost`.
 
 **The first case.** `clocks.py suspend`, `suspend 50ms` and `suspend ordered a` have no silently late message, and no alarm. No real host was suspended.
 

@@ -56,7 +56,7 @@ mod vectors;
 mod wire;
 mod work_budget;
 
-pub use clock::MAX_DRIFT_PPM;
+pub use clock::{Correction, HandedOver, MAX_DRIFT_PPM};
 pub use config::*;
 pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;

@@ -403,7 +403,7 @@ fn the_responders_frames() {
         report_every: ms(20),
         echo: None,
         wall: None,
-        report: Some(Report { clock_offset, first_path: 0, paths }),
+        report: Some(Report { clock_offset, wants_echo: false, first_path: 0, paths }),
         handover: HandoverFrames { term: Some(TERM.next()), release: false },
     };
     let frames = [

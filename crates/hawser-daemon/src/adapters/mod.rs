@@ -7,11 +7,15 @@ pub(crate) mod two_way;
 pub mod udp;
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Range;
 
 use hawser::Error;
 use hawser::config::{GatewaySettings, PeerSettings, StreamSettings};
+use hawser::runtime::backlog::StreamEvent;
+use hawser::stats::Failures;
+use hawser_proto::{Epoch, Seq};
 
-use crate::log::{Event, Logger, StreamName};
+use crate::log::{Event, Logger, StreamLog, StreamName};
 
 pub(crate) fn gateway_of(
     peer: &PeerSettings,
@@ -33,6 +37,18 @@ pub(crate) fn cannot_open(
 
 fn log_ready(logger: &Logger, peer: &PeerSettings, stream: &StreamSettings, address: SocketAddr) {
     logger.write(Some(&StreamName::new(&peer.name, &stream.name)), Event::Ready { address });
+}
+
+/// Counts the messages that a correction of the clock bound has made `late`, and gives their event. There is
+/// none once a new epoch has begun, since nothing of an earlier one may follow.
+fn late_event(
+    late: Option<(Epoch, Range<Seq>)>,
+    log: &StreamLog,
+    failures: &mut Failures,
+) -> Option<StreamEvent> {
+    let (_, numbers) = late.filter(|(epoch, _)| *epoch == log.epoch())?;
+    failures.late += numbers.end.0 - numbers.start.0;
+    Some(StreamEvent::Late(numbers))
 }
 
 /// Where to bind a socket that sends to an application. If that is on loopback, no other host can

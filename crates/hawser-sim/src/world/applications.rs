@@ -30,7 +30,13 @@ impl Applications<'_> {
         let stream = subject.map(|it| self.connections[listener.connection].streams[it.place]);
         let epoch = subject.and_then(|subject| subject.epoch);
         if let Some(history) = &mut self.history {
-            history.event(now.at, listener.end, stream, epoch, &event);
+            history.event(
+                (now.at, listener.clock.read(now.at)),
+                listener.end,
+                stream,
+                epoch,
+                &event,
+            );
         }
         if !matches!(event, Event::Delivered { .. }) {
             tracing::debug!(stream, ?event, "told the application");

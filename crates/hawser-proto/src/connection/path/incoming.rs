@@ -37,7 +37,8 @@ impl Incoming {
         control: &Control,
         earliest: Option<Time>,
     ) {
-        self.echo.offer(Echo { path, left: control.at, arrived: now });
+        let wants_new = control.report.as_ref().is_some_and(|report| report.wants_echo);
+        self.echo.offer(Echo { path, left: control.at, arrived: now }, wants_new);
         (self.heard_at, self.report_every) = (Some(now), control.report_every);
         self.delay = earliest.map_or(TimeDelta::ZERO, |sent| now - sent);
     }

@@ -1,0 +1,95 @@
+//! The last resort: naming the messages that were handed over before the bound proved too generous.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crate::{Epoch, Seq, Time, TimeDelta};
+
+/// Messages are remembered in runs of this duration, and a run is named as a whole.
+const RUN: TimeDelta = TimeDelta::from_millis(50);
+/// A correction can come two seconds after a fall of the floor, and reach back to three before it.
+const MAX_RUNS: usize = 100;
+
+/// This end's clock may have stood still, or a claim about it was false.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Correction {
+    /// What was handed over before this time is not affected.
+    pub since: Time,
+    /// Every other `valid_until` that has been given may be too late by this much.
+    pub by: TimeDelta,
+}
+
+/// The messages of one stream that a driver has lately handed to its application.
+#[derive(Debug, Default)]
+pub struct HandedOver {
+    epoch: Option<Epoch>,
+    runs: VecDeque<Run>,
+}
+
+#[derive(Debug)]
+struct Run {
+    began: Time,
+    numbers: Range<Seq>,
+    /// The least time that any of them had left.
+    slack: TimeDelta,
+}
+
+impl HandedOver {
+    /// Takes note of a message that was handed over by `now`, and forgets those of other epochs.
+    pub fn note(&mut self, now: Time, epoch: Epoch, seq: Seq, valid_until: Time) {
+        if self.epoch.replace(epoch) != Some(epoch) {
+            self.runs.clear();
+        }
+        let (numbers, slack) = (seq..Seq(seq.0 + 1), valid_until - now);
+        if let Some(run) = self.runs.back_mut().filter(|run| now < run.began + RUN) {
+            (run.numbers, run.slack) = (span(&run.numbers, &numbers), run.slack.min(slack));
+            return;
+        }
+        if self.runs.len() == MAX_RUNS {
+            self.runs.pop_front();
+        }
+        self.runs.push_back(Run { began: now, numbers, slack });
+    }
+
+    /// A range with every message that may have been late, given this correction and the earlier ones.
+    /// It may also have numbers that were on time, or lost.
+    pub fn correct(&mut self, Correction { since, by }: Correction) -> Option<(Epoch, Range<Seq>)> {
+        let mut late: Option<Range<Seq>> = None;
+        self.runs.retain_mut(|run| {
+            let by = if run.began + RUN > since { by } else { TimeDelta::ZERO };
+            let is_late = run.slack < by;
+            if is_late {
+                late = Some(span(late.as_ref().unwrap_or(&run.numbers), &run.numbers));
+            }
+            run.slack = run.slack - by;
+            !is_late
+        });
+        self.epoch.zip(late)
+    }
+}
+
+fn span(one: &Range<Seq>, other: &Range<Seq>) -> Range<Seq> {
+    one.start.min(other.start)..one.end.max(other.end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(millis: u64) -> Time {
+        Time::default() + TimeDelta::from_millis(millis)
+    }
+
+    #[test]
+    fn a_message_is_named_once_when_the_corrections_since_it_have_used_up_its_time() {
+        let (mut handed, epoch) = (HandedOver::default(), Epoch(2));
+        handed.note(at(1_000), Epoch(1), Seq(9), at(1_001));
+        for (seq, time, slack) in [(0, 0, 1), (1, 1_000, 15), (2, 1_100, 5), (3, 1_200, 50)] {
+            handed.note(at(time), epoch, Seq(seq), at(time + slack));
+        }
+        let correction = Correction { since: at(900), by: TimeDelta::from_millis(10) };
+        assert_eq!(handed.correct(correction), Some((epoch, Seq(2)..Seq(3))));
+        assert_eq!(handed.correct(correction), Some((epoch, Seq(1)..Seq(2))));
+        assert_eq!(handed.correct(correction), None);
+    }
+}

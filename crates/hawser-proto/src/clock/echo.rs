@@ -1,0 +1,28 @@
+//! The sender's half of the clock bound: which report to echo.
+
+use super::{Limit, between};
+use crate::TimeDelta;
+use crate::wire::control::Echo;
+
+/// The sender's state for one path: the recent report with the lowest one-way delay.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BestEcho(pub Option<Echo>);
+
+impl BestEcho {
+    /// The best echo is replaced after this time, even if the receiver has not asked for that.
+    const KEEP: TimeDelta = TimeDelta::from_secs(1);
+
+    /// A receiver that has lowered or discarded its floor has no use for an old echo, and `wants_new`.
+    pub fn offer(&mut self, echo: Echo, wants_new: bool) {
+        let floor =
+            |echo: Echo| Limit { offset: between(echo.left, echo.arrived), at: echo.arrived };
+        let better = |best: Echo| {
+            echo.arrived - best.arrived > Self::KEEP
+                || floor(echo).offset >= floor(best).as_floor(echo.arrived)
+                || (wants_new && echo.left > best.left)
+        };
+        if self.0.is_none_or(better) {
+            self.0 = Some(echo);
+        }
+    }
+}

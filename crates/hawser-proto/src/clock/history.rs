@@ -1,0 +1,56 @@
+//! The floors that held earlier, for the messages that were stamped earlier.
+//!
+//! If the sender's clock stands still, the offset grows by the gap. A floor from after the gap would make a
+//! message from before it look that much younger. No sample can rule such a gap out. So a floor is used only
+//! for messages that the sender stamped after it took the sample.
+
+use std::collections::VecDeque;
+
+use super::{Limit, Offset};
+use crate::Time;
+
+/// With more steps than this, two are merged under the lower floor.
+const MAX_STEPS: usize = 8;
+
+/// In ascending order of both their fields.
+#[derive(Debug, Default)]
+pub struct History(VecDeque<Step>);
+
+#[derive(Clone, Copy, Debug)]
+struct Step {
+    /// The last stamp that it is for, on the sender's clock.
+    until: Time,
+    floor: Limit,
+}
+
+impl History {
+    /// The floor for a message with this stamp, unless it is the present one.
+    pub fn floor_for(&self, stamp: Time) -> Option<Limit> {
+        self.0.iter().rev().take_while(|step| stamp <= step.until).last().map(|step| step.floor)
+    }
+
+    /// The floor rises from `old`, by a sample that the sender took at `until` or before.
+    pub fn rise(&mut self, now: Time, old: Limit, until: Time) {
+        if self.0.back().is_some_and(|last| until <= last.until) {
+            return;
+        }
+        self.0.push_back(Step { until, floor: old });
+        if self.0.len() > MAX_STEPS {
+            // A merge makes a step's messages look older. That matters least where they are old already.
+            let harm = |index: usize| {
+                let (lower, step) = (self.0[index - 1], self.0[index]);
+                let rise = step.floor.as_floor(now) - lower.floor.as_floor(now);
+                rise as f64 / ((until - step.until).as_nanos() as f64 + 1.0)
+            };
+            let harms = (1..self.0.len()).map(|index| (index, harm(index)));
+            let (index, _) = harms.min_by(|a, b| a.1.total_cmp(&b.1)).expect("there are steps");
+            self.0[index].floor = self.0[index - 1].floor;
+            self.0.remove(index - 1);
+        }
+    }
+
+    /// The present floor has fallen by this much, for a reason that holds for the earlier ones too.
+    pub fn lower(&mut self, by: Offset) {
+        self.0.iter_mut().for_each(|step| step.floor.offset -= by);
+    }
+}

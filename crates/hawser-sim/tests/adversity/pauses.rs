@@ -1,0 +1,221 @@
+//! Pauses that a hypervisor hides: the host stands still, and none of its clocks shows it afterwards.
+//!
+//! These tests judge the true ages themselves, because the checker does not know of `late` reports here.
+
+use hawser_proto::{Alarm, Delivery, TimeDelta};
+use hawser_sim::scenario::Hop;
+use hawser_sim::world::SentMessage;
+use hawser_testkit::known_bug;
+
+use crate::clocks::{synchronised, unclaimed};
+use crate::rig::*;
+
+const DEADLINE: Nanos = 60 * MS;
+
+fn open(mut rig: Rig) -> Rig {
+    rig.hostile = Some(MAIN);
+    let mut rig = rig.open();
+    let phase = rig.rng.u64(..20 * MS);
+    rig.run(phase);
+    rig
+}
+
+/// One clean path of 25 ms each way, with a steady latency of 58 ms. So many ms are claimed as the least
+/// delays towards the crane and back.
+fn steady(mut setup: Setup, claims: [u64; 2]) -> Rig {
+    setup.scenario.paths[FIBRE].far.delay_ms = Some(23.0);
+    let mut rig = unclaimed(setup.streams(1, 500));
+    let path = &mut rig.ends[CRANE].config.paths[FIBRE];
+    [path.min_delay, path.min_delay_back] = claims.map(TimeDelta::from_millis);
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(58)));
+    open(rig)
+}
+
+fn pause(rig: &mut Rig, end: usize, span: Nanos) {
+    rig.change_end(end, Change::Pause);
+    rig.quiet = end == CONSOLE;
+    rig.run(span);
+    rig.ends[end].host.clock.start -= span;
+    rig.change_end(end, Change::Wake);
+    rig.quiet = false;
+}
+
+/// The messages that were delivered after their deadline.
+fn late(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
+    let is_late = |it: &&SentMessage| it.delivered_at.is_some_and(|at| at - it.at > DEADLINE);
+    rig.history().messages.iter().filter(is_late)
+}
+
+fn silently_late(rig: &Rig) -> usize {
+    late(rig).filter(|it| !it.is_named_late).count()
+}
+
+fn send_keyframe(rig: &mut Rig) {
+    (0..100).for_each(|_| rig.send(MAIN, 1_200));
+}
+
+#[test]
+fn what_was_sent_before_the_senders_clock_stood_still_is_not_delivered_late() {
+    for seed in 0..20 {
+        let mut rig = open(Setup::kestrel(seed).losing(0.05).streams(1, 500).build());
+        send_keyframe(&mut rig);
+        pause(&mut rig, CONSOLE, 2 * SECOND);
+        rig.run(3 * SECOND);
+        rig.expect_no_miss(rig.now() - SECOND);
+        assert_eq!(late(&rig).count(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_second_suspension_soon_after_the_first_makes_nothing_late() {
+    for seed in 0..100 {
+        let mut rig = Setup::kestrel(seed).losing(0.05).streams(1, 500).open();
+        rig.hostile = Some(MAIN);
+        rig.cut_at_cranes(FIBRE, seed % 2 == 0);
+        let phase = rig.rng.u64(..20 * MS);
+        rig.run(SECOND + phase);
+        for awake in [15 * MS, 3 * SECOND] {
+            send_keyframe(&mut rig);
+            pause(&mut rig, CONSOLE, 2 * SECOND);
+            rig.run(awake);
+        }
+        assert_eq!(late(&rig).count(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_pause_of_the_sender_that_is_shorter_than_the_rtt_makes_nothing_late() {
+    for seed in 0..20 {
+        // The bound is tight, and the keyframe needs longer than the deadline.
+        let mut setup = Setup::one_clean_path(seed).streams(1, 500);
+        setup.scenario.paths[FIBRE].rate_mbit = 16.0;
+        let mut rig = open(setup.build());
+        send_keyframe(&mut rig);
+        pause(&mut rig, CONSOLE, (4 + seed / 2) * MS);
+        rig.run(SECOND);
+        assert_eq!(late(&rig).count(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn what_a_paused_receiver_delivered_late_is_named_and_the_stream_is_soon_back() {
+    for (seed, pauses) in (0..20).zip([1, 2].into_iter().cycle()) {
+        let mut rig = open(Setup::kestrel(seed).losing(0.05).streams(1, 500).build());
+        for _ in 0..pauses {
+            rig.run(15 * MS);
+            pause(&mut rig, CRANE, 2 * SECOND);
+        }
+        let woke = rig.now();
+        rig.run(2 * SECOND);
+        rig.expect_no_miss(woke + 500 * MS);
+        assert_eq!(silently_late(&rig), 0, "seed {seed}");
+        assert!(rig.alarms(CRANE).contains(&Alarm::DriftExceeded), "seed {seed}");
+    }
+}
+
+#[test]
+fn after_a_pause_of_the_receiver_that_is_shorter_than_the_rtt_nothing_is_silently_late() {
+    for (seed, millis) in (0..).zip([3, 10, 20, 30, 45]) {
+        for (pauses, claims) in
+            [(1, [0, 0]), (1, [0, 25]), (2, [0, 25]), (1, [25; 2]), (2, [25; 2])]
+        {
+            let mut rig = steady(Setup::one_clean_path(seed), claims);
+            for _ in 0..pauses {
+                rig.run(15 * MS);
+                pause(&mut rig, CRANE, millis * MS / pauses);
+            }
+            let woke = rig.now();
+            rig.run(2 * SECOND);
+            rig.expect_no_miss(woke + 300 * MS);
+            let case = format!("{pauses} pauses of {millis} ms in all, claims {claims:?}");
+            assert_eq!(silently_late(&rig), 0, "{case}");
+            assert!(late(&rig).all(|it| it.at < woke), "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_route_that_has_become_longer_does_not_hide_a_short_pause() {
+    let mut setup = Setup::one_clean_path(1);
+    setup = setup.slowing(Hop::Near, OPENED, 20.0);
+    let mut rig = steady(setup, [0, 25]);
+    rig.run(3 * SECOND);
+    pause(&mut rig, CRANE, 15 * MS);
+    rig.run(2 * SECOND);
+    assert_eq!(silently_late(&rig), 0);
+}
+
+#[test]
+fn a_short_pause_in_which_the_route_grows_as_much_makes_nothing_silently_late() {
+    let setup = Setup::one_clean_path(1).slowing(Hop::Near, OPENED + SECOND, 15.0);
+    let mut rig = steady(setup, [0, 25]);
+    rig.run(OPENED + SECOND + 100 * MS - rig.now());
+    pause(&mut rig, CRANE, 15 * MS);
+    rig.run(2 * SECOND);
+    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn a_pause_of_either_end_costs_no_true_min_delay() {
+    for (seed, millis) in (0..).zip([1, 3, 7, 12, 20, 45, 100, 2_000]) {
+        for (end, is_cut) in [CONSOLE, CRANE].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let mut rig = open(Setup::kestrel(seed).losing(0.05).streams(1, 200).build());
+            rig.cut_at_cranes(FIBRE, is_cut);
+            for awake in [300 * MS, 2 * SECOND] {
+                pause(&mut rig, end, millis * MS);
+                rig.run(awake);
+            }
+            let alarms = [rig.alarms(CONSOLE), rig.alarms(CRANE)].concat();
+            let case = format!("end {end}, {millis} ms, cut {is_cut}");
+            assert!(alarms.iter().all(|&it| it == Alarm::DriftExceeded), "{case}: {alarms:?}");
+            assert_eq!(silently_late(&rig), 0, "{case}");
+        }
+    }
+}
+
+#[test]
+fn jitter_and_cuts_make_no_message_be_named_as_late() {
+    for seed in 0..6 {
+        let setup = Setup::kestrel(seed).losing(0.05);
+        let mut rig = if seed % 2 == 0 { setup.build() } else { unclaimed(setup) }.open();
+        for (is_cut, is_quiet) in [(true, false), (true, true), (true, false), (false, false)] {
+            rig.cut_at_cranes(FIBRE, is_cut);
+            rig.quiet = is_quiet;
+            rig.run(4 * SECOND);
+        }
+        assert!(!rig.history().messages.iter().any(|it| it.is_named_late), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_hidden_pause_and_then_a_blackout_make_nothing_silently_late() {
+    let mut rig = steady(Setup::one_clean_path(1), [25; 2]);
+    rig.cut_at_cranes(FIBRE, true);
+    rig.run(26 * MS);
+    pause(&mut rig, CRANE, 2 * SECOND);
+    rig.run(2 * SECOND);
+    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn a_false_min_delay_that_no_round_trip_exposes_makes_nothing_silently_late() {
+    // 8 ms each way, and later 61 ms forward. The claim is of 14 ms back and none forward.
+    let setup = Setup::one_clean_path(1).streams(1, 20).slowing(Hop::Far, OPENED + SECOND, 53.0);
+    let mut rig = unclaimed(setup);
+    rig.ends[CRANE].config.paths[FIBRE].min_delay_back = TimeDelta::from_millis(14);
+    let mut rig = open(rig);
+    rig.run(2 * SECOND);
+    assert_eq!(rig.alarms(CRANE), []);
+    known_bug("N16", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn a_false_clock_error_that_no_round_trip_exposes_makes_nothing_silently_late() {
+    let setup = Setup::one_clean_path(1).streams(1, 20).slowing(Hop::Far, OPENED + SECOND, 53.0);
+    let mut rig = synchronised(setup);
+    rig.step_wall_clock(CRANE, -7 * MS as i64);
+    let mut rig = open(rig);
+    rig.run(2 * SECOND);
+    assert_eq!(rig.alarms(CRANE), []);
+    known_bug("N16", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}

@@ -1,0 +1,42 @@
+# N11. A pause of the receiver that no clock shows made messages silently late
+Status: fixed in part
+
+**How it showed.** A hypervisor hid a pause of 2 s, and 9 to 17 messages were delivered 2 s old. After a hidden pause of 45 ms, on a path of 25 ms, every message was 70 ms old, with no alarm.
+
+**Cause.** Such a pause lowers the offset, so every earlier floor is too high. The receiver noticed only when a floor crossed a ceiling, and then said nothing of what it had delivered.
+
+**Fix.**
+
+- When the quickest path's ceiling falls suddenly, the receiver assumes a pause, and lowers every earlier floor by as much (`clock/falls.rs`). Messages are then numbered losses, and not late.
+- A receiver that has lowered or discarded its floor sets a new flag in its Report, and the sender then echoes the newest report (`clock/echo.rs`). So a route that really became shorter costs margin for one round trip, and not for a second. An older sender ignores the flag.
+- What was handed over before the first packet showed the gap cannot be taken back. The protocol gives a `Correction`, and each driver names the messages whose time it uses up as `late`: the gateway,
+  the tunnel, two-way UDP, and the library, and with that C, Python and GStreamer. The library also ages the messages that wait in it. A floor that fell because a claim was dropped is corrected in the same way.
+
+**Tests.** In `adversity/pauses.rs`, and failing before the fix: `what_a_paused_receiver_delivered_late_is_named_and_the_stream_is_soon_back`,
+`after_a_pause_of_the_receiver_that_is_shorter_than_the_rtt_nothing_is_silently_late`, `a_route_that_has_become_longer_does_not_hide_a_short_pause`. Against false reports:
+`jitter_and_cuts_make_no_message_be_named_as_late`. Each driver has a unit test of a correction, and `program/clocks/gap.rs` has a real receiver.
+
+**The first case.** `clocks.py suspend ordered b froze`, `suspend 50ms b froze` and `hidden 45` have no silently late message. `hidden 2000 cut` is the first case below. No real virtual machine was paused.
+
+**Cost.** A `late` report names whole runs of 50 ms, and after a long pause about a second of messages, most of which were on time. After a short pause it comes a second later, since new echoes may yet clear the doubt.
+On 1,000 fresh seeds of the swarm, no run failed before or after, and 604,718 and 604,651 messages were in time. 200 port days missed 0.0005% before and 0.0006% after, each ± 0.0002%, at the same
+wire ratio. The later build also had the other fixes of that day. Each receive stream remembers up to 4 kB of deliveries.
+
+`open/S10-short-queue-seed-770107294.toml` had 99.84% on time, and passes since this change. That is chance, and no fix of S10.
+
+**Tried, and failed.** Reporting the lowered floor, so that the sender could renew its echo with no new flag. The sender took that for a delay, and two tests of overload failed.
+Confirming a fall after only 200 ms, and from a session's first packet on: a test of 48 flooded streams on a busy machine then got a `late` report with no pause.
+
+## What no fix can mend
+
+The receiver's decisions depend only on the packets that it gets and on its own clocks. So if two histories give it the same of both, it does the same in both.
+
+1. **A hidden pause, and then no heartbeat of the same epoch.** Compare a plain blackout, which begins as the pause does. The receiver reads the same packets at the same readings of its clocks. There the messages are on time,
+   and it must deliver them. To name them late would be to do so at every blackout. It needs the host's clock, such as `ptp_kvm`. Test: `a_hidden_pause_and_then_a_blackout_make_nothing_silently_late`.
+2. **A short hidden pause while the forward delay grows by as much, and stays so.** Packets then seem to take as long as before, and reports seem to take longer. That is just what a queue on the way back looks like, in which
+   messages are on time. A receiver that distrusted it would lose its messages to every such queue. The error is at most the forward delay, and shrinks by 0.2 ms a second.
+   Test: `a_short_pause_in_which_the_route_grows_as_much_makes_nothing_silently_late`.
+3. **Both ends paused together,** with the network between them. No clock and no packet differs from a history with no pause.
+
+**Left, though not proved impossible.** A pause of under about 1 ms is not seen. One of under 2 ms, or a short one in a session's first half second, lowers the floor, but the few messages
+that waited through it are not named: that is the price of no false reports. A pause under `clock_error` makes that claim false: see [N16](bug-N16-false-claims.md).

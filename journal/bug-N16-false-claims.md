@@ -1,0 +1,14 @@
+# N16. A false `min_delay` or `clock_error` can make messages silently late
+Status: open
+
+**How it shows.** A path takes 61 ms forward and 8 ms back, and the file claims 14 ms back. Or the receiver's wall clock is 7 ms behind, and the file claims 1 ms. Messages are then delivered 61 ms old, with no alarm.
+
+**Why no fix can mend it.** Take any history, move the receiver's monotonic clock back by *d*, add *d* to every forward delay and take *d* from every return delay. Every timestamp that either end sees stays the same. So a
+path of 61 and 8 ms, for which the claim is false, cannot be told from one of 55 and 14 ms, for which it is true and the messages are on time. The same holds for a wall clock that is off by *d*. A receiver that uses
+the claim in the second history uses it in the first. One that uses it in neither has no claims, and cannot keep the 99.9% through [a long cut](../docs/clocks.md#a-long-cut).
+
+Crystals that are over 200 ppm apart are such a false assumption too, until their error exceeds the lowest RTT.
+
+**What is done.** A claim that any round trip contradicts is dropped, with an alarm, and the last seconds' messages that it may have made late are named.
+
+**Tests,** both expected to fail: `a_false_min_delay_that_no_round_trip_exposes_makes_nothing_silently_late`, `a_false_clock_error_that_no_round_trip_exposes_makes_nothing_silently_late`.
