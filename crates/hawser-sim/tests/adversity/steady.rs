@@ -58,3 +58,32 @@ fn frames_keep_their_spacing_through_a_fibre_cut() {
         }
     }
 }
+
+/// One clean path, with a deadline of 10 s and a steady latency of 8 s.
+fn long_latency(per_second: u64) -> Rig {
+    let mut setup = Setup::one_clean_path(1).streams(1, per_second);
+    setup.scenario.deadline_ms = 10_000.0;
+    setup.scenario.paths[FIBRE].rate_mbit = 200.0;
+    let mut rig = setup.build();
+    rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_secs(8)));
+    let mut rig = rig.open();
+    rig.run(8 * SECOND);
+    rig.quiet = true;
+    rig.run(11 * SECOND);
+    rig.settle();
+    let latencies = rig.history().messages.iter().filter_map(|it| Some(it.delivered_at? - it.at));
+    assert!(latencies.min() > Some(7_980 * MS), "a message came early");
+    rig
+}
+
+#[test]
+fn a_latency_that_outlasts_the_decoder_is_kept() {
+    long_latency(2_000).expect_no_miss(0);
+}
+
+#[test]
+fn what_the_receiver_has_no_room_to_hold_is_lost_and_not_early() {
+    let rig = long_latency(10_000);
+    let (missed, sent) = rig.missed(0..rig.now());
+    assert!(missed > 0 && missed < sent / 3, "{missed} of {sent}");
+}
