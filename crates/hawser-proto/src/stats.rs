@@ -50,8 +50,10 @@ pub struct SendStats {
     pub paused: u64,
     /// The bytes of the messages.
     pub message_bytes: u64,
-    /// The peer receives no stream of this name.
+    /// The peer has refused the stream.
     pub refused: bool,
+    /// The reason is not the name, but that the deadline would cut the peer's steady latency.
+    pub deadline_too_short: bool,
     /// What its application was last told, in this epoch.
     pub target: Option<crate::TargetRate>,
 }
@@ -73,6 +75,8 @@ pub struct RecvStats {
     pub lost: u64,
     /// Those of them that were lost while this end had paused the stream, because it was overloaded.
     pub paused: u64,
+    /// This end has refused the stream, because the sender's deadline would cut its steady latency.
+    pub deadline_too_short: bool,
     /// The latency of delivered messages, by the clock bound.
     pub delays: Delays,
 }

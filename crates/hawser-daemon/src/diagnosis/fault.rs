@@ -31,7 +31,7 @@ macro_rules! faults {
 
 faults! {
     // The states of a whole stream, worst first.
-    /// The peer has no receive stream with the name of this send stream.
+    /// The two ends' settings of a stream do not match: its name, or its deadline and steady latency.
     Unmatched = "unmatched",
     /// There is no epoch, or no path delivers anything from the other end.
     Down = "down",
@@ -120,6 +120,8 @@ faults! {
     Overloaded = "overloaded",
     /// See [`Alarm::PeerOverloaded`].
     PeerOverloaded = "peer_overloaded",
+    /// See [`Alarm::DeadlineTooShort`].
+    DeadlineTooShort = "deadline_too_short",
     /// See [`Alarm::StateNotSaved`].
     StateNotSaved = "state_not_saved",
 }
@@ -145,6 +147,7 @@ impl Fault {
             Alarm::ClockClaimContradicted => Self::ClockClaimContradicted,
             Alarm::DriftExceeded => Self::DriftExceeded,
             Alarm::RelayQuarantined { .. } => Self::RelayQuarantined,
+            Alarm::DeadlineTooShort => Self::DeadlineTooShort,
             Alarm::PeerTaken => Self::PeerTaken,
             Alarm::Overloaded => Self::Overloaded,
             Alarm::PeerOverloaded => Self::PeerOverloaded,

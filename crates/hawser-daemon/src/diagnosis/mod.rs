@@ -204,6 +204,8 @@ fn path_cause(peer: &PeerSnapshot, index: usize) -> Option<Cause> {
 
 fn stream_cause(stream: &StreamSnapshot) -> Option<Cause> {
     match &stream.protocol {
+        ProtocolStats::Sender(stats) if stats.deadline_too_short => Some(DEADLINE_TOO_SHORT),
+        ProtocolStats::Receiver(stats) if stats.deadline_too_short => Some(DEADLINE_TOO_SHORT),
         ProtocolStats::Sender(stats) => stats.refused.then_some(UNMATCHED),
         ProtocolStats::Receiver(_) if stream.failures.last_not_allowed.is_some() => {
             Some(NOT_ALLOWED)
@@ -216,6 +218,12 @@ const UNMATCHED: Cause = (
     Fault::Unmatched,
     "the peer has no receive stream of this name, so nothing can be sent. Add one to the peer's \
      file, or correct the name",
+);
+
+const DEADLINE_TOO_SHORT: Cause = (
+    Fault::Unmatched,
+    "the receiver refuses the stream, because the sender's `deadline` is not 2 ms over its steady \
+     latency. Give both files the same `deadline`",
 );
 
 const NOT_ALLOWED: Cause = (

@@ -37,6 +37,9 @@ const RELEASE: u8 = 11;
 const PAUSE: u8 = 12;
 const CLOSE: u8 = 13;
 
+/// The reason in a Refuse. It has none if the name is unknown.
+const DEADLINE_TOO_SHORT: u8 = 1;
+
 /// What one control packet says about the connection. [`StreamFrame`]s follow it.
 #[derive(Clone, Debug)]
 pub struct Control {
@@ -92,8 +95,8 @@ pub enum StreamFrame {
     Open { number: StreamNumber, name: NameHash, deadline: TimeDelta, priority: Priority },
     /// The writer will receive it, with this deadline.
     Accept { number: StreamNumber, deadline: TimeDelta },
-    /// The writer has no stream of that name.
-    Refuse { number: StreamNumber },
+    /// The writer has no stream of that name, or else the deadline `is_too_short` for its steady latency.
+    Refuse { number: StreamNumber, is_too_short: bool },
     /// The writer no longer receives it.
     Stop { number: StreamNumber },
     /// How far the writer has got. If it is `closing`, no message will follow.
@@ -239,7 +242,7 @@ impl StreamFrame {
     pub fn number(&self) -> StreamNumber {
         let (Self::Open { number, .. }
         | Self::Accept { number, .. }
-        | Self::Refuse { number }
+        | Self::Refuse { number, .. }
         | Self::Stop { number }
         | Self::Pause { number }
         | Self::Close { number }
@@ -269,6 +272,7 @@ impl StreamFrame {
                     out.push(*priority as u8);
                 }
                 Self::Accept { deadline, .. } => write_varint(deadline.as_micros(), out),
+                Self::Refuse { is_too_short: true, .. } => out.push(DEADLINE_TOO_SHORT),
                 Self::Refuse { .. }
                 | Self::Stop { .. }
                 | Self::Pause { .. }
@@ -302,7 +306,7 @@ impl StreamFrame {
                 Self::Open { number, name, deadline, priority: *priority.unwrap_or(&Priority::Low) }
             }
             ACCEPT => Self::Accept { number, deadline: TimeDelta::from_micros(value.varint()?) },
-            REFUSE => Self::Refuse { number },
+            REFUSE => Self::Refuse { number, is_too_short: value.u8() == Ok(DEADLINE_TOO_SHORT) },
             STOP => Self::Stop { number },
             PAUSE => Self::Pause { number },
             CLOSE => Self::Close { number },

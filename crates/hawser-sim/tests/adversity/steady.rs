@@ -1,6 +1,6 @@
 //! A steady latency hides which path brought each message.
 
-use hawser_proto::{Delivery, TimeDelta};
+use hawser_proto::{ConnectionEvent, Delivery, TimeDelta};
 
 use crate::rig::*;
 
@@ -86,4 +86,19 @@ fn what_the_receiver_has_no_room_to_hold_is_lost_and_not_early() {
     let rig = long_latency(10_000);
     let (missed, sent) = rig.missed(0..rig.now());
     assert!(missed > 0 && missed < sent / 3, "{missed} of {sent}");
+}
+
+#[test]
+fn a_deadline_that_would_cut_the_latency_is_refused_and_both_ends_say_why() {
+    for (latency_ms, is_refused) in [(58, false), (59, true)] {
+        let mut rig = Setup::kestrel(1).streams(1, 100).build();
+        rig.ends[CRANE].set_delivery(Delivery::Steady(TimeDelta::from_millis(latency_ms)));
+        let rig = rig.open();
+        for end in [CONSOLE, CRANE] {
+            let alarms = Vec::from_iter(rig.alarms(end).iter().map(|alarm| alarm.name()));
+            assert_eq!(alarms, ["deadline_too_short"][..is_refused.into()], "at end {end}");
+            assert_eq!(rig.epochs(end).is_empty(), is_refused);
+        }
+        assert_eq!(rig.events(CONSOLE).any(|it| it == ConnectionEvent::Refused), is_refused);
+    }
 }

@@ -113,9 +113,12 @@ fn troubles(
             (active > 0, connection.survives_a_cut, stats.refused, false)
         }
         // Only the sender can tell whether two paths are enough. One path never is.
-        ProtocolStats::Receiver(_) => {
-            (connection.link_up, active > 1, false, connection.clock_claim_dropped)
-        }
+        ProtocolStats::Receiver(stats) => (
+            connection.link_up,
+            active > 1,
+            stats.deadline_too_short,
+            connection.clock_claim_dropped,
+        ),
     };
     let up = has_a_path && epoch(stream).is_some();
     let faults = [
