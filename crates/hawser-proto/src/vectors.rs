@@ -62,7 +62,7 @@ fn written(write: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     out
 }
 
-fn config(role: Role) -> ConnectionConfig {
+pub(crate) fn config(role: Role) -> ConnectionConfig {
     let keys = ["initiator-key", "responder-key"].map(|name| PrivateKey::from_bytes(key(name)));
     let (clock_error, paths) = match role {
         Role::Initiator => (Some(TimeDelta::from_micros(100)), [(45, 1500), (40, 1400)]),
