@@ -19,3 +19,14 @@ packet whose stream was not open.
 **The first case** (`cases.py H12`): 1,082 came, 1,918 were reported lost, and none was neither. It passes through the first part alone.
 
 **Cost.** The kernel may hold eight times as many packets for a worker that stands still. It adds no delay to a worker that runs.
+
+## The attack
+
+**A stop with a full queue lost packets with no count.** A turn reads 500 packets, and a stop or a reload waited for two turns, which was enough for the old queue only.
+It now waits for as many turns as a full queue needs. With that alone `a_full_queue_of_the_device_gets_its_numbers_at_a_stop` still failed in 9 of 12 runs on two busy cores:
+a worker could answer two calls with no turn between them. It now takes only the calls that already wait. The test then passed 38 of 38 such runs.
+
+**The longer queue is not fitted to the case, and makes no packet late.** With 10,000 packets every one is numbered or counted. A packet's deadline runs from when its queue was last seen empty,
+and that time does not move while a backlog is read. The new `no_packet_that_has_waited_out_its_deadline_in_the_device_is_delivered` holds this for 4,000 packets. It passed at once.
+
+By reading only: if an operator shortens the queue to under 500 packets after the start, its drops are not counted. Not tried: a full queue between two workers.

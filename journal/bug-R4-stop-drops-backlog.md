@@ -10,7 +10,7 @@ Status: fixed
 
 **A9.** Two-way UDP had the same fault, and has the same fix, for the clients' socket and for those towards the server.
 
-**The tunnel** did not show the fault: a worker reads all its queue of the device in the turn before it closes anything. But another worker may hold packets for the
+**The tunnel** did not show the fault: a worker read all its queue of the device in the turn before it closed anything. (H12 has since made that queue longer; see its attack.) But another worker may hold packets for the
 same peer, and nothing ordered the two. A stop or a reload now first waits for the turns of all workers. That race was found by reading, and nine runs did not hit it.
 
 **The tests.** `what_waits_in_a_socket_at_a_stop_or_a_removal_gets_its_number` has both kinds of gateway and both signals. Before the fix its first case ended at 768 of 5,000.

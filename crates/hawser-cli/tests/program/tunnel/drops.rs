@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::thread;
+use std::time::Duration;
 
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
@@ -10,8 +11,17 @@ use hawser_daemon::monitor::StreamStatus;
 use hawser_testkit::eventually;
 use rustix::process::Signal;
 
-use super::{Tunnel, endpoint, may_make_devices, on};
+use super::{Ends, Tunnel, endpoint, may_make_devices, on};
+use crate::fixture::Service;
 use crate::namespace::{run, within};
+
+fn pause(end: &Service) {
+    end.signal(Signal::STOP);
+    eventually("every thread has stopped", || {
+        let threads = run(&format!("cat /proc/{}/task/*/status", end.pid()));
+        threads.lines().filter(|line| line.starts_with("State:")).all(|it| it.contains("stopped"))
+    });
+}
 
 #[test]
 fn each_packet_of_a_paused_end_is_numbered_or_counted_as_refused() {
@@ -35,14 +45,7 @@ fn each_packet_of_a_paused_end_is_numbered_or_counted_as_refused() {
     };
     for (count, overflows) in [(3_000, false), (10_000, true)] {
         let (before, overflowed_before) = (accounted_for(), overflowed());
-        ends.centre.signal(Signal::STOP);
-        eventually("every thread has stopped", || {
-            let threads = run(&format!("cat /proc/{}/task/*/status", ends.centre.pid()));
-            threads
-                .lines()
-                .filter(|line| line.starts_with("State:"))
-                .all(|it| it.contains("stopped"))
-        });
+        pause(&ends.centre);
         (0..count).for_each(|_| _ = application.send_to(b"packet", "10.88.0.2:9").unwrap());
         ends.centre.signal(Signal::CONT);
         assert_eq!(overflowed() > overflowed_before, overflows);
@@ -51,6 +54,47 @@ fn each_packet_of_a_paused_end_is_numbered_or_counted_as_refused() {
     }
     ends.centre
         .wait_for(|it| matches!(it, Event::Refused { reason, .. } if reason.contains("device")));
+}
+
+/// The queue is many turns' reading, and the last packet must be as old as the first.
+#[test]
+fn no_packet_that_has_waited_out_its_deadline_in_the_device_is_delivered() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    let ends = tunnel.start();
+    let application = within("centre", || UdpSocket::bind("10.88.0.1:0").unwrap());
+    let server = within("crane", || UdpSocket::bind("10.88.0.2:9").unwrap());
+    server.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+    pause(&ends.centre);
+    (0..4_000).for_each(|_| _ = application.send_to(b"old", "10.88.0.2:9").unwrap());
+    thread::sleep(Duration::from_millis(200));
+    ends.centre.signal(Signal::CONT);
+    let mut bytes = [0; 3];
+    eventually("a new packet arrives", || {
+        application.send_to(b"new", "10.88.0.2:9").unwrap();
+        server.recv(&mut bytes).is_ok()
+    });
+    assert_eq!(&bytes, b"new");
+    eventually("all are numbered losses", || {
+        stream("crane", "tunnel.other").messages.lost >= 4_000
+    });
+}
+
+#[test]
+fn a_full_queue_of_the_device_gets_its_numbers_at_a_stop() {
+    const COUNT: u64 = 4_000;
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    tunnel.fixture.edit("centre.toml", "metrics", "threads = 1\nmetrics");
+    let Ends { mut centre, _crane } = tunnel.start();
+    let application = within("centre", || UdpSocket::bind("10.88.0.1:0").unwrap());
+    pause(&centre);
+    (0..COUNT).for_each(|_| _ = application.send_to(b"packet", "10.88.0.2:9").unwrap());
+    centre.signal(Signal::TERM);
+    centre.stop(Signal::CONT);
+    let last = |event| if let Event::EpochEnded { next, .. } = event { next } else { 0 };
+    let numbered = centre.last_events().into_iter().map(last).max();
+    assert!(numbered > Some(COUNT), "{numbered:?}");
 }
 
 fn stream(host: &str, name: &str) -> StreamStatus {

@@ -69,6 +69,9 @@ struct Label {
 }
 
 impl Tunnel {
+    /// How many turns a worker needs to read a full queue of the device.
+    pub const TURNS_TO_READ: usize = (DEVICE_QUEUE as usize).div_ceil(adapter::BATCH);
+
     /// Makes the device, and gives it its addresses and routes.
     pub fn open(settings: &TunnelSettings, peers: &[PeerSettings]) -> Result<Self, Error> {
         let device = &settings.device;
