@@ -342,6 +342,11 @@ fn an_ethernet_tunnel_keeps_its_mac_address_across_a_restart() {
     tunnel.fixture.edit("crane.toml", "new.key", "keys/crane.key");
     drop(tunnel.start());
 
+    for file in ["centre.toml", "crane.toml"] {
+        tunnel.fixture.edit(file, "addresses = [", "addresses = ['192.168.0.1/24', ");
+    }
+    expect_lasting_and_distinct();
+
     // A port of a bridge has no address of its own.
     ["centre.toml", "crane.toml"]
         .iter()

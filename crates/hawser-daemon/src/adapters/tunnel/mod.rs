@@ -80,8 +80,10 @@ impl Tunnel {
             TunQueue::open(device, layer(settings)).and_then(|it| Ok((it, Link::named(device)?)));
         let (queue, mut link) = opened.map_err(cannot(format!("make {device}")))?;
         link.set_queue_len(DEVICE_QUEUE).map_err(cannot(format!("set {device} up")))?;
-        if settings.ethernet && !persists {
-            let given = link.set_mac_address(mac_address(settings, peers));
+        if let Some(address) =
+            mac_address(settings, peers).filter(|_| settings.ethernet && !persists)
+        {
+            let given = link.set_mac_address(address);
             given.map_err(cannot(format!("give {device} its MAC address")))?;
         }
         let shared = Shared {
@@ -175,25 +177,26 @@ impl Table {
     }
 }
 
-/// The same at every start, since the peers' hosts go on sending to the old one for up to a minute. The device's
-/// first IP address is unique on its network, and outlasts new keys and peers. A device with none goes by this end's
-/// part in its first connection. What is hashed must never change.
-fn mac_address(settings: &TunnelSettings, peers: &[PeerSettings]) -> [u8; 6] {
+/// The same at every start, since the peers' hosts go on sending to the old one for up to a minute. No other device
+/// on its network has all its IP addresses, and they outlast new keys and peers. A device with none goes by this end's
+/// part in its first connection. With no peer either, nothing tells it from others. What is hashed must never change.
+fn mac_address(settings: &TunnelSettings, peers: &[PeerSettings]) -> Option<[u8; 6]> {
     let mut hasher = blake3::Hasher::new_derive_key("hawser tunnel MAC address");
-    let is_in_tunnel =
-        |peer: &&PeerSettings| peer.streams.iter().any(|it| it.tunnel_class.is_some());
-    if let Some(address) = settings.addresses.iter().find_map(|it| it.ip()) {
-        hasher.update(address.to_string().as_bytes());
-    } else if let Some(PeerSettings { config, .. }) =
-        peers.iter().find(is_in_tunnel).or(peers.first())
-    {
+    let addresses = BTreeSet::from_iter(settings.addresses.iter().filter_map(|it| it.ip()));
+    for address in &addresses {
+        hasher.update(format!("{address} ").as_bytes());
+    }
+    if addresses.is_empty() {
+        let is_in_tunnel =
+            |peer: &&PeerSettings| peer.streams.iter().any(|it| it.tunnel_class.is_some());
+        let PeerSettings { config, .. } = peers.iter().find(is_in_tunnel).or(peers.first())?;
         hasher.update(format!("{} {}", config.key.public(), config.id.0).as_bytes());
     }
     hasher.update(settings.device.as_bytes());
     let mut address = *hasher.finalize().as_bytes().first_chunk::<6>().expect("it is longer");
     // Locally administered, and no multicast.
     address[0] = address[0] & 0xfc | 0x02;
-    address
+    Some(address)
 }
 
 fn layer(settings: &TunnelSettings) -> Layer {
