@@ -75,6 +75,9 @@ pub struct RecvStats {
     pub lost: u64,
     /// Those of them that were lost while this end had paused the stream, because it was overloaded.
     pub paused: u64,
+    /// Packets that never came, and messages that came too late. Where each message is one packet, the rest of
+    /// `lost` was shed by the sender.
+    pub given_up: u64,
     /// This end has refused the stream, because the sender's deadline would cut its steady latency.
     pub deadline_too_short: bool,
     /// The latency of delivered messages, by the clock bound.

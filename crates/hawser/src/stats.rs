@@ -174,6 +174,8 @@ pub struct Failures {
     /// No failures, but what excuses some: how many of a tunnel's packets, sent or delivered, were of TCP transfers.
     /// A transfer speeds up until packets are dropped, and sends those again.
     pub transfer_packets: u64,
+    /// Those of them that this end shed.
+    pub transfer_packets_shed: u64,
     /// Whether nothing listens at a receiver's gateway, to judge by the latest messages.
     pub no_listener: bool,
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
+use std::sync::Mutex;
 use std::thread;
 use std::time::Duration;
 
@@ -136,4 +137,53 @@ fn the_drops_that_slow_tcp_down_raise_an_alarm_only_in_a_class_of_high_priority(
             });
         }
     }
+}
+
+#[test]
+fn a_path_that_loses_a_downloads_packets_raises_the_alarm() {
+    let Some(()) = may_make_devices() else { return };
+    let tunnel = Tunnel::new();
+    // With only one path and no redundancy, nothing makes up for a loss.
+    for file in ["crane.toml", "centre.toml"] {
+        let text = tunnel.fixture.read(file).replace("0ms\" }", "0ms\", policy = 'copies' }");
+        tunnel.fixture.write(file, &text[..text.rfind("[[peer.path]]").unwrap()]);
+    }
+    let text = tunnel.fixture.read("crane.toml");
+    let line = text.lines().find(|it| it.starts_with("connect")).unwrap();
+    let centre = line.split('"').nth(1).unwrap();
+    let [near, far] =
+        ["127.0.0.1:7000", "0.0.0.0:0"].map(|it| within("crane", || UdpSocket::bind(it).unwrap()));
+    far.connect(centre).unwrap();
+    tunnel.fixture.edit("crane.toml", centre, "127.0.0.1:7000");
+    thread::spawn(move || drop_some_long_datagrams(&near, &far));
+    let _ends = tunnel.start();
+    upload(8);
+    eventually("the centre raises the alarm", || {
+        let StreamStatus { messages, troubles, .. } = stream("centre", "tunnel.bulk.back");
+        messages.received > 500 && troubles.contains(&Fault::DeadlineMissed)
+    });
+}
+
+/// Forwards both ways until the test ends, but for every thirtieth long datagram from `near`.
+fn drop_some_long_datagrams(near: &UdpSocket, far: &UdpSocket) {
+    let (mut up, mut down) = ([0; 2_000], [0; 2_000]);
+    let (_, client) = near.peek_from(&mut up).unwrap();
+    let client = Mutex::new(client);
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            loop {
+                far.recv(&mut down)
+                    .and_then(|len| near.send_to(&down[..len], *client.lock().unwrap()))
+                    .ok();
+            }
+        });
+        let mut long = 0_u64;
+        while let Ok((len, from)) = near.recv_from(&mut up) {
+            *client.lock().unwrap() = from;
+            long += u64::from(len > 1_000);
+            if len <= 1_000 || !long.is_multiple_of(30) {
+                far.send(&up[..len]).ok();
+            }
+        }
+    });
 }

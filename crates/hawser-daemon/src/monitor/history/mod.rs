@@ -5,6 +5,7 @@
 //! total counts anything twice. A name may pass to a successor, so each is known by its name and the time at
 //! which it was opened. It is remembered until its [`Departure`] has brought its last counters.
 
+mod misses;
 mod path;
 mod peer;
 mod recent;

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use hawser::stats::{ProtocolStats, StreamSnapshot};
 use hawser_proto::{ConnectionStats, Delays, Epoch, TargetRate, Time};
 
+use super::misses::Misses;
 use super::recent::Recent;
-use super::{Totals, millis, share};
+use super::{Totals, millis};
 use crate::diagnosis::Fault;
 use crate::monitor::counters::{Messages, Source};
 use crate::monitor::status::{PathState, PathStatus, StreamStatus};
@@ -14,8 +15,6 @@ use crate::monitor::status::{PathState, PathStatus, StreamStatus};
 /// A miss is remembered for this many checkpoints. That is a minute, which is longer than any usual
 /// scrape interval.
 const MISS_CHECKPOINTS: usize = 12;
-/// The share of messages that the promise allows to miss.
-const ALLOWED_MISS: f64 = 0.001;
 /// An application that follows its target rate is sometimes over it by this factor.
 const TARGET_TOLERANCE: f64 = 1.1;
 
@@ -23,15 +22,15 @@ pub struct StreamHistory {
     messages: Messages,
     delays: Delays,
     recent: Recent<(Messages, Delays)>,
-    /// The counts at each of the last checkpoints, with the packets of a tunnel's TCP transfers.
-    misses: VecDeque<(Messages, u64)>,
+    /// The counts at each of the last checkpoints.
+    misses: VecDeque<Misses>,
 }
 
 impl StreamHistory {
     pub fn new(opened: Time) -> Self {
         let (messages, delays) = Default::default();
         let recent = Recent::new(opened, (messages, delays));
-        Self { messages, delays, recent, misses: [(messages, 0)].into() }
+        Self { messages, delays, recent, misses: [Misses::default()].into() }
     }
 
     /// Adds what is new in the snapshot to `totals`.
@@ -48,7 +47,7 @@ impl StreamHistory {
         totals.delays.add(&delays);
 
         if self.recent.record(now, &(self.messages, self.delays)) {
-            self.misses.push_back((self.messages, stream.failures.transfer_packets));
+            self.misses.push_back(Misses::new(self.messages, stream));
             if self.misses.len() > MISS_CHECKPOINTS + 1 {
                 self.misses.pop_front();
             }
@@ -63,12 +62,7 @@ impl StreamHistory {
         paths: &[PathStatus],
     ) -> StreamStatus {
         let ((messages, delays), seconds) = self.recent.baseline(now);
-        let (minute, transfer_packets) = (self.messages.since(&self.misses[0].0), self.misses[0].1);
-        let miss_ratio = share(minute.missed(), minute.numbered()).unwrap_or(0.0).min(1.0);
-        // Nothing shows which packets were missed, so TCP's transfers are taken to have had their share of them.
-        let transfer_packets = stream.failures.transfer_packets - transfer_packets;
-        let of_transfers = share(transfer_packets, minute.sent + minute.received + minute.refused);
-        let unexcused_ratio = miss_ratio * (1.0 - of_transfers.unwrap_or(0.0));
+        let misses = Misses::new(self.messages, stream).since(&self.misses[0]);
         let (recent, target) = (self.messages.since(messages), target(stream));
         let bits_per_s = recent.sent_bytes as f64 * 8.0 / seconds;
         let over_target = target.is_some_and(|it| bits_per_s > it.rate.0 as f64 * TARGET_TOLERANCE);
@@ -76,10 +70,10 @@ impl StreamHistory {
             name: stream.name.clone(),
             direction: stream.direction(),
             epoch: epoch(stream).map(|epoch| epoch.to_string()),
-            troubles: troubles(stream, connection, paths, unexcused_ratio, over_target),
+            troubles: troubles(stream, connection, paths, &misses, over_target),
             messages: self.messages,
             messages_per_s: recent.numbered() as f64 / seconds,
-            miss_ratio,
+            miss_ratio: misses.ratio(),
             target_bits_per_s: target.map(|target| target.rate.0),
             receiver_miss_ratio: target.map(TargetRate::missed_share),
             delay_p99_ms: self.delays.since(delays).quantile(0.99).map(millis),
@@ -103,7 +97,7 @@ fn troubles(
     stream: &StreamSnapshot,
     connection: &ConnectionStats,
     paths: &[PathStatus],
-    miss_ratio: f64,
+    misses: &Misses,
     over_target: bool,
 ) -> Vec<Fault> {
     let states = paths.iter().map(|path| path.one_way(stream.direction()).state);
@@ -125,7 +119,7 @@ fn troubles(
         (Fault::Unmatched, unmatched),
         (Fault::Down, !up && !connection.standing_by),
         (Fault::NoListener, stream.failures.no_listener),
-        (Fault::DeadlineMissed, miss_ratio > ALLOWED_MISS),
+        (Fault::DeadlineMissed, misses.are_too_many()),
         (Fault::OverTarget, up && over_target),
         (Fault::Exposed, up && !survives_a_cut),
         (Fault::SharedInterface, paths.iter().any(|path| path.shares_interface)),

@@ -116,6 +116,43 @@ fn a_straggler_takes_back_a_loss_without_a_counter_falling() {
     assert_eq!(shown, [5, 5, 6]);
 }
 
+fn has_missed(crane: PeerSnapshot) -> bool {
+    let endpoint = History::default().update(at(1), &[crane]);
+    endpoint.streams().any(|it| it.troubles.contains(&Fault::DeadlineMissed))
+}
+
+#[test]
+fn a_download_excuses_no_loss_that_its_full_queue_has_not_caused() {
+    // Of 1,000 losses, those that were not given up were shed.
+    for (given_up, paused, undelivered, is_raised) in [
+        (0, 0, 0, false),
+        (500, 0, 0, false),
+        (990, 0, 0, true),
+        (1_000, 0, 0, true),
+        (0, 1_000, 0, true),
+        (0, 0, 1_000, true),
+    ] {
+        let mut crane = peer("a", |_, it| {
+            (it.received, it.lost, it.given_up, it.paused) = (100_000, 1_000, given_up, paused);
+        });
+        crane.streams[0].failures =
+            Failures { transfer_packets: 100_000, lost: undelivered, ..Failures::default() };
+        assert_eq!(has_missed(crane), is_raised, "{given_up} {paused} {undelivered}");
+    }
+}
+
+#[test]
+fn a_download_does_not_hide_that_the_few_commands_beside_it_are_shed() {
+    for (commands_shed, paused, is_raised) in [(0, 0, false), (6, 0, true), (0, 3_000, true)] {
+        let mut class = sender("tunnel.other", |it| {
+            (it.sent, it.shed, it.paused) = (300_600, 3_000 + commands_shed, paused);
+        });
+        (class.failures.transfer_packets, class.failures.transfer_packets_shed) = (300_000, 3_000);
+        let crane = PeerSnapshot { streams: vec![class], ..peer("a", |_, _| ()) };
+        assert_eq!(has_missed(crane), is_raised, "{commands_shed} {paused}");
+    }
+}
+
 #[test]
 fn a_miss_is_remembered_for_a_minute_however_often_one_looks() {
     for step in [1, 5] {
