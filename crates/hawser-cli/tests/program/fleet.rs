@@ -244,6 +244,31 @@ fn no_stream_delivers_to_a_port_from_which_another_sends() {
 }
 
 #[test]
+fn two_hosts_deliver_no_two_streams_to_one_port_of_an_application() {
+    let fixture = Fixture::new();
+    for (application, framed, is_refused) in
+        [("127.0.0.1", false, false), ("10.0.0.5", false, true), ("10.0.0.5", true, false)]
+    {
+        let inventory = format!(
+            "tokens_expire = '2100-01-01'
+            centre.north.hosts = {{ a = '1', b = '101' }}
+            centre.south.standby.c = '1'
+            pool = [{{ name = 'fibre', rate = '10Mbit/s', relays = [{{ numbers = '1', address = '127.0.0.1:7400' }}] }}]
+            stream = [
+              {{ name = 'status', from = 'crane', centre_gateway_base = '{application}:20000', crane_gateway = '127.0.0.1:7300', framed = {framed} }},
+              {{ name = 'video', from = 'crane', centre_gateway_base = '{application}:20100', crane_gateway = '127.0.0.1:7301', framed = {framed} }},
+            ]"
+        );
+        fixture.write("inventory.toml", &inventory);
+        if is_refused {
+            fixture.refuses(RUN, &["`status` of crane-0101", "`video` of crane-0001", ":20101"]);
+        } else {
+            fixture.run(RUN);
+        }
+    }
+}
+
+#[test]
 fn a_bad_inventory_is_named_and_changes_nothing() {
     let fixture = small_fleet();
     let (good, before) = (fixture.read("inventory.toml"), hosts(&fixture));
