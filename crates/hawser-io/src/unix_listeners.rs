@@ -2,6 +2,7 @@
 //!
 //! `/proc/net/unix` has no owners. It also prints a name as it is, so a name with a newline can forge its lines.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use crate::netlink::{Body, Netlink, u32_at};
@@ -14,6 +15,9 @@ const UNIX_DIAG_NAME: u16 = 0;
 const UNIX_DIAG_UID: u16 = 7;
 /// The size of `unix_diag_msg`.
 const FIXED_PART: usize = 16;
+/// A long list comes in parts, and the kernel skips a socket if one before it closes between two of them. Another
+/// user can cause that about once in a hundred lists, so this many are joined.
+const LISTS: usize = 8;
 
 /// The abstract name and the user of each listening stream socket in this network namespace. It needs no
 /// privilege, but a kernel with `CONFIG_UNIX_DIAG`. Before Linux 5.3 there is no user.
@@ -22,20 +26,54 @@ pub fn unix_listeners() -> io::Result<Vec<(Vec<u8>, Option<u32>)>> {
     let mut request = Body(vec![libc::AF_UNIX as u8, 0, 0, 0]);
     let words = [1 << TCP_LISTEN, 0, UDIAG_SHOW_NAME | UDIAG_SHOW_UID, 0, 0];
     request.0.extend(words.map(u32::to_ne_bytes).concat());
-    let mut listeners = Vec::new();
-    let visit = |socket: Body<&[u8]>| {
+    let mut listeners = BTreeSet::new();
+    let mut visit = |socket: Body<&[u8]>| {
         // A socket of another type can have the same name.
         let is_stream = socket.0.get(1) == Some(&(libc::SOCK_STREAM as u8));
         let attribute = |wanted| socket.attribute_after(FIXED_PART, wanted);
         if is_stream && let Some([0, name @ ..]) = attribute(UNIX_DIAG_NAME) {
-            listeners.push((name.to_vec(), attribute(UNIX_DIAG_UID).and_then(|it| u32_at(it, 0))));
+            listeners
+                .insert((name.to_vec(), attribute(UNIX_DIAG_UID).and_then(|it| u32_at(it, 0))));
         }
     };
-    Netlink::open_for(libc::NETLINK_SOCK_DIAG)?.ask(
-        SOCK_DIAG_BY_FAMILY,
-        libc::NLM_F_DUMP,
-        &request,
-        visit,
-    )?;
-    Ok(listeners)
+    let mut netlink = Netlink::open_for(libc::NETLINK_SOCK_DIAG)?;
+    for _ in 0..LISTS {
+        netlink.ask(SOCK_DIAG_BY_FAMILY, libc::NLM_F_DUMP, &request, &mut visit)?;
+    }
+    Ok(Vec::from_iter(listeners))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::net::{SocketAddr, UnixListener};
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_name_is_listed_while_others_beside_it_come_and_go() {
+        // The kernel's hash is a sum of 16-bit words, so all these names are in one bucket of its table.
+        let own = format!("{:090}", std::process::id());
+        let name = |a: u8, b: u8| [&[a, b, 255 - a, 255 - b], own.as_bytes()].concat();
+        let listen = |a, b| UnixListener::bind_addr(&SocketAddr::from_abstract_name(name(a, b))?);
+        let (_listener, is_done) = (listen(0, 0).unwrap(), AtomicBool::new(false));
+        let is_listed =
+            || unix_listeners().ok().is_none_or(|all| all.iter().any(|it| it.0 == name(0, 0)));
+        let missed = thread::scope(|scope| {
+            for b in 1..=2 {
+                let (listen, is_done) = (&listen, &is_done);
+                scope.spawn(move || {
+                    while !is_done.load(Relaxed) {
+                        drop(Vec::from_iter((0..30).map(|a| listen(a, b))));
+                    }
+                });
+            }
+            let missed = (0..500).filter(|_| !is_listed()).count();
+            is_done.store(true, Relaxed);
+            missed
+        });
+        assert_eq!(missed, 0);
+    }
 }
