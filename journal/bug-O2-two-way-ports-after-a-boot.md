@@ -1,6 +1,6 @@
 # O2. A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6)
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** O2 was known from reading. In its first test, five lives of a forwarder with 200 clients each used an old port again, both with a boot between them
 and with no place for the table. A late reply to that port would have reached the new client. H10: another user filled `/dev/shm`, and 0 of 20 requests reached the server.
@@ -30,5 +30,23 @@ taken would make a worker wait for the disk.
 - If over 768 new clients come during one such write, the others' first requests are numbered losses.
 - Each start with no table of its predecessor holds back 1,024 more ports. After about 23 such starts, each under two minutes after the last, new clients wait for two minutes.
 
-**What no fix can mend.** Ports are finite, so a reply that is late enough can meet a new client. And a state directory that has been emptied together with the memory looks like a first start.
-So does one that could never be written before this boot.
+## The attack
+
+**A state directory that a boot has emptied looked like a first start,** and old ports were used at once. That is so on a host whose root is an overlay in memory, and where the directory could not be written before.
+Now a start that finds no record holds every port back until two minutes after the boot, with the alarm `ports_not_saved`. It costs a true first start the same wait, if it comes that soon after a boot.
+Test: `after_a_boot_that_has_emptied_the_state_directory_every_port_waits_out_two_minutes`, which failed before. A real process in a time namespace raised the alarm. Tests of two-way UDP now wait if their machine has just booted.
+
+**Two things stay open,** each with an expected failure. H10 and X6 are fixed.
+
+- **A start that has lost or been given old files,** other than by an emptying boot: a new container with no volume, or a state directory restored from a copy before a boot. It sees just what a harmless start sees.
+  So the only remedy is that every such start waits. That was built for starts that find no record. Each first start then served nobody for two minutes, and the pair of `hawser init --two-way` and `dig` failed their tests.
+  That is worse than the bug, which needs a late reply and one port in 28,000, so it was taken out. Test: `a_start_that_has_lost_all_its_files_without_a_boot_uses_no_old_port`.
+- **A reply that is over two minutes late.** No fix is possible. The server's bytes are not ours, so a reply names its client only by the address and port that it is sent to. A host has finitely many.
+  Once all have been used, a forwarder must either use one again, or refuse every new client for good. Using the longest-rested port first puts that off for about 27,000 clients within a boot.
+  Test: `a_reply_finds_its_port_unused_however_late_it_is`.
+
+By reading only: the quarantine binds only the Hawser processes that share a table, and after a boot only once the port's old owner or another with its state directory has started.
+Any other program of the host can get such a port, and so can a gateway that a file names above 32767. Not tried: a power cut, a slow disk under a rush of clients.
+
+**The second reading.** `no_port_is_used_again_soon_even_after_a_restart` had become weaker: it allowed 100 more held ports, and a quarantine of 130 s. It is exact again, at 120 s.
+It counts the ports that it found busy, of which a test in its own network has none. `a_request_that_has_run_out_…` and `peers_with_ever_new_clients_…` are as strict as before.

@@ -42,6 +42,14 @@ pub fn skip(why: &str) {
     std::io::stderr().write_all(line.as_bytes()).ok();
 }
 
+/// Waits until the host has been up for over two minutes. Until then, a forwarding end of two-way UDP that starts with
+/// an empty state directory takes no clients.
+pub fn outlast_boot() {
+    let uptime = std::fs::read_to_string("/proc/uptime").unwrap();
+    let seconds: u64 = uptime.split('.').next().unwrap().parse().unwrap();
+    thread::sleep(Duration::from_secs(125_u64.saturating_sub(seconds)));
+}
+
 /// Waits until `holds` returns true, and panics after [`TIMEOUT`].
 #[track_caller]
 pub fn eventually(what: &str, holds: impl FnMut() -> bool) {

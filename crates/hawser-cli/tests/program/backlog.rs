@@ -13,6 +13,7 @@ use crate::test_network::{CONSOLE, CRANE};
 #[test]
 fn what_waits_in_a_socket_at_a_stop_or_a_removal_gets_its_number() {
     const COUNT: u64 = 5_000;
+    hawser_testkit::outlast_boot();
     for is_two_way in [false, true] {
         for signal in [Signal::TERM, Signal::HUP] {
             let fixture = Fixture::new();

@@ -71,6 +71,7 @@ fn exchanges((from, front): (&str, u16), (to, back): (&str, u16)) {
 #[test]
 fn a_tcp_connection_outlives_a_relay_and_a_hand_over_and_the_old_console_is_shut_out() {
     let Some(()) = may_make_devices() else { return };
+    hawser_testkit::outlast_boot();
     wire(&["north", "south", "crane", "relays", "office", "plc"], NETWORK);
     let fixture = Fixture::new();
     fixture.write("inventory.toml", INVENTORY);

@@ -18,6 +18,7 @@ fn entry(key: &str, address: SocketAddr) -> [String; 1] {
 
 #[test]
 fn each_request_to_a_server_that_is_not_running_is_a_numbered_loss() {
+    hawser_testkit::outlast_boot();
     let (fixture, [port, front, back]) = (Fixture::new(), [(); 3].map(|()| reserve_address()));
     let text = peer(CRANE, "console", 1, port, &entry("forward_to", back));
     let crane = start_end(&fixture, "crane.toml", CRANE, &text);
@@ -34,6 +35,7 @@ fn each_request_to_a_server_that_is_not_running_is_a_numbered_loss() {
 
 #[test]
 fn the_clients_port_stays_open_while_a_reload_replaces_the_connection() {
+    hawser_testkit::outlast_boot();
     let (fixture, [port, front, back]) = (Fixture::new(), [(); 3].map(|()| reserve_address()));
     let (link, server) = (SlowLink::new(port, Duration::from_millis(50)), socket(back));
     let text = peer(CRANE, "console", 1, port, &entry("forward_to", back));

@@ -23,6 +23,7 @@ const RECEIVED: u16 = 8;
 
 /// The files of `hawser init`, with an entry that listens on all addresses at the sender.
 fn prepare() -> Quickstart {
+    hawser_testkit::outlast_boot();
     let quickstart = Quickstart::new();
     let listen = format!("listen = \"0.0.0.0:{}\"", quickstart.port + FRONT);
     let forward = format!("forward_to = \"{}\"", quickstart.address(SERVER));

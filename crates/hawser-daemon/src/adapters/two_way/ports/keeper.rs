@@ -10,7 +10,7 @@ use hawser::runtime::clock::entropy;
 use hawser_proto::Time;
 
 use super::record::{Found, Record, Records};
-use super::{READY, Shared, TOP_UP_BELOW};
+use super::{QUARANTINE, READY, Shared, TOP_UP_BELOW};
 
 /// Linux's default of `net.ipv4.ip_local_port_range`.
 const USUAL_PORTS: RangeInclusive<u16> = 32_768..=60_999;
@@ -51,6 +51,17 @@ impl Keeper {
                     ));
                 }
             }
+        }
+        // A first start looks like one whose state directory the boot has emptied. The clock began with that boot.
+        let boot = Time::from_nanos(1);
+        let is_first = others.iter().chain([&own]).all(|it| matches!(it, Found::Nothing));
+        if is_first && now < boot + QUARANTINE {
+            table.suspect(candidates.iter().copied(), boot)?;
+            alarms.push(
+                "no ports of two-way clients were saved before this boot, so new clients are dropped until two \
+                 minutes after it; unless this is the first start, keep the state directory on a disk"
+                    .to_owned(),
+            );
         }
         let saved = if let Found::Record(record) = own { Some(record.ports) } else { None };
         let mut keeper = Self { shared, candidates, records, saved, is_failing: false, alarms };

@@ -11,7 +11,7 @@
 //! | [`share`] | how many ports one entry may have |
 //!
 //! A process that does not find the table of a record puts all that record's ports into quarantine. One that can neither
-//! read nor write a record does so with every port.
+//! read nor write a record does so with every port, and so does one that finds none soon after a boot.
 
 mod keeper;
 mod record;

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::fs;
 
+use hawser_testkit::known_bug;
 use tempfile::TempDir;
 
 use super::*;
@@ -23,6 +24,7 @@ struct Life {
 impl Host {
     fn new() -> Self {
         hawser_testkit::isolate();
+        hawser_testkit::outlast_boot();
         Self { memory: TempDir::new().unwrap(), disk: TempDir::new().unwrap() }
     }
 
@@ -60,10 +62,12 @@ impl Life {
 #[test]
 fn no_port_is_used_again_soon_even_after_a_restart() {
     let (host, mut used) = (Host::new(), HashSet::new());
+    // A port that another program was found to have is held back too. In a network of the test's own there is none.
+    let mut busy = 0;
     for _ in 0..4 {
         let Life { ports, .. } = host.start(now());
-        // It also holds back a port that it has found in use by another program.
-        assert!((used.len()..used.len() + 100).contains(&ports.inherited_count(now())));
+        assert_eq!(ports.inherited_count(now()), used.len() + busy);
+        assert!(ports.inherited_count(now() + QUARANTINE) <= busy);
         assert_eq!(ports.inherited_count(now() + HELD_FOR), 0);
         let table = &ports.shared.table;
         for _ in 0..500 {
@@ -73,6 +77,7 @@ fn no_port_is_used_again_soon_even_after_a_restart() {
             drop(flow);
             assert!(table.is_free(now() + QUARANTINE, port).unwrap());
         }
+        busy += READY - ports.shared.ready.lock().len() - 500;
     }
 }
 
@@ -163,4 +168,43 @@ fn while_the_disk_fails_only_the_ports_of_the_old_record_are_used() {
     fs::remove_dir(&record).and_then(|()| fs::copy(&aside, &record)).unwrap();
     host.boot();
     assert!(host.start(now).take(10_000, now).is_disjoint(&used));
+}
+
+/// As on a host whose state directory is in memory. The clock starts at zero with each boot.
+#[test]
+fn after_a_boot_that_has_emptied_the_state_directory_every_port_waits_out_two_minutes() {
+    let (mut host, boot) = (Host::new(), Time::default());
+    let (soon, later) = (boot + TimeDelta::from_secs(20), boot + TimeDelta::from_secs(121));
+    let mut life = host.start(soon);
+    assert_eq!((life.take(1, soon).len(), life.keeper.alarms.len()), (0, 1));
+    assert_eq!(host.start(soon).take(1, soon).len(), 0);
+    assert_eq!(life.take(3_000, later).len(), 3_000);
+
+    // Where the record lasts, the next boot costs no wait.
+    drop(life);
+    host = Host::new();
+    drop(host.start(later));
+    host.boot();
+    let mut life = host.start(soon);
+    assert_eq!((life.take(1, soon).len(), life.keeper.alarms.len()), (1, 0));
+}
+
+/// As in a new container with no volume. Each life takes over half of the ports.
+#[test]
+fn a_start_that_has_lost_all_its_files_without_a_boot_uses_no_old_port() {
+    let [old, new] = [(); 2].map(|()| Host::new().start(now()).take(15_000, now()));
+    known_bug("O2", "is used again", || assert!(old.is_disjoint(&new), "a port is used again"));
+}
+
+#[test]
+fn a_reply_finds_its_port_unused_however_late_it_is() {
+    let (host, mut now) = (Host::new(), now());
+    let mut life = host.start(now);
+    let first = life.take(1, now);
+    known_bug("O2", "is used again", || {
+        for _ in 0..7 {
+            now += HELD_FOR;
+            assert!(life.take(10_000, now).is_disjoint(&first), "its port is used again");
+        }
+    });
 }
