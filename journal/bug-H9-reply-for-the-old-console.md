@@ -16,3 +16,9 @@ program that sends the old id itself.
 **The first case** (`cases.py H9`): the server sees two ports, and the new console gets only its own reply.
 
 **Cost.** After a new epoch the server can reach a client only when that client has sent again.
+
+## The attack
+
+By reading: every end of an epoch at a receiver gives `EpochEnded` before the next `NewEpoch`, so no flow outlives one. Nothing was found, and `cases.py H9` passes.
+
+**The second reading.** `nothing_reaches_a_client_…_restart` still sends the old reply and requires that the client gets nothing of it. The wait for `Lost` has moved, whole, to the new test. Together they are as strict as before.

@@ -13,3 +13,7 @@ Status: fixed
 **The first case** (`suspected.py check_ports`): `check` refuses the file, and names both paths.
 
 **Cost.** None.
+
+## The attack
+
+The change was only read, and nothing was found. No new case was run.

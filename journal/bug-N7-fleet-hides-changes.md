@@ -14,3 +14,7 @@ A first patch wrote all files before it renamed any, which left the same hole am
 **The first case** (`suspected.py fleet_half_way`): all six are listed.
 
 **Cost.** Two syncs in a run that changes something. If the inventory is put back after a failure, the next run may list hosts that did not change.
+
+## The attack
+
+The change was only read, and nothing was found. No new case was run.

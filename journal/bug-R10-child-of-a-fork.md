@@ -13,3 +13,7 @@ Status: fixed
 **The first case** (`fork_exit.py`): the child exits.
 
 **Cost.** One `getpid` for each new stream, queue and late message. A child that uses the endpoint can still hang.
+
+## The attack
+
+The change and the library's `Drop` implementations were only read, and nothing was found. Not tried: a child that uses the endpoint, or one that has its parent's process id in a new namespace.

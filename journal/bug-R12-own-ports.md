@@ -17,3 +17,7 @@ sent the new stream's messages into its own socket.
 **The first case** (`own_ports.py`): no failure and no port held in 20 starts.
 
 **Cost.** After such a reload an application sees its messages come from another port. Other programs can still take ports above 32767, so the guide advises lower ones.
+
+## The attack
+
+Only read, and nothing was found. A reload may name a port that a two-way client has just left, and a late reply would then enter that gateway; see O2. That was not run.

@@ -14,3 +14,7 @@ A fleet's other files are not synced: the key and the inventory give them again.
 **The first case** (`keys_not_synced.py`): passes.
 
 **Cost.** Two syncs for each file that these commands create.
+
+## The attack
+
+The change was only read, and nothing was found. No new case was run.
