@@ -1,17 +1,40 @@
 # D1. A connection that a stall has deferred never catches up
 
-Status: open
+Status: fixed
 
-**How it shows.** On a thread that is three quarters full, stalls of 30 ms cost 1.11%, though they make no message late on the fibre. Stalls of 10 ms in every 40 give 424 late loss reports.
+**How it showed** (at 2b92335). On a thread that is three quarters full, stalls of 30 ms cost 1.11%, though they make no message late on the fibre. Stalls of 10 ms in every 40 give 424 late loss reports.
 On real processes, 32 cranes on one thread missed up to 27% with those stalls, and 16 cranes missed nothing.
 
 **Cause.** A deferred connection gets 150 µs in a turn (`endpoint/turn.rs`), while the others may use 1.15 ms (`fair_queue.rs`). In long turns an honest one needs more.
 So its queue grows without end, with its marks in it, and it is then paused as starved.
 
-**Lead.** Give it the same slice as the others. In a trial the first test then missed nothing, and no report was late. `hawser bench neighbours` showed no cost.
-That is no cure. A receiver's stall makes its reports late, which a sender takes for a cut (`with_failures` in `connection/schedule/ratios.rs`). So the wire ratio rises from 2.9 to 3.5 or more, just when the receiver is behind.
-With the trial fixes of D1 to D3, D5 to D7 and D9 together, a busy receiver's video still missed 16 to 19% on real processes, against 24 to 29%. Its commands missed *more*: 0.21 to 0.28%, against 0.07%. This needs a better design, and not more thresholds.
+**Fix.** A deferred connection's slice is as long as any other's. While most connections are deferred, each slice also counts the age of its oldest input as the thread's wait.
+Before, a turn whose slices only delivered showed no wait, and that hid a queue of 57 ms.
 
-**Tests,** expected to fail: `a_deferred_connection_catches_up_after_a_stall`, `a_deferred_connection_reports_its_losses_in_time`.
+A stall also made the senders send more, in two ways (`connection/path/estimator.rs`):
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`.
+- The long report after a stall often has one stray loss. That marked the fibre as flapping, so the radios kept the rate for a cut for two seconds: a third of the time, in the first test.
+  A report must now lack over a tenth of its packets.
+- While the receiver caught up, the paths went between *active* and *suspect* every few milliseconds. A report that first names a packet which had arrived before the previous report proves such a backlog.
+  The next report is now expected that much later. Nothing changes on the wire.
+
+| stalls of 30 ms in every 300 | missed | wire ratio (2.89 with no stalls) |
+| --- | --- | --- |
+| before | 1.1 and 1.5% | 3.7 and 3.6 |
+| the slice alone | 0 | 3.7 |
+| all of it | 0 and 0.02% | 3.1 |
+
+**Tests.** `a_deferred_connection_catches_up_after_a_stall` and `a_deferred_connection_reports_its_losses_in_time` fail without the slice.
+`a_receivers_short_stalls_hardly_make_its_senders_send_more` fails without either rule of the estimator. `a_peer_that_claims_false_losses_does_not_keep_its_neighbours_paused` failed without the age of the oldest input.
+
+On real processes the machine was far too busy to judge timing: see [D2](bug-D2-passing-stall-pauses-streams.md).
+
+**Cost.** While a receiver is behind, a real cut is noticed later by its backlog. A cut that takes under a tenth of one report's packets no longer counts as a flap. 160 port days from seed 8,830,000 missed 0.0008% at a wire ratio of 3.07, and 2b92335 missed the same at 3.08.
+Of 1,000 runs of the swarm from seed 883,000,000 one failed, and that fails at 2b92335 too.
+
+**Left.** During the silence itself, a sender still cannot tell a stall from a cut. A stall of 80 ms also overflows the sockets, which the senders take for loss: the ratio is then still 3.7.
+To mend that, a report must say what the receiver has dropped itself. Stalls of 10 ms in every 40 leave a thread that was 75% busy no room at all, so it pauses streams, and misses 3 to 15%.
+
+**Tried.** Not raising the ratios for suspect paths at all took the 3.7 only to 3.4, since the false flap was most of it. Remembering the backlog for several reports did not help.
+
+Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.

@@ -1,14 +1,22 @@
 # D4. An overloaded sender needs seconds to pause enough
 
-Status: open
+Status: fixed
 
-**How it shows.** At 3.5 times its capacity it pauses only 12% in each step. It needs 3 s, and loses 13% of the commands in seconds 1 to 3.
+**How it showed** (at 2b92335). At 3.5 times its capacity it pauses only 12% in each step. It needs 3 s, and loses 13% of the commands in seconds 1 to 3.
 
 **Cause.** A sender sheds old messages cheaply, so its wait does not grow, and `excess` in `endpoint/overload.rs` is zero. Its intervals are as long as its turns, 100 ms, but count as 25 (`endpoint/load.rs`).
 
-**Lead.** Size the step by the share that is missed, and count a long interval as several. In a trial no command was lost from 1 s on. Real processes at five times the capacity still lost 23 to 39%.
-The trial breaks `a_sender_that_is_always_busy_recovers_too`, by taking 1.3 s to recover. That test passes today only because its overload ends before the slow steps do, so the recovery must be mended too.
+**Fix.** A sender's messages wait as long as a turn takes, and that is in proportion to the streams that run. So a step pauses the share that would bring the wait down to 15 ms. That needs nothing from the peer.
+A long interval counts as several. At 3.5 times its capacity no command is missed from 1 s on, and 13 to 15 cranes are whole, where none was.
 
-**Test,** expected to fail: `a_sender_that_sheds_saves_its_commands_within_a_second`.
+That broke `a_sender_that_is_always_busy_recovers_too`. In turns of 4 ms, that thread's fixed costs make its 13 cranes look like a load of 94%, so the last one never seemed to fit.
+While streams are paused, a thread that mostly sends now takes a turn every 6 ms. The test passes unchanged, and its scenario missed nothing on three seeds.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`.
+**Tests.** `a_sender_that_sheds_saves_its_commands_within_a_second`. `a_sender_that_is_far_behind_keeps_some_streams_whole_after_a_second` is for the size of the step, `a_sender_with_a_tenth_of_its_core_raises_the_alarm` for the long intervals,
+and `a_sender_that_is_always_busy_recovers_from_a_long_overload` for the longer turn. For real processes, see [D3](bug-D3-sender-far-behind-pauses-nothing.md).
+
+**Cost.** While streams are paused, the others' p99 is 22 ms, where it was 19.
+
+**Tried.** Resuming after 100 ms, or twice as much at a time, left the last crane paused too. Turns of 6 ms at a receiver fell into step with stalls of that period, and kept nothing whole.
+
+Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.

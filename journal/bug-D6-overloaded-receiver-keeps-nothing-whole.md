@@ -1,13 +1,20 @@
 # D6. An overloaded receiver keeps no stream whole
 
-Status: open
+Status: fixed
 
-**How it shows.** With half of its core, 0 of 14 streams are whole from 3 to 7 s, with 52 alarms.
+**How it showed** (at 2b92335). With half of its core, 0 of 14 streams are whole from 3 to 7 s, with 52 alarms.
 
 **Cause.** `endpoint/overload.rs` resumes more after 175 ms, but a resumed stream's cost goes on rising for 300 to 600 ms. So the thread falls behind again, every 0.8 s.
 
-**Lead.** After one such relapse, wait 400 ms. In a trial 5 streams were whole. It works only together with the fix of D1, and the trial fix of K2 undoes it.
+**Fix.** Most of it was [D1](bug-D1-deferred-connection-never-catches-up.md), after which 4 to 7 streams were whole on two seeds. One seed in six still kept only one. So once a receiver has fallen behind after a resumption,
+it waits 400 ms between resumptions while it is over half busy. And while streams are paused, three intervals of growth are enough, also if other programs share its core.
+On seeds 1 to 6, 6 or 7 of 14 are whole, and no command is missed.
 
-**Test,** expected to fail: `a_receiver_with_half_of_its_core_keeps_some_streams_whole`.
+**Tests.** `a_receiver_with_half_of_its_core_keeps_some_streams_whole`, and `a_receiver_with_half_of_its_core_keeps_streams_whole_beside_commands` on four seeds.
+One of those seeds failed with neither rule, and either rule alone passes them. Both are kept since each lost fewer commands on other seeds. For real processes, see [O9](bug-O9-overloaded-receiver-loses-commands.md).
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`.
+**Cost.** After such a relapse, a receiver needs longer to resume all its streams.
+
+**Tried.** Acting after two intervals of growth failed `at_twice_its_capacity_a_thread_keeps_most_of_it_in_whole_connections`.
+
+Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.

@@ -112,6 +112,7 @@ again. It now counts symbols. With true rates, a full receiver paused and resume
 Each test has one seed, and one stream more or less decides it. So the last row is weak evidence. The tests should judge the mean of several seeds.
 
 ## What is left
+This list is from before the fixes of [D1](bug-D1-deferred-connection-never-catches-up.md) to D8, [O5](bug-O5-hostile-cranes-take-a-thread.md) and [O9](bug-O9-overloaded-receiver-loses-commands.md).
 - All streams miss messages for the first few tenths of a second of an overload.
 - A thread's last stream is never paused, and a single stream that is too much for it can get nothing through.
 - A flood of refused packets switches the pausing off.

@@ -1,10 +1,11 @@
-//! A thread whose host stalls, or that is far beyond its capacity. Each test shows an open bug.
+//! A thread whose host stalls, or that is far beyond its capacity.
 //!
 //! The threads are those of `overload.rs`: a sender's carries 20 cranes, and 14 fill three quarters of a receiver's.
 
 use hawser_sim::Outcome;
 use hawser_sim::scenario::End::{self, Receiver, Sender};
 use hawser_testkit::known_bug;
+use rayon::prelude::*;
 
 const FADES: &str = "loss = 0.05, burst_packets = 20, burst_shape = 'fixed'";
 const COMMANDS: &str =
@@ -23,9 +24,14 @@ fn stalls(for_ms: u32, every_ms: u32) -> String {
 }
 
 /// One thread at `end` has all the `streams`. The shares count from the first time to the second.
-fn play(end: End, streams: &str, (from_s, seconds): (f64, f64), thread: &str) -> Outcome {
+fn play(end: End, streams: &str, times: (f64, f64), thread: &str) -> Outcome {
+    play_seed(1, end, streams, times, thread)
+}
+
+fn play_seed(seed: u64, end: End, streams: &str, times: (f64, f64), thread: &str) -> Outcome {
+    let (from_s, seconds) = times;
     let text = format!(
-        "about = 'A test.'\nseed = 1\nseconds = {seconds:.1}\ndeadline_ms = 60\n{streams}
+        "about = 'A test.'\nseed = {seed}\nseconds = {seconds:.1}\ndeadline_ms = 60\n{streams}
         [[paths]]\nname = 'fibre'\nrate_mbit = 45
         near = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6, loss = 0.0001 }}
         [[paths]]\nname = '5g'\nrate_mbit = 40
@@ -63,45 +69,77 @@ fn commands(outcome: &Outcome) -> f64 {
 fn a_deferred_connection_catches_up_after_a_stall() {
     // The fibre leaves 50 ms, so a stall of 30 makes no message late.
     let outcome = play(Receiver, &cranes(14), (0.8, 4.8), &stalls(30, 300));
-    known_bug("D1", "messages are missed", || {
-        assert!(outcome.report.on_time >= 0.999, "messages are missed")
-    });
+    assert!(outcome.report.on_time >= 0.999, "messages are missed");
 }
 
 #[test]
 fn a_deferred_connection_reports_its_losses_in_time() {
     let report = play(Receiver, &cranes(14), (0.8, 4.8), &stalls(10, 40)).report;
-    known_bug("D1", "was not reported", || assert!(report.pass, "{:?}", report.failures));
+    assert!(report.pass, "{:?}", report.failures);
+}
+
+/// Its reports are late, which must not be taken for a path that flaps.
+#[test]
+fn a_receivers_short_stalls_hardly_make_its_senders_send_more() {
+    let [calm, stalled] = [String::new(), stalls(30, 300)]
+        .map(|thread| play(Receiver, &cranes(14), (0.8, 4.8), &thread).report.sender_ratio);
+    assert!(stalled <= 1.12 * calm, "{stalled} against {calm}");
 }
 
 #[test]
 fn a_stall_in_each_second_pauses_nothing() {
     let outcome = play(Receiver, &cranes(14), (0.8, 4.8), &stalls(80, 1000));
-    known_bug("D2", "it pauses", || assert!(alarms(&outcome) == 0, "it pauses"));
+    assert!(alarms(&outcome) == 0, "it pauses");
+}
+
+#[test]
+fn a_stall_in_each_second_pauses_nothing_beside_commands() {
+    let outcome = play(Receiver, &with_commands(14), (0.8, 4.8), &stalls(80, 1000));
+    assert!(alarms(&outcome) == 0, "it pauses");
 }
 
 #[test]
 fn short_stalls_that_cost_no_message_pause_nothing() {
     let outcome = play(Sender, &cranes(14), (0.8, 4.8), &stalls(10, 40));
-    known_bug("D2", "messages are missed", || {
-        assert!(outcome.report.on_time >= 0.999, "messages are missed")
-    });
+    assert!(outcome.report.on_time >= 0.999, "messages are missed");
 }
 
 #[test]
 fn a_sender_that_is_far_behind_pauses_its_video() {
     let outcome = play(Sender, &with_commands(90), (3.5, 4.5), "");
-    known_bug("D3", "it does not pause", || {
-        assert!(alarms(&outcome) > 0 && commands(&outcome) >= 0.99, "it does not pause")
-    });
+    assert!(alarms(&outcome) > 0 && commands(&outcome) >= 0.99, "it does not pause");
+}
+
+/// Its turns take a second, so it reads every packet far too late.
+#[test]
+fn a_sender_with_a_tenth_of_its_core_raises_the_alarm() {
+    let outcome = play(Sender, &with_commands(60), (2.0, 2.5), &stalls(18, 20));
+    assert!(alarms(&outcome) > 0, "no alarm");
+}
+
+#[test]
+fn a_sender_that_is_far_behind_keeps_some_streams_whole_after_a_second() {
+    let outcome = play(Sender, &with_commands(70), (1.0, 2.0), "");
+    assert!(outcome.report.whole_streams >= 10, "too few are whole");
+}
+
+#[test]
+fn a_sender_that_is_far_behind_reports_its_losses_in_time() {
+    let report = play(Sender, &with_commands(90), (0.8, 1.0), "").report;
+    known_bug("D3", "was not reported", || assert!(report.pass, "{:?}", report.failures));
+}
+
+#[test]
+fn a_sender_that_is_always_busy_recovers_from_a_long_overload() {
+    let streams = format!("{}{}until_s = 3", cranes(13), cranes(27));
+    let outcome = play(Sender, &streams, (4.0, 5.0), "batch_us = 100");
+    assert!(outcome.report.on_time >= 0.999, "messages are missed");
 }
 
 #[test]
 fn a_sender_that_sheds_saves_its_commands_within_a_second() {
     let outcome = play(Sender, &with_commands(70), (1.0, 3.0), "");
-    known_bug("D4", "commands are missed", || {
-        assert!(commands(&outcome) >= 0.99, "commands are missed")
-    });
+    assert!(commands(&outcome) >= 0.99, "commands are missed");
 }
 
 #[test]
@@ -109,9 +147,7 @@ fn one_stall_pauses_no_crane_for_good() {
     // The stall ends at 12 s. Without it, this thread misses nothing.
     let thread = stalls(100, 12000) + "batch_us = 100";
     let outcome = play(Receiver, &cranes(12), (22.0, 23.8), &thread);
-    known_bug("D5", "messages are missed", || {
-        assert!(outcome.report.on_time >= 0.999, "messages are missed")
-    });
+    assert!(outcome.report.on_time >= 0.999, "messages are missed");
 }
 
 #[test]
@@ -122,40 +158,107 @@ fn a_large_stream_resumes_beside_many_quiet_ones() {
         cranes(12)
     );
     let outcome = play(Receiver, &streams, (6.0, 7.0), "");
-    known_bug("D5", "messages are missed", || {
-        assert!(outcome.report.on_time >= 0.999, "messages are missed")
-    });
+    assert!(outcome.report.on_time >= 0.999, "messages are missed");
 }
 
 #[test]
 fn a_receiver_with_half_of_its_core_keeps_some_streams_whole() {
     let outcome = play(Receiver, &cranes(14), (3.0, 7.0), &stalls(3, 6));
-    known_bug("D6", "too few are whole", || {
-        assert!(outcome.report.whole_streams >= 4, "too few are whole")
+    assert!(outcome.report.whole_streams >= 4, "too few are whole");
+}
+
+#[test]
+fn a_receiver_with_half_of_its_core_keeps_streams_whole_beside_commands() {
+    (1..=4).into_par_iter().for_each(|seed| {
+        let outcome = play_seed(seed, Receiver, &with_commands(14), (3.0, 7.0), &stalls(3, 6));
+        assert!(outcome.report.whole_streams >= 4, "too few are whole on seed {seed}");
     });
 }
 
 #[test]
 fn a_sender_that_loses_messages_for_want_of_time_raises_the_alarm() {
     let outcome = play(Sender, &with_commands(24), (2.0, 3.5), "");
-    known_bug("D7", "no alarm", || {
-        assert!(outcome.report.on_time >= 0.999 || alarms(&outcome) > 0, "no alarm")
-    });
+    assert!(outcome.report.on_time >= 0.999 || alarms(&outcome) > 0, "no alarm");
 }
 
 #[test]
 fn a_stream_with_under_100_packets_a_second_is_never_paused() {
     let streams = format!("{}{COMMANDS}\ndirection = 'back'", cranes(32));
     let outcome = play(Receiver, &streams, (2.0, 3.0), "");
-    known_bug("D8", "commands are missed", || {
-        assert!(commands(&outcome) >= 0.99, "commands are missed")
-    });
+    assert!(commands(&outcome) >= 0.99, "commands are missed");
 }
 
 #[test]
 fn an_overloaded_receiver_keeps_the_commands_of_high_priority() {
     let outcome = play(Receiver, &with_commands(24), (2.0, 3.5), &stalls(3, 6));
+    assert!(commands(&outcome) >= 0.999, "commands are missed");
+}
+
+#[test]
+fn slow_streams_are_not_paused_with_the_video_of_their_own_direction() {
+    for (end, count) in [(Sender, 40), (Receiver, 32)] {
+        let outcome = play(end, &(cranes(count) + COMMANDS), (1.5, 2.5), "");
+        assert!(alarms(&outcome) > 0 && commands(&outcome) >= 0.999, "at the {end}");
+    }
+}
+
+#[test]
+fn a_receiver_keeps_the_commands_from_the_start_of_an_overload() {
+    let outcome = play(Receiver, &with_commands(36), (0.0, 2.0), "");
     known_bug("O9", "commands are missed", || {
         assert!(commands(&outcome) >= 0.999, "commands are missed")
     });
+}
+
+#[test]
+fn a_receiver_saves_its_commands_within_300_ms_of_an_overload() {
+    let outcome = play(Receiver, &with_commands(36), (0.3, 2.0), "");
+    assert!(commands(&outcome) >= 0.999, "commands are missed");
+}
+
+/// Cranes whose only traffic is one stream of high priority, which the shares of the main streams leave out.
+fn claimants(count: usize, pps: u32, bytes: u32) -> String {
+    format!(
+        "[[streams]]\ncount = {count}\ntraffic = 'steady'\npps = 0.01\nbytes = 64
+        [[streams.also]]\nname = 'claimed'\npriority = 'high'
+        traffic = 'steady'\npps = {pps}\nbytes = {bytes}\n"
+    )
+}
+
+#[test]
+fn cranes_that_fill_a_thread_and_claim_high_priority_get_no_neighbour_paused() {
+    for hostile in [claimants(12, 3_000, 1_200), claimants(4, 25_000, 64)] {
+        let outcome = play(Receiver, &(cranes(5) + &hostile), (1.5, 3.0), "");
+        assert!(alarms(&outcome) > 0 && outcome.report.on_time >= 0.999, "{outcome}");
+    }
+}
+
+#[test]
+fn a_few_cranes_keep_high_priority_for_video_as_large_as_their_neighbours() {
+    let outcome = play(Receiver, &(cranes(30) + &claimants(3, 2_000, 1_200)), (1.5, 3.0), "");
+    assert!(alarms(&outcome) > 0 && outcome.report.also["claimed"].on_time >= 0.999, "{outcome}");
+}
+
+#[test]
+fn video_keeps_its_high_priority_beside_a_smaller_stream_of_the_same_crane() {
+    let status = "[[streams.also]]\nname = 'status'\ntraffic = 'steady'\npps = 1000\nbytes = 1200";
+    let outcome = play(Receiver, &(claimants(14, 2_000, 1_200) + status), (1.5, 2.5), "");
+    assert!(alarms(&outcome) > 0 && outcome.report.also["claimed"].on_time >= 0.999, "{outcome}");
+}
+
+#[test]
+fn cranes_that_fill_a_thread_delay_a_neighbour_by_at_most_1_ms() {
+    let [alone, beside] = [String::new(), claimants(12, 3_000, 1_200)]
+        .map(|hostile| play(Receiver, &(cranes(5) + &hostile), (1.5, 2.5), "").report.p99_ms);
+    known_bug("O5", "delayed", || assert!(beside <= alone + 1.0, "delayed: {beside}, {alone}"));
+}
+
+#[test]
+fn cranes_that_fill_a_thread_do_not_stop_a_neighbour_of_low_priority() {
+    let upload = "[[streams]]\ncount = 1\ntraffic = 'steady'\npps = 0.01\nbytes = 64
+        [[streams.also]]\nname = 'upload'\npriority = 'low'
+        traffic = 'steady'\npps = 500\nbytes = 300\n";
+    let streams = upload.to_owned() + &claimants(20, 3_000, 1_200);
+    let on_time = play(Receiver, &streams, (1.0, 1.5), "").report.also["upload"].on_time;
+    known_bug("O5", "is paused", || assert!(on_time >= 0.999, "it is paused"));
 }

@@ -142,7 +142,12 @@ impl Liveness {
         now < self.deaf_until || self.unheard_for(now) <= LINK_DOWN_AFTER
     }
 
-    /// The same for one stream. Packets may be new enough for another stream, and too old for this.
+    /// Whether a newer control packet than all before it was read lately, however long it had waited.
+    pub fn has_news(&self, now: Time) -> bool {
+        now - self.newest_arrived_at <= LINK_DOWN_AFTER
+    }
+
+    /// Whether the link is up for one stream. Packets may be new enough for another stream, and too old for this.
     pub fn link_is_up_for(&self, now: Time, deadline: TimeDelta) -> bool {
         let is_fresh =
             now < self.deaf_until || self.dead_for(now) <= deadline + LINK_DOWN_AFTER * 2;

@@ -43,7 +43,7 @@ impl TestEnd {
     /// Adds to `outbox` whatever is due and the paths have room for.
     pub fn poll_transmit(&mut self, now: Time, outbox: &mut Outbox) {
         let driver = &mut Frozen { now, outbox: Some(outbox) };
-        self.endpoint.feed(driver, self.handle, |_, _| {});
+        self.endpoint.transmit(now, self.handle);
         self.endpoint.flush(driver);
     }
 

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use hawser_proto::Alarm;
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::{Preempted, ThreadKeys};
+use hawser_testkit::known_bug;
 
 use crate::rig::*;
 
@@ -133,4 +134,36 @@ fn a_relay_that_floods_a_thread_is_no_worse_than_a_cut() {
         rig.run(SECOND);
         assert_eq!(still_missing(&mut rig, 0..8), 0, "in a flood of kind {kind}");
     }
+}
+
+/// What one live crane loses in the half second after a hundred others die, and in the two seconds after that.
+/// Their consoles go on sending, since only the way back may be cut. The thread is so many `times` slower than a
+/// real one, so that each stands for so many cranes.
+fn lost_beside_dead_cranes(times: f64) -> [u64; 2] {
+    const CRANES: usize = 101;
+    let mut setup = Setup::kestrel(1).losing(0.0).streams(CRANES, 1);
+    setup.scenario.sender_thread =
+        Some(ThreadKeys { connections: CRANES, ..ThreadKeys::default() });
+    let mut rig = setup.build();
+    rig.traffic[MAIN].per_second = 300;
+    let mut rig = rig.open();
+    rig.traffic[1..].fill(Traffic { per_second: 20, lengths: 64..=64 });
+    (1..CRANES).for_each(|number| rig.change_end(2 * number + CRANE, Change::Kill));
+    [SECOND / 2, 2 * SECOND].map(|span| {
+        let before = rig.losses()[MAIN];
+        slow_down(&mut rig, End::Sender, times, span);
+        rig.losses()[MAIN] - before
+    })
+}
+
+#[test]
+fn thousands_of_dead_cranes_cost_a_live_one_no_message() {
+    assert_eq!(lost_beside_dead_cranes(25.0), [0, 0]);
+}
+
+#[test]
+fn dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead() {
+    let [at_first, later] = lost_beside_dead_cranes(50.0);
+    assert_eq!(later, 0);
+    known_bug("O6", "lost at first", || assert!(at_first == 0, "{at_first} lost at first"));
 }

@@ -1,0 +1,28 @@
+# O5. Hostile cranes get their neighbours paused, or take a thread together
+
+Status: fixed in part
+
+**How it showed.** Beside twelve cranes that each sent 3,000 messages a second and claimed high priority, five honest ones missed 80%. Beside four with 25,000, they missed 91 to 100%.
+`costly_cranes_that_claim_high_priority_get_no_neighbour_paused` had not shown that: its costly streams end after one second, and it counts from the second one.
+
+**Cause.** A receiver takes a stream's priority from its sender, and paused the lowest priority first.
+
+**Fix.** A peer's claim of high priority counts only up to 1.25 times the median rate of the neighbours' normal streams. A larger stream is paused before those, and resumed after them (`endpoint/overload.rs`).
+A paused stream is no longer decoded, whether its peer obeys or not ([O9](bug-O9-overloaded-receiver-loses-commands.md)). The honest cranes now miss nothing in both cases.
+
+**Tests.** `cranes_that_fill_a_thread_and_claim_high_priority_get_no_neighbour_paused` fails without it. `a_few_cranes_keep_high_priority_for_video_as_large_as_their_neighbours` and
+`video_keeps_its_high_priority_beside_a_smaller_stream_of_the_same_crane` keep it from going too far. No test has a peer that ignores Pause frames.
+
+**Cost.** On an overloaded receiver, an honest stream of high priority that is much larger than its neighbours' normal ones loses its place too.
+
+**Still open.** The last cell of the row "the other end" in `docs/security.md` does not hold for cranes that together fill a thread.
+
+- The neighbours' p99 rises from 12 to 16 ms, and in some runs to 55 ms. Expected to fail: `cranes_that_fill_a_thread_delay_a_neighbour_by_at_most_1_ms`.
+- Their streams of low priority are paused first. Expected to fail: `cranes_that_fill_a_thread_do_not_stop_a_neighbour_of_low_priority`.
+- Many cranes that are each no larger than their neighbours keep the priority that they claim. Cranes that fill a thread merely by being read cannot be stopped here at all.
+
+The cure for the claims is a priority in the receiver's own configuration, which is a new setting.
+
+**Tried.** A median over the paused streams too took priority from honest video, since a paused stream keeps the rate that it had when it was paused.
+
+Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.

@@ -1,0 +1,24 @@
+# O6. A thousand dead cranes cost a live neighbour its messages
+
+Status: fixed in part
+
+**How it showed.** On real processes, 1,000 dead cranes whose consoles sent 20 messages a second cost a live one 4.5%. In the simulator, 100 of them on a thread that is 30 times slower cost it over half of its messages.
+
+**Cause.** A connection sends everything to a missing peer, since only the way back may be cut, and it also calls that peer. All that had the same claim on the thread as a live connection's work.
+
+**Fix.** Connections whose peer is missing have timers of their own (`endpoint/turn.rs`). A turn serves them last, after all else has been sent, for 250 µs or an eighth of the rest of the turn.
+Their messages are still read and numbered. On a thread that has time, they are served in the same turn as before. The live crane now misses nothing.
+
+**Test.** `thousands_of_dead_cranes_cost_a_live_one_no_message` fails without it.
+
+**On real processes no gain has been shown.** `hawser bench neighbours dead-at-centre --dead-pps 20` was played six times with each build, by turns, on a machine with more busy threads than cores.
+The neighbour missed 0.3 to 15% with the fix and 0 to 18% without, and its p99 was 3 to 9 ms even alone. There the thread is also full before the cranes die. It must be played again on idle cores.
+
+**Cost.** On a thread that is short of time, a crane whose way back is cut gets fewer of its messages, and handshakes take longer.
+
+**Still open.** Until cranes are found dead, they cost what live ones do. On a thread that is 50 times slower, the live crane loses 35 messages in the first half second, and none after it.
+Expected to fail: `dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead`. Their messages and their relays' statuses must still be read, so the bar of 1 ms is not kept. A relay is unchanged.
+
+**Tried.** It did not help to move only the timers, since each status from a relay had its connection served. Nor did a limit that left out the time for sending, which is most of the cost.
+
+Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
