@@ -37,3 +37,16 @@ as many messages as before. With X1's fix too, 150 port days missed 0.0007% at a
 lost nothing. One at about 85% lost 6,000 messages a second to one of the two true lies, and one at about 90% to both. I tried a fixed share of 15%, which overloaded a thread at 70%, and then the
 smaller share that shrinks, which moved the limit to where it is. Shrinking it earlier helped with only one lie. The next step would be to ask the sender to leave such a path.
 A relay can also flood the thread with records that are dropped, as anyone can with datagrams.
+
+## The attack
+
+A second engineer attacked the fix.
+
+- **Found, by reading and then with a test: an honest relay could be quarantined.** Since this fix, a long report is sent in parts. The proof compared the first entry of a part with the packets of the
+  first path, whichever path it was about. So an old mark could pass for a new one. It now uses each entry's own path. Test: `a_part_of_a_report_answers_only_for_its_own_paths`, which failed before.
+- *By reading, nothing else* convicts an honest relay: reordering, a sender that is behind, a closed stream's mark, a new session or epoch, the wrap of numbers, a change of relay, another relay or another console.
+  A peer can give false marks, but only its own connection then leaves the relay.
+- *Honest recoding under the budget.* I played 32 and 48 connections with the fibre cut, radios that lose 5% in fades of 10 ms or 10% in bursts, and threads from 57% to 86% busy over the whole run, one of which batches.
+  All six runs missed the same share as the build before the fix. In one the budgets dropped 1,040 packets, at no cost.
+
+I did not try a flood of tiny records, real processes, or a cure for what is left.

@@ -8,7 +8,6 @@
 //! honest relay can have named, however the packets were delayed or reordered.
 
 use crate::MAX_PATHS;
-use crate::connection::path::Path;
 use crate::wire::report::Report;
 
 /// Checks how far the relays' equations lead one stream's sender.
@@ -38,19 +37,47 @@ impl LeadCheck {
     }
 
     /// Takes in a mark, by which the symbols before `made` exist, and the report of the same control packet. Returns
-    /// the paths whose relays have lied, as one bit for each.
-    pub fn handle_mark(&mut self, made: u64, report: &Report, paths: &[Path]) -> u16 {
+    /// the paths whose relays have lied, as one bit for each. `next_packet` gives the number that a path sends next.
+    pub fn handle_mark(
+        &mut self,
+        made: u64,
+        report: &Report,
+        next_packet: impl Fn(usize) -> Option<u64>,
+    ) -> u16 {
         let is_answered = |question: &mut Box<Question>| {
-            let mut entries = report.paths.iter().zip(question.next_packets).take(paths.len());
-            entries.any(|(entry, next)| entry.counters.next > next)
+            let mut sent = question.next_packets.into_iter().enumerate();
+            sent.any(|(path, next)| report.entry(path).is_some_and(|it| it.counters.next > next))
         };
         let named = self.question.take_if(is_answered).map(|it| it.named).unwrap_or_default();
         if self.question.is_none() && self.named.iter().any(|&end| end > made) {
-            let next = |index| paths.get(index).map_or(0, |it: &Path| it.protection.packet_number);
+            let next = |path| next_packet(path).unwrap_or(u64::MAX);
             let (named, next_packets) =
                 (std::mem::take(&mut self.named), std::array::from_fn(next));
             self.question = Some(Box::new(Question { named, next_packets }));
         }
         named.into_iter().zip(0..).map(|(end, path)| u16::from(end > made) << path).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::report::PathReport;
+
+    /// The second path has sent more packets than the first, and the report is a part that starts with it.
+    #[test]
+    fn a_part_of_a_report_answers_only_for_its_own_paths() {
+        let next_packet = |path| [10, 500].get(path).copied();
+        let up_to = |next| {
+            let mut entry = PathReport::default();
+            entry.counters.next = next;
+            let paths = [entry].into_iter().collect();
+            Report { clock_offset: None, wants_echo: false, first_path: 1, paths }
+        };
+        let mut check = LeadCheck::default();
+        check.note(0, 8);
+        assert_eq!(check.handle_mark(7, &up_to(499), next_packet), 0);
+        assert_eq!(check.handle_mark(7, &up_to(500), next_packet), 0, "it may be older");
+        assert_eq!(check.handle_mark(7, &up_to(501), next_packet), 1);
     }
 }
