@@ -24,3 +24,18 @@ I did not measure these. A narrow IPv4 router now does the fragmenting that the 
 
 **What is left.** Somebody *on* an IPv6 path can quote a true datagram, and is then an honest narrow router in every way. Ignoring it loses messages behind the honest one, as A6 shows.
 The cure is to give the quoted MTU to the connections, so that X1's rule weighs it. I did not build that.
+
+## The attack
+
+A second engineer attacked the fix.
+
+- **Found: forged ICMPv6 messages made the socket drop its own datagrams.** Each message that waits makes one call fail, and a send gave up after four tries. A burst of 5,000, with no true quote, cost the next datagram.
+  Nor did anything limit the time to read them. Now a socket reads 1,000 in a second, and is then deaf to them until the next. Test: `a_flood_of_messages_costs_no_datagram_and_a_router_is_heard_after_it`, which failed before.
+  The cost: during such a flood an honest narrow IPv6 router is a black hole, until the search for the MTU has found it.
+- *IPv4 without the DF bit.* Behind an honest router with an MTU of 1,280, the search does not start, and the router fragments for good. Before the fix the host did that. Neither build lost a message (`narrow_router.py video`).
+  If the far host drops fragments, both builds lost about 3% of ten seconds (161 before, 171 now), and made only about 340 fragments, so the search had found the MTU.
+  By reading, one case is new: where a firewall drops the router's ICMP, the search used to find the MTU and raise `mtu_too_high`. The router now fragments, with no alarm.
+- *Two IPv6 tests* failed if the process stood still for 2 s between a datagram and the reading of its ICMP, since the quote was then too old. They now measure that time, and start afresh if it was that long.
+  The clock alone decides this, before the outcome is known. Their assertions are the same. The test of the attacker on the path now sends its datagram once, just before the forgery is read.
+
+I did not try a lasting flood against whole endpoints, fragments on a lossy link, or a cure for what is left.

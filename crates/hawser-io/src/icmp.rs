@@ -14,7 +14,7 @@ use std::sync::{Mutex, OnceLock};
 use std::{io, mem, ptr};
 
 use crate::clock::now;
-use crate::socket::lock;
+use crate::socket::{Socket, lock};
 use crate::sys::{RawAddress, set_option};
 
 /// The longest UDP payload that passes every IPv6 link.
@@ -29,8 +29,8 @@ const SECOND_BITS: u64 = (1 << 24) - 1;
 const FRESH_FOR: u64 = 2;
 /// A destination is listed for this many seconds, as in the kernel.
 const NARROW_FOR: u64 = 600;
-/// The most messages that one call reads.
-const BATCH: usize = 256;
+/// The most messages that a socket reads in one second.
+const MESSAGES_PER_SECOND: u32 = 1_000;
 /// How often a call is made while it fails with an error that is about an earlier datagram.
 pub(crate) const TRIES: usize = 4;
 
@@ -44,10 +44,54 @@ pub(crate) struct NarrowRoutes {
     has_any: AtomicBool,
 }
 
+/// Limits the messages that one socket takes in.
+///
+/// Anyone can send them, and each costs a system call and makes another fail. So a socket that has had too many is
+/// deaf to them until the next second. A narrow router is then a black hole, which the search for the MTU finds.
+#[derive(Debug, Default)]
+pub(crate) struct Allowance {
+    /// A second, and the messages that were read in it.
+    used: Mutex<(u64, u32)>,
+    is_deaf: AtomicBool,
+}
+
+impl Socket {
+    /// Takes in the messages that wait at one of its kernel sockets. Until then, that is reported as ready.
+    pub(crate) fn read_icmp(&self, routes: &NarrowRoutes, socket: &socket2::Socket) {
+        let mut quote = [0; QUOTED];
+        while let Some((error, to)) = next_error(socket, &mut quote) {
+            let second = second();
+            if let Some(to) = at_risk(to, usize::MAX).filter(|_| error == libc::EMSGSIZE) {
+                routes.handle_too_big(to, &quote, second);
+            }
+            let mut used = lock(&self.icmp_allowance.used);
+            *used = (second, if used.0 == second { used.1 + 1 } else { 1 });
+            if used.1 >= MESSAGES_PER_SECOND {
+                self.icmp_allowance.is_deaf.store(true, Relaxed);
+                // This also drops those that wait, but not the error of the first.
+                set_queueing(socket, false).ok();
+                socket.take_error().ok();
+                return;
+            }
+        }
+    }
+
+    /// Makes a deaf socket hear messages again, once its second is over.
+    #[inline]
+    pub(crate) fn renew_icmp_allowance(&self) {
+        let Allowance { used, is_deaf } = &self.icmp_allowance;
+        if is_deaf.load(Relaxed) && lock(used).0 != second() {
+            is_deaf.store(false, Relaxed);
+            set_queueing(&self.inner, true).ok();
+            self.with_sender(|sender| set_queueing(sender, true)).ok();
+        }
+    }
+}
+
 impl NarrowRoutes {
     /// Makes a socket ignore the kernel's path MTU, and queue its ICMPv6 messages.
     pub fn watch(socket: &socket2::Socket) -> io::Result<()> {
-        set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVERR, 1)?;
+        set_queueing(socket, true)?;
         Self::set_fragmenting(socket, false)
     }
 
@@ -70,17 +114,6 @@ impl NarrowRoutes {
     pub fn is_narrow(&self, to: SocketAddr, len: usize) -> bool {
         let is_listed = |to| lock(&self.narrow).get(&to).is_some_and(|&until| second() < until);
         self.has_any.load(Relaxed) && at_risk(to, len).is_some_and(is_listed)
-    }
-
-    /// Takes in the messages that wait at a socket. Until then, the socket is reported as ready.
-    pub fn read_messages(&self, socket: &socket2::Socket) {
-        let mut quote = [0; QUOTED];
-        for _ in 0..BATCH {
-            let Some((error, to)) = next_error(socket, &mut quote) else { return };
-            if let Some(to) = at_risk(to, usize::MAX).filter(|_| error == libc::EMSGSIZE) {
-                self.handle_too_big(to, &quote, second());
-            }
-        }
     }
 
     fn handle_too_big(&self, to: Ipv6Addr, quote: &[u8], second: u64) {
@@ -121,6 +154,10 @@ fn at_risk(to: SocketAddr, len: usize) -> Option<Ipv6Addr> {
         IpAddr::V6(to) if len > ALWAYS_PASSES => Some(to),
         _ => None,
     }
+}
+
+fn set_queueing(socket: &socket2::Socket, queueing: bool) -> io::Result<()> {
+    set_option(socket, libc::IPPROTO_IPV6, libc::IPV6_RECVERR, libc::c_int::from(queueing))
 }
 
 fn second() -> u64 {

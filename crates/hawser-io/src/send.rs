@@ -306,6 +306,7 @@ impl<'s, 'a> Batch<'s, 'a> {
 
     fn call(&self, headers: &mut [libc::mmsghdr]) -> io::Result<usize> {
         let (headers, count) = (headers.as_mut_ptr(), headers.len());
+        self.socket.renew_icmp_allowance();
         self.socket.with_sender(|sender| {
             let send = || {
                 // SAFETY: the headers come from `header`, so they point into this batch and the bytes
@@ -318,7 +319,7 @@ impl<'s, 'a> Batch<'s, 'a> {
                 let result = send();
                 tries += 1;
                 if !matches!(result, Ok(sent) if sent == count) {
-                    routes.read_messages(sender);
+                    self.socket.read_icmp(routes, sender);
                 }
                 if tries == icmp::TRIES || !result.as_ref().is_err_and(icmp::may_have_caused) {
                     return result;

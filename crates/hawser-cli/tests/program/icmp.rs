@@ -1,10 +1,8 @@
 //! ICMP about a path's MTU. A forged message is ignored, and an honest router with a narrow link costs nothing.
 
+use std::fs;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
-use std::{fs, thread};
 
 use hawser_io::{Inbox, Options, Poller, Socket, SteeringKey, now};
 use hawser_testkit::{TIMEOUT, eventually, known_bug};
@@ -13,6 +11,8 @@ use crate::namespace::{rerun_in_namespaces, run, wire, within};
 
 /// The payload of a datagram that fills the default MTU over IPv6.
 const LONG: usize = 1_352;
+/// A quote is believed for at least so many nanoseconds.
+const FRESH_FOR: u64 = 2_000_000_000;
 const CENTRE: [&str; 2] = ["10.1.0.1", "fd01::1"];
 const RELAY: [&str; 2] = ["10.2.0.2", "fd02::2"];
 
@@ -49,9 +49,39 @@ impl Route {
         route
     }
 
+    /// The same with one socket, which then gets every ICMP message.
+    fn with_one_socket(relay: &str) -> Self {
+        let options = Options { verifies_icmp: true, ..Options::default() };
+        let bind = || Socket::bind("[::]:0".parse().unwrap(), &options).unwrap();
+        Self { sockets: vec![within("centre", bind)], ..Self::open(relay) }
+    }
+
+    /// The centre's address and the relay's, over IPv6.
+    fn ends(&self) -> (SocketAddr, SocketAddr) {
+        let centre = (CENTRE[1].parse::<IpAddr>().unwrap(), self.sockets[0].local_addr().port());
+        (centre.into(), self.relay.local_addr().unwrap())
+    }
+
+    fn read(&mut self) {
+        self.sockets.iter_mut().for_each(|socket| socket.recv(&mut self.inbox).unwrap());
+    }
+
+    /// Opens an IPv6 route, and reads the ICMP message that `provoke` causes. That returns the time before the quoted
+    /// datagram. If this process has stood still since, the quote is rightly too old, and it starts afresh.
+    fn with_a_fresh_quote(provoke: impl Fn(&mut Self) -> u64) -> Self {
+        loop {
+            let mut route = Self::open(RELAY[1]);
+            let began = provoke(&mut route);
+            route.read();
+            if now() - began < FRESH_FOR {
+                return route;
+            }
+        }
+    }
+
     /// Sends a run of new datagrams. Returns whether all arrive, each within `wait`.
     fn passes(&mut self, count: u32, len: usize, wait: Duration) -> bool {
-        self.sockets.iter_mut().for_each(|socket| socket.recv(&mut self.inbox).unwrap());
+        self.read();
         let numbers = self.sent..self.sent + count;
         let mut run = Vec::from_iter(numbers.map(|number| number.to_be_bytes().repeat(len / 4)));
         self.sent += count;
@@ -64,6 +94,13 @@ impl Route {
             run.retain(|bytes| *bytes != buffer[..len]);
         }
         true
+    }
+
+    /// Whether a socket is ready within `wait`.
+    fn is_ready(&self, wait: Duration) -> bool {
+        let mut poller = Poller::new().unwrap();
+        self.sockets.iter().for_each(|socket| poller.add(socket, 0).unwrap());
+        !poller.wait(Some(now() + wait.as_nanos() as u64)).unwrap().is_empty()
     }
 
     /// Frames of video, and single messages.
@@ -85,16 +122,18 @@ fn counters(v4: &str, v6: &str) -> [u64; 2] {
         .map(|it| it.unwrap().1.trim().parse().unwrap())
 }
 
-/// The router says that 1,280 bytes is the most. It quotes a datagram from `from` to `to` with this number.
-fn forge_too_big(from: SocketAddr, to: SocketAddr, number: u32) {
+/// The router says that 1,280 bytes is the most, over IPv6 so many `times`. It quotes a datagram with this number.
+fn forge_too_big((from, to): (SocketAddr, SocketAddr), number: u32, times: u32) {
     const FORGE: &str = r#"
 import socket, struct, sys
-source, source_port, target, target_port, number = sys.argv[1:]
+source, source_port, target, target_port, number, times = sys.argv[1:]
 udp = struct.pack("!HHHH", int(source_port), int(target_port), 1360, 0) + struct.pack("!I", int(number)) * 120
 if ":" in source:
     addresses = b"".join(socket.inet_pton(socket.AF_INET6, it) for it in (source, target))
     icmp = struct.pack("!BBHI", 2, 0, 0, 1280) + struct.pack("!IHBB", 6 << 28, 1360, 17, 64) + addresses + udp
-    socket.socket(socket.AF_INET6, socket.SOCK_RAW, 58).sendto(icmp, (source, 0))
+    raw = socket.socket(socket.AF_INET6, socket.SOCK_RAW, 58)
+    for _ in range(int(times)):
+        raw.sendto(icmp, (source, 0))
 else:
     addresses = socket.inet_aton(source) + socket.inet_aton(target)
     rest = struct.pack("!HH", 0, 1280) + struct.pack("!BBHHHBBH", 0x45, 0, 1380, 0, 0x4000, 64, 17, 0) + addresses + udp
@@ -102,7 +141,7 @@ else:
     socket.socket(socket.AF_INET, socket.SOCK_RAW, 1).sendto(struct.pack("!BBH", 3, 4, checksum) + rest, (source, 0))
 "#;
     let ends = [from, to].map(|it| format!("{} {}", it.ip(), it.port())).join(" ");
-    run(&format!("ip netns exec router python3 -c '{FORGE}' {ends} {number}"));
+    run(&format!("ip netns exec router python3 -c '{FORGE}' {ends} {number} {times}"));
 }
 
 #[test]
@@ -116,7 +155,7 @@ fn a_forged_message_makes_nothing_fragment() {
         // Another program's socket obeys it, and so tells the kernel.
         let other = within("centre", || UdpSocket::bind((centre, 0)).unwrap());
         for own in [other.local_addr().unwrap(), route.sockets[0].local_addr()] {
-            forge_too_big((centre, own.port()).into(), to, u32::MAX);
+            forge_too_big(((centre, own.port()).into(), to), u32::MAX, 1);
         }
         eventually("the kernel believes it", || {
             run(&format!("ip -n centre route get {relay}")).contains("1280")
@@ -131,18 +170,14 @@ fn a_forged_message_makes_nothing_fragment() {
 fn somebody_on_an_ipv6_path_cannot_make_it_fragment() {
     let Some(()) = rerun_in_namespaces() else { return };
     network(1_500, 1_500);
-    let mut route = Route::open(RELAY[1]);
-    let centre = (CENTRE[1].parse::<IpAddr>().unwrap(), route.sockets[0].local_addr().port());
-    let (to, stop) = (route.relay.local_addr().unwrap(), AtomicBool::new(false));
-    thread::scope(|scope| {
-        // The same datagram goes again and again, so its quote is recent however long the forgery takes.
-        let (socket, bytes) = (&route.sockets[0], u32::MAX.to_be_bytes().repeat(LONG / 4));
-        let (stop, send) = (&stop, move || socket.send([(to, &bytes[..])]));
-        send();
-        scope.spawn(move || eventually("it is forged", || send() == 0 && stop.load(Relaxed)));
-        forge_too_big(centre.into(), to, u32::MAX);
-        eventually("it has arrived", || run("ip -n centre route get fd02::2").contains("1280"));
-        stop.store(true, Relaxed);
+    let mut route = Route::with_a_fresh_quote(|route| {
+        let (ends, bytes) = (route.ends(), u32::MAX.to_be_bytes().repeat(LONG / 4));
+        forge_too_big(ends, u32::MAX, 1);
+        assert!(route.is_ready(TIMEOUT));
+        // A quote is judged when it is read. So its datagram may come second, and Python may start slowly.
+        let began = now();
+        route.sockets[0].send([(ends.1, &bytes[..])]);
+        began
     });
     route.passes(16, LONG, Duration::from_millis(1));
     known_bug("X2", "fragments", || {
@@ -162,13 +197,26 @@ fn nothing_is_lost_behind_a_narrow_ipv4_router() {
 fn a_narrow_ipv6_router_drops_only_what_is_sent_before_it_answers() {
     let Some(()) = rerun_in_namespaces() else { return };
     network(1_500, 1_280);
-    let mut route = Route::open(RELAY[1]);
-    let mut poller = Poller::new().unwrap();
-    route.sockets.iter().for_each(|socket| poller.add(socket, 0).unwrap());
-    assert!(!route.passes(1, LONG, Duration::from_millis(1)));
-    assert!(!poller.wait(Some(now() + TIMEOUT.as_nanos() as u64)).unwrap().is_empty());
+    let mut route = Route::with_a_fresh_quote(|route| {
+        let began = now();
+        assert!(!route.passes(1, LONG, Duration::from_millis(1)));
+        assert!(route.is_ready(TIMEOUT));
+        began
+    });
     route.loses_nothing();
-    assert!(poller.wait(Some(now())).unwrap().is_empty(), "the threads can sleep again");
+    assert!(!route.is_ready(Duration::ZERO), "the threads can sleep again");
+}
+
+/// Each message that waits makes one call on its socket fail.
+#[test]
+fn a_flood_of_messages_costs_no_datagram_and_a_router_is_heard_after_it() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    network(1_500, 1_280);
+    let mut route = Route::with_one_socket(RELAY[1]);
+    forge_too_big(route.ends(), u32::MAX, 5_000);
+    assert_eq!(route.sockets[0].send([(route.ends().1, &b"kept"[..])]), 0);
+    assert!(route.passes(1, 100, TIMEOUT));
+    eventually("the router is believed", || route.passes(1, LONG, Duration::from_millis(100)));
 }
 
 #[test]
@@ -182,9 +230,7 @@ fn nothing_is_lost_on_a_narrow_link_of_the_host_itself() {
 fn an_error_about_one_peer_costs_another_nothing() {
     let Some(()) = rerun_in_namespaces() else { return };
     network(1_500, 1_500);
-    let options = Options { verifies_icmp: true, ..Options::default() };
-    let socket = within("centre", || Socket::bind("[::]:0".parse().unwrap(), &options).unwrap());
-    let mut route = Route { sockets: vec![socket], ..Route::open(RELAY[1]) };
+    let mut route = Route::with_one_socket(RELAY[1]);
     let (unroutable, to) = ("[fd03::1]:9".parse().unwrap(), route.relay.local_addr().unwrap());
     assert_eq!(route.sockets[0].send([(unroutable, &b"lost"[..])]), 0);
     eventually("the router answers", || counters("InMsgs", "Icmp6InDestUnreachs")[1] > 0);
