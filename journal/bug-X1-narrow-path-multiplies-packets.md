@@ -1,6 +1,6 @@
 # X1. Dropping long datagrams on one path triples the packets on every path
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** Somebody with no key dropped every datagram over 530 bytes on one path. A thread of 32 connections, half busy with that path cut, then had 80.4% on time
 as a sender. As a receiver it lost 38,000 to 42,000 of 65,600 messages a second.
@@ -27,3 +27,28 @@ the fibre of two paths: 99.58% against 99.54% for the cut, over five seeds, of w
 **The cost.** Two flags in the control packet; an older peer ignores them and counts as lightly loaded. An honest narrow path carries no long messages while a thread is 90% busy and for 5 to 7 s after, for up to 2 s
 after it is found at a thread over 25%, and never if it is under 1,000 bytes beside two others. If the wider paths fail just then, the stream loses about 90 ms.
 The attack can still double the packets at the other paths' relays, whose load the ends do not weigh. X5's file has the comparison with the build before.
+
+## The attack
+
+A second engineer attacked the fix, and changed its rule of 90%.
+
+**Found: the fix broke the 99.9% with no attacker.** A thread can be over 90% busy and keep up, and one that batches is always so. An honest 5G with an MTU of 1,280 was then left out, and a cut of the fibre cost:
+
+| the sending thread | missed before the fix | with the rule of 90% | now |
+| --- | --- | --- | --- |
+| just over 90% busy (`narrow-path-at-a-nearly-full-thread.toml`) | 0.002% | 1.1% | 0.02% |
+| batches; the cut is at 6 s (`narrow-path-at-a-batching-thread.toml`) | not run | 1.9% | 0.008% |
+| batches more; the cut is at 4 s | 0.02% | 2.2% | 0.11% |
+
+**The change.** A thread is now *full* only if it is 90% busy and its input has a standing wait of over 3 ms, or overflows. That sign alone came too late: `with_two_paths_it_overloads_neither_end` lost 3,585 messages.
+So a thread that is 90% busy with no wait has a *high* load, a fourth value of the same two flags, and its connections start to cut half as fast. I also tried waits of 1.5 and 2 ms, which left the honest path out as before, and a quarter of the speed,
+at which the last row missed 1.4%. Seven more runs of the attack on two paths, with other seeds, costs and sockets, missed at most 0.007%. An eighth missed 1.7% with either rule, and 1.6% with that path cut.
+
+**What is left.** The last row still misses over 0.1%, since a connection at a busy thread may wait for 4 s before it uses a narrow path. I wrote the second row after that, to show the steady state. A cut during that wait, or within 5 to 9 s after a thread was full, loses about 90 ms.
+It did not before the fix. Without the wait, the attack overloads the thread for good, which is worse. Test: `a_cut_costs_nothing_while_a_narrow_path_is_left_out`, an expected failure.
+
+**The second reading.** Moving 70% to 90% changed the system and not a test, and the case that had failed was kept, with no miss allowed. But it only moved the fault to a busier thread, as above.
+The other replacement, `a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed`, does not count the first 100 ms after the cut. That is weaker than the promise, and the expected failure now counts them.
+The first version of that test was never committed, so I could not compare with it.
+
+*By reading,* a hostile peer's flags change only its own connection, and this end's own load still counts. I did not try real threads under load.

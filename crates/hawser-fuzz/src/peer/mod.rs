@@ -169,7 +169,7 @@ impl HostilePeer {
     fn send_control(&mut self, tape: &mut Tape<'_>, path: usize, stream_frames: &[u8]) {
         let now = self.fixture.now.as_nanos();
         let [forth, back] = [(); 2].map(|()| 200_000 * u64::from(tape.byte()));
-        let (busy, interval) = tape.pick(&[(1, 20), (5, 20), (0, 20), (0, 250)]);
+        let (busy, interval) = tape.pick(&[(1, 20), (7, 20), (0, 20), (0, 250)]);
         let head = forge::fields(tape, &[(8, now - forth), (1, busy), (VARINT, interval), (1, 20)]);
         let echo = [(1, self.fixture.path(tape) as u64), (8, now - forth - back), (VARINT, 0)];
         let echo = forge::frame(tape, frame::ECHO, &echo);

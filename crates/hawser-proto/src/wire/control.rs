@@ -66,6 +66,9 @@ pub enum ThreadLoad {
     #[default]
     Light,
     Moderate,
+    /// It is nearly always at work, but may take more in longer turns.
+    High,
+    /// Its input waits.
     Full,
 }
 
@@ -150,8 +153,8 @@ impl Control {
         out.extend(self.at.as_nanos().to_be_bytes());
         out.push(flags([
             self.busy,
-            self.load == ThreadLoad::Moderate,
-            self.load == ThreadLoad::Full,
+            matches!(self.load, ThreadLoad::Moderate | ThreadLoad::Full),
+            self.load >= ThreadLoad::High,
         ]));
         write_varint(self.interval.as_micros().div_ceil(1_000), out);
         out.push((self.report_every.as_micros() / 1_000) as u8);
@@ -196,11 +199,12 @@ impl Control {
     /// Parses a whole payload. The stream frames replace what was in `streams`.
     pub fn parse(text: &[u8], streams: &mut Vec<StreamFrame>) -> Result<Self, DropReason> {
         let mut reader = Reader::new(text);
-        let (at, [busy, moderate, full]) = (reader.time()?, reader.flags()?);
-        let load = match (moderate, full) {
-            (_, true) => ThreadLoad::Full,
-            (true, _) => ThreadLoad::Moderate,
-            _ => ThreadLoad::Light,
+        let (at, [busy, low_bit, high_bit]) = (reader.time()?, reader.flags()?);
+        let load = match (high_bit, low_bit) {
+            (false, false) => ThreadLoad::Light,
+            (false, true) => ThreadLoad::Moderate,
+            (true, false) => ThreadLoad::High,
+            (true, true) => ThreadLoad::Full,
         };
         let interval = TimeDelta::from_millis(reader.varint()?);
         let report_every = TimeDelta::from_millis(reader.u8()?.max(1).into());

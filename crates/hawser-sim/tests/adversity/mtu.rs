@@ -3,6 +3,7 @@
 
 use hawser_sim::adversary::HopPacket;
 use hawser_sim::scenario::ThreadKeys;
+use hawser_testkit::known_bug;
 
 use crate::rig::centre::*;
 use crate::rig::*;
@@ -87,8 +88,7 @@ fn an_honest_path_with_an_mtu_of_1280_is_ready_when_another_is_cut() {
 }
 
 /// The thread was full for a moment, so the narrow path is left out. Then it is the only one.
-#[test]
-fn a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed() {
+fn cut_while_the_narrow_path_is_left_out() -> Rig {
     let mut setup = port(2).losing(0.0).streams(1, 500).work_ns(1.0);
     setup.scenario.paths[FIVE_G].far.real_mtu = Some(1_280);
     let mut rig = setup.open();
@@ -98,6 +98,21 @@ fn a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed() {
     rig.run(SECOND);
     assert!(longest_source(&mut rig, FIBRE) > 1_200);
     rig.cut_at_cranes(FIBRE, true);
+    rig
+}
+
+#[test]
+fn a_cut_costs_nothing_while_a_narrow_path_is_left_out() {
+    let mut rig = cut_while_the_narrow_path_is_left_out();
+    let before: u64 = rig.losses().iter().sum();
+    rig.run(2 * SECOND);
+    let lost = rig.losses().iter().sum::<u64>() - before;
+    known_bug("X1", "lost of 1,000", || assert!(lost <= 1, "{lost} lost of 1,000"));
+}
+
+#[test]
+fn a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed() {
+    let mut rig = cut_while_the_narrow_path_is_left_out();
     rig.run(100 * MS);
     let since = rig.now();
     rig.run(2 * SECOND);

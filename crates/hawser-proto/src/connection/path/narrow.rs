@@ -3,10 +3,11 @@
 //! Shorter symbols mean two or three times the packets, on all paths. Anyone on one path can ask for that, by dropping
 //! its long datagrams, and can ask it of all a thread's connections at once. Nothing tells this from an honest tunnel.
 //! So it is done only with time that both ends' threads have to spare. Unless they have plenty, each connection starts
-//! at a random moment, so that the load rises slowly enough to be seen. All stop when a thread is full.
+//! at a random moment, so that the load rises slowly enough to be seen. It rises half as fast while a load is high, since
+//! the next sign is then a queue. All stop when a thread is full.
 
 use crate::wire::control::ThreadLoad;
-use crate::{Time, TimeDelta};
+use crate::{TICK, Time, TimeDelta};
 
 /// The starts are spread over this time. The peer's load is known within about a twelfth of it.
 const SPREAD: TimeDelta = TimeDelta::from_secs(2);
@@ -44,7 +45,8 @@ impl CutTimer {
         }
         self.start = reduced_mtu.filter(|_| now >= self.held_until).map(|mtu| match self.start {
             Some((highest, at)) if mtu as f64 >= highest as f64 * MUCH_LOWER => {
-                (highest.max(mtu), at)
+                let is_slowed = load == ThreadLoad::High && now < at;
+                (highest.max(mtu), if is_slowed { at + TICK / 2 } else { at })
             }
             _ if load == ThreadLoad::Light && mtu * LIGHT_LOAD_PIECES >= self.configured_mtu => {
                 (mtu, now)
@@ -60,7 +62,7 @@ impl CutTimer {
 
 #[cfg(test)]
 mod tests {
-    use super::ThreadLoad::{Full, Light, Moderate};
+    use super::ThreadLoad::{Full, High, Light, Moderate};
     use super::*;
 
     /// Each step has its millisecond, the reduced MTU, the load, and whether symbols may then be cut.
@@ -94,6 +96,12 @@ mod tests {
             1_400,
             &[(0, 1_280, Light, true), (20, 1_000, Moderate, true), (40, 800, Moderate, false)],
         );
+    }
+
+    #[test]
+    fn it_waits_twice_as_long_while_the_load_is_high() {
+        let ticks = (0..150).map(|tick| (20 * tick, 1_280, High, tick >= 99));
+        play(1_400, &Vec::from_iter(ticks));
     }
 
     #[test]
