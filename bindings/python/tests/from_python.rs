@@ -4,11 +4,13 @@ use std::process::Command;
 
 /// Runs a script in `directory`, where the package is installed.
 fn run(script: &str, directory: &tempfile::TempDir, address: &str) {
+    let runtime = tempfile::TempDir::new_in(hawser_testkit::in_memory()).unwrap();
     let output = Command::new("sh")
         .args(["-ec", script])
         .envs([("HERE", env!("CARGO_MANIFEST_DIR")), ("ADDRESS", address)])
         .env("PYTHONPATH", directory.path().join("installed"))
         .env("PYTHONDONTWRITEBYTECODE", "1")
+        .env("RUNTIME_DIRECTORY", runtime.path())
         .env("TOOLS", hawser_testkit::python_tools())
         .current_dir(directory)
         .output()

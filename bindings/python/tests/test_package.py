@@ -54,7 +54,7 @@ class SeveralConsoles(unittest.TestCase):
         keys = dict(north=CONSOLE_KEY, south=south_key)
         consoles = [hawser.Console(name, hawser.public_key(key)) for name, key in keys.items()]
         with hawser.Endpoint() as crane, hawser.Endpoint() as north, hawser.Endpoint() as south:
-            state = tempfile.TemporaryDirectory()
+            state = tempfile.TemporaryDirectory(dir=os.environ.get("RUNTIME_DIRECTORY"))
             self.addCleanup(state.cleanup)
             paths, streams = [Path("direct", listen=ADDRESS)], [Receive("commands", deadline=DEADLINE)]
             peer = crane.add_peer(

@@ -1,4 +1,4 @@
-// A crane and two consoles with no file. The standby takes the crane. The argument is an address.
+// A crane and two consoles with no file. The standby takes the crane. The arguments are an address and a state directory.
 
 #include <assert.h>
 #include <hawser.h>
@@ -15,7 +15,7 @@ static void expect_controller(hawser_receiver *receiver, const char *name) {
 }
 
 int main(int argc, char **argv) {
-    assert(argc == 2);
+    assert(argc == 3);
     enum { NORTH, SOUTH, CRANE };
     char key[3][HAWSER_KEY_SIZE], public_key[3][HAWSER_KEY_SIZE];
     hawser_endpoint *ends[3];
@@ -37,7 +37,7 @@ int main(int argc, char **argv) {
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_FAILED && strstr(hawser_error(), "takeover_after"));
     peer.takeover_after_us = 0;
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_FAILED && strstr(hawser_error(), "state_directory"));
-    peer.state_directory = "state";
+    peer.state_directory = argv[2];
     assert(hawser_add_peer(ends[CRANE], &peer) == HAWSER_OK);
     hawser_receiver *commands;
     assert(hawser_receiver_take(ends[CRANE], "centre", "commands", &commands) == HAWSER_OK);

@@ -83,9 +83,11 @@ fn misuse_lateness_and_closing_are_all_reported() {
 #[test]
 fn a_standby_with_no_file_takes_a_crane() {
     let address = hawser_testkit::reserve_address();
+    let state = TempDir::new_in(hawser_testkit::in_memory()).unwrap();
+    let state = state.path().display();
     run(&format!(
         r#"cc -std=c99 $STRICT "$HERE/tests/consoles.c" $(pkg-config --cflags --libs hawser)
-        RUNTIME_DIRECTORY=$PWD timeout 60 ./a.out {address}"#
+        RUNTIME_DIRECTORY={state} timeout 60 ./a.out {address} {state}"#
     ));
 }
 

@@ -34,6 +34,13 @@ pub fn python_tools() -> PathBuf {
     directory
 }
 
+/// Where to make a scratch directory that is in memory. A take fails if the crane's disk stalls for a second, and
+/// the disk of a busy machine does.
+pub fn in_memory() -> PathBuf {
+    let shared = PathBuf::from("/dev/shm");
+    if shared.is_dir() { shared } else { env::temp_dir() }
+}
+
 /// Says that the calling test is skipped. The test harness would hide what `eprintln!` prints in a test
 /// that passes. `scripts/test` lists these lines again at its end.
 pub fn skip(why: &str) {

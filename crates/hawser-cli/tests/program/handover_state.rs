@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Service};
 use crate::handover::{expect_named, guides_files, next_named, start_guides};
-use crate::namespace::in_own_network;
+use crate::namespace::{in_own_network, rerun_in_namespaces};
 
 const FILE: &str = "state/controller-17";
 
@@ -219,7 +219,7 @@ fn a_lower_generation_does_not_get_a_crane_that_restarts_with_or_without_a_list(
 
 #[test]
 fn a_stream_that_starts_later_is_told_the_controller_and_the_others_lose_nothing() {
-    let Some(()) = in_own_network() else { return };
+    let Some(()) = rerun_in_namespaces() else { return };
     let fixture = guides_files();
     for (file, list) in [("crane", "receive"), ("north", "send")] {
         let streams = format!("{list} = [{{ name = 'hoist', deadline = '30s' }}, ");

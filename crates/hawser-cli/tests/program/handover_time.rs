@@ -68,8 +68,7 @@ fn crane_file(crane: u16) -> String {
 
 /// Console `n` has its gateways at 127.0.0.`n + 1`, and reaches the relays through [`delay`].
 fn write_files(cranes: u16) -> Fixture {
-    let fixture = Fixture::new();
-    fixture.boot();
+    let fixture = Fixture::in_memory();
     let pools = (0..).zip(PATHS).map(|(path, (name, ms, _))| {
         let addresses = format!("address = '127.0.0.1:740{path}', crane_address = '127.0.0.1:730{path}'");
         let relay = format!("numbers = '1', {addresses}, listen = '127.0.0.1:730{path}'");

@@ -26,7 +26,7 @@ const NAMES: usize = 100;
 /// network of its own, where no other test meets its names.
 fn start() -> Option<(Fixture, [Service; 3])> {
     is_permitted(shell(&format!("unshare --net setpriv --reuid={NOBODY} true"))).then_some(())?;
-    let fixture = Fixture::new();
+    let fixture = Fixture::in_memory();
     fixture.write("inventory.toml", INVENTORY);
     fixture.run("fleet inventory.toml --out out");
     let services = [

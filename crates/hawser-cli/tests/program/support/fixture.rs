@@ -16,23 +16,36 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 /// A scratch directory, in which commands run.
-pub struct Fixture(TempDir);
+pub struct Fixture {
+    files: TempDir,
+    /// Its services' `RuntimeDirectory`, so that they leave nothing in the machine's `/dev/shm`.
+    runtime: TempDir,
+}
 
 impl Fixture {
     /// It moves the test to a network of its own, so make it before any socket.
     pub fn new() -> Self {
-        hawser_testkit::isolate();
-        Self(TempDir::new().unwrap())
+        Self::with(TempDir::new().unwrap())
     }
 
-    /// Gives its services the directory `run`, as systemd would. Called again, it empties that, as a boot does.
+    /// For a crane with several consoles, whose commands must not depend on the speed of the machine's disk.
+    pub fn in_memory() -> Self {
+        Self::with(TempDir::new_in(hawser_testkit::in_memory()).unwrap())
+    }
+
+    fn with(files: TempDir) -> Self {
+        hawser_testkit::isolate();
+        Self { files, runtime: TempDir::new_in(hawser_testkit::in_memory()).unwrap() }
+    }
+
+    /// Its services lose what a boot would take from them.
     pub fn boot(&self) {
-        fs::remove_dir_all(self.path("run")).ok();
-        fs::create_dir(self.path("run")).unwrap();
+        fs::remove_dir_all(&self.runtime).unwrap();
+        fs::create_dir(&self.runtime).unwrap();
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
-        self.0.path().join(name)
+        self.files.path().join(name)
     }
 
     pub fn read(&self, name: &str) -> String {
@@ -59,11 +72,8 @@ impl Fixture {
         // A shell starts its background jobs with SIGINT ignored, and their children inherit that.
         let mut command = Command::new("env");
         command.args(["--default-signal=INT", env!("CARGO_BIN_EXE_hawser")]);
-        command.args(arguments.split_whitespace()).current_dir(&self.0);
-        // A crane then leaves no copy of its state in the machine's `/dev/shm`.
-        command.envs(
-            Some(self.path("run")).filter(|it| it.is_dir()).map(|it| ("RUNTIME_DIRECTORY", it)),
-        );
+        command.args(arguments.split_whitespace()).current_dir(&self.files);
+        command.env("RUNTIME_DIRECTORY", self.runtime.path());
         command
     }
 

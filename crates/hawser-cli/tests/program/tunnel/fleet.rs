@@ -73,7 +73,7 @@ fn a_tcp_connection_outlives_a_relay_and_a_hand_over_and_the_old_console_is_shut
     let Some(()) = may_make_devices() else { return };
     hawser_testkit::outlast_boot();
     wire(&["north", "south", "crane", "relays", "office", "plc"], NETWORK);
-    let fixture = Fixture::new();
+    let fixture = Fixture::in_memory();
     fixture.write("inventory.toml", INVENTORY);
     fixture.run("fleet inventory.toml --out out");
     let start =
