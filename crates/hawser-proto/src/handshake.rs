@@ -10,9 +10,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::crypto::Secret;
-use crate::wire::handshake::{
-    ControlState, Initiation, Offer, PathOffer, Request, Response, Term, Wait,
-};
+use crate::wire::handshake::{ControlState, Initiation, Offer, PathOffer, Request, Response, Wait};
 use crate::wire::packet::{DATA_OVERHEAD, SessionId};
 use crate::wire::{MAX_IP_OVERHEAD, split_tag, trunk};
 use crate::{ConnectionConfig, Console, DropReason, MTU_RANGE, PeerKey, PublicKey};
@@ -157,13 +155,12 @@ impl<'a> Initiation<'a> {
         config: &ConnectionConfig,
         pair: &Pair,
         seed: &Secret,
-        term: Term,
+        control: ControlState,
     ) -> Result<(Agreement, Vec<u8>), DropReason> {
         let ephemeral = seed.derive("ephemeral", &[self.head, self.message]);
         let mut noise =
             noise(config, pair, self.head, ephemeral, |builder| builder.build_responder());
         let offer = read_offer(&mut noise, config, self.message)?;
-        let control = ControlState { term, controller: Some(pair.console) };
         let mut response = Response::head_bytes(self.id, config.generation, control);
         append_offer(&mut noise, config, &mut response);
         response.extend(pair.secret.mac(RESPONSE_LABEL, &[&response]));

@@ -62,7 +62,7 @@ pub use connection::{Connection, DELIVERY_MARGIN};
 pub use delays::Delays;
 pub use endpoint::{ConnectionHandle, Driver, Endpoint};
 pub use event::*;
-pub use handover::{ControlRecord, HandoverError};
+pub use handover::{ControlRecord, HandoverError, TAKE_ENDS_WITHIN};
 pub use hawser_codec::Work;
 pub use keys::*;
 pub use outbox::*;

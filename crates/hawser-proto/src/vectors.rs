@@ -30,6 +30,7 @@ const STREAM: StreamNumber = StreamNumber(258);
 const PATH: usize = 1;
 const CONSOLE: Console = Console::new(2).unwrap();
 const TERM: Term = Term(1_800_000_000);
+const OFFERED: ControlState = ControlState { term: TERM, controller: Some(CONSOLE) };
 const NEIGHBOUR: ConnectionId = ConnectionId(4031);
 const CLIENT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 7)), 5000);
 
@@ -285,11 +286,11 @@ fn a_session() {
     assert_eq!(initiation.wait(&responder, &pair, wait), vector("wait"));
     assert_eq!(initiator.verify(&own, &vector("wait")).unwrap().wait, Some(wait));
     let seed = Secret::new(key("responder-seed"));
-    let (theirs, response) = initiation.respond(&responder, &pair, &seed, TERM).unwrap();
+    let (theirs, response) = initiation.respond(&responder, &pair, &seed, OFFERED).unwrap();
     assert_eq!(response, vector("response"));
 
     let reply = initiator.verify(&own, &response).unwrap();
-    assert_eq!(reply.control, ControlState { term: TERM, controller: Some(CONSOLE) });
+    assert_eq!(reply.control, OFFERED);
     let ours = initiator.finish(&caller, &reply).unwrap().expect("a response, and not Busy");
     for Agreement { session, secret, offer } in [ours, theirs] {
         assert_eq!(secret.bytes(), &key("session-secret"));
@@ -316,7 +317,7 @@ fn agreement() -> Agreement {
     let initiation = vector("initiation");
     Initiation::verify(&pair, &initiation)
         .unwrap()
-        .respond(&config(Role::Responder), &pair, &seed, TERM)
+        .respond(&config(Role::Responder), &pair, &seed, OFFERED)
         .unwrap()
         .0
 }
@@ -361,7 +362,7 @@ fn the_initiators_frames() {
         echo: Some(Echo { path: 0, left: secs(7), arrived: secs(5_000) }),
         wall: Some(WallOffset(-1_000_000_000)),
         report: None,
-        handover: HandoverFrames { term: None, release: true },
+        handover: HandoverFrames { release: true, ..Default::default() },
     };
     let (number, name) = (StreamNumber(259), NameHash::of("video"));
     let open =
@@ -404,7 +405,7 @@ fn the_responders_frames() {
         echo: None,
         wall: None,
         report: Some(Report { clock_offset, wants_echo: false, first_path: 0, paths }),
-        handover: HandoverFrames { term: Some(TERM.next()), release: false },
+        handover: HandoverFrames { term: Some(TERM.next()), ..Default::default() },
     };
     let frames = [
         StreamFrame::Accept { number: STREAM, deadline: ms(50) },

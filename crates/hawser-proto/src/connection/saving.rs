@@ -3,7 +3,7 @@
 use super::lasting_alarm::LastingAlarm;
 use crate::event_queue::EventQueue;
 use crate::handover::ControlRecord;
-use crate::{Alarm, Time, TimeDelta};
+use crate::{Alarm, Console, Time, TimeDelta};
 
 /// Less than an offer lasts, so that each take which the disk has made fail comes with an alarm.
 const ALARM_AFTER: TimeDelta = TimeDelta::from_millis(750);
@@ -17,7 +17,9 @@ pub struct Saving {
     is_needed: bool,
     /// The last record that the driver was given.
     given: Option<ControlRecord>,
-    /// When that was, unless the record is on the disk.
+    /// The controller that the disk names.
+    saved_controller: Option<Console>,
+    /// When the driver was given that record, unless the record is on the disk.
     unsaved_since: Option<Time>,
     look_at: Option<Time>,
     alarm: LastingAlarm,
@@ -53,6 +55,12 @@ impl Saving {
     /// The last record that the driver was given is on the disk.
     pub fn note_saved(&mut self) {
         (self.unsaved_since, self.look_at, self.alarm) = Default::default();
+        self.saved_controller = self.given.and_then(|it| it.control?.controller);
+    }
+
+    /// Whether a loss of power could cost this controller the crane.
+    pub fn lacks(&self, controller: Option<Console>) -> bool {
+        self.is_needed && self.saved_controller != controller
     }
 
     pub fn is_saved(&self, record: ControlRecord) -> bool {

@@ -23,6 +23,8 @@ enum Command {
     /// `from` is the controller that it knew of first. After it has stopped asking, it only waits to hear
     /// whether its last offer was confirmed.
     Take { from: Option<Option<Console>>, is_asking: bool },
+    /// A take has had its effect, but a loss of power could still undo it.
+    AwaitDisk,
     /// Only the crane knows whether this console has control: an answer may have been lost, or have gone to an
     /// earlier process. So it is always asked.
     Release { had_control: bool },
@@ -43,6 +45,19 @@ impl Candidate {
         }
     }
 
+    /// Its last term, with itself as the controller if it asks to resume.
+    pub fn memory(&self) -> Option<ControlState> {
+        let Request { intent, term } = self.usual;
+        let controller = (intent == Intent::Resume).then_some(self.own);
+        (term != Term::NONE).then_some(ControlState { term, controller })
+    }
+
+    /// Goes on from an earlier candidate's [memory](Self::memory), which a crane with an old disk will need.
+    pub fn recall(&mut self, ControlState { term, controller }: ControlState) {
+        let intent = if controller == Some(self.own) { Intent::Resume } else { Intent::StandBy };
+        self.usual = Request { intent, term };
+    }
+
     /// The fields of its next Initiation. When they change, it needs a new ephemeral key.
     pub fn request(&self) -> Request {
         match self.command {
@@ -53,8 +68,8 @@ impl Candidate {
             Some(Command::Take { is_asking: true, .. }) => {
                 Request { intent: Intent::Take, ..self.usual }
             }
+            None | Some(Command::AwaitDisk) => self.usual,
             Some(_) => Request { intent: Intent::Watch, ..self.usual },
-            None => self.usual,
         }
     }
 
@@ -66,6 +81,10 @@ impl Candidate {
 
     pub fn is_taking(&self) -> bool {
         matches!(self.command, Some(Command::Take { .. }))
+    }
+
+    pub fn awaits_disk(&self) -> bool {
+        self.command == Some(Command::AwaitDisk)
     }
 
     /// Whether the crane has said that it is not this console's, and this console does not ask for it.
@@ -102,6 +121,20 @@ impl Candidate {
         self.command.take().map(|_| Err(error))
     }
 
+    /// The Busy that a Response stands for, if it would displace a controller that this console does not know of.
+    /// The terms cannot show that, since a crane that has lost its disk may use one twice.
+    pub fn refusal_in(
+        &self,
+        ControlState { controller, .. }: ControlState,
+    ) -> Option<ControlState> {
+        let known = match self.command {
+            Some(Command::Take { from, .. }) => from,
+            _ => self.known,
+        };
+        (controller != Some(self.own) && known != Some(controller))
+            .then_some(ControlState { term: self.usual.term, controller })
+    }
+
     /// Takes in a Busy. One that names this console is about another of its processes, and changes no wish.
     pub fn handle_busy(
         &mut self,
@@ -122,6 +155,7 @@ impl Candidate {
         let intent = if stays_released { Intent::Watch } else { Intent::StandBy };
         self.usual = Request { intent, term };
         let outcome = match self.command.as_mut()? {
+            Command::AwaitDisk => Err(HandoverError::NoAnswer),
             Command::Release { had_control: true } => Ok(()),
             Command::Release { had_control: false } => Err(HandoverError::NotInControl),
             Command::Take { from, .. } => {
@@ -145,13 +179,18 @@ impl Candidate {
     }
 
     /// Takes in the crane's first control packet of a session. A Response alone is only an offer.
-    pub fn handle_confirmation(&mut self, term: Term) -> Option<Outcome> {
+    pub fn handle_confirmation(&mut self, term: Term) {
         self.known = Some(Some(self.own));
         if self.has_released() {
-            return None;
+            return;
         }
         (self.usual, self.needs_session) = (Request { intent: Intent::Resume, term }, false);
-        self.command.take().map(|_| Ok(()))
+        self.command = self.command.map(|_| Command::AwaitDisk);
+    }
+
+    /// Takes in a control packet that has no Unsaved frame.
+    pub fn handle_saved(&mut self) -> Option<Outcome> {
+        self.command.take_if(|it| *it == Command::AwaitDisk).map(|_| Ok(()))
     }
 
     /// Takes in a Term frame.

@@ -9,12 +9,18 @@ use crate::{Console, ConsoleSet};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Inquiry {
     listed: ConsoleSet,
+    /// A term that the disk has reserved. Some console may have got it.
+    reserved: Option<Term>,
     heard: [Option<Request>; Console::COUNT as usize],
 }
 
 impl Inquiry {
-    pub fn new(listed: ConsoleSet) -> Self {
-        Self { listed, heard: Default::default() }
+    pub fn new(listed: ConsoleSet, reserved: Option<Term>) -> Self {
+        Self { listed, reserved, heard: Default::default() }
+    }
+
+    pub fn reserved(&self) -> Option<Term> {
+        self.reserved
     }
 
     pub fn hear(&mut self, console: Console, request: Request) {
@@ -42,6 +48,12 @@ impl Inquiry {
         unordered: ConsoleSet,
         clock: Term,
     ) -> Option<ControlState> {
+        // A console that has had the reserved term knows it, unless it has restarted and knows none.
+        let may_have_had = |term: Term| {
+            self.requests().any(|(_, it)| it.term == Term::NONE || !term.is_after(it.term))
+        };
+        let given = self.reserved.filter(|&term| may_have_had(term));
+        let saved = given.map_or(saved, |term| ControlState { term, controller: None });
         let last = self.last_term(saved.term);
         let resumes = Request { intent: Intent::Resume, term: last };
         let mut claims = self.requests().filter(|it| it.1 == resumes).map(|(console, _)| console);

@@ -33,6 +33,10 @@ pub const TAKE_OFFER_LASTS: TimeDelta = TimeDelta::from_secs(1);
 /// the sum of these two times.
 pub const SEED_LASTS: TimeDelta = TimeDelta::from_millis(500);
 
+/// A take that is not confirmed in this time has failed, and can have no effect any more. That is the second for which
+/// it is sent, those two times, and 100 ms.
+pub const TAKE_ENDS_WITHIN: TimeDelta = TimeDelta::from_millis(2_600);
+
 /// Consoles that are in reach have all been heard within this time, so a longer inquiry needs an operator.
 pub const INQUIRY_ALARM_AFTER: TimeDelta = TimeDelta::from_secs(2);
 
@@ -54,7 +58,8 @@ pub enum HandoverError {
         "another console has just taken control; give the command again to take it from that one"
     )]
     Overtaken,
-    /// The crane's answer has not come. It may have been lost after the command had its effect.
+    /// The crane's answer has not come. It may have been lost after the command had its effect, or the crane's
+    /// disk may have failed just then.
     #[error("the peer has not confirmed it in time; its status will show who is in control")]
     NoAnswer,
     /// The crane's disk has failed or is too slow. A take has had no effect. After a release the crane obeys

@@ -9,10 +9,11 @@
 //! | [`Breach::EpochTwice`] | a session, and so the epochs that are derived from it, starts at most once |
 //! | [`Breach::FalseControl`] | a console is told that it has control only in a session that the crane has started |
 //! | [`Breach::FailedTake`] | a take that was reported as failed never takes effect afterwards |
+//! | [`Breach::UnsavedTake`] | a take succeeds only when the disk names its console |
 //! | [`Breach::WrongVictim`] | a command displaces only the controller that its console knew of |
 //! | [`Breach::NeedlessTakeover`] | a standby displaces only a controller that is silent, and never follows a release |
 //! | [`Breach::TakenBack`] | a console never resumes after a take or a release that was confirmed |
-//! | [`Breach::LaterRefused`] | the last one that got control is not refused in favour of another |
+//! | [`Breach::LaterRefused`] | nor is it refused in favour of one that got control earlier |
 //!
 //! They hold across the crane's restarts, with each kind of [`Disk`]. A slow disk finishes a write at any time or never,
 //! which covers one that fails. If the disk is old or empty, the consoles must not forget too.
@@ -59,8 +60,8 @@ struct Handover {
     /// At the last restart but one, and at the last.
     disks: [Disk; 2],
     is_disk_slow: bool,
-    /// The crane's wall clock goes back at a restart, but not to the very second of an earlier term.
-    clock_goes_back: bool,
+    /// The crane's wall clock after a restart, if it does not go on. It may be the very second of an earlier term.
+    wrong_clock: Option<Term>,
     bug: Option<Bug>,
 }
 
@@ -74,10 +75,12 @@ enum Bug {
     SavedStateIsIgnored,
     TakeIsNotReserved,
     ReservationNamesTheConsole,
+    TakeIsConfirmedUnsaved,
     ReleaseIsConfirmedUnsaved,
     AnyDiskIsBelieved,
     ReplayIsBelieved,
     AllTermsAreOrdered,
+    TermsAreUnique,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -85,6 +88,7 @@ enum Breach {
     EpochTwice,
     FalseControl,
     FailedTake,
+    UnsavedTake,
     WrongVictim,
     NeedlessTakeover,
     TakenBack,
@@ -121,10 +125,10 @@ struct Initiation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Message {
     Initiation(Initiation),
-    Response { keys: Keys, term: Term },
+    Response { keys: Keys, control: ControlState },
     Busy { id: u8, control: ControlState, release: u8 },
     ToCrane { keys: Keys, release: bool },
-    ToConsole { keys: Keys, tenure: Tenure },
+    ToConsole { keys: Keys, tenure: Tenure, is_saved: bool },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -304,6 +308,10 @@ impl Handover {
         state.synced == Some(self.record(state))
     }
 
+    fn is_named_on_disk(&self, state: &State, console: Console) -> bool {
+        !self.is_disk_slow || state.synced.and_then(|it| it.control?.controller) == Some(console)
+    }
+
     fn answer(&self, state: &mut State, initiation: Initiation) {
         let Initiation { id, console, request, current, is_fresh, .. } = initiation;
         let is_believed = is_fresh || self.has(Bug::ReplayIsBelieved);
@@ -322,7 +330,10 @@ impl Handover {
         {
             let keys = Keys { initiation: id, seed: state.seed };
             state.crane.offers.insert((keys, term));
-            state.network.insert(Message::Response { keys, term });
+            let displaces = request.intent == Intent::Take && !self.has(Bug::TermsAreUnique);
+            let displaced = state.crane.arbiter.control().controller.filter(|_| displaces);
+            let control = ControlState { term, controller: displaced.or(Some(console)) };
+            state.network.insert(Message::Response { keys, control });
             return;
         }
         state.crane.arbiter.refuse(console, request);
@@ -337,10 +348,10 @@ impl Handover {
         let (control, Changes { grants, confirmed, release, .. }) =
             (arbiter.control(), &state.changes);
         let own = grants[usize::from(console.number())];
-        let is_last = own == state.changes.count && own == *confirmed && own > 0;
+        let is_later = |it: Console| grants[usize::from(it.number())] < own && own <= *confirmed;
+        let is_later = request.intent == Intent::Resume && control.controller.is_some_and(is_later);
         let release = if control.controller.is_none() { *release } else { 0 };
-        let is_refused = request.intent == Intent::Resume && control.controller.is_some();
-        state.check(!(is_refused && is_last), Breach::LaterRefused);
+        state.check(!is_later, Breach::LaterRefused);
         state.network.insert(Message::Busy { id, control, release });
     }
 
@@ -425,8 +436,7 @@ impl Handover {
             state.network.remove(&Message::Initiation(old));
             state.network.insert(Message::Initiation(Initiation { is_fresh: false, ..old }));
         }
-        state.clock =
-            Term(if self.clock_goes_back { state.clock.0 / 2 } else { 2 * state.clock.0 });
+        state.clock = self.wrong_clock.unwrap_or(Term(2 * state.clock.0));
         state.new_seed();
     }
 
@@ -463,21 +473,28 @@ impl Handover {
                         term: state.crane.arbiter.control().term,
                         order: state.changes.grants[usize::from(console.number())],
                     };
-                    state.network.insert(Message::ToConsole { keys, tenure });
+                    let is_saved = self.is_named_on_disk(state, console)
+                        || self.has(Bug::TakeIsConfirmedUnsaved);
+                    state.network.insert(Message::ToConsole { keys, tenure, is_saved });
                 }
             }
-            Message::Response { keys, term } => {
+            Message::Response { keys, control } => {
                 let console = state.initiation(keys.initiation).console;
                 let process = state.console(console);
+                if let Some(control) = process.candidate.refusal_in(control) {
+                    process.attempt = None;
+                    return self.deliver(
+                        state,
+                        Message::Busy { id: keys.initiation, control, release: 0 },
+                    );
+                }
                 (process.attempt, process.session, process.is_confirmed) =
                     (None, Some(keys), false);
                 let release = process.candidate.has_released();
                 state.network.insert(Message::ToCrane { keys, release });
                 if self.has(Bug::ResponseMeansControl) {
-                    self.deliver(
-                        state,
-                        Message::ToConsole { keys, tenure: Tenure { term, order: 0 } },
-                    );
+                    let tenure = Tenure { term: control.term, order: 0 };
+                    self.deliver(state, Message::ToConsole { keys, tenure, is_saved: true });
                 }
             }
             Message::Busy { id, control, release } => {
@@ -495,20 +512,23 @@ impl Handover {
                     state.changes.confirmed = state.changes.confirmed.max(release);
                 }
             }
-            Message::ToConsole { keys, tenure } => {
+            Message::ToConsole { keys, tenure, is_saved } => {
                 let console = state.initiation(keys.initiation).console;
                 state.check(state.started.contains(&keys), Breach::FalseControl);
                 let process = state.console(console);
                 let is_first = !std::mem::replace(&mut process.is_confirmed, true);
                 process.knew = Some(console);
                 state.changes.confirmed = state.changes.confirmed.max(tenure.order);
-                if is_first {
-                    state.update(console, |it| it.handle_confirmation(tenure.term));
-                }
+                let mut outcome = None;
                 state.update(console, |it| {
+                    if is_first {
+                        it.handle_confirmation(tenure.term);
+                    }
                     it.handle_term(tenure.term);
-                    None
+                    *outcome.insert(is_saved.then(|| it.handle_saved()).flatten())
                 });
+                let is_last = outcome.flatten().is_some() && tenure.order == state.changes.count;
+                state.check(!is_last || self.is_named_on_disk(state, console), Breach::UnsavedTake);
             }
         }
     }
@@ -596,7 +616,8 @@ impl Model for Handover {
             }),
             // It waits for longer than the crane keeps its offers and their seed.
             Action::GiveUp(console) => {
-                state.console(console).candidate.is_taking().then_some(())?;
+                let candidate = state.console(console).candidate;
+                (candidate.is_taking() || candidate.awaits_disk()).then_some(())?;
                 state.update(console, |it| it.give_up(HandoverError::NoAnswer));
                 (state.crane.offers, state.crane.reservation) = Default::default();
                 if !self.has(Bug::SeedOutlivesOffer) {

@@ -36,6 +36,7 @@ const TERM: u8 = 10;
 const RELEASE: u8 = 11;
 const PAUSE: u8 = 12;
 const CLOSE: u8 = 13;
+const UNSAVED: u8 = 14;
 
 /// The reason in a Refuse. It has none if the name is unknown.
 const DEADLINE_TOO_SHORT: u8 = 1;
@@ -79,6 +80,8 @@ pub struct HandoverFrames {
     pub term: Option<Term>,
     /// From the initiator: it gives control up.
     pub release: bool,
+    /// From the responder: its disk does not name this console yet.
+    pub unsaved: bool,
 }
 
 /// The departure and arrival times of one of the reader's control packets, as a clock sample.
@@ -177,6 +180,9 @@ impl Control {
         if self.handover.release {
             write_field(RELEASE, out, |_| {});
         }
+        if self.handover.unsaved {
+            write_field(UNSAVED, out, |_| {});
+        }
     }
 
     /// Writes it in at most `room` bytes, by leaving the last paths out of its report. Returns the index of the
@@ -232,6 +238,7 @@ impl Control {
                 REPORT => control.report = Some(Report::parse(at, value)?),
                 TERM => control.handover.term = Some(Term::wrapping(value.varint()?)),
                 RELEASE => control.handover.release = true,
+                UNSAVED => control.handover.unsaved = true,
                 OPEN..=TALLY | PAUSE | CLOSE if streams.len() < MAX_STREAM_FRAMES => {
                     streams.push(StreamFrame::parse(kind, at, value)?);
                 }

@@ -4,6 +4,7 @@ use stateright::{Checker, Model};
 
 use super::Disk::*;
 use super::{Action, Breach, Budget, Bug, Disk, Handover};
+use crate::wire::handshake::Term;
 
 /// Returns the first breach, with the steps that lead to it.
 fn check(model: Handover) -> Option<(Breach, Vec<Action>)> {
@@ -27,7 +28,13 @@ fn slow(disk: Disk, counts: [u8; 5]) -> Handover {
 
 /// The crane loses its disk, its clock goes back, and it is taken and boots again.
 fn with_a_wrong_clock() -> Handover {
-    Handover { disks: [Empty, NewBoot], clock_goes_back: true, ..model(Empty, [2, 2, 0, 0, 4]) }
+    let wrong_clock = Some(Term(50));
+    Handover { disks: [Empty, NewBoot], wrong_clock, ..model(Empty, [2, 2, 0, 0, 4]) }
+}
+
+/// The crane loses its disk, and its clock gives it the term of the first take again.
+fn with_a_term_twice() -> Handover {
+    Handover { wrong_clock: Some(Term(100)), ..model(Empty, [3, 1, 0, 0, 3]) }
 }
 
 #[test]
@@ -39,6 +46,7 @@ fn no_order_of_events_breaks_a_property() {
 
 #[test]
 fn a_crane_that_saves_its_state_is_not_taken_back_after_a_restart() {
+    assert_eq!(check(model(NewBoot, [1, 1, 0, 1, 4])), None);
     assert_eq!(check(slow(SameBoot, [1, 1, 0, 1, 3])), None);
     assert_eq!(check(slow(NewBoot, [1, 1, 1, 0, 4])), None);
 }
@@ -49,6 +57,12 @@ fn a_crane_with_an_old_or_empty_disk_is_not_taken_back() {
     {
         assert_eq!(check(model), None);
     }
+}
+
+#[test]
+fn a_term_that_is_used_twice_breaks_no_property() {
+    assert_eq!(check(with_a_term_twice()), None);
+    assert_eq!(check(Handover { wrong_clock: Some(Term(100)), ..with_a_wrong_clock() }), None);
 }
 
 #[test]
@@ -69,6 +83,8 @@ fn each_planted_bug_is_found() {
         (Bug::SavedStateIsIgnored, model(SameBoot, [1, 1, 0, 0, 2]), Breach::TakenBack),
         (Bug::TakeIsNotReserved, slow(NewBoot, [1, 1, 1, 0, 3]), Breach::TakenBack),
         (Bug::ReservationNamesTheConsole, slow(NewBoot, [1, 1, 0, 0, 4]), Breach::FailedTake),
+        (Bug::TakeIsConfirmedUnsaved, slow(NewBoot, [1, 0, 0, 0, 2]), Breach::UnsavedTake),
+        (Bug::TermsAreUnique, with_a_term_twice(), Breach::WrongVictim),
         (Bug::ReleaseIsConfirmedUnsaved, slow(NewBoot, [1, 1, 1, 0, 4]), Breach::TakenBack),
         (Bug::AnyDiskIsBelieved, model(Empty, [1, 1, 0, 0, 2]), Breach::TakenBack),
         (Bug::ReplayIsBelieved, model(Empty, [1, 1, 0, 0, 3]), Breach::TakenBack),

@@ -1,6 +1,7 @@
 //! A crane whose disk is slow, fails, or is old or empty after a boot.
 
 use hawser_proto::{Alarm, Console, HandoverError, Obstacle};
+use hawser_testkit::known_bug;
 
 use super::port::Port;
 use super::{A, B, C, CUT, VIAS, WHOLE, lossless, with_a_stale_console};
@@ -22,8 +23,93 @@ fn a_command_is_confirmed_only_when_a_loss_of_power_cannot_undo_it() {
         // Only the disk is left to know.
         [A, B].into_iter().for_each(|end| port.start(end));
         port.run(2 * SECOND);
-        port.expect_controller(None);
+        port.expect_controller((!releases).then_some(B));
     }
+}
+
+#[test]
+fn a_take_is_not_confirmed_if_the_disk_fails_between_its_two_writes() {
+    let mut port = Port::open(lossless(11), 2, None);
+    port.disk().delay = 100 * MS;
+    port.start_take(B).unwrap();
+    while port.controller_at(CRANE) != Some(B) {
+        port.run(MS);
+    }
+    port.disk().fails = true;
+    assert_eq!(port.await_outcome(B), Err(HandoverError::NoAnswer));
+    assert_eq!(port.alarms(CRANE), [Alarm::StateNotSaved]);
+    port.start(CRANE);
+    port.expect_controller(Some(B));
+    assert_eq!(port.take(B), Err(HandoverError::NoAnswer));
+    port.disk().fails = false;
+    assert_eq!(port.take(B), Ok(()));
+}
+
+#[test]
+fn a_take_succeeds_on_a_disk_that_is_only_just_quick_enough() {
+    let mut port = Port::open(lossless(12), 2, None);
+    port.disk().delay = 900 * MS;
+    assert_eq!(port.take(B), Ok(()));
+}
+
+/// The crane loses power when B's term is reserved, and is off until the take has failed.
+fn with_a_take_that_a_loss_of_power_has_ended() -> Port {
+    let mut port = Port::open(lossless(13), 2, None);
+    port.disk().delay = 3 * SECOND;
+    assert_eq!(port.take(B), Err(HandoverError::NotSaved));
+    while port.disk().synced.unwrap().reserved.is_none() {
+        port.run(MS);
+    }
+    port.disk().delay = 0;
+    port.boot();
+    port
+}
+
+#[test]
+fn a_take_that_has_failed_does_not_release_a_crane_that_loses_power() {
+    with_a_take_that_a_loss_of_power_has_ended().expect_controller(Some(A));
+}
+
+/// Nothing shows then whether B has had the crane.
+#[test]
+fn a_take_that_has_failed_does_not_release_a_crane_if_a_console_restarts_too() {
+    let mut port = with_a_take_that_a_loss_of_power_has_ended();
+    port.start(B);
+    port.run(2 * SECOND);
+    assert_ne!(port.controller_at(CRANE), Some(B));
+    known_bug("H1", "released", || assert_eq!(port.controller_at(CRANE), Some(A), "released"));
+}
+
+/// Terms only count up while the crane's clock is behind them, so the one after the lost disk is B's too.
+#[test]
+fn a_term_that_is_used_twice_lets_no_take_displace_a_controller_that_its_console_does_not_know() {
+    let mut port = Port::open(lossless(14), 3, None);
+    assert_eq!(port.take(C), Ok(()));
+    port.run(SECOND);
+    port.step_wall_clock(CRANE, -3_600 * SECOND as i64);
+    [A, C].into_iter().for_each(|end| port.partition(end, CUT));
+    assert_eq!(port.take(B), Ok(()));
+    port.partition(B, CUT);
+    port.boot_from(None);
+    port.partition(A, WHOLE);
+    assert_eq!(port.take(A), Ok(()));
+    port.start_take(B).unwrap();
+    port.partition(B, WHOLE);
+    assert_eq!(port.await_outcome(B), Err(HandoverError::Overtaken));
+    port.partition(C, WHOLE);
+    port.expect_controller(Some(A));
+    assert_eq!(port.take(B), Ok(()));
+}
+
+#[test]
+fn an_old_disk_undoes_no_take_if_the_consoles_restart_too() {
+    let mut port = Port::open(lossless(15), 2, None);
+    let old = port.disk().synced;
+    assert_eq!(port.take(B), Ok(()));
+    port.boot_from(old);
+    [A, B].into_iter().for_each(|end| port.start(end));
+    port.run(2 * SECOND);
+    known_bug("H2", "undone", || assert_ne!(port.controller_at(CRANE), Some(A), "undone"));
 }
 
 #[test]

@@ -343,7 +343,8 @@ fn an_old_console_never_has_a_restarted_crane() {
 
 #[test]
 fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() {
-    for step in [0, -3_600 * SECOND as i64] {
+    let steps = [0, -3_600 * SECOND as i64];
+    for (step, keeps_disk) in steps.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let mut port = with_a_stale_console(lossless(13));
         port.partition(B, CUT);
         port.step_wall_clock(CRANE, step);
@@ -353,11 +354,15 @@ fn an_old_term_never_beats_a_later_command_even_if_the_cranes_clock_went_back() 
         port.partition(B, [step == 0, true]);
         port.run(SECOND);
         port.partition(B, CUT);
-        port.boot();
+        if keeps_disk {
+            port.boot()
+        } else {
+            port.boot_from(None)
+        }
         port.run(2 * SECOND);
         [A, B].into_iter().for_each(|end| port.partition(end, WHOLE));
         port.expect_controller(Some(C));
-        assert_eq!(port.controllers(CRANE), [A, B, C, C].map(Some), "{step}");
+        assert_eq!(port.controllers(CRANE), [A, B, C, C].map(Some), "{step}, {keeps_disk}");
     }
 }
 
