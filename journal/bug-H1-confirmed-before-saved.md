@@ -1,6 +1,6 @@
 # H1. A take or release is confirmed before it is saved
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** With a slow, full or failing disk, a confirmed take was undone by a crash, and the old console drove the crane. Nothing was logged.
 
@@ -20,4 +20,19 @@ Its judge is stricter: a restart is no longer a reason for a change of controlle
 **The first cases** (`cases.py H1`, and A1a to A1c of `handover.py`) pass.
 
 **The cost.** A hand-over takes one `fdatasync` and up to a millisecond more. While the disk fails, or needs over about 0.9 s for a write, no take succeeds, and no standby can replace a dead controller.
-If the crane loses power between the two writes, and the new controller restarts too, the crane counts as released and needs a take. The file's format is new; the old one is still read.
+The file's format is new; the old one is still read.
+
+## The attack
+
+A second engineer found three faults by reading. Each has a test that failed before its fix.
+
+- **A confirmed take was lost** if the crane lost power before its second write, and the console restarted. `a_command_is_confirmed_only_when_a_loss_of_power_cannot_undo_it` expected just that, against its own name. It now expects the console.
+  The crane sends an Unsaved frame until its disk names the controller, and the command waits for that. The streams move as soon as before, and the command returns one write and up to a tick later. The model has a property and a planted bug for it.
+- **A failed take released the crane** if the crane lost power while the term was reserved. A reservation is now void if every console knows only earlier terms.
+- **A failed take could act later** on a slow disk, because a reload or the death of its console ended the command at once. Such a command now fails only after 2.6 s. The test has the time, but no slow disk.
+
+**Still open.** If a console has also restarted, it knows no term. The crane's disk and all that it hears are then the same whether that console has had the crane or not. To go back to the old controller could undo a hand-over, so the crane counts as released.
+Only a disk at each console could tell the two apart: see [H2](bug-H2-old-or-empty-disk.md#the-attack).
+
+**The tests.** Every test of `consoles/disks.rs` has now been seen to fail, with one rule removed at a time. The cranes of the tests on real processes now have their files in memory, since a busy disk made their takes fail by chance.
+A real loss of power was not tried.

@@ -13,3 +13,7 @@ Status: fixed
 **The first case** (`cases.py H15`) passes.
 
 **The cost.** To give a controller's name to another machine gives it the crane. Release the crane first, or use a new name.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault.

@@ -13,3 +13,7 @@ Status: fixed
 **The first case** (`cases.py H16`) passes.
 
 **The cost.** None.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault.

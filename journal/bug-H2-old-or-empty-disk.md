@@ -1,6 +1,6 @@
 # H2. A crane with an old or empty disk does not catch up
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** After a restart with an old, missing or zeroed file, the crane obeyed an old console, threw its controller out, or forgot a release.
 
@@ -23,5 +23,27 @@ The fuzz target `consoles` now boots its crane too. That showed a fault of the t
 **The cost.** After a boot with a console out of reach, the crane needs one `take`. So does a new crane whose standby has not started yet. After any boot it needs one more round trip.
 The handshake has a new reply, Wait. An older console cannot answer its challenge, so consoles must be upgraded before their cranes.
 
-**What no fix can mend.** If the disk is replaced and every console that knew of a command has restarted, nothing shows that command. The model found one more case: with a lost disk, and a clock that is back at the very second of an earlier term,
-a term is used twice. A commanded take may then displace a controller that its console did not know of. The model now assumes that the clock does not hit that second.
+**What no fix can mend.** If the disk is replaced and every console that knew of a command has restarted, nothing shows that command.
+
+## The attack
+
+A second engineer found three faults by reading, and mended them. Each has a test that failed before its fix.
+
+- **A term was used twice.** The model had found this, and had then been made to assume it away. It needs no coincidence: while the clock is behind, terms only count up, so the first take after a lost disk repeats one.
+  A take then displaced a controller that its console did not know of. A Response to a take now names whom it would displace, and the console checks that. The model plays the case again, and finds it as a planted bug.
+- **A console forgot its term at a reload,** so an old disk gave the crane to an old console. It now keeps it.
+- **A second process with the same state directory** started, and would have kept the controller that it read at its start. It is now refused, by a lock that no other user can open. So a new `generation` on one machine needs a directory of its own.
+
+**The copy in `/dev/shm`,** by reading. Another user cannot forge, lease or remove it. One who takes its name first, or fills the memory, only makes the crane ask its consoles. A disk that is restored with no boot disagrees with it, which has a test.
+A snapshot of the whole machine restores both, so `docs/security.md` now says to boot.
+
+**Still open,** each with an expected failure.
+
+- An old disk, when every console that knew better has restarted. The crane then has and hears just what it would if the command had never been given, so it cannot tell. Consoles could save their terms, which helps unless their disks are restored too.
+  That was not built: a centre would write thousands of files in each `take --all`, and the present writer has a thread for each file.
+- A crane's process that another, with its own disk, has stood in for. It could ask its consoles again when one names a later term. That was not built, since a replay could then stop a crane, and it does not help while only an old console is in reach.
+
+**The changed tests,** read again from the diffs. Three had become weaker, and are as strict as before again: the model's `LaterRefused` covered only the last grant; no run had the old budget of the saving test with a boot;
+and `an_old_term_never_beats_...` had lost its second start with no disk. The rest are as strict or stricter. With a disk that is behind, the judge accepts any change to no controller, so `consoles/disks.rs` has to test those cases.
+
+**Fresh seeds.** Of 1,000 for each swarm, seed 5487 with disk faults fails as `MixedEpochs`. By its events that is the checker's fault: all consoles share one list of messages, and a paused one later numbered as lost two that another had delivered. The checker was left as it is.

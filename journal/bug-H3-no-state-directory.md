@@ -18,3 +18,7 @@ The container has `/var/lib/hawser`. A crane that knows nothing no longer confir
 **A fault that this fix brought in.** A lab gives its endpoints their files as `/dev/stdin`, so all labs on a machine shared `/dev/stdin.state`. After one lab with a hand-over, later labs did not come up, and five tests failed.
 Each of a lab's services now has a temporary directory of its own, which is removed at the end. A lab that is killed after a hand-over leaves it behind. The test is the last check of files in
 `hosts_with_every_role_hand_cranes_over_and_record_a_stall_where_it_happened`, which failed before.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. The C and Python tests only gained a state directory, and are as strict as before. A second process with the same directory is in [H2](bug-H2-old-or-empty-disk.md#the-attack).

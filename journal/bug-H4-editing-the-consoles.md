@@ -14,3 +14,7 @@ A crane has one copy in memory, whatever its directory, so a file that it left i
 **The first cases** (`cases.py H4`) pass.
 
 **The cost.** A responder with no list now stays released across a restart too, until its peer takes it.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. The mapping of an edited list showed no fault.

@@ -13,3 +13,7 @@ Status: fixed
 **The first cases** (`cases.py H5`) pass.
 
 **The cost.** If the controller is dead when the crane restarts, the takeover comes one `keep_alive` later. With a long `keep_alive`, a console sends more to a crane that is switched off.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault.

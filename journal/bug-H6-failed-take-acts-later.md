@@ -13,3 +13,7 @@ Status: fixed
 **The first case** (`cases.py H6`) passes.
 
 **The cost.** None.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault here. Two other ways for a failed take to act are in [H1](bug-H1-confirmed-before-saved.md#the-attack).

@@ -13,3 +13,7 @@ Status: fixed
 **The first case** (`cases.py H7`) passes.
 
 **The cost.** A take that comes during a handshake starts that again.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault.

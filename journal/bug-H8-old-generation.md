@@ -13,4 +13,8 @@ Status: fixed
 **The first case** (`cases.py H8`) passes.
 
 **The cost.** A restart of the crane no longer lets a `generation` be lowered. A new generation does not wait for the disk, so that a disk that fails cannot keep a console's new process out.
-An initiator still forgets its responder's generation when it restarts, as the guide says.
+
+## The attack
+
+A second engineer mended the other direction: an initiator forgot its responder's generation at a restart or a reload. It now saves one that is above 0, and nothing waits for that write. One that fails is repeated, with no alarm.
+The test is `a_console_that_restarts_does_not_serve_a_crane_that_a_higher_generation_has_replaced`. A program that has no state directory still forgets at a restart.

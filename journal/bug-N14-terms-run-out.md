@@ -11,3 +11,7 @@ Status: fixed
 **The test** is `of_two_takes_at_once_one_fails_whatever_term_a_clock_a_console_or_the_disk_has_brought`. It has the three cases of the first test, and the two that were left.
 
 **The cost.** Two terms that are over 68 years apart compare the wrong way round. That matters only in an inquiry, and the crane raises its term when it hears such a console.
+
+## The attack
+
+A second engineer read the comparisons of terms, and found no fault. The test fails when terms stop at their greatest value again.

@@ -14,3 +14,7 @@ The trial patch made the list itself wait, which would have held up the take of 
 **The first case** (`suspected.py all_during_reload`) passes.
 
 **The cost.** If the reload removes a crane for good, `--all` at that moment fails and names it.
+
+## The attack
+
+A second engineer read the fix and its tests, and ran those again, but played no new case. It showed no fault. A take that a reload interrupts is in [H1](bug-H1-confirmed-before-saved.md#the-attack).

@@ -8,10 +8,10 @@ use hawser::{Endpoint, Event as Told, PathBuilder, PeerBuilder, PrivateKey, Stre
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
-use hawser_testkit::{TIMEOUT, eventually};
+use hawser_testkit::{TIMEOUT, eventually, known_bug};
 use rustix::process::Signal;
 
-use crate::fixture::{Fixture, Service};
+use crate::fixture::{Fixture, Program, Service};
 use crate::handover::{expect_named, guides_files, next_named, start_guides};
 use crate::namespace::{in_own_network, rerun_in_namespaces};
 
@@ -277,4 +277,96 @@ fn a_crane_that_a_reload_is_restarting_is_still_listed_and_released() {
         "{said:?}"
     );
     expect_named(&crane, None);
+}
+
+#[test]
+fn consoles_that_reload_while_the_crane_is_off_still_correct_its_old_disk() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+    let old = fixture.read(FILE);
+    fixture.run(&command("take", &south));
+    drop(crane);
+    for (file, console) in [("north.toml", &north), ("south.toml", &south)] {
+        fixture.edit(file, "id = 17", "id = 17\nkeep_alive = '200ms'");
+        console.reload().unwrap();
+    }
+    fixture.write(FILE, &old);
+    fixture.boot();
+    assert_eq!(next_named(&fixture.start("endpoint crane.toml")).as_deref(), Some("south"));
+}
+
+/// It would keep the controller that it read at its start, and obey that one when the first process had gone.
+#[test]
+fn a_second_process_does_not_start_with_the_file_of_a_crane_that_runs() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, _south]) = start_guides(&["takeover_after"]);
+    fixture.write("twin.toml", &fixture.read("crane.toml").replace(":7320", ":7321"));
+    let mut twin = Program(fixture.command("endpoint twin.toml").spawn().unwrap());
+    eventually("it gives up", || twin.has_ended());
+    fixture.refuses("endpoint twin.toml", &["state_directory", "another process"]);
+    drop(crane);
+    fixture.start("endpoint twin.toml");
+}
+
+#[test]
+fn a_console_that_restarts_does_not_serve_a_crane_that_a_higher_generation_has_replaced() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, _south]) = start_guides(&["takeover_after"]);
+    drop(crane);
+    let new = fixture.read("crane.toml").replace("id = 17", "id = 17\ngeneration = 9");
+    fixture.write("new.toml", &new);
+    let new = fixture.start("endpoint new.toml");
+    wait_until_saved(&fixture, "north.state/generation-17", ":9:");
+    drop((new, north));
+    let _old = fixture.start("endpoint crane.toml");
+    let north = fixture.start("endpoint north.toml");
+    north.wait_for(|event| {
+        assert!(!matches!(event, Event::NewEpoch { .. }));
+        matches!(event, Event::Obstacle(it) if it.fault == Fault::OldGeneration)
+    });
+}
+
+/// The crane may have the take on its way to a slow disk.
+#[test]
+fn a_take_whose_console_reloads_or_dies_is_not_said_to_have_failed_while_it_could_still_act() {
+    let Some(()) = in_own_network() else { return };
+    for signal in [Signal::HUP, Signal::KILL] {
+        let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+        fixture.edit("south.toml", "id = 17", "id = 17\nkeep_alive = '200ms'");
+        let target =
+            Target::local().unwrap().into_iter().find(|it| it.pid() == Some(south.pid())).unwrap();
+        // With no crane a take lasts for a second.
+        drop(crane);
+        let (began, listed) = (Instant::now(), target.cranes().unwrap());
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                let outcome = target.set_in_control(&listed, &["crane-17"], true);
+                assert!(outcome.is_err() || outcome.unwrap()[0].is_some());
+                assert!(began.elapsed() >= Duration::from_secs(1), "{signal:?}");
+            });
+            thread::sleep(Duration::from_millis(100));
+            south.signal(signal);
+        });
+    }
+}
+
+/// The crane is out of reach on another port, and its twin has a disk of its own.
+#[test]
+fn a_crane_that_another_process_has_stood_in_for_does_not_obey_its_old_controller() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, north, south]) = start_guides(&["takeover_after"]);
+    let usual = fixture.read("crane.toml");
+    fixture.write("twin.toml", &usual.replace("\"state\"", "'twin'"));
+    fixture.edit("crane.toml", ":7320", ":7321");
+    crane.reload().unwrap();
+    let twin = fixture.start("endpoint twin.toml");
+    expect_named(&twin, Some("north"));
+    fixture.run(&command("take", &south));
+    expect_named(&north, Some("south"));
+    drop(twin);
+    fixture.write("crane.toml", &usual);
+    crane.reload().unwrap();
+    let named = next_named(&north);
+    known_bug("H2", "undone", || assert_ne!(named.as_deref(), Some("north"), "undone"));
 }

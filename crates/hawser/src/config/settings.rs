@@ -42,7 +42,8 @@ pub struct PeerSettings {
     pub config: ConnectionConfig,
     /// The names of the consoles that may control the responder.
     pub consoles: ConsoleNames,
-    /// Where a responder saves who is in control. One with several consoles must have it.
+    /// Where a responder saves who is in control. One with several consoles must have it. An initiator saves its
+    /// peer's generation there.
     pub state_directory: Option<PathBuf>,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.

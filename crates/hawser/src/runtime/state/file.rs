@@ -2,10 +2,10 @@
 //! for the disk.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -15,6 +15,8 @@ use super::line::Line;
 
 /// A write that has failed is repeated at this interval.
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+/// A process that is just ending may hold the lock. It is tried so many times, at that interval.
+const LOCK_TRIES: usize = 10;
 
 /// A connection that a reload starts shares the file of the one before it, whose last write may still be under way.
 static OPEN: Mutex<BTreeMap<PathBuf, Weak<StateFile>>> = Mutex::new(BTreeMap::new());
@@ -22,6 +24,7 @@ static OPEN: Mutex<BTreeMap<PathBuf, Weak<StateFile>>> = Mutex::new(BTreeMap::ne
 pub struct StateFile {
     path: PathBuf,
     state: Mutex<State>,
+    lock: OnceLock<File>,
 }
 
 #[derive(Default)]
@@ -42,9 +45,29 @@ impl StateFile {
         let text = fs::read(&path).unwrap_or_default();
         let state =
             State { line: Line::parse(&String::from_utf8_lossy(&text)), ..State::default() };
-        let file = Arc::new(Self { path: path.clone(), state: state.into() });
+        let file =
+            Arc::new(Self { path: path.clone(), state: state.into(), lock: OnceLock::new() });
         OPEN.lock().insert(path, Arc::downgrade(&file));
         file
+    }
+
+    /// Opens a file that no other process may use meanwhile. That one would not learn of this one's hand-overs,
+    /// and would undo them. There is none if another process has it.
+    pub fn open_exclusive(path: PathBuf) -> Option<Arc<Self>> {
+        let shared = OPEN.lock().get(&path).and_then(Weak::upgrade);
+        if shared.as_ref().is_some_and(|it| it.lock.get().is_some()) {
+            return shared;
+        }
+        // A disk that fails must not keep the crane from starting.
+        let Ok(lock) = open_lock(&path) else { return Some(Self::open(path)) };
+        (0..LOCK_TRIES).find(|_| {
+            let is_held = matches!(lock.try_lock(), Err(TryLockError::WouldBlock));
+            thread::sleep(if is_held { RETRY_EVERY } else { Duration::ZERO });
+            !is_held
+        })?;
+        let file = Self::open(path);
+        file.lock.set(lock).ok();
+        Some(file)
     }
 
     /// Makes the file and takes its room, unless there is a good one. This waits for the disk.
@@ -121,6 +144,13 @@ impl Drop for StateFile {
             open.remove(&self.path);
         }
     }
+}
+
+/// It is a file of its own that no other user can open, since any reader can hold a lock.
+fn open_lock(path: &Path) -> io::Result<File> {
+    path.parent().into_iter().try_for_each(fs::create_dir_all)?;
+    let path = path.with_extension("lock");
+    File::open(&path).or_else(|_| File::options().append(true).create(true).mode(0o600).open(&path))
 }
 
 /// It opens the file each time, since a write to one that has been removed or replaced would save nothing.

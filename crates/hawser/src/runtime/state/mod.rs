@@ -1,4 +1,4 @@
-//! A responder's memory of who is in control.
+//! A responder's memory of who is in control. An initiator's is a [`ConsoleState`].
 //!
 //! | part | outlasts | is written by |
 //! | --- | --- | --- |
@@ -6,6 +6,7 @@
 //! | [`BootCopy`] | the process | the worker, before any console hears of a change |
 //! | [`StateFile`] | a boot | a thread of its own |
 
+mod console;
 mod copy;
 mod file;
 mod line;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 use hawser_proto::{Connection, ControlRecord, Role};
 
+pub(super) use self::console::ConsoleState;
 use self::copy::BootCopy;
 use self::file::StateFile;
 use self::line::{Line, List};
@@ -31,7 +33,7 @@ pub(super) struct CraneState {
 }
 
 /// What a connection knew when it was removed.
-pub(super) struct Remembered {
+pub struct Remembered {
     line: Line,
     is_current: bool,
 }
@@ -46,13 +48,18 @@ pub(super) fn open_file(peer: &PeerSettings) -> Result<Option<Arc<StateFile>>, C
         return if peer.config.peers.len() > 1 { Err(error(message.into())) } else { Ok(None) };
     };
     let path = directory.join(format!("controller-{}", peer.config.id));
-    let file = StateFile::open(std::path::absolute(&path).unwrap_or(path));
-    if peer.config.handover.is_some() {
-        file.make().map_err(|cause| {
-            let problem = format!("cannot write in {}: {cause}", directory.display());
-            error(problem + "; give one that this user may write in")
-        })?;
+    let path = std::path::absolute(&path).unwrap_or(path);
+    if peer.config.handover.is_none() {
+        return Ok(Some(StateFile::open(path)));
     }
+    let file = StateFile::open_exclusive(path).ok_or_else(|| {
+        let problem = format!("another process runs this crane from {}", directory.display());
+        error(problem + "; stop that one, or give this one another directory")
+    })?;
+    file.make().map_err(|cause| {
+        let problem = format!("cannot write in {}: {cause}", directory.display());
+        error(problem + "; give one that this user may write in")
+    })?;
     Ok(Some(file))
 }
 
