@@ -13,3 +13,13 @@ To cut the counters short would have changed every session after its first gigab
 It stands for the first case, which built one whole report by hand, and so cannot show a report in parts.
 
 **The cost.** Three bits of the report's flags. An older end would take a second part for the first paths, so upgrade both ends together. An old session with many paths sends up to twice as many control packets, whatever its `mtu`.
+
+## The attack
+
+A second engineer found two faults, both only with a report in parts. Both were shown by a failing test, and are mended.
+
+- **One path could take the others down.** A part was ignored if any newer control packet had come. So if the quickest path dropped only the first part, the copies on paths 25 ms slower never counted, and four of them went down.
+  Now each path takes its own newest entry, from any part in any order: `a_quick_path_that_drops_one_part_of_each_report_takes_no_other_path_down`.
+- **An honest relay could be quarantined.** The check of equations that name the future read a second part as if it began with the first path: `a_part_of_a_report_answers_only_for_its_own_paths`. The attack on that check found it too, and mended it.
+
+Not tried: a report in parts on real processes. The two fixtures that gained `first_path: 0` are as strict as before, and the test with two real ends is stricter than the first case.

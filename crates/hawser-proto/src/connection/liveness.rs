@@ -80,13 +80,8 @@ impl Liveness {
         }
     }
 
-    fn is_newest(&self, control: &Control) -> bool {
+    pub fn is_newest(&self, control: &Control) -> bool {
         control.at > self.newest
-    }
-
-    /// Whether a newer control packet has come before this one.
-    pub fn is_overtaken(&self, control: &Control) -> bool {
-        control.at < self.newest
     }
 
     /// Takes in any packet that the peer wrote at `timestamp` or later.

@@ -1,5 +1,6 @@
 //! Two ends in states that no short run reaches, and no outsider can set up.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use super::path::Packet;
@@ -21,6 +22,10 @@ struct Ends {
     delivered: usize,
     /// The longest datagram so far, with its headers.
     longest: usize,
+    /// How long a datagram of this length takes on this path, if it arrives.
+    delay: fn(usize, usize) -> Option<TimeDelta>,
+    /// For each end, the datagrams on their way to it: when each arrives, and from where.
+    in_flight: [VecDeque<(Time, SocketAddr, Vec<u8>)>; 2],
 }
 
 fn address(end: usize, path: usize) -> SocketAddr {
@@ -61,7 +66,9 @@ impl Ends {
             ends[0].add_sender(now, SendConfig { name, deadline, priority, redundancy }).unwrap()
         };
         let streams = (0..streams).map(add).collect();
-        let mut ends = Self { now, ends, streams, sent: 0, delivered: 0, longest: 0 };
+        let (delay, in_flight) = (|_, _| Some(TimeDelta::ZERO), Default::default());
+        let mut ends =
+            Self { now, ends, streams, sent: 0, delivered: 0, longest: 0, delay, in_flight };
         ends.run(300, false);
         ends
     }
@@ -82,13 +89,39 @@ impl Ends {
                 for (transmit, bytes) in outbox.iter() {
                     self.longest = self.longest.max(wire_len(transmit.to, bytes.len()));
                     let from = address(end, transmit.socket);
-                    _ = self.ends[1 - end].handle_datagram(now, from, bytes);
+                    if let Some(delay) = (self.delay)(transmit.socket, bytes.len()) {
+                        let (queue, at) = (&mut self.in_flight[1 - end], now + delay);
+                        queue.insert(
+                            queue.partition_point(|it| it.0 <= at),
+                            (at, from, bytes.into()),
+                        );
+                    }
+                }
+                while let Some((_, from, bytes)) =
+                    self.in_flight[1 - end].pop_front_if(|it| it.0 <= now)
+                {
+                    _ = self.ends[1 - end].handle_datagram(now, from, &bytes);
                 }
                 while let Some((_, event)) = self.ends[end].poll_event(now) {
                     self.delivered += usize::from(matches!(event, Event::Delivered { .. }));
                 }
             }
         }
+    }
+
+    /// Makes every counter of every path take eight bytes.
+    fn grow_old(&mut self) {
+        for path in self.ends.iter_mut().flat_map(|end| &mut end.session.as_mut().unwrap().paths) {
+            const OLD: u64 = 1 << 31;
+            let arrivals = &mut path.incoming.arrivals;
+            (path.incoming.recoded, arrivals.bytes, arrivals.congested) = (OLD, OLD << 10, OLD);
+            path.protection.packet_number += OLD;
+            path.protection.replay_window.add_to_counters(OLD);
+        }
+        // The jump looks like a storm on every path, which has to pass.
+        self.run(3_000, true);
+        self.run(100, false);
+        (self.sent, self.delivered) = (0, 0);
     }
 
     fn expect_delivery(&mut self) {
@@ -98,22 +131,11 @@ impl Ends {
     }
 }
 
-/// Every counter of every path takes eight bytes.
 #[test]
 fn control_packets_of_an_old_session_fit_the_least_mtu_and_report_every_path() {
     for (paths, streams) in [(3, 1), (6, MAX_STREAMS), (MAX_PATHS, 1), (MAX_PATHS, MAX_STREAMS)] {
         let mut ends = Ends::new(paths, streams);
-        for path in ends.ends.iter_mut().flat_map(|end| &mut end.session.as_mut().unwrap().paths) {
-            const OLD: u64 = 1 << 31;
-            let arrivals = &mut path.incoming.arrivals;
-            (path.incoming.recoded, arrivals.bytes, arrivals.congested) = (OLD, OLD << 10, OLD);
-            path.protection.packet_number += OLD;
-            path.protection.replay_window.add_to_counters(OLD);
-        }
-        // The jump looks like a storm on every path, which has to pass.
-        ends.run(3_000, true);
-        ends.run(100, false);
-        (ends.sent, ends.delivered) = (0, 0);
+        ends.grow_old();
         ends.expect_delivery();
         assert!(ends.longest <= 576, "{} bytes, with {paths} paths", ends.longest);
         for _ in 0..200 {
@@ -122,6 +144,20 @@ fn control_packets_of_an_old_session_fit_the_least_mtu_and_report_every_path() {
             assert_eq!(Vec::from_iter(states), vec![PathState::Active; paths]);
         }
     }
+}
+
+/// The first part is the longest datagram. The other paths bring it too, but after the quick path's next report.
+#[test]
+fn a_quick_path_that_drops_one_part_of_each_report_takes_no_other_path_down() {
+    let mut ends = Ends::new(MAX_PATHS, 1);
+    ends.delay = |path, _| Some(if path == 0 { TimeDelta::ZERO } else { STEP * 25 });
+    ends.grow_old();
+    ends.delay = |path, len| {
+        if path == 0 { (len < 400).then_some(TimeDelta::ZERO) } else { Some(STEP * 25) }
+    };
+    ends.run(2_000, true);
+    let states = ends.ends[0].stats().paths.into_iter().skip(1).map(|path| path.send.state);
+    assert_eq!(Vec::from_iter(states), [PathState::Active; MAX_PATHS - 1]);
 }
 
 impl Ends {
