@@ -15,7 +15,7 @@ An end with no rival behaves as before. A cut gives no rival its turn.
 
 **What is open.** A racer that passes everything on stays on the path. No fix is possible: it sees every datagram, can forge any address and can match any delay, so both the end and the relay see
 two routes that both work. If the true route and the racer changed roles, they would see the same. To prefer the later cookie would only give the path to a slower attacker.
-Such a racer can also drop under a fifth of the datagrams, or everything for under a third of the time. One with eight addresses fills the list of rivals, and one wins if the true answer is lost.
+Such a racer can also drop a fifth of the datagrams, on average. One with eight addresses fills the list of rivals, and one wins if the true answer is lost.
 The expected failure is `a_racer_that_passes_everything_on_is_not_on_the_path`.
 
 ## The guesses
@@ -37,3 +37,23 @@ They end what a success teaches, and a success there harms only that path.
   A signal from the hypervisor would help on some hosts; that was not tried. The expected failure is `a_process_that_is_restored_from_a_snapshot_uses_no_nonce_again`.
 - **A stolen token** cuts its path. A relay has no configuration for any connection, so the token is all that it knows of an end, and the thief has the same.
   The expected failure is `the_thief_of_a_token_cannot_cut_its_path`.
+
+## The attack
+
+A second engineer asked what an outsider can do now that it could not do before. All runs were in virtual time. A racer whose copy comes *second* had gained three ways onto the path.
+
+- **A NAT changes its port.** The racer's address was a known rival, and so came before the true new one. With one address it took the path, and 667 messages missed. With seven it filled the list, and the true address never had a turn.
+  Now the rivals come first only for 5 s after a change, and the addresses that have answered come before those that have not. Within those 5 s the racer still gets its turns, of half a second each.
+  The tests are `whoever_loses_the_race_does_not_get_the_path_when_a_nat_changes_its_port` and `a_port_that_changes_just_after_the_race_has_its_turn`.
+- **Everyday loss.** A loss of 10% in bursts of 20 gave a rival a turn in two of three runs of a minute, because each bad period counted the same. Now each counts by its loss: `everyday_loss_gives_no_rival_a_turn`.
+  All three tests fail without these changes. The cost is that a racer which drops 30% is left only after 3 s.
+- **A storm.** A lasting loss of over a fifth, or lasting lateness, still gives it a turn. **This is open, and came with the fix.** The end sees the same as when a racer has won and drops datagrams, so one cannot be had without the other.
+  The fix stays, because the old bug cut the path for good, and this racer stays only while it delivers. The expected failure is `a_storm_does_not_give_the_path_to_whoever_has_lost_the_race`.
+
+Two more ways showed in the runs, by rules that are older than the fix. A burst that takes the true answers for 60 ms lets the racer's cookie in. And an outsider that passes the relay's statuses on to an end's new port keeps that end from taking its new cookie, until it has a rival's turn.
+
+**Repairs in doubt** held. On one fading path, the same messages missed with and without 5,000 wrong tags, at deadlines from 60 ms to 2 s. With all three paths in doubt, in a storm and beside a lying relay, 5 to 12 of 37,958 missed, against 1 to 3. Only the liar was quarantined.
+
+**By reading only.** Honest traffic gives a wrong trunk tag only for a round trip at each renewal, far from 2²⁰. The renewal begins long before 2²⁶, also at an idle end. A forced renewal gives a racer one more chance at lost true answers, for a million guesses.
+
+**The changed test.** `a_relay_statuss_unknown_bytes_are_ignored` is as strict as before: it sets every bit that has no meaning, and adds a further byte.

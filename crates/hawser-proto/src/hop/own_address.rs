@@ -16,13 +16,15 @@ use crate::{TICK, Time, TimeDelta};
 const MAX_ADDRESSES: usize = 8;
 /// An answer is a rival of a new address if it came within this time of the opening.
 const RIVAL_WITHIN: TimeDelta = TimeDelta::from_millis(400);
-/// An address that has rivals is judged for each such period. It is bad if a fifth of the datagrams is missing.
+/// For this long after a change, the rivals come before an address that is not known. An attacker could otherwise go on
+/// to a new address before each verdict. Later the first answer wins, because a NAT may have changed its port.
+const RIVALS_FIRST_FOR: TimeDelta = TimeDelta::from_secs(5);
+/// An address that has rivals is judged for each such period.
 const PERIOD: TimeDelta = TimeDelta::from_millis(100);
-const BAD_LOSS_DIVISOR: u64 = 5;
-/// A bad period adds this much doubt, and a good one takes one away. A cut of any length is a single bad period,
-/// so it gives no rival its turn.
-const DOUBT_PER_BAD_PERIOD: u8 = 2;
-const MAX_DOUBT: u8 = 8;
+/// Each period adds its share of missing datagrams to the doubt, less this much (a CUSUM test). So the bursts of a path
+/// that loses a tenth give no rival its turn. Nor does a cut of any length, which is a single period.
+const TOLERATED_LOSS: f64 = 0.2;
+const MAX_DOUBT: f64 = 3.0;
 
 #[derive(Default)]
 pub struct OwnAddress {
@@ -32,6 +34,8 @@ pub struct OwnAddress {
     answers: ArrayVec<(ObservedAddress, Time), MAX_ADDRESSES>,
     /// Until then, an answer with another address is a rival.
     contested_until: Time,
+    /// When [`RIVALS_FIRST_FOR`] ends.
+    rivals_first_until: Time,
     trial: Trial,
 }
 
@@ -43,12 +47,17 @@ struct Trial {
     until: Time,
     settle_at: Time,
     is_late: bool,
-    doubt: u8,
+    doubt: f64,
 }
 
 impl OwnAddress {
     /// Zero for an address whose cookie may be used at once. Of the others, the lowest is the best.
-    pub fn rank(&self, address: ObservedAddress) -> usize {
+    pub fn rank(&self, now: Time, address: ObservedAddress) -> usize {
+        let place = self.place(address);
+        if now < self.rivals_first_until { place } else { place.min(1) }
+    }
+
+    fn place(&self, address: ObservedAddress) -> usize {
         self.known.iter().position(|&it| it == address).unwrap_or(self.known.len())
     }
 
@@ -64,15 +73,23 @@ impl OwnAddress {
     /// A trunk has opened at this address. `old_works` if the trunk before was heard to the end.
     pub fn note_opening(&mut self, now: Time, address: ObservedAddress, old_works: bool) {
         self.trial = Trial::default();
-        let rank = self.rank(address);
-        if rank < self.known.len() {
-            return self.known.rotate_left(rank);
+        if self.known.first() == Some(&address) {
+            return;
         }
-        self.known.truncate(usize::from(old_works));
-        self.known.insert(0, address);
+        let old = self.known.first().copied().filter(|_| old_works);
+        let mut passed_over: ArrayVec<_, MAX_ADDRESSES> =
+            self.known.drain(..self.place(address)).collect();
+        if self.known.is_empty() {
+            passed_over.clear();
+            self.known.push(address);
+        }
+        old.into_iter().for_each(|old| self.add(old));
         let answers = std::mem::take(&mut self.answers).into_iter();
         answers.filter(|&(_, at)| now - at <= RIVAL_WITHIN).for_each(|(it, _)| self.add(it));
-        self.contested_until = now + RIVAL_WITHIN;
+        // Their answers may only have been lost, but they must not keep out an address that has answered.
+        passed_over.into_iter().for_each(|it| self.add(it));
+        (self.contested_until, self.rivals_first_until) =
+            (now + RIVAL_WITHIN, now + RIVALS_FIRST_FOR);
     }
 
     fn add(&mut self, address: ObservedAddress) {
@@ -100,13 +117,13 @@ impl OwnAddress {
             return false;
         }
         let missing = sent.saturating_sub(counters.arrived - trial.counters.arrived);
-        let is_bad = std::mem::take(&mut trial.is_late) || missing * BAD_LOSS_DIVISOR >= sent;
+        let loss =
+            if std::mem::take(&mut trial.is_late) { 1.0 } else { missing as f64 / sent as f64 };
         (trial.counters, trial.until) = (counters, now + PERIOD);
-        trial.doubt =
-            if is_bad { trial.doubt + DOUBT_PER_BAD_PERIOD } else { trial.doubt.saturating_sub(1) };
+        trial.doubt = (trial.doubt + loss - TOLERATED_LOSS).max(0.0);
         let has_failed = trial.doubt >= MAX_DOUBT;
         if has_failed {
-            trial.doubt = 0;
+            (trial.doubt, self.rivals_first_until) = (0.0, now + RIVALS_FIRST_FOR);
             self.known.rotate_left(1);
         }
         has_failed
@@ -130,5 +147,16 @@ mod tests {
             own.known.to_vec()
         });
         assert_eq!(ranks, [vec![new, old, other], vec![new, other]]);
+    }
+
+    #[test]
+    fn an_address_that_was_passed_over_comes_after_those_that_have_answered() {
+        let (old, rival, new) = ([1; 18], [2; 18], [3; 18]);
+        let (mut own, now) = (OwnAddress::default(), Time::default());
+        own.note_opening(now, old, false);
+        own.note_answer(now, rival);
+        own.note_answer(now + RIVAL_WITHIN * 2, new);
+        own.note_opening(now + RIVAL_WITHIN * 2, rival, false);
+        assert_eq!(own.known[..], [rival, new, old]);
     }
 }

@@ -2,13 +2,15 @@
 //! original, and hands the server's answers back.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use hawser_proto::{PoolSecret, Route, TokenClaims};
+use hawser_sim::scenario::{Action, Fault, Hop, HopKeys};
 
 use crate::rig::*;
 
 const STEP: Nanos = MS / 2;
+const RACER: IpAddr = IpAddr::V4(Ipv4Addr::new(203, 0, 113, 7));
 
 struct Racer {
     victim: SocketAddr,
@@ -18,6 +20,8 @@ struct Racer {
     /// The port that it sends from, and whether it takes another for each Initial.
     port: u16,
     changes_port: bool,
+    /// It copies each Initial from so many ports.
+    ports: u16,
     /// What it will send, and when.
     held: VecDeque<(Nanos, Datagram)>,
     /// The Initials that it has copied.
@@ -31,7 +35,7 @@ impl Racer {
         rig.overhear(0);
         let (victim, relay) = (rig.address(end, FIBRE), rig.relays[0].address);
         let (lag, port, changes_port, held) = (0, 1, false, VecDeque::new());
-        Self { victim, relay, lag, port, changes_port, held, raced: 0, stolen: 0 }
+        Self { victim, relay, lag, port, changes_port, ports: 1, held, raced: 0, stolen: 0 }
     }
 
     /// `delay` says how long it holds a datagram for the victim, if it passes it on at all.
@@ -47,12 +51,16 @@ impl Racer {
                 if call.from == self.victim {
                     self.raced += usize::from(call.kind() == kind::INITIAL);
                     self.port += u16::from(self.changes_port && call.kind() == kind::INITIAL);
-                    let own = SocketAddr::from(([203, 0, 113, 7], self.port));
-                    self.hold(rig.now() + self.lag, Datagram { from: own, ..call });
+                    let opens = [kind::INITIAL, kind::INITIAL_WITH_COOKIE].contains(&call.kind());
+                    for port in (self.port..).take(if opens { self.ports.into() } else { 1 }) {
+                        let from = SocketAddr::new(RACER, port);
+                        self.hold(rig.now() + self.lag, Datagram { from, ..call.clone() });
+                    }
                 }
             }
             self.send_due(rig);
-            for answer in std::mem::take(&mut rig.tap_mut().strays) {
+            let strays = std::mem::take(&mut rig.tap_mut().strays);
+            for answer in strays.into_iter().filter(|it| it.to.ip() == RACER) {
                 self.stolen += usize::from(answer.kind() > kind::STATUS);
                 if let Some(delay) = delay(rig.now() - began, &answer) {
                     let answer = Datagram { from: self.relay, to: self.victim, ..answer };
@@ -123,7 +131,11 @@ fn racing_the_initial_after_the_opener_has_left_does_not_redirect_the_others() {
 
 /// A crane that has just started knows no address of its own, so the racer's cookie is as good as the true one.
 fn race_first_initial(seed: u64, lag: Nanos) -> (Rig, Racer) {
-    let mut rig = Setup::one_clean_path(seed).build();
+    race_on(Setup::one_clean_path(seed), lag)
+}
+
+fn race_on(setup: Setup, lag: Nanos) -> (Rig, Racer) {
+    let mut rig = setup.build();
     // The racer takes no time at all, so no claim about the path's delay would be true.
     for path in rig.ends.iter_mut().flat_map(|end| &mut end.config.paths) {
         (path.min_delay, path.min_delay_back) = Default::default();
@@ -165,7 +177,7 @@ fn a_racer_with_ever_new_addresses_loses_the_first_trunk_too() {
     let crane = racer.victim;
     let initial = rig.overhear(MS / 2).into_iter().find(|it| it.from == crane).unwrap();
     for port in [1, 999] {
-        _ = rig.inject(&Datagram { from: ([203, 0, 113, 7], port).into(), ..initial.clone() });
+        _ = rig.inject(&Datagram { from: (RACER, port).into(), ..initial.clone() });
     }
     racer.run(&mut rig, SECOND, |_, _| Some(0));
     assert!(racer.stolen > 0, "it has won the race");
@@ -195,6 +207,74 @@ fn a_racer_that_passes_everything_on_is_not_on_the_path() {
     hawser_testkit::known_bug("O8", "went through the racer", || {
         let (mut rig, mut racer) = race_first_initial(9, 0);
         racer.run(&mut rig, 2 * SECOND, |_, _| Some(0));
+        assert_eq!(racer.stolen, 0, "datagrams went through the racer");
+    });
+}
+
+/// The crane's own answer came first, and the racer's are remembered as rivals.
+fn lose_the_race(seed: u64, ports: u16) -> (Rig, Racer) {
+    let (mut rig, mut racer) = race_first_initial(seed, 20 * MS);
+    racer.ports = ports;
+    racer.run(&mut rig, SECOND, drops_packets);
+    (rig, racer)
+}
+
+fn change_port(rig: &mut Rig, racer: &mut Racer) {
+    rig.change_address(CRANE, FIBRE);
+    racer.victim = rig.address(CRANE, FIBRE);
+}
+
+#[test]
+fn whoever_loses_the_race_does_not_get_the_path_when_a_nat_changes_its_port() {
+    let (mut rig, mut racer) = lose_the_race(11, 1);
+    racer.run(&mut rig, 5 * SECOND, drops_packets);
+    change_port(&mut rig, &mut racer);
+    let since = rig.now() + 250 * MS;
+    racer.run(&mut rig, 2 * SECOND, drops_packets);
+    assert_eq!((racer.stolen, rig.missed(since..rig.now() - 100 * MS).0), (0, 0));
+}
+
+/// So soon after the opening, the rivals come before an address that is new. Seven of them fill the list.
+#[test]
+fn a_port_that_changes_just_after_the_race_has_its_turn() {
+    let missed = [1, 7].map(|ports| {
+        let (mut rig, mut racer) = lose_the_race(12, ports);
+        change_port(&mut rig, &mut racer);
+        let since = rig.now() + u64::from(ports) * SECOND + 200 * MS;
+        racer.run(&mut rig, u64::from(ports + 2) * SECOND, drops_packets);
+        rig.missed(since..rig.now() - 100 * MS).0
+    });
+    assert_eq!(missed, [0; 2]);
+}
+
+/// The loss begins a second after the race.
+fn lose_the_race_on_a_path_that_loses(loss: f64, per_second: u64) -> (Rig, Racer) {
+    let mut setup = Setup::one_clean_path(13).streams(1, per_second);
+    let set = HopKeys { loss: Some(loss), burst_packets: Some(20.0), ..HopKeys::default() };
+    let action = Action::Degrade { path: "fibre".into(), hop: Hop::Far, set };
+    setup.scenario.faults.push(Fault { action, at_s: 4.0, for_s: None, every_s: None });
+    race_on(setup, 20 * MS)
+}
+
+/// The racer is gone, so each new trunk would have been its turn.
+#[test]
+fn everyday_loss_gives_no_rival_a_turn() {
+    let turns = [500, 1_000, 2_000].map(|per_second| {
+        let (mut rig, mut racer) = lose_the_race_on_a_path_that_loses(0.1, per_second);
+        racer.run(&mut rig, SECOND, drops_packets);
+        let mut opens =
+            || rig.overhear(SECOND).iter().any(|it| it.kind() == kind::INITIAL_WITH_COOKIE);
+        (0..60).filter(|_| opens()).count()
+    });
+    assert_eq!(turns, [0; 3]);
+}
+
+/// The end cannot tell such a path from a racer that has won, and drops datagrams.
+#[test]
+fn a_storm_does_not_give_the_path_to_whoever_has_lost_the_race() {
+    hawser_testkit::known_bug("O8", "went through the racer", || {
+        let (mut rig, mut racer) = lose_the_race_on_a_path_that_loses(0.4, 2_000);
+        racer.run(&mut rig, 10 * SECOND, |_, _| Some(0));
         assert_eq!(racer.stolen, 0, "datagrams went through the racer");
     });
 }
