@@ -16,3 +16,8 @@ It is back at 80% with the first long ones, and grows as usual from there.
 **What failed.** To apply the whole share afterwards changed the target of ordinary video too, and `crane/video-fits-tight-radios.toml` got 0.63 of its rate where it needs 0.65.
 
 **The cost.** None.
+
+## The attack
+
+A second engineer looked for an overshoot, in virtual time, on paths of 45 and of 5 Mbit/s. After 20 s of messages of 1 or 50 bytes, an application changed to long ones and followed the target every 100 ms.
+The target, read every 0.8 s, never passed that of a stream with long messages throughout, and no message missed.

@@ -11,3 +11,7 @@ Status: fixed
 **The test** is the first case: `a_stream_is_recoded_again_after_two_weeks_with_no_loss`. It fails without the fix, and passes with it.
 
 **The cost.** None.
+
+## The attack
+
+A second engineer read the change, ran nothing new, and found no fault. Ten minutes are far less than 2³¹ symbols at any rate.

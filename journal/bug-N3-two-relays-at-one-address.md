@@ -13,3 +13,7 @@ Status: fixed
 **The first cases.** `relays.py rename ab 1` and `swap` miss nothing. `inherit`, which kills a relay, misses 19 of 15,000.
 
 **The cost.** None.
+
+## The attack
+
+A second engineer read the change, ran nothing new, and found no fault. Two names for one address could still give two members, but the configuration leaves the second out, with a warning.

@@ -15,5 +15,17 @@ To wait at all of them would cost a centre too much when many cranes are away.
 **The first case.** `host.py half_reachable` misses 522 of 10,000, all in the first second. It missed 9,996.
 
 **The cost.** A responder whose peer is away holds four relays in place of two. In a pool of more than four, such an end also opens a trunk every 2 s, and after one round every 5 s.
-That load was not measured. With *m* relays beyond the first four, two ends that lose each other meet within about 2*m* s. An end that has long been waiting is found within 10*m* s if the other
+With *m* relays beyond the first four, two ends that lose each other meet within about 2*m* s. An end that has long been waiting is found within 10*m* s if the other
 reaches few relays. If both must search and are out of step, it takes a number of rounds that is a matter of chance, about *m*.
+
+## The attack
+
+A second engineer measured a centre with 1,000 absent cranes and one live one, on real processes on loopback, for 15 s each. The live crane missed none of 3,000 messages in any run.
+The table has the traffic of the centre and all relays together in Mbit/s, before and after the fix.
+
+| the centre is | 4 relays | 8 relays | 32 relays |
+| --- | --- | --- | --- |
+| the responder | 3.2, 3.8 | 3.2, 4.4 | not run |
+| the initiator | 18.2, 17.9 | 18.1, 28.8 | 18.6, 38.8 |
+
+At the most, the centre used 0.16 of a core, and all relays together 0.26. So the cost is up to twice the traffic in a large pool. Nothing was changed. Two idle ends that are out of step were not tried further.

@@ -14,3 +14,7 @@ One with the relay's address forged counted as that relay's answer.
 **The first case.** In `host.py dead_entry stranger` the last miss is 2.0 s after the entry died.
 
 **The cost.** A table look-up for each datagram, in place of one for each run. An end that gets only cookies or WrongVersion now tries a new port every 2 s, as it does for silence.
+
+## The attack
+
+A second engineer read the change, ran nothing new, and found no fault. A replayed datagram does not count as an answer, and a flow is named by the address that is called, so a scope or a second address does no harm.

@@ -13,3 +13,7 @@ Status: fixed
 **The first case.** In `host.py silent_dns` the last miss is 251 ms after the restart.
 
 **The cost.** A name that takes over 200 ms gives a warning, and its path comes up 200 ms later than before. A reload, and a program that links the library, still wait for their names.
+
+## The attack
+
+A second engineer read the change, ran nothing new, and found no fault. Only the names of relays and peers get the 200 ms, and a missing one is a warning, so a slow name cannot fail a start.

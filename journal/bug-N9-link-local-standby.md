@@ -13,3 +13,7 @@ Status: fixed
 **The first case.** In `host.py failover link-local` the last miss is 135 ms after the kill.
 
 **The cost.** None.
+
+## The attack
+
+A second engineer read the change, ran nothing new, and found no fault. A shared trunk with a scope still has no test.
