@@ -22,3 +22,22 @@ which gets one slice in each turn in which the thread is not late.
 **Not looked at.** Replays at an end that listens.
 
 Source files are under `crates/hawser-proto/src/`.
+
+## The attack
+
+A second engineer ran three cases, and each showed a fault.
+
+- **An end that listens** had X7 too. With the first case's flood it lost 5,577 and 6,175 of 6,400 messages in two runs, and none with a wrong MAC. Its valid Initials cost five hashes each, even when it had no reply left to send.
+  The simulator does not count hashes, and showed no loss.
+- **A true Initial at such an end** competed with the replays for 1,500 replies a second. Under 200,000 replays a second, a restarted crane was still kept out after 2.9 s in three runs of four.
+- **A true Initial at a relay** competed with its own connection's replays. With a flood that takes three quarters of the thread to read, the connection had not returned to a restarted relay after 2 s.
+
+**The fix.** A server counts the copies of each valid Initial, in a table of fixed size (`hop/replays.rs`). One that comes over 100 times a second is a replay. A relay queues it, and leaves the connection's four places to others.
+An end that listens checks it only if it has a reply to spare. The table takes 64 KB for each relay thread, and 2 KB for each path that listens.
+
+**Tests.** `an_end_that_listens_checks_few_of_a_flood_of_replayed_initials`, `a_restart_during_a_flood_of_replayed_initials_resumes_within_500_ms` and `a_connection_whose_initial_is_replayed_returns_to_a_relay_that_has_restarted`. Each failed first.
+The fix first failed `a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow`, because the relay kept its empty queue's 416 bytes. It now frees them.
+
+**Not tried.** Many different recordings of one connection, each sent under 100 times a second. By reading, they can still delay its true Initial. An Initial has no date, so a server cannot tell them from a true one.
+
+**Second reading.** `relay_overload/main.rs` only gained hooks, and is as strict as before. The table of `docs/security.md` left out the answer that a replay costs, and now has it.

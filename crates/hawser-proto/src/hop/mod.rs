@@ -35,6 +35,7 @@ mod order;
 mod own_address;
 mod packing;
 mod pool;
+mod replays;
 mod scout;
 mod server;
 mod trunk;

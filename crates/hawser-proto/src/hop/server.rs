@@ -10,6 +10,7 @@ use super::RENEW_AFTER;
 use super::attachment::{Attached, Attachment, Request};
 use super::bad_tokens::BadTokens;
 use super::link::{Link, Opening};
+use super::replays::Replays;
 use crate::crypto::{Secret, key_exchange};
 use crate::pacer::Pacer;
 use crate::replay::{LossCounters, LossEstimate};
@@ -35,6 +36,11 @@ const TRUNKS_PER_TOKEN: usize = 4;
 /// The rate of WrongVersion answers, which need no token.
 const VERSION_REPLY_RATE: Rate = Rate(50_000);
 const REPLY_BURST: TimeDelta = TimeDelta::from_millis(10);
+/// So many cookie replies beyond that burst are kept for Initials that are not replays.
+const FRESH_REPLIES: usize = 6;
+/// The Initials that are counted at one time, by a relay and by an end that listens.
+const RELAY_REPLAY_SLOTS: usize = 4_096;
+const LISTENER_REPLAY_SLOTS: usize = 128;
 
 /// Names a trunk at its server. No two trunks ever have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +66,7 @@ pub struct TrunkServer {
     cookie_replies: Option<Pacer>,
     version_replies: Pacer,
     bad_tokens: BadTokens,
+    replays: Replays,
     /// The bytes on the wire of the answers that it has sent since the owner last took this.
     pub reply_bytes: usize,
 }
@@ -109,6 +116,9 @@ impl TrunkServer {
             cookie_replies: cookie_rate.map(Pacer::new),
             version_replies: Pacer::new(VERSION_REPLY_RATE),
             bad_tokens: BadTokens::default(),
+            replays: Replays::new(
+                cookie_rate.map_or(RELAY_REPLAY_SLOTS, |_| LISTENER_REPLAY_SLOTS),
+            ),
             reply_bytes: 0,
         }
     }
@@ -130,6 +140,13 @@ impl TrunkServer {
             return Err(DropReason::WrongVersion);
         }
         let (signed, mac) = split_tag(bytes)?;
+        // A flood must neither cost a check for each copy, nor take the replies of the true Initials.
+        if let Some(limit) = &mut self.cookie_replies
+            && self.replays.is_replay(now, mac)
+            && !limit.admit(now, bytes.len(), REPLY_BURST)
+        {
+            return Err(DropReason::OverRate);
+        }
         let mut reader = Reader::after_header(signed)?;
         let initial = Initial::read(&mut reader)?;
         let has_cookie = header.kind == DatagramType::InitialWithCookie;
@@ -143,7 +160,13 @@ impl TrunkServer {
         }
         let secret = checked?;
         self.bad_tokens.note_success(initial.claims);
+        self.replays.note(now, mac);
         Ok(Caller { header, envelope, initial, with_cookie, secret })
+    }
+
+    /// Whether this is one more copy of an Initial that comes in a flood. It checks no MAC.
+    pub fn is_replay(&mut self, now: Time, initial: &[u8]) -> bool {
+        split_tag(initial).is_ok_and(|(_, mac)| self.replays.is_replay(now, mac))
     }
 
     /// Returns the index of the secret under which the token's key `proves` itself.
@@ -226,7 +249,9 @@ impl TrunkServer {
         let key = self.secrets[caller.secret].token_key(caller.initial.claims);
         out.extend(key.mac("cookie reply", &[&caller.initial.client_key, &out]));
         let size = wire_len(caller.envelope.from, out.len());
-        if self.cookie_replies.as_mut().is_some_and(|limit| !limit.admit(now, size, REPLY_BURST)) {
+        if let Some(limit) = &mut self.cookie_replies
+            && !limit.admit(now, size, REPLY_BURST + limit.time_for(FRESH_REPLIES * size))
+        {
             return Err(DropReason::OverRate);
         }
         self.reply(caller.envelope, &out, outbox);

@@ -2,7 +2,7 @@
 //!
 //! Anyone who has recorded an Initial can send it again, until its token expires. So its time is never
 //! its connection's: that would defer the connection's records, and make the thread look overloaded. In each turn
-//! a connection's first few are handled as they are read. All the others share one short queue.
+//! a connection's first few are handled as they are read, but for known replays. All the others share one short queue.
 
 use std::collections::VecDeque;
 
@@ -36,6 +36,9 @@ pub struct Waiting {
 impl Initials {
     pub fn begin_turn(&mut self) {
         self.used.clear();
+        if self.queue.is_empty() {
+            self.queue.shrink_to_fit();
+        }
     }
 
     pub fn must_wait(&self, connection: ConnectionId) -> bool {
