@@ -14,3 +14,7 @@ With this and the other fixes to relays (X7, X4, O7, D9, S1, O14), 1,000 fresh r
 **Cost.** One more hop report to each relay after a takeover. In an earlier trial, sending it at every session's start took `congestion/busy-host` over its limit.
 
 Source files are under `crates/hawser-proto/src/`.
+
+## The attack
+
+A second engineer read the fix, and found no fault. No new case was played. The two scenarios were moved with no change.

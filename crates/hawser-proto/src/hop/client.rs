@@ -17,6 +17,8 @@ const ABANDON_AFTER: TimeDelta = TimeDelta::from_secs(1);
 /// A connection leaves the Initial to the others of its trunk for at most so many ticks in a row. Their
 /// tokens may all be refused.
 const MAX_YIELDED_TICKS: u8 = 10;
+/// A refused client asks again at each tick. After so many with no answer, the server is silent and no longer refuses it.
+const REFUSAL_LASTS_TICKS: u8 = 50;
 /// A server sends a Status at most every 5 ms. A client takes one in each millisecond, and this many at once
 /// after a stall. It refuses the others, so that its thread takes them for a flood and not for honest load.
 const STATUS_INTERVAL: TimeDelta = TimeDelta::from_millis(1);
@@ -62,8 +64,8 @@ pub struct HopClient {
     statuses_until: Time,
     /// The server's last answer was that another process holds this end's attachment.
     pub taken: bool,
-    /// That answer came after the last tick.
-    was_just_refused: bool,
+    /// The ticks since that answer.
+    refused_ticks_ago: u8,
     /// See [`Trunk::wrong_version`](super::trunk::Trunk::wrong_version).
     pub wrong_version: bool,
 }
@@ -92,7 +94,7 @@ impl HopClient {
             status: RelayStatus::default(),
             statuses_until: now,
             taken: false,
-            was_just_refused: false,
+            refused_ticks_ago: u8::MAX,
             wrong_version: false,
         }
     }
@@ -103,6 +105,11 @@ impl HopClient {
 
     pub fn heard_within(&self, now: Time, duration: TimeDelta) -> bool {
         self.heard.is_some_and(|heard| now - heard <= duration)
+    }
+
+    /// Whether the server has said lately that another process holds this end's attachment.
+    pub fn is_still_taken(&self) -> bool {
+        self.taken && self.refused_ticks_ago < REFUSAL_LASTS_TICKS
     }
 
     /// Leaves out a time in which the connection was `idle`: the server's silence becomes that much
@@ -152,7 +159,7 @@ impl HopClient {
             self.statuses_until = self.statuses_until.max(now) + STATUS_INTERVAL;
             let status = RelayStatus::read(&mut Reader::new(record.body))?;
             if status.taken {
-                (self.taken, self.was_just_refused) = (true, true);
+                (self.taken, self.refused_ticks_ago) = (true, 0);
                 return Ok(());
             }
             self.status = status;
@@ -197,8 +204,8 @@ impl HopClient {
         let is_silent = self.heard.or(self.joined_at).is_none_or(|at| now - at > silence_limit);
         // A refused client hears only answers, and may seldom ask. If it opened a new trunk each time, the
         // server would take a rival's cookie for a replay, since that is older.
-        let trunk_is_heard =
-            std::mem::take(&mut self.was_just_refused) || trunk.heard_within(now, silence_limit);
+        let trunk_is_heard = self.refused_ticks_ago == 0 || trunk.heard_within(now, silence_limit);
+        self.refused_ticks_ago = self.refused_ticks_ago.saturating_add(1);
         let is_attached = self.attached_in == trunk.openings && !self.taken;
 
         let mut bytes = 0;

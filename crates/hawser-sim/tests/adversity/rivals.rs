@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use hawser_proto::{Alarm, ConnectionEvent, TimeDelta};
+use hawser_sim::adversary::record::records;
 
 use crate::rig::*;
 
@@ -179,4 +180,25 @@ fn a_console_with_a_token_but_the_wrong_key_gets_no_epoch() {
     rig.run(2 * SECOND);
     assert_eq!(rig.epochs(stranger), []);
     assert_eq!(rig.epochs(CRANE).len(), 1);
+}
+
+/// A relay refuses a console that waits, and dies. That console later takes over, and the crane's fibre is cut in one direction.
+#[test]
+fn the_refusal_of_a_relay_that_has_died_does_not_stop_a_path() {
+    let setup = lossless(7).via(FIBRE, Via::Relays(2));
+    let (mut rig, rival) = before_rival(setup, Approach::Relays, CONSOLE, 5);
+    rig.start(rival);
+    rig.run(SECOND);
+    rig.change_relay(0, Change::Kill);
+    rig.run(SECOND);
+    rig.change_end(CONSOLE, Change::Kill);
+    rig.run(2 * SECOND);
+    rig.set_cut(CRANE, FIBRE, [true, false]);
+    rig.run(2 * SECOND);
+    let crane = rig.address(CRANE, FIBRE);
+    let to_crane = rig.overhear(SECOND).into_iter().filter(|it| it.to == crane);
+    let sources =
+        to_crane.map(|it| records(&it.bytes).filter(|it| it.kind == kind::SOURCE).count());
+    let sources: usize = sources.sum();
+    assert!(sources > 400, "the fibre carried {sources} of about 500 messages");
 }
