@@ -14,3 +14,7 @@ The relay bars nobody while it carries the connection whole, or for 300 ms after
 **Cost.** Above about 190 short messages a second, an urgent stream has fewer repeats on that path while the overload lasts. One whose sources alone exceed the allowance is still barred.
 
 Source files are under `crates/hawser-proto/src/`.
+
+## The attack
+
+A second engineer read the fix, and found no fault. Sudden bursts were not played. The first case's test lost only its `known_bug` wrapper, and is as strict as before.

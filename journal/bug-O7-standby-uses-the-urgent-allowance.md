@@ -14,3 +14,10 @@ streams as urgent, and its records waited in one queue with the controller's whi
 **Cost.** An overloaded relay may forward up to 2 Mbit/s more for each standby, within that standby's sixteenth of the hop.
 
 Source files are under `crates/hawser-proto/src/`.
+
+## The attack
+
+A second engineer added the missing test, `a_standbys_list_makes_no_stream_urgent`. Without that rule the relay forwards half of the standby's sources.
+For it, `commands_beside_a_standby` takes a list and also returns the refusals. The first test's workload and limit are unchanged.
+
+By reading only: if a controller is barred and then loses the crane, the rest of its 5 to 10 s applies to its successor at that relay. It cannot renew the bar as a standby.

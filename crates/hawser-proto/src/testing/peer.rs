@@ -14,7 +14,7 @@ use crate::protection::{PacketProtection, StreamParameters};
 use crate::replay::LossCounters;
 use crate::wire::control::{Control, Echo, HighWaterMark, NameHash, StreamFrame};
 use crate::wire::handshake::{ControlState, Initiation, Offer, Request, Response, Term};
-use crate::wire::hop::{HopReport, RecodingRequest};
+use crate::wire::hop::{HopReport, RecodingRequest, StreamBytes};
 use crate::wire::packet::{DataPacket, SessionId, SessionTag, StreamNumber};
 use crate::wire::report::{PathReport, Report};
 use crate::wire::trunk::RecordHead;
@@ -77,6 +77,7 @@ pub struct TestHops {
     /// The horizon and the recoding ratio for the hop reports.
     recoding: Option<(TimeDelta, u8)>,
     controller: Option<Console>,
+    urgent: StreamBytes,
 }
 
 impl TestHops {
@@ -91,6 +92,7 @@ impl TestHops {
             trunks,
             recoding: None,
             controller: Some(Console::FIRST),
+            urgent: StreamBytes::default(),
         }
     }
 
@@ -103,6 +105,11 @@ impl TestHops {
     /// lowest numbers at this ratio.
     pub fn ask_for_recoding(&mut self, horizon: TimeDelta, ratio: u8) {
         self.recoding = Some((horizon, ratio));
+    }
+
+    /// Tells the relays that the streams with these bytes are urgent.
+    pub fn call_urgent(&mut self, streams: &[u8]) {
+        self.urgent = streams.iter().copied().collect();
     }
 
     /// At a responder: tells the relays who is in control.
@@ -142,7 +149,7 @@ impl TestHops {
                 };
                 (report.horizon, report.recoding) = (horizon, std::array::from_fn(request));
             }
-            report.controller = self.controller;
+            (report.controller, report.urgent) = (self.controller, self.urgent);
             hop.poll(now, true, report, &mut self.trunks);
         }
         self.flush(outbox);
