@@ -19,3 +19,14 @@ A Control packet may go one MTU beyond the sixteenth, and an Initiation two, so 
 **What failed.** With no room for Control packets, a controller that sends 2,000 messages a second needed 20 ms more to get a restarted crane back.
 
 Source files are under `crates/hawser-proto/src/`.
+
+## The attack
+
+A second engineer played a restart, a boot, a take, a take after a release, and a take during an inquiry, on one path of 128 kbit/s to 45 Mbit/s, with six seeds each.
+From 250 kbit/s, restarts took under 500 ms and takes under 300 ms. At 128 kbit/s both can take over a second, with and without the limit on the first console.
+
+**Found.** At 250 kbit/s, four of six takes during an inquiry failed with no answer. The waiting console's Initiations had filled its sixteenth to two MTUs, and its confirmation was allowed only one.
+Now the first four Control packets after each Response may go to three. They still count against the sixteenth. `a_console_that_has_waited_for_its_crane_can_take_it_over_a_thin_path` failed first, and those takes now need 129 to 181 ms.
+
+**By reading only.** An old report that arrives late limits the controller until the crane's next Control packet. If the crane's hop is cut towards the relay during a take, the new controller has a sixteenth of that path until it heals.
+The Statuses that a standby provokes have a sixteenth of their own. A path with no relay has no limit, and the table of `docs/security.md` now says so. A take that waits for a slow disk was not played on a thin path.

@@ -138,3 +138,23 @@ fn a_controller_that_sends_much_has_a_restarted_crane_again_as_soon_as_one_that_
     println!("it took {much} ms on average, and {little} ms with few messages");
     assert!(much <= little + 10, "a tick was lost");
 }
+
+/// It has asked for seconds, while the crane waited for a console that is gone. Its initiations have filled its sixteenth.
+#[test]
+fn a_console_that_has_waited_for_its_crane_can_take_it_over_a_thin_path() {
+    for seed in 0..6 {
+        let mut setup = Setup::one_clean_path(seed);
+        (setup.scenario.paths[0].rate_mbit, setup.traffic.lengths) = (0.25, 64..=64);
+        let mut port = Port::open(setup, 2, None);
+        port.traffic.fill(Traffic { per_second: 50, lengths: 64..=64 });
+        port.run(SECOND + seed * 3 * MS);
+        port.change_end(B, Change::Kill);
+        port.boot();
+        port.run(4 * SECOND);
+        let since = port.now();
+        assert_eq!(port.take(A), Ok(()), "seed {seed}");
+        port.run(SECOND);
+        let time = port.moved_after(since, A) / MS;
+        assert!(time <= 300, "seed {seed}: {time} ms");
+    }
+}
