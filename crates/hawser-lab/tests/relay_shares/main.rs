@@ -32,10 +32,15 @@ struct World {
 
 impl World {
     fn new(paths: usize) -> Self {
+        Self::with_console(paths, |_| {})
+    }
+
+    fn with_console(paths: usize, change: impl FnOnce(&mut ConnectionConfig)) -> Self {
         let site = Site::new(Ipv4Addr::LOCALHOST);
         let config = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
-        let [console, crane] =
+        let [mut console, crane] =
             ends(&site, Target::Relay, 0, site.home, paths, 1_400).map(|it| resolve(it).unwrap().0);
+        change(&mut console);
         let mut standby = console.clone();
         for path in &mut standby.paths {
             let Route::Relays { token, .. } = &mut path.route else { panic!("it has a relay") };

@@ -19,3 +19,20 @@ fn one_token_has_its_rate_once_on_all_its_paths_together() {
         assert!((38.0..=45.0).contains(&mbit), "{mbit} Mbit/s on {paths} paths");
     }
 }
+
+/// The token has the sum of the two paths' rates. The second path's datagrams were held back, and now come at twice that.
+#[test]
+fn a_burst_on_one_path_of_a_token_costs_its_other_path_nothing() {
+    let mut world = World::with_console(2, |console| {
+        [console.paths[0].rate, console.paths[1].rate] = [Rate(35_000_000), Rate(10_000_000)];
+    });
+    for number in 0..3_000 {
+        (0..3).for_each(|_| world.send(CONSOLE, 1, kind::SOURCE, source(number, 1_200)));
+        world.send(CONSOLE, 0, kind::SOURCE, source(number, 1_200));
+        if number % 3 == 0 {
+            world.step();
+        }
+    }
+    world.step();
+    assert_eq!(world.at_crane.iter().filter(|it| it.path == 0).count(), 3_000);
+}

@@ -23,6 +23,16 @@ pub struct Limits {
     pub inbound: Pacer,
     /// For the recoding of that.
     pub work: WorkBudget,
+    /// The paths on which it has sent, as one bit for each.
+    paths: u8,
+}
+
+impl Limits {
+    /// Notes a record on this path. Returns whether the holder uses the token on another path too.
+    pub fn note_path(&mut self, path: u8) -> bool {
+        self.paths |= 1 << path;
+        !self.paths.is_power_of_two()
+    }
 }
 
 impl Tokens {
@@ -33,6 +43,7 @@ impl Tokens {
                 Rate(claims.rate.0.saturating_mul(BUDGET_RATE_FACTOR)),
                 BUDGET_DEPTH,
             ),
+            paths: 0,
         })
     }
 

@@ -3,12 +3,12 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, SystemTime};
 
-use hawser_proto::{PathConfig, RelayAddress, Route, Token};
+use hawser_proto::{PathConfig, Rate, RelayAddress, Route, Token};
 
 use super::error::Table;
 use super::file::DEFAULT_RATE;
 use super::resolver::Resolver;
-use super::settings::PathSocket;
+use super::settings::{PathSocket, PeerSettings};
 use super::text::Text;
 use super::{ConfigError, DEFAULT_MTU, Host, PathEntry, PeerEntry, RelayEntry};
 
@@ -199,6 +199,42 @@ impl<H: Host> Resolver<'_, H> {
         }
         Ok(token)
     }
+}
+
+/// Warnings about paths that share one token's rate at a relay, and together need more.
+pub(super) fn overdrawn_tokens(
+    table: &Table,
+    peer: &PeerSettings,
+) -> impl Iterator<Item = ConfigError> {
+    let paths = || peer.config.paths.iter().zip(&peer.sockets);
+    paths().enumerate().filter_map(move |(index, (path, socket))| {
+        let Route::Relays { token, .. } = &path.route else { return None };
+        let earlier = paths().take(index).filter(|(it, _)| share_a_rate(&it.route, &path.route));
+        let (_, first) = earlier.clone().next()?;
+        let sum = earlier.fold(path.rate, |sum, (it, _)| Rate(sum.0.saturating_add(it.rate.0)));
+        let (allowed, needed) = (token.claims().rate, sum.to_text());
+        let message = format!(
+            "path `{}` has the same token at the same relay, so they share its {} and may lose \
+             packets; get a token for {needed}, and give each path its own `rate`",
+            first.name,
+            allowed.to_text()
+        );
+        (sum > allowed).then(|| table.entry("path", &socket.name).error("token", message))
+    })
+}
+
+/// A relay knows a token by its claims. One relay can have an address for each path, and then has one name.
+fn share_a_rate(a: &Route, b: &Route) -> bool {
+    let (Route::Relays { pool, token }, Route::Relays { pool: others, token: other }) = (a, b)
+    else {
+        return false;
+    };
+    let is_shared = |relay: &RelayAddress| {
+        others
+            .iter()
+            .any(|it| it.address == relay.address || (it.name == relay.name && token == other))
+    };
+    token.claims() == other.claims() && pool.iter().any(is_shared)
 }
 
 /// Where to bind a socket that talks to `remote`.

@@ -217,8 +217,9 @@ fn a_crane_with_six_streams_and_three_pools_takes_at_most_50_lines() {
         let (gateway, deadline) = (gateway(port), Some(millis(70)));
         peer.receive.push(ReceiveEntry { gateway, deadline, ..ReceiveEntry::new(name) });
     }
-    for name in ["fibre", "mobile", "microwave"] {
-        file.pools.insert(name.into(), PoolEntry { relays: vec!["10.0.0.1:7300".into()] });
+    for (name, relay) in [("fibre", 1), ("mobile", 2), ("microwave", 3)] {
+        let relays = vec![format!("10.0.0.{relay}:7300").as_str().into()];
+        file.pools.insert(name.into(), PoolEntry { relays });
         peer.paths.push(PathEntry {
             min_delay: Some(millis(8)),
             pool: Some(name.into()),
@@ -414,6 +415,27 @@ fn a_token_must_fit_its_end() {
         let key = "peer[centre].path[fibre].token";
         assert_refused(endpoint_text, &[(&good, &token(claims), key, words)]);
     }
+}
+
+/// A crane with two modems and one relay.
+#[test]
+fn paths_that_together_exceed_their_token_at_one_relay_draw_a_warning() {
+    let warnings = |relay: &str, claims, fibre_rate: &str| {
+        let route = format!("relays = [{relay}]\ntoken = \"{}\"", token(claims));
+        let text = edited(endpoint_text(), "connect = \"six.example:7300\"", &route);
+        endpoint(&edited(text, "rate = \"45Mbit/s\"\n", fibre_rate)).warnings
+    };
+    let ([same, other], own_token) =
+        (["'10.0.0.1:7300'", "'10.0.0.9:7300'"], TokenClaims { rate: Rate(2_000_000), ..CLAIMS });
+    let [warning] = &warnings(same, CLAIMS, "")[..] else { panic!("there is not one warning") };
+    assert_eq!((warning.key(), warning.is_outage()), ("peer[centre].path[5g].token", false));
+    assert!(
+        ["`fibre`", "45Mbit/s", "46.5Mbit/s"].iter().all(|it| warning.to_string().contains(it))
+    );
+    assert_eq!(warnings(same, CLAIMS, "rate = \"43.5Mbit/s\"\n"), []);
+    assert_eq!(warnings(same, own_token, ""), []);
+    assert_eq!(warnings(other, CLAIMS, ""), []);
+    assert_eq!(warnings("{ name = 'second', address = '10.0.0.9:7300' }", CLAIMS, "").len(), 1);
 }
 
 #[test]
