@@ -1,5 +1,5 @@
 # N1. After the receiver's host was suspended, old messages were delivered as fresh
-Status: fixed
+Status: fixed in part
 
 **How it showed.** The host slept for 2 s. Then 10 to 15 messages were delivered 2 s old, and nothing named them as late.
 
@@ -14,3 +14,8 @@ suspension is taken to be from before it.
 **The first case.** `clocks.py suspend`, `suspend 50ms` and `suspend ordered a` have no silently late message, and no alarm. No real host was suspended.
 
 **Cost.** A reading of the time reads three of the kernel's clocks. The first `send_at` after waking may lose its message, if no thread has read the clock since.
+
+## The attack
+
+**Open.** A `valid_until` that an application keeps through a suspension does not run out, because it is on `CLOCK_MONOTONIC`. No value on that clock can. Only another clock in every
+interface would mend it, and every application would then have to change. That was not tried. Expected failure: `a_time_that_an_application_keeps_through_a_suspension_has_passed`.

@@ -40,3 +40,27 @@ The receiver's decisions depend only on the packets that it gets and on its own 
 
 **Left, though not proved impossible.** A pause of under about 1 ms is not seen. One of under 2 ms, or a short one in a session's first half second, lowers the floor, but the few messages
 that waited through it are not named: that is the price of no false reports. A pause under `clock_error` makes that claim false: see [N16](bug-N16-false-claims.md).
+
+## The attack
+
+The outside check (`clocks-hidden-briefly`) was broken at both of the two seeds tried. Each fault below was then seen in virtual time, in `adversity/pauses.rs`.
+
+| fault | fix | test |
+| --- | --- | --- |
+| The sender paused, and within two seconds the receiver. The ceilings only came back to their old level, so **every later message was silently late**, 1,600 and more in the test | The levels rise with the floor | `a_pause_of_one_end_does_not_hide_an_equal_pause_of_the_other`, `many_short_pauses_of_both_ends_make_nothing_silently_late` |
+| The other order. The sender's pause restored the floor, and nothing was named | A floor that comes back late clears the doubt only as far as the ceiling stays low | the same |
+| A new epoch began before the doubt was confirmed, and nothing was named | An epoch that ends gets the correction at once | `a_new_epoch_soon_after_a_pause_makes_nothing_silently_late` |
+| Reports of messages that were on time | See [N17](bug-N17-false-late.md) | |
+
+After that, three seeds of that case and the five other cases of clocks held.
+
+**Open,** each with an expected failure:
+
+- A pause of the sender within about 100 ms after one of the receiver. The first echo then restores the floor, as after a queue that drains for a moment.
+- A pause of under 2 ms, and a short one in a session's first 25 heartbeats. The first attempt had no such limit at a session's start, and gave false reports. N17 shows that a busy host's noise already reaches 2 ms. They were not tried again.
+
+By reading: a pause and then a new session is the case of the blackout, since a new session has no earlier samples. Two pauses that are smaller than the path's jitter can still hide each other.
+
+**The changed tests** were read against their old form. The tunnel's, two-way UDP's and the wire's only gained assertions. The report's new flag and Refuse's reason now have a vector, `doubting-frames`.
+
+**Not tried:** two ends' pauses on several paths in virtual time, a hostile peer's timestamps, and the C, Python and GStreamer bindings.

@@ -9,6 +9,15 @@ the claim in the second history uses it in the first. One that uses it in neithe
 
 Crystals that are over 200 ppm apart are such a false assumption too, until their error exceeds the lowest RTT.
 
-**What is done.** A claim that any round trip contradicts is dropped, with an alarm, and the last seconds' messages that it may have made late are named.
+**What is done.** A claim that the round trips keep contradicting is dropped, with an alarm, and the last seconds' messages that it may have made late are named.
 
 **Tests,** both expected to fail: `a_false_min_delay_that_no_round_trip_exposes_makes_nothing_silently_late`, `a_false_clock_error_that_no_round_trip_exposes_makes_nothing_silently_late`.
+
+## The attack
+
+The fix of C1 excused four conflicts a minute. So a false `min_delay` that only a rare packet exposes stayed in use, with no alarm, where 2b92335 dropped it.
+
+- **Fixed for a quick heartbeat.** One gap cannot make a ceiling conflict with the floors both before and after it. So that gets no excuse. Test: `a_false_min_delay_that_one_quick_heartbeat_exposes_is_dropped`.
+  A pause of the receiver, and one of the sender within a second, can now cost a true claim, with its alarm.
+- **Open for a quick report.** All its limits also fit a hidden pause of the receiver, with a true claim. To drop the claim there would bring back the false alarms of C1. No other rule was tried.
+  Expected failure: `a_false_min_delay_that_one_quick_report_exposes_is_dropped`.

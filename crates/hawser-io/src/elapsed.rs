@@ -170,6 +170,16 @@ mod tests {
     }
 
     #[test]
+    fn a_time_that_an_application_keeps_through_a_suspension_has_passed() {
+        let host = Host::new();
+        let clock = host.clock();
+        let valid_until = clock.to_monotonic((clock.sample().now + 60 * MS) as u64);
+        host.sleep(2_000 * MS);
+        let has_passed = host.read(CLOCK_MONOTONIC) as u64 > valid_until;
+        hawser_testkit::known_bug("N1", "still valid", || assert!(has_passed, "still valid"));
+    }
+
+    #[test]
     fn an_applications_time_from_before_a_suspension_is_older_by_it() {
         let host = Host::new();
         let clock = host.clock();

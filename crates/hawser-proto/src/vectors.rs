@@ -395,7 +395,8 @@ fn the_responders_frames() {
         quarantined: true,
         arrivals,
     };
-    let (clock_offset, paths) = (Some(-4_993_000_000_000), [silent, heard].into_iter().collect());
+    let (clock_offset, paths) =
+        (Some(-4_993_000_000_000), [silent.clone(), heard].into_iter().collect());
     let control = Control {
         at: secs(7),
         busy: false,
@@ -419,6 +420,11 @@ fn the_responders_frames() {
     let frames =
         [StreamFrame::Pause { number: STREAM }, StreamFrame::Close { number: StreamNumber(259) }];
     assert_frames("closing-frames", &control, &frames);
+
+    let paths = [silent].into_iter().collect();
+    let report = Some(Report { clock_offset: None, wants_echo: true, first_path: 0, paths });
+    let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];
+    assert_frames("doubting-frames", &Control { report, ..control }, &frames);
 }
 
 #[test]

@@ -23,6 +23,10 @@ fn a_stream_flows_relayed_and_direct_over_ipv4_and_ipv6() {
 
 #[test]
 fn endpoints_hold_many_peers_with_streams_in_both_directions() {
+    [false, true].into_iter().for_each(hold_many_peers);
+}
+
+fn hold_many_peers(same_host: bool) {
     // No two of these thread counts share a factor, so runs come to the wrong thread of a relay.
     let relays = [3, 5].map(|threads| start_relay(V4, threads));
     let paths = relays.each_ref().map(Path::through);
@@ -37,6 +41,8 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
             ids().map(|id| {
                 let mut peer = peer(id, role(id, is_crane), &paths);
                 peer.streams.push(stream("back", peer.streams[0].direction.reverse()));
+                peer.config.clock_error = same_host.then_some(hawser_proto::TimeDelta::ZERO);
+                peer.same_host = same_host;
                 peer
             }),
         ))
@@ -48,6 +54,7 @@ fn endpoints_hold_many_peers_with_streams_in_both_directions() {
             Responder => (&centre, &cranes),
         };
         [Line::new(id, from, to), Line::named(id, "back", to, from)]
+            .map(|line| Line { has_exact_clock: same_host, ..line })
     };
     exercise(&mut Vec::from_iter(ids().flat_map(lines)));
     assert_eq!(cranes.control().snapshot().unwrap().peers.len(), 24);
@@ -99,7 +106,10 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
 
     crane.shutdown();
     while let Some(event) = line.receiver.recv() {
-        assert!(!matches!(event, Event::Message(_) | Event::Lost(_) | Event::Late { .. }));
+        assert!(!matches!(event, Event::Message(_) | Event::Lost(_)));
+        if let Event::Late { numbers, .. } = event {
+            line.checker.late(numbers);
+        }
     }
     assert_eq!(line.receiver.try_recv().unwrap_err(), RecvError::Closed);
 }

@@ -196,6 +196,11 @@ impl Checker {
         assert!(range.start.0 == self.next && !range.is_empty(), "{range:?} at {}", self.next);
         self.next = range.end.0;
     }
+
+    /// A busy host's queues can look like a hidden pause, and then earlier messages are named too.
+    pub fn late(&self, numbers: Range<u64>) {
+        assert!(numbers.end <= self.next && !numbers.is_empty(), "{numbers:?} at {}", self.next);
+    }
 }
 
 /// Both handles of a stream, in an epoch.
@@ -206,6 +211,8 @@ pub struct Line {
     pub sent: u64,
     pub checker: Checker,
     pub events: Vec<Event>,
+    /// The ends have `same_host`, so no queue can look like a hidden pause.
+    pub has_exact_clock: bool,
 }
 
 impl Line {
@@ -217,7 +224,8 @@ impl Line {
         let sender = from.peer(&name(id)).unwrap().sender(stream).unwrap();
         let receiver = to.peer(&name(id)).unwrap().receiver(stream).unwrap();
         sender.wait_for_epoch(TIMEOUT).unwrap();
-        Self { id, sender, receiver, sent: 0, checker: Checker::default(), events: Vec::new() }
+        let (checker, events) = Default::default();
+        Self { id, sender, receiver, sent: 0, checker, events, has_exact_clock: false }
     }
 
     pub fn send(&mut self, count: usize) {
@@ -236,9 +244,10 @@ impl Line {
                     self.checker.message(self.id, Seq(message.seq()), &message)
                 }
                 Event::Lost(range) => self.checker.lost(Seq(range.start)..Seq(range.end)),
-                Event::Late { numbers, .. } => {
+                Event::Late { numbers, .. } if self.has_exact_clock => {
                     assert_eq!(numbers, self.checker.next - 1..self.checker.next)
                 }
+                Event::Late { numbers, .. } => self.checker.late(numbers),
                 Event::NewEpoch(_)
                 | Event::EpochEnded { .. }
                 | Event::LinkDown

@@ -7,7 +7,7 @@ use crate::{Epoch, Seq, Time, TimeDelta};
 
 /// Messages are remembered in runs of this duration, and a run is named as a whole.
 const RUN: TimeDelta = TimeDelta::from_millis(50);
-/// A correction can come two seconds after a fall of the floor, and reach back to three before it.
+/// A correction can come three seconds after a fall of the floor, and reach back to two before it.
 const MAX_RUNS: usize = 100;
 
 /// This end's clock may have stood still, or a claim about it was false.
@@ -15,6 +15,8 @@ const MAX_RUNS: usize = 100;
 pub struct Correction {
     /// What was handed over before this time is not affected.
     pub since: Time,
+    /// Nor is what is handed over after this time, since its age was judged by the lower floor.
+    pub until: Time,
     /// Every other `valid_until` that has been given may be too late by this much.
     pub by: TimeDelta,
 }
@@ -53,10 +55,12 @@ impl HandedOver {
 
     /// A range with every message that may have been late, given this correction and the earlier ones.
     /// It may also have numbers that were on time, or lost.
-    pub fn correct(&mut self, Correction { since, by }: Correction) -> Option<(Epoch, Range<Seq>)> {
+    pub fn correct(&mut self, correction: Correction) -> Option<(Epoch, Range<Seq>)> {
+        let Correction { since, until, by } = correction;
         let mut late: Option<Range<Seq>> = None;
         self.runs.retain_mut(|run| {
-            let by = if run.began + RUN > since { by } else { TimeDelta::ZERO };
+            let is_affected = run.began + RUN > since && run.began <= until;
+            let by = if is_affected { by } else { TimeDelta::ZERO };
             let is_late = run.slack < by;
             if is_late {
                 late = Some(span(late.as_ref().unwrap_or(&run.numbers), &run.numbers));
@@ -87,7 +91,8 @@ mod tests {
         for (seq, time, slack) in [(0, 0, 1), (1, 1_000, 15), (2, 1_100, 5), (3, 1_200, 50)] {
             handed.note(at(time), epoch, Seq(seq), at(time + slack));
         }
-        let correction = Correction { since: at(900), by: TimeDelta::from_millis(10) };
+        let correction =
+            Correction { since: at(900), until: at(1_200), by: TimeDelta::from_millis(10) };
         assert_eq!(handed.correct(correction), Some((epoch, Seq(2)..Seq(3))));
         assert_eq!(handed.correct(correction), Some((epoch, Seq(1)..Seq(2))));
         assert_eq!(handed.correct(correction), None);

@@ -6,6 +6,9 @@
 //!
 //! A pause shows on every path. So only the quickest path that is heard is watched, and a slow path whose
 //! queue drains costs nothing.
+//!
+//! A pause of the sender raises the floor and the ceilings. The levels must rise with them at once, or
+//! an equal pause of this end would only bring the ceilings back to their old level.
 
 use std::collections::VecDeque;
 
@@ -15,6 +18,8 @@ use crate::{Time, TimeDelta};
 /// A delay that has been higher for this long, and for this many packets, is a path's new level.
 pub const WINDOW: TimeDelta = TimeDelta::from_secs(1);
 const PACKETS_IN_WINDOW: u32 = 25;
+/// The echo of a report from within this time after a fall is the first answer to that fall.
+pub const PROMPT: TimeDelta = TimeDelta::from_millis(100);
 /// A path is no longer heard when its next control packet is this late.
 const OVERDUE: TimeDelta = TimeDelta::from_millis(60);
 /// With more falls than this, the oldest two count as one at the later time.
@@ -39,6 +44,9 @@ struct Level {
     began: Time,
     packets: u32,
     heard_until: Time,
+    /// The last ceiling, and the mean change from one to the next (RFC 3550, section 6.4.1).
+    last: Option<Offset>,
+    jitter: Offset,
 }
 
 impl Falls {
@@ -53,6 +61,8 @@ impl Falls {
         let least = ceiling.or_lower(level.least);
         (level.least, level.heard_until) = (Some(least), now + interval + OVERDUE);
         level.packets = level.packets.saturating_add(1);
+        let change = level.last.replace(ceiling.offset).map_or(0, |last| ceiling.offset - last);
+        level.jitter += (change.abs() - level.jitter) / 16;
 
         let own = level.lowest(now);
         let heard = || self.levels.iter().filter(|level| now <= level.heard_until);
@@ -78,6 +88,17 @@ impl Falls {
         fall
     }
 
+    /// The floor has risen, by a packet with this ceiling and the echo of a report that `left` then.
+    pub fn rise(&mut self, by: Offset, left: Time, path: usize, ceiling: Limit) {
+        let Some(level) = self.levels[path].lowest(ceiling.at) else { return };
+        let by = (by - self.since(left - PROMPT)).min(ceiling.offset - level);
+        // On a busy host, a floor rises by a little whenever a report is lucky.
+        if by > SUDDEN.max(self.jitter()) {
+            let limits = self.levels.iter_mut().flat_map(|it| [&mut it.usual, &mut it.least]);
+            limits.flatten().for_each(|limit| limit.offset += by);
+        }
+    }
+
     /// The sum of the falls that a report from this time does not rule out.
     pub fn since(&self, time: Time) -> Offset {
         self.recent.iter().filter(|&&(at, _)| at > time).map(|(_, fall)| fall).sum()
@@ -86,6 +107,11 @@ impl Falls {
     /// Whether some path has been watched for a whole window's packets.
     pub fn has_a_level(&self) -> bool {
         self.levels.iter().any(|level| level.began > Time::default())
+    }
+
+    /// That of the watched path.
+    pub fn jitter(&self) -> Offset {
+        self.levels[self.quickest].jitter
     }
 
     pub fn is_watched(&self, path: usize) -> bool {

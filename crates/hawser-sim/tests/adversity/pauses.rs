@@ -3,7 +3,7 @@
 //! These tests judge the true ages themselves, because the checker does not know of `late` reports here.
 
 use hawser_proto::{Alarm, Delivery, TimeDelta};
-use hawser_sim::scenario::Hop;
+use hawser_sim::scenario::{Action, Hop};
 use hawser_sim::world::SentMessage;
 use hawser_testkit::known_bug;
 
@@ -48,6 +48,10 @@ fn late(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
 
 fn silently_late(rig: &Rig) -> usize {
     late(rig).filter(|it| !it.is_named_late).count()
+}
+
+fn named(rig: &Rig) -> impl Iterator<Item = &SentMessage> {
+    rig.history().messages.iter().filter(|it| it.is_named_late)
 }
 
 fn send_keyframe(rig: &mut Rig) {
@@ -218,4 +222,186 @@ fn a_false_clock_error_that_no_round_trip_exposes_makes_nothing_silently_late() 
     rig.run(2 * SECOND);
     assert_eq!(rig.alarms(CRANE), []);
     known_bug("N16", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn a_pause_of_one_end_does_not_hide_an_equal_pause_of_the_other() {
+    let orders = [&[CONSOLE, CRANE][..], &[CRANE, CONSOLE], &[CRANE, CONSOLE, CRANE]];
+    let mut silent = Vec::new();
+    for (seed, millis) in (0..).zip([12, 30, 45]) {
+        for (ends, awake) in orders.into_iter().flat_map(|it| [(it, 300), (it, 860)]) {
+            for claims in [[0, 0], [0, 25], [25; 2]] {
+                let mut rig = steady(Setup::one_clean_path(seed), claims);
+                for &end in ends {
+                    pause(&mut rig, end, millis * MS);
+                    rig.run(awake * MS);
+                }
+                rig.run(3 * SECOND);
+                let case = format!("{ends:?} for {millis} ms, {awake} ms apart, claims {claims:?}");
+                silent.extend(Some((case, silently_late(&rig))).filter(|it| it.1 > 0));
+            }
+        }
+    }
+    assert_eq!(silent, []);
+}
+
+#[test]
+fn many_short_pauses_of_both_ends_make_nothing_silently_late() {
+    let mut silent = Vec::new();
+    for seed in 0..18 {
+        let claims = [[0, 0], [0, 25], [25; 2]][seed as usize % 3];
+        let mut rig = steady(Setup::one_clean_path(seed), claims);
+        for _ in 0..8 {
+            let (end, millis) = (rig.rng.usize(..2), [12, 30, 45][rig.rng.usize(..3)]);
+            pause(&mut rig, end, millis * MS);
+            let awake = rig.rng.u64(300..1_300);
+            rig.run(awake * MS);
+        }
+        rig.run(3 * SECOND);
+        silent.extend(Some((seed, silently_late(&rig))).filter(|it| it.1 > 0));
+    }
+    assert_eq!(silent, []);
+}
+
+#[test]
+fn a_pause_of_the_sender_just_after_one_of_the_receiver_makes_nothing_silently_late() {
+    let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+    for end in [CRANE, CONSOLE] {
+        pause(&mut rig, end, 20 * MS);
+        rig.run(60 * MS);
+    }
+    rig.run(3 * SECOND);
+    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn what_was_delivered_well_after_a_pause_is_not_named() {
+    let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+    pause(&mut rig, CRANE, 20 * MS);
+    let woke = rig.now();
+    rig.run(2 * SECOND);
+    assert!(named(&rig).count() > 0 && named(&rig).all(|it| it.at < woke + 200 * MS));
+}
+
+#[test]
+fn a_new_epoch_soon_after_a_pause_makes_nothing_silently_late() {
+    let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+    pause(&mut rig, CRANE, 20 * MS);
+    rig.run(200 * MS);
+    rig.close_stream(CONSOLE, MAIN);
+    rig.run(200 * MS);
+    rig.add_stream(CONSOLE, MAIN);
+    rig.run(2 * SECOND);
+    assert_eq!((rig.epochs(CRANE).len(), silently_late(&rig)), (2, 0));
+}
+
+#[test]
+fn a_short_pause_in_a_sessions_first_packets_makes_nothing_silently_late() {
+    let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+    rig.restart_crane(400 * MS).expect("a new session");
+    pause(&mut rig, CRANE, 20 * MS);
+    rig.run(3 * SECOND);
+    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+#[test]
+fn a_pause_of_under_2_ms_makes_nothing_silently_late() {
+    // The path takes 59 ms forward.
+    let mut rig = open(Setup::one_clean_path(1).streams(1, 500).slowing(Hop::Far, 0, 50.5).build());
+    rig.run(2 * SECOND);
+    rig.send(MAIN, 1_200);
+    rig.run(588 * MS / 10);
+    pause(&mut rig, CRANE, 19 * MS / 10);
+    rig.run(3 * SECOND);
+    known_bug("N11", "silently late", || assert_eq!(silently_late(&rig), 0, "silently late"));
+}
+
+/// The near hop takes so many ms longer towards the crane and back, from each of these times in ms.
+fn queueing(mut setup: Setup, queues: &[(u64, f64, f64)]) -> Setup {
+    for &(at, forward, back) in queues {
+        setup = setup.slowing(Hop::Near, at * MS, forward);
+        let Action::Degrade { set, .. } = &mut setup.scenario.faults.last_mut().unwrap().action
+        else {
+            unreachable!()
+        };
+        set.back_delay_ms = set.back_delay_ms.map(|ms| ms + back);
+    }
+    setup
+}
+
+fn named_after(queues: &[(u64, f64, f64)]) -> usize {
+    let mut rig = steady(queueing(Setup::one_clean_path(1), queues), [0, 25]);
+    rig.run(8 * SECOND);
+    assert_eq!((late(&rig).count(), rig.alarms(CRANE)), (0, vec![]));
+    named(&rig).count()
+}
+
+#[test]
+fn a_standing_queue_that_drains_makes_no_message_be_named_as_late() {
+    assert_eq!(named_after(&[(3_000, 20.0, 0.0), (6_000, 0.0, 0.0)]), 0, "forward");
+    assert_eq!(named_after(&[(3_000, 0.0, 20.0), (6_000, 0.0, 0.0)]), 0, "back");
+    assert_eq!(named_after(&[(3_000, 20.0, 20.0), (6_000, 0.0, 0.0)]), 0, "both");
+    assert_eq!(
+        named_after(&[(3_000, 20.0, 0.0), (6_000, 0.0, 0.0), (6_050, 20.0, 0.0)]),
+        0,
+        "briefly"
+    );
+    let later = [(3_000, 20.0, 20.0), (6_000, 0.0, 20.0), (6_600, 0.0, 0.0)];
+    assert_eq!(named_after(&later), 0, "one after the other");
+}
+
+#[test]
+fn a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one() {
+    for drains in (6_900..7_150).step_by(25) {
+        let queues =
+            [(3_000, 21.5, 3.0), (6_000, 20.0, 3.0), (drains, 0.0, 3.0), (drains + 200, 0.0, 0.0)];
+        assert_eq!(named_after(&queues), 0, "at {drains} ms");
+    }
+}
+
+#[test]
+fn a_queue_that_moves_to_the_way_back_makes_no_message_be_named_as_late() {
+    let named = named_after(&[(3_000, 20.0, 0.0), (6_000, 0.0, 20.0)]);
+    known_bug("N17", "named as late", || assert_eq!(named, 0, "named as late"));
+}
+
+#[test]
+fn stalls_that_the_clocks_show_make_no_message_be_named_as_late() {
+    for seed in 0..4 {
+        let mut rig = steady(Setup::one_clean_path(seed), [0, 25]);
+        for _ in 0..60 {
+            let (end, stalled, awake) = (rig.rng.usize(..2), rig.rng.u64(..80), rig.rng.u64(1..40));
+            rig.change_end(end, Change::Pause);
+            rig.quiet = end == CONSOLE;
+            rig.run(stalled * MS);
+            rig.change_end(end, Change::Wake);
+            rig.quiet = false;
+            rig.run(awake * MS);
+        }
+        rig.run(3 * SECOND);
+        assert_eq!((named(&rig).count(), rig.alarms(CRANE)), (0, vec![]), "seed {seed}");
+    }
+}
+
+/// A path of 8 ms has queues of 20 ms forward and 10 ms back, but for a moment these. The claim is of 40 ms back.
+fn alarms_after_a_quick_moment(forward: f64, back: f64) -> Vec<Alarm> {
+    let mut setup = Setup::one_clean_path(1).streams(1, 200);
+    setup = queueing(setup, &[(0, 20.0, 10.0), (4_000, forward, back), (4_040, 20.0, 10.0)]);
+    let mut rig = unclaimed(setup);
+    rig.ends[CRANE].config.paths[FIBRE].min_delay_back = TimeDelta::from_millis(40);
+    let mut rig = open(rig);
+    rig.run(3 * SECOND);
+    rig.alarms(CRANE)
+}
+
+#[test]
+fn a_false_min_delay_that_one_quick_heartbeat_exposes_is_dropped() {
+    let alarms = alarms_after_a_quick_moment(0.0, 10.0);
+    assert_eq!(alarms, [Alarm::MinDelayContradicted { path: FIBRE }]);
+}
+
+#[test]
+fn a_false_min_delay_that_one_quick_report_exposes_is_dropped() {
+    let alarms = alarms_after_a_quick_moment(20.0, 0.0);
+    known_bug("N16", "no alarm", || assert!(!alarms.is_empty(), "no alarm"));
 }

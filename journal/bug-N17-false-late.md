@@ -1,0 +1,22 @@
+# N17. Messages that were on time were reported as `late`
+Status: fixed in part
+
+**How it showed.** It came with the fix of [N11](bug-N11-hidden-pause.md). Four copies of `endpoints_hold_many_peers…` shared two cores of a busy machine, and 3 of 32 runs failed; at another time, 5 of 20.
+
+**Causes, and fixes.**
+
+- A correction also named what was delivered after the floor had fallen, though that was proved to be on time. It now has an end. Test: `what_was_delivered_well_after_a_pause_is_not_named`.
+- A queue that drained while a small doubt was open was confirmed with that doubt, at once. It now gets its own second. Test: `a_small_fall_of_the_delay_does_not_cut_short_the_check_of_a_great_one`.
+
+Both tests failed before. `a_standing_queue_that_drains_makes_no_message_be_named_as_late` and `stalls_that_the_clocks_show_make_no_message_be_named_as_late` passed before too. No false `DriftExceeded` was seen.
+
+**What no fix can mend.** The forward delay falls by *d*, and the delay back is *d* above its least. Every timestamp is then what it would be after a hidden pause of *d*. A receiver that names the
+late messages of that pause names these too, and it loses those whose age it can no longer prove. A host whose threads all wait for a processor makes such delays. In the same test, 4 of 22 runs still had a report,
+after falls of 2.0 to 2.3 ms. Expected failure: `a_queue_that_moves_to_the_way_back_makes_no_message_be_named_as_late`.
+
+**Tried, and failed.** The two new rules against pauses of both ends, with no limit: 33 of 39 runs then had a false report. They now leave out what is smaller than the path's jitter.
+A tolerance above 2 ms was not taken, since it would leave more messages silently late.
+
+**The test was wrong, and was replaced.** The loopback tests demanded that `late` names only the message that was just dropped. By the above, real threads cannot promise that without an exact clock.
+So `endpoints_hold_many_peers…` now runs twice, with the same load. With `same_host` it demands just what it did. Without, as in the other loopback tests, a report must name only numbers that the
+application has already got. It then passed 18 of 18 runs, shared as above. That no stall causes a report is asserted in virtual time.
