@@ -21,3 +21,7 @@ samples, and a false claim does. A conflict in a session's first sample still dr
 packet contradicts, less than five times in a minute, gets none. A fifth short pause within a minute can still cost a true claim. For the swarm and the port days, see [N11](bug-N11-hidden-pause.md).
 
 **Tried, and failed.** Excusing a conflict only after a sample had jumped by 0.5 ms. With jitter, a pause of 1 ms then still cost two claims.
+
+## The attack
+
+The excuses for a conflict kept a false claim in use: see [N16](bug-N16-false-claims.md#the-attack). A pause of the sender also hid one of the receiver: see [N11](bug-N11-hidden-pause.md#the-attack).

@@ -19,3 +19,7 @@ suspension is taken to be from before it.
 
 **Open.** A `valid_until` that an application keeps through a suspension does not run out, because it is on `CLOCK_MONOTONIC`. No value on that clock can. Only another clock in every
 interface would mend it, and every application would then have to change. That was not tried. Expected failure: `a_time_that_an_application_keeps_through_a_suspension_has_passed`.
+
+With the time asleep left out of the clock, both unit tests failed. The test on a real process still passed, since the fix of N11 also loses that message. It now demands that there is no `drift_exceeded` too, and fails without the fix.
+
+**The changed tests** were read again. The log's format test is as strict, with its new neighbour. The gateway's fixture allows 1 ms in `valid_until`, since each conversion reads the clocks; every other field is still exact.

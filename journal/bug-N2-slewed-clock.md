@@ -14,3 +14,8 @@ datagram's age also allows for the slew while it waited (`hawser-io/src/arrivals
 
 **Cost.** A time daemon no longer corrects a crystal that is over 100 ppm off. Two ends with `same_host` must be upgraded together, or they drop that claim, with an alarm.
 With `clock_error`, a fast slew of the wall clock by over 0.4 ms now drops the claim, as a step does.
+
+## The attack
+
+With the clock on `CLOCK_MONOTONIC` again, and no allowance for a slew, the first two tests failed. The third guards a limit of the fix itself, and was not seen to fail. The outside check's `clocks-slewed` held.
+The arrivals' fixture was read again: its skew weakens no assertion. No real daemon was tried, nor a slew with `clock_error`.

@@ -12,3 +12,7 @@ Status: fixed
 **The first case.** `send_at.rs` sheds nothing. It asserts a rate on real threads, so it is not among the project's tests.
 
 **Cost.** Eight bytes for each waiting message.
+
+## The attack
+
+With the message's own time in place of the time of the call, both tests failed. Nothing else was tried.

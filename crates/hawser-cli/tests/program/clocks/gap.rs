@@ -15,8 +15,9 @@ use rustix::process::Signal;
 use crate::fixture::{Service, output};
 use crate::quickstart::{Quickstart, RECEIVER, SENDER};
 
-/// What the application learns of a message with a deadline of 2 s that waits through a gap of 2.5 s.
-fn fate_after_a_gap(kind: &[u8]) -> &'static str {
+/// What the application learns of a message with a deadline of 2 s that waits through a gap of 2.5 s. And whether
+/// the receiver had to learn of the gap from its samples.
+fn fate_after_a_gap(kind: &[u8]) -> (&'static str, bool) {
     let quickstart = Quickstart::new();
     let fixture = &quickstart.fixture;
     ["sender.toml", "receiver.toml"].iter().for_each(|it| fixture.edit(it, "\"60ms\"", "\"2s\""));
@@ -30,7 +31,7 @@ fn fate_after_a_gap(kind: &[u8]) -> &'static str {
     application.set_read_timeout(Some(TIMEOUT)).unwrap();
     let _relays = quickstart.start_relays();
     let mut receiver = fixture.command("endpoint receiver.toml");
-    let receiver = Service::start(receiver.env("LD_PRELOAD", fixture.path("gap.so")));
+    let mut receiver = Service::start(receiver.env("LD_PRELOAD", fixture.path("gap.so")));
     let sender = quickstart.start_end("sender");
     sender.wait_for(|event| matches!(event, Event::NewEpoch { .. }));
 
@@ -44,6 +45,14 @@ fn fate_after_a_gap(kind: &[u8]) -> &'static str {
     File::options().write(true).open(fixture.path("gap")).unwrap().write_all(kind).unwrap();
     receiver.signal(Signal::CONT);
 
+    let fate = fate(&application);
+    receiver.stop(Signal::TERM);
+    let is_drift =
+        |it: &Event| matches!(it, Event::Alarm { alarm, .. } if alarm.name() == "drift_exceeded");
+    (fate, receiver.last_events().iter().any(is_drift))
+}
+
+fn fate(application: &UdpSocket) -> &'static str {
     let (mut bytes, mut is_delivered) = ([0; 100], false);
     while let Ok(len) = application.recv(&mut bytes) {
         match Frame::parse(&bytes[..len]).unwrap().body {
@@ -58,11 +67,11 @@ fn fate_after_a_gap(kind: &[u8]) -> &'static str {
 
 #[test]
 fn a_message_that_waited_in_a_suspended_receiver_is_lost() {
-    assert_eq!(fate_after_a_gap(b"s"), "lost");
+    assert_eq!(fate_after_a_gap(b"s"), ("lost", false));
 }
 
 #[test]
 fn a_message_that_waited_through_a_hidden_pause_is_lost_or_named_as_late() {
-    let fate = fate_after_a_gap(b"h");
+    let (fate, _) = fate_after_a_gap(b"h");
     assert!(["lost", "named as late"].contains(&fate), "{fate}");
 }
