@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use hawser_proto::Policy;
-
 use super::outage::Outages;
 use crate::scenario::{
     Action, ActiveTimes, BurstShape, Direction, Fault, Hop, HopKeys, Path, Playback, Radio,
@@ -74,7 +72,7 @@ impl Availability {
             let shared_queue = path.radio.iter().filter(|r| r.fifo && r.sharers() + r.tcp > 1);
             let shared_queue = time::millis(shared_queue.map(Radio::buffer_ms).sum());
             let (overstated, faults): (Vec<_>, Vec<_>) =
-                harmful.partition(|fault| is_overstated_rate(scenario, path, fault));
+                harmful.partition(|fault| is_overstated_rate(path, fault));
             let times = |faults: Vec<&Fault>| {
                 let times = |fault| (scenario.active_times(fault), scenario.drain_time(fault));
                 faults.into_iter().map(times).collect()
@@ -151,12 +149,11 @@ impl PathAvailability {
 }
 
 /// Whether `fault` only makes a hop slower than the transport is told, from the start, and within what slow
-/// start is made for. The `copies` policy has none.
-fn is_overstated_rate(scenario: &Scenario, path: &Path, fault: &Fault) -> bool {
+/// start is made for.
+fn is_overstated_rate(path: &Path, fault: &Fault) -> bool {
     let Action::Degrade { hop, set, .. } = fault.action else { return false };
     let least = (path.hop_rate_mbit(hop) * LEAST_RATE_SHARE).max(LEAST_RATE_MBIT);
     fault.at_s == 0.0
-        && scenario.transport.policy != Some(Policy::Copies)
         && set
             == HopKeys { rate_mbit: set.rate_mbit.filter(|&it| it >= least), ..HopKeys::default() }
 }
