@@ -16,6 +16,9 @@ pub const KEEP_ALIVE_RANGE: RangeInclusive<TimeDelta> =
 /// With this keep-alive interval, an idle connection over three relay pools sends and receives 36
 /// datagrams a second in all.
 pub const DEFAULT_KEEP_ALIVE: TimeDelta = TimeDelta::from_millis(250);
+/// The default instead, if any path has no relay. Only a relay can wake an idle end when its peer restarts.
+/// Without one, that end must miss a keep-alive and then make five round trips within 500 ms.
+pub const DIRECT_KEEP_ALIVE: TimeDelta = TimeDelta::from_millis(100);
 
 /// The configuration of one end of one connection.
 #[derive(Clone, Debug, PartialEq)]

@@ -1,6 +1,6 @@
 //! The keys, tokens and configuration that an operator would give the hosts of a world.
 
-use hawser_proto::{ConnectionConfig, DEFAULT_KEEP_ALIVE, TokenClaims};
+use hawser_proto::{ConnectionConfig, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, TokenClaims};
 use hawser_proto::{PoolSecret, PrivateKey, RelayAddress, RelayConfig, Route, TimeDelta};
 
 use super::clock::UNIX_START;
@@ -45,6 +45,7 @@ impl<'a> Provisioner<'a> {
         let scenario = self.scenario;
         let mut rng = scenario.seed_for("keys", stream).rng();
         let keys = [(); 2].map(|()| PrivateKey::from_bytes(random_bytes(&mut rng)));
+        let has_direct_path = scenario.paths.iter().any(|path| path.listener().is_some());
         End::BOTH.map(|end| {
             let paths = scenario.paths.iter().enumerate().map(|(path, keys)| {
                 let route = match keys.listener() {
@@ -65,7 +66,7 @@ impl<'a> Provisioner<'a> {
                 role: transport::role(end),
                 generation: OWN_GENERATION,
                 clock_error: claim.map(|ms| TimeDelta::from_nanos(time::millis(ms))),
-                keep_alive: DEFAULT_KEEP_ALIVE,
+                keep_alive: if has_direct_path { DIRECT_KEEP_ALIVE } else { DEFAULT_KEEP_ALIVE },
                 paths: paths.collect(),
             }
         })

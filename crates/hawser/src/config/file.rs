@@ -91,7 +91,8 @@ pub struct PeerEntry {
     /// `NAME.state` beside the file `NAME.toml`.
     pub state_directory: Option<PathBuf>,
     /// The interval between packets on an idle connection; by default
-    /// [`DEFAULT_KEEP_ALIVE`](super::DEFAULT_KEEP_ALIVE).
+    /// [`DEFAULT_KEEP_ALIVE`](super::DEFAULT_KEEP_ALIVE), or with a direct path
+    /// [`DIRECT_KEEP_ALIVE`](super::DIRECT_KEEP_ALIVE).
     #[serde(default, with = "text::optional")]
     pub keep_alive: Option<TimeDelta>,
     /// A higher generation takes the connection over from a lower; by default zero.

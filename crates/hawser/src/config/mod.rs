@@ -45,9 +45,10 @@ pub use file::{
     RelayEntry, RelayFile, Secret, SendEntry, TwoWayEntry,
 };
 pub use hawser_proto::{
-    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, Delivery, KEEP_ALIVE_RANGE, MAX_PATHS,
-    MAX_STREAMS, MTU_RANGE, PathConfig, Policy, PoolSecret, Priority, PrivateKey, PublicKey, Rate,
-    Recode, Redundancy, RelayAddress, RelayConfig, Role, Route, Token, TokenClaims,
+    ConnectionConfig, ConnectionId, DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, Delivery,
+    KEEP_ALIVE_RANGE, MAX_PATHS, MAX_STREAMS, MTU_RANGE, PathConfig, Policy, PoolSecret, Priority,
+    PrivateKey, PublicKey, Rate, Recode, Redundancy, RelayAddress, RelayConfig, Role, Route, Token,
+    TokenClaims,
 };
 pub use host::{Host, Isolated, System};
 pub use prefix::{Prefix, PrefixMap};

@@ -172,7 +172,7 @@ fn an_endpoint_resolves_to_what_its_file_says() {
 
     assert_eq!(centre.config.key.public(), key(4).public());
     assert_eq!(cab.config.key.public(), key(1).public());
-    assert_eq!(cab.config.keep_alive, DEFAULT_KEEP_ALIVE);
+    assert_eq!(cab.config.keep_alive, DIRECT_KEEP_ALIVE);
     assert_eq!(cab.sockets[0].bind, address("0.0.0.0:7002"));
     assert_eq!((commands.direction, commands.deadline), (Direction::Receive, DEFAULT_DEADLINE));
     let gateway = GatewaySettings {
