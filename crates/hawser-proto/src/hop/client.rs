@@ -229,6 +229,22 @@ impl HopClient {
         bytes + trunk.send_initial(now, context, keep, outbox)
     }
 
+    /// Sends a hop report, or the last step of the opening if the trunk has never been open.
+    pub fn repeat_request(
+        &mut self,
+        now: Time,
+        context: &mut ClientContext,
+        report: HopReport,
+        trunks: &mut Trunks,
+    ) -> usize {
+        let (trunk, outbox) = trunks.with_outbox(self.trunk);
+        if trunk.current.is_none() {
+            return trunk.repeat_opening(now, context, report, outbox);
+        }
+        let is_attached = self.attached_in == trunk.openings;
+        self.send_report(now, context, report, !is_attached, trunks)
+    }
+
     /// Sends a hop report if the trunk is open: in a Status, or with the token's proof in an Attach.
     fn send_report(
         &mut self,
