@@ -53,7 +53,7 @@ impl Process {
         file.write_all(config.as_bytes())?;
         let mut command = guarded(program, clock_ahead_s);
         command.args([service, "/dev/stdin"]).stdin(file);
-        // The default is beside the file, where every lab on this machine would find it.
+        // Such a file has no directory beside it, and one that is inherited would be shared with other labs.
         let state = env::temp_dir().join(format!("hawser-lab-{:016x}", fastrand::u64(..)));
         command.env("STATE_DIRECTORY", &state);
         Ok(Self { name, command, child: None, earlier: Reading::default(), state: Some(state) })

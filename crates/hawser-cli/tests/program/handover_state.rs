@@ -13,7 +13,7 @@ use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program, Service};
 use crate::handover::{expect_named, guides_files, next_named, start_guides};
-use crate::namespace::{in_own_network, rerun_in_namespaces};
+use crate::namespace::{in_own_network, rerun_in_namespaces, run, shell};
 
 const FILE: &str = "state/controller-17";
 
@@ -64,6 +64,32 @@ fn a_crane_with_several_consoles_and_nowhere_to_save_does_not_start() {
         .path(PathBuilder::listen("fibre", "127.0.0.1:7320"));
     let error = Endpoint::new().unwrap().add_peer(peer).unwrap_err().to_string();
     assert!(error.contains("state_directory: missing"), "{error}");
+}
+
+/// Unrelated cranes would share `/dev/stdin.state`.
+#[test]
+fn a_crane_whose_file_is_a_pipe_or_a_descriptor_has_no_directory_beside_it() {
+    let Some(()) = rerun_in_namespaces() else { return };
+    run("mount -t tmpfs none /dev; cd /dev; ln -s /proc/self/fd; ln -s fd/0 stdin; : >null");
+    let fixture = guides_files();
+    let crane = fixture.read("crane.toml");
+    let keys = format!("file = \"{}/", fixture.path("").display());
+    fixture.write("bare.toml", &crane.replace("state_directory", "#").replace("file = \"", &keys));
+    for script in [
+        "$H /dev/stdin <bare.toml",
+        "cat bare.toml | $H /dev/stdin",
+        "$H /dev/fd/3 3<bare.toml",
+        "mkfifo fifo.toml; cat bare.toml >fifo.toml & $H fifo.toml",
+    ] {
+        let hawser = format!("timeout 30 {} endpoint", env!("CARGO_BIN_EXE_hawser"));
+        let output = shell(script).env("H", hawser).current_dir(fixture.path("")).output().unwrap();
+        let errors = String::from_utf8_lossy(&output.stderr);
+        assert!(errors.contains("state_directory: missing"), "{script}: {errors}");
+    }
+
+    let file = fs::File::open(fixture.path("crane.toml")).unwrap();
+    let _crane = Service::start(fixture.command("endpoint /dev/stdin").stdin(file));
+    assert!(fixture.path("state").is_dir());
 }
 
 #[test]
