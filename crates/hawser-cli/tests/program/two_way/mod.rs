@@ -260,6 +260,7 @@ fn dig_asks_dnsmasq() {
 
 #[test]
 fn init_writes_a_pair_that_carries_a_reply() {
+    hawser_testkit::outlast_boot();
     let quickstart = Quickstart::with("--two-way");
     let (server, _services) = (socket(quickstart.address(1)), quickstart.start());
     let client = socket(([127, 0, 0, 1], 0));
