@@ -17,3 +17,6 @@ asserts that both ends become idle, that each of the six hops is kept alive, and
 **Second reader: it was weaker,** since nothing bounded the datagrams of real processes. The test has its old name and its limit of 40 again. It counts spans of five keep-alives in which both ends
 were idle at every look, with looks so close that no wake-up fits between them. Of five such spans it leaves out the highest, so it still judges five seconds. Here it counted 25.7 a second.
 On a machine that stalls too often for five spans in twenty, it says `SKIPPED` for the count and does the rest. So a runtime that woke the connection often with no cause would give that line, and no failure.
+
+**A third engineer** found the test weaker still: false wake-ups could not fail it. Three wake-ups now do, if the kernel shows that no thread of the test or its services has waited for a processor. On a busy machine it cannot show that, and only the rate is judged, or skipped.
+By reading, it could also fail by chance, if old statuses hid a wake-up in two spans. So a span with both a burst of datagrams and a stall is left out too. Six runs passed. With its relays stopped again and again, which is no wait for a processor, it failed at a real-time priority, and was skipped on the busy machine without that.

@@ -15,6 +15,7 @@ use crate::applications::Applications;
 use crate::fixture::Service;
 use crate::proxy::Proxy;
 use crate::quickstart::{PATHS, Quickstart, RECEIVER, SENDER};
+use crate::stalls::Stalls;
 use crate::test_network::{COMMANDS, CRANE, TestNetwork};
 
 /// One connection, on which the console sends commands and the crane sends video and status.
@@ -77,6 +78,7 @@ fn all_of_a_cranes_streams_change_hands_together() {
 }
 
 /// A stall of the machine rightly wakes the connection, so only the spans in which it stayed idle are counted.
+/// With no stall, it must stay idle.
 #[test]
 fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
     let quickstart = Quickstart::new();
@@ -105,9 +107,23 @@ fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
     // For each end, what it sends and what it is sent, on all three paths.
     let totals =
         || [0, 1].map(|end| counts[3 * end..][..3].iter().map(|it| it.load(Relaxed)).sum::<u32>());
-    let spans =
-        (0..20).filter_map(|_| rates_if_idle(totals, || is_idle(SENDER) & is_idle(RECEIVER)));
-    let mut spans = Vec::from_iter(spans.take(5));
+    let (mut spans, mut false_wake_ups) = (Vec::new(), 0);
+    let mut next_stalls = Stalls::from_now();
+    for _ in 0..20 {
+        // A stall just before a span can show only in it.
+        let stalls = std::mem::replace(&mut next_stalls, Stalls::from_now());
+        eventually("both ends are idle", || is_idle(SENDER) & is_idle(RECEIVER));
+        match rates_if_idle(totals, || is_idle(SENDER) & is_idle(RECEIVER), &stalls) {
+            Ok(rates) => spans.push(rates),
+            Err(Break::Stall) => {}
+            Err(Break::FalseWakeUp) => false_wake_ups += 1,
+        }
+        if spans.len() == 5 {
+            break;
+        }
+    }
+    // Not every stall can be seen.
+    assert!(false_wake_ups < 3, "it woke {false_wake_ups} times with no stall");
     println!("datagrams a second: {spans:.1?}");
     if spans.len() < 5 {
         hawser_testkit::skip(
@@ -124,17 +140,36 @@ fn an_idle_connection_costs_at_most_40_datagrams_a_second_and_wakes_up() {
     applications.assert_messages_come_through();
 }
 
+/// Why a span was not counted.
+enum Break {
+    Stall,
+    FalseWakeUp,
+}
+
 /// The rates of `totals` over five keep-alives, if the connection was idle all that time. A status is fresh
-/// after 250 ms, and an end that wakes stays awake for 300 ms. So looks that come between those miss nothing.
-fn rates_if_idle(totals: impl Fn() -> [u32; 2], is_idle: impl Fn() -> bool) -> Option<[f64; 2]> {
+/// after 250 ms, and an end that wakes stays awake for 300 ms. So looks that come between those miss little.
+fn rates_if_idle(
+    totals: impl Fn() -> [u32; 2],
+    is_idle: impl Fn() -> bool,
+    stalls: &Stalls,
+) -> Result<[f64; 2], Break> {
+    /// Between two looks, an idle end has about 7 datagrams and one that is awake about 75.
+    const BURST: u32 = 30;
     let mut looks = Vec::<(Instant, [u32; 2])>::new();
+    let mut last = (Instant::now(), totals());
     for _ in 0..6 {
         sleep(Duration::from_millis(251));
-        let look = (Instant::now(), totals());
-        let stayed_idle = is_idle()
-            && looks.last().is_none_or(|(at, _)| at.elapsed() < Duration::from_millis(300));
-        stayed_idle.then(|| looks.push(look))?;
+        let (look, is_idle) = ((Instant::now(), totals()), is_idle());
+        let is_late = last.0.elapsed() >= Duration::from_millis(300);
+        let has_burst = (0..2).any(|end| look.1[end] - last.1[end] > BURST);
+        if is_late || ((has_burst || !is_idle) && stalls.may_have_come()) {
+            return Err(Break::Stall);
+        } else if !is_idle {
+            return Err(Break::FalseWakeUp);
+        }
+        last = look;
+        looks.push(look);
     }
     let ((start, before), (end, after)) = (looks[0], looks[5]);
-    Some([0, 1].map(|it| f64::from(after[it] - before[it]) / (end - start).as_secs_f64()))
+    Ok([0, 1].map(|it| f64::from(after[it] - before[it]) / (end - start).as_secs_f64()))
 }

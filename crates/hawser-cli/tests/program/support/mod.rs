@@ -9,4 +9,5 @@ pub mod load;
 pub mod namespace;
 pub mod proxy;
 pub mod quickstart;
+pub mod stalls;
 pub mod test_network;
