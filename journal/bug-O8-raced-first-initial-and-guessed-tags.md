@@ -57,3 +57,6 @@ Two more ways showed in the runs, by rules that are older than the fix. A burst 
 **By reading only.** Honest traffic gives a wrong trunk tag only for a round trip at each renewal, far from 2²⁰. The renewal begins long before 2²⁶, also at an idle end. A forced renewal gives a racer one more chance at lost true answers, for a million guesses.
 
 **The changed test.** `a_relay_statuss_unknown_bytes_are_ignored` is as strict as before: it sets every bit that has no meaning, and adds a further byte.
+
+**A third engineer** gave the two older ways their expected failures. In `a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer`, a cut of 100 ms at a renewal gives the racer the path.
+In `statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port`, the path is still cut after 3 s. No fix was tried for either. Reading the attack's changes found no fault, and `Racer`'s new filter weakens no assertion.

@@ -52,3 +52,6 @@ The other replacement, `a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is
 The first version of that test was never committed, so I could not compare with it.
 
 *By reading,* a hostile peer's flags change only its own connection, and this end's own load still counts. I did not try real threads under load.
+
+**A third engineer** put the last row into the project. With its own seed it now misses 0.096%, after other changes, and so just passes: `reported/narrow-path-at-a-thread-that-batches-more.toml`. **That is no fix.** Of seeds 1 to 8, seed 3 misses 0.11% and seed 4 0.16%,
+where the build before the fix misses at most 0.03% with any. Seed 4 is the expected failure `open/X1-cut-before-a-narrow-path-is-used.toml`. By reading, the new load and its timer have no fault. The fuzzer's flag 7 means what 5 did, but it never picks a *high* load.

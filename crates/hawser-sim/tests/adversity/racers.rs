@@ -278,3 +278,42 @@ fn a_storm_does_not_give_the_path_to_whoever_has_lost_the_race() {
         assert_eq!(racer.stolen, 0, "datagrams went through the racer");
     });
 }
+
+/// The racer's answer is then the only one, as if a NAT had changed the crane's address.
+#[test]
+fn a_burst_that_takes_the_true_answers_does_not_give_the_path_to_a_racer() {
+    let mut rig = Setup::one_clean_path(14).open();
+    let mut racer = Racer::against(CRANE, &mut rig);
+    renew_token(&mut rig, CRANE);
+    rig.set_cut(CRANE, FIBRE, [false, true]);
+    racer.run(&mut rig, 100 * MS, |_, _| Some(0));
+    rig.set_cut(CRANE, FIBRE, [false; 2]);
+    racer.run(&mut rig, 2 * SECOND, |_, _| Some(0));
+    hawser_testkit::known_bug("O8", "went through the racer", || {
+        assert_eq!(racer.stolen, 0, "datagrams went through the racer");
+    });
+}
+
+/// The relay is heard after the new cookie has come, so the old address seems to work.
+#[test]
+fn statuses_that_an_outsider_passes_on_do_not_keep_an_end_from_its_new_port() {
+    let missed = [false, true].map(|passes_on| {
+        let mut rig = Setup::one_clean_path(15).open();
+        let (old, relay) = (rig.address(CRANE, FIBRE), rig.relays[0].address);
+        rig.overhear(0);
+        rig.change_address(CRANE, FIBRE);
+        let (new, since) = (rig.address(CRANE, FIBRE), rig.now() + SECOND);
+        while rig.now() < since + 2 * SECOND {
+            for status in rig.overhear(STEP) {
+                if passes_on && status.to == old && status.kind() == kind::STATUS {
+                    _ = rig.inject(&Datagram { from: relay, to: new, ..status });
+                }
+            }
+        }
+        rig.missed(since..rig.now() - 100 * MS).0
+    });
+    assert_eq!(missed[0], 0);
+    hawser_testkit::known_bug("O8", "messages missed", || {
+        assert_eq!(missed[1], 0, "messages missed");
+    });
+}
