@@ -30,3 +30,5 @@ a worker could answer two calls with no turn between them. It now takes only the
 and that time does not move while a backlog is read. The new `no_packet_that_has_waited_out_its_deadline_in_the_device_is_delivered` holds this for 4,000 packets. It passed at once.
 
 By reading only: if an operator shortens the queue to under 500 packets after the start, its drops are not counted. Not tried: a full queue between two workers.
+
+**A third engineer** read the further turns and the change to the workers' loop, and found no fault. A call that comes meanwhile wakes the worker again. The test with `pause` is as strict as before.

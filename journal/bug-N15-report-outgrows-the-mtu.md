@@ -23,3 +23,5 @@ A second engineer found two faults, both only with a report in parts. Both were 
 - **An honest relay could be quarantined.** The check of equations that name the future read a second part as if it began with the first path: `a_part_of_a_report_answers_only_for_its_own_paths`. The attack on that check found it too, and mended it.
 
 Not tried: a report in parts on real processes. The two fixtures that gained `first_path: 0` are as strict as before, and the test with two real ends is stricter than the first case.
+
+**A third engineer** read how an overtaken report is used, and found no fault: each path takes only an entry that is newer than its last. The changes to `Ends` weaken no assertion.

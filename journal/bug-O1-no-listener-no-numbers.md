@@ -30,3 +30,5 @@ Test: `an_error_that_came_late_is_not_counted_against_later_messages`. An applic
 Test: `each_request_to_a_server_that_is_not_running_is_a_numbered_loss`. For another host the proof above holds, and to connect would also fix the source address for the flow's life.
 
 **Second reader.** The video test is as strict: it has the same traffic, fault and 120 checksums, and still allows no loss. Only ffmpeg's exit status is no longer looked at.
+
+**A third engineer** read the changes for stale errors and for two-way servers on loopback, and found no fault beyond the known issue.

@@ -22,3 +22,5 @@ Test: `a_very_slow_path_is_checked_with_no_costs`.
 A new rate now discards the initiation. Test: `a_rate_that_changes_during_a_handshake_holds_at_both_ends`, which also has the responder's rule.
 
 The ports and `hawser check` were only read. In a running session, a lower rate limits only what this end sends; the peer learns it in the next handshake.
+
+**A third engineer** read the discarding of an initiation, and found no fault. A reload that leaves the rate as it is discards nothing.

@@ -36,3 +36,5 @@ A stream that keeps a shared gateway, and so does not wait for other peers, now 
 **Read, and left.** In the library, one thread may add a peer while another still waits in `close` for one of the same name. Their events then overlap, but each
 comes with its own stream's handle, and the program has given the two calls no order. A hand-over ends the session, and so every closing stream, before the new console is heard; that was not run.
 Two addresses of one *other* host cannot be known to be one.
+
+**A third engineer** read the rule for the addresses of this host, and found no fault. Where any address can be bound, it only makes a successor wait that need not.

@@ -26,3 +26,5 @@ same peer, and nothing ordered the two. A stop or a reload now first waits for t
 That socket is now kept, as a gateway's is. Test: `the_clients_port_stays_open_while_a_reload_replaces_the_connection`, in which the kernel refused 28 sends before.
 
 The tunnel's turns and the server's side of `read_to_end` were only read, and still have no test that fails without them.
+
+**A third engineer** read how a two-way socket is kept across a reload, and found no fault.

@@ -20,3 +20,5 @@ An input at `0.0.0.0` or `[::]` matches any address. An output to loopback match
 **The same bases mixed two outputs.** Outputs were compared with outputs only within one host's file. With an application on another machine, host `a` delivered crane 1's video and host `b` crane 101's status to one port.
 That is refused now, unless both are framed with different ids. A standby's copy of a stream is no clash. Test: `two_hosts_deliver_no_two_streams_to_one_port_of_an_application`, which failed before.
 The rest was only read.
+
+**A third engineer** read the check of shared outputs, and found no fault.

@@ -39,3 +39,5 @@ A second engineer attacked the fix.
   The clock alone decides this, before the outcome is known. Their assertions are the same. The test of the attacker on the path now sends its datagram once, just before the forgery is read.
 
 I did not try a lasting flood against whole endpoints, fragments on a lossy link, or a cure for what is left.
+
+**A third engineer** read the limit on ICMP messages, and found no fault. The two IPv6 tests are as strict as before: they start afresh only after a measured stall, and before they judge the route.

@@ -50,3 +50,5 @@ A second engineer attacked the fix.
   All six runs missed the same share as the build before the fix. In one the budgets dropped 1,040 packets, at no cost.
 
 I did not try a flood of tiny records, real processes, or a cure for what is left.
+
+**A third engineer** read how a part of a report answers the question, and found no fault.
