@@ -1,10 +1,11 @@
 //! A request that nothing takes, at either end, is not dropped in silence.
 
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use hawser_daemon::log::Event;
-use hawser_testkit::reserve_address;
+use hawser_testkit::{eventually, reserve_address};
 
 use super::{ask, socket};
 use crate::background::Background;
@@ -26,6 +27,12 @@ fn each_request_to_a_server_that_is_not_running_is_a_numbered_loss() {
     let client = socket(([127, 0, 0, 1], 0));
     client.connect(front).unwrap();
     let flow = ask(&client, &socket(back), b"before");
+    // A process that another test is just starting holds a copy of the server's socket.
+    let probe = socket(([127, 0, 0, 1], 0));
+    probe.connect(back).unwrap();
+    eventually("the server's port is closed", || {
+        probe.send(b"probe").is_err_and(|it| it.kind() == ErrorKind::ConnectionRefused)
+    });
     for _ in 0..3 {
         client.send(b"meanwhile").unwrap();
         crane.wait_for(|it| matches!(it, Event::Lost(_)));
