@@ -450,6 +450,31 @@ fn a_sender_must_number_its_messages_and_epochs_in_turn() {
 }
 
 #[test]
+fn only_another_consoles_copy_of_a_delivered_message_may_be_reported_and_only_once_as_lost() {
+    // Host 0 has delivered two messages. Then `host` numbers them, in a new epoch.
+    let renumber = |record: &mut Record, host| {
+        record.hand_over_to(sender(host, 0)).base = 0;
+        (0..2).for_each(|index| record.checker.numbered(0, index, record.epoch, index));
+    };
+    let woken = |host, has_consoles| {
+        let mut record = Record::new();
+        if has_consoles {
+            record.checker.expect_handovers();
+        }
+        renumber(record.send(2).deliver(0..2), host);
+        record
+    };
+    let is_mixed = |it: &mut Record| it.finish().offences.contains_key(&Offence::MixedEpochs);
+    assert!(!is_mixed(woken(1, true).lose(0..2)));
+    assert!(is_mixed(woken(1, true).deliver(0..1)));
+    assert!(is_mixed(woken(0, true).lose(0..2)));
+    assert!(is_mixed(woken(1, false).lose(0..2)));
+    let mut twice = woken(1, true);
+    renumber(twice.lose(0..2), 1);
+    assert!(is_mixed(twice.lose(0..2)));
+}
+
+#[test]
 fn only_a_higher_generation_may_take_the_stream_from_a_live_peer() {
     with_rival(2).hand_over_to(sender(1, 2)).deliver_one().commits(&[]);
     with_rival(1).hand_over_to(sender(1, 1)).deliver_one().commits(&[Offence::NeedlessHandover]);

@@ -76,6 +76,8 @@ pub struct Checker {
     epochs: Vec<Option<Numbering>>,
     past_epochs: VecDeque<u64>,
     sent_epochs: SentEpochs,
+    /// For each sending host, the index after the last that a receiver has reported in one of its epochs.
+    reported: Vec<u64>,
     unreturned: usize,
 }
 
@@ -92,6 +94,7 @@ impl Checker {
             epochs: Vec::new(),
             past_epochs: VecDeque::new(),
             sent_epochs: SentEpochs::default(),
+            reported: Vec::new(),
             unreturned: 0,
         }
     }
@@ -210,6 +213,7 @@ impl Checker {
         let is_right = match *seen {
             Seen::NewEpoch { epoch } => {
                 self.displace(|id| id != epoch);
+                self.sent_epochs.entry(epoch).host = sender.host;
                 self.sent_epochs.entry(epoch).next == 0 && live.is_none()
             }
             Seen::EpochEnded { epoch, next } => {

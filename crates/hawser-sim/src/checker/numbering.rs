@@ -99,7 +99,7 @@ impl Checker {
                     *lost = lost.saturating_add(seqs.end - seqs.start);
                     match live.base {
                         _ if live.displaced => {}
-                        Some(base) => self.lost(at, base, seqs),
+                        Some(base) => self.lost(at, live.id, base, seqs),
                         None => self.hold(at, &mut live, Held::Lost(seqs)),
                     }
                 }
@@ -168,7 +168,7 @@ impl Checker {
                 Held::Delivered { seq, payload, valid_until } => {
                     self.delivered(at, live, base, seq, &payload, valid_until);
                 }
-                Held::Lost(seqs) => self.lost(at, base, seqs),
+                Held::Lost(seqs) => self.lost(at, live.id, base, seqs),
                 Held::Late(seq) => self.ledger.reported_late(base.wrapping_add(seq)),
             }
         }
@@ -193,6 +193,7 @@ impl Checker {
         until: Nanos,
     ) {
         let index = base.saturating_add(seq);
+        self.note_reported(live.id, index.saturating_add(1));
         if !live.displaced && !self.are_unsettled(at, index..index.saturating_add(1)) {
             return;
         }
@@ -212,8 +213,25 @@ impl Checker {
         }
     }
 
-    fn lost(&mut self, at: Nanos, base: u64, seqs: Range<u64>) {
-        let indices = base.saturating_add(seqs.start)..base.saturating_add(seqs.end);
+    /// Notes that the messages before `end` have been reported in this epoch. Returns that index for the earlier
+    /// reports of its sender's messages, and for those of all other senders.
+    fn note_reported(&mut self, epoch: u64, end: u64) -> (u64, u64) {
+        let host = self.sent_epochs.get(epoch).map_or(0, |sent| sent.host);
+        let own = *slot(&mut self.reported, host);
+        self.reported[host] = own.max(end);
+        let others = self.reported.iter().enumerate().filter(|it| it.0 != host);
+        (own, others.map(|(_, &end)| end).max().unwrap_or(0))
+    }
+
+    /// Each console sends its own copy of every message. One that was paused may number a copy after another console's
+    /// has been reported, and that number must be lost. No console's copy is reported twice, and no second one is delivered.
+    fn lost(&mut self, at: Nanos, epoch: u64, base: u64, seqs: Range<u64>) {
+        let mut indices = base.saturating_add(seqs.start)..base.saturating_add(seqs.end);
+        let (own, others) = self.note_reported(epoch, indices.end);
+        let open = self.ledger.unsettled().start;
+        if self.rivals.has_consoles && own <= indices.start && indices.end.min(open) <= others {
+            indices = indices.start.max(open)..indices.end.max(open);
+        }
         self.are_unsettled(at, indices.clone());
         intersection(indices, self.ledger.unsettled()).for_each(|i| self.ledger.lost(at, i));
     }
