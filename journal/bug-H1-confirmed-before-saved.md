@@ -36,3 +36,16 @@ Only a disk at each console could tell the two apart: see [H2](bug-H2-old-or-emp
 
 **The tests.** Every test of `consoles/disks.rs` has now been seen to fail, with one rule removed at a time. The cranes of the tests on real processes now have their files in memory, since a busy disk made their takes fail by chance.
 A real loss of power was not tried.
+
+## The consoles save their terms
+
+A third engineer built that: see [H2](bug-H2-old-or-empty-disk.md#the-consoles-save-their-terms). A console that restarts now still knows an earlier term than the reserved one, so the reservation is void and the old controller keeps the crane.
+`a_take_that_has_failed_does_not_release_a_crane_if_a_console_restarts_too` was the expected failure. With saved terms it is a plain test, for a restart of either console.
+
+**The cost.** Suppose the crane loses power before its second write, and the new controller dies before its own write. The crane then goes back to the old controller, where it used to count as released. No command was confirmed in that case.
+
+**Still open** for a console with no state directory, or with a lost disk. Nothing is left then that tells the two histories apart. The old test stays for that, under a longer name.
+
+**The second reading of the attack,** from the diffs. No fault was found in the Unsaved frame, the void reservation or the wait after a reload. That covered a stale `saved_controller`, reordered control packets, and a Busy during the wait for the disk.
+`a_command_is_confirmed_only_when_...` is stricter, and the wire test only counts the new frame. The move of the tests' cranes into memory changes no assertion or limit. It does mean that no hand-over on real processes meets a real `fdatasync` in CI; slow disks are played in virtual time.
+The Unsaved frame had no test vector, and now has one.

@@ -23,7 +23,7 @@ The fuzz target `consoles` now boots its crane too. That showed a fault of the t
 **The cost.** After a boot with a console out of reach, the crane needs one `take`. So does a new crane whose standby has not started yet. After any boot it needs one more round trip.
 The handshake has a new reply, Wait. An older console cannot answer its challenge, so consoles must be upgraded before their cranes.
 
-**What no fix can mend.** If the disk is replaced and every console that knew of a command has restarted, nothing shows that command.
+**What no fix can mend.** If the disk is replaced and every console that knew of a command has restarted with no disk, nothing shows that command.
 
 ## The attack
 
@@ -37,7 +37,7 @@ A second engineer found three faults by reading, and mended them. Each has a tes
 **The copy in `/dev/shm`,** by reading. Another user cannot forge, lease or remove it. One who takes its name first, or fills the memory, only makes the crane ask its consoles. A disk that is restored with no boot disagrees with it, which has a test.
 A snapshot of the whole machine restores both, so `docs/security.md` now says to boot.
 
-**Still open,** each with an expected failure.
+**Left open by the attack,** and taken up [below](#the-consoles-save-their-terms).
 
 - An old disk, when every console that knew better has restarted. The crane then has and hears just what it would if the command had never been given, so it cannot tell. Consoles could save their terms, which helps unless their disks are restored too.
   That was not built: a centre would write thousands of files in each `take --all`, and the present writer has a thread for each file.
@@ -47,3 +47,29 @@ A snapshot of the whole machine restores both, so `docs/security.md` now says to
 and `an_old_term_never_beats_...` had lost its second start with no disk. The rest are as strict or stricter. With a disk that is behind, the judge accepts any change to no controller, so `consoles/disks.rs` has to test those cases.
 
 **Fresh seeds.** Of 1,000 for each swarm, seed 5487 with disk faults fails as `MixedEpochs`. By its events that is the checker's fault: all consoles share one list of messages, and a paused one later numbered as lost two that another had delivered. The checker was left as it is.
+
+## The consoles save their terms
+
+By a third engineer, who also read the attack's fixes.
+
+**An old disk, and consoles that restart.** A console of a list saves its last term, and whether it had control. All its cranes share one file and one thread, and each write takes all changes so far. So no worker waits, and a start writes only if a term has changed.
+A command is confirmed when that write is synced, and otherwise fails with `NotSavedAtConsole`. A console may now have a `state_directory`.
+The tests are `an_old_disk_undoes_no_command_if_the_consoles_restart_too`, a third swarm whose judge accepts no console's restart as an excuse, `consoles_that_are_killed_after_a_command_...` and `a_command_is_not_confirmed_until_...` on real processes, and one with 4,000 changes in `terms.rs`.
+
+**A crane that another has stood in for.** A later term than its own shows that it is behind. It challenges that console, so that a replay cannot stop it. Then it ends its session, saves that term with no controller, and holds an inquiry.
+`a_crane_that_another_process_has_stood_in_for_...` was the expected failure, and is a plain test now. `a_crane_that_hears_of_a_later_term_...` adds a restart in the middle, and `a_replay_with_a_later_term_...` has the replay. The model does not play this rule.
+
+**The cost.** A command returns after one more synced file, at the console. It reports an error, although it has had its effect, if the console cannot write in its state directory.
+
+**Still open,** each with an expected failure.
+
+- The crane's disk is old, and every console that knew better has restarted with an old disk or none. Nothing shows the command then.
+- A crane that is behind hears only a console that is behind too. It has and hears just what a crane does that was only cut off, and that one must keep its controller. It stops as soon as it hears a console that knows better.
+  By reading, a later term also shows nothing if its console is *unordered*, or if both processes have given out the same term.
+
+**Seed 5487** was the checker's fault. A trace shows it. Console 1 delivered messages 1351 and 1352 at 7.43 s, and the crane then went to console 0, which was paused with its own copies in its socket. That woke at 8.86 s and gave them the numbers 0 and 1 of its new epoch. The crane rightly reported those as lost. No number or epoch was mixed.
+Each console's application sends its own copy of every message, and the checker has one list for all. It now follows each console's reports too. A loss may cover messages that only *another* console's epoch has reported.
+A second delivery, a second report of one console's copy, and any such loss with no list of consoles are still `MixedEpochs`: see `only_another_consoles_copy_...` in `checker.rs`. The seed is a test. This change still needs its second reader.
+
+**The second reading of the attack,** from the diffs. No fault was found in the check of a Response, the memory across a reload or the lock. The restored `LaterRefused`, model budget and `an_old_term_never_beats_...` are as strict as before, or stricter.
+One weakness stays: each saved *generation* has its own file and thread, so a centre writes thousands once if all its cranes raise theirs together. No worker waits for those.

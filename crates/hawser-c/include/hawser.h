@@ -217,7 +217,7 @@ typedef struct hawser_peer_config {
   int32_t standby;
   // At the responder: a standby takes over once the controller has been silent for this many microseconds.
   uint32_t takeover_after_us;
-  // At the responder: where it saves who is in control. With several consoles it needs one.
+  // Where a responder saves who is in control, and a console its term. A responder with several consoles needs one.
   const char *state_directory;
 } hawser_peer_config;
 

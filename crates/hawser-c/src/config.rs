@@ -53,7 +53,7 @@ pub struct hawser_peer_config {
     pub standby: i32,
     /// At the responder: a standby takes over once the controller has been silent for this many microseconds.
     pub takeover_after_us: u32,
-    /// At the responder: where it saves who is in control. With several consoles it needs one.
+    /// Where a responder saves who is in control, and a console its term. A responder with several consoles needs one.
     pub state_directory: *const c_char,
 }
 

@@ -425,6 +425,9 @@ fn the_responders_frames() {
     let report = Some(Report { clock_offset: None, wants_echo: true, first_path: 0, paths });
     let frames = [StreamFrame::Refuse { number: StreamNumber(259), is_too_short: true }];
     assert_frames("doubting-frames", &Control { report, ..control }, &frames);
+
+    let handover = HandoverFrames { unsaved: true, ..Default::default() };
+    assert_frames("unsaved-frames", &Control { handover, ..control }, &[]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use hawser::{Endpoint, Event as Told, PathBuilder, PeerBuilder, PrivateKey, Stre
 use hawser_daemon::diagnosis::Fault;
 use hawser_daemon::log::Event;
 use hawser_daemon::monitor::Target;
-use hawser_testkit::{TIMEOUT, eventually, known_bug};
+use hawser_testkit::{TIMEOUT, eventually};
 use rustix::process::Signal;
 
 use crate::fixture::{Fixture, Program, Service};
@@ -393,6 +393,40 @@ fn a_crane_that_another_process_has_stood_in_for_does_not_obey_its_old_controlle
     drop(twin);
     fixture.write("crane.toml", &usual);
     crane.reload().unwrap();
-    let named = next_named(&north);
-    known_bug("H2", "undone", || assert_ne!(named.as_deref(), Some("north"), "undone"));
+    expect_named(&crane, Some("south"));
+    // North is told of this release next, so it has not had the crane meanwhile.
+    fixture.run(&command("release", &south));
+    assert_eq!(next_named(&north), None);
+}
+
+#[test]
+fn consoles_that_are_killed_after_a_command_still_correct_an_old_disk() {
+    let Some(()) = in_own_network() else { return };
+    for (verb, giver, controller) in [("take", 2, Some("south")), ("release", 1, None)] {
+        let (fixture, services) = start_guides(&["takeover_after"]);
+        wait_until_saved(&fixture, FILE, &fixture.read("north.public"));
+        let old = fixture.read(FILE);
+        fixture.run(&command(verb, &services[giver]));
+        services.iter().for_each(|it| it.signal(Signal::KILL));
+        drop(services);
+        fixture.write(FILE, &old);
+        fixture.boot();
+        let [crane, _north, _south] =
+            ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        assert_eq!(next_named(&crane).as_deref(), controller);
+    }
+}
+
+#[test]
+fn a_command_is_not_confirmed_until_its_console_has_saved_the_term() {
+    let Some(()) = in_own_network() else { return };
+    let (fixture, [crane, _north, south]) = start_guides(&["takeover_after"]);
+    wait_until_saved(&fixture, "south.state/terms", "standby");
+    let obstacle = fixture.path("south.state/terms.new");
+    eventually("no write can succeed", || fs::create_dir(&obstacle).is_ok());
+    fixture.refuses(&command("take", &south), &["this console cannot save"]);
+    expect_named(&crane, Some("south"));
+    fs::remove_dir(obstacle).unwrap();
+    fixture.run(&command("take", &south));
+    assert!(fixture.read("south.state/terms").contains("control"));
 }

@@ -48,7 +48,8 @@ impl Inquiry {
         unordered: ConsoleSet,
         clock: Term,
     ) -> Option<ControlState> {
-        // A console that has had the reserved term knows it, unless it has restarted and knows none.
+        // A console that has had the reserved term knows it, unless it has restarted with no disk and knows none.
+        // One that died before it could save the term has had no command confirmed.
         let may_have_had = |term: Term| {
             self.requests().any(|(_, it)| it.term == Term::NONE || !term.is_after(it.term))
         };

@@ -68,6 +68,12 @@ pub enum HandoverError {
         "the crane cannot save the change in its state directory; repair its disk, and give the command again"
     )]
     NotSaved,
+    /// The command has had its effect, but the console's own disk has failed or is too slow. It could be undone
+    /// if the console restarts and the crane's disk is replaced.
+    #[error(
+        "the crane has confirmed it, but this console cannot save that in its state directory; repair its disk, or give it a `state_directory` that it may write in"
+    )]
+    NotSavedAtConsole,
     /// The console was held up, so whoever gave the command may have been told that it failed.
     #[error(
         "the command was too old when the console read it, and has had no effect; give it again"

@@ -4,7 +4,7 @@ use hawser_proto::{Connection, ControlRecord, Time};
 
 use crate::time::Nanos;
 
-/// Where a crane saves who is in control.
+/// Where a crane saves who is in control, or a console its term.
 #[derive(Clone, Debug, Default)]
 pub struct Disk {
     /// What would outlast a loss of power.
@@ -13,6 +13,8 @@ pub struct Disk {
     pub delay: Nanos,
     /// Every write fails, and is repeated.
     pub fails: bool,
+    /// It is a console's, which saves its term there at once. Other consoles have no state directory.
+    pub saves_terms: bool,
     /// The copy in memory, from this boot.
     copy: Option<ControlRecord>,
     /// The write that is under way, and when it began. It is there until it has succeeded.
@@ -50,6 +52,9 @@ impl Disk {
 
     /// Saves each change, and tells the connection when that is done.
     pub(super) fn poll(&mut self, (true_time, now): (Nanos, Time), connection: &mut Connection) {
+        if self.saves_terms && !self.fails {
+            self.synced = connection.console_record();
+        }
         while connection.config().handover.is_some() {
             let is_done =
                 |(_, began): &mut (_, Nanos)| !self.fails && true_time >= *began + self.delay;

@@ -95,7 +95,7 @@ impl PeerBuilder {
 
     /// At the responder: where it saves who is in control, so that no other console gets control after its
     /// restart. By default it is systemd's `StateDirectory`, if the service has one. With several consoles and
-    /// neither, adding the peer fails.
+    /// neither, adding the peer fails. Each console should have one too, where it saves its last term.
     pub fn state_directory(mut self, directory: impl AsRef<Path>) -> Self {
         self.entry.state_directory = Some(directory.as_ref().to_owned());
         self

@@ -48,9 +48,6 @@ impl Consoles {
             Role::Responder,
             "the crane decides this; set it there",
         )?;
-        if entry.state_directory.is_some() && entry.role != Role::Responder {
-            return Err(table.error("state_directory", "only the crane has a state; set it there"));
-        }
 
         let own_entry = listed.iter().find(|it| it.key == own);
         let peers = match (entry.public_key, entry.role, own_entry) {

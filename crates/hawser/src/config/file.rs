@@ -87,7 +87,7 @@ pub struct PeerEntry {
     /// At the responder: a standby takes over once the controller has been silent for this long.
     #[serde(default, with = "text::optional")]
     pub takeover_after: Option<TimeDelta>,
-    /// At the responder: where it saves who is in control. By default systemd's `StateDirectory`, or else
+    /// Where a responder saves who is in control, and a console its term. By default systemd's `StateDirectory`, or else
     /// `NAME.state` beside the file `NAME.toml`.
     pub state_directory: Option<PathBuf>,
     /// The interval between packets on an idle connection; by default

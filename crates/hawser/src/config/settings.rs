@@ -43,7 +43,7 @@ pub struct PeerSettings {
     /// The names of the consoles that may control the responder.
     pub consoles: ConsoleNames,
     /// Where a responder saves who is in control. One with several consoles must have it. An initiator saves its
-    /// peer's generation there.
+    /// peer's generation there, and its term.
     pub state_directory: Option<PathBuf>,
     /// `config.clock_error` is about this host's monotonic clock, not the wall clock. The claim
     /// holds if the other end runs on this host too, and is found to be false otherwise.

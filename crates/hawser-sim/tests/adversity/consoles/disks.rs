@@ -53,8 +53,7 @@ fn a_take_succeeds_on_a_disk_that_is_only_just_quick_enough() {
 }
 
 /// The crane loses power when B's term is reserved, and is off until the take has failed.
-fn with_a_take_that_a_loss_of_power_has_ended() -> Port {
-    let mut port = Port::open(lossless(13), 2, None);
+fn with_a_take_that_a_loss_of_power_has_ended(mut port: Port) -> Port {
     port.disk().delay = 3 * SECOND;
     assert_eq!(port.take(B), Err(HandoverError::NotSaved));
     while port.disk().synced.unwrap().reserved.is_none() {
@@ -67,13 +66,24 @@ fn with_a_take_that_a_loss_of_power_has_ended() -> Port {
 
 #[test]
 fn a_take_that_has_failed_does_not_release_a_crane_that_loses_power() {
-    with_a_take_that_a_loss_of_power_has_ended().expect_controller(Some(A));
+    let port = Port::open(lossless(13), 2, None);
+    with_a_take_that_a_loss_of_power_has_ended(port).expect_controller(Some(A));
+}
+
+#[test]
+fn a_take_that_has_failed_does_not_release_a_crane_if_a_console_restarts_too() {
+    for end in [A, B] {
+        let port = Port::open(lossless(13), 2, None).with_saved_terms();
+        let mut port = with_a_take_that_a_loss_of_power_has_ended(port);
+        port.start(end);
+        port.expect_controller(Some(A));
+    }
 }
 
 /// Nothing shows then whether B has had the crane.
 #[test]
-fn a_take_that_has_failed_does_not_release_a_crane_if_a_console_restarts_too() {
-    let mut port = with_a_take_that_a_loss_of_power_has_ended();
+fn a_take_that_has_failed_does_not_release_a_crane_if_a_console_with_no_disk_restarts() {
+    let mut port = with_a_take_that_a_loss_of_power_has_ended(Port::open(lossless(13), 2, None));
     port.start(B);
     port.run(2 * SECOND);
     assert_ne!(port.controller_at(CRANE), Some(B));
@@ -102,7 +112,88 @@ fn a_term_that_is_used_twice_lets_no_take_displace_a_controller_that_its_console
 }
 
 #[test]
-fn an_old_disk_undoes_no_take_if_the_consoles_restart_too() {
+fn an_old_disk_undoes_no_command_if_the_consoles_restart_too() {
+    for (is_empty, releases) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut port = Port::open(lossless(15), 2, Some(500 * MS)).with_saved_terms();
+        let old = port.disk().synced.filter(|_| !is_empty);
+        // Only the console that gives the command knows of it.
+        port.partition(if releases { B } else { A }, CUT);
+        assert_eq!(if releases { port.release(A) } else { port.take(B) }, Ok(()));
+        port.boot_from(old);
+        for end in [A, B] {
+            port.start(end);
+            port.partition(end, WHOLE);
+        }
+        port.expect_controller((!releases).then_some(B));
+    }
+}
+
+/// Only A is in reach, and it has missed B's take, just as the crane has.
+fn with_a_crane_that_is_behind(via: Via) -> Port {
+    let mut port = Port::open(lossless(16).all_via(via), 2, None);
+    port.run(SECOND);
+    let old = port.disk().clone();
+    port.partition(A, CUT);
+    assert_eq!(port.take(B), Ok(()));
+    port.partition(B, CUT);
+    port.go_back_to(old);
+    port
+}
+
+#[test]
+fn a_crane_that_hears_of_a_later_term_asks_its_consoles_also_after_a_restart() {
+    for (via, restarts) in VIAS.into_iter().flat_map(|via| [(via, false), (via, true)]) {
+        let mut port = with_a_crane_that_is_behind(via);
+        port.partition(B, WHOLE);
+        port.run(SECOND);
+        port.partition(B, CUT);
+        if restarts {
+            port.start(CRANE);
+        }
+        port.partition(A, WHOLE);
+        port.run(SECOND);
+        port.partition(B, WHOLE);
+        port.expect_controller(Some(B));
+        assert_eq!(port.controllers(CRANE), [A, B, B].map(Some), "{via:?}");
+    }
+}
+
+/// All have forgotten B's term, which only looks later since the clock has gone back.
+#[test]
+fn a_replay_with_a_later_term_does_not_stop_the_crane() {
+    let mut port = Port::open(lossless(17).all_via(VIAS[2]), 2, None);
+    port.run(SECOND);
+    let (from, recorded) = (port.address(B, FIBRE), port.overhear(SECOND));
+    port.step_wall_clock(CRANE, -3_600 * SECOND as i64);
+    [A, B].into_iter().for_each(|end| port.change_end(end, Change::Kill));
+    port.run(SECOND);
+    port.boot_from(None);
+    [A, B].into_iter().for_each(|end| port.start(end));
+    port.expect_controller(Some(A));
+    port.partition(B, CUT);
+    let since = port.now();
+    assert!(recorded.iter().any(|it| it.from == from));
+    recorded.iter().filter(|it| it.from == from).for_each(|it| _ = port.inject(it));
+    port.run(SECOND);
+    assert_eq!(port.controllers(CRANE), [Some(A); 2]);
+    port.expect_no_miss(since);
+}
+
+/// Until it hears B, nothing tells the crane from one that was only cut off.
+#[test]
+fn a_crane_that_is_behind_does_not_obey_a_console_that_is_behind_too() {
+    let mut port = with_a_crane_that_is_behind(VIAS[0]);
+    port.partition(A, WHOLE);
+    port.run(SECOND);
+    port.partition(B, WHOLE);
+    port.expect_controller(Some(B));
+    assert!(port.controllers(CRANE).ends_with(&[None, Some(B)]));
+    known_bug("H2", "from Some(2) to Some(0)", move || drop(port));
+}
+
+/// Nothing is left that shows the take.
+#[test]
+fn an_old_disk_undoes_no_take_if_consoles_with_no_disks_restart() {
     let mut port = Port::open(lossless(15), 2, None);
     let old = port.disk().synced;
     assert_eq!(port.take(B), Ok(()));

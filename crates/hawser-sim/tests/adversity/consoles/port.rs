@@ -141,6 +141,24 @@ impl Port {
         &mut self.rig.ends[CRANE].disk
     }
 
+    /// Gives each console a state directory.
+    pub fn with_saved_terms(mut self) -> Self {
+        for end in self.consoles.clone() {
+            let record = self.connection(end).console_record();
+            let disk = &mut self.ends[end].disk;
+            (disk.saves_terms, disk.synced) = (true, record);
+        }
+        self
+    }
+
+    /// The crane starts from an earlier disk and its copy in memory, so it is like a process that another has stood in for.
+    pub fn go_back_to(&mut self, disk: Disk) {
+        self.bad_boots.push(self.rig.now());
+        self.replaced_at = self.replaced_at.min(self.rig.now());
+        *self.disk() = disk;
+        self.start(CRANE);
+    }
+
     /// The crane loses power, and starts again.
     pub fn boot(&mut self) {
         if !self.disk().is_settled() {
@@ -265,7 +283,9 @@ impl Port {
             let times = at..=next.unwrap_or(until).min(until);
             since <= at
                 && self.successes.iter().any(|it| it.1 == end && times.contains(&it.0))
-                && (until < self.replaced_at || self.started_at(end, until) <= since)
+                && (until < self.replaced_at
+                    || self.ends[end].disk.saves_terms
+                    || self.started_at(end, until) <= since)
         };
         changes.any(|(at, new)| commands.iter().any(|it| it.2 == new && is_known(it, at)))
     }

@@ -1,5 +1,6 @@
 //! Random commands, partitions, pauses and restarts of every party, which overlap freely and then heal. In the
 //! second test the crane's disk is also slow or fails, and the crane boots with it, or with an old or empty one.
+//! In the third the consoles save their terms too, so the judge lets no restart of theirs excuse anything.
 //!
 //! `CONSOLE_SEEDS=1000..9000` plays other seeds.
 
@@ -15,23 +16,41 @@ use crate::rig::*;
 
 const STEPS: usize = 40;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Disks {
+    Good,
+    Faulty,
+    FaultyWithSavedTerms,
+}
+
 #[test]
 fn no_run_breaks_promise_7_and_each_ends_with_one_controller_that_all_agree_on() {
-    play_all(false);
+    play_all(Disks::Good);
 }
 
 #[test]
 fn no_disk_gives_the_crane_to_a_console_that_has_lost_it_or_whose_take_has_failed() {
-    play_all(true);
+    play_all(Disks::Faulty);
 }
 
-fn play_all(with_disk_faults: bool) {
+#[test]
+fn no_disk_undoes_a_command_whose_console_saves_its_term() {
+    play_all(Disks::FaultyWithSavedTerms);
+}
+
+/// The checker once took those numbers for another epoch's.
+#[test]
+fn a_console_that_wakes_may_lose_its_copies_of_messages_that_another_has_delivered() {
+    play(5487, Disks::Faulty);
+}
+
+fn play_all(disks: Disks) {
     let seeds = std::env::var("CONSOLE_SEEDS").unwrap_or("0..60".into());
     let [first, end] =
         <[&str; 2]>::from(seeds.split_once("..").unwrap()).map(|it| it.parse::<u64>().unwrap());
     let runs: Vec<_> = (first..end)
         .into_par_iter()
-        .map(|seed| catch_unwind(|| play(seed, with_disk_faults)).map_err(|_| seed))
+        .map(|seed| catch_unwind(|| play(seed, disks)).map_err(|_| seed))
         .collect();
     let failed = Vec::from_iter(runs.iter().filter_map(|run| run.err()));
     assert_eq!(failed, [0; 0], "these seeds failed");
@@ -41,16 +60,19 @@ fn play_all(with_disk_faults: bool) {
 }
 
 /// Returns how often the controller changed.
-fn play(seed: u64, with_disk_faults: bool) -> usize {
+fn play(seed: u64, disks: Disks) -> usize {
     let rng = &mut Rng::with_seed(seed);
     let setup = (0..3).fold(Setup::kestrel(seed).losing(0.0), |it, path| {
         it.via(path, VIAS[rng.usize(..VIAS.len())])
     });
     let takeover_after = rng.bool().then(|| rng.u64(500 * MS..2 * SECOND));
     let mut port = Port::open(setup, rng.u8(2..=4), takeover_after);
+    if disks == Disks::FaultyWithSavedTerms {
+        port = port.with_saved_terms();
+    }
     let mut backups = vec![None];
     for _ in 0..STEPS {
-        if with_disk_faults {
+        if disks != Disks::Good {
             backups.push(port.disk().synced);
             strike_disk(&mut port, &backups, rng);
         }

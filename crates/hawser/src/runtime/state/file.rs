@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::line::Line;
 
 /// A write that has failed is repeated at this interval.
-const RETRY_EVERY: Duration = Duration::from_millis(100);
+pub const RETRY_EVERY: Duration = Duration::from_millis(100);
 /// A process that is just ending may hold the lock. It is tried so many times, at that interval.
 const LOCK_TRIES: usize = 10;
 
@@ -147,7 +147,7 @@ impl Drop for StateFile {
 }
 
 /// It is a file of its own that no other user can open, since any reader can hold a lock.
-fn open_lock(path: &Path) -> io::Result<File> {
+pub fn open_lock(path: &Path) -> io::Result<File> {
     path.parent().into_iter().try_for_each(fs::create_dir_all)?;
     let path = path.with_extension("lock");
     File::open(&path).or_else(|_| File::options().append(true).create(true).mode(0o600).open(&path))
@@ -162,7 +162,7 @@ fn write(path: &Path, line: &Line) -> io::Result<File> {
 }
 
 /// Syncs the names of a file and of its directory, which may be new. Some file systems cannot do this, and need not.
-fn sync_names(path: &Path) -> io::Result<()> {
+pub fn sync_names(path: &Path) -> io::Result<()> {
     use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem};
     for directory in path.ancestors().skip(1).take(2).filter_map(|it| File::open(it).ok()) {
         match directory.sync_all() {

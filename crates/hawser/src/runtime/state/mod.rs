@@ -10,6 +10,7 @@ mod console;
 mod copy;
 mod file;
 mod line;
+mod terms;
 
 use std::sync::Arc;
 
@@ -19,6 +20,7 @@ pub(super) use self::console::ConsoleState;
 use self::copy::BootCopy;
 use self::file::StateFile;
 use self::line::{Line, List};
+pub(super) use self::terms::Receipt;
 use super::clock::now;
 use crate::config::{ConfigError, PeerSettings};
 
