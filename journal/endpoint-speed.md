@@ -92,7 +92,7 @@ baseline's 10.4 and a limit of 12, and failed one run in three. Turns now stretc
 
 ## What stands between version 3 and the skeleton
 
-With trunks and 64 cranes, a message costs about 0.58 of what it costs in 0.1.0. **With 250 cranes it is 0.95**, and [that rise](status.md#processor-time) is not explained here. The bar is 0.43, and the skeleton has about 0.3. No function of ours takes over 7% of a role. The kernel has a third of a sender, 44% of a receiver
+With trunks and 64 cranes, a message costs about 0.58 of what it costs in 0.1.0. **With 250 cranes it is 0.95**, and [that rise](bars-of-0.2.md#processor-time) is not explained here. The bar is 0.43, and the skeleton has about 0.3. No function of ours takes over 7% of a role. The kernel has a third of a sender, 44% of a receiver
 and most of a relay. The rest is mostly waiting for memory: a thread's 32 cranes keep about 10 MB of symbols, which push the connections' state out of the cache between two packets.
 
 These are all the ways that we could name. Unless noted, each is the median of four pairs of runs of `250-cranes-trunked` with 64 cranes. The two of a pair ran at the same time on a Xeon, on eight cores each, and changed

@@ -223,8 +223,8 @@ Seeds 1 and 2 showed only finding 4. Seed 3 failed, with finding 3. Finding 1 is
    At 503f556 the run passed, on a quieter machine. **At d274698 it failed again:** five streams of low priority had not resumed, though their losses were numbered.
    In the last five seconds the centre was 48 to 59% busy and hardly waited for a core, so it had room. Half of the video streams took 6 s to resume. This is open.
 4. **An unordered stream can end with gaps that have no number.** If its epoch does not end cleanly, some numbers below the highest delivered one are neither delivered nor reported.
-   The program is unchanged, and the configuration page now says so. The check is unchanged too, so it still reports this. In the last runs every number below `next` was accounted for.
-5. **Two false diagnoses**, not fixed. A relay logs `wrong_token` after one or two damaged datagrams. Once, under overload, an end logged `mtu_too_high` for a link with no such limit.
+   In the last runs every number below `next` was accounted for. 29a4725 mended this after those runs: the gaps are now reported as lost.
+5. **Two false diagnoses**, which 29a4725 mended. A relay logs `wrong_token` after one or two damaged datagrams. Once, under overload, an end logged `mtu_too_high` for a link with no such limit.
 
 Two small programs, in Rust and in C, were written from the library's page, and exchanged 200 messages through a relay and a direct path at the first try.
 The page did not say how to give a token in Rust, and now does. The counter `repaired` can mislead: it showed 188 of the 200, with no loss on either path.

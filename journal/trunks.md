@@ -90,4 +90,4 @@ In the simulator, with six seeds of each promised scenario, version 3 misses abo
 
 Three scenario files passed on only about half of all seeds in version 2 already, and the four bytes moved their own seeds across the limit: `tight-radios`, `jitter-then-burst` and `slow-queue-and-a-paused-receiver`.
 
-[The status](status.md#issue-14-forty-cranes-a-core) has the processor time.
+[The record of the bars](bars-of-0.2.md#issue-14-forty-cranes-a-core) has the processor time.
