@@ -1,6 +1,6 @@
 # D1. A connection that a stall has deferred never catches up
 
-Status: fixed
+Status: fixed in part
 
 **How it showed** (at 2b92335). On a thread that is three quarters full, stalls of 30 ms cost 1.11%, though they make no message late on the fibre. Stalls of 10 ms in every 40 give 424 late loss reports.
 On real processes, 32 cranes on one thread missed up to 27% with those stalls, and 16 cranes missed nothing.
@@ -38,3 +38,14 @@ To mend that, a report must say what the receiver has dropped itself. Stalls of 
 **Tried.** Not raising the ratios for suspect paths at all took the 3.7 only to 3.4, since the false flap was most of it. Remembering the backlog for several reports did not help.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+**The first case on real processes still fails,** so this is fixed only in part. `stall-lab.py receiver 32 10 20 200` missed 4.8% and paused streams, against 1.2% at 2b92335, in one run each. No loss was reported late. The runs are in [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).
+That machine was noisy. But the simulator has a case too: 13 cranes fill 70% of a thread, and with those stalls they miss 1.3%, against 5.1% at 2b92335. Twelve miss nothing.
+Expected to fail: `a_busy_receiver_misses_nothing_in_frequent_short_stalls`.
+
+A cut of the fibre before, in and after a stall of 30 ms cost ten cranes 0.89, 1.09 and 0.91%, against 0.86, 1.11 and 1.01% at 2b92335. So the later notice of a cut showed no cost. Not tried: a peer that lies about its backlog.
+
+**Second reading of the changed tests: as strict as before.** Each `known_bug` wrapper that went from `stalls.rs` left the same assertion, scenario and seed. The file of S3 moved unchanged, and must now pass.
+`TestEnd::poll_transmit` no longer goes through `feed`, but transmits as before, and no assertion changed.

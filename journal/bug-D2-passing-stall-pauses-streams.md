@@ -1,6 +1,6 @@
 # D2. A passing stall pauses streams, which costs more than the stall
 
-Status: fixed
+Status: fixed in part
 
 **How it showed** (at 2b92335). With one stall of 80 ms in each second, a receiver misses 10.75%, against 7.27% with no pauses. A sender with stalls of 10 ms in every 40 pauses five times and misses 0.64%, against nothing.
 On real processes a centre that was 65% busy paused video for 972 ms.
@@ -21,3 +21,17 @@ The simulator stops a thread only within a turn, so no test has a stall between 
 **Tried.** At first any long interval counted as a stall, and so did an idle thread's sleep. An overload from idle then lost 10% of the commands. A gap between turns now counts only as far as input has waited.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+**The fix could hide the start of an overload from a sender.** In `overload-sending` on real processes, the alarm came after 0.4 to 4.3 s in four runs of seven, and up to 21% of the commands missed.
+Without these fixes it came within 120 ms in all nine runs. That machine stalled often, which is a likely cause. A sender's wait grows mostly at the start of an overload, and a recent stall was taken off just that.
+In the simulator, a stall of 80 ms delayed the alarm from 375 to 625 ms.
+
+A stall leaves a sender no queue after one turn, so the excuse now holds only for a thread that mostly receives. `a_stall_does_not_hide_the_start_of_an_overload_from_a_sender` fails without that.
+**Real processes have not confirmed it.** Five runs of a slower debug build with this change raised the alarm after 0.14 to 2.6 s, so there may be a second cause.
+
+**The first case on real processes still fails,** so this is fixed only in part: see [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903). In the simulator, a stall of 100 ms in each second still makes a receiver with 16 cranes pause.
+They miss 21%, against 30% at 2b92335. Expected to fail: `a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread`.
+
+A stall between two turns now has a test, which fails without its rule: `a_gap_between_two_turns_is_a_stall_only_as_far_as_input_has_waited`.

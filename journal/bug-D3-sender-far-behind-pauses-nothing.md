@@ -23,3 +23,8 @@ Expected to fail: `a_sender_that_is_far_behind_reports_its_losses_in_time`.
 **Cost.** None was seen.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+On real processes the fix helps much. In `overload-deep` the commands missed 0.07 and 0.2%, against 94 and 96% at 2b92335, and nothing was missed after the peak in any of the four runs.
+So the worse recovery above did not come again in that case. Losses are still reported late, and hardly any video is whole. `stall-lab.py sender 40 0.78 1` still fails: it lost 22% of the commands, against 88%. See [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).

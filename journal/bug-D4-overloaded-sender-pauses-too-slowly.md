@@ -1,6 +1,6 @@
 # D4. An overloaded sender needs seconds to pause enough
 
-Status: fixed
+Status: fixed in part
 
 **How it showed** (at 2b92335). At 3.5 times its capacity it pauses only 12% in each step. It needs 3 s, and loses 13% of the commands in seconds 1 to 3.
 
@@ -20,3 +20,8 @@ and `a_sender_that_is_always_busy_recovers_from_a_long_overload` for the longer 
 **Tried.** Resuming after 100 ms, or twice as much at a time, left the last crane paused too. Turns of 6 ms at a receiver fell into step with stalls of that period, and kept nothing whole.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+The fix of [D2](bug-D2-passing-stall-pauses-streams.md#the-attack) could delay a sender's first pause by seconds, and that is mended in the simulator. **The first case on real processes still fails,** and is shared with D3, as is the expected failure. On real processes see [D3](bug-D3-sender-far-behind-pauses-nothing.md#the-attack).
+**`overload-sending` was worse with these fixes than without,** also after the peak, and not all of that is explained: see [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).

@@ -17,3 +17,8 @@ No test covers the doubling, or the try after 8 s. The first case was these two 
 **Left.** A class that never fits keeps the lower priorities paused. Nothing resumes while the standing wait stays over 10 ms, whatever its cause.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+The doubling and the try after 8 s now have tests in `endpoint/overload.rs`, and both fail without the doubling.
+In the runs of `overload-sending` that missed most after the peak, the misses came seconds after the streams had resumed, with no new alarm. So the limit of 10 ms does not seem to be their cause. A wait that stays over 10 ms for good was not played.

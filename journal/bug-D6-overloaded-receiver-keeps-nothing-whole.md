@@ -18,3 +18,9 @@ One of those seeds failed with neither rule, and either rule alone passes them. 
 **Tried.** Acting after two intervals of growth failed `at_twice_its_capacity_a_thread_keeps_most_of_it_in_whole_connections`.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+The slower resumption now has a test, `only_a_busy_receiver_that_has_relapsed_resumes_more_slowly`. The rule of three intervals still has none of its own.
+In four more overloads in the simulator, 2 to 14 streams were whole, against 0 to 13 at 2b92335.
+On real processes no gain has been shown: `overload-receiving` kept no video whole, but its cranes and relays lacked cores too. See [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).

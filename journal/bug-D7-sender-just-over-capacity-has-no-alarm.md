@@ -14,3 +14,7 @@ On two seeds, 20 and 21 cranes missed nothing and raised no alarm. 22, 23 and 24
 **Cost.** The alarm can come again each time the wait has fallen and risen. A thread with one connection stays silent, as `the_last_stream_is_never_paused` demands.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+By reading only: the alarm uses the time since a message was queued, and not the age that `send_at` gives it, so old messages cannot raise it.

@@ -14,3 +14,7 @@ One that becomes fast later is paused then. The 52% are now none.
 **Cost.** Many slow streams cannot be shed, however much they are together. A stream that was paused for one burst stays paused as long as its priority does.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+By reading only, and nothing was found. A stream of 100 packets a second or more could lose its high priority: see [O5](bug-O5-hostile-cranes-take-a-thread.md#the-attack).

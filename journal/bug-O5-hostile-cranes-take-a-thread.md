@@ -13,7 +13,7 @@ A paused stream is no longer decoded, whether its peer obeys or not ([O9](bug-O9
 **Tests.** `cranes_that_fill_a_thread_and_claim_high_priority_get_no_neighbour_paused` fails without it. `a_few_cranes_keep_high_priority_for_video_as_large_as_their_neighbours` and
 `video_keeps_its_high_priority_beside_a_smaller_stream_of_the_same_crane` keep it from going too far. No test has a peer that ignores Pause frames.
 
-**Cost.** On an overloaded receiver, an honest stream of high priority that is much larger than its neighbours' normal ones loses its place too.
+**Cost.** On an overloaded receiver, honest streams of high priority that are much larger than their neighbours' normal ones lose their place too, if they are over a quarter of the load (see the attack).
 
 **Still open.** The last cell of the row "the other end" in `docs/security.md` does not hold for cranes that together fill a thread.
 
@@ -26,3 +26,22 @@ The cure for the claims is a priority in the receiver's own configuration, which
 **Tried.** A median over the paused streams too took priority from honest video, since a paused stream keeps the rate that it had when it was paused.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+**The fix took high priority from honest cranes.** Three overloaded ports were played in the simulator. The figures are the misses of the streams of high priority.
+
+| port | 2b92335 | with the fix | now |
+| --- | --- | --- | --- |
+| one video of 3,000 a second, beside 30 normal ones of 2,000 | 0 | 100% | under 0.1% |
+| two of 2,000, beside 60 of 500 | 0 | 68% | under 0.1% |
+| two streams of 333 commands a second, beside 24 videos and 20 streams of 150 | 0 | **100%** | under 0.1% |
+
+In the last, the median fell from 2,000 to 150 as the videos were paused. The commands were then paused, while videos of normal priority went on.
+
+The limit now applies only while the streams above it are over a quarter of all that the thread is offered. Less than that is not the cause of an overload.
+`a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours` has the three ports, and fails without that rule. The tests with hostile cranes pass unchanged.
+**The cost:** false claims for up to a quarter of the load can displace normal streams, on a thread that the others fill to three quarters. And large honest claims of over a quarter still lose their place.
+
+A peer that goes on sending in a pause now has a test: `a_paused_stream_is_not_decoded_although_its_sender_goes_on`, which fails without the rule.
+Not tried: hostile cranes on real processes, and cranes that change their rate to stay near the limit.

@@ -22,3 +22,8 @@ Expected to fail: `dead_cranes_cost_a_live_one_no_message_before_they_are_found_
 **Tried.** It did not help to move only the timers, since each status from a relay had its connection served. Nor did a limit that left out the time for sending, which is most of the cost.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+Eight cases were played in the simulator on nearly full or overloaded threads, beside 2b92335: one crane restarts, also among eight dead ones; 16 to 70 ends of a centre restart together; and every way back is cut for a second.
+Each restart took the same time as before, 60 to 80 ms. With the way back cut nothing was missed, against 0.2%. Not tried: thousands of connections, and `bench neighbours` on idle cores.

@@ -34,3 +34,8 @@ A separate queue for a deferred connection's urgent packets was not tried. They 
 A cure needs a socket or a trunk of their own for urgent streams and control packets, or reports that tell the receiver's own drops from the path's.
 
 Source files are under `crates/hawser-proto/src/`. Figures are from the simulator, unless they say otherwise.
+
+## The attack
+
+`overload-receiving` was played four times with the fix. **Nothing was missed after the peak,** so the 40% above did not come again. In the peak the case still fails, with the fix as without.
+On five cores its cranes and relays are overloaded before its centre, so it shows no gain or loss. See [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).

@@ -86,6 +86,15 @@ fn a_receivers_short_stalls_hardly_make_its_senders_send_more() {
     assert!(stalled <= 1.12 * calm, "{stalled} against {calm}");
 }
 
+/// The thread is 70% busy, and the stalls take a quarter of its time.
+#[test]
+fn a_busy_receiver_misses_nothing_in_frequent_short_stalls() {
+    let outcome = play(Receiver, &cranes(13), (0.8, 3.8), &stalls(10, 40));
+    known_bug("D1", "messages are missed", || {
+        assert!(outcome.report.on_time >= 0.999, "messages are missed")
+    });
+}
+
 #[test]
 fn a_stall_in_each_second_pauses_nothing() {
     let outcome = play(Receiver, &cranes(14), (0.8, 4.8), &stalls(80, 1000));
@@ -96,6 +105,13 @@ fn a_stall_in_each_second_pauses_nothing() {
 fn a_stall_in_each_second_pauses_nothing_beside_commands() {
     let outcome = play(Receiver, &with_commands(14), (0.8, 4.8), &stalls(80, 1000));
     assert!(alarms(&outcome) == 0, "it pauses");
+}
+
+/// Without the stalls, this thread misses nothing.
+#[test]
+fn a_stall_in_each_second_pauses_nothing_on_a_nearly_full_thread() {
+    let outcome = play(Receiver, &with_commands(16), (0.8, 3.8), &stalls(100, 1000));
+    known_bug("D2", "it pauses", || assert!(alarms(&outcome) == 0, "it pauses"));
 }
 
 #[test]
@@ -237,6 +253,24 @@ fn cranes_that_fill_a_thread_and_claim_high_priority_get_no_neighbour_paused() {
 fn a_few_cranes_keep_high_priority_for_video_as_large_as_their_neighbours() {
     let outcome = play(Receiver, &(cranes(30) + &claimants(3, 2_000, 1_200)), (1.5, 3.0), "");
     assert!(alarms(&outcome) > 0 && outcome.report.also["claimed"].on_time >= 0.999, "{outcome}");
+}
+
+#[test]
+fn a_small_part_of_the_load_keeps_high_priority_whatever_the_size_of_its_neighbours() {
+    let small = |count: usize, pps: u32, bytes: u32| {
+        format!("[[streams]]\ncount = {count}\ntraffic = 'steady'\npps = {pps}\nbytes = {bytes}\n")
+    };
+    // In the last, the median falls as the largest neighbours are paused.
+    let ports = [
+        cranes(30) + &claimants(1, 3_000, 1_200),
+        small(60, 500, 1_200) + &claimants(2, 2_000, 1_200),
+        cranes(24) + &small(20, 150, 100) + &claimants(2, 333, 64),
+    ];
+    ports.par_iter().for_each(|streams| {
+        let outcome = play(Receiver, streams, (1.5, 3.0), "");
+        let on_time = outcome.report.also["claimed"].on_time;
+        assert!(alarms(&outcome) > 0 && on_time >= 0.999, "{on_time} of {streams}");
+    });
 }
 
 #[test]

@@ -26,6 +26,8 @@ struct Ends {
     delay: fn(usize, usize) -> Option<TimeDelta>,
     /// For each end, the datagrams on their way to it: when each arrives, and from where.
     in_flight: [VecDeque<(Time, SocketAddr, Vec<u8>)>; 2],
+    /// The initiator gets none of the responder's datagrams.
+    is_deaf: bool,
 }
 
 fn address(end: usize, path: usize) -> SocketAddr {
@@ -67,8 +69,17 @@ impl Ends {
         };
         let streams = (0..streams).map(add).collect();
         let (delay, in_flight) = (|_, _| Some(TimeDelta::ZERO), Default::default());
-        let mut ends =
-            Self { now, ends, streams, sent: 0, delivered: 0, longest: 0, delay, in_flight };
+        let mut ends = Self {
+            now,
+            ends,
+            streams,
+            sent: 0,
+            delivered: 0,
+            longest: 0,
+            delay,
+            in_flight,
+            is_deaf: false,
+        };
         ends.run(300, false);
         ends
     }
@@ -86,7 +97,7 @@ impl Ends {
             for end in 0..2 {
                 let mut outbox = Outbox::default();
                 self.ends[end].poll_transmit(now, &mut outbox);
-                for (transmit, bytes) in outbox.iter() {
+                for (transmit, bytes) in outbox.iter().filter(|_| end == 0 || !self.is_deaf) {
                     self.longest = self.longest.max(wire_len(transmit.to, bytes.len()));
                     let from = address(end, transmit.socket);
                     if let Some(delay) = (self.delay)(transmit.socket, bytes.len()) {
@@ -158,6 +169,24 @@ fn a_quick_path_that_drops_one_part_of_each_report_takes_no_other_path_down() {
     ends.run(2_000, true);
     let states = ends.ends[0].stats().paths.into_iter().skip(1).map(|path| path.send.state);
     assert_eq!(Vec::from_iter(states), [PathState::Active; MAX_PATHS - 1]);
+}
+
+#[test]
+fn a_paused_stream_is_not_decoded_although_its_sender_goes_on() {
+    let mut ends = Ends::new(2, 1);
+    ends.expect_delivery();
+    let (now, before) = (ends.now, ends.delivered);
+    ends.ends[1].pause_from(now, Some(Priority::Normal));
+    ends.is_deaf = true;
+    ends.run(500, true);
+    ends.run(100, false);
+    assert_eq!(ends.ends[0].stats().senders[0].shed, 0, "the sender knows of no pause");
+    assert_eq!((ends.delivered - before, ends.ends[1].stats().receivers[0].lost), (0, 500));
+
+    let now = ends.now;
+    ends.ends[1].pause_from(now, None);
+    (ends.is_deaf, ends.sent, ends.delivered) = (false, 0, 0);
+    ends.expect_delivery();
 }
 
 impl Ends {

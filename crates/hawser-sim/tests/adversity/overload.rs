@@ -167,3 +167,23 @@ fn dead_cranes_cost_a_live_one_no_message_before_they_are_found_dead() {
     assert_eq!(later, 0);
     known_bug("O6", "lost at first", || assert!(at_first == 0, "{at_first} lost at first"));
 }
+
+/// A sender that misses the start of an overload may never see it, since its wait then stops growing.
+#[test]
+fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {
+    let time_to_alarm = |for_ms: f64| {
+        let mut rig = port(End::Sender, 24);
+        rig.run(SECOND);
+        rig.thread_keys(End::Sender).preempted = Some(Preempted { for_ms, every_ms: 100.0 });
+        rig.run(100 * MS);
+        rig.thread_keys(End::Sender).preempted = None;
+        rig.run(100 * MS);
+        let steps = (1..40).find(|_| {
+            slow_down(&mut rig, End::Sender, 8.0, 25 * MS);
+            (0..rig.ends.len()).any(|host| rig.alarms(host).contains(&Alarm::Overloaded))
+        });
+        steps.expect("it is overloaded") * 25 * MS
+    };
+    let (calm, stalled) = (time_to_alarm(1.0), time_to_alarm(80.0));
+    assert!(stalled <= calm + 25 * MS, "the alarm took {calm} ns, and {stalled} after a stall");
+}
