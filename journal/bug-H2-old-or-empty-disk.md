@@ -57,7 +57,9 @@ A command is confirmed when that write is synced, and otherwise fails with `NotS
 The tests are `an_old_disk_undoes_no_command_if_the_consoles_restart_too`, a third swarm whose judge accepts no console's restart as an excuse, `consoles_that_are_killed_after_a_command_...` and `a_command_is_not_confirmed_until_...` on real processes, and one with 4,000 changes in `terms.rs`.
 
 **A crane that another has stood in for.** A later term than its own shows that it is behind. It challenges that console, so that a replay cannot stop it. Then it ends its session, saves that term with no controller, and holds an inquiry.
-`a_crane_that_another_process_has_stood_in_for_...` was the expected failure, and is a plain test now. `a_crane_that_hears_of_a_later_term_...` adds a restart in the middle, and `a_replay_with_a_later_term_...` has the replay. The model does not play this rule.
+`a_crane_that_another_process_has_stood_in_for_...` was the expected failure, and is a plain test now. `a_crane_that_hears_of_a_later_term_...` adds a restart in the middle, and `a_later_term_stops_the_crane_only_...` has the replay. Each part of the rule was removed in turn, and a test failed. A first test of the replay, which injected whole datagrams, passed without the challenge, and was replaced. The model does not play this rule.
+
+The first cases pass again, and so do 500 fresh seeds of each of the three swarms. A `take --all` of thousands of cranes on a real disk was not timed.
 
 **The cost.** A command returns after one more synced file, at the console. It reports an error, although it has had its effect, if the console cannot write in its state directory.
 

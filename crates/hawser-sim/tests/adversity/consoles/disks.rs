@@ -158,27 +158,6 @@ fn a_crane_that_hears_of_a_later_term_asks_its_consoles_also_after_a_restart() {
     }
 }
 
-/// All have forgotten B's term, which only looks later since the clock has gone back.
-#[test]
-fn a_replay_with_a_later_term_does_not_stop_the_crane() {
-    let mut port = Port::open(lossless(17).all_via(VIAS[2]), 2, None);
-    port.run(SECOND);
-    let (from, recorded) = (port.address(B, FIBRE), port.overhear(SECOND));
-    port.step_wall_clock(CRANE, -3_600 * SECOND as i64);
-    [A, B].into_iter().for_each(|end| port.change_end(end, Change::Kill));
-    port.run(SECOND);
-    port.boot_from(None);
-    [A, B].into_iter().for_each(|end| port.start(end));
-    port.expect_controller(Some(A));
-    port.partition(B, CUT);
-    let since = port.now();
-    assert!(recorded.iter().any(|it| it.from == from));
-    recorded.iter().filter(|it| it.from == from).for_each(|it| _ = port.inject(it));
-    port.run(SECOND);
-    assert_eq!(port.controllers(CRANE), [Some(A); 2]);
-    port.expect_no_miss(since);
-}
-
 /// Until it hears B, nothing tells the crane from one that was only cut off.
 #[test]
 fn a_crane_that_is_behind_does_not_obey_a_console_that_is_behind_too() {
