@@ -20,4 +20,9 @@ Source files are under `crates/hawser-proto/src/`.
 A second engineer added the missing test, `a_standbys_list_makes_no_stream_urgent`. Without that rule the relay forwards half of the standby's sources.
 For it, `commands_beside_a_standby` takes a list and also returns the refusals. The first test's workload and limit are unchanged.
 
-By reading only: if a controller is barred and then loses the crane, the rest of its 5 to 10 s applies to its successor at that relay. It cannot renew the bar as a standby.
+A controller that was barred and then lost the crane left the rest of its 5 to 10 s to its successor at that relay. A third engineer proved it: the successor delivered 0 of 50 urgent sources, and now all.
+A console's bar counts only while that console is in control, and holds again if it takes the crane back. `a_console_that_takes_the_crane_does_not_inherit_the_bar_of_the_one_before` fails without that.
+By reading, the take itself still needs another path or relay while the bar lasts, since this one drops the connection's Initiations.
+
+**Second reading** of `commands_beside_a_standby`, by the third engineer. With an empty list it sends the same bytes as before, and the first test asserts the same. It is as strict.
+Its set-up then moved, unchanged, into two functions that the new test shares.

@@ -4,23 +4,33 @@ use hawser_proto::testing::{HopPayload, TestHops, kind};
 
 use super::*;
 
-/// Plays a second console of a connection that has only its urgent streams left, for two seconds. It has only its
-/// token, calls these streams urgent, and sends a record of this kind in each step.
-/// Returns the controller's commands that were offered and delivered, and the records that the relay refused meanwhile.
-fn commands_beside_a_standby(urgent: &[u8], kind: u8) -> ((u32, u32), u64) {
+/// A relay at twice its capacity, and a connection that has only its urgent streams left there.
+fn overloaded() -> (World, usize) {
     let connections = (2.0 * capacities(WITH_COMMANDS)[9].connections) as u16;
     let mut world = World::new(connections, |_| WITH_COMMANDS);
     (0..2).for_each(|_| world.run(SECOND, BUSY));
     let victim = world.present_counts().messages.iter().position(|it| it[VIDEO].1 == 0).unwrap();
+    (world, victim)
+}
 
+/// The sender's or the receiver's side of a connection, with a token for this console.
+fn config_of(connection: usize, side: usize, console: u8) -> ConnectionConfig {
     let site = Site::new(Ipv4Addr::LOCALHOST);
-    let [console, _] = ends(&site, Target::Relay, victim as u16, site.home, 1, 1_400);
-    let mut config = resolve(console).unwrap().0;
+    let entries = ends(&site, Target::Relay, connection as u16, site.home, 1, 1_400);
+    let mut config = resolve(entries.into_iter().nth(side).unwrap()).unwrap().0;
     let Route::Relays { token, .. } = &mut config.paths[0].route else { panic!("it has a relay") };
     let relay = site.relay().resolve(&System::beside("".as_ref())).unwrap().config;
-    let console = Console::new(1).unwrap();
+    let console = Console::new(console).unwrap();
     *token = relay.secrets[0].issue(TokenClaims { console, ..token.claims() });
-    let mut standby = TestHops::new(&config, [7; 32]);
+    config
+}
+
+/// Plays a second console of a connection that has only its urgent streams left, for two seconds. It has only its
+/// token, calls these streams urgent, and sends a record of this kind in each step.
+/// Returns the controller's commands that were offered and delivered, and the records that the relay refused meanwhile.
+fn commands_beside_a_standby(urgent: &[u8], kind: u8) -> ((u32, u32), u64) {
+    let (mut world, victim) = overloaded();
+    let mut standby = TestHops::new(&config_of(victim, 0, 1), [7; 32]);
     standby.call_urgent(urgent);
 
     world.run(TimeDelta::ZERO, BUSY);
@@ -55,4 +65,57 @@ fn a_standbys_list_makes_no_stream_urgent() {
     let (commands, refused) = commands_beside_a_standby(&[9], kind::SOURCE);
     assert_eq!(commands, (200, 200));
     assert!(refused >= 3_900, "{refused} records were refused");
+}
+
+/// Bare hops of a higher generation take the place of a connection that has only its urgent streams left.
+#[test]
+fn a_console_that_takes_the_crane_does_not_inherit_the_bar_of_the_one_before() {
+    const OLD: usize = 0;
+    const CRANE: usize = 1;
+    const NEW: usize = 2;
+    let (mut world, victim) = overloaded();
+    let mut hops = [(0, 0), (1, 0), (0, 1)].map(|(side, console)| {
+        let config = ConnectionConfig { generation: 1, ..config_of(victim, side, console) };
+        let mut hops = TestHops::new(&config, [7 + side as u8 + 2 * console; 32]);
+        hops.call_urgent(&[9]);
+        hops
+    });
+    // For half a second, a console sends so many sources in each 10 ms. Returns those that reached the crane.
+    let mut send = |hops: &mut [TestHops; 3], console: usize, sources: usize| {
+        let mut arrived = 0;
+        for step in 0..1_000 {
+            let mut outbox = Outbox::default();
+            if step % 40 == 0 {
+                hops.iter_mut().for_each(|it| it.poll(world.now, &mut outbox));
+                // This asks a relay that has dropped the connection to carry it again.
+                let control = HopPayload { kind: kind::CONTROL, path: 0, body: vec![1; 40] };
+                hops[console].send(&control, &mut outbox);
+            }
+            let source = HopPayload { kind: kind::SOURCE, path: 0, body: vec![9; 40] };
+            for _ in (0..sources).filter(|index| index % 20 == step % 20) {
+                hops[console].send(&source, &mut outbox);
+            }
+            outbox.iter().for_each(|(_, datagram)| world.arrive(address(STRANGER), datagram));
+            world.run_on(STEP, BUSY);
+            for datagram in world.to_stranger.drain(..) {
+                for it in &mut *hops {
+                    let payloads = it.receive(world.now, world.relay_address, &datagram);
+                    arrived += payloads.iter().filter(|it| it.body == source.body).count();
+                }
+            }
+        }
+        arrived
+    };
+    send(&mut hops, OLD, 0);
+    assert_eq!(send(&mut hops, OLD, 1), 50);
+    send(&mut hops, OLD, 40);
+    assert_eq!(send(&mut hops, OLD, 1), 0, "it is not barred");
+
+    hops[CRANE].name_controller(Console::new(1));
+    send(&mut hops, NEW, 0);
+    assert_eq!(send(&mut hops, NEW, 1), 50);
+
+    hops[CRANE].name_controller(Some(Console::FIRST));
+    send(&mut hops, OLD, 0);
+    assert_eq!(send(&mut hops, OLD, 1), 0, "two hand-overs have ended its bar");
 }
