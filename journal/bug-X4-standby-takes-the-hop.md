@@ -1,6 +1,6 @@
 # X4. A console that is not in control uses half of the crane's hop
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** With only its token, a standby sent 5% of the rate and asked for recoding. That took 50.5% of the crane's hop. A console that had released the crane took 90% (A12),
 and so did the first console after the crane's restart.
@@ -30,3 +30,17 @@ Now the first four Control packets after each Response may go to three. They sti
 
 **By reading only.** An old report that arrives late limits the controller until the crane's next Control packet. If the crane's hop is cut towards the relay during a take, the new controller has a sixteenth of that path until it heals.
 The Statuses that a standby provokes have a sixteenth of their own. A path with no relay has no limit, and the table of `docs/security.md` now says so. A take that waits for a slow disk was not played on a thin path.
+
+## Still open
+
+A third engineer proved two of these in virtual time. Each has an expected failure.
+
+- **A one-way cut during a take.** The crane's fibre is cut towards the relay, a console takes the crane over the radios, and then the radios fail towards the crane. Of 1,000 commands of 1,200 bytes in a second, 759 missed,
+  and 772 when the first console took the crane after a release. None missed if the cut came after the take. By reading, only the second case is new with this fix.
+  The test is `a_console_that_takes_the_crane_during_a_one_way_cut_has_the_whole_of_that_path`.
+  No fix was built. A relay that does not hear the crane cannot tell the controller from a standby. If it lifted the limit then, any standby could fill that hop.
+  A real fix needs a proof of control that the crane gives to the console and that a relay can check, which is a new part of the protocol.
+- **At 128 kbit/s,** with six seeds, restarts took 479 to 1,381 ms and takes 575 to 1,282 ms. The test is `a_take_and_a_restart_need_at_most_500_ms_at_128_kbit`. No fix was tried.
+  By reading, a console's handshake has 8 kbit/s at the relay there, and an end's own limit for it is only twice that.
+
+The third engineer also read the rule of four Control packets, and found no fault. Only the crane's Responses renew them, and they count against the sixteenth.

@@ -158,3 +158,55 @@ fn a_console_that_has_waited_for_its_crane_can_take_it_over_a_thin_path() {
         assert!(time <= 300, "seed {seed}: {time} ms");
     }
 }
+
+/// The crane's fibre is cut towards the relay, which so never hears of the take. Then the radios fail towards the crane.
+#[test]
+fn a_console_that_takes_the_crane_during_a_one_way_cut_has_the_whole_of_that_path() {
+    // The commands that were missed, of 1,000.
+    let missed = |console, is_released: bool, is_cut_first: bool| {
+        let mut port = Port::open(super::lossless(20), 2, None);
+        port.traffic[MAIN] = Traffic { per_second: 1_000, lengths: 1_200..=1_200 };
+        if is_released {
+            assert_eq!(port.release(A), Ok(()));
+        }
+        port.run(SECOND / 2);
+        port.set_cut(CRANE, FIBRE, [is_cut_first, false]);
+        assert_eq!(port.take(console), Ok(()));
+        port.run(SECOND / 2);
+        port.set_cut(CRANE, FIBRE, [true, false]);
+        [FIVE_G, MICROWAVE].into_iter().for_each(|path| port.set_cut(CRANE, path, [false, true]));
+        port.run(SECOND / 2);
+        let since = port.now();
+        port.run(SECOND + 200 * MS);
+        port.missed_of(MAIN, since..since + SECOND).0
+    };
+    let takes = [(B, false), (A, true)];
+    let [cut_later, cut_first] =
+        [false, true].map(|first| takes.map(|(it, released)| missed(it, released, first)));
+    assert_eq!(cut_later, [0, 0]);
+    hawser_testkit::known_bug("X4", "commands missed", || {
+        assert_eq!(cut_first, [0, 0], "commands missed");
+    });
+}
+
+#[test]
+fn a_take_and_a_restart_need_at_most_500_ms_at_128_kbit() {
+    let times = Vec::from_iter((0..6).map(|seed| {
+        let mut setup = Setup::one_clean_path(seed);
+        (setup.scenario.paths[0].rate_mbit, setup.traffic.lengths) = (0.128, 64..=64);
+        let mut port = Port::open(setup, 2, None);
+        port.traffic.fill(Traffic { per_second: 20, lengths: 64..=64 });
+        port.run(2 * SECOND + seed * 3 * MS);
+        let since = port.now();
+        port.start(CRANE);
+        port.run(4 * SECOND);
+        let restart = port.moved_after(since, A) / MS;
+        let since = port.now();
+        assert_eq!(port.take(B), Ok(()));
+        port.run(3 * SECOND);
+        [restart, port.moved_after(since, B) / MS]
+    }));
+    hawser_testkit::known_bug("X4", "too slow", || {
+        assert!(times.as_flattened().iter().all(|&time| time <= 500), "too slow: {times:?} ms");
+    });
+}
