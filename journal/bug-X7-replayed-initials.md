@@ -1,6 +1,6 @@
 # X7. Replayed Initials make a relay refuse its honest connections
 
-Status: fixed
+Status: fixed in part
 
 **How it showed.** One recorded Initial of each of 16 connections is sent again, 600,000 times a second in all. The relay declared itself overloaded, and 5,356 of 6,400 messages were lost.
 The same datagrams with a wrong MAC lost nothing.
@@ -18,8 +18,6 @@ which gets one slice in each turn in which the thread is not late.
 **Cost.** During such a flood, a true Initial of a replayed connection can be dropped from the queue. Its client sends another at each tick.
 
 **What was not enough.** With a slice for the queue in every turn, the answers filled a thread that the flood itself kept 88% busy, and 4 of 16 streams lost messages.
-
-**Not looked at.** Replays at an end that listens.
 
 Source files are under `crates/hawser-proto/src/`.
 
@@ -39,6 +37,10 @@ The same flood now costs an end that listens 0 of 6,400 messages, and the first 
 **Tests.** `an_end_that_listens_checks_few_of_a_flood_of_replayed_initials`, `a_restart_during_a_flood_of_replayed_initials_resumes_within_500_ms` and `a_connection_whose_initial_is_replayed_returns_to_a_relay_that_has_restarted`. Each failed first.
 The fix first failed `a_flood_from_a_hundred_thousand_addresses_makes_nothing_grow`, because the relay kept its empty queue's 416 bytes. It now frees them.
 
-**Not tried.** Many different recordings of one connection, each sent under 100 times a second. By reading, they can still delay its true Initial. An Initial has no date, so a server cannot tell them from a true one.
+**Still open.** A third engineer replayed many different recordings of one connection to an end that listens, each 80 times a second. With 400, a restarted crane was back within 500 ms in four runs of four.
+With 2,000 it was in none, and it returned once the flood ended. The expected failure is `a_restart_during_slow_replays_of_many_initials_resumes_within_500_ms`. It was not played at a relay.
+No fix was built. An Initial has no date, so a server cannot tell these from a true one, and a date would change the protocol.
+
+That engineer also read `hop/replays.rs` and its callers, and found no other fault. Only a valid Initial takes a slot, and the table cannot grow.
 
 **Second reading.** `relay_overload/main.rs` only gained hooks, and is as strict as before. The table of `docs/security.md` left out the answer that a replay costs, and now has it.
