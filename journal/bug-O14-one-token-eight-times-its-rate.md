@@ -26,3 +26,6 @@ A second engineer found that `hawser init`, `hawser fleet` and the guides give e
 `a_crane_with_six_streams_and_three_pools_takes_at_most_50_lines` had one relay and one token for its three pools, and drew the warning. Each pool now has its own relay, and the assertions are unchanged.
 
 **Second reading.** `isolation.rs` is stricter than before: it allows one work budget in place of eight.
+
+A third engineer read the limit for each path and the warning, and found no fault. The rate in a hop report is the path's configured one, and the token's limit still follows it, so a false report gains nothing.
+That engineer also read the changed tests. `a_crane_with_six_streams_…` has the same lines and assertions, with other addresses. `World::new` in `relay_shares` builds the same world as before. Both are as strict.
