@@ -29,6 +29,3 @@ Eight lists are joined now, and 680 of 680 takes worked. That is a matter of cha
 Not tried: a kernel with no `sock_diag`.
 
 **A third engineer** read the joined lists, and found no fault. The tests of `strangers.rs` are as strict as before: their standby ends before any assertion.
-
-**Second reading** of the set-up in `strangers.rs`, by a third engineer. It runs the standby until the crane has a controller, since a new crane [waits for every console](bug-H2-old-or-empty-disk.md).
-The standby stops before any test's own steps, and no assertion, limit or wait has changed. It is as strict.

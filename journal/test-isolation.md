@@ -54,6 +54,19 @@ says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at
 | GStreamer | The emulated radios stayed slow, so x264 did not reach its full rate. | The rate need only rise if the kernel says that the encoder waited for a core twice as long as it ran. |
 | `many_peers` | A sixth of two cores did not carry 1,200 streams' messages within their 300 ms. | None. |
 
+**`many_peers` again.** It timed out once at a load of 100, so it was compared with 2b92335, side by side. The test was not changed.
+
+| the machine had other work, with a load of 40 to 190 | 2b92335 | after the fixes |
+| --- | --- | --- |
+| on 22 or 27 cores: passed | 5 of 5 | 5 of 5 |
+| its time there, and its processor time | 37 to 44 s, and 30 to 33 s | 39 to 43 s, and 29 to 33 s |
+| held to one or two of those cores, most with `nice` or beside another copy: timed out | 11 of 20 | 14 of 21 |
+| stopped for three quarters or more of 6 s, half way through: not finished after 50 s | 2 of 3 | 3 of 3 |
+
+So it costs the same, and both can stick. These runs are too few to show whether it sticks more often now. It needs about a core to be safe, and not a third.
+When it sticks, the same streams get nothing for tens of seconds, while the process takes all the processor time that it can get. Their senders have epochs, and see 30 to 70% loss.
+By reading, a thread that stays behind drops the data that has waited 50 ms, whatever its deadline, and connections that were idle may add to its work. That was not proved, and has no test in virtual time and no fix.
+
 **Not solved.** The `neighbours` tests require half of a stream's messages within 60 ms, which is a rate on real processes. With a
 load average of 80 to 145 on 32 cores, they failed in 4 of 14 runs. In one of those, 89% missed before the attack began.
 Pinning to cores was suspected, but 24 busy loops on the same cores caused no miss, with or without it.
