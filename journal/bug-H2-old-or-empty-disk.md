@@ -71,7 +71,27 @@ The first cases pass again, and so do 500 fresh seeds of each of the three swarm
 
 **Seed 5487** was the checker's fault. A trace shows it. Console 1 delivered messages 1351 and 1352 at 7.43 s, and the crane then went to console 0, which was paused with its own copies in its socket. That woke at 8.86 s and gave them the numbers 0 and 1 of its new epoch. The crane rightly reported those as lost. No number or epoch was mixed.
 Each console's application sends its own copy of every message, and the checker has one list for all. It now follows each console's reports too. A loss may cover messages that only *another* console's epoch has reported.
-A second delivery, a second report of one console's copy, and any such loss with no list of consoles are still `MixedEpochs`: see `only_another_consoles_copy_...` in `checker.rs`. The seed is a test. This change still needs its second reader.
+A second delivery, a second report of one console's copy, and any such loss with no list of consoles are still `MixedEpochs`: see `only_another_consoles_copy_...` in `checker.rs`. The seed is a test.
 
 **The second reading of the attack,** from the diffs. No fault was found in the check of a Response, the memory across a reload or the lock. The restored `LaterRefused`, model budget and `an_old_term_never_beats_...` are as strict as before, or stricter.
 One weakness stays: each saved *generation* has its own file and thread, so a centre writes thousands once if all its cranes raise theirs together. No worker waits for those.
+
+## The attack on the saved terms
+
+By a fourth engineer. Two faults were shown by tests, which failed first, and are mended.
+
+- **A standby got a crane that it had never taken.** A line of `terms` named its crane only by the id. So a new crane with an old id went to the console that had taken the old one. A line now has the crane's key too.
+  One with another key keeps its term but never asks for control, since it may also be this crane before a change of key. The cost is one `take` for a crane with a new key and an empty disk. The test is `a_saved_term_gives_a_standby_no_crane_with_another_key`.
+  A *reload* that changes the crane's key still keeps the console's claim, as it did before.
+- **A damaged line was believed,** and a wrong digit can make a later term. Each line now has a checksum: `no_damaged_line_is_believed`.
+
+**Still open.** A later term of another crane with the same id stops a running crane, which then counts as released. It happens once, also if that console's disk keeps the term: `a_later_term_of_another_crane_does_not_stop_this_one`.
+To ignore such a line would let a crane with a new key and an empty disk undo a take, which is worse.
+
+**By reading only.** A hostile console can stop the crane with a later term as often as it likes, but it may also take it. Processes that share a directory write under a lock and keep each other's lines. A console on a read-only disk starts.
+`NotSavedAtConsole` reaches the command, C and Python only as a message, which now says that the command has had its effect. The library's, C's and Python's documents did not say that, and two gave a release two seconds where it may need three.
+The Rust tests that give commands to listed consoles have their files in memory. Wrapped terms and a real read-only disk were not tried.
+
+**The second reading** of the checker's rule for losses: it is right, and as strict for all else. It excuses only a loss, with a list of consoles, of messages that another console's epoch has reported and this console's has not.
+A loss of a number that the sender never used still fails, and the test now shows that. The two renamed expected failures have the same steps. The twin's test and the judge are stricter, and the swarms' old seeds play the same steps.
+The replay test that was removed had passed without its rule; the one in `responder.rs` takes its place.

@@ -370,12 +370,13 @@ enum hawser_status hawser_remove_stream(const struct hawser_endpoint *endpoint,
                                         const char *stream);
 
 // Takes control of `peer`, with all its streams, from whichever of its `consoles` has it. It waits until the peer
-// has confirmed that, and gives HAWSER_FAILED within three seconds otherwise.
+// has confirmed that, and gives HAWSER_FAILED within three seconds otherwise. It also gives that if this console
+// cannot save its term, although it is then in control: `hawser_error` says so, and the events name the controller.
 enum hawser_status hawser_take(const struct hawser_endpoint *endpoint,
                                const char *peer);
 
-// Gives control of `peer` up. The epochs of its streams end at once. It waits for the peer to confirm that, for
-// two seconds at most.
+// Gives control of `peer` up. The epochs of its streams end at once. It waits for the peer to confirm that and
+// for this console's disk, for three seconds at most.
 enum hawser_status hawser_release(const struct hawser_endpoint *endpoint,
                                   const char *peer);
 

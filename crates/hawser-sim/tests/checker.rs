@@ -472,6 +472,11 @@ fn only_another_consoles_copy_of_a_delivered_message_may_be_reported_and_only_on
     let mut twice = woken(1, true);
     renumber(twice.lose(0..2), 1);
     assert!(is_mixed(twice.lose(0..2)));
+    // It has numbered only two of the three, so the third loss is not of its copy.
+    let mut more = Record::new();
+    more.checker.expect_handovers();
+    renumber(more.send(3).deliver(0..3), 1);
+    assert!(!more.lose(0..3).finish().offences.is_empty());
 }
 
 #[test]

@@ -136,7 +136,10 @@ class Peer:
         self._native.add_stream(stream)
 
     def take(self) -> None:
-        """Takes control of the peer from whichever of its consoles has it, and waits until it has confirmed that."""
+        """Takes control of the peer from whichever of its consoles has it, and waits until it has confirmed that.
+
+        It also raises an error if this console cannot save its term, although it is then in control. The message says so.
+        """
         self._native.take()
 
     def release(self) -> None:

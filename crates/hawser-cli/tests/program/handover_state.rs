@@ -430,3 +430,26 @@ fn a_command_is_not_confirmed_until_its_console_has_saved_the_term() {
     fixture.run(&command("take", &south));
     assert!(fixture.read("south.state/terms").contains("control"));
 }
+
+/// A new crane gets the id of one that south had taken. With the old disk it is that crane, with a new key.
+#[test]
+fn a_saved_term_gives_a_standby_no_crane_with_another_key() {
+    let Some(()) = in_own_network() else { return };
+    for (keeps_disk, controller) in [(false, None), (true, Some("south"))] {
+        let (fixture, services) = start_guides(&["takeover_after"]);
+        fixture.run(&command("take", &services[2]));
+        drop(services);
+        let (old, new) = (fixture.read("crane.public"), PrivateKey::from_bytes([9; 32]));
+        fixture.write("crane.key", &new.reveal());
+        for file in ["north.toml", "south.toml"] {
+            fixture.edit(file, old.trim(), &new.public().to_string());
+        }
+        if !keeps_disk {
+            fs::remove_file(fixture.path(FILE)).unwrap();
+        }
+        fixture.boot();
+        let [crane, _north, _south] =
+            ["crane", "north", "south"].map(|it| fixture.start(&format!("endpoint {it}.toml")));
+        assert_eq!(next_named(&crane).as_deref(), controller);
+    }
+}

@@ -71,7 +71,7 @@ pub enum HandoverError {
     /// The command has had its effect, but the console's own disk has failed or is too slow. It could be undone
     /// if the console restarts and the crane's disk is replaced.
     #[error(
-        "the crane has confirmed it, but this console cannot save that in its state directory; repair its disk, or give it a `state_directory` that it may write in"
+        "the command has had its effect, but this console cannot save that in its state directory; repair its disk, or give it a `state_directory` that it may write in"
     )]
     NotSavedAtConsole,
     /// The console was held up, so whoever gave the command may have been told that it failed.

@@ -170,6 +170,28 @@ fn a_crane_that_is_behind_does_not_obey_a_console_that_is_behind_too() {
     known_bug("H2", "from Some(2) to Some(0)", move || drop(port));
 }
 
+/// It looks just like a term of this crane from before a change of its key. B's disk keeps it, as one does that is read-only.
+#[test]
+fn a_later_term_of_another_crane_does_not_stop_this_one() {
+    let mut port = Port::open(lossless(18), 2, None);
+    port.run(SECOND);
+    let mut record = port.connection(B).console_record().unwrap();
+    record.control.as_mut().unwrap().term.0 += 86_400;
+    let disk = &mut port.ends[B].disk;
+    (disk.saves_terms, disk.fails, disk.synced) = (true, true, Some(record));
+    port.start(B);
+    port.run(2 * SECOND);
+    assert_eq!(port.take(A), Ok(()));
+    let before = port.controllers(CRANE);
+    assert!(!before.contains(&Some(B)));
+    for _ in 0..3 {
+        port.start(B);
+        port.expect_controller(Some(A));
+    }
+    assert_eq!(port.controllers(CRANE), before, "it is stopped only once");
+    known_bug("H2", "from Some(0) to None", move || drop(port));
+}
+
 /// Nothing is left that shows the take.
 #[test]
 fn an_old_disk_undoes_no_take_if_consoles_with_no_disks_restart() {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use hawser_proto::{Connection, Console, ControlRecord, ControlState};
+use hawser_proto::{Connection, Console, ControlRecord, ControlState, PeerKey};
 
 use super::Remembered;
 use super::file::StateFile;
@@ -36,7 +36,8 @@ impl ConsoleState {
         let saved = file.as_ref().and_then(|it| list.record(&it.line()?));
         let directory = peer.state_directory.as_ref().filter(|_| peer.config.handover.is_some());
         let term = directory.map(|directory| {
-            let key = (peer.config.id.0, hash(peer.consoles.of(peer.config.peers[0].console)));
+            let PeerKey { console, key: crane } = peer.config.peers[0];
+            let key = (peer.config.id.0, hash(peer.consoles.of(console)), hash(crane.to_string()));
             let file = TermFile::open(directory);
             SavedTerm { entry: file.get(key), file, key }
         });
@@ -51,7 +52,7 @@ impl ConsoleState {
         let on_disk = self
             .term
             .as_ref()
-            .and_then(|it| it.entry)
+            .and_then(|it| it.file.recall(it.key))
             .map(|it| ControlState { term: it.term, controller: it.has_control.then_some(own) });
         // With no list there is no other console, and a new connection asks for control.
         let control = record.control.or(on_disk).filter(|_| connection.config().handover.is_some());

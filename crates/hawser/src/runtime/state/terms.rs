@@ -4,10 +4,11 @@
 //! Each crane has a line:
 //!
 //! ```text
-//! ID  CONSOLE  TERM  control|standby
+//! ID  CONSOLE  CRANE  TERM  control|standby  CHECKSUM
 //! ```
 //!
-//! The console is a hash of its name. Several processes may share the file, since each changes only its own lines.
+//! The console is a hash of its name, and the crane a hash of its public key. Several processes may share the file,
+//! since each changes only its own lines.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -21,14 +22,15 @@ use hawser_proto::Term;
 use parking_lot::{Condvar, Mutex};
 
 use super::file::{RETRY_EVERY, open_lock, sync_names};
+use super::line::hash;
 
 const CONTROL: &str = "control";
 const STANDBY: &str = "standby";
 
 static OPEN: Mutex<BTreeMap<PathBuf, Weak<TermFile>>> = Mutex::new(BTreeMap::new());
 
-/// The connection's id, and the hash of the console's name.
-pub type Key = (u32, u64);
+/// The connection's id, and the hashes of the console's name and of the crane's key.
+pub type Key = (u32, u64, u64);
 type Entries = BTreeMap<Key, Entry>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +79,17 @@ impl TermFile {
 
     pub fn get(&self, key: Key) -> Option<Entry> {
         self.state.lock().entries.get(&key).copied()
+    }
+
+    /// What a console goes on from. A line with another key may be of this crane before a change of key, or of another
+    /// crane with this id. So its term may keep a console from the crane, but must give it to none.
+    pub fn recall(&self, key @ (id, console, _): Key) -> Option<Entry> {
+        self.get(key).or_else(|| {
+            let state = self.state.lock();
+            let others = state.entries.range((id, console, 0)..=(id, console, u64::MAX));
+            let term = others.map(|(_, it)| it.term).max_by_key(|it| it.0)?;
+            Some(Entry { term, has_control: false })
+        })
     }
 
     /// Starts to save an entry.
@@ -144,12 +157,20 @@ fn read(path: &Path) -> io::Result<Entries> {
     Ok(String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect())
 }
 
+fn line(((id, console, crane), Entry { term, has_control }): (Key, Entry)) -> String {
+    let role = if has_control { CONTROL } else { STANDBY };
+    let text = format!("{id} {console:x} {crane:x} {} {role}", term.0);
+    format!("{text} {:x}\n", hash(&text))
+}
+
+/// There is none if the line is damaged.
 fn parse(line: &str) -> Option<(Key, Entry)> {
-    let mut words = line.split(' ');
-    let key = (words.next()?.parse().ok()?, u64::from_str_radix(words.next()?, 16).ok()?);
+    let hex = |word| u64::from_str_radix(word, 16).ok();
+    let (text, _) = line.rsplit_once(' ').filter(|&(text, sum)| hex(sum) == Some(hash(text)))?;
+    let mut words = text.split(' ');
+    let key = (words.next()?.parse().ok()?, hex(words.next()?)?, hex(words.next()?)?);
     let term = Term(words.next()?.parse().ok()?);
-    let role = words.next().filter(|it| [CONTROL, STANDBY].contains(it))?;
-    Some((key, Entry { term, has_control: role == CONTROL }))
+    Some((key, Entry { term, has_control: words.next()? == CONTROL }))
 }
 
 /// A loss of power leaves the old file or the new one.
@@ -158,9 +179,6 @@ fn write(path: &Path, changes: &Entries) -> io::Result<()> {
     lock.lock()?;
     let mut entries = read(path)?;
     entries.extend(changes);
-    let line = |((id, console), Entry { term, has_control }): (Key, Entry)| {
-        format!("{id} {console:x} {} {}\n", term.0, if has_control { CONTROL } else { STANDBY })
-    };
     let new = path.with_extension("new");
     let mut file = File::create(&new)?;
     file.write_all(String::from_iter(entries.into_iter().map(line)).as_bytes())?;
@@ -189,12 +207,27 @@ mod tests {
         // Another process is writing.
         let lock = open_lock(&path).unwrap();
         lock.lock().unwrap();
-        (0..4_000).for_each(|id| file.save((id, 1), entry(id)));
+        (0..4_000).for_each(|id| file.save((id, 1, 3), entry(id)));
         assert!(!file.receipt().is_saved_by(Instant::now() + Duration::from_millis(20)));
-        fs::write(&path, "7 2 8 standby\n9 2 10 cont").unwrap();
+        fs::write(&path, line(((7, 2, 3), entry(7))) + "9 2 3 10 cont").unwrap();
         drop(lock);
         assert!(file.receipt().is_saved_by(Instant::now() + TIMEOUT));
-        let keys = (0..4_000).map(|id| (id, 1)).chain([(7, 2)]);
+        let keys = (0..4_000).map(|id| (id, 1, 3)).chain([(7, 2, 3)]);
         assert_eq!(read(&path).unwrap(), keys.map(|key| (key, entry(key.0))).collect());
+    }
+
+    /// A wrong digit could make a term that looks later, and that would take the crane from its controller.
+    #[test]
+    fn no_damaged_line_is_believed() {
+        let directory = TempDir::new_in(in_memory()).unwrap();
+        let path = directory.path().join("terms");
+        write(&path, &[((17, 1, 3), entry(1_800_000_000))].into()).unwrap();
+        let text = fs::read(&path).unwrap();
+        for index in 0..text.len() - 1 {
+            let mut bytes = text.clone();
+            bytes[index] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(read(&path).unwrap(), Entries::new(), "byte {index}");
+        }
     }
 }
