@@ -78,10 +78,11 @@ fn peer(number: u16, role: Role) -> String {
     let (list, framed) = if role == CRANE { ("send", "") } else { ("receive", "framed = true") };
     let (public_key, role, port) = (key(role.peer()).public(), role.to_text(), 6000 + number);
     // The deadline is longer than any stall of a busy machine, so only a fault can cost a message.
+    // With a direct path's default `keep_alive`, a shorter stall would count as a link that is down.
     format!(
         "\n[[peer]]\nname = 'p{number}'\nid = {id}\nrole = '{role}'\npublic_key = '{public_key}'\n\
-         clock_error = '1ms'\n[[peer.{list}]]\nname = 'status'\ndeadline = '2s'\n\
-         gateway = '127.0.0.1:{port}'\n{framed}\n"
+         clock_error = '1ms'\nkeep_alive = '250ms'\n[[peer.{list}]]\nname = 'status'\n\
+         deadline = '2s'\ngateway = '127.0.0.1:{port}'\n{framed}\n"
     )
 }
 
