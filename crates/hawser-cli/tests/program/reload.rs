@@ -99,6 +99,34 @@ fn a_token_with_another_rate_ends_no_epoch_unless_the_file_states_the_rate() {
 }
 
 #[test]
+fn a_path_that_leaves_its_relays_for_a_direct_address_and_returns_ends_no_epoch() {
+    let mut network = TestNetwork::new();
+    let _relay = network.add_relay("a");
+    // The second path carries the streams meanwhile.
+    network.add_connection(1).more = "SECOND".into();
+    network.write_ends();
+    let route = |file| {
+        let text = network.fixture.read(file);
+        let (_, keys) = text.split_once("pool = 'fibre'\n").unwrap();
+        format!("pool = 'fibre'\n{}", keys.lines().next().unwrap())
+    };
+    for file in ["crane.toml", "console.toml"] {
+        let path = format!("[[peer.path]]\nname = '5g'\nrate = '9Mbit/s'\n{}", route(file));
+        network.fixture.edit(file, "SECOND", &path);
+    }
+    let [_crane, console] =
+        ["crane", "console"].map(|end| network.fixture.start(&format!("endpoint {end}.toml")));
+    network.all_flow();
+    // The default of `keep_alive` changes with it.
+    let (relays, direct) = (route("console.toml"), format!("connect = '{}'", reserve_address()));
+    for (from, to) in [(&relays, &direct), (&direct, &relays)] {
+        network.fixture.edit("console.toml", from, to);
+        assert_eq!(console.reload(), Ok(changes(0, 0, 1)));
+        network.all_flow();
+    }
+}
+
+#[test]
 fn a_bad_file_is_named_and_changes_nothing() {
     let mut network = TestNetwork::new();
     let relay = network.add_relay("a");

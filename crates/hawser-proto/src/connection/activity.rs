@@ -17,6 +17,8 @@ const ANNOUNCE_IDLE: TimeDelta = TimeDelta::from_millis(150);
 #[derive(Debug)]
 pub struct Activity {
     keep_alive: TimeDelta,
+    /// The keep-alive interval at the last tick.
+    longest_sleep: TimeDelta,
     busy_until: Time,
     awake_until: Time,
     idle: bool,
@@ -36,12 +38,17 @@ impl Activity {
     pub fn new(now: Time, keep_alive: TimeDelta) -> Self {
         Self {
             keep_alive,
+            longest_sleep: keep_alive,
             busy_until: now,
             awake_until: now + STAY_AWAKE,
             idle: false,
             last_tick: now,
             next_tick: now,
         }
+    }
+
+    pub fn set_keep_alive(&mut self, keep_alive: TimeDelta) {
+        self.keep_alive = keep_alive;
     }
 
     pub fn keep_busy(&mut self, until: Time) {
@@ -79,9 +86,9 @@ impl Activity {
             return None;
         }
         // Any time beyond the keep-alive interval was a pause of this process.
-        let slept = (now - self.last_tick).min(self.keep_alive);
+        let slept = (now - self.last_tick).min(self.longest_sleep);
         let idle_time = if self.idle { slept - TICK } else { TimeDelta::ZERO };
-        (self.idle, self.last_tick) = (!awake, now);
+        (self.idle, self.last_tick, self.longest_sleep) = (!awake, now, self.keep_alive);
         let idle_interval = at_most.map_or(self.keep_alive, |it| it.min(self.keep_alive));
         self.next_tick = now + if awake { TICK } else { idle_interval };
         Some(Tick { idle_time, waking })

@@ -1,6 +1,6 @@
 //! What can change in a running connection without ending its epochs: where its paths go, and from where.
 
-use hawser_proto::Route;
+use hawser_proto::{DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE, Route};
 
 use super::control::EndpointControl;
 use super::peer::key;
@@ -48,6 +48,7 @@ impl EndpointControl {
                 self.worker(key(new)).call(move |worker| worker.reroute(&copy, index))??;
                 running.sockets[index] = socket.clone();
                 running.config.paths[index] = path.clone();
+                running.config.keep_alive = new.config.keep_alive;
             }
         }
         Ok(())
@@ -68,6 +69,12 @@ impl PeerSettings {
         let mut rerouted = self.clone();
         for (path, new) in rerouted.config.paths.iter_mut().zip(&new.config.paths) {
             path.route = new.route.clone();
+        }
+        // A new route ends no epoch, so neither does the default keep-alive that comes with it.
+        let is_default =
+            |it: &Self| [DEFAULT_KEEP_ALIVE, DIRECT_KEEP_ALIVE].contains(&it.config.keep_alive);
+        if rerouted.config.paths != self.config.paths && is_default(self) && is_default(new) {
+            rerouted.config.keep_alive = new.config.keep_alive;
         }
         for (socket, new) in rerouted.sockets.iter_mut().zip(&new.sockets) {
             // The new socket is opened while the old is, so it cannot ask for a port of its own.
