@@ -1,6 +1,6 @@
 # S7. A queue of 3 ms is never seen if the configured rate is too high
 
-Status: fixed
+Status: fixed in part
 
 **How it shows.** Messages of 64 KB go over a link of 85 Mbit/s, with no rate given and no fault. Nothing is delivered for 3.7 s. Video on a link of 15 Mbit/s that is configured at 100 misses 2.7% with a queue of 3 ms, 0.6% with 5 ms and 0.05% with 10 ms.
 
@@ -12,10 +12,22 @@ Status: fixed
 
 **Tests.** `found/S7-*`, and the file's unit test. Over 30 s on three seeds, 99.5% are on time, against 2.5 to 90%. The longest gap is 0.31 s, against 1.7 to 27 s.
 
-**Limits.** The first three messages are still lost. A rate that is under four times too high, or a loss of under a quarter, sets no limit. So the video's 2.7% above is probably not mended. An attempt to build that case again missed only 0.02%, before and after, so it has no failing test.
+**Limits.** The first three messages are still lost. A rate that is under four times too high, or a loss of under a quarter, sets no limit. Video on such a link still misses: see the attack.
 
 **Cost.** A false limit spreads bursts until a faster train arrives. It is at least 1.5 times what the path delivers.
 
 **Tried.** Lowering the capacity itself passed the file. But the capacity grew again after 10 s, and 30 s were worse than before. Without a least delivery rate, a path with a small MTU got a false limit: `mtu::a_narrow_path_that_was_left_out_is_used_as_soon_as_it_is_needed` failed. The swarm still always tells the good path's true rate.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
+
+## The attack
+
+**Video is not mended.** A second engineer played one camera on a link of 15 Mbit/s with a queue of 3 ms, configured at 100. At 600 packets a second, three seeds miss 4.8 to 10.5%, and 23 to 25% with the limit turned off.
+At 1,000 they miss 52% either way. With the true rate, one seed misses nothing at either. The limit is set and lifted again, or is never set: it must be above 1.5 times the delivery and under a quarter of the configured rate, and here that leaves little room.
+No further fix was tried. Expected to fail: `open/S7-video-overflows-a-short-queue.toml`.
+
+**False limits are common with no `rate`, but did not break the 99.9%.** 89 short scenarios were played with the limit on and off, each with a cut of the fibre. The radios lost 5% in bursts or 10% in fades, with up to 8 ms of jitter. In most, both also dropped 35 to 40% for 0.5 s before the cut.
+With no `rate`, nearly every scenario set a limit. With true rates few did, and all of those were lifted again. No scenario that kept 99.9% without the limit fell below it with the limit.
+The clearest cost is for a steady stream with no `rate` after such drops: 0.014% missed, against 0.004%. Large keyframes with no `rate` miss 0.8 to 1.6%, against over 5%. So the fix stays.
+
+**Not tried.** Real processes, recorded radios, and a stream that grows much larger after a limit was set.

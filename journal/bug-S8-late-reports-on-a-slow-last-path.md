@@ -15,3 +15,8 @@ Status: fixed in part
 **Tests,** expected to fail: `open/S8-*`.
 
 The first figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `found/` and `open/` are in `crates/hawser-sim/tests/`.
+
+## The attack
+
+A second engineer only read the change. The checker lost its excuse for `copies`, so it is stricter than before.
+The figures for `copies` in `docs/performance.md` were not measured again. They are of 0789c85, or of d8b6d78 for the recorded radios, and the page now says that they are older than this fix. Those of K8 and K9 are of 2b92335.

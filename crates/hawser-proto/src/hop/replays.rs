@@ -2,11 +2,12 @@
 //!
 //! An Initial has no date, so a server must answer an old one. But a client repeats its Initial only once in a tick,
 //! and has another for each trunk. One that comes much more often is a replay, and gets only what the others leave.
+//! That also holds for the last quick repeats of a stuck handshake, once about 40 of them have been answered.
 
 use crate::crypto::TAG_LEN;
 use crate::{TICK, Time, TimeDelta};
 
-/// Each copy adds this to its Initial's debt. A client sends none faster.
+/// Each copy adds this to its Initial's debt. A client sends faster only in its first 500 ms.
 const COPY_TIME: TimeDelta = TimeDelta::from_nanos(TICK.as_nanos() / 2);
 /// An Initial with more debt is a replay. That allows for the copies that gather during a stall.
 const REPLAY_DEBT: TimeDelta = TimeDelta::from_millis(200);
@@ -58,7 +59,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_initial_that_comes_faster_than_any_client_sends_is_a_replay() {
+    fn only_an_initial_that_comes_faster_than_a_client_keeps_sending_is_a_replay() {
         let (mut replays, mut now) = (Replays::new(1), Time::default());
         let [own, recorded] = [[1; TAG_LEN], [2; TAG_LEN]];
         for _ in 0..1_000 {
