@@ -20,3 +20,9 @@ A tolerance above 2 ms was not taken, since it would leave more messages silentl
 **The test was wrong, and was replaced.** The loopback tests demanded that `late` names only the message that was just dropped. By the above, real threads cannot promise that without an exact clock.
 So `endpoints_hold_many_peers…` now runs twice, with the same load. With `same_host` it demands just what it did. Without, as in the other loopback tests, a report must name only numbers that the
 application has already got. It then passed 18 of 18 runs, shared as above. That no stall causes a report is asserted in virtual time.
+
+**Second reader: it was weaker,** in every loopback test but one run. They now all have `same_host` and their old, exact assertions, also the test of a shutdown. Only the run of `endpoints_hold_many_peers…` with no claim, which is an added run, allows
+earlier numbers. So ends with no claim are judged exactly only in virtual time. Four copies of the whole suite shared two cores of a busy machine, and 12 of 12 runs passed.
+
+The other tests of real processes were read for a false `late`, which names only messages with less time left than the fall. Those that forbid one have deadlines of 1.5 s or more: the library's `connections`, C, Python, `reload` and `modems`.
+A fall that large needs a queue as long. The others, GStreamer's, the lab's and the independent checker, pass over such a report or assert no rate. None was changed for this, and none was run for it.

@@ -41,7 +41,7 @@ fn hold_many_peers(same_host: bool) {
             ids().map(|id| {
                 let mut peer = peer(id, role(id, is_crane), &paths);
                 peer.streams.push(stream("back", peer.streams[0].direction.reverse()));
-                peer.config.clock_error = same_host.then_some(hawser_proto::TimeDelta::ZERO);
+                peer.config.clock_error = same_host.then_some(TimeDelta::ZERO);
                 peer.same_host = same_host;
                 peer
             }),
@@ -106,10 +106,7 @@ fn a_shutdown_ends_the_epoch_with_its_last_number_and_a_restart_begins_another()
 
     crane.shutdown();
     while let Some(event) = line.receiver.recv() {
-        assert!(!matches!(event, Event::Message(_) | Event::Lost(_)));
-        if let Event::Late { numbers, .. } = event {
-            line.checker.late(numbers);
-        }
+        assert!(!matches!(event, Event::Message(_) | Event::Lost(_) | Event::Late { .. }));
     }
     assert_eq!(line.receiver.try_recv().unwrap_err(), RecvError::Closed);
 }
@@ -207,7 +204,7 @@ fn settings_at_the_ends_of_their_ranges_stop_no_worker() {
             let mut end = peer(1, role, &paths);
             (end.config.paths[0].mtu, end.config.paths[0].rate.0) = (mtu, rate);
             (end.streams[0].deadline, end.config.clock_error) = (deadline, Some(clock_error));
-            end.config.paths[0].min_delay_back = longest;
+            (end.config.paths[0].min_delay_back, end.same_host) = (longest, false);
             Endpoint::with_settings(settings(1, [end])).unwrap()
         });
         let sender = console.peer(&name(1)).unwrap().sender(STREAM).unwrap();

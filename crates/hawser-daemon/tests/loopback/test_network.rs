@@ -110,6 +110,8 @@ pub fn stream(name: &str, direction: Direction) -> StreamSettings {
 }
 
 /// One end of connection `id`, with [`STREAM`]. Its paths are named by their places.
+///
+/// It has `same_host`, since with no claim a busy host's queues can look like a hidden pause (N17).
 pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
     let key = |role| PrivateKey::from_bytes([1 + role as u8; 32]);
     let config = |path: &Path| PathConfig {
@@ -140,11 +142,11 @@ pub fn peer(id: u32, role: Role, paths: &[Path]) -> PeerSettings {
             handover: None,
             keep_alive: DEFAULT_KEEP_ALIVE,
             generation: 0,
-            clock_error: None,
+            clock_error: Some(TimeDelta::ZERO),
             paths: paths.iter().map(config).collect(),
         },
         state_directory: None,
-        same_host: false,
+        same_host: true,
         sockets: paths.iter().enumerate().map(socket).collect(),
         streams: vec![stream(STREAM, direction)],
     }
@@ -196,11 +198,6 @@ impl Checker {
         assert!(range.start.0 == self.next && !range.is_empty(), "{range:?} at {}", self.next);
         self.next = range.end.0;
     }
-
-    /// A busy host's queues can look like a hidden pause, and then earlier messages are named too.
-    pub fn late(&self, numbers: Range<u64>) {
-        assert!(numbers.end <= self.next && !numbers.is_empty(), "{numbers:?} at {}", self.next);
-    }
 }
 
 /// Both handles of a stream, in an epoch.
@@ -225,7 +222,7 @@ impl Line {
         let receiver = to.peer(&name(id)).unwrap().receiver(stream).unwrap();
         sender.wait_for_epoch(TIMEOUT).unwrap();
         let (checker, events) = Default::default();
-        Self { id, sender, receiver, sent: 0, checker, events, has_exact_clock: false }
+        Self { id, sender, receiver, sent: 0, checker, events, has_exact_clock: true }
     }
 
     pub fn send(&mut self, count: usize) {
@@ -247,7 +244,10 @@ impl Line {
                 Event::Late { numbers, .. } if self.has_exact_clock => {
                     assert_eq!(numbers, self.checker.next - 1..self.checker.next)
                 }
-                Event::Late { numbers, .. } => self.checker.late(numbers),
+                Event::Late { numbers, .. } => {
+                    let next = self.checker.next;
+                    assert!(numbers.end <= next && !numbers.is_empty(), "{numbers:?} at {next}");
+                }
                 Event::NewEpoch(_)
                 | Event::EpochEnded { .. }
                 | Event::LinkDown
