@@ -296,6 +296,28 @@ fn a_new_epoch_soon_after_a_pause_makes_nothing_silently_late() {
 }
 
 #[test]
+fn a_pause_that_shows_only_after_the_epoch_has_ended_makes_nothing_silently_late() {
+    let silent = [false, true].map(|opens_again| {
+        let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
+        rig.close_stream(CONSOLE, MAIN);
+        rig.run(25 * MS);
+        rig.cut_at_cranes(FIBRE, true);
+        rig.run(26 * MS);
+        pause(&mut rig, CRANE, 20 * MS);
+        rig.run(50 * MS);
+        rig.cut_at_cranes(FIBRE, false);
+        rig.run(300 * MS);
+        if opens_again {
+            rig.add_stream(CONSOLE, MAIN);
+        }
+        rig.run(4 * SECOND);
+        assert!(late(&rig).count() > 0);
+        silently_late(&rig)
+    });
+    assert_eq!(silent, [0, 0]);
+}
+
+#[test]
 fn a_short_pause_in_a_sessions_first_packets_makes_nothing_silently_late() {
     let mut rig = steady(Setup::one_clean_path(1), [0, 25]);
     rig.restart_crane(400 * MS).expect("a new session");
