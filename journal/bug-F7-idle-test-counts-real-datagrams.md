@@ -20,3 +20,6 @@ On a machine that stalls too often for five spans in twenty, it says `SKIPPED` f
 
 **A third engineer** found the test weaker still: false wake-ups could not fail it. Three wake-ups now do, if the kernel shows that no thread of the test or its services has waited for a processor. On a busy machine it cannot show that, and only the rate is judged, or skipped.
 By reading, it could also fail by chance, if old statuses hid a wake-up in two spans. So a span with both a burst of datagrams and a stall is left out too. Six runs passed. With its relays stopped again and again, which is no wait for a processor, it failed at a real-time priority, and was skipped on the busy machine without that.
+
+**A fourth engineer** read that change. Leaving out spans with a burst made it weaker: on a busy machine, an end that said it was idle and always sent over 120 datagrams a second was skipped, where it had failed. A span with a burst at every look
+is counted again, since no old status explains that. That rule was not seen to fail. On a busy machine, bursts at only some looks are still not judged.

@@ -156,19 +156,23 @@ fn rates_if_idle(
     /// Between two looks, an idle end has about 7 datagrams and one that is awake about 75.
     const BURST: u32 = 30;
     let mut looks = Vec::<(Instant, [u32; 2])>::new();
-    let mut last = (Instant::now(), totals());
+    let (mut last, mut bursts) = ((Instant::now(), totals()), 0);
     for _ in 0..6 {
         sleep(Duration::from_millis(251));
         let (look, is_idle) = ((Instant::now(), totals()), is_idle());
         let is_late = last.0.elapsed() >= Duration::from_millis(300);
-        let has_burst = (0..2).any(|end| look.1[end] - last.1[end] > BURST);
-        if is_late || ((has_burst || !is_idle) && stalls.may_have_come()) {
+        bursts += usize::from((0..2).any(|end| look.1[end] - last.1[end] > BURST));
+        if is_late || (!is_idle && stalls.may_have_come()) {
             return Err(Break::Stall);
         } else if !is_idle {
             return Err(Break::FalseWakeUp);
         }
         last = look;
         looks.push(look);
+    }
+    // An old status can hide a wake-up, but not one that lasts through every look.
+    if (1..looks.len()).contains(&bursts) && stalls.may_have_come() {
+        return Err(Break::Stall);
     }
     let ((start, before), (end, after)) = (looks[0], looks[5]);
     Ok([0, 1].map(|it| f64::from(after[it] - before[it]) / (end - start).as_secs_f64()))
