@@ -13,3 +13,8 @@ give a ready message the bytes of a held one, so here the ready message always m
 **The first case.** `suspected.py steady` passes.
 
 **Cost.** Up to 64 MiB for such a stream, and one more copy of each message. A stream that holds more, 13 s at 40 Mbit/s, now loses the excess.
+
+## The attack
+
+By reading only; no fault was found. Held messages stay in order, each is checked against its deadline again as it leaves, and one that finds no room is inside the range of losses. A clean end waits for them. Any other end reports them as lost, up to the newest mark.
+With no work budget left they expire by the marks. Only a stream with a steady latency holds any, and its peer can make it use the whole 64 MiB. There is no limit for an endpoint's streams together. **Not tried:** a run with a hostile sender, or with many such streams.

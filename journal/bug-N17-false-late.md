@@ -25,4 +25,4 @@ application has already got. It then passed 18 of 18 runs, shared as above. That
 earlier numbers. So ends with no claim are judged exactly only in virtual time. Four copies of the whole suite shared two cores of a busy machine, and 12 of 12 runs passed.
 
 The other tests of real processes were read for a false `late`, which names only messages with less time left than the fall. Those that forbid one have deadlines of 1.5 s or more: the library's `connections`, C, Python, `reload` and `modems`.
-A fall that large needs a queue as long. The others, GStreamer's, the lab's and the independent checker, pass over such a report or assert no rate. None was changed for this, and none was run for it.
+A fall that large needs a queue as long. The others, GStreamer's, the lab's and the independent checker, pass over such a report or assert no rate. None was changed for this.

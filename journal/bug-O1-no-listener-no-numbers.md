@@ -34,3 +34,5 @@ Test: `each_request_to_a_server_that_is_not_running_is_a_numbered_loss`. For ano
 **A third engineer** read the changes for stale errors and for two-way servers on loopback, and found no fault beyond the known issue.
 Its test `each_request_to_a_server_that_is_not_running_is_a_numbered_loss` failed once on a busy machine, and in 3 of 6 runs in which each `exec` was delayed. A process that another test is starting holds a copy of the server's socket,
 so the server was not gone yet. The test now waits until that port is closed, with the same assertions, and passed 18 such runs.
+
+**Second reader** of that wait: it is as strict. The requests and assertions are the same, and the probe goes from its own socket straight to the server's port, so the gateway sees none of it.

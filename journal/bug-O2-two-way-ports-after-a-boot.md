@@ -53,3 +53,5 @@ It counts the ports that it found busy, of which a test in its own network has n
 
 **A third engineer** ran the tests in a time namespace that had just booted. `init_writes_a_pair_that_carries_a_reply` did not wait for the two minutes, and timed out. It waits now, with the same assertions.
 Each wait comes before the test's first time-out begins. `no_port_is_used_again_soon_even_after_a_restart` is exact, as said.
+
+**Second reader** of that wait: it is as strict. It only adds the wait before the test starts. So no test shows the files of `init --two-way` in a boot's first two minutes.

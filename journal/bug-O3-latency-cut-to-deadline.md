@@ -11,3 +11,8 @@ cause for as long as it lasts. The sender goes on asking, so a reload of either 
 **Test,** which failed before: `a_deadline_that_would_cut_the_latency_is_refused_and_both_ends_say_why`.
 
 **Cost.** Such a pair of files worked before, with the wrong latency, and now carries nothing. An older sender skips the new byte, and blames the name.
+
+## The attack
+
+By reading only. A receiver's own file cannot cause the refusal, since its latency is checked against its own deadline. A refusal uses up no stream number and ends no epoch, so the sender's next Open can succeed. An unknown reason reads as none.
+One small fault is left, and was not run: if the sender removes the refused stream, the receiver shows it as `unmatched` with this cause until the next Open or the session's end. No message is affected. **Not tried:** real processes of two versions.

@@ -12,3 +12,8 @@ Status: fixed
 **The first case.** `gst_pause.py` passes.
 
 **Cost.** A pad probe for each buffer. Time that a buffer spends in later elements is still the pipeline's own.
+
+## The attack
+
+By reading only; no fault was found. A dropped buffer gets its number and the next one `DISCONT`, also if it is the epoch's first. `create` has returned when the probe takes the lock, so they cannot block each other. A stop forgets the waiting buffer.
+A message that runs out just as it becomes a buffer can be reported as both `hawser-late` and `hawser-lost`. A pause that the clock hides does not age the waiting buffer: see [N11](bug-N11-hidden-pause.md). **Not tried:** any new pipeline, or a flush from the application.
