@@ -49,3 +49,18 @@ A cut of the fibre before, in and after a stall of 30 ms cost ten cranes 0.89, 1
 
 **Second reading of the changed tests: as strict as before.** Each `known_bug` wrapper that went from `stalls.rs` left the same assertion, scenario and seed. The file of S3 moved unchanged, and must now pass.
 `TestEnd::poll_transmit` no longer goes through `feed`, but transmits as before, and no assertion changed.
+
+## A bug that the fix brought in
+
+**How it showed.** Seed 991300227 of the swarm stalled for 501 ms, and its shrunk scenario for 527 ms. The limit is 500. A receiver of a higher generation got the stream after 536 ms, and after 225 ms at 2b92335.
+
+**Cause.** The rule of the backlog took an old arrival for a new one. Every report about a cut path names the last packet that arrived, and gives its age in units of 16 µs.
+When the rounding made that packet seem 2 µs later than before, its whole age counted as a backlog: 329 ms here. So the sender trusted a path that had been taken from its receiver, and sent no initiation on it.
+No rival is needed for the mistake. It could delay the notice of any cut, by at most the deadline, and the same run had false backlogs of 4 to 29 ms.
+
+**Fix.** A report shows a backlog only if its newest arrival is later than the last known one by more than that unit. Nothing changes on the wire.
+
+**Tests.** `found/D1-cut-taken-for-a-backlog-seed-991300227.toml`, which is the shrunk scenario, and `a_cut_paths_last_arrival_shows_no_backlog_however_it_is_rounded`. Both fail without the fix.
+The first case now passes, and so do 1,000 runs of the swarm from seed 991,500,000. 40 port days from seed 9,914,000 miss 0.0006% at a wire ratio of 2.93, as before. The table above was measured before this fix.
+
+**Left.** A report that also names a new packet can still show a short false backlog: [S13](bug-S13-false-backlog-delays-a-failover.md).

@@ -9,8 +9,9 @@ use crate::{DropReason, MAX_PATHS, Time, TimeDelta};
 
 /// The most arrival times for one path in one report.
 pub const MAX_ARRIVALS: usize = 8;
-/// The unit of an arrival's age, in nanoseconds. Two bytes then hold a quarter of a second.
-const AGE_UNIT: u64 = 16_000;
+/// The unit of an arrival's age. Two bytes then hold a quarter of a second. The times that two reports give
+/// for one arrival differ by less than this.
+pub const AGE_UNIT: TimeDelta = TimeDelta::from_nanos(16_000);
 
 /// The flags' bits from this one on are [`Report::first_path`].
 const FIRST_PATH_SHIFT: u8 = 5;
@@ -95,7 +96,7 @@ impl PathReport {
         totals.into_iter().for_each(|total| write_varint(total, out));
         for Arrival { number, at } in arrivals {
             write_varint(next - 1 - number, out);
-            write_varint((now - *at).as_nanos() / AGE_UNIT, out);
+            write_varint((now - *at).as_nanos() / AGE_UNIT.as_nanos(), out);
         }
     }
 
@@ -112,7 +113,7 @@ impl PathReport {
         let mut arrivals = ArrayVec::new();
         for _ in 0..first >> 1 {
             let number = (counters.next - 1).checked_sub(reader.varint()?);
-            let at = written - TimeDelta::from_nanos(AGE_UNIT) * reader.varint()?;
+            let at = written - AGE_UNIT * reader.varint()?;
             let arrival = Arrival { number: number.ok_or(DropReason::Malformed)?, at };
             arrivals.try_push(arrival).map_err(|_| DropReason::Malformed)?;
         }
