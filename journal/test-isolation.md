@@ -65,7 +65,7 @@ says "a stranger's message 7, from test X" or "this test's message 7, CORRUPT at
 
 So it costs the same, and both can stick. These runs are too few to show whether it sticks more often now. It needs about a core to be safe, and not a third.
 When it sticks, the same streams get nothing for tens of seconds, while the process takes all the processor time that it can get. Their senders have epochs, and see 30 to 70% loss.
-By reading, a thread that stays behind drops the data that has waited 50 ms, whatever its deadline, and connections that were idle may add to its work. That was not proved, and has no test in virtual time and no fix.
+This is [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md), which has a test in virtual time and no fix.
 
 **Not solved.** The `neighbours` tests require half of a stream's messages within 60 ms, which is a rate on real processes. With a
 load average of 80 to 145 on 32 cores, they failed in 4 of 14 runs. In one of those, 89% missed before the attack began.

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_proto::Alarm;
+use hawser_proto::{Alarm, TimeDelta};
 use hawser_sim::adversary::{HopPacket, Lie, lies};
 use hawser_sim::scenario::{Preempted, ThreadKeys};
 use hawser_testkit::known_bug;
@@ -186,4 +186,48 @@ fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {
     };
     let (calm, stalled) = (time_to_alarm(1.0), time_to_alarm(80.0));
     assert!(stalled <= calm + 25 * MS, "the alarm took {calm} ns, and {stalled} after a stall");
+}
+
+/// Ten of 200 peers send ten messages a second, and the rest are idle. Their receiving thread is 60 times slower than a
+/// real one, so they stand for 4,000 on a third of a core. Returns how many of the ten get nothing in the fifth second
+/// after a stall of that thread, or at the same time with no stall.
+fn silent_among_idle_peers(is_stalled: bool) -> usize {
+    const PEERS: usize = 200;
+    const LIVE: usize = 10;
+    const STALL: Nanos = 6 * SECOND;
+    let direct = Via::Direct { listener: End::Receiver };
+    let mut setup = Setup::one_clean_path(1).all_via(direct).streams(PEERS, 1);
+    setup.scenario.deadline_ms = 300.0;
+    setup.scenario.receiver_thread =
+        Some(ThreadKeys { connections: PEERS, ..ThreadKeys::default() });
+    let mut rig = setup.build();
+    rig.ends.iter_mut().for_each(|end| end.config.keep_alive = TimeDelta::from_secs(5));
+    rig.quiet = true;
+    let mut rig = rig.open();
+    // Each delivery adds to its stream's delays.
+    let delays = |rig: &Rig| Vec::from_iter(rig.checkers().map(|it| it.verdict().delays.clone()));
+    let silent_in = |rig: &mut Rig, span: Nanos| {
+        let before = delays(rig);
+        for stream in (0..LIVE).cycle().take((span / (10 * MS)) as usize) {
+            rig.send(stream, 20);
+            slow_down(rig, End::Receiver, 60.0, 10 * MS);
+        }
+        let after = delays(rig);
+        (0..LIVE).filter(|&stream| after[stream] == before[stream]).count()
+    };
+    silent_in(&mut rig, 6 * SECOND);
+    assert_eq!(silent_in(&mut rig, SECOND), 0, "before the stall");
+    let [for_ms, every_ms] = [STALL, rig.now() + STALL].map(|it| (it / MS) as f64);
+    rig.thread_keys(End::Receiver).preempted = is_stalled.then_some(Preempted { for_ms, every_ms });
+    silent_in(&mut rig, STALL);
+    rig.thread_keys(End::Receiver).preempted = None;
+    silent_in(&mut rig, 4 * SECOND);
+    silent_in(&mut rig, SECOND)
+}
+
+#[test]
+fn a_thread_with_thousands_of_idle_peers_recovers_from_a_long_stall() {
+    let [calm, stalled] = [false, true].map(silent_among_idle_peers);
+    assert_eq!(calm, 0, "with no stall");
+    known_bug("D10", "get nothing", || assert!(stalled == 0, "{stalled} streams get nothing"));
 }
