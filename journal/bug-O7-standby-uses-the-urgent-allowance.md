@@ -26,3 +26,7 @@ By reading, the take itself still needs another path or relay while the bar last
 
 **Second reading** of `commands_beside_a_standby`, by the third engineer. With an empty list it sends the same bytes as before, and the first test asserts the same. It is as strict.
 Its set-up then moved, unchanged, into two functions that the new test shares.
+
+**Second reading** of that move and of the fix for the inherited bar, by a fourth engineer. `overloaded` and `config_of(victim, 0, 1)` give the same world, victim, token and seed as before.
+The workload and both tests' assertions are unchanged, so they are as strict. The reading found no fault in the fix. A barred console that loses control gets only what any standby gets, and two hand-overs do not end its bar.
+The crane's own bar still holds for every console. The take that needs another path while a bar lasts still has no test.
