@@ -4,6 +4,8 @@ One file for each decision: the problem, what was tried and its numbers, what wa
 customer's request and our first design notes, which are not in this repository; [`docs/architecture.md`](../docs/architecture.md) has what came of them.
 Figures are of the commit that each entry names, or of the time that it was written. [`docs/performance.md`](../docs/performance.md) has the latest.
 
+[The status](status.md) says where the work stands. [The promises](promises.md) have their last verdicts, from [these checks](promise-checks.md). [The bugs](#the-bugs) are below.
+
 | entry | decision |
 | --- | --- |
 | [baseline](baseline.md) | The textbook scheme, whole, and its figures: what the rest is measured against. |
@@ -54,4 +56,126 @@ Figures are of the commit that each entry names, or of the time that it was writ
 | [relay-repairs](relay-repairs.md) | The relay makes the sparse repairs, and the sender leaves out only those that arrive. |
 | [version-3-attack](version-3-attack.md) | An attack on the draft of version 3, and what was done about each finding. |
 | [review-of-0.2](review-of-0.2.md) | An attack on the endpoint, trunks, overload and the controller: seven findings, and a second reading of the changed tests. |
-| [handover](handover.md) | The crane decides who controls it, even with no disk, and a model checker runs the rules. |
+| [handover](handover.md) | The crane decides who controls it, and a model checker runs the rules. H1 and H2 changed what it does with its disk. |
+| [bars-of-0.2](bars-of-0.2.md) | What 0.2 had reached in speed and scale, before the work on its bugs. |
+
+## The bugs
+
+One file for each bug that was known at 2b92335 or found since. *In part* and *open* ones are in the README's [known issues](../README.md#known-issues).
+
+| bug | what a user saw | status |
+| --- | --- | --- |
+| [H1](bug-H1-confirmed-before-saved.md) | A take or release is confirmed before it is saved | fixed in part |
+| [H2](bug-H2-old-or-empty-disk.md) | A crane with an old or empty disk does not catch up | fixed in part |
+| [H3](bug-H3-no-state-directory.md) | Without a `state_directory`, a restart undoes confirmed commands | fixed |
+| [H4](bug-H4-editing-the-consoles.md) | Editing the list of consoles moves the crane | fixed |
+| [H5](bug-H5-idle-cranes-outage.md) | An idle crane's own restart or outage gives it to the standby | fixed |
+| [H6](bug-H6-failed-take-acts-later.md) | A take that failed acts later | fixed |
+| [H7](bug-H7-take-does-nothing.md) | A take succeeds and does nothing | fixed |
+| [H8](bug-H8-old-generation.md) | An old `generation` gets a restarted crane | fixed |
+| [H9](bug-H9-reply-for-the-old-console.md) | A two-way reply for the old console reaches the new one | fixed |
+| [H10](bug-H10-full-dev-shm.md) | A full `/dev/shm` stops all new two-way clients | fixed |
+| [H11](bug-H11-new-mac-address.md) | An Ethernet tunnel is dead for up to 50 s after a restart | fixed |
+| [H12](bug-H12-tunnel-drops-not-counted.md) | Packets that overflow the tunnel's device are never counted | fixed |
+| [H13](bug-H13-reload-with-a-read-only-disk.md) | A reload with a read-only disk leaves the crane with no connection | fixed |
+| [H14](bug-H14-local-user-blocks-take.md) | Any local user can still make `take` fail | fixed |
+| [H15](bug-H15-new-keys.md) | New keys for the controller leave the crane released | fixed |
+| [H16](bug-H16-new-stream-not-told.md) | A stream that a reload starts is not told the controller | fixed |
+| [C1](bug-C1-sender-paused.md) | After the sender's clock stood still, old messages were delivered as fresh | fixed |
+| [C2](bug-C2-unordered-message-twice.md) | An unordered stream can deliver a message twice | fixed |
+| [C3](bug-C3-empty-message-zero-target.md) | One empty message leaves the target rate at zero | fixed |
+| [C4](bug-C4-fragment-shares-its-symbol.md) | An unordered stream delivers wrong bytes if a long message shares a symbol | fixed |
+| [C5](bug-C5-stale-recoding-buffer.md) | After 12 idle days a relay cannot recode a stream | fixed |
+| [R1](bug-R1-send-at-overload.md) | `send_at` made an idle endpoint shed a whole stream | fixed |
+| [R2](bug-R2-reload-mixes-epochs.md) | A reload that replaces a peer mixes the old epoch with the new | fixed |
+| [R3](bug-R3-closing-receiver-drops-messages.md) | A reload of a receive stream drops messages and gives them no number | fixed |
+| [R4](bug-R4-stop-drops-backlog.md) | A stop drops what waits in the gateway, and calls that clean | fixed |
+| [R5](bug-R5-gstreamer-pause.md) | `hawsersrc` handed over a message seconds late after a pause | fixed |
+| [R6](bug-R6-log-errors-lose-reports.md) | Reports of losses vanish while the log cannot be written | fixed |
+| [R7](bug-R7-metrics-around-a-reload.md) | The metrics count twice, or not at all, around a reload | fixed |
+| [R8](bug-R8-fleet-wires-cranes-together.md) | `hawser fleet` wires one crane's status into another's commands | fixed |
+| [R9](bug-R9-keys-not-synced.md) | Keys are never synced to the disk | fixed |
+| [R10](bug-R10-child-of-a-fork.md) | The child of a `fork` can never exit | fixed |
+| [R11](bug-R11-three-small-promises.md) | Two reloads end epochs that they should not, and `hawser check` hangs on a slow rate | fixed |
+| [R12](bug-R12-own-ports.md) | A centre takes its own gateways' ports, and fails to start | fixed |
+| [N1](bug-N1-suspended-receiver.md) | After the receiver's host was suspended, old messages were delivered as fresh | fixed in part |
+| [N2](bug-N2-slewed-clock.md) | A slewed clock made messages silently late | fixed |
+| [N3](bug-N3-two-relays-at-one-address.md) | A reload that renames a relay leaves the path dead | fixed |
+| [N4](bug-N4-all-during-a-reload.md) | `release --all` leaves out a crane that a reload is restarting | fixed |
+| [N5](bug-N5-ends-that-never-meet.md) | Two ends that reach the same relays never meet | fixed |
+| [N6](bug-N6-stranger-pins-a-port.md) | A stranger keeps an end on a dead NAT entry | fixed |
+| [N7](bug-N7-fleet-hides-changes.md) | `hawser fleet` hides what a failed run changed | fixed |
+| [N8](bug-N8-start-waits-for-the-dns.md) | A silent DNS holds up a start for 10 s | fixed |
+| [N9](bug-N9-link-local-standby.md) | The standby of a link-local relay never takes over | fixed |
+| [N10](bug-N10-long-steady-latency.md) | A long steady latency was cut short | fixed |
+| [N11](bug-N11-hidden-pause.md) | A pause of the receiver that no clock shows made messages silently late | fixed in part |
+| [N12](bug-N12-check-passes-clashing-ports.md) | `hawser check` passes a file that cannot start | fixed |
+| [N13](bug-N13-raced-renewal.md) | An outsider steals a path when a token is renewed | fixed |
+| [N14](bug-N14-terms-run-out.md) | The terms run out, and two takes both succeed | fixed |
+| [N15](bug-N15-report-outgrows-the-mtu.md) | A report outgrows the least MTU | fixed |
+| [N16](bug-N16-false-claims.md) | A false `min_delay` or `clock_error` can make messages silently late | open |
+| [N17](bug-N17-false-late.md) | Messages that were on time were reported as `late` | fixed in part |
+| [X1](bug-X1-narrow-path-multiplies-packets.md) | Dropping long datagrams on one path triples the packets on every path | fixed in part |
+| [X2](bug-X2-forged-icmp.md) | One forged ICMP message makes a centre fragment a path for ten minutes | fixed in part |
+| [X3](bug-X3-local-user-blocks-take.md) | Any local user can stop `take`, `release` and `drain` (with H14 and A8) | fixed |
+| [X4](bug-X4-standby-takes-the-hop.md) | A console that is not in control uses half of the crane's hop | fixed in part |
+| [X5](bug-X5-one-relay-stops-a-thread.md) | One lying relay stops all of a thread's connections, and is never quarantined | fixed in part |
+| [X6](bug-X6-file-lease.md) | A local user stops a worker thread with a file lease | fixed |
+| [X7](bug-X7-replayed-initials.md) | Replayed Initials make a relay refuse its honest connections | fixed in part |
+| [O1](bug-O1-no-listener-no-numbers.md) | With nothing listening at a receive gateway, no message gets a `lost` line | fixed in part |
+| [O2](bug-O2-two-way-ports-after-a-boot.md) | A two-way reply reaches another client after a boot, or with no table of ports (with H10 and X6) | fixed in part |
+| [O3](bug-O3-latency-cut-to-deadline.md) | A steady latency was cut to the sender's deadline, with no alarm | fixed |
+| [O4](bug-O4-false-diagnoses.md) | False diagnoses: `deadline_missed` for a tunnel's own drops, and the costs of only the first peer | fixed |
+| [O5](bug-O5-hostile-cranes-take-a-thread.md) | Hostile cranes get their neighbours paused, or take a thread together | fixed in part |
+| [O6](bug-O6-dead-cranes-cost-a-live-one.md) | A thousand dead cranes cost a live neighbour its messages | fixed in part |
+| [O7](bug-O7-standby-uses-the-urgent-allowance.md) | A standby uses up the controller's urgent allowance at a relay | fixed |
+| [O8](bug-O8-raced-first-initial-and-guessed-tags.md) | A raced first Initial becomes the path, and guesses at a 64-bit tag are not limited | fixed in part |
+| [O9](bug-O9-overloaded-receiver-loses-commands.md) | An overloaded receiver loses commands of high priority, and reports losses late | fixed in part |
+| [O10](bug-O10-other-slow-returns.md) | Other slow returns | open |
+| [O11](bug-O11-scenarios-fail-on-real-processes.md) | Seven scenario files fail on real processes only; a liar that waits until it is trusted | open |
+| [O12](bug-O12-4000-cranes-missed-1-7-percent.md) | 4,000 cranes missed 1.7% | open |
+| [O13](bug-O13-waking-cranes-cost-their-neighbours.md) | Cranes that wake from a pause cost their neighbours messages | open |
+| [O14](bug-O14-one-token-eight-times-its-rate.md) | One token gives eight times its rate at a relay | fixed |
+| [D1](bug-D1-deferred-connection-never-catches-up.md) | A connection that a stall has deferred never catches up | fixed in part |
+| [D2](bug-D2-passing-stall-pauses-streams.md) | A passing stall pauses streams, which costs more than the stall | fixed in part |
+| [D3](bug-D3-sender-far-behind-pauses-nothing.md) | A sender that is far behind pauses nothing, and raises no alarm | fixed in part |
+| [D4](bug-D4-overloaded-sender-pauses-too-slowly.md) | An overloaded sender needs seconds to pause enough | fixed in part |
+| [D5](bug-D5-paused-streams-never-resume.md) | Paused streams never resume | fixed |
+| [D6](bug-D6-overloaded-receiver-keeps-nothing-whole.md) | An overloaded receiver keeps no stream whole | fixed |
+| [D7](bug-D7-sender-just-over-capacity-has-no-alarm.md) | A sender just over its capacity loses messages with no alarm | fixed |
+| [D8](bug-D8-slow-streams-are-paused.md) | Slow streams are paused, in both directions | fixed |
+| [D9](bug-D9-relay-bars-an-honest-urgent-stream.md) | An overloaded relay bars an honest urgent stream | fixed |
+| [S1](bug-S1-displaced-sender-floods.md) | A displaced sender floods its successor's hop for 60 s | fixed |
+| [S2](bug-S2-woken-sender-and-standby-both-fail.md) | A sender that wakes and its standby both fail to deliver | fixed |
+| [S3](bug-S3-longer-route-taken-for-a-queue.md) | A longer route is taken for a queue | fixed in part |
+| [S4](bug-S4-capacity-regrows-slowly.md) | After a short fall of the rate, the capacity hardly grows | fixed |
+| [S5](bug-S5-idle-direct-restart.md) | An idle direct connection needs over 600 ms after a restart | fixed |
+| [S6](bug-S6-burst-delays-a-restart.md) | One burst of 20 packets makes a restart take 0.7 s | fixed |
+| [S7](bug-S7-short-queue-is-never-seen.md) | A queue of 3 ms is never seen if the configured rate is too high | fixed in part |
+| [S8](bug-S8-late-reports-on-a-slow-last-path.md) | Losses are reported late on a last path that is too slow | fixed in part |
+| [S9](bug-S9-late-reports-on-a-thin-path.md) | Losses are reported late on a last path of under 0.25 Mbit/s | open |
+| [S10](bug-S10-urgent-stream-beside-others.md) | An urgent stream has 99.1 to 99.9% beside others | open |
+| [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | open |
+| [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | open |
+| [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | open |
+| [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | open |
+| [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | open |
+| [K4](bug-K4-light-low-priority-stream-misses.md) | A light stream of low priority misses up to 2.3% after a cut | open |
+| [K5](bug-K5-transfer-costs-video.md) | A transfer of the same priority costs video 0.9% after a cut | open |
+| [K6](bug-K6-fast-stream-with-a-long-deadline.md) | A fast stream with a long deadline misses 0.8% after a cut | open |
+| [K7](bug-K7-clean-second-path-gets-part-of-a-copy.md) | A clean second path gets only part of a copy | open |
+| [K8](bug-K8-tcp-in-the-5g-queue.md) | With TCP in the 5G queue, copies do better | open |
+| [K9](bug-K9-networks-where-copies-do-better.md) | On some networks copies do better | open |
+| [K10](bug-K10-video-misses-in-fades-of-15-ms.md) | The main case misses 0.13 to 0.17% in fades of 15 and 20 ms | open |
+| [K11](bug-K11-silent-stream-costs-the-video.md) | A silent stream with a short deadline costs the video 0.3% | open |
+| [F1](bug-F1-x264-test-races-the-next-shower.md) | The GStreamer test raced the example's next shower | fixed |
+| [F2](bug-F2-short-stall-makes-a-relay-refuse.md) | A stall of 30 ms made a relay refuse honest connections | fixed |
+| [F3](bug-F3-low-rate-is-tried-again-quickly.md) | On a slow path, a rate that had failed twice was approached quickly | fixed |
+| [F4](bug-F4-ecn-test-marks-nothing.md) | The test of ECN through a relay marked nothing | fixed |
+| [F5](bug-F5-safety-rules-with-no-test.md) | Nine safety rules could be removed, and no test noticed | fixed |
+| [F6](bug-F6-tests-share-ports-without-root.md) | Without root, tests shared fixed ports, and some skips could not be seen | fixed |
+| [F7](bug-F7-idle-test-counts-real-datagrams.md) | The test of an idle connection failed when the machine stalled | fixed |
+| [U1](bug-U1-long-fades.md) | No sender keeps the 99.9% in fades of over 60 ms | open |
+| [U2](bug-U2-shared-fades-or-one-radio.md) | No sender keeps the 99.9% in shared fades of over 9 ms | open |
+| [U3](bug-U3-long-cut-with-no-claim.md) | With no claim about delays, a long cut breaks the 99.9% | open |
+| [U4](bug-U4-no-report-while-all-stands-still.md) | No loss is reported in time while every path, or the receiver, stands still | open |

@@ -23,3 +23,5 @@ By reading, it could also fail by chance, if old statuses hid a wake-up in two s
 
 **A fourth engineer** read that change. Leaving out spans with a burst made it weaker: on a busy machine, an end that said it was idle and always sent over 120 datagrams a second was skipped, where it had failed. A span with a burst at every look
 is counted again, since no old status explains that. That rule was not seen to fail. On a busy machine, bursts at only some looks are still not judged.
+
+One more engineer read c4f8d0c7. It is stricter than the version before it. On a busy machine the test still cannot judge a rare false wake-up; the test in virtual time does.

@@ -95,3 +95,5 @@ The Rust tests that give commands to listed consoles have their files in memory.
 **The second reading** of the checker's rule for losses: it is right, and as strict for all else. It excuses only a loss, with a list of consoles, of messages that another console's epoch has reported and this console's has not.
 A loss of a number that the sender never used still fails, and the test now shows that. The two renamed expected failures have the same steps. The twin's test and the judge are stricter, and the swarms' old seeds play the same steps.
 The replay test that was removed had passed without its rule; the one in `responder.rs` takes its place.
+
+One more engineer read 6ea4882c and its two changed tests, and ran nothing. The tests are as strict as before. `TermFile::recall` takes the greatest number among the lines of other keys, although terms wrap; such a line never asks for control.

@@ -26,3 +26,5 @@ A second engineer found two faults.
 **Second reading.** `config/tests.rs` still demands one exact default, and is as strict as before.
 
 **Not tried.** These tests on a host that is made to stall.
+
+One more engineer read 101ac8f4 and found no fault. The modem tests state the 250 ms that they ran with before S5, so they are as strict as they were.
