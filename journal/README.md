@@ -157,6 +157,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [S10](bug-S10-urgent-stream-beside-others.md) | An urgent stream has 99.1 to 99.9% beside others | open |
 | [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | open |
 | [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | open |
+| [S13](bug-S13-false-backlog-delays-a-failover.md) | A short false backlog can delay the notice of a cut | open |
 | [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | open |
 | [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | open |
 | [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | open |

@@ -64,3 +64,5 @@ No rival is needed for the mistake. It could delay the notice of any cut, by at 
 The first case now passes, and so do 1,000 runs of the swarm from seed 991,500,000. 40 port days from seed 9,914,000 miss 0.0006% at a wire ratio of 2.93, as before. The table above was measured before this fix.
 
 **Left.** A report that also names a new packet can still show a short false backlog: [S13](bug-S13-false-backlog-delays-a-failover.md).
+
+Another engineer read f9645b3a and found no fault in it. Nobody has attacked it by running.
