@@ -222,8 +222,8 @@ class Judge:
         return self.wrong
 
 
-def judge(record):
-    it = Judge(record)
+def judge(record, kind=Judge):
+    it = kind(record)
     wrong = it.run() + streams.judge(record, lambda _: DEADLINE)[0] + streams.recovers(record, ["crane", of(record, "calm")[0]["node"]])
     return wrong, (f"{len(of(record, 'command', ok=True))} of {len(it.commands)} commands confirmed, {len(of(record, 'stop', node='crane'))} restarts, "
                    f"{len(it.lost_disks)} lost disks, {it.waits} long waits, {it.excused} changes that nobody could know, {streams.totals(record)}")
