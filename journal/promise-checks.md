@@ -7,7 +7,7 @@ Every run is here, the bad ones too. No run was repeated to get a pass.
 | --- | --- |
 | the stream check | 35 cases of cuts, bursts, restarts, relays, stalls and overloads, with 8 to 48 cranes |
 | the hand-over check | 42 fixed cases of hand-over, the tunnel and two-way UDP, and five seeds of random faults |
-| the fault cases | 18 random cases: a crane's disk and reboots, reloads and orderly stops, and clocks |
+| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check |
 
 *Spoiled* means that a rate or a time was missed only near a stall of the checker or the machine, which shows nothing either way. Safety is never spoiled.
 
@@ -164,3 +164,122 @@ A star marks a run that began while another program was on one of the five cores
 | | 2b92335 | 0 (68, 38) | 0 (116, 88) | 0 (4,616, 3,989) | |
 | `sender 40 0.78 1 --commands --spin` | 6e9d903 | 91 (100, 100) | 90 (98, 138) | 93,906 (502,579, 497,528) | 22 (98, 99) |
 | | 2b92335 | 99 (100, 100) | 60 (42, 42) | 371,731 (476,320, 488,099) | 88 (98, 97) |
+
+## 2027-01-05, stalls and overloads at 3a4afe7, on ten cores
+
+Three cases were played with release builds of 3a4afe7 and 2b92335, by turns, to compare them. All 42 runs are below, with the columns of the first table above. **No safety promise was broken.** The other cores had a load of up to 110.
+
+**A star marks a run that shared its cores, by our mistake.** The final check was set to start when the code was frozen, and that came early. Its build, and then its stream check, ran on the same ten cores.
+
+- **With cores of its own, `overload-sending` is not worse.** No command missed, and every promise held, with both builds.
+- `stalls-receiving` is better: at most 0.14% of the video missed, against 1.2%, with no alarm and no late report.
+- `stalls-busy` is **no better, and may be worse:** 13 to 17% of the video, against 0.07 to 18%. It was worse in three pairs of four, but reported no loss late (D1, D2).
+- **On shared cores the newer build again did worse** in both such pairs of `overload-sending`, and for the commands in all three of `stalls-receiving`. The other load differed from run to run, so that proves nothing. It agrees with the runs on five cores (D3, D4).
+
+| case | began | build | video | commands | alarm | after | late reports | broken | timing |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `overload-sending` | 14:04 | 2b92335 | 29 | 0 | 110 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:06 | 2b92335 | 52 | 0 | 71 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:08 | 2b92335 | 22 | 0 | 0 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:10 | 2b92335 | 49 | 0 | 94 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:13* | 2b92335 | 37 | 0 | 71 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:14* | 2b92335 | 43 | 0 | 0 | 0, 0, 0 | 0 | P32 | spoiled |
+| `overload-sending` | 14:17* | 2b92335 | 69 | 0.19 | 112 | 0.0035, 0, 1.5 | 0 | P32, P33; P32 spoiled | spoiled |
+| `overload-sending` | 14:04 | 3a4afe7 | 28 | 0 | 102 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:06 | 3a4afe7 | 56 | 0 | 62 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:08 | 3a4afe7 | 38 | 0 | 115 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:11 | 3a4afe7 | 31 | 0 | 83 | 0, 0, 0 | 0 | none | spoiled |
+| `overload-sending` | 14:12 | 3a4afe7 | 49 | 0 | 83 | 0, 0, 0 | 0 | none | good |
+| `overload-sending` | 14:15* | 3a4afe7 | 69 | 0 | 347 | 0.0017, 0, 0.52 | 693 | P14, P33 | spoiled |
+| `overload-sending` | 14:17* | 3a4afe7 | 91 | 2.4 | 270 | 0.14, 0.062, 8.6 | 0 | P32, P33 | spoiled |
+| `stalls-busy` | 14:06 | 2b92335 | 18 | 0.08 | 256 lines |  | 1,388 | P14, P26, P34 | spoiled |
+| `stalls-busy` | 14:07 | 2b92335 | 16 | 0.11 | 240 lines |  | 388 | P14, P26, P34 | spoiled |
+| `stalls-busy` | 14:10 | 2b92335 | 7 | 0.082 | 118 lines |  | 136 | P14, P26, P34 | spoiled |
+| `stalls-busy` | 14:12 | 2b92335 | 0.068 | 0.12 | 0 lines |  | 0 | P34 | spoiled |
+| `stalls-busy` | 14:14* | 2b92335 | 81 | 0.54 | 294 lines |  | 14,089 | P14, P26, P34 | spoiled |
+| `stalls-busy` | 14:16* | 2b92335 | 43 | 5 | 148 lines |  | 20,162 | P14, P26, P34 | spoiled |
+| `stalls-busy` | 14:18* | 2b92335 | 0.57 | 0.13 | 2 lines |  | 11 | P14, P34 | spoiled |
+| `stalls-busy` | 14:05 | 3a4afe7 | 14 | 0.11 | 172 lines |  | 0 | P26, P34; P34 spoiled | spoiled |
+| `stalls-busy` | 14:08 | 3a4afe7 | 17 | 0.091 | 236 lines |  | 0 | P26, P34 | spoiled |
+| `stalls-busy` | 14:10 | 3a4afe7 | 13 | 0.084 | 198 lines |  | 0 | P34 | spoiled |
+| `stalls-busy` | 14:12 | 3a4afe7 | 13 | 0.11 | 216 lines |  | 0 | P26, P34 | good |
+| `stalls-busy` | 14:14* | 3a4afe7 | 71 | 0.81 | 220 lines |  | 243 | P14, P26, P34 | spoiled |
+| `stalls-busy` | 14:16* | 3a4afe7 | 49 | 4.4 | 248 lines |  | 1,632 | P14, P26, P34; P14 spoiled | spoiled |
+| `stalls-busy` | 14:18* | 3a4afe7 | 3.5 | 0.16 | 74 lines |  | 11,467 | P14, P26, P34 | good |
+| `stalls-receiving` | 14:05 | 2b92335 | 0.4 | 0.29 | 2 lines |  | 109 | P14, P34 | spoiled |
+| `stalls-receiving` | 14:07 | 2b92335 | 0.1 | 0.086 | 2 lines |  | 0 | P34 | spoiled |
+| `stalls-receiving` | 14:09 | 2b92335 | 1.2 | 0.037 | 30 lines |  | 0 | P34 | spoiled |
+| `stalls-receiving` | 14:11 | 2b92335 | 0.0021 | 0.084 | 0 lines |  | 0 | none | spoiled |
+| `stalls-receiving` | 14:13* | 2b92335 | 19 | 0.62 | 242 lines |  | 4,869 | P14, P26, P34 | good |
+| `stalls-receiving` | 14:15* | 2b92335 | 28 | 1.7 | 132 lines |  | 10,496 | P14, P26, P34 | spoiled |
+| `stalls-receiving` | 14:18* | 2b92335 | 0.99 | 0.046 | 22 lines |  | 0 | P34 | good |
+| `stalls-receiving` | 14:04 | 3a4afe7 | 0.11 | 0.17 | 0 lines |  | 0 | P34 | spoiled |
+| `stalls-receiving` | 14:07 | 3a4afe7 | 0.019 | 0.071 | 0 lines |  | 0 | none; P34 spoiled | spoiled |
+| `stalls-receiving` | 14:09 | 3a4afe7 | 0.14 | 0.073 | 0 lines |  | 0 | P34 | spoiled |
+| `stalls-receiving` | 14:11 | 3a4afe7 | 0.015 | 0.046 | 0 lines |  | 0 | none | good |
+| `stalls-receiving` | 14:13* | 3a4afe7 | 6.3 | 3.3 | 94 lines |  | 0 | P34 | good |
+| `stalls-receiving` | 14:16* | 3a4afe7 | 62 | 2.9 | 216 lines |  | 2,907 | P14, P26, P34 | spoiled |
+| `stalls-receiving` | 14:17* | 3a4afe7 | 20 | 2.8 | 124 lines |  | 32,309 | P14, P26, P34 | spoiled |
+
+## 2027-01-05, at f9645b3: after the last fixes
+
+A release build on the baseline's machine, made together with the GStreamer and Python libraries. **No safety promise was broken in any run, and no new kind of wrong answer was seen.**
+
+### The stream check
+
+It was played twice, because the first run was not valid: for its first five minutes, the comparison above ran on the same cores. The second run was decided before the first had ended, and it gives the verdicts. The self-test caught all 25 false records in both.
+
+**The second run** had its ten cores to itself. Timing was spoiled in 15 of 35 cases, and no verdict was. These held: P1 to P6, P12, P13, P15 to P17, P19 to P26, P28, P30, P31, P33, P36, P43, P57 and P63. **P26 and P31 were broken in the baseline.**
+
+| broken | case | here | the baseline | bug |
+| --- | --- | --- | --- | --- |
+| P7 | `slow-alone` | **0.16%** at 400 a second; commands **0.15%**. The other stream of 100 a second held, at 0.10% | 0.11%; 0.075%; 0.22% | K1 |
+| P7 | `cut-fibre`, `cut-at-centre` | single slow streams, 0.25 and 0.18% | 0.25 and 0.14%, and `cut-one-way` | K1 |
+| P7 | `cut-often` | **worse:** the slow streams 0.11%, the worst 0.28% | spoiled: 0.027%, the worst 0.16% | K1 |
+| P8 | `fades-10ms`, `random-bursts` | the worst slow stream 0.16% in each. The video held | 0.16 and 0.18%, and one video in each | K1 |
+| P8 | `fades-40ms` | all video 0.23%, the worst 0.62% | the same | K10 |
+| P9 | `long-cut-fleet`, with no claim | 1.65% | the same | U3 |
+| P10 | `transfer-heavy` | 0.62% | 0.81% | K5 |
+| P11 | `upload-at-cut` | **new:** 18 commands, 0.16%, where 11 are allowed | held, with 7. The first machine had 55 and 11 | K1, by its short runs of misses |
+| P14 | `overload-receiving`, `-crowded`, `-collapse`, `-deep` | **309,** 10,948, 14,585 and 159,491 late reports. The longest took **269, 302, 322** and 534 ms | 13, 16,890, 146,279 and 1,011,766; 149, 193, 294 and 3,321 ms. Also two `stalls-` cases | O9, D3 |
+| P27 | `two-paths-fibre` | 1.60%, against 0.12% for the cut | 1.53% | K2 |
+| P32 | `overload-crowded`, `-collapse`, `-deep` | 0.65, 0.94 and 1.9% of the commands. The last two had a second with no whole video | 2.1, 86 and 93%, and `overload-receiving` | D3, D4, O9 |
+| P34 | `stalls-busy` | 2.0% of the video, and 36 lines of the alarm | 28%, and `stalls-receiving` | D1, D2 |
+
+**The first run** had spoiled timing in 25 cases. Its first 17 cases shared their cores. The checker cannot see that, since its own threads have real-time priority, so it called these broken:
+
+| broken | cases | worst |
+| --- | --- | --- |
+| P3 | `cut-often`, `cut-fibre`, `cut-at-centre`, `cut-microwave` | 1.9% |
+| P4 | `relay-faults` | 8.1%, with no wrong data |
+| P7 | the four of P3, `slow-alone` and `cut-one-way` | 1.3% |
+| P8 | `fades-10ms`, `random-bursts` | 6.1% |
+| P9 | `long-cut-fleet`, with no claim. With one it was spoiled | 2.3% |
+| P10; P11 | `transfer-at-cut`; `upload-at-cut` | 0.18%; 6.7% |
+| P14 | `relay-faults`, `restarts`, `storm`, `blackouts`, `upload-at-cut`, `cut-fibre`, `fades-10ms` | 544 ms |
+| P23 | `storm` | 5.2 s to resume |
+| P26; P36 | `restarts`, `storm`, `blackouts`; `restarts` | 7.8 s to resume; 29% |
+
+The ends raised `overloaded` in the five of these cases whose logs were read. So this is what a host with too few cores does (D1 to D4, O9), and safety held there too. 2b92335 was not played in that way.
+
+Its other 18 cases had their cores. They broke P8 (`fades-40ms`, 0.23%), P10 (`transfer-heavy`, 0.71%), P27 (1.31%) and P34 (`stalls-busy`, one video at 0.116%).
+`overload-receiving`, `-crowded`, `-collapse` and `-deep` broke P14, with reports after up to 239, 399, 432 and 539 ms, and P32, with 0.40, 0.12, 3.7 and 0.75% of the commands.
+
+### The other checks
+
+Each ran once, up to three at a time on eight other cores, which builds and tests also used.
+
+| check | result | at 2b92335 |
+| --- | --- | --- |
+| the hand-over check | all 42 cases and the five seeds held, and all ten false records were caught | 30 cases broken |
+| the fault cases | all 21 held, and no excuse was used | 15 of the first 18 broken |
+| the first cases of R2 to R12 | all 16 passed | they show those bugs |
+| the first cases of N1 to N12 | all 20 passed | the same |
+| the scripts of the attack on the trial patches | all passed | |
+| the first cases of X2, X3, X6 and X7 | all four passed. Beside another user's 6,000 sockets, `drain --undo` took 5 s, and a `take` 0.04 s | they show those bugs |
+| the sound cases of operations: P16, P22, P28, P38 and P64 to P67 | all 22 passed | |
+
+**The `terms-` cases are new.** They kill the crane and all its consoles just after a command, and spoil all disks but one that knows of it. With 2b92335 the control held, and the crane obeyed a wrong console 8 and 9 times in the other two.
+All three held with 3a4afe7, and again here. The only change to an older case is that `disks.judge` takes its judge's class as an argument. No second engineer has read the new cases.
+
+**Not played:** the open parts of H1, H2, N1, N11, O1 and O2, false claims about clocks (N16), and a relay that lies. The README's known issues name their expected failures.
