@@ -145,6 +145,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [D7](bug-D7-sender-just-over-capacity-has-no-alarm.md) | A sender just over its capacity loses messages with no alarm | fixed |
 | [D8](bug-D8-slow-streams-are-paused.md) | Slow streams are paused, in both directions | fixed |
 | [D9](bug-D9-relay-bars-an-honest-urgent-stream.md) | An overloaded relay bars an honest urgent stream | fixed |
+| [D10](bug-D10-idle-peers-keep-a-thread-overloaded.md) | Idle peers wake together and keep a thread overloaded | open |
 | [S1](bug-S1-displaced-sender-floods.md) | A displaced sender floods its successor's hop for 60 s | fixed |
 | [S2](bug-S2-woken-sender-and-standby-both-fail.md) | A sender that wakes and its standby both fail to deliver | fixed |
 | [S3](bug-S3-longer-route-taken-for-a-queue.md) | A longer route is taken for a queue | fixed in part |
@@ -158,6 +159,7 @@ One file for each bug that was known at 2b92335 or found since. *In part* and *o
 | [S11](bug-S11-more-misses-after-healing.md) | A few more misses in the second after healing | open |
 | [S12](bug-S12-faults-of-the-swarms-checker.md) | The swarm's checker fails runs that keep the promises, and its excuses hide bugs | open |
 | [S13](bug-S13-false-backlog-delays-a-failover.md) | A short false backlog can delay the notice of a cut | open |
+| [S14](bug-S14-takeover-in-a-held-hop.md) | A receiver that takes over while its only hop is held can resume late | open |
 | [K1](bug-K1-slow-stream-misses-in-bursts.md) | A stream of under 600 messages a second misses 0.1 to 0.27% | open |
 | [K2](bug-K2-dropping-relay-worse-than-its-cut.md) | On two paths, a relay that drops data is worse than its cut | open |
 | [K3](bug-K3-relay-drops-one-light-stream.md) | A relay that drops one light stream is worse than its cut | open |
