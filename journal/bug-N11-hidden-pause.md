@@ -71,3 +71,7 @@ of its messages are named than need be. The lab took a `late` after its epoch's 
 No other fault was found by reading. The five unit tests that gained `until`, and the changed test of [N1](bug-N1-suspended-receiver.md), are as strict as before; the last is stricter.
 
 One more engineer read c763fad6 and 41fb7a53. The loopback tests have their exact assertions again. The lab now passes over a `late` frame only for the epoch that has just ended, and only until the next begins. That mixes no epochs, and it excuses no late message.
+
+**A cost that a larger run showed.** On 2,800 fresh port days, f9645b3a missed 0.00097%, against 0.00070% for 2b92335. The difference is 0.00028 ± 0.00005, and no day missed over 0.1%.
+Nearly all of it is on the days on which a route gets longer: 0.003% more on average, and 0.048% at worst (seeds 996002522 and 996000256). On four of the worst days, a build with the first fixes of the clocks
+missed 11 to 34 messages, and a build of the same hour without them 0 to 9. So the likely cause is the floor that falls when the route is short again. That was not traced. Issue 31 asks for no more misses than 2b92335 has, so this is still to mend.
