@@ -246,6 +246,16 @@ It was played twice, because the first run was not valid: for its first five min
 | P32 | `overload-crowded`, `-collapse`, `-deep` | 0.65, 0.94 and 1.9% of the commands. The last two had a second with no whole video | 2.1, 86 and 93%, and `overload-receiving` | D3, D4, O9 |
 | P34 | `stalls-busy` | 2.0% of the video, and 36 lines of the alarm | 28%, and `stalls-receiving` | D1, D2 |
 
+**`upload-at-cut` and `cut-often` were then played by turns with both builds,** twice each, to see whether the fixes had made them worse. These runs replace no verdict.
+2b92335 breaks both promises too, so neither bug is new. The commands missed somewhat more with the fixes, 13 to 21 against 7 to 15 on this machine; so few runs cannot tell that from chance.
+
+| build, in order | `upload-at-cut`: commands missed (P11) | `cut-often`: slow streams (P7) | spoiled timing |
+| --- | --- | --- | --- |
+| 2b92335 | 15, broken | 0.084%, broken | |
+| f9645b3 | 13, broken | 0.064%, broken | |
+| f9645b3 | 21, broken. The other streams' verdicts were spoiled | 0.033%, broken by one stream | both |
+| 2b92335 | 9, held | 0.040%, broken by single streams | `cut-often` |
+
 **The first run** had spoiled timing in 25 cases. Its first 17 cases shared their cores. The checker cannot see that, since its own threads have real-time priority, so it called these broken:
 
 | broken | cases | worst |

@@ -29,7 +29,7 @@ The brief attaches **no conditions** to these. Where a page of the project does,
 | P8 | P3 holds for any bursty 5%: bursts of random length with a mean of 20, and fades in time | brief, promise 3. README claims it only for fades of up to about 20 ms | share on time, for each model of loss | **broken** (K1; K10 in fades of 40 ms) |
 | P9 | P3 holds in a cut of any length, with the files that `hawser init` and `hawser fleet` write | clocks.md, A long cut; CHANGELOG ("so that its stream survives a long cut"). Weakened for files with no claim, which `hawser init --tunnel` writes | share on time from 35 s into a cut of 70 s | **broken** with no claim about delays (U3). Held with one |
 | P10 | P3 holds for video beside a transfer with a long deadline and the same priority | brief, promise 3; CHANGELOG ("A stream's deadline does not change how the paths are judged for other streams"). Weakened by README, Known limits | the video's share on time during repeated cuts | **broken** beside a heavy transfer (K5) |
-| P11 | Priority is strict: "a stream gets only the rate that higher ones leave, after their redundancy". An upload of low priority costs no other stream its 99.9% | configuration.md, Streams; design.md, decision 11 | share on time of video and commands beside an upload that offers more than the paths carry | **broken** for slow commands, at 0.16% (K1). It held in the baseline. Held for video |
+| P11 | Priority is strict: "a stream gets only the rate that higher ones leave, after their redundancy". An upload of low priority costs no other stream its 99.9% | configuration.md, Streams; design.md, decision 11 | share on time of video and commands beside an upload that offers more than the paths carry | **broken** for slow commands, at 0.16% (K1). 2b92335 breaks it in some runs too. Held for video |
 | P12 | "Within an epoch, messages and losses cover every number exactly once, ascending", the last before a silence and the shed ones included. A message's number is its place among the sends | configuration.md, Frames; runtime.md, What is bounded; design.md, promise 2 | the frames' numbers have no gap or overlap; number minus place is constant; nothing is unaccounted for when the traffic has stopped | held |
 | P13 | Until its `valid_until`, "the message is provably within its deadline" | configuration.md, Frames; clocks.md, From where to where | `valid_until` is at most send + deadline | held |
 | P14 | While a path works, a loss is reported within 100 ms of its deadline, also by an overloaded end | scenarios.md, `loss_overdue`; runtime.md, Overload ("reports it as lost, in time"); design.md, promise 2. Weakened by README, Known limits | arrival of the `lost` frame, less send and deadline | **broken** in overloads (D3, O9). Held in stalls |
