@@ -15,7 +15,7 @@ Of 117 bugs, 67 are fixed, 23 are fixed in part and 27 are open. [The index](REA
    - Port days miss 0.00097%, against 0.00070%, nearly all where a route gets longer. It came with the fixes of the clocks: see N11.
    - S14: one seed of the swarm stalls for 1 s, and passes at 2b92335. It is not diagnosed.
    - On cores that other programs share, an overloaded sender seemed to lose more commands than before. With cores of its own it lost none. `stalls-busy` is no better, and may be worse.
-   - P11 was broken for the first time on this machine: 0.16% of the commands in `upload-at-cut`. It looks like K1.
+   - In three overloads, the latest loss reports come later than before, as after 269 ms against 149. P11 broke too, but 2b92335 also breaks it in paired runs (K1).
    - The fixes of X1, X4 and O8 each left a narrower fault, and so did D1's (S13).
 3. **Overload and stalls** (issue 30). Commands still wait behind bulk in the sockets (O9), and losses are reported late at the start of an overload (D3). After a long stall, a thread with thousands of idle peers can stay overloaded (D10).
    Then D1, D2, D4, S3, S7 to S9, S13, O10 and O13. The swarm's checker still has excuses for S6 to S8.
