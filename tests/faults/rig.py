@@ -186,10 +186,10 @@ class Rig:
                 self.note(FRAMES[kind], t=at, gateway=f"{port}/{id}", epoch=f"{epoch:016x}", number=number, value=value, **message)
         self.loop.read(udp(port), frame)
 
-    def start(self, node):
+    def start(self, node, service="endpoint"):
         self.note("start", node=node)
         child = self.processes[node] = subprocess.Popen(
-            [*self.prefixes.get(node, []), HAWSER, "endpoint", f"{node}.toml"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+            [*self.prefixes.get(node, []), HAWSER, service, f"{node}.toml"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
         def follow():
             for text in child.stdout:
