@@ -7,7 +7,7 @@ Every run is here, the bad ones too. No run was repeated to get a pass.
 | --- | --- |
 | the stream check | 35 cases of cuts, bursts, restarts, relays, stalls and overloads, with 8 to 48 cranes |
 | the hand-over check | 42 fixed cases of hand-over, the tunnel and two-way UDP, and five seeds of random faults |
-| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check |
+| the fault cases | 21 random cases: a crane's disk and reboots, reloads and orderly stops, clocks, and the consoles' saved terms. The last three were added for the final check. Later came 15 timed cases of overloads, stalls and narrow paths |
 
 *Spoiled* means that a rate or a time was missed only near a stall of the checker or the machine, which shows nothing either way. Safety is never spoiled.
 
@@ -293,3 +293,53 @@ Each ran once, up to three at a time on eight other cores, which builds and test
 All three held with 3a4afe7, and again here. The only change to an older case is that `disks.judge` takes its judge's class as an argument. No second engineer has read the new cases.
 
 **Not played:** the open parts of H1, H2, N1, N11, O1 and O2, false claims about clocks (N16), and a relay that lies. The README's known issues name their expected failures.
+
+## 2027-01-05, at f9645b3 again: before the next fixes
+
+The same release build, on ten cores of its own. The other cores had a load of 15 to 100. **No safety promise was broken.** One bug is new: [D11](bug-D11-one-long-stall-pauses-slow-streams.md).
+
+### The stream check and the hand-over check
+
+Each ran once. In the hand-over check all 42 cases and five seeds held, and all ten false records were caught.
+
+In the stream check **timing was spoiled in 32 of 35 cases,** by stalls of up to 71 ms. That spoiled P11, P9 with a claim, and one stream of P7. The self-test caught all 25 false records. No promise is broken that held in the last run.
+
+| broken | case | here | the last run | bug |
+| --- | --- | --- | --- | --- |
+| P7 | `slow-alone`; `cut-often`, `cut-fibre`, `cut-at-centre` | 0.13 to 0.26%; single slow streams, 0.18 to 0.26% | up to 0.16%; 0.28% | K1 |
+| P8 | `fades-10ms`, `random-bursts` | one video 0.115%; the worst slow streams 0.16 and 0.48% | 0.16% | K1, K10 |
+| P8 | `fades-40ms` | video 0.19 and 0.29%, the worst 0.61% | 0.23% | K10 |
+| P9 | `long-cut-fleet`, with no claim | 1.97% | 1.65% | U3 |
+| P10 | `transfer-heavy` | 0.63% | 0.62% | K5 |
+| P14 | `overload-receiving`, `-crowded`, `-collapse`, `-deep` | 58, 40,181, 49,534 and 265,066 late reports, after up to 238, 423, 586 and 1,101 ms | up to 534 ms | O9, D3 |
+| P27 | `two-paths-fibre` | 1.44%, against 0.11% for the cut | 1.60% | K2 |
+| P32 | `overload-crowded`, `-collapse`, `-deep` | 3.1, 1.8 and 3.6% of the commands. Each had a second with no whole video | 0.65 to 1.9% | D3, D4, O9 |
+| P34 | `stalls-busy` | 17% of the video, 0.12% of the commands, and 236 lines of the alarm | 2.0% | D1, D2 |
+
+### The timed fault cases
+
+[These 15](../tests/faults/README.md#the-timed-cases) are new, and each ran once. The seven `overload-` cases held, and in six of them only 22 to 73% of the load arrived at first.
+`stalls-in-a-cut`, `narrow-short-queues`, `narrow-last-path` and `narrow-last-trickle` held too. The last two rows below were added after that, from the scenarios of S7 and S8. No case shows S9.
+
+| broken | case | result | bug |
+| --- | --- | --- | --- |
+| P14, P26 | `stalls-idle-peers` | 1.7 s to resume, then 14% of the video; reports after 541 ms | D10, **with only 400 peers and a core of its own** |
+| P14, P26 | `stalls-idle-crowded` | 3.3 s to resume, then 55% of the video; reports after 1.4 s | D10 |
+| P14 | `narrow-deep-queue` | reports after 670 ms | S8 |
+| P6 | `narrow-frames` | 17% of the video | S7 |
+
+While the rig was written, twelve runs were played on busy cores. They give no verdict. Five held, and one was spoiled. `overload-restart` and `overload-hand-over` missed up to 8% of the commands, `overload-reload` reported after 114 ms, and `stalls-in-a-cut` missed 0.7%.
+With 400 idle peers the centre delivered nothing even before its stall, and in a second run it did not connect them all (D10).
+After those runs the cranes were started ten at a time, the idle cases got a rule for the 2 s before their stall, the losses of an epoch with no delivery were counted, and *spoiled* was made narrower. No seed or limit was changed. No second engineer has read these cases.
+
+### 200 cranes in the lab
+
+`scripts/lab-200-cranes`: each crane gets 200 messages a second from one of two centres. Four relays are killed or paused in turn, and then a process is away for 1 s. Each run was played once, and none had a breach.
+
+| run | verdict | result |
+| --- | --- | --- |
+| `centre-killed` | held | 0.004% missed. The last stream was back 209 ms after the start |
+| `centre-paused` | held | 49 misses away from the pause. The longest gap was 1.11 s, and 100 streams were whole |
+| `cranes-paused` | **broken:** P26, P34 | a gap of 2.47 s, 115 alarms, and 0.18% missed away from the pause (D11) |
+
+The last run was meant to pause a centre, and took the wrong process. It was kept as a run of its own, with the same limits but for the one about the other centre's streams, and the script was mended for `centre-paused`.

@@ -167,6 +167,18 @@ fn one_stall_pauses_no_crane_for_good() {
 }
 
 #[test]
+fn one_long_stall_pauses_none_of_many_slow_streams() {
+    let streams = "[[streams]]\ncount = 130\ntraffic = 'steady'\npps = 200\nbytes = 300";
+    let calm = play(Receiver, streams, (0.0, 2.0), "");
+    assert!(alarms(&calm) == 0 && calm.report.on_time >= 0.999, "it is full with no stall");
+    // The stall ends at 4 s.
+    let outcome = play(Receiver, streams, (4.5, 6.0), &stalls(1000, 4000));
+    known_bug("D11", "it pauses or misses", || {
+        assert!(alarms(&outcome) == 0 && outcome.report.on_time >= 0.999, "it pauses or misses")
+    });
+}
+
+#[test]
 fn a_large_stream_resumes_beside_many_quiet_ones() {
     let streams = format!(
         "[[streams]]\ncount = 2\ntraffic = 'steady'\npps = 9000\nbytes = 100
