@@ -1,14 +1,26 @@
 # K6. A fast stream with a long deadline misses 0.8% after a cut
 
-Status: open
+Status: fixed
 
 **How it shows.** 41 Mbit/s with a deadline of 2 s, on radios of 70 together, miss 0.8%. 31 Mbit/s with 500 ms, beside light video, miss 0.16%.
 
-**Cause.** Each time that 5G is suspect for a moment, the microwave queues the whole unsettled window as sources (`connection/schedule/queue.rs`). It has no room for that, and no repair leaves meanwhile.
+**Cause.** A dense repair covers only the newest 256 symbols. A symbol that those did not save was lost, however much time it had left. That happened whenever no repair left for a while:
+- Each time that 5G was suspect for a moment, the microwave queued all unsettled symbols as sources, and had no room for them.
+- Sources queued after a cut.
+- The stream fell silent, since only new symbols earn repairs.
 
-**Lead.** Resend no long window on a path without room for a copy. A trial missed 0 and 0.073%, which is little margin. With the cut in the first second, two other mixes still missed 0.16 and 0.55%.
-Aiming every other dense repair at the receiver's oldest gap took those to 0.04 and 0, but needs feedback.
+**Fix.** A receiver that has waited 40 ms for one message answers each Mark with a Tally (`stream/tally.rs`). If that message should have come, each active path sends repairs for the symbols around it (`schedule/gap.rs`).
+They at most double a path's repairs, and stop 50 ms after the last such tally. And a path with no room for a whole copy resends no window of over 200 ms (`schedule/queue.rs`).
+Symbols still leave the window only at their deadline. Nothing changes with a deadline of up to 100 ms.
 
-**Tests,** expected to fail: `open/k6-*`.
+**Tests.** `found/k6-*`, `reported/transfer-falls-silent.toml`, and those in `schedule/gap.rs`.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+**The first case** (`run k6`) misses nothing in both files. In 40 random mixes of video and a transfer that fits, with K5's fix too, the transfer misses 0.007% on average, against 0.195%.
+One mix is over 0.1%, against 13: 0.27% with a deadline of 500 ms in fades of 10 ms, which was 0.08%. These mixes were also used to choose the design.
+
+**Cost.** The wire ratio of those mixes is 2.32, as before. The protocol changes in when a Tally is sent and what it causes, and no format does. A receiver of an earlier build gets fewer such repairs.
+
+**Tried.** Repairs that leave late covered the symbols that had earned them, with no feedback. That missed 0.040%, and added nothing beside the tally.
+A first form took a tally that had not grown for 50 ms for a gap. Tallies come every 250 ms, so most of its repairs were wasted.
+
+Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -12,7 +12,7 @@ use crate::{Seq, TICK, Time, TimeDelta};
 
 /// A loss has to be reported within this time after its deadline. With a shorter deadline than this,
 /// the first control packet after an outage is in time, and no earlier marks are needed.
-const REPORT_LOSS_WITHIN: TimeDelta = TimeDelta::from_millis(100);
+pub const REPORT_LOSS_WITHIN: TimeDelta = TimeDelta::from_millis(100);
 /// The time between the repeated marks: the time to report a loss, less a tick by which a mark may be older than
 /// was wanted. The wider it is, the longer the gap between two control packets may be.
 const SPACING: TimeDelta = TimeDelta::from_millis(80);
@@ -36,6 +36,11 @@ impl MarkHistory {
     /// A symbol before which all symbols have only messages numbered below `seq`.
     pub fn symbols_before(&self, seq: Seq) -> u64 {
         self.marks.iter().rfind(|mark| mark.seq <= seq).map_or(0, |mark| mark.symbol)
+    }
+
+    /// The marks that were made after the message `seq`, oldest first.
+    pub fn after(&self, seq: Seq) -> impl Iterator<Item = &HighWaterMark> {
+        self.marks.range(self.marks.partition_point(|mark| mark.seq <= seq)..)
     }
 
     /// The marks to repeat on a path whose delay leaves `slack` of the deadline. The oldest arrives
