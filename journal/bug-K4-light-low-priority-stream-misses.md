@@ -1,14 +1,23 @@
 # K4. A light stream of low priority misses up to 2.3% after a cut
 
-Status: open
+Status: fixed in part
 
 **How it shows.** A stream of low priority and 0.6 Mbit/s misses 0.18%, and one of 1 Mbit/s 2.3%. Beside 20 Mbit/s of high priority in fades, light streams miss 0.23 and 0.31%.
 
-**Cause.** `connection/path/mod.rs` takes it for an upload if it is over 5% of the *traffic*, however little of the path that is. And the repairs of a higher priority may take all of both paths. That is strict priority, so two promises conflict here.
+**Cause.** A light stream was taken for an upload if it was over 5% of the *traffic*, however little of the path that is. The repairs of a higher priority could take all of both paths. And it waited behind each of that stream's frames.
 
-**Lead.** Let *light* also mean under 10% of the path, and have normal repairs leave that much to low priority. A trial missed 0.010 and 0.014%.
-With all the trial fixes of K1 to K11, the case with high priority got worse: 0.72 and 0.92%. Keeping the same room from it has not been tried.
+**Fix.** A light stream does not wait for a heavy one (`stream/sharing.rs`, `stream/fair_queue.rs`). Light streams together have up to a tenth of each path, if the streams before them still have room for their copies.
+The heavy stream's repairs leave that room, and the light packets overtake it. A leaky bucket holds them to the tenth, so a burst or an upload that starts takes no more. Under a tenth of the path is no longer lower effort.
 
-**Tests,** expected to fail: `open/k4-*`.
+**Tests.** `found/k4-*`, `reported/light-stream-behind-frames.toml`, and for the limit `reported/light-stream-with-large-messages.toml`.
 
-The figures are of 2b92335. Source files are under `crates/hawser-proto/src/`. `open/` is in `crates/hawser-sim/tests/`.
+**The first case** (`run k4`) misses 0.003% and 0.028% in two files, against 0.15% and 2.3%. In 200 random mixes, 54 light streams of low priority fit. They miss about 0.01% on average, against 0.5%.
+
+**What is left.** Beside 20 Mbit/s of high priority in fades, the light streams miss 0.15% and 0.11%, against 0.23% and 0.31%. They have room now, and plan too few repairs, as the large stream does (0.11%): see K1 and K10.
+Expected to fail: `open/k4-large-urgent-stream.toml`.
+
+**Cost.** Priority is no longer strict for that tenth of a path. A stream of lower priority that is not light still gets only what the higher ones and their redundancy leave.
+
+**Tried.** Only keeping room in the plan, with no overtaking, mended the two files. In the mixes it left 1 to 10% missed behind large frames.
+
+Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

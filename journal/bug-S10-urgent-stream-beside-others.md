@@ -8,7 +8,9 @@ Status: open
 
 **Lead.** None. Do not take the rule that [the swarm's entry](swarm.md) left out, repeats under a `target_miss`. It mends two seeds, and stalls another stream for 1.4 s in 404199095 and 0.8 s in 405129270.
 
-**Tests,** expected to fail: `open/S10-short-deadline-*` and `open/S10-target-miss-*`. `open/S10-short-queue-seed-770107294.toml` has passed since the fix of [N11](bug-N11-hidden-pause.md), so it is not in
+`found/S10-target-miss-*` passes since the fixes of K4 to K6. Its stream has a deadline of 923 ms, so its gaps are now repaired.
+
+**Tests,** expected to fail: `open/S10-short-deadline-*`. `open/S10-short-queue-seed-770107294.toml` has passed since the fix of [N11](bug-N11-hidden-pause.md), so it is not in
 `known-failures.txt`. That is chance: nothing was done about a short queue.
 
 The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.

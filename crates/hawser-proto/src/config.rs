@@ -119,7 +119,8 @@ pub enum Delivery {
 }
 
 /// The order in which streams are served. It is strict: a stream gets only the capacity that the
-/// higher ones and their redundancy leave. Streams of one priority share evenly.
+/// higher ones and their redundancy leave. Only light streams may overtake a heavy one, with up to a
+/// tenth of a path. Streams of one priority share evenly, and a much shorter deadline goes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Priority {
     /// For commands and status. A small stream is also repeated on every path, whatever its budget.

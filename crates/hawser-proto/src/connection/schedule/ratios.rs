@@ -240,7 +240,7 @@ pub fn fit_to_capacity(paths: &[PathEstimate], ratios: &mut Ratios) -> Ratios {
         } else {
             MAX_RATIO
         };
-        path.capacity.min(path.repair_capacity.max(1.0)).min(useful)
+        path.capacity.min(path.room_for_repairs().max(1.0)).min(useful)
     };
     let mut excesses = Ratios::default();
     for path in paths {

@@ -1,0 +1,79 @@
+//! Whose packet is next on one path.
+
+use super::send::SendStream;
+use super::sharing::{LIGHT_PART, Precedence, TIERS};
+use crate::{Priority, Time, TimeDelta};
+
+/// Light streams may use their part of this time at once. That is 2 ms of the path, like a short burst.
+const LIGHT_DEPTH: TimeDelta = TimeDelta::from_millis(20);
+
+/// Start-time fair queueing (Goyal, Vin and Cheng, 1996) within each [`Precedence`]. Each stream has a count of the
+/// bytes that it has sent, and the lowest count goes next.
+#[derive(Debug, Default)]
+pub struct FairQueue {
+    /// For each priority and tier, the count of the stream that was served last. A stream that has been
+    /// silent starts from here, so that it cannot save up its share.
+    virtual_time: [[u64; TIERS]; Priority::ALL.len()],
+    /// The light streams have used their part of the path until this time.
+    light_until: Time,
+}
+
+/// A stream's place in the queue. The lowest goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Rank {
+    /// The priority that it is served at, which is higher than its own while it overtakes.
+    pub priority: Priority,
+    keeps_its_place: bool,
+    precedence: Precedence,
+    waits_for_sources: bool,
+    served: u64,
+}
+
+impl FairQueue {
+    /// Within a precedence, a stream's repairs wait for the sources of the others, unless some of those have more
+    /// time: `longest` is the longest deadline of the sources of its priority that wait.
+    pub fn rank(&self, now: Time, stream: &SendStream, path: usize, longest: TimeDelta) -> Rank {
+        let overtaken = self.overtaken(now, stream, path);
+        Rank {
+            priority: overtaken.unwrap_or(stream.priority),
+            keeps_its_place: overtaken.is_none(),
+            precedence: stream.precedence(),
+            waits_for_sources: stream.queue(path).source_bytes() == 0
+                && longest <= stream.parameters.deadline,
+            served: self.served(stream, path),
+        }
+    }
+
+    /// The priority of the heavy stream that this one may overtake now, if it is light.
+    pub fn overtaken(&self, now: Time, stream: &SendStream, path: usize) -> Option<Priority> {
+        let reserved = stream.place.reserved[path]?;
+        (self.light_until - now <= LIGHT_DEPTH).then_some(reserved.overtakes)
+    }
+
+    fn served(&self, stream: &SendStream, path: usize) -> u64 {
+        let queue = stream.queue(path);
+        let virtual_time = self.virtual_time[stream.priority as usize][stream.place.tier];
+        // A count from another tier means nothing in this one.
+        if queue.served.0 == stream.place.tier {
+            queue.served.1.max(virtual_time)
+        } else {
+            virtual_time
+        }
+    }
+
+    /// Counts a packet of so many `bytes`, which takes `send_time` of the path.
+    pub fn charge(
+        &mut self,
+        now: Time,
+        stream: &mut SendStream,
+        path: usize,
+        (bytes, send_time): (usize, TimeDelta),
+    ) {
+        if self.overtaken(now, stream, path).is_some() {
+            self.light_until = self.light_until.max(now) + send_time.scaled(1.0 / LIGHT_PART);
+        }
+        let (served, tier) = (self.served(stream, path), stream.place.tier);
+        self.virtual_time[stream.priority as usize][tier] = served;
+        stream.queue_mut(path).served = (tier, served + bytes as u64);
+    }
+}
