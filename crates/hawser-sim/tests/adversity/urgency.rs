@@ -1,6 +1,9 @@
 //! A stream cannot hurt a more urgent one, and a silent stream changes nothing for the others.
 
+use std::fs;
+
 use hawser_sim::adversary::HopPacket;
+use hawser_sim::scenario::Scenario;
 
 use crate::rig::{Direction::Forward, Priority::*, *};
 
@@ -66,4 +69,36 @@ fn the_relays_recode_the_busiest_stream() {
         rig.overhear(5 * SECOND).iter().filter(|it| it.kind() == kind::RECODED).count()
     });
     assert!(alone > 100 && beside_others * 2 > alone, "{beside_others} recoded, and {alone} alone");
+}
+
+/// The fibre is cut, and 5G has no loss. Its delay takes a new level of 19 to 47 ms every 60 ms.
+fn video_on_a_restless_radio(also: &str) -> f64 {
+    let (folder, mut rng) = (tempfile::tempdir().unwrap(), fastrand::Rng::with_seed(1));
+    let delays = (0..6_000).step_by(60).map(|at| format!("{at} {}\n", rng.u32(..=28)));
+    fs::write(folder.path().join("5g.delay"), String::from_iter(delays)).unwrap();
+    let text = format!(
+        "about = 'A test.'\nseed = 1\nseconds = 12\ndeadline_ms = 60
+        [[streams]]\ncount = 6\ntraffic = 'console'\npps = 2000\nbytes = 1200\n{also}
+        [[paths]]\nname = 'fibre'\nrate_mbit = 45
+        near = {{ delay_ms = 2 }}\nfar = {{ delay_ms = 6, loss = 0.0001 }}
+        [[paths]]\nname = '5g'\nrate_mbit = 40
+        near = {{ delay_ms = 5 }}\nfar = {{ delay_ms = 14 }}\nradio = {{ delays = '5g.delay' }}
+        [[paths]]\nname = 'microwave'\nrate_mbit = 30
+        near = {{ delay_ms = 10 }}\nfar = {{ delay_ms = 30, jitter_ms = 1, loss = 0.05, burst_ms = 10 }}
+        [[faults]]\ndo = 'cut'\npath = 'fibre'\nat_s = 1
+        [expect]\nfrom_s = 2"
+    );
+    let file = folder.path().join("scenario.toml");
+    fs::write(&file, text).unwrap();
+    let report = hawser_sim::run(&Scenario::load(&file).unwrap()).report;
+    assert!(report.pass, "{report}");
+    report.on_time
+}
+
+#[test]
+fn a_silent_stream_with_a_short_deadline_costs_the_video_nothing() {
+    let stop = "[[streams.also]]\nname = 'stop'\ndeadline_ms = 34\ntraffic = 'steady'\npps = 1\nbytes = 64";
+    let [alone, beside] = ["", stop].map(video_on_a_restless_radio);
+    assert!(alone >= 0.999, "{alone} on time alone");
+    assert!(beside >= 0.999, "{beside} on time");
 }

@@ -6,10 +6,13 @@
 
 use super::estimator::Feedback;
 use super::state::StateMachine;
+use super::{LIGHT_SHARE, MAX_SLACK};
 use crate::{Priority, Time, TimeDelta};
 
 /// How many intervals the share of late packets is averaged over: about 10 s.
 const LATE_MEMORY: f64 = 500.0;
+/// A path does not serve a deadline if more than this share is late. The promise covers no higher loss rate.
+const UNSERVED_LATE: f64 = 0.05;
 /// A stall is over after this time with no late packet...
 const STALL_ENDS_AFTER: TimeDelta = TimeDelta::from_millis(500);
 /// ...and a path is expected to stall again only if two stalls come within this time.
@@ -25,17 +28,34 @@ pub struct StreamSummary {
     pub rate: f64,
 }
 
-/// The shortest `max_delay` of the streams, leaving out two kinds of stream:
+/// The shortest `max_delay` of the streams, leaving out three kinds of stream:
 ///
 /// - One that the operator's `min_delay` rules out. A measured delay never rules a stream out,
 ///   because it may be the queue of a less urgent stream, and would then never fall again.
 /// - One that is outranked by a busier stream. A shorter queue would slow that stream down.
-pub fn most_urgent(streams: &[StreamSummary], min_delay: TimeDelta) -> Option<TimeDelta> {
+/// - A very light one that the path does not serve anyway, beside a stream of its own priority with little more time.
+///   A radio's delay would count as a queue, and that stream would be slowed down for nothing. It keeps its own
+///   queue short, so the light one counts again when the radio is better.
+pub fn most_urgent(
+    streams: &[StreamSummary],
+    min_delay: TimeDelta,
+    deadlines: &[DeadlineState],
+) -> Option<TimeDelta> {
     let servable = streams.iter().filter(|stream| min_delay < stream.max_delay);
     let outranked = |stream: &StreamSummary| {
         servable.clone().any(|other| other.priority < stream.priority && other.rate > stream.rate)
     };
-    let shortest = servable.clone().filter(|it| !outranked(it)).map(|it| it.max_delay).min();
+    let given_up = |stream: &StreamSummary| {
+        let dwarfs = |other: &StreamSummary| {
+            other.priority == stream.priority
+                && other.rate * LIGHT_SHARE > stream.rate
+                && other.max_delay <= stream.max_delay + MAX_SLACK
+        };
+        deadlines.iter().any(|it| it.max_delay == stream.max_delay && it.late > UNSERVED_LATE)
+            && servable.clone().any(dwarfs)
+    };
+    let shortest =
+        servable.clone().filter(|it| !outranked(it) && !given_up(it)).map(|it| it.max_delay).min();
     shortest.or_else(|| streams.iter().map(|stream| stream.max_delay).max())
 }
 
@@ -125,7 +145,8 @@ mod tests {
             rate,
         };
         let streams = Vec::from_iter(streams.iter().map(summary));
-        most_urgent(&streams, TimeDelta::from_millis(min_delay_ms)).unwrap().as_micros() / 1_000
+        most_urgent(&streams, TimeDelta::from_millis(min_delay_ms), &[]).unwrap().as_micros()
+            / 1_000
     }
 
     #[test]
@@ -135,5 +156,22 @@ mod tests {
         assert_eq!(followed(&[(High, 1_000, 1e3), video, upload], 25), 60);
         assert_eq!(followed(&[video, (Low, 30, 1e3)], 25), 60);
         assert_eq!(followed(&[video, upload], 300), 1_000);
+    }
+
+    #[test]
+    fn a_very_light_stream_counts_until_the_path_is_seen_not_to_serve_it() {
+        let followed = |late, (priority, millis, rate)| {
+            let [short, long] = [30, millis].map(TimeDelta::from_millis);
+            let stop = StreamSummary { priority: Normal, max_delay: short, rate: 1e3 };
+            let other = StreamSummary { priority, max_delay: long, rate };
+            let state = DeadlineState::new(short, StateMachine::new(Time::default()));
+            let deadlines = [DeadlineState { late, ..state }];
+            most_urgent(&[stop, other], TimeDelta::ZERO, &deadlines).unwrap().as_micros() / 1_000
+        };
+        assert_eq!(followed(0.5, (Normal, 60, 1e7)), 60);
+        assert_eq!(followed(0.01, (Normal, 60, 1e7)), 30);
+        for other in [(Low, 60, 1e7), (Normal, 1_000, 1e7), (Normal, 60, 1e4)] {
+            assert_eq!(followed(0.5, other), 30, "{other:?}");
+        }
     }
 }
