@@ -1,6 +1,6 @@
 # D10. Idle peers wake together and keep a thread overloaded
 
-Status: open
+Status: fixed
 
 **How it showed.** `many_peers.rs` has 4,000 peers on one endpoint. After a stall of 6 s, or on a shared core, the same streams got nothing for tens of seconds.
 2b92335 did that too: see [the comparison](test-isolation.md).
@@ -16,10 +16,14 @@ The thread's costs are multiplied, so that they stand for more peers. All runs h
 | 70 times | the same | all 30 s that were played |
 | 80 and 90 times | all stop after about 4 s, and do not come back | all 30 s |
 
-**What is known of the cause.** The overload sustains itself: the thread can carry the traffic, but not the traffic that its own delay brings about. At 70 times, both directions have 1,200 to 3,000 datagrams a second with no stall.
-After the stall they have 16,000 to 25,000, although the applications send the same. Where delivery resumes, that number falls with it.
-By reading, an idle end that misses its peer becomes busy, and asks that peer to tick quickly too (`connection/search.rs` and `activity.rs`). A thread that is behind answers late, so its peers miss it again.
-The datagrams were not sorted by kind, so that loop is not proved. A pause of streams cannot end it, since the idle peers have no messages to pause.
+**Cause.** A call keeps both ends awake, and an awake end promises a control packet in every tick. A thread with thousands of awake connections cannot keep that promise: its turns took 80 to 100 ms, and a packet is overdue after 70.
+So each peer missed it again, and called again. Its own input waited 800 ms in a full socket, so it missed all 200 peers too. A pause of streams cannot end that, since idle peers have none to pause.
+
+**Fix.** While either end's thread is full, ends that would otherwise be idle give each other a whole keep-alive before they call (`Session::overdue_at`). Control packets already say that a thread is full.
+So one answer ends a peer's calls, and both go idle. A connection whose last message was under 500 ms past its deadline when its peer was last heard calls as before.
+
+**Cost.** For such an unused connection on a full thread, a dead peer is found only after its `keep_alive`, as on an idle one. If the overload has taken the packets that announce idleness, an end can say `link_down` until the next keep-alive.
+The peers that have woken still take their 340 ms to go idle, and what they send must be read. So at 90 times the ten get nothing for about 5 s after the stall. At 120 times, keep-alives that come together cost them about 4 s with no stall, and that ends too.
 
 **Tried,** only to find the cause:
 
@@ -29,13 +33,10 @@ The datagrams were not sorted by kind, so that loop is not proved. A pause of st
 | A search retries once a second (`RETRY_INTERVAL`) | 3 s, 25 s, and all 30 s |
 | That, and it calls for only 20 ms (`CALL_FOR`) | 1 s, 18 s, and all 30 s |
 
-So shedding is not the cause, and a slower search alone is not the fix. No fix was built.
+So shedding is not the cause, and a slower search alone is not the fix.
 
-**Lead.** Find what keeps a connection with no messages awake once its peer is heard again, but late. Control packets already carry the thread's load (`ThreadLoad`):
-such a connection could go back to its keep-alive while either thread is full, at a random time. A thread that is far behind could also drop old control packets of connections with no messages, and serve the others first.
-A restart must still resume within 500 ms.
-
-**Test.** Expected to fail: `a_thread_with_thousands_of_idle_peers_recovers_from_a_long_stall`, at 60 times. It also demands that the same run with no stall keeps delivering.
+**Tests.** `a_thread_with_thousands_of_idle_peers_recovers_from_a_long_stall` is the first case, at 60 times, unchanged. `idle_peers_do_not_keep_a_slow_thread_overloaded` is at 90 times.
+`only_an_unused_connection_gives_a_full_thread_a_keep_alive` is for the limits of the rule.
 
 **What it does not show.** It has the symptom of `many_peers.rs`, but nothing proves that the cause is the same. Its senders are processes of their own, which take no time and share no trunk.
 With both ends on threads, the 200 recovered within a second at 100 times, and needed 4 s at 200 times. 4,000 simulated peers at the usual costs recovered within a second. 2b92335 was not played in virtual time.

@@ -14,6 +14,8 @@ use crate::{
 
 /// How late a control packet may be before this end sends a wake-up request.
 const OVERDUE_AFTER: TimeDelta = TimeDelta::from_millis(50);
+/// A connection is *unused* so long after its last message's deadline.
+const UNUSED_AFTER: TimeDelta = TimeDelta::from_millis(500);
 
 #[derive(Debug)]
 pub struct Liveness {
@@ -111,6 +113,14 @@ impl Liveness {
         self.heard_at.min(self.newest_arrived_at) + self.interval + OVERDUE_AFTER
     }
 
+    /// The same, but no sooner than a keep-alive after the newest one was read, if the connection had by then gone
+    /// without messages for about as long as makes it idle. The last was at `used_at`.
+    pub fn overdue_at_if_unused(&self, used_at: Time, keep_alive: TimeDelta) -> Time {
+        let is_unused = self.newest_arrived_at - used_at > self.deadline + UNUSED_AFTER;
+        let usual = self.overdue_at();
+        if is_unused { usual.max(self.newest_arrived_at + keep_alive) } else { usual }
+    }
+
     /// Whether another initiator of the same generation may replace the peer. If an idle peer's
     /// control packet is overdue, the wait for that packet counts as silence too.
     pub fn may_be_replaced(&self, now: Time) -> bool {
@@ -205,6 +215,16 @@ mod tests {
         let mut states = Vec::from_iter((0..6_000).map(is_up));
         states.dedup();
         assert_eq!(states, [true, false, true, false]);
+    }
+
+    #[test]
+    fn only_an_unused_connection_gives_a_full_thread_a_keep_alive() {
+        let (mut liveness, keep_alive) = (Liveness::new(at(0)), TimeDelta::from_secs(5));
+        liveness.handle_control(at(1_000), &control(1_000, TICK), None);
+        assert_eq!(liveness.overdue_at_if_unused(at(400), keep_alive), at(6_000));
+        for used_at in [600, 3_000] {
+            assert_eq!(liveness.overdue_at_if_unused(at(used_at), keep_alive), at(1_070));
+        }
     }
 
     #[test]

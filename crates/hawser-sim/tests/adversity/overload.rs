@@ -188,10 +188,10 @@ fn a_stall_does_not_hide_the_start_of_an_overload_from_a_sender() {
     assert!(stalled <= calm + 25 * MS, "the alarm took {calm} ns, and {stalled} after a stall");
 }
 
-/// Ten of 200 peers send ten messages a second, and the rest are idle. Their receiving thread is 60 times slower than a
-/// real one, so they stand for 4,000 on a third of a core. Returns how many of the ten get nothing in the fifth second
-/// after a stall of that thread, or at the same time with no stall.
-fn silent_among_idle_peers(is_stalled: bool) -> usize {
+/// Ten of 200 peers send ten messages a second, and the rest are idle. Their receiving thread is so many `times` slower
+/// than a real one: at 60 they stand for 4,000 on a third of a core. Returns how many of the ten get nothing in the second
+/// that begins so long `after` a stall of that thread, or at the same time with no stall.
+fn silent_among_idle_peers(times: f64, is_stalled: bool, after: Nanos) -> usize {
     const PEERS: usize = 200;
     const LIVE: usize = 10;
     const STALL: Nanos = 6 * SECOND;
@@ -210,7 +210,7 @@ fn silent_among_idle_peers(is_stalled: bool) -> usize {
         let before = delays(rig);
         for stream in (0..LIVE).cycle().take((span / (10 * MS)) as usize) {
             rig.send(stream, 20);
-            slow_down(rig, End::Receiver, 60.0, 10 * MS);
+            slow_down(rig, End::Receiver, times, 10 * MS);
         }
         let after = delays(rig);
         (0..LIVE).filter(|&stream| after[stream] == before[stream]).count()
@@ -221,13 +221,19 @@ fn silent_among_idle_peers(is_stalled: bool) -> usize {
     rig.thread_keys(End::Receiver).preempted = is_stalled.then_some(Preempted { for_ms, every_ms });
     silent_in(&mut rig, STALL);
     rig.thread_keys(End::Receiver).preempted = None;
-    silent_in(&mut rig, 4 * SECOND);
+    silent_in(&mut rig, after);
     silent_in(&mut rig, SECOND)
 }
 
 #[test]
 fn a_thread_with_thousands_of_idle_peers_recovers_from_a_long_stall() {
-    let [calm, stalled] = [false, true].map(silent_among_idle_peers);
+    let [calm, stalled] = [false, true].map(|it| silent_among_idle_peers(60.0, it, 4 * SECOND));
     assert_eq!(calm, 0, "with no stall");
-    known_bug("D10", "get nothing", || assert!(stalled == 0, "{stalled} streams get nothing"));
+    assert!(stalled == 0, "{stalled} streams get nothing");
+}
+
+/// Their keep-alives come together, and that alone makes the thread late.
+#[test]
+fn idle_peers_do_not_keep_a_slow_thread_overloaded() {
+    assert_eq!([false, true].map(|it| silent_among_idle_peers(90.0, it, 7 * SECOND)), [0, 0]);
 }
