@@ -15,10 +15,7 @@ With 48 cranes and a quarter of its core, it misses no command from 1.5 s on.
 **Real processes.** The outside check's `overload-deep` was played once, beside the code before these fixes, on a machine with over twice as many busy threads as cores. So this shows only a direction.
 Commands missed 48% against 99.5%. The latest loss report took 415 ms against 5,116. No video was whole in either, and safety held. After the peak, more video was missed: 47% against 34%.
 
-**Still open.** About 3,000 losses are reported late, where 16,000 were. The first turns take over 100 ms, and nothing is paused until two of them have been measured. A mark is also dated when it is written, and not by its messages.
-With a tenth of its core, 60 connections' control packets alone are too much, and everything is lost, with the alarm.
-The cure is probably a bound on a turn: feed only some connections' bulk in each, and everybody's urgent streams and marks. The worker chooses whom to feed, so that needs a change there. It has not been tried.
-Expected to fail: `a_sender_that_is_far_behind_reports_its_losses_in_time`.
+That left about 3,000 late reports, and on real processes much more. The second fix is [below](#the-bounded-turn).
 
 **Cost.** None was seen.
 
@@ -28,3 +25,47 @@ Source files are under `crates/hawser-proto/src/`. Figures are from the simulato
 
 On real processes the fix helps much. In `overload-deep` the commands missed 0.07 and 0.2%, against 94 and 96% at 2b92335, and nothing was missed after the peak in any of the four runs.
 So the worse recovery above did not come again in that case. Losses are still reported late, and hardly any video is whole. `stall-lab.py sender 40 0.78 1` still fails: it lost 22% of the commands, against 88%. See [the record](promise-checks.md#2027-01-05-stalls-and-overloads-at-6e9d903).
+
+## The bounded turn
+
+**Causes,** found by timing each turn of the real centre.
+
+1. A turn took every waiting message, so it grew to 100 ms and more. Commands, marks and reports each waited for it.
+2. A stream that has not been fed has no measured rate, so it was not among those that could be paused.
+3. On a shared core the thread waits for its core between its turns too. That counted as spare time: it seemed 40 to 50% busy with all of its share used. So it resumed too much, again and again.
+   This fits the misses on shared cores above, but the two old builds were not played again to prove that it made their difference.
+
+**Fix** (`endpoint/feed.rs`). The endpoint now chooses what is fed, for the worker and the simulator alike. Each kind of stream has its own time in a turn, high priority goes first, and a full thread always prefers the same connections.
+A stream that starves is only numbered, and is paused at once. The first mark of a pause does not wait for the tick. A gateway stops all such sockets from filling before it empties one.
+A resting sender counts a late start as busy time. What a stall has left starves nothing, and is not taken for a growing wait. The tunnel keeps each stream's packets by themselves, since they may now wait.
+
+**Tests.** `a_sender_that_is_far_behind_reports_its_losses_in_time` was the expected failure. New are `a_sender_keeps_the_commands_from_the_start_of_an_overload`, `a_sender_keeps_video_of_high_priority_from_the_start_of_an_overload`,
+`a_sender_that_is_far_behind_with_high_priority_reports_its_losses_in_time` and `long_stalls_pause_nothing_at_a_busy_sender`, and two unit tests in `endpoint/overload.rs`.
+
+**Real processes,** on ten cores whose siblings were busy, so the checker called the timing spoiled in every run. The builds are drafts in their order; *before* is 99ec7fc5. Safety and P33 held in all. 2b92335 was not played again.
+
+| build | case | % of commands missed | whole video in each second | late reports | latest, ms |
+| --- | --- | --- | --- | --- | --- |
+| before | `overload-sending` | 0 | 18 to 22 | 0 | |
+| before | `-crowded`; `-collapse`; `-deep` | 3.1; 1.8; 3.6 | 0 to 5; 0 to 5; 0 to 2 | 40,181; 49,534; 265,066 | 423; 586; 1,101 |
+| 1, only the bound | `-crowded`; `-deep` | 7.4; 3.5 | 0; 0 to 1 | 80,059; 148,667 | 1,295; 1,091 |
+| 2 | `-deep` | 2.0 | 0 to 1 | 87,863 | 1,007 |
+| 3, with cause 2 | `-crowded`; `-deep` | 0; 0 | 1 to 5; 0 to 1 | 45,512; 106,405 | 646; 844 |
+| 4 | `-crowded`; `-collapse` | 0.2; 4.1 | 0 to 5; 0 to 5 | 17,361; 22,814 | 372; 351 |
+| 5, with cause 3 | `-crowded`; `-collapse`; `-deep` | 0; 0; 0 | 9 to 15; 2 to 9; 1 | 2,196; 5,810; 68,943 | 169; 284; 571 |
+| 6 | `-crowded`; `-collapse`; `-deep` | 0; 0; 0 | 1; 1 to 6; 1 to 2 | 21,660; 225; 25,917 | 668; 118; 365 |
+| 6 | `overload-sending` | 0 | 10 to 13 | 0 | |
+| 7, as landed | `-crowded`; `-collapse`; `-deep` | 0; 0; 0 | 1 to 4; 1 to 2; 1 | 18,999; 11,779; 17,665 | 461; 304; 324 |
+| 7 | `overload-sending` | 0 | 15 to 17 | 0 | |
+
+Build 6 broke P34 in both runs of `stalls-sending`, with 38 and 8 alarms and 1.2 and 0.4% of the video, and P26 in one. *Before* held them twice. The excuse for what a stall has left was added for that. Build 7 had no alarm there, but missed 0.13% of the video, which still breaks P34. 758 of those 1,216 misses were near stalls of the checker. *Before* missed 0.006 and 0.016%.
+
+**Cost.** A simulated thread that carried 21 cranes whole in turns of 14 ms now carries 20, and pauses streams at 21. With 22 to 24 it keeps 79 to 88% on time in whole streams, where all streams lost a few.
+
+**Still open.** On a shared core, and at six times its capacity, losses of the first few hundred milliseconds are reported late. A message in a socket gets its number only by being read.
+With a fifth of a core, the control packets of 48 cranes take about 70% of it, and the rest reads more slowly than the messages came. To be in time, the sockets would have to stop filling within about 55 ms, and a thread must bear 70 ms without its core.
+Lead: number the kernel's drops before the backlog is read. The stream must then not resume until the socket is empty, or messages would get wrong numbers.
+With a tenth of its core, 60 connections' control packets alone are too much, and everything is lost, with the alarm.
+With a quarter of a simulated core, the first turns still take 40 to 50 ms, and about 1% of the commands are missed in them. Giving streams that have just started less time did not help.
+And no video of 19 Mbit/s is whole there, since a path sends one burst for each time that the thread runs (D7). Shorter stalls of the same share did not change that.
+Expected to fail: the three tests that begin with `a_sender_with_a_quarter_of_its_core`.

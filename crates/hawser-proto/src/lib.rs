@@ -8,7 +8,7 @@
 //! An endpoint owns the [`Connection`]s of one thread. Its [`Driver`] runs it in *turns*:
 //!
 //! 1. Call `begin_turn`.
-//! 2. Give it input: `handle_datagrams` for what the sockets hold, and `feed` for messages.
+//! 2. Give it input: `handle_datagrams` for what the sockets hold, and `note_messages` and `feed_next` for messages.
 //! 3. Call `serve`. It calls the driver back with events to take and datagrams to send.
 //! 4. Sleep until there is more input, or until `next_wakeup`.
 //!

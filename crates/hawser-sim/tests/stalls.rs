@@ -142,7 +142,56 @@ fn a_sender_that_is_far_behind_keeps_some_streams_whole_after_a_second() {
 #[test]
 fn a_sender_that_is_far_behind_reports_its_losses_in_time() {
     let report = play(Sender, &with_commands(90), (0.8, 1.0), "").report;
+    assert!(report.pass, "{:?}", report.failures);
+}
+
+#[test]
+fn a_sender_keeps_the_commands_from_the_start_of_an_overload() {
+    let outcome = play(Sender, &with_commands(90), (0.0, 1.5), "");
+    assert!(commands(&outcome) >= 0.999, "commands are missed");
+}
+
+#[test]
+fn a_sender_with_a_quarter_of_its_core_keeps_the_commands_from_the_start() {
+    let outcome = play(Sender, &with_commands(40), (0.0, 1.5), &stalls(9, 12));
+    assert!(commands(&outcome) >= 0.95, "the commands do not recover");
+    known_bug("D3", "are missed", || assert!(commands(&outcome) >= 0.999, "commands are missed"));
+}
+
+/// A path sends only one burst for each time that the thread has its core, and that is too little for this video.
+#[test]
+fn a_sender_with_a_quarter_of_its_core_keeps_some_streams_whole() {
+    let outcome = play(Sender, &with_commands(40), (0.5, 2.5), &stalls(9, 12));
+    assert!(commands(&outcome) >= 0.999, "commands are missed");
+    known_bug("D3", "none is", || assert!(outcome.report.whole_streams >= 1, "none is whole"));
+}
+
+/// Merely to read the messages takes all of its time, until it has paused them.
+#[test]
+fn a_sender_with_a_quarter_of_its_core_reports_its_losses_in_time() {
+    let report = play(Sender, &with_commands(56), (0.4, 0.6), &stalls(9, 12)).report;
     known_bug("D3", "was not reported", || assert!(report.pass, "{:?}", report.failures));
+}
+
+#[test]
+fn a_sender_that_is_far_behind_with_high_priority_reports_its_losses_in_time() {
+    let outcome = play(Sender, &claimants(70, 2_000, 1_200), (0.8, 1.0), "");
+    assert!(alarms(&outcome) > 0 && outcome.report.pass, "{:?}", outcome.report.failures);
+}
+
+#[test]
+fn a_sender_keeps_video_of_high_priority_from_the_start_of_an_overload() {
+    let outcome = play(Sender, &(cranes(60) + &claimants(6, 2_000, 1_200)), (0.0, 1.5), "");
+    assert!(alarms(&outcome) > 0 && outcome.report.also["claimed"].on_time >= 0.999, "{outcome}");
+}
+
+/// The stall comes in the middle of a turn, and the next turns leave streams waiting.
+#[test]
+fn long_stalls_pause_nothing_at_a_busy_sender() {
+    [(60, 410), (100, 610)].par_iter().for_each(|&(for_ms, every_ms)| {
+        let outcome = play(Sender, &with_commands(19), (0.8, 2.2), &stalls(for_ms, every_ms));
+        assert!(alarms(&outcome) == 0, "stalls of {for_ms} ms pause streams");
+    });
 }
 
 #[test]

@@ -68,6 +68,23 @@ impl Intake {
         }
     }
 
+    /// Only numbers the datagrams that wait in `socket`, and those that it has dropped.
+    pub fn shed(
+        &mut self,
+        socket: &mut Socket,
+        SendStream { inbox, sink, .. }: &mut SendStream<'_>,
+    ) {
+        let mut count = 0;
+        for _ in 0..BATCHES {
+            socket.recv(inbox).ok();
+            count += inbox.iter().count() as u32 + inbox.dropped() as u32;
+            if inbox.is_drained() {
+                break;
+            }
+        }
+        self.skip(sink, Time::from_nanos(inbox.read_at()), count);
+    }
+
     pub fn notify(&mut self, event: ConnectionEvent) {
         self.log_refused();
         self.log.write(StreamEvent::Connection(event));

@@ -70,6 +70,10 @@ pub(super) struct StreamEnd {
     pub(super) epoch: Option<Epoch>,
     /// What the application sent while the process was paused.
     pub(super) ingress: Socket<Unsent>,
+    /// The stream was paused when a thread last read that.
+    pub(super) is_discarding: bool,
+    /// How many of the waiting messages came before that.
+    pub(super) undiscarded: usize,
 }
 
 enum StreamConfig {
@@ -111,7 +115,14 @@ impl StreamEnd {
             true => StreamConfig::Send(transport::send_config(scenario, stream)),
             false => StreamConfig::Recv(transport::recv_config(scenario, stream)),
         };
-        Self { config, id: None, epoch: None, ingress: Socket::default() }
+        Self {
+            config,
+            id: None,
+            epoch: None,
+            ingress: Socket::default(),
+            is_discarding: false,
+            undiscarded: 0,
+        }
     }
 
     /// Adds the stream to `connection`. The events of an earlier handle are ignored from now on.
@@ -167,9 +178,9 @@ impl EndHost {
         Listener { end, connection: self.connection, peer: self.peer(), clock: self.host.clock }
     }
 
-    /// Whether any message waits in an ingress socket.
-    pub(super) fn has_unsent(&self) -> bool {
-        self.streams.iter().any(|stream| !stream.ingress.waiting.is_empty())
+    /// The streams that have messages waiting in their ingress sockets.
+    pub(super) fn streams_with_unsent(&self) -> impl Iterator<Item = StreamId> {
+        self.streams.iter().filter(|it| !it.ingress.waiting.is_empty()).filter_map(|it| it.id)
     }
 
     /// The handle of the main stream. Panics unless the process has started.

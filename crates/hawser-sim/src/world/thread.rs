@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use hawser_proto::{Connection, ConnectionHandle, Driver, Endpoint, Event, Outbox};
-use hawser_proto::{Scope, Time, TimeDelta, Work};
+use hawser_proto::{Scope, StreamId, Time, TimeDelta, Work};
 
 use super::applications::Applications;
 use super::clock::Clock;
@@ -92,8 +92,8 @@ enum Task {
         path: usize,
         more: usize,
     },
-    /// Takes the messages of all the streams of one connection.
-    Feed(ConnectionHandle),
+    /// Takes the messages of one connection, and then of the next.
+    Feed,
     Serve,
 }
 
@@ -224,12 +224,14 @@ impl Thread {
         if !self.tasks.is_empty() || self.has_unread || self.endpoint.is_behind() {
             return self.core.at;
         }
+        if let Some(until) = self.endpoint.rests_until() {
+            return self.core.clock.when(until).max(self.core.at);
+        }
         let timer = self.endpoint.next_wakeup().map_or(NEVER, |at| self.core.clock.when(at));
         let wanted = if self.has_input { 0 } else { timer };
-        let rested = self.endpoint.rests_until().map_or(0, |at| self.core.clock.when(at));
         let spared = self.turn_began + self.endpoint.spare_time().as_nanos();
         let spared = spared.min(timer.saturating_add(TIMER_SLACK));
-        wanted.max(rested).max(spared).max(self.core.at).max(self.turn_began + SHORTEST_TURN)
+        wanted.max(spared).max(self.core.at).max(self.turn_began + SHORTEST_TURN)
     }
 
     fn run_task(&mut self, origin: Nanos, ends: &mut [EndHost], apps: Applications<'_>) {
@@ -241,10 +243,12 @@ impl Thread {
                 driver.spend(TURN_US);
                 let paths = (0..self.sockets.len()).filter(|&it| self.sockets[it].bytes > 0);
                 self.tasks.extend(paths.map(|path| Task::Read { path, more: BATCHES - 1 }));
-                let members = driver.core.members.iter().enumerate();
-                let ready = members.filter(|(_, member)| driver.ends[member.host].has_unsent());
-                self.tasks.extend(ready.map(|(slot, _)| Task::Feed(ConnectionHandle(slot))));
-                self.tasks.push_back(Task::Serve);
+                for (slot, member) in driver.core.members.iter().enumerate() {
+                    for stream in driver.ends[member.host].streams_with_unsent() {
+                        self.endpoint.note_messages(ConnectionHandle(slot), stream);
+                    }
+                }
+                self.tasks.extend([Task::Feed, Task::Serve]);
             }
             Some(Task::Read { path, more }) => {
                 let batch = self.sockets[path].read();
@@ -261,9 +265,18 @@ impl Thread {
                     (is_full, _) => self.has_unread |= is_full,
                 }
             }
-            Some(Task::Feed(handle)) => {
-                self.endpoint
-                    .feed(&mut driver, handle, |it, connection| it.feed(handle, connection));
+            Some(Task::Feed) => {
+                let mut is_first = true;
+                let has_more =
+                    self.endpoint.feed_next(&mut driver, |it, handle, connection, id| {
+                        if std::mem::take(&mut is_first) {
+                            it.spend(it.core.keys.batch_us);
+                        }
+                        it.feed(handle, connection, id);
+                    });
+                if has_more {
+                    self.tasks.push_front(Task::Feed);
+                }
             }
             Some(Task::Serve) => self.endpoint.serve(&mut driver),
         }
@@ -308,9 +321,8 @@ impl ThreadDriver<'_, '_> {
         });
     }
 
-    fn feed(&mut self, handle: ConnectionHandle, connection: &mut Connection) {
+    fn feed(&mut self, handle: ConnectionHandle, connection: &mut Connection, id: StreamId) {
         let host = self.core.members[handle.0].host;
-        self.spend(self.core.keys.batch_us);
         // The application must know of a new epoch before a message gets a number in it.
         while let Some((scope, event)) = connection.poll_queued_event() {
             self.tell(host, scope, event);
@@ -318,10 +330,20 @@ impl ThreadDriver<'_, '_> {
         for &stream in &self.apps.connections[self.ends[host].connection].streams {
             let (now, stream) = (self.true_time(), &mut self.apps.streams[stream]);
             let end = &mut self.ends[host].streams[stream.place];
-            // A gateway lets the kernel drop a paused stream's messages, and reads only their count.
-            let clock = self.core.clock.read(now.at);
-            let is_paused = end.id.is_some_and(|id| connection.is_paused(clock, id));
-            let read = if is_paused { 1.0 } else { end.ingress.waiting.len() as f64 };
+            if end.id != Some(id) {
+                continue;
+            }
+            // A gateway lets the kernel drop a paused stream's next messages, and reads only their count.
+            // Those that wait already are read at the next feed.
+            let is_paused = connection.is_paused(self.core.clock.read(now.at), id);
+            let was_paused = std::mem::replace(&mut end.is_discarding, is_paused);
+            if is_paused && !was_paused {
+                end.undiscarded = end.ingress.waiting.len();
+                return self.spend(self.core.keys.read_us);
+            }
+            let kept =
+                if was_paused { 1 + std::mem::take(&mut end.undiscarded) } else { usize::MAX };
+            let read = kept.min(end.ingress.waiting.len()) as f64;
             let sealed = stream.send_waiting(now, &self.core.clock, end, connection) as f64;
             self.spend(read * self.core.keys.read_us + sealed * self.core.keys.message_us);
         }

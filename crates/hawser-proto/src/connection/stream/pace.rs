@@ -21,7 +21,7 @@ impl Pace {
         self.empty_at = (self.empty_at.max(now) + time).min(now + BURST * 2);
     }
 
-    fn is_slow(&self, now: Time) -> bool {
+    pub fn is_slow(&self, now: Time) -> bool {
         self.empty_at - now <= BURST && !self.is_paused
     }
 
