@@ -38,6 +38,8 @@ So shedding is not the cause, and a slower search alone is not the fix.
 **Tests.** `a_thread_with_thousands_of_idle_peers_recovers_from_a_long_stall` is the first case, at 60 times, unchanged. `idle_peers_do_not_keep_a_slow_thread_overloaded` is at 90 times.
 `only_an_unused_connection_gives_a_full_thread_a_keep_alive` is for the limits of the rule.
 
+`many_peers` passed once with the fix, in 28 s, at a load of about 190 on 22 cores. It was not played beside the old code.
+
 **What it does not show.** It has the symptom of `many_peers.rs`, but nothing proves that the cause is the same. Its senders are processes of their own, which take no time and share no trunk.
 With both ends on threads, the 200 recovered within a second at 100 times, and needed 4 s at 200 times. 4,000 simulated peers at the usual costs recovered within a second. 2b92335 was not played in virtual time.
 

@@ -58,9 +58,11 @@ A resting sender counts a late start as busy time. What a stall has left starves
 | 7, as landed | `-crowded`; `-collapse`; `-deep` | 0; 0; 0 | 1 to 4; 1 to 2; 1 | 18,999; 11,779; 17,665 | 461; 304; 324 |
 | 7 | `overload-sending` | 0 | 15 to 17 | 0 | |
 
-Build 6 broke P34 in both runs of `stalls-sending`, with 38 and 8 alarms and 1.2 and 0.4% of the video, and P26 in one. *Before* held them twice. The excuse for what a stall has left was added for that. Build 7 had no alarm there, but missed 0.13% of the video, which still breaks P34. 758 of those 1,216 misses were near stalls of the checker. *Before* missed 0.006 and 0.016%.
+Build 6 broke P34 in both runs of `stalls-sending`, with 38 and 8 alarms and 1.2 and 0.4% of the video, and P26 in one. *Before* held them twice. The excuse for what a stall has left was added for that. Build 7 had no alarm there, but missed 0.13% of the video, which still breaks P34. 758 of those 1,216 misses were near stalls of the checker. *Before* had missed 0.006 and 0.016%.
+In one more pair, played one after the other, build 7 missed 0.01% and held, and *before* missed 0.17% and broke P34. So these runs show no difference.
 
 **Cost.** A simulated thread that carried 21 cranes whole in turns of 14 ms now carries 20, and pauses streams at 21. With 22 to 24 it keeps 79 to 88% on time in whole streams, where all streams lost a few.
+With 19 cranes and stalls of 100 ms, one short run failed its check where *before* passed. A longer one failed with both builds. That was not looked into.
 
 **Still open.** On a shared core, and at six times its capacity, losses of the first few hundred milliseconds are reported late. A message in a socket gets its number only by being read.
 With a fifth of a core, the control packets of 48 cranes take about 70% of it, and the rest reads more slowly than the messages came. To be in time, the sockets would have to stop filling within about 55 ms, and a thread must bear 70 ms without its core.
