@@ -1,16 +1,23 @@
 # S10. An urgent stream has 99.1 to 99.9% beside others
 
-Status: open
+Status: fixed in part
 
 **How it shows.** The stream has 99.9% alone. Four seeds have a `target_miss`, two an upload and a queue of 3 ms, and three a deadline of 10 to 15 ms with fades of 10 ms.
 
-**Cause.** Not traced. The seeds were only sorted by their shrunk files.
+**Cause.** In seed 770064133 only two thin paths outlast a fade of the wide one. A lower priority left a thin path only if its own packet took the whole slack. The urgent packet's own time there was not counted.
+The other seeds are not traced.
 
-**Lead.** None. Do not take the rule that [the swarm's entry](swarm.md) left out, repeats under a `target_miss`. It mends two seeds, and stalls another stream for 1.4 s in 404199095 and 0.8 s in 405129270.
+**Fix.** `is_blocked_by` in `path/mod.rs` counts that time too. The stream of seed 405106242 has a deadline of 923 ms, and passes since the fixes of K4 to K6.
 
-`found/S10-target-miss-*` passes since the fixes of K4 to K6. Its stream has a deadline of 923 ms, so its gaps are now repaired.
+**Tests.** `found/S10-*`.
 
-**Tests,** expected to fail: `open/S10-short-deadline-*`. `open/S10-short-queue-seed-770107294.toml` has passed since the fix of [N11](bug-N11-hidden-pause.md), so it is not in
-`known-failures.txt`. That is chance: nothing was done about a short queue.
+**The first case** (`run S10-`) passes in all three files. Of six other seeds, 404139386, 404171852 and 405112793 pass, which was not traced either.
 
-The figures are of 2b92335. `open/` is in `crates/hawser-sim/tests/`.
+**What is left.** 770100762 (a queue of 3 ms), 770095814 (a short deadline) and 770053175 (a `target_miss`) have 99.3 to 99.7%. Expected to fail: `open/S10-upload-fills-a-short-queue-*`.
+`open/S10-short-queue-seed-770107294.toml` has passed since the fix of [N11](bug-N11-hidden-pause.md), by chance, so it is not in `known-failures.txt`.
+
+**Cost.** The lower priority loses such a thin path as cover, while a better one works.
+
+**Tried.** Do not take the rule that [the swarm's entry](swarm.md) left out, repeats under a `target_miss`. It mends two seeds, and stalls another stream for 1.4 s in 404199095 and 0.8 s in 405129270.
+
+Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

@@ -26,6 +26,8 @@ pub struct StreamSummary {
     pub max_delay: TimeDelta,
     /// What one copy of it takes on the wire, in bits a second.
     pub rate: f64,
+    /// The size on the wire of its usual packet, in bytes.
+    pub packet_size: usize,
 }
 
 /// The shortest `max_delay` of the streams, leaving out three kinds of stream:
@@ -143,6 +145,7 @@ mod tests {
             priority,
             max_delay: TimeDelta::from_millis(millis),
             rate,
+            packet_size: 0,
         };
         let streams = Vec::from_iter(streams.iter().map(summary));
         most_urgent(&streams, TimeDelta::from_millis(min_delay_ms), &[]).unwrap().as_micros()
@@ -162,8 +165,9 @@ mod tests {
     fn a_very_light_stream_counts_until_the_path_is_seen_not_to_serve_it() {
         let followed = |late, (priority, millis, rate)| {
             let [short, long] = [30, millis].map(TimeDelta::from_millis);
-            let stop = StreamSummary { priority: Normal, max_delay: short, rate: 1e3 };
-            let other = StreamSummary { priority, max_delay: long, rate };
+            let stop =
+                StreamSummary { priority: Normal, max_delay: short, rate: 1e3, packet_size: 0 };
+            let other = StreamSummary { priority, max_delay: long, rate, ..stop };
             let state = DeadlineState::new(short, StateMachine::new(Time::default()));
             let deadlines = [DeadlineState { late, ..state }];
             most_urgent(&[stop, other], TimeDelta::ZERO, &deadlines).unwrap().as_micros() / 1_000
