@@ -1,20 +1,20 @@
 # K5. A transfer of the same priority costs video 0.9% after a cut
 
-Status: fixed
+Status: fixed in part
 
 **How it shows.** It takes large frames, and a transfer that fills the radios. Real processes missed 0.85%, and nothing with the transfer at low priority.
 
 **Cause.** A frame got only every other turn, although the transfer had 2 s of time. And the video planned on half of each path, which is less than a copy on each, while the transfer spent its half on redundancy that it did not need.
 
-**Fix.** A stream with time waits for one with none (`stream/sharing.rs`). Within a priority, streams are planned and served in tiers, each with twice the deadline of the one before. A stream that offers more than its even share goes into the last tier.
-An earlier tier leaves the later ones what they need, up to their even share, and gives up repairs before copies. The need is 1.1 copies, plus 150 ms divided by the time that the stream has left. K6's fix is what lets a transfer live on so little.
+**Fix.** A stream with time waits for one with none (`stream/sharing.rs`). Within a priority, streams are planned and served in tiers, each with twice the deadline of the one before. Streams that offer more than their even share, or than the earlier tiers leave, go last.
+An earlier tier leaves the later ones what they need, up to their even share. It gives up a copy only for half of that share. The need is 1.1 copies, plus 150 ms divided by the time that the stream has left. K6's fix is what lets a transfer live on so little.
 
-**Tests.** `found/k5-*`, `reported/transfer-as-fast-as-the-video.toml`, and for the even share `reported/flood-beside-a-transfer.toml`.
+**Tests.** `found/k5-*`, `reported/transfer-as-fast-as-the-video.toml`, `reported/transfer-faster-than-the-radios.toml`, and for the even share `reported/flood-beside-a-transfer.toml`, `reported/fast-transfer-before-a-slow-one.toml` and `reported/transfer-within-its-share-does-not-fit.toml`.
 
 **The first case** (`run k5`) misses 0.053%, against 0.94%. Video and a transfer of 20 Mbit/s each miss 0.002% and nothing in bursts of 20, against 0.60% and 0.03%. In fades of 10 ms they miss 0.10% and nothing, against 0.86% and 0.32%:
 the radios then have no room for the video's repairs.
 
-These are 200 random mixes of two to four streams with one path cut, with the fixes of K4, K5, K6 and K11. They were also used to choose the design. A stream *fits* if its share holds 2.9 copies, or 1.3 with a deadline of 250 ms or more.
+These are 200 random mixes of two to four streams with one path cut, with the fixes of K4, K6 and K11, and the first form of this one. They were also used to choose the design. A stream *fits* if its share holds 2.9 copies, or 1.3 with a deadline of 250 ms or more.
 
 | streams | count | mean missed, before | after | over 0.1%, before | after |
 | --- | --- | --- | --- | --- | --- |
@@ -22,8 +22,24 @@ These are 200 random mixes of two to four streams with one path cut, with the fi
 | this one fits | 116 | 0.186% | 0.049% | 17 | 11 |
 | it does not fit | 145 | 17.0% | 15.4% | 112 | 98 |
 
-**Cost.** The wire ratio of the mixes goes from 2.65 to 2.66. A transfer that does not fit loses more: 3.1% in the first case, against 2.2%, and 13% against 6% in the worst mix.
+In 120 fresh mixes, before the last rule of the fix, those in which all streams fit miss 0.036%, against 0.146%. One light stream missed 96% there, which that rule mends. No fresh mixes were played after it.
+At that stage 2,000 runs of the swarm passed, and 500 port days missed 0.0011% at a wire ratio of 3.04, as before.
 
-**Tried.** A fixed need of 1.2 copies cost a transfer with a deadline of 300 ms 2%.
+These are all the runs on real processes, at the same stage and with a debug build. The check found its own timing spoiled in each.
+
+| case | missed | before |
+| --- | --- | --- |
+| `transfer-heavy` | video 0.019% | 0.62 to 0.85% |
+| `transfer-at-cut` | video 0.003%, light video 0.006% | held |
+| `upload-at-cut` | camera 0.002%, status none, commands 0.098%, and over 0.1% on two of four cranes (K1) | commands 0.06 to 0.5% |
+
+**What is left.** The fix has moved some loss to transfers with little time. In a few of the mixes, one with a deadline of 300 or 500 ms that fits misses 0.3 to 2.6%, where it missed up to 0.8%.
+That is not traced. Expected to fail: `open/k5-transfer-with-300-ms.toml`.
+
+**Cost.** The wire ratio of the mixes goes from 2.65 to 2.66. A transfer that does not fit loses more: 3.1% in the first case, against 2.2%, and in some mixes 50 to 80%, against 3 to 22%.
+
+**Tried.** The first form judged the even share by the streams' rates, without their redundancy. In a fresh mix, a fast transfer then cost a slow one with more time 69%.
+It also gave a transfer that did not fit its whole even share, and video of 20 Mbit/s missed 0.35%, against 0.025% now.
+A fixed need of 1.2 copies cost a transfer with a deadline of 300 ms 2%.
 
 Source files are under `crates/hawser-proto/src/connection/`, and scenario files under `crates/hawser-sim/tests/`. Figures are from the simulator, unless they say otherwise.

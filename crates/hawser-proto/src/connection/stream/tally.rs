@@ -31,3 +31,25 @@ impl TallyTimer {
         is_due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_mark_is_answered_while_a_message_with_a_long_deadline_is_missing() {
+        let answered = |deadline_ms, next: fn(u64) -> u64| {
+            let (mut timer, deadline) =
+                (TallyTimer::default(), TimeDelta::from_millis(deadline_ms));
+            let at = |tick| Time::default() + crate::TICK * tick;
+            Vec::from_iter(
+                (0..6).filter(|&tick| timer.is_due(at(tick), Seq(next(tick)), Seq(9), deadline)),
+            )
+        };
+        assert_eq!(answered(500, |tick| tick / 4), [0, 2, 3]);
+        assert_eq!(
+            [answered(60, |_| 0), answered(500, |tick| tick), answered(500, |_| 9)],
+            [[0]; 3]
+        );
+    }
+}
